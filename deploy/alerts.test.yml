@@ -121,6 +121,21 @@ tests:
 
   - interval: 1m
     input_series:
+      - { series: 'trellis_folder_needed_bytes{job="trellis", instance="ailing"}', values: 8000x400 }
+      - { series: 'trellis_folder_budget_bytes{job="trellis", instance="ailing"}', values: 10000x400 }
+      - { series: 'trellis_folder_needed_bytes{job="trellis", instance="growing"}', values: 1000+1x400 }
+      - { series: 'trellis_folder_budget_bytes{job="trellis", instance="growing"}', values: 10000x400 }
+      - { series: 'trellis_folder_needed_bytes{job="trellis", instance="well"}', values: 7000x400 }
+      - { series: 'trellis_folder_budget_bytes{job="trellis", instance="well"}', values: 10000x400 }
+      - { series: 'trellis_folder_needed_bytes{job="trellis", instance="unbounded"}', values: 8000x400 }
+      - { series: 'trellis_folder_budget_bytes{job="trellis", instance="unbounded"}', values: 0x400 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="TrellisBudgetRunningOut", alertstate="firing"})
+        eval_time: 390m
+        exp_samples: [{ labels: '{instance="ailing"}', value: 1 }, { labels: '{instance="growing"}', value: 1 }]
+
+  - interval: 1m
+    input_series:
       - { series: 'trellis_archive_failures_total{job="trellis", instance="ailing"}', values: 0+1x30 }
       - { series: 'trellis_archive_failures_total{job="trellis", instance="well"}', values: 0x20 1x9 }
     promql_expr_test:

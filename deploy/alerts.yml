@@ -85,6 +85,16 @@ groups:
         annotations:
           summary: "The data folder is over its budget. The archive is behind, or outputs and indexes alone need more."
 
+      - alert: TrellisBudgetRunningOut
+        expr: >-
+          (avg_over_time(trellis_folder_needed_bytes[1h]) > 0.75 * trellis_folder_budget_bytes
+          or predict_linear(trellis_folder_needed_bytes[1d], 7 * 86400) > trellis_folder_budget_bytes)
+          and trellis_folder_budget_bytes > 0
+        for: 6h
+        labels: { severity: ticket }
+        annotations:
+          summary: "What cannot be pruned takes three quarters of the disk budget, or will take all of it within a week. Raise budget_mb."
+
       - alert: TrellisArchiveFailing
         expr: increase(trellis_archive_failures_total[5m]) > 0
         for: 15m

@@ -17,6 +17,9 @@ use crate::files;
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Rebuild a stopped node's data folder from an archive. Its vote journal is kept, if it has one
+    ///
+    /// It starts from a snapshot in the node's own archive, and leaves the ledgers before that where they are. It also
+    /// writes to that archive, as the running node would. An archive that is named by --from is only read.
     Restore(RestoreArgs),
     /// Make the receipt for a payment from an archive
     Receipt(ReceiptArgs),
@@ -30,6 +33,9 @@ pub struct RestoreArgs {
     /// A folder, or s3://bucket/prefix [default: the node's own archive]
     #[arg(long, value_name = "LOCATION")]
     from: Option<String>,
+    /// Replay from the genesis, keep every ledger in the folder whatever its budget, and write to no archive
+    #[arg(long)]
+    all_history: bool,
 }
 
 #[derive(clap::Args)]
@@ -64,9 +70,15 @@ fn restore(args: &RestoreArgs) -> Result<ExitCode> {
     let source = source.context("the configuration names no archive; give one with --from")?;
     let bar = ProgressBar::new_spinner().with_message("checking the archive");
     let show = |tip| bar.set_message(format!("restored ledger {tip}"));
-    let Restored { tip, archived } = trellis_node::restore(&config, source, show)?;
+    let Restored {
+        replayed_from,
+        tip,
+        archived,
+    } = trellis_node::restore(&config, source, args.all_history, show)?;
     bar.finish_and_clear();
-    println!("The data folder now has the ledgers up to {tip}.");
+    println!(
+        "The data folder now has the ledgers up to {tip}. Those after {replayed_from} were replayed."
+    );
     if archived > tip {
         println!(
             "The archive goes on to ledger {archived}, but the next is missing or damaged there, or no quorum's seals vouch for it.\n\

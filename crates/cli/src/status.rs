@@ -7,7 +7,7 @@ use anyhow::Result;
 use serde::Serialize;
 use trellis_client::Client;
 use trellis_client::api::{
-    EditInfo, EditState, LedgerRange, Margin, Margins, NodeStatus, Stage, WrongClock,
+    DiskStatus, EditInfo, EditState, LedgerRange, Margin, Margins, NodeStatus, Stage, WrongClock,
 };
 use trellis_ledger::Charter;
 use trellis_ledger::trust::Firm;
@@ -210,6 +210,7 @@ impl Report {
             );
             ("lacks", text)
         }));
+        lines.extend(self.status.disk.map(|disk| ("disk", describe_disk(disk))));
         if self.status.missing_pieces > 0 {
             lines.push((
                 "fetching",
@@ -383,6 +384,16 @@ fn roughly(ms: u64) -> String {
         seconds @ 120..7_200 => format!("{} min", (seconds + 30) / 60),
         seconds => format!("{} h", (seconds + 1_800) / 3_600),
     }
+}
+
+fn describe_disk(disk: DiskStatus) -> String {
+    let [folder, budget, needed] =
+        [disk.folder_bytes, disk.budget_bytes, disk.needed_bytes].map(|bytes| bytes >> 20);
+    let advice = match disk.is_tight {
+        true => "; RAISE budget_mb, which is running out",
+        false => "",
+    };
+    format!("{folder} of {budget} MB; {needed} MB are needed however much is pruned{advice}")
 }
 
 fn counted(names: &[String]) -> String {

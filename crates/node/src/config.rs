@@ -15,6 +15,9 @@ use trellis_store::{Archive, Options};
 use crate::api_config::ApiConfig;
 use crate::{ArchiveConfig, Objects};
 
+/// While indexes forget they are written anew beside the old ones, so for a time they take up to twice their share.
+const INDEX_SHARE_DIVISOR: NonZeroU32 = NonZeroU32::new(5).unwrap();
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NodeConfig {
@@ -220,7 +223,8 @@ const NOTES: &[Note] = &[
         table: "api",
         key: "index_budget_mb",
         comment: "Indexes that pass this size forget the older half of their ledgers. Balances stay exact, but older history and\n\
-         statements must be asked of another node. Without it they keep all.",
+         statements must be asked of another node. Without it they get a fifth of `budget_mb` on a node that has that\n\
+         and an archive, and otherwise keep all.",
         example: "16384",
     },
     Note {
@@ -234,7 +238,7 @@ const NOTES: &[Note] = &[
         table: "disk",
         key: "fetch_history_from",
         comment: "A node that catches up by a snapshot then fetches the ledgers that it skipped. With this it goes no further back\n\
-         than this ledger, or than the last few minutes if that is earlier. Indexes need all history.",
+         than this ledger, or than the last few minutes if that is earlier. Indexes then need a budget.",
         example: "470000000",
     },
     Note {
@@ -287,6 +291,19 @@ impl NodeConfig {
             archive: ArchiveConfig::default(),
             log: LogConfig::default(),
             file: None,
+        }
+    }
+
+    /// The API's settings, with the indexes' share of the disk budget unless they have a budget of their own.
+    pub(crate) fn api_within_budget(&self) -> ApiConfig {
+        let budget = self
+            .disk
+            .budget_mb
+            .filter(|_| self.archive.location.is_some());
+        let share = budget.map(|mb| mb.div_ceil(INDEX_SHARE_DIVISOR));
+        ApiConfig {
+            index_budget_mb: self.api.index_budget_mb.or(share),
+            ..self.api.clone()
         }
     }
 

@@ -4,11 +4,12 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
+use trellis_client::api::DiskStatus;
 use trellis_replica::{History, StorageError};
 use trellis_store::Archiver;
 
@@ -18,8 +19,10 @@ use crate::threads::{Priority, Thread};
 
 /// Seals reach the log after their ledger. A ledger is archived only after this long, so that they go with it.
 const SEALS_SETTLE: Duration = Duration::from_secs(10);
-/// Pruning aims this part below the budget, which leaves room to grow until the next round.
+/// Pruning aims this part below the budget, which leaves room to grow until the next tick.
 const HEADROOM_DIVISOR: u64 = 10;
+/// Between two rounds of archiving, the node looks this often for something to prune.
+const TICK: Duration = Duration::from_secs(1);
 
 /// Dropping it waits for the request in progress, so interrupt the archive first.
 pub(crate) struct DiskKeeper {
@@ -30,6 +33,7 @@ pub(crate) struct DiskKeeper {
 #[derive(Default)]
 struct Gauges {
     folder_bytes: Gauge,
+    needed_bytes: Gauge,
     free_bytes: Gauge,
     unarchived_ledgers: Gauge,
     failures: Counter,
@@ -37,20 +41,23 @@ struct Gauges {
 
 struct Rounds {
     folder: PathBuf,
+    index_folder: PathBuf,
     budget_bytes: Option<u64>,
     every: Duration,
     history: Arc<dyn History>,
     archiver: Option<Archiver>,
     gauges: Gauges,
+    metrics: Arc<Metrics>,
     stop: mpsc::Receiver<()>,
 }
 
 impl DiskKeeper {
     pub fn start(
         config: &NodeConfig,
+        index_folder: PathBuf,
         history: Arc<dyn History>,
         archiver: Option<Archiver>,
-        metrics: &Metrics,
+        metrics: &Arc<Metrics>,
     ) -> io::Result<DiskKeeper> {
         let (stop, stopped) = mpsc::channel();
         let rounds = Rounds {
@@ -58,7 +65,9 @@ impl DiskKeeper {
             budget_bytes: config.disk.budget_bytes(),
             every: Duration::from_secs(config.archive.every_s.get()),
             gauges: Gauges::register(metrics, config.disk.budget_bytes()),
+            metrics: metrics.clone(),
             stop: stopped,
+            index_folder,
             history,
             archiver,
         };
@@ -83,6 +92,11 @@ impl Gauges {
                 "folder_budget_bytes",
                 "What the data folder may take; 0 without a budget",
                 &budget,
+            ),
+            (
+                "folder_needed_bytes",
+                "What the data folder needs however much is pruned: the unspent outputs, the genesis and the indexes",
+                &gauges.needed_bytes,
             ),
             (
                 "disk_free_bytes",
@@ -112,26 +126,69 @@ impl Rounds {
         loop {
             self.measure();
             let settled = self.history.tip();
-            if !self.wait(settle) {
+            if !self.tend_for(settle) {
                 return;
             }
-            if let Err(error) = self.archive_up_to(settled) {
-                self.gauges.failures.inc();
-                tracing::warn!("{error}");
-            }
-            if let Some((bytes, budget)) = self.budget_bytes.map(|budget| (self.measure(), budget))
-                && bytes > budget
-            {
-                tracing::warn!(
-                    bytes,
-                    budget,
-                    "the data folder is over its budget, and nothing in it can go yet"
-                );
-            }
-            if !self.wait(self.every - settle) {
+            let outcome = self.archive_up_to(settled);
+            self.report(outcome);
+            self.measure();
+            self.warn_of_budget();
+            if !self.tend_for(self.every - settle) {
                 return;
             }
         }
+    }
+
+    /// Returns whether it went well.
+    fn report(&self, outcome: Result<(), StorageError>) -> bool {
+        if let Err(error) = &outcome {
+            self.gauges.failures.inc();
+            tracing::warn!("{error}");
+        }
+        outcome.is_ok()
+    }
+
+    fn warn_of_budget(&self) {
+        let Some(disk) = *self.metrics.disk.lock() else {
+            return;
+        };
+        let (bytes, budget, needed) = (disk.folder_bytes, disk.budget_bytes, disk.needed_bytes);
+        if bytes > budget {
+            tracing::warn!(
+                bytes,
+                budget,
+                "the data folder is over its budget, and nothing in it can go yet"
+            );
+        }
+        if disk.is_tight {
+            tracing::warn!(
+                needed,
+                budget,
+                "what cannot be pruned takes over three quarters of the disk budget; raise budget_mb"
+            );
+        }
+    }
+
+    /// Passes this much time. After a failure it leaves the archive alone for the rest of it. Returns whether to go on.
+    fn tend_for(&mut self, time: Duration) -> bool {
+        let began = Instant::now();
+        let left = || time.saturating_sub(began.elapsed());
+        while left() > TICK && self.archiver.is_some() {
+            let outcome = self.tend();
+            if !self.report(outcome) || !self.wait(TICK) {
+                break;
+            }
+        }
+        self.wait(left())
+    }
+
+    fn tend(&mut self) -> Result<(), StorageError> {
+        let bytes = self.budget_bytes.map_or(0, |_| self.measure());
+        if let Some(archiver) = &mut self.archiver {
+            archiver.prune(excess(bytes, self.budget_bytes))?;
+            archiver.tend_headers()?;
+        }
+        Ok(())
     }
 
     /// Returns whether to go on.
@@ -141,12 +198,8 @@ impl Rounds {
 
     fn archive_up_to(&mut self, last: u64) -> Result<(), StorageError> {
         while self.wait(Duration::ZERO) {
-            let bytes = self.measure();
-            let Some(archiver) = &mut self.archiver else {
-                break;
-            };
-            archiver.prune(excess(bytes, self.budget_bytes))?;
-            if !archiver.archive_next(last)? {
+            self.tend()?;
+            if !(self.archiver.as_mut()).map_or(Ok(false), |it| it.archive_next(last))? {
                 break;
             }
         }
@@ -167,6 +220,15 @@ impl Rounds {
             .as_ref()
             .map_or(0, Archiver::unarchived_ledgers);
         gauges.unarchived_ledgers.set(unarchived as i64);
+        let in_store = self.archiver.as_ref().and_then(|it| it.needed_bytes().ok());
+        let needed_bytes = in_store.map_or(bytes, |it| it + folder_bytes(&self.index_folder));
+        gauges.needed_bytes.set(needed_bytes as i64);
+        *self.metrics.disk.lock() = self.budget_bytes.map(|budget_bytes| DiskStatus {
+            folder_bytes: bytes,
+            budget_bytes,
+            needed_bytes,
+            is_tight: needed_bytes > budget_bytes / 4 * 3,
+        });
         bytes
     }
 }

@@ -18,7 +18,7 @@ use trellis_ledger::{GenesisError, Hash, PublicKey};
 use trellis_store::{Disk, Folder, OpenError, Store, link_genesis, read_genesis};
 
 /// Changes whenever the layout of the folder or of any file in it does.
-const FORMAT: u32 = 6;
+const FORMAT: u32 = 7;
 const LABEL: &str = "label";
 const GENESIS_CHECK_LIMIT: Duration = Duration::from_secs(60);
 

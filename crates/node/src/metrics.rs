@@ -7,6 +7,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Metric, Registry};
+use trellis_client::api::DiskStatus;
 use trellis_replica::{Channel, Stage, Status};
 
 type Label = [(&'static str, &'static str); 1];
@@ -47,6 +48,8 @@ pub(crate) struct Metrics {
     pub(crate) links_opened: Counter,
     pub(crate) links_refused: Counter,
     pub(crate) turn_seconds: Histogram,
+    /// As the disk keeper last found it. `None` without a budget.
+    pub(crate) disk: Mutex<Option<DiskStatus>>,
 }
 
 impl Metrics {
@@ -68,6 +71,7 @@ impl Metrics {
             links_opened: Counter::default(),
             links_refused: Counter::default(),
             turn_seconds: Histogram::new(exponential_buckets(0.000_1, 4.0, 9)),
+            disk: Mutex::default(),
             registry: Mutex::new(registry),
         };
         metrics.register(

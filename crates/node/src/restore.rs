@@ -6,14 +6,17 @@ use crate::disk_keeper::{excess, folder_bytes};
 use crate::{DataFolder, NodeConfig, NodeError, key_file, open_archive};
 
 /// Reads from `source`, and keeps to the node's disk budget as the node itself would. `progress` is told each new tip.
+///
+/// With `all_history` it leaves the node's own archive alone, and so neither starts from a snapshot nor prunes.
 pub fn restore(
     config: &NodeConfig,
     source: &str,
+    all_history: bool,
     mut progress: impl FnMut(u64),
 ) -> Result<Restored, NodeError> {
     let key = key_file::read(&config.key_file)?;
     let folder = DataFolder::open(&config.data, config.network)?;
-    let own_archive = config.archive.open()?;
+    let own_archive = config.archive.open()?.filter(|_| !all_history);
     let options = config.store_options(&key, own_archive.as_ref());
     let after_sync = |opened: &mut Opened| {
         progress(opened.recovered.state.tip().sequence);

@@ -161,7 +161,13 @@ impl Node {
 
         let history = store.history();
         let turns = self.assemble(store, recovered)?;
-        let _disk_keeper = DiskKeeper::start(&self.config, history, archiver, &turns.metrics)?;
+        let _disk_keeper = DiskKeeper::start(
+            &self.config,
+            self.folder.index(),
+            history,
+            archiver,
+            &turns.metrics,
+        )?;
         let inbox = turns.inbox.clone();
         let (end, mut ended) = oneshot::channel();
         let _replica = Thread::spawn("replica", Priority::Votes, move || {
@@ -287,7 +293,7 @@ impl Node {
         let answers = Arc::new(AnswerQueue::default());
         let (tokens, indexes) = (tokens.subscribe(), folder.index());
         api::start(
-            &config.api,
+            &config.api_within_budget(),
             tokens,
             &indexes,
             key.public(),

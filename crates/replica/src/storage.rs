@@ -128,6 +128,12 @@ pub trait History: Send + Sync {
     /// Ledger 0 has a header, but no body.
     fn header(&self, sequence: u64) -> Result<Option<Header>, StorageError>;
 
+    /// Without waiting for an archive, which the replica's own thread must never do. If only the archive has the header,
+    /// it is read in the background, so that whoever asks again a little later finds it.
+    fn header_at_hand(&self, sequence: u64) -> Result<Option<Header>, StorageError> {
+        self.header(sequence)
+    }
+
     fn ledger(&self, sequence: u64) -> Result<Option<Ledger>, StorageError>;
 
     /// A ledger above the tip, which a damaged one before it cut off. It is as good as any, and may be the last copy.

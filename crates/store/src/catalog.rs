@@ -10,9 +10,12 @@ use trellis_replica::StorageError;
 use crate::Name;
 use crate::archive::BundleId;
 use crate::disk::Files;
-use crate::log::Table;
+use crate::gaps::runs_outside;
+use crate::table::Table;
 
 const RECORD_BYTES: usize = 8 + 8 + 48 + 1;
+/// Records are appended to the file of their ledgers' volume. No volume gets this many.
+const VOLUME_PLACES: u64 = 1 << 32;
 
 /// Bundles may overlap, but the ranges that the catalog relies on each for do not.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -24,32 +27,28 @@ struct Record {
     is_lost: bool,
 }
 
+/// It has no records of the volumes that have left the folder. Their bundles are found by listing the archive.
 pub(crate) struct Catalog {
-    /// `None` for a folder that has never had an archive.
-    file: Option<Table<Record>>,
-    /// By their first ledger, each with its place in the file.
+    table: Table<Record>,
+    volume_ledgers: u64,
+    /// By their first ledger, each with its place in the table.
     records: Mutex<BTreeMap<u64, (u64, Record)>>,
 }
 
 impl Catalog {
     /// A damaged record is left out. Its ledgers then count as not archived, and are looked for in the archive again.
-    pub fn open(files: &Files, has_archive: bool) -> Result<Catalog, StorageError> {
-        let handle = match has_archive {
-            true => Some(files.open_or_create(Name::Catalog)?),
-            false => files.open(Name::Catalog)?,
-        };
-        let (file, mut records) = (
-            handle.map(|it| Table::<Record>::new(it, RECORD_BYTES)),
-            BTreeMap::new(),
-        );
-        if let Some(file) = &file {
-            for place in 0..file.extent()? {
-                let record = file.get(place)?.filter(|record| !record.is_lost);
-                records.extend(record.map(|record| (record.first, (place, record))));
-            }
+    pub fn open(files: &Files, volume_ledgers: u64) -> Result<Catalog, StorageError> {
+        let table = Table::<Record>::new(files, Name::Catalog, VOLUME_PLACES, RECORD_BYTES);
+        let mut records = BTreeMap::new();
+        for volume in table.volumes()? {
+            table.count_as_unsynced(volume);
+            let entries = table.entries_of(volume)?.into_iter();
+            let kept = entries.filter(|(_, record)| !record.is_lost);
+            records.extend(kept.map(|(place, record)| (record.first, (place, record))));
         }
         Ok(Catalog {
-            file,
+            table,
+            volume_ledgers,
             records: Mutex::new(records),
         })
     }
@@ -60,7 +59,8 @@ impl Catalog {
         (sequence <= record.last).then_some(record.bundle)
     }
 
-    /// `ledgers` are in `bundle`, and not yet in the catalog. It is durable only after [`Catalog::sync`].
+    /// `ledgers` are in `bundle` and in one volume, and not yet in the catalog. It is durable only after [`Catalog::sync`]
+    /// and a sync of the folder's names.
     pub fn add(&self, ledgers: RangeInclusive<u64>, bundle: BundleId) -> Result<(), StorageError> {
         let (first, last) = ledgers.into_inner();
         let record = Record {
@@ -69,11 +69,9 @@ impl Catalog {
             bundle,
             is_lost: false,
         };
-        if let Some(file) = &self.file {
-            let place = file.extent()?;
-            file.put(place, &record)?;
-            self.records.lock().insert(first, (place, record));
-        }
+        let place = self.table.extent_of(first / self.volume_ledgers)?;
+        self.table.put(place, &record)?;
+        self.records.lock().insert(first, (place, record));
         Ok(())
     }
 
@@ -84,11 +82,11 @@ impl Catalog {
             .range(..=sequence)
             .next_back()
             .map(|(_, found)| *found);
-        if let Some((file, (place, record))) = self.file.as_ref().zip(found)
+        if let Some((place, record)) = found
             && sequence <= record.last
         {
             records.remove(&record.first);
-            file.put(
+            self.table.put(
                 place,
                 &Record {
                     is_lost: true,
@@ -99,36 +97,32 @@ impl Catalog {
         Ok(())
     }
 
-    /// Durably, since it is about to be filled for another archive.
-    pub fn forget_all(&self) -> Result<(), StorageError> {
-        let firsts: Vec<u64> = self.records.lock().keys().copied().collect();
-        firsts
-            .into_iter()
-            .try_for_each(|first| self.forget(first))?;
-        self.sync()
+    pub fn volumes(&self) -> Result<Vec<u64>, StorageError> {
+        self.table.volumes()
+    }
+
+    pub fn forget_volume(&self, volume: u64) -> Result<(), StorageError> {
+        (self.records.lock()).retain(|first, _| first / self.volume_ledgers != volume);
+        self.table.remove(volume)
     }
 
     pub fn sync(&self) -> Result<(), StorageError> {
-        self.file.as_ref().map_or(Ok(()), Table::sync)
+        self.table.sync()
     }
 
-    /// The runs of ledgers up to `last` that are neither in the catalog nor in `gaps`, oldest first.
-    pub fn unarchived(&self, last: u64, gaps: &[RangeInclusive<u64>]) -> Vec<RangeInclusive<u64>> {
-        let mut taken = gaps.to_vec();
+    /// The runs of ledgers up to `last` that are neither in the catalog nor in `others`, oldest first.
+    pub fn unarchived(
+        &self,
+        last: u64,
+        others: Vec<RangeInclusive<u64>>,
+    ) -> Vec<RangeInclusive<u64>> {
+        let mut taken = others;
         taken.extend(
             self.records
                 .lock()
                 .values()
                 .map(|(_, it)| it.first..=it.last),
         );
-        taken.sort_by_key(|range| *range.start());
-        let (mut runs, mut next) = (Vec::new(), 1);
-        for range in taken {
-            runs.push(next..=last.min(range.start() - 1));
-            runs.pop_if(|run| run.is_empty());
-            next = next.max(range.end() + 1);
-        }
-        runs.extend((next <= last).then_some(next..=last));
-        runs
+        runs_outside(1..=last, taken)
     }
 }

@@ -2,18 +2,22 @@
 //! size and the number of their files follow what is unspent.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering;
 
 use trellis_ledger::{Output, SpentBits, State};
 use trellis_replica::StorageError;
 
 use crate::Name;
+use crate::outputs::record::RECORD_BYTES;
 use crate::outputs::{read_or_recreate, segment};
 use crate::shared_store::SharedStore;
 use crate::span::Span;
 
-/// A file is packed once no more than one in this many of its outputs is unspent. So it takes at most twice the room
-/// that it needs, and all the packing of its life writes no more than its first size.
-const SPARSE: u64 = 2;
+/// A file is packed once no more than this share of its outputs is unspent. So it takes at most twice the room that it
+/// needs, and all the packing of its life writes no more than its first size.
+const SPARSE: f64 = 0.5;
+/// The same in a folder that is short of room. That wastes a third as much, for three times the writing.
+const SPARSE_WHEN_SHORT: f64 = 0.75;
 /// Packing holds this many outputs in memory at a time.
 const RUN_OUTPUTS: usize = 16_384;
 
@@ -23,15 +27,24 @@ struct Compaction<'a> {
     /// The segments below this one get no more outputs.
     finished: u64,
     names: BTreeSet<Name>,
+    sparse: f64,
+}
+
+/// The room that the outputs may take however tightly they are packed. Those of the genesis are never dropped.
+pub(crate) fn needed_bytes(shared: &SharedStore) -> u64 {
+    let packed = shared.room.unspent_outputs.load(Ordering::Relaxed) * segment::ENTRY_BYTES as u64;
+    shared.genesis.output_count * RECORD_BYTES as u64 + (packed as f64 / SPARSE_WHEN_SHORT) as u64
 }
 
 /// Only what `state` has spent is dropped, so it must be one that the node cannot fall back from.
 pub(crate) fn compact(shared: &SharedStore, state: &State) -> Result<(), StorageError> {
+    let is_short = shared.room.is_short.swap(false, Ordering::Relaxed);
     let compaction = Compaction {
         shared,
         spent: state.spent(),
         finished: shared.layout.segment_of(state.tip().output_count),
         names: shared.files.list()?.into_iter().collect(),
+        sparse: if is_short { SPARSE_WHEN_SHORT } else { SPARSE },
     };
     Span::widest_up_to(compaction.finished).try_for_each(|span| compaction.visit(span))
 }
@@ -55,9 +68,10 @@ impl Compaction<'_> {
             return Ok(());
         }
         (shared.damage.lock().segments).retain(|segment| !span.segments().contains(segment));
+        let is_sparse = |room: u64| unspent as f64 <= self.sparse * room as f64;
         let is_due = match shared.files.open(own)? {
-            Some(file) => unspent * SPARSE <= segment::packed_entries(file.size()?),
-            None => span.width > 1 || unspent * SPARSE <= shared.layout.per_segment,
+            Some(file) => is_sparse(segment::packed_entries(file.size()?)),
+            None => span.width > 1 || is_sparse(shared.layout.per_segment),
         };
         let is_replaced = match unspent {
             0 => shared.files.remove(own).map(|()| true)?,

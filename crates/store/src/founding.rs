@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
-use std::io::Seek;
 use std::path::Path;
 use std::sync::Arc;
 use std::{fs, io};
@@ -90,7 +89,7 @@ pub fn link_history(from: &Path, to: &Path) -> io::Result<()> {
         .max();
     share(from, to, |name| match name {
         Name::Votes(_) => None,
-        Name::LedgerIndex | Name::SealIndex | Name::Catalog => Some(Sharing::Copy),
+        Name::LedgerIndex(_) | Name::SealIndex(_) | Name::Catalog(_) => Some(Sharing::Copy),
         _ if Some(name) == last_outputs => Some(Sharing::Copy),
         _ => Some(Sharing::Link),
     })
@@ -112,19 +111,9 @@ fn share(from: &Path, to: &Path, how: impl Fn(Name) -> Option<Sharing>) -> io::R
         // Copying over an earlier link would empty the original.
         target.remove(&name.to_string_lossy())?;
         if !matches!(sharing, Sharing::Link) || fs::hard_link(&from, &to).is_err() {
-            copy_sparse(&from, &to)?;
+            fs::copy(&from, &to)?;
             fs::File::open(&to)?.sync_all()?;
         }
     }
     target.sync_names()
-}
-
-/// Copies a file without filling the hole at its start. The index of a node that began from a snapshot has a vast one.
-pub fn copy_sparse(from: &Path, to: &Path) -> io::Result<()> {
-    let (mut source, mut target) = (fs::File::open(from)?, fs::File::create(to)?);
-    target.set_permissions(source.metadata()?.permissions())?;
-    // It fails if there is no data, or the file system cannot tell.
-    let data = rustix::fs::seek(&source, rustix::fs::SeekFrom::Data(0)).unwrap_or(0);
-    target.seek(io::SeekFrom::Start(data))?;
-    io::copy(&mut source, &mut target).map(drop)
 }

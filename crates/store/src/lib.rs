@@ -14,7 +14,8 @@
 //! The log is the truth. The indexes, the checkpoints and the outputs all follow from it, are synced only by a
 //! checkpoint, and are made again from it where they turn out to be damaged. Nothing in the log is ever overwritten:
 //! a damaged ledger is fetched from a peer and appended anew, and the index then points there. Only an [`Archiver`] removes
-//! old segments, once the archive has given their ledgers back. They are then read from there.
+//! old segments, once the archive has given their ledgers back, and after them the headers of those ledgers. They are then
+//! read from there.
 //!
 //! What clients search by, payments' ids and owners, is apart from all that, in [`index`]. It has threads of its own,
 //! and reads the store only through its `History`.
@@ -40,21 +41,22 @@ mod options;
 mod outputs;
 mod pruning;
 mod restore;
+mod restore_point;
 mod scrub;
+mod search;
 mod shared_store;
 mod snapshots;
 mod snapshotting;
 mod span;
 mod store;
+mod table;
 mod task_queue;
 
 pub use archive::{Archive, ArchivedHistory, Unfinished};
 pub use archiver::Archiver;
 pub use disk::{Disk, File, Folder};
 pub use error::OpenError;
-pub use founding::{
-    GenesisWriter, copy_sparse, link_genesis, link_history, read_genesis, write_genesis,
-};
+pub use founding::{GenesisWriter, link_genesis, link_history, read_genesis, write_genesis};
 pub use maintenance::Maintenance;
 pub use open::{Opened, read_history};
 pub use options::Options;
@@ -66,7 +68,7 @@ use name::Name;
 use trellis_replica::StorageError;
 
 /// Changes whenever the layout of any file does.
-const FORMAT_VERSION: u8 = 2;
+const FORMAT_VERSION: u8 = 3;
 
 fn other_format(name: Name, version: u8) -> StorageError {
     StorageError::Failed(format!(

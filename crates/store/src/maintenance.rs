@@ -59,12 +59,13 @@ impl Maintenance {
             } => {
                 checkpoint.save(&shared.files, &shared.index, &outputs)?;
                 shared.queue.note_checkpoint_saved();
+                shared.count_unspent(&checkpoint.state);
                 if shared.options.archive.is_some() {
                     shared.horizons.add(Horizon {
                         segment: checkpoint.tail.segment,
                         // Ledgers beyond a damaged one stay where they were, which may be before the tail.
                         last: checkpoint.state.tip().sequence.max(shared.last_found()),
-                        gaps: checkpoint.gaps.ranges(),
+                        gaps: checkpoint.gaps,
                     });
                 }
                 shared.queue.add(Task::Compact(Box::new(checkpoint.state)));

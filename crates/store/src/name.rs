@@ -16,14 +16,16 @@ pub(crate) enum Name {
     GenesisOutputs(u64),
     /// A segment of the log.
     Log(u64),
-    /// Which ledgers the archive has, and where.
-    Catalog,
+    /// Which ledgers of this volume the archive has, and where.
+    Catalog(u64),
     /// Which archive the catalog is about.
     ArchiveIdentity,
     /// The seals on changes of the trust map, from segments that were pruned.
     KeptSeals,
-    LedgerIndex,
-    SealIndex,
+    /// The header of each ledger of this volume, and its place in the log.
+    LedgerIndex(u64),
+    /// The place of its seals.
+    SealIndex(u64),
     /// The state that this ledger left.
     Checkpoint(u64),
     /// A segment of outputs, every one of them.
@@ -54,11 +56,11 @@ impl Name {
             Name::Genesis => ("genesis", None),
             Name::GenesisOutputs(number) => ("genesis-outputs", Some(number)),
             Name::Log(number) => ("log", Some(number)),
-            Name::Catalog => ("archive-catalog", None),
+            Name::Catalog(number) => ("archive-catalog", Some(number)),
             Name::ArchiveIdentity => ("archive-identity", None),
             Name::KeptSeals => ("kept-seals", None),
-            Name::LedgerIndex => ("ledger-index", None),
-            Name::SealIndex => ("seal-index", None),
+            Name::LedgerIndex(number) => ("ledger-index", Some(number)),
+            Name::SealIndex(number) => ("seal-index", Some(number)),
             Name::Checkpoint(number) => ("checkpoint", Some(number)),
             Name::Outputs(number) => ("outputs", Some(number)),
             Name::Packed(span) => ("packed-outputs", Some(span.first)),
@@ -71,6 +73,10 @@ impl Name {
             Name::StagedTail => ("staged-tail", None),
             Name::FetchedSnapshot => ("fetched-snapshot", None),
         }
+    }
+
+    pub fn number(self) -> Option<u64> {
+        self.parts().1
     }
 
     pub fn parse(text: &str) -> Option<Name> {
@@ -92,11 +98,8 @@ impl Name {
         else {
             return [
                 Genesis,
-                Catalog,
                 ArchiveIdentity,
                 KeptSeals,
-                LedgerIndex,
-                SealIndex,
                 Staging,
                 StagedTail,
                 FetchedSnapshot,
@@ -107,6 +110,9 @@ impl Name {
         let numbered: [fn(u64) -> Name; _] = [
             GenesisOutputs,
             Log,
+            Catalog,
+            LedgerIndex,
+            SealIndex,
             Checkpoint,
             Outputs,
             |segment| Packed(Span::single(segment)),

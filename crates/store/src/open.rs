@@ -53,7 +53,7 @@ impl Store {
     fn recover(disk: Arc<dyn Disk>, options: Options) -> Result<Opened, OpenError> {
         let files = Files(disk);
         // First, so that nothing is changed in a folder that turns out to be another node's.
-        let journal = VoteJournal::open(&files, options.journal_bytes, options.owner)?;
+        let journal = VoteJournal::open(&files, options.journal_bytes, options.key.public())?;
         files.remove_drafts()?;
         let shared = Arc::new(open_shared_store(files.clone(), options)?);
         let Checkpoint {
@@ -70,7 +70,7 @@ impl Store {
         let next_segment =
             sync_tail(&files, from)?.max(shared.index.last_segment_after(checkpointed)?) + 1;
         let index_is_short = shared.index.ledgers.extent()? <= checkpointed
-            && gaps.containing(checkpointed).is_none();
+            && !gaps.present_in(checkpointed..=checkpointed).is_empty();
         let tail = Tail::scan(
             &shared,
             if index_is_short {
@@ -132,9 +132,20 @@ impl Store {
 /// The ledgers in the folder of a node that is not running, without applying any. It reads the whole log.
 pub fn read_history(disk: Arc<dyn Disk>, options: Options) -> Result<Arc<dyn History>, OpenError> {
     let shared = open_shared_store(Files(disk), options)?;
+    let checkpoint = Checkpoint::load(&shared.files, &shared.genesis.hash())?;
+    for volume in checkpoint.iter().flat_map(|it| it.gaps.pruned()) {
+        shared.gaps.lock().add_pruned(volume.clone());
+    }
+    let last_pruned = shared
+        .gaps
+        .lock()
+        .pruned()
+        .last()
+        .map(|it| it.last.sequence);
     sync_tail(&shared.files, Position::default())?;
     Tail::scan(&shared, Position::default())?;
-    shared.set_tip(shared.index.ledgers.extent()?.saturating_sub(1));
+    let last_indexed = shared.index.ledgers.extent()?.saturating_sub(1);
+    shared.set_tip(last_indexed.max(last_pruned.unwrap_or(0)));
     Ok(Arc::new(shared))
 }
 
@@ -209,6 +220,7 @@ fn replay(shared: &SharedStore, state: &mut State, created: &mut Created) -> Res
     shared.set_map_changes(tip, state.map_changes().clone());
     shared.set_tip(tip);
     shared.set_last_found(last_found);
+    shared.count_unspent(state);
     Ok(())
 }
 

@@ -3,16 +3,16 @@
 use std::sync::Arc;
 
 use trellis_ledger::snapshot::Schedule;
-use trellis_ledger::{Domain, Hash, PublicKey, SecretKey};
+use trellis_ledger::{Domain, Hash, SecretKey};
 
-use crate::Archive;
+use crate::archive::{Archive, FOLDER_LEDGERS};
 
 const SALT: Domain = Domain::new("trellis/store-salt");
 
 #[derive(Clone)]
 pub struct Options {
-    /// The node whose votes the journal holds.
-    pub owner: PublicKey,
+    /// That of the node whose votes the journal holds. It also signs the snapshots that go to the archive.
+    pub key: SecretKey,
     /// Known to this node alone. It spreads the checkpoints of nodes that share a disk, and marks the log's records,
     /// so that a search for the next record after a damaged one cannot be fooled by a payment that looks like one.
     pub salt: Hash,
@@ -23,6 +23,9 @@ pub struct Options {
     pub checkpoint_ledgers: u64,
     /// How many outputs go into a segment. It must stay the same for the life of a folder.
     pub segment_outputs: u32,
+    /// How many ledgers have their headers in one file, and leave the folder together. It must divide 65,536, and stay
+    /// the same for the life of a folder.
+    pub volume_ledgers: u64,
     /// The size of each of the vote journal's two files.
     pub journal_bytes: u64,
     /// Without it, the node neither makes snapshots nor fetches them.
@@ -36,12 +39,13 @@ pub struct Options {
 impl Options {
     pub fn new(key: &SecretKey) -> Options {
         Options {
-            owner: key.public(),
+            key: key.clone(),
             salt: SALT.hash_of(&key.sign(&SALT.hash(&[]))),
             log_segment_bytes: 128 << 20,
             checkpoint_bytes: 128 << 20,
             checkpoint_ledgers: 256,
             segment_outputs: 1 << 20,
+            volume_ledgers: FOLDER_LEDGERS,
             journal_bytes: 1 << 20,
             snapshots: Some(Schedule::default()),
             fetch_history_from: 1,
@@ -56,6 +60,7 @@ impl Options {
             checkpoint_bytes: 32 << 10,
             checkpoint_ledgers: 6,
             segment_outputs: 16,
+            volume_ledgers: 16,
             journal_bytes: 48 << 10,
             snapshots: None,
             ..Options::new(key)

@@ -1,7 +1,7 @@
 //! What decides whether a segment of the log may leave the folder, and what must stay when it does.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::RangeInclusive;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use parking_lot::Mutex;
 use trellis_ledger::Seal;
@@ -9,6 +9,7 @@ use trellis_replica::StorageError;
 
 use crate::Name;
 use crate::disk::Files;
+use crate::gaps::Gaps;
 
 /// What a durable checkpoint shows: the segments below its tail hold no ledger but those that it names.
 #[derive(Clone)]
@@ -17,13 +18,15 @@ pub(crate) struct Horizon {
     /// Those up to this one...
     pub last: u64,
     /// ...apart from these, which the node did not have at the time.
-    pub gaps: Vec<RangeInclusive<u64>>,
+    pub gaps: Gaps,
 }
 
 #[derive(Default)]
 pub(crate) struct Horizons {
     /// That of the newest checkpoint. It does not count yet, since a start may have to fall back on the one before.
     newest: Mutex<Option<Horizon>>,
+    /// The gaps of the checkpoint before it. No start from now on expects a header that they say is absent.
+    settled_gaps: Mutex<Gaps>,
     /// The first of this run for each segment, oldest first.
     earlier: Mutex<VecDeque<Horizon>>,
 }
@@ -31,9 +34,16 @@ pub(crate) struct Horizons {
 impl Horizons {
     pub fn add(&self, horizon: Horizon) {
         let (previous, mut earlier) = (self.newest.lock().replace(horizon), self.earlier.lock());
+        if let Some(previous) = &previous {
+            *self.settled_gaps.lock() = previous.gaps.clone();
+        }
         let is_further = |it: &Horizon| earlier.back().is_none_or(|last| last.segment < it.segment);
         let further = previous.filter(is_further);
         earlier.extend(further);
+    }
+
+    pub fn settled_gaps(&self) -> Gaps {
+        self.settled_gaps.lock().clone()
     }
 
     /// The oldest that is past `segment`, which must be the oldest in the folder.
@@ -42,6 +52,15 @@ impl Horizons {
         earlier.retain(|horizon| u64::from(horizon.segment) > segment);
         earlier.front().cloned()
     }
+}
+
+/// What maintenance and pruning tell each other about the room in the folder.
+#[derive(Default)]
+pub(crate) struct Room {
+    /// How many outputs that ledgers made are unspent, as of the last checkpoint.
+    pub unspent_outputs: AtomicU64,
+    /// Pruning has freed less than it was asked to, so the next compaction packs more tightly.
+    pub is_short: AtomicBool,
 }
 
 /// The seals on pruned ledgers that changed the trust map. They go on arriving long after their ledger was archived, and

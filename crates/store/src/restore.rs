@@ -1,16 +1,21 @@
-//! Rebuilding a store from an archive, trusting nothing but the network's hash and the node's own vote journal.
+//! Rebuilding a store from an archive, trusting nothing but the network's hash and the node's own key and vote journal.
 //!
-//! The archive is read twice. The first pass only finds how far its ledgers are proved, so that no ledger which is not
+//! A folder with no ledgers first takes a snapshot from the node's own archive, if that has one. The ledgers after it are
+//! read twice. The first pass only finds how far they are proved, so that no ledger which is not
 //! ever reaches the log, even if the restore is interrupted. One that is interrupted goes on where it was.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use trellis_ledger::snapshot::Manifest;
 use trellis_ledger::trust::Roster;
 use trellis_ledger::{Hash, Header, Seal, State};
-use trellis_replica::{History, Journal, LOOSE_BATCH_WINDOWS, Missing, Storage, StorageError};
+use trellis_replica::{
+    History, Journal, LOOSE_BATCH_WINDOWS, Missing, Storage, StorageError, is_read_at_start,
+};
 
 use crate::archive::{Archive, ArchivedHistory, LOST, Unfinished, genesis_chunk_name, unreachable};
+use crate::restore_point::{RestorePoint, get_part};
 use crate::{Disk, OpenError, Opened, Options, Store, read_genesis, write_genesis};
 
 /// Seals are checked only on changes of the map, and on this many of the last ledgers that have any.
@@ -34,6 +39,8 @@ pub enum RestoreError {
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct Restored {
+    /// The ledger that the replay went on from: a snapshot's, or the last that the folder had.
+    pub replayed_from: u64,
     /// The store's last ledger now.
     pub tip: u64,
     /// The archive's. Those in between are missing, damaged, or lack a quorum's seals.
@@ -60,15 +67,20 @@ pub fn restore(
     if own_genesis.is_none() {
         write_genesis(disk.clone(), &history.genesis(), &[])?;
     }
-    let mut opened = Store::open(disk, options)?;
+    let mut opened = Store::open(disk.clone(), options.clone())?;
     restore_first_outputs(&history, &mut opened.store)?;
+    if opened.recovered.state.tip().sequence == 0 && fetch_newest_snapshot(&history, &mut opened)? {
+        drop(opened);
+        opened = Store::open(disk, options)?;
+    }
+    let replayed_from = opened.recovered.state.tip().sequence;
     let recovered = &opened.recovered;
     let proved = last_proved(
         &history,
         recovered.state.clone(),
         recovered.journal.as_ref(),
     )?;
-    for sequence in opened.recovered.state.tip().sequence + 1..=proved {
+    for sequence in replayed_from + 1..=proved {
         let (store, state) = (&mut opened.store, &mut opened.recovered.state);
         let ledger = history
             .ledger(sequence)?
@@ -86,6 +98,7 @@ pub fn restore(
     }
     keep_open_slots(&*archive, &history, &mut opened)?;
     Ok(Restored {
+        replayed_from,
         tip: proved,
         archived: history.tip(),
     })
@@ -99,6 +112,59 @@ fn restore_first_outputs(history: &dyn History, store: &mut Store) -> Result<(),
         }
     }
     Ok(())
+}
+
+/// Returns whether the store has one to install. The ledgers before it stay in the node's own archive.
+fn fetch_newest_snapshot(history: &dyn History, opened: &mut Opened) -> Result<bool, StorageError> {
+    let (options, mut end) = (opened.store.shared.options.clone(), u64::MAX);
+    let Some((archive, archiver)) = options.archive.as_deref().zip(opened.archiver.as_mut()) else {
+        return Ok(false);
+    };
+    while let Some(point) = RestorePoint::newest(archive, &options.key.public(), end)? {
+        end = point.snapshot.header.sequence;
+        // A start must not depend on the archive, so the replay has to bring the ledgers that it reads.
+        if history.header(end)?.as_ref() != Some(&point.snapshot.header)
+            || is_read_at_start(history, end)?
+        {
+            continue;
+        }
+        archiver.identify()?;
+        match fetch_snapshot(archive, point, history, &mut opened.store) {
+            Err(StorageError::Damaged(what)) => {
+                tracing::warn!("{what} is missing or damaged in the archive")
+            }
+            outcome => return outcome.map(|()| true),
+        }
+    }
+    Ok(false)
+}
+
+fn fetch_snapshot(
+    archive: &dyn Archive,
+    RestorePoint { snapshot, gaps }: RestorePoint,
+    history: &dyn History,
+    store: &mut Store,
+) -> Result<(), StorageError> {
+    let sequence = snapshot.header.sequence;
+    let lost = || StorageError::Damaged(format!("a part of the snapshot of ledger {sequence}"));
+    let part = |hash| get_part(archive, sequence, hash)?.ok_or_else(lost);
+    let manifest: Manifest = borsh::from_slice(&part(snapshot.manifest)?).map_err(|_| lost())?;
+    let mut contents = Vec::new();
+    for hash in &manifest.pieces {
+        contents.extend(part(*hash)?);
+    }
+    let state = borsh::from_slice::<State>(&contents).ok();
+    let state = state
+        .filter(|it| it.network() == history.genesis().hash())
+        .ok_or_else(lost)?;
+    for index in store.begin_snapshot(&state, &manifest)? {
+        store.keep_snapshot_chunk(index, &part(manifest.chunks[index as usize].hash)?)?;
+    }
+    // Whoever comes from an old trust map needs these, also while the archive is down.
+    for (header, _) in state.map_changes().iter() {
+        store.append_seals(header.sequence, &history.seals(header.sequence)?)?;
+    }
+    store.commit_staging(&contents, &manifest, Some(gaps))
 }
 
 struct Candidate {

@@ -35,16 +35,19 @@ impl Scrub {
         let (mut bytes, tip) = (0, shared.tip());
         for _ in 0..shared.options.checkpoint_ledgers.min(tip) {
             // Backward, because history grows faster than this reads, and a pass toward the tip would never end.
-            let skipped = shared
+            let gap = shared
                 .gaps
                 .lock()
                 .containing(self.ledger)
-                .map(|gap| gap.first);
+                .map(|it| it.first);
+            let skipped = gap.or(shared.pruned_volume(self.ledger).map(|it| it.first));
             self.ledger = match skipped.unwrap_or(self.ledger) {
                 0 | 1 => tip,
                 ledger => ledger - 1,
             };
-            if shared.catalog.bundle_of(self.ledger).is_none() {
+            if shared.catalog.bundle_of(self.ledger).is_none()
+                && shared.pruned_volume(self.ledger).is_none()
+            {
                 let ledger = shared.ledger(self.ledger)?;
                 bytes += ledger
                     .iter()

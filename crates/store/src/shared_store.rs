@@ -12,14 +12,14 @@ use trellis_ledger::snapshot::{Part, Schedule, Snapshot};
 use trellis_ledger::{Genesis, Header, Ledger, MapChanges, Output, Seal, State};
 use trellis_replica::{History, StorageError};
 
-use crate::archive::{BundleCache, Entry, unreachable};
+use crate::archive::{Archive, BundleCache, Entry, Volume, VolumeCache, unreachable};
 use crate::catalog::Catalog;
 use crate::damage::Damage;
 use crate::disk::Files;
 use crate::gaps::Gaps;
 use crate::log::{Index, LedgerEntry, Place, Reader};
 use crate::outputs::Layout;
-use crate::pruning::{Horizons, KeptSeals};
+use crate::pruning::{Horizons, KeptSeals, Room};
 use crate::snapshots::HeldSnapshots;
 use crate::task_queue::{Task, TaskQueue};
 use crate::{Name, Options, outputs};
@@ -31,7 +31,8 @@ pub(crate) struct SharedStore {
     pub reader: Reader,
     pub index: Index,
     pub catalog: Catalog,
-    bundles: BundleCache,
+    pub bundles: BundleCache,
+    pub volumes: VolumeCache,
     pub horizons: Horizons,
     pub kept_seals: KeptSeals,
     pub damage: Mutex<Damage>,
@@ -40,6 +41,7 @@ pub(crate) struct SharedStore {
     pub queue: TaskQueue,
     pub readers: outputs::Readers,
     pub layout: Layout,
+    pub room: Room,
     first_header: Header,
     tip: AtomicU64,
     /// The last durable ledger that was applied, and the changes of the trust map up to it.
@@ -62,11 +64,12 @@ impl SharedStore {
             reader: Reader {
                 files: files.clone(),
             },
-            catalog: Catalog::open(&files, options.archive.is_some())?,
+            catalog: Catalog::open(&files, options.volume_ledgers)?,
             bundles: BundleCache::default(),
+            volumes: VolumeCache::default(),
             horizons: Horizons::default(),
             kept_seals: KeptSeals::load(&files)?,
-            index: Index::open(&files)?,
+            index: Index::new(&files, options.volume_ledgers),
             first_header: State::at_genesis(&genesis).tip().clone(),
             output_count: AtomicU64::new(genesis.output_count),
             readers: outputs::Readers::new(files.clone(), genesis.clone(), layout),
@@ -74,6 +77,7 @@ impl SharedStore {
             layout,
             files,
             options,
+            room: Room::default(),
             damage: Mutex::default(),
             gaps: Mutex::default(),
             snapshots: HeldSnapshots::default(),
@@ -101,6 +105,11 @@ impl SharedStore {
         self.output_count.store(count, Ordering::Release);
     }
 
+    pub fn count_unspent(&self, state: &State) {
+        let made = self.genesis.output_count..state.tip().output_count;
+        (self.room.unspent_outputs).store(state.spent().count_unspent(made), Ordering::Relaxed);
+    }
+
     pub fn set_last_found(&self, sequence: u64) {
         self.last_found.store(sequence, Ordering::Release);
     }
@@ -116,18 +125,25 @@ impl SharedStore {
         }
     }
 
+    fn archive_for(&self, object: &str) -> Result<&dyn Archive, StorageError> {
+        let archive = self.options.archive.as_deref();
+        archive.ok_or_else(|| unreachable(object, "no archive is configured"))
+    }
+
     /// A bundle that the archive has lost is forgotten. Its ledgers are then fetched from peers, and archived again.
     fn read_archived<T>(
         &self,
         header: &Header,
         look: impl FnOnce(&Entry) -> T,
     ) -> Result<Option<T>, StorageError> {
+        if let Some(volume) = self.pruned_volume(header.sequence) {
+            let archive = self.archive_for(&volume.name())?;
+            return (self.bundles).find(archive, header.sequence, header.hash(), look);
+        }
         let Some(id) = self.catalog.bundle_of(header.sequence) else {
             return Ok(None);
         };
-        let archive = self.options.archive.as_deref();
-        let archive = archive.ok_or_else(|| unreachable(&id.name(), "no archive is configured"))?;
-        let bundle = self.bundles.get(archive, id)?;
+        let bundle = self.bundles.get(self.archive_for(&id.name())?, id)?;
         let entry = bundle
             .as_ref()
             .and_then(|bundle| bundle.entry(header.sequence));
@@ -143,10 +159,16 @@ impl SharedStore {
 
     /// The ledger, if the log or the archive holds all of it, whether or not it should.
     pub fn find_ledger(&self, sequence: u64) -> Result<Option<Ledger>, StorageError> {
-        self.index
-            .ledgers
-            .get(sequence)?
-            .map_or(Ok(None), |entry| self.read_ledger(&entry))
+        if let Some(entry) = self.index.ledgers.get(sequence)? {
+            return self.read_ledger(&entry);
+        }
+        let header = self.pruned_volume(sequence).map(|_| self.header(sequence));
+        let read = |header| self.read_archived(&header, |archived| archived.ledger.clone());
+        header.transpose()?.flatten().map_or(Ok(None), read)
+    }
+
+    pub fn pruned_volume(&self, sequence: u64) -> Option<Volume> {
+        self.gaps.lock().pruned_with(sequence).cloned()
     }
 
     fn last_seals(&self, sequence: u64) -> Result<Option<Place>, StorageError> {
@@ -161,20 +183,21 @@ impl SharedStore {
         self.gaps.lock().containing(sequence).is_some()
     }
 
-    /// Of a gap's headers, a snapshot brought its own and those that changed the trust map.
-    fn skipped_header(&self, sequence: u64) -> Option<Header> {
-        let own = self.gaps.lock().containing(sequence)?.snapshot.clone();
+    /// Of the headers in a gap or a pruned volume, the folder has the `last`, and those that changed the trust map.
+    fn kept_header(&self, last: &Header, sequence: u64) -> Option<Header> {
         let changes = self.map_changes.lock().1.clone();
-        let mut known = changes.iter().map(|(header, _)| header).chain([&own]);
+        let mut known = changes.iter().map(|(header, _)| header).chain([last]);
         known.find(|header| header.sequence == sequence).cloned()
     }
 
+    /// A ledger of a pruned volume has one only until its file is removed, or if it was fetched from a peer since.
     fn entry(&self, sequence: u64) -> Result<Option<LedgerEntry>, StorageError> {
         if sequence == 0 || sequence > self.tip() || self.is_in_gap(sequence) {
             return Ok(None);
         }
         let entry = self.index.ledgers.get(sequence)?;
-        if entry.is_none() && self.damage.lock().note_ledger(sequence) {
+        let is_lost = entry.is_none() && self.pruned_volume(sequence).is_none();
+        if is_lost && self.damage.lock().note_ledger(sequence) {
             self.queue.add(Task::Reindex);
         }
         Ok(entry)
@@ -213,18 +236,39 @@ impl History for SharedStore {
     }
 
     fn header(&self, sequence: u64) -> Result<Option<Header>, StorageError> {
-        match sequence {
-            0 => Ok(Some(self.first_header.clone())),
-            _ if self.is_in_gap(sequence) => Ok(self.skipped_header(sequence)),
-            _ => Ok(self.entry(sequence)?.map(|entry| entry.header)),
+        let at_hand = self.header_at_hand(sequence)?;
+        let (None, Some(volume)) = (&at_hand, self.pruned_volume(sequence)) else {
+            return Ok(at_hand);
+        };
+        let headers = (self.volumes).get(self.archive_for(&volume.name())?, &volume)?;
+        Ok(headers.map(|headers| headers[(sequence - volume.first) as usize].clone()))
+    }
+
+    fn header_at_hand(&self, sequence: u64) -> Result<Option<Header>, StorageError> {
+        if sequence == 0 {
+            return Ok(Some(self.first_header.clone()));
         }
+        let gap = self.gaps.lock().containing(sequence).cloned();
+        if let Some(gap) = gap {
+            return Ok(self.kept_header(&gap.snapshot, sequence));
+        }
+        if let Some(entry) = self.entry(sequence)? {
+            return Ok(Some(entry.header));
+        }
+        Ok(self.pruned_volume(sequence).and_then(|volume| {
+            let kept = self.kept_header(&volume.last, sequence);
+            kept.or_else(|| self.volumes.header_at_hand(&volume, sequence))
+        }))
     }
 
     fn ledger(&self, sequence: u64) -> Result<Option<Ledger>, StorageError> {
-        let Some(entry) = self.entry(sequence)? else {
-            return Ok(None);
+        let ledger = match self.entry(sequence)? {
+            Some(entry) => self.read_ledger(&entry)?,
+            None if self.pruned_volume(sequence).is_some() && self.header(sequence)?.is_some() => {
+                self.find_ledger(sequence)?
+            }
+            None => return Ok(None),
         };
-        let ledger = self.read_ledger(&entry)?;
         if ledger.is_none() && self.damage.lock().note_ledger(sequence) {
             self.queue.add(Task::Survey(sequence));
         }
@@ -242,13 +286,19 @@ impl History for SharedStore {
 
     fn seals(&self, sequence: u64) -> Result<Vec<Seal>, StorageError> {
         let at_hand = self.seals_at_hand(sequence)?;
-        let may_be_pruned =
-            self.catalog.bundle_of(sequence).is_some() && self.kept_seals.on(sequence).is_empty();
-        if may_be_pruned
-            && let Some(entry) = self.entry(sequence)?
-            && self.reader.segment(entry.place.start.segment)?.is_none()
+        let is_pruned = match self.pruned_volume(sequence) {
+            Some(_) => true,
+            None if self.catalog.bundle_of(sequence).is_none() => false,
+            None => match self.entry(sequence)? {
+                Some(entry) => self.reader.segment(entry.place.start.segment)?.is_none(),
+                None => false,
+            },
+        };
+        if is_pruned
+            && self.kept_seals.on(sequence).is_empty()
+            && let Some(header) = self.header(sequence)?
         {
-            let archived = self.read_archived(&entry.header, |archived| archived.seals.clone())?;
+            let archived = self.read_archived(&header, |archived| archived.seals.clone())?;
             return Ok(merged(archived.unwrap_or_default(), at_hand));
         }
         Ok(at_hand)

@@ -24,9 +24,9 @@ pub use ledger::{
 };
 pub use margins::{FirmMargin, Margin, Margins};
 pub use node::{
-    Activity, AssetInfo, CatchUpStatus, Counters, EvidenceInfo, EvidenceKind, EvidenceList,
-    IndexStatus, Keys, LedgerRange, Minute, Network, NodeStatus, RulebookReply, SlotStatus,
-    SnapshotProgress, Stage, Wait, WrongClock,
+    Activity, AssetInfo, CatchUpStatus, Counters, DiskStatus, EvidenceInfo, EvidenceKind,
+    EvidenceList, IndexStatus, Keys, LedgerRange, Minute, Network, NodeStatus, RulebookReply,
+    SlotStatus, SnapshotProgress, Stage, Wait, WrongClock,
 };
 pub use text::{Address, Amount};
 pub use trust::{

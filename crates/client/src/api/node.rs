@@ -126,6 +126,8 @@ pub struct NodeStatus {
     pub counters: Counters,
     /// Missing if it keeps no indexes.
     pub index: Option<IndexStatus>,
+    /// Missing if its data folder has no budget.
+    pub disk: Option<DiskStatus>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -218,6 +220,17 @@ pub struct IndexStatus {
     pub indexed: u64,
     /// Whether it answers questions about addresses.
     pub serving: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DiskStatus {
+    /// The size of the data folder, indexes included.
+    pub folder_bytes: u64,
+    pub budget_bytes: u64,
+    /// What no pruning can free: the room for the unspent outputs, the genesis and the indexes. Without an archive, all of it.
+    pub needed_bytes: u64,
+    /// Whether that is over three quarters of the budget, which should then be raised.
+    pub is_tight: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

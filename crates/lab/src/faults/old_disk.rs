@@ -60,7 +60,7 @@ fn mirror_entry(from: &Path, to: &Path, since: SystemTime) -> io::Result<()> {
     if metadata.nlink() > 1 {
         fs::hard_link(from, to)
     } else {
-        trellis_store::copy_sparse(from, to)
+        fs::copy(from, to).map(drop)
     }
 }
 

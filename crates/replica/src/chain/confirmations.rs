@@ -120,7 +120,7 @@ impl RecentConfirmations {
             let latest_ms = (self.pages.back()).map_or(state.tip().close_time_ms, |later| {
                 later.close_time_ms.saturating_sub(1)
             });
-            let header = history.header(sequence)?;
+            let header = history.header_at_hand(sequence)?;
             let close_time_ms = header.map_or(latest_ms, |header| header.close_time_ms);
             self.complete_after_ms = Some(close_time_ms);
             if self.is_stale(close_time_ms, charter) {

@@ -199,7 +199,7 @@ impl Chain {
             .chain([self.state.tip()]);
         match in_memory.find(|header| header.sequence == sequence) {
             Some(header) => Ok(Some(header.clone())),
-            None => self.history.header(sequence),
+            None => self.history.header_at_hand(sequence),
         }
     }
 

@@ -37,7 +37,7 @@ impl MapChanges {
             .rev()
             .take(view.windows(GATHERING_WINDOWS) as usize)
         {
-            let Ok(Some(parent)) = history.header(sequence - 1) else {
+            let Ok(Some(parent)) = history.header_at_hand(sequence - 1) else {
                 break;
             };
             if std::mem::replace(&mut map, parent.trust_map) != parent.trust_map {

@@ -11,7 +11,7 @@ use trellis_replica::StorageError;
 use super::{Archive, get, list, put_and_verify};
 
 /// The first byte of each of these objects. It changes whenever their layout does.
-const FORMAT: u8 = 1;
+pub(super) const FORMAT: u8 = 1;
 /// A bundle stays within one folder of this many ledgers, so that a short listing finds it.
 pub(crate) const FOLDER_LEDGERS: u64 = 65_536;
 const LEDGERS: &str = "ledgers";
@@ -125,7 +125,7 @@ impl Bundle {
     }
 }
 
-fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Option<T> {
+pub(super) fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Option<T> {
     borsh::from_slice(bytes.strip_prefix(&[FORMAT])?).ok()
 }
 
@@ -149,6 +149,28 @@ impl BundleCache {
             cached.truncate(CACHED_BUNDLES);
         }
         Ok(bundle)
+    }
+
+    /// Shows `look` the ledger whose header has this hash, from whichever bundle has it.
+    pub fn find<T>(
+        &self,
+        archive: &dyn Archive,
+        sequence: u64,
+        hash: Hash,
+        look: impl FnOnce(&Entry) -> T,
+    ) -> Result<Option<T>, StorageError> {
+        let has_it = |bundle: &Arc<Bundle>| {
+            (bundle.entry(sequence)).is_some_and(|it| it.ledger.header.hash() == hash)
+        };
+        let mut found = self.0.lock().iter().find(|it| has_it(it)).cloned();
+        if found.is_none() {
+            let mut listed = BundleId::list_near(archive, sequence)?;
+            listed.retain(|id| id.contains(sequence));
+            while let Some(id) = listed.pop().filter(|_| found.is_none()) {
+                found = self.get(archive, id)?.filter(has_it);
+            }
+        }
+        Ok(found.and_then(|bundle| bundle.entry(sequence).map(look)))
     }
 }
 

@@ -5,6 +5,7 @@
 
 mod bundle;
 mod history;
+mod volume;
 
 use std::io;
 
@@ -13,6 +14,7 @@ use trellis_replica::StorageError;
 pub use bundle::Unfinished;
 pub(crate) use bundle::{Bundle, BundleCache, BundleId, Entry, FOLDER_LEDGERS, SealsId};
 pub use history::ArchivedHistory;
+pub(crate) use volume::{Volume, VolumeCache};
 
 pub(crate) const README: &str = "README.txt";
 pub(crate) const README_TEXT: &str = include_str!("README.txt");

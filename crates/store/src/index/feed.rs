@@ -15,6 +15,7 @@ use trellis_replica::History;
 use super::entries::Draft;
 use super::founders::Founders;
 use super::holdings::HoldingsCache;
+use super::seed::seed;
 use super::tables::Tables;
 use super::{IndexError, Reader};
 
@@ -172,7 +173,7 @@ impl<R: Fn(Option<u64>)> Feed<R> {
         loop {
             // The last run may have ended while it was folding.
             fs::remove_dir_all(&self.folded).ok();
-            let opened = Tables::open(&self.folder, &*self.shared.history)?;
+            let opened = self.open(&self.folder)?;
             *self.shared.tables.write() = Some(opened);
             let ending =
                 (self.shared.tables.read().as_ref()).map(|tables| self.follow_and_fold(tables));
@@ -189,10 +190,21 @@ impl<R: Fn(Option<u64>)> Feed<R> {
         }
     }
 
+    fn open(&self, folder: &Path) -> Result<Tables, IndexError> {
+        Tables::open(folder, &*self.shared.history, self.budget_bytes)
+    }
+
     fn follow_and_fold(&self, tables: &Tables) -> Result<Ending, IndexError> {
+        if let Some(sequence) = self.snapshot_to_start_from(tables)? {
+            tracing::info!(sequence, "starting the indexes from a snapshot");
+            let (history, is_wanted) =
+                (&*self.shared.history, || self.shared.goal.lock().is_some());
+            seed(&self.open(&self.folded)?, history, sequence, is_wanted)?;
+            return Ok(Ending::Folded);
+        }
         // What owners hold is never forgotten. If that alone fills the budget, folding must not go on without a break.
         let least = if tables.forgotten > 0 {
-            tables.bytes() * 3 / 2
+            tables.bytes() * 5 / 4
         } else {
             0
         };
@@ -202,8 +214,11 @@ impl<R: Fn(Option<u64>)> Feed<R> {
         if !self.follow(tables, || tables.bytes() > limit)? {
             return Ok(Ending::Stopped);
         }
-        let (folded, history, is_wanted) =
-            (&self.folded, &*self.shared.history, AtomicBool::new(true));
+        let (folded, history, is_wanted) = (
+            self.open(&self.folded)?,
+            &*self.shared.history,
+            AtomicBool::new(true),
+        );
         thread::scope(|scope| {
             let folding = scope
                 .spawn(|| tables.fold_into(folded, history, || is_wanted.load(Ordering::Relaxed)));
@@ -216,6 +231,18 @@ impl<R: Fn(Option<u64>)> Feed<R> {
             tracing::info!("the indexes were over their budget, and forgot their older half");
             outcome.map(|()| Ending::Folded)
         })
+    }
+
+    /// New indexes that may forget do not wait for ledgers that the node has skipped, or read them all from the archive.
+    fn snapshot_to_start_from(&self, tables: &Tables) -> Result<Option<u64>, IndexError> {
+        let history = &self.shared.history;
+        if self.budget_bytes.is_none()
+            || tables.indexed() > 0
+            || history.header_at_hand(1)?.is_some()
+        {
+            return Ok(None);
+        }
+        Ok(history.snapshots().first().map(|it| it.header.sequence))
     }
 
     /// Until `is_done`, which it asks after each ledger. Returns false if the index is dropped first.

@@ -76,30 +76,46 @@ impl<W: FnMut(&[u8], &[u8]) -> Result<(), IndexError>> Fold<W> {
         Ok(())
     }
 
-    /// Each entry's key ends just above its last number. So they are in order, and before the owner's later entries.
     fn write_owner(&mut self) -> Result<(), IndexError> {
         let Some(mut owner) = self.owner.take() else {
             return Ok(());
         };
-        let key = |last: u64| {
-            owner_key(
-                &owner.tag,
-                When {
-                    end: last + 1,
-                    ledger: 0,
-                },
-            )
-        };
         owner.spent_first_outputs.sort_unstable();
         owner.spent_first_outputs.dedup();
-        for inputs in owner.spent_first_outputs.chunks(FOLDED_ENTRY_NUMBERS) {
-            (self.write)(&key(inputs[inputs.len() - 1]), &entries::of_inputs(inputs))?;
-        }
-        let outputs: Vec<OwnedOutput> = owner.holdings.from(0).collect();
-        for outputs in outputs.chunks(FOLDED_ENTRY_NUMBERS) {
-            let last = outputs[outputs.len() - 1].number;
-            (self.write)(&key(last), &entries::of_outputs(outputs, last + 1))?;
-        }
-        Ok(())
+        let held: Vec<OwnedOutput> = owner.holdings.from(0).collect();
+        write_folded(
+            &owner.tag,
+            &owner.spent_first_outputs,
+            &held,
+            &mut self.write,
+        )
     }
+}
+
+/// Writes the folded entries for some of an owner's spent first outputs, and some that it holds. Both lists rise.
+///
+/// Each entry's key ends just above its last number. So they are in order, and before the owner's later entries.
+pub(super) fn write_folded(
+    owner: &Tag,
+    spent_first_outputs: &[u64],
+    held: &[OwnedOutput],
+    mut write: impl FnMut(&[u8], &[u8]) -> Result<(), IndexError>,
+) -> Result<(), IndexError> {
+    let key = |last: u64| {
+        owner_key(
+            owner,
+            When {
+                end: last + 1,
+                ledger: 0,
+            },
+        )
+    };
+    for inputs in spent_first_outputs.chunks(FOLDED_ENTRY_NUMBERS) {
+        write(&key(inputs[inputs.len() - 1]), &entries::of_inputs(inputs))?;
+    }
+    for outputs in held.chunks(FOLDED_ENTRY_NUMBERS) {
+        let last = outputs[outputs.len() - 1].number;
+        write(&key(last), &entries::of_outputs(outputs, last + 1))?;
+    }
+    Ok(())
 }

@@ -9,6 +9,7 @@ use super::entries::{OwnedOutput, Posting};
 use super::keys::{Tag, When};
 use super::reader::BEGINNING;
 use super::{Holdings, IndexError, Reader};
+use crate::search::first_reached;
 
 /// Each input on a page costs a search, so a page ends early once it has this many.
 const FULL_PAGE_INPUTS: usize = 4_096;
@@ -182,18 +183,12 @@ impl Reader<'_> {
         }))
     }
 
-    /// The first ledger that closed at `time_ms` or later, or else the one that is yet to close.
+    /// The first ledger that closed at `time_ms` or later, or else the one that is yet to close. The last that is
+    /// forgotten stands for all before it.
     fn first_closed_from(&self, time_ms: u64) -> Result<u64, IndexError> {
-        let (mut low, mut high) = (0, self.as_of.ledger + 1);
-        while low < high {
-            let middle = low.midpoint(high);
-            if self.header(middle)?.close_time_ms < time_ms {
-                low = middle + 1
-            } else {
-                high = middle
-            }
-        }
-        Ok(low)
+        first_reached(self.tables.forgotten..self.as_of.ledger + 1, |ledger| {
+            Ok(self.header(ledger)?.close_time_ms >= time_ms)
+        })
     }
 
     /// Those of the outputs `numbers` that were ever the owner's, spent or not, and where each came from.

@@ -8,7 +8,8 @@
 //! in order ([`holdings`]). So every read can be exact for the ledger that its caller names, however far the feed has
 //! gone since. The first outputs, of which there may be tens of millions, have a file of their own ([`founders`]).
 //!
-//! Only indexes with a budget ever forget, by being written anew without their older half ([`fold`]).
+//! Only indexes with a budget ever forget, by being written anew without their older half ([`fold`]). Those may also
+//! start from a snapshot ([`seed`]).
 
 mod entries;
 mod feed;
@@ -18,6 +19,7 @@ mod history;
 mod holdings;
 mod keys;
 mod reader;
+mod seed;
 mod tables;
 #[cfg(test)]
 mod tests;

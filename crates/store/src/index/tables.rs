@@ -27,6 +27,9 @@ const NEW_TABLES: u8 = 64;
 /// An open iterator keeps on the disk every table that is merged meanwhile, so a fold opens a new one this often.
 const FOLD_ENTRIES_AT_ONCE: usize = if cfg!(test) { 100 } else { 1 << 16 };
 
+/// Takes a key and its value.
+type WriteEntry<'a> = dyn FnMut(&[u8], &[u8]) -> Result<(), IndexError> + 'a;
+
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Marker {
     format: u32,
@@ -49,12 +52,16 @@ pub(super) struct Tables {
 }
 
 impl Tables {
-    pub fn open(folder: &Path, history: &dyn History) -> Result<Tables, IndexError> {
+    pub fn open(
+        folder: &Path,
+        history: &dyn History,
+        budget_bytes: Option<u64>,
+    ) -> Result<Tables, IndexError> {
         let builder = Database::builder(folder)
             .cache_size(CACHE_BYTES)
             .max_cached_files(Some(MAX_OPEN_FILES));
         let database = builder.worker_threads(1).open()?;
-        let entries = database.keyspace("entries", options)?;
+        let entries = database.keyspace("entries", || options(budget_bytes))?;
         let (salt, indexed) = match entries.get(MARKER)? {
             None => (Salt(rand::random()), 0),
             Some(bytes) => {
@@ -87,36 +94,56 @@ impl Tables {
     pub fn append(&self, draft: Draft, last: &Header) -> Result<(), IndexError> {
         // An idle network writes now and then all the same, so that a restart has few ledgers to look through again.
         if draft.payments() > 0 || last.sequence / 1024 > self.indexed() / 1024 {
-            let mut table = self.entries.start_ingestion()?;
-            draft.write(|key, value| table.write(key, value))?;
-            let marker = Marker {
-                format: FORMAT,
-                salt: self.salt,
-                sequence: last.sequence,
-                header: last.hash(),
-            };
-            table.write(MARKER, encode(&marker))?;
-            table.finish()?;
+            self.add_table(|write| {
+                draft.write(&mut *write)?;
+                write(MARKER, &self.marker_at(last))
+            })?;
         }
         self.indexed.store(last.sequence, Ordering::Release);
         Ok(())
+    }
+
+    /// `fill` writes the entries by rising key.
+    pub fn add_table(
+        &self,
+        fill: impl FnOnce(&mut WriteEntry) -> Result<(), IndexError>,
+    ) -> Result<(), IndexError> {
+        let mut table = self.entries.start_ingestion()?;
+        fill(&mut |key, value| Ok(table.write(key, value)?))?;
+        Ok(table.finish()?)
+    }
+
+    fn marker_at(&self, last: &Header) -> Vec<u8> {
+        encode(&Marker {
+            format: FORMAT,
+            salt: self.salt,
+            sequence: last.sequence,
+            header: last.hash(),
+        })
+    }
+
+    /// Says, to whoever opens the tables next, that they have only what the ledgers up to `last` left each owner.
+    pub fn mark_as_folded_at(&self, last: &Header) -> Result<(), IndexError> {
+        self.add_table(|write| {
+            write(MARKER, &self.marker_at(last))?;
+            write(FORGOTTEN, &encode(&last.sequence))
+        })
     }
 
     pub fn bytes(&self) -> u64 {
         self.entries.disk_space()
     }
 
-    /// Writes a copy of these tables to an empty `folder`, without the older half of the ledgers that they know.
+    /// Writes a copy of these tables to the empty tables `copy`, without the older half of the ledgers that they know.
     pub fn fold_into(
         &self,
-        folder: &Path,
+        copy: Tables,
         history: &dyn History,
         keep_going: impl Fn() -> bool,
     ) -> Result<(), IndexError> {
         let marker = self.entries.get(MARKER)?.ok_or(IndexError::Behind)?;
         let last = Marker::try_from_slice(&marker)?.sequence;
         let up_to = self.forgotten.midpoint(last);
-        let copy = Tables::open(folder, history)?;
         let mut table = copy.entries.start_ingestion()?;
         let write = |key: &[u8], value: &[u8]| Ok(table.write(key, value)?);
         let mut fold = Fold::new(up_to + 1..last + 1, history.genesis().output_count, write);
@@ -172,12 +199,16 @@ impl Tables {
 }
 
 /// Keys are random, so nothing compresses; and reads are few beside writes, so filters cost more than they save.
-fn options() -> KeyspaceCreateOptions {
+fn options(budget_bytes: Option<u64>) -> KeyspaceCreateOptions {
+    // Each merge of new tables rewrites the whole first level, which is as large as `NEW_TABLES` merged tables, and the
+    // old copy stays until the next merge has ended. So that level may have only a sixteenth of a budget.
+    let table_bytes = budget_bytes.unwrap_or(u64::MAX) / 16 / u64::from(NEW_TABLES);
+    let merging = fjall::compaction::Leveled::default()
+        .with_l0_threshold(NEW_TABLES)
+        .with_table_target_size(table_bytes.clamp(1 << 20, 64 << 20));
     KeyspaceCreateOptions::default()
         .filter_policy(FilterPolicy::disabled())
         .data_block_compression_policy(CompressionPolicy::disabled())
         .data_block_size_policy(BlockSizePolicy::all(16 << 10))
-        .compaction_strategy(Arc::new(
-            fjall::compaction::Leveled::default().with_l0_threshold(NEW_TABLES),
-        ))
+        .compaction_strategy(Arc::new(merging))
 }

@@ -12,7 +12,7 @@ mod writer;
 use borsh::{BorshDeserialize, BorshSerialize};
 use trellis_ledger::{Header, Proposal, Results, Seal};
 
-pub(crate) use index::{Index, Table};
+pub(crate) use index::Index;
 pub(crate) use reader::Reader;
 pub(crate) use scan::{Found, ledgers_using, scan};
 pub(crate) use writer::Writer;

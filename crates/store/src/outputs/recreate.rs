@@ -3,6 +3,8 @@
 use trellis_ledger::{Ledger, OUTPUT_BYTES, Output};
 use trellis_replica::{History, StorageError};
 
+use crate::search::first_reached;
+
 /// All the outputs of one ledger.
 pub(crate) struct Recreated {
     pub first: u64,
@@ -59,14 +61,15 @@ pub(crate) fn recreate(
             }
         }
     }
-    while low < high {
-        let middle = low.midpoint(high);
-        match history.header(middle)? {
-            Some(header) if header.output_count > number => high = middle,
-            Some(_) => low = middle + 1,
-            None => return Ok(Err(Lacking { ledger: middle })),
-        }
-    }
+    let has_made_it = |ledger| match history.header(ledger) {
+        Ok(Some(header)) => Ok(header.output_count > number),
+        Ok(None) => Err(Ok(Lacking { ledger })),
+        Err(error) => Err(Err(error)),
+    };
+    let low = match first_reached(low..high, has_made_it) {
+        Ok(found) => found,
+        Err(lacking) => return lacking.map(Err),
+    };
     let Some(ledger) = history.ledger(low)? else {
         return Ok(Err(Lacking { ledger: low }));
     };

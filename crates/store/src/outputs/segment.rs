@@ -12,7 +12,7 @@ use crate::Name;
 use crate::disk::{Files, Handle};
 use crate::span::Span;
 
-const ENTRY_BYTES: usize = 4 + RECORD_BYTES;
+pub(crate) const ENTRY_BYTES: usize = 4 + RECORD_BYTES;
 const BLOCK_ENTRIES: usize = 32;
 const BLOCK_BYTES: usize = BLOCK_ENTRIES * ENTRY_BYTES;
 

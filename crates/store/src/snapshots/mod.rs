@@ -6,5 +6,5 @@
 mod held;
 mod staging;
 
-pub(crate) use held::{HeldSnapshots, SnapshotFile};
+pub(crate) use held::{HeldSnapshot, HeldSnapshots, SnapshotFile};
 pub(crate) use staging::{Staging, discard_staged, move_staged_into_place, staged_sequence};

@@ -272,7 +272,7 @@ impl Storage for Store {
         self.journal = Some(VoteJournal::create(
             &self.shared.files,
             self.shared.options.journal_bytes,
-            self.shared.options.owner,
+            self.shared.options.key.public(),
             journal,
         )?);
         Ok(())
@@ -329,7 +329,7 @@ impl Storage for Store {
         contents: Vec<u8>,
         manifest: Manifest,
     ) -> Result<(), StorageError> {
-        self.commit_staging(&contents, &manifest)
+        self.commit_staging(&contents, &manifest, None)
     }
 }
 

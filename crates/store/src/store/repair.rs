@@ -96,7 +96,8 @@ impl Store {
             |marker: &Name| matches!(marker, Name::WantedLedger(at) if self.shared.is_in_gap(*at));
         let first = if gap.last >= from {
             gap.first.max(from)
-        } else if is_read_at_start(&*self.shared, gap.last + 1)?
+        } else if self.shared.pruned_volume(gap.last + 1).is_none()
+            && is_read_at_start(&*self.shared, gap.last + 1)?
             || self.wanted.iter().any(is_wanted)
         {
             gap.first
@@ -115,9 +116,12 @@ impl Store {
         if sequence == self.tip.sequence {
             return Ok(Some(self.tip.hash()));
         }
-        match self.shared.header(sequence)? {
+        match self.shared.header_at_hand(sequence)? {
             Some(header) => Ok(Some(header.hash())),
-            None => Ok(self.shared.header(sequence + 1)?.map(|next| next.parent)),
+            None => Ok(self
+                .shared
+                .header_at_hand(sequence + 1)?
+                .map(|next| next.parent)),
         }
     }
 }

@@ -11,6 +11,7 @@ use trellis_ledger::{Ledger, State};
 use trellis_replica::{History, Storage, StorageError};
 
 use crate::checkpoint::Checkpoint;
+use crate::gaps::Gaps;
 use crate::snapshots::{SnapshotFile, Staging, discard_staged, move_staged_into_place};
 use crate::{Name, Store};
 
@@ -50,18 +51,20 @@ impl Store {
         Ok(())
     }
 
-    pub(super) fn commit_staging(
+    /// `gaps` say what is known of the ledgers up to the snapshot's. Without them, those after the tip become one gap.
+    pub(crate) fn commit_staging(
         &mut self,
         contents: &[u8],
         manifest: &Manifest,
+        gaps: Option<Gaps>,
     ) -> Result<(), StorageError> {
         if !self.staging.take().is_some_and(|it| it.is_complete()) {
             return Err(StorageError::Failed("a snapshot lacks some outputs".into()));
         }
         self.sync_log()?;
         self.shared.files.sync_names()?;
-        // These are the bytes of a `SnapshotFile`.
-        let file = (Encoded(contents), manifest);
+        // The first two are the bytes of a `SnapshotFile`.
+        let file = (Encoded(contents), manifest, gaps);
         self.shared.files.save(Name::FetchedSnapshot, &file)
     }
 
@@ -72,10 +75,10 @@ impl Store {
         if files.open(Name::FetchedSnapshot)?.is_none() {
             return Ok(false);
         }
-        let file: Option<SnapshotFile> = files.load(Name::FetchedSnapshot)?;
-        let ahead = file.filter(|file| file.state.tip().sequence > self.tip.sequence);
+        let file: Option<(SnapshotFile, Option<Gaps>)> = files.load(Name::FetchedSnapshot)?;
+        let ahead = file.filter(|(file, _)| file.state.tip().sequence > self.tip.sequence);
         let is_ahead = ahead.is_some();
-        if let Some(file) = ahead {
+        if let Some((file, gaps)) = ahead {
             let header = file.state.tip();
             tracing::info!(
                 from = self.tip.sequence,
@@ -88,8 +91,11 @@ impl Store {
             }
             move_staged_into_place(files, shared.layout, header)?;
             files.save(Name::Snapshot(header.sequence), &file)?;
-            let mut gaps = shared.gaps.lock().clone();
-            gaps.add(self.tip.sequence, header);
+            let gaps = gaps.unwrap_or_else(|| {
+                let mut gaps = shared.gaps.lock().clone();
+                gaps.add(self.tip.sequence, header);
+                gaps
+            });
             let checkpoint = Checkpoint {
                 tail: self.log.end(),
                 gaps,
@@ -114,7 +120,7 @@ impl Store {
         let Some(oldest) = ledgers.last().map(|ledger| &ledger.header) else {
             return Ok(());
         };
-        match self.shared.header(oldest.sequence - 1)? {
+        match self.shared.header_at_hand(oldest.sequence - 1)? {
             Some(ours) if ours.hash() != oldest.parent => Err(StorageError::Failed(format!(
                 "ledger {} in this folder is not the one that the network went on from; keep the folder, and audit it",
                 ours.sequence

@@ -54,6 +54,7 @@ pub(super) async fn node_status(api: Context) -> Result<Json<NodeStatus>, Failur
         wait: api.confirmation_times.summary(),
         counters: from_replica::counters(status.counters),
         index: api.indexes.status(applied),
+        disk: *api.handle.metrics().disk.lock(),
     }))
 }
 

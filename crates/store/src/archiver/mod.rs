@@ -2,18 +2,25 @@
 //!
 //! This is apart from maintenance, so that an archive that is slow or down holds up no checkpoint.
 
+mod snapshots;
+mod volumes;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use trellis_ledger::{Batch, Seal, encode};
 use trellis_replica::{History, LOOSE_BATCH_WINDOWS, StorageError, is_read_at_start};
 
+use self::snapshots::SnapshotCopier;
+use self::volumes::Volumes;
 use crate::Name;
 use crate::archive::{
-    Archive, Bundle, BundleId, Entry, FOLDER_LEDGERS, GENESIS, README, README_TEXT, SealsId,
-    Unfinished, genesis_chunk_name, get, put_and_verify, unreachable,
+    Archive, Bundle, BundleId, Entry, GENESIS, README, README_TEXT, SealsId, Unfinished, Volume,
+    genesis_chunk_name, get, put_and_verify, unreachable,
 };
+use crate::compaction::needed_bytes;
 use crate::identity::Identity;
 use crate::log::ledgers_using;
 use crate::pruning::Horizon;
@@ -32,6 +39,9 @@ pub struct Archiver {
     identity: Option<Identity>,
     /// The objects of seals that the archive has given back in this run.
     archived_seals: BTreeSet<SealsId>,
+    /// Whether this run has seen that the archive lists the headers of every pruned volume.
+    has_listed_volumes: bool,
+    snapshots: SnapshotCopier,
 }
 
 impl Archiver {
@@ -42,6 +52,8 @@ impl Archiver {
             next_chunk: Some(0),
             identity: None,
             archived_seals: BTreeSet::new(),
+            has_listed_volumes: false,
+            snapshots: SnapshotCopier::default(),
         })
     }
 
@@ -51,14 +63,31 @@ impl Archiver {
         runs.iter().map(|run| run.end() - run.start() + 1).sum()
     }
 
+    /// The room that the outputs and the state need. No pruning frees any of it.
+    pub fn needed_bytes(&self) -> Result<u64, StorageError> {
+        let (files, mut bytes) = (&self.shared.files, needed_bytes(&self.shared));
+        for name in files.list()? {
+            if let Name::Checkpoint(_) | Name::Snapshot(_) = name {
+                bytes += files.open(name)?.map_or(Ok(0), |file| file.size())?;
+            }
+        }
+        Ok(bytes)
+    }
+
     fn unarchived(&self, last: u64) -> Vec<RangeInclusive<u64>> {
-        self.shared
-            .catalog
-            .unarchived(last.min(self.shared.tip()), &self.shared.gaps())
+        let absent = self.shared.gaps.lock().absent();
+        (self.shared.catalog).unarchived(last.min(self.shared.tip()), absent)
+    }
+
+    fn volumes(&self) -> Volumes<'_> {
+        Volumes {
+            shared: &self.shared,
+            archive: &*self.archive,
+        }
     }
 
     /// Fails unless the configured location holds the archive that the catalog is about.
-    fn identify(&mut self) -> Result<(), StorageError> {
+    pub(crate) fn identify(&mut self) -> Result<(), StorageError> {
         let identity = match self.identity.take() {
             Some(identity) => identity,
             None => self.first_identity()?,
@@ -74,8 +103,8 @@ impl Archiver {
     fn first_identity(&self) -> Result<Identity, StorageError> {
         let (files, archive) = (&self.shared.files, &*self.archive);
         let names = files.list()?;
-        let has_pruned =
-            !names.contains(&Name::Log(1)) && names.iter().any(|it| matches!(it, Name::Log(_)));
+        let has_pruned = !self.shared.gaps.lock().pruned().is_empty()
+            || !names.contains(&Name::Log(1)) && names.iter().any(|it| matches!(it, Name::Log(_)));
         if let Some(kept) = Identity::load(files)?
             && (has_pruned || kept.is_of(archive)?)
         {
@@ -86,13 +115,69 @@ impl Archiver {
         if !self.has_genesis()? && has_pruned && names.contains(&Name::ArchiveIdentity) {
             return Err(Identity::mismatch());
         }
-        self.shared.catalog.forget_all()?;
+        let catalog = &self.shared.catalog;
+        (catalog.volumes()?.into_iter()).try_for_each(|volume| catalog.forget_volume(volume))?;
+        files.sync_names()?;
         Identity::create(files, archive)
     }
 
     /// Archives a little more, with no ledger after `last`. Returns whether there was anything.
     pub fn archive_next(&mut self, last: u64) -> Result<bool, StorageError> {
-        Ok(self.archive_ledgers(last)? || self.archive_seals()?)
+        Ok(self.archive_ledgers(last)? || self.archive_seals()? || self.archive_snapshot()?)
+    }
+
+    fn archive_snapshot(&mut self) -> Result<bool, StorageError> {
+        let first_unarchived = self.unarchived(u64::MAX).first().map(|run| *run.start());
+        let last = first_unarchived.map_or(self.shared.tip(), |first| first - 1);
+        let volumes = Volumes {
+            shared: &self.shared,
+            archive: &*self.archive,
+        };
+        let has_copied = self.snapshots.copy_next(&volumes, last)?;
+        // The archive may have been moved away meanwhile, and the part put into its empty place.
+        if has_copied && let Err(error) = self.identify() {
+            self.snapshots = SnapshotCopier::default();
+            return Err(error);
+        }
+        Ok(has_copied)
+    }
+
+    /// Reads the pruned headers that a reader could not wait for, and mends those that the archive has lost. Call it every
+    /// second or so. It leaves the archive alone unless there is something to do.
+    pub fn tend_headers(&mut self) -> Result<(), StorageError> {
+        let mut doubtful = Vec::from_iter(self.shared.volumes.take_wanted());
+        let gaps = self.shared.gaps.lock().clone();
+        if !self.has_listed_volumes && !gaps.pruned().is_empty() {
+            let listed = Volume::list_names(&*self.archive)?;
+            let unlisted = gaps
+                .pruned()
+                .iter()
+                .filter(|it| !listed.contains(&it.name()));
+            doubtful.extend(unlisted.cloned());
+        }
+        for volume in doubtful {
+            if self.shared.pruned_volume(volume.first).as_ref() == Some(&volume)
+                && self.shared.volumes.get(&*self.archive, &volume)?.is_none()
+            {
+                self.mend_headers(&volume)?;
+            }
+        }
+        self.has_listed_volumes = true;
+        Ok(())
+    }
+
+    /// If the archive has lost some of the ledgers too, they become a gap, which peers fill.
+    fn mend_headers(&mut self, volume: &Volume) -> Result<(), StorageError> {
+        self.identify()?;
+        tracing::error!("{} is missing or damaged in the archive", volume.name());
+        let headers = self.volumes().gather_headers(volume)?;
+        // An archive that was away meanwhile has lost nothing.
+        self.identify()?;
+        match headers {
+            Some(headers) => return volume.put(&*self.archive, &headers),
+            None => self.shared.gaps.lock().lose(volume),
+        }
+        Ok(())
     }
 
     fn archive_ledgers(&mut self, last: u64) -> Result<bool, StorageError> {
@@ -102,11 +187,8 @@ impl Archiver {
         }
         // A run that begins with a damaged ledger must wait for its repair, but need not hold up the others.
         for run in self.unarchived(last) {
-            let bundle = match self.find_bundle(*run.start())? {
-                Some(found) => Some(found),
-                None => self.put_bundle(run.clone())?,
-            };
-            if let Some(bundle) = bundle {
+            let run = self.within_one_volume(run);
+            if let Some(bundle) = self.find_or_put_bundle(run.clone())? {
                 // The archive may have been moved away meanwhile, and the bundle put into its empty place.
                 self.identify()?;
                 let ledgers = *run.start()..=bundle.last.min(*run.end());
@@ -120,6 +202,7 @@ impl Archiver {
     pub fn finish(&mut self, unfinished: &Unfinished) -> Result<(), StorageError> {
         while self.archive_ledgers(u64::MAX)? {}
         self.shared.catalog.sync()?;
+        self.shared.files.sync_names()?;
         if let count @ 1.. = self.unarchived_ledgers() {
             let what = format!("one of {count} ledgers that are not archived");
             return Err(StorageError::Damaged(what));
@@ -182,6 +265,22 @@ impl Archiver {
         Ok(true)
     }
 
+    fn within_one_volume(&self, run: RangeInclusive<u64>) -> RangeInclusive<u64> {
+        let next_volume = (run.start() + 1).next_multiple_of(self.shared.options.volume_ledgers);
+        *run.start()..=(next_volume - 1).min(*run.end())
+    }
+
+    /// One that has just come back from the archive, with at least the first ledger of `run`.
+    fn find_or_put_bundle(
+        &self,
+        run: RangeInclusive<u64>,
+    ) -> Result<Option<BundleId>, StorageError> {
+        match self.find_bundle(*run.start())? {
+            Some(found) => Ok(Some(found)),
+            None => self.put_bundle(run),
+        }
+    }
+
     /// A sound bundle with this ledger that is there already: a colleague's, or ours from before a crash or a lost disk.
     fn find_bundle(&self, sequence: u64) -> Result<Option<BundleId>, StorageError> {
         let mut listed = BundleId::list_near(&*self.archive, sequence)?;
@@ -202,9 +301,8 @@ impl Archiver {
 
     /// With as many ledgers from the start of `run` as fit and can be read.
     fn put_bundle(&self, run: RangeInclusive<u64>) -> Result<Option<BundleId>, StorageError> {
-        let folder = run.start() / FOLDER_LEDGERS;
         let (mut entries, mut bytes) = (Vec::new(), 0);
-        for sequence in run.take_while(|sequence| sequence / FOLDER_LEDGERS == folder) {
+        for sequence in run {
             let Some(ledger) = self.shared.ledger(sequence)? else {
                 break;
             };
@@ -221,7 +319,7 @@ impl Archiver {
     }
 
     /// Removes the oldest segments of the log until `bytes` are freed, or the next one is still needed. Returns how much
-    /// it freed.
+    /// that freed. The headers of a volume follow once none of its ledgers is left.
     pub fn prune(&mut self, bytes: u64) -> Result<u64, StorageError> {
         let (shared, mut freed) = (self.shared.clone(), 0);
         for name in shared.files.list()? {
@@ -234,20 +332,49 @@ impl Archiver {
             shared.files.remove(name)?;
             tracing::debug!("removed {name}, whose ledgers are in the archive");
         }
+        if freed < bytes {
+            shared.room.is_short.store(true, Ordering::Relaxed);
+        }
+        if bytes > 0 {
+            self.prune_volumes()?;
+        }
         Ok(freed)
+    }
+
+    /// A volume first counts as pruned. Its files go only when both checkpoints say so.
+    fn prune_volumes(&mut self) -> Result<(), StorageError> {
+        for number in self.volumes().finished()? {
+            for run in self.volumes().runs_out_of_the_log(number)? {
+                self.identify()?;
+                if let Some(volume) = self.volumes().put_headers(run)? {
+                    self.identify()?;
+                    self.shared.gaps.lock().add_pruned(volume);
+                }
+            }
+            if let Some(pruned) = self.volumes().in_needless_files(number)? {
+                self.identify()?;
+                for volume in pruned {
+                    if volume.get(&*self.archive)?.is_none() {
+                        return self.mend_headers(&volume);
+                    }
+                }
+                self.volumes().remove_files(number)?;
+            }
+        }
+        Ok(())
     }
 
     /// Returns whether `segment`, which is below the horizon, can go.
     fn prepare_to_prune(&mut self, segment: u32, horizon: &Horizon) -> Result<bool, StorageError> {
         let (shared, Horizon { last, gaps, .. }) = (self.shared.clone(), horizon);
-        let is_archived = || shared.catalog.unarchived(*last, gaps).is_empty();
+        let absent = || [gaps.ranges(), shared.gaps.lock().absent()].concat();
+        let is_archived = || shared.catalog.unarchived(*last, absent()).is_empty();
         // A start must not depend on the archive.
         if !is_archived() || is_read_at_start(&*shared, *last)? {
             return Ok(false);
         }
         self.identify()?;
-        self.forget_lost_bundles(segment)?;
-        if !is_archived() {
+        if !self.gives_back(segment)? || !is_archived() {
             return Ok(false);
         }
         (shared.kept_seals).save(&shared.files, self.seals_on_map_changes()?)?;
@@ -258,12 +385,23 @@ impl Archiver {
 
     /// The catalog says only what the archive once gave back, perhaps months ago. This reads every ledger of `segment`
     /// from it again. Those that do not come back count as not archived, so they stay, and are copied anew.
-    fn forget_lost_bundles(&self, segment: u32) -> Result<(), StorageError> {
+    fn gives_back(&self, segment: u32) -> Result<bool, StorageError> {
         let shared = &*self.shared;
         let lifetime = LOOSE_BATCH_WINDOWS * shared.genesis.charter.window() + 1;
-        let mut sound = BTreeSet::new();
-        for sequence in ledgers_using(&shared.reader, &shared.options.salt, segment, lifetime)? {
-            if let Some(id) = shared.catalog.bundle_of(sequence)
+        let ledgers = ledgers_using(&shared.reader, &shared.options.salt, segment, lifetime)?;
+        let (ledgers, mut sound) = (BTreeSet::from_iter(ledgers), BTreeSet::<BundleId>::new());
+        for &sequence in &ledgers {
+            if shared.pruned_volume(sequence).is_some() {
+                // It is back in the log because the archive had lost it. No catalog covers it, so it is copied here.
+                if !sound.iter().any(|id| id.contains(sequence)) {
+                    let last = (sequence..).take_while(|it| ledgers.contains(it)).last();
+                    let run = self.within_one_volume(sequence..=last.unwrap_or(sequence));
+                    let Some(id) = self.find_or_put_bundle(run)? else {
+                        return Ok(false);
+                    };
+                    sound.insert(id);
+                }
+            } else if let Some(id) = shared.catalog.bundle_of(sequence)
                 && !sound.contains(&id)
             {
                 if Bundle::get(&*self.archive, id)?.is_some() {
@@ -274,6 +412,6 @@ impl Archiver {
                 }
             }
         }
-        Ok(())
+        Ok(true)
     }
 }

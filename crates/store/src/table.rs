@@ -1,0 +1,151 @@
+//! Numbered entries of one size, in a file for each volume, so that old ones can be dropped a file at a time.
+
+use std::collections::BTreeSet;
+use std::marker::PhantomData;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::RwLock;
+use trellis_replica::StorageError;
+
+use crate::Name;
+use crate::disk::{Files, Handle};
+
+/// Each entry has a checksum that covers its number.
+pub(crate) struct Table<T> {
+    files: Files,
+    name: fn(u64) -> Name,
+    /// How many numbers a volume has.
+    span: u64,
+    width: usize,
+    /// The lock also keeps a reader from seeing half of a write.
+    writing: RwLock<Writing>,
+    entry: PhantomData<T>,
+}
+
+#[derive(Default)]
+struct Writing {
+    /// The file that was last written to. Nearly all reads and writes are of that one, so it stays open.
+    last: Option<Handle>,
+    unsynced: BTreeSet<u64>,
+}
+
+impl<T: BorshSerialize + BorshDeserialize> Table<T> {
+    pub fn new(files: &Files, name: fn(u64) -> Name, span: u64, entry_bytes: usize) -> Table<T> {
+        Table {
+            files: files.clone(),
+            name,
+            span,
+            width: entry_bytes + 4,
+            writing: RwLock::default(),
+            entry: PhantomData,
+        }
+    }
+
+    /// Those that have a file, in order.
+    pub fn volumes(&self) -> Result<Vec<u64>, StorageError> {
+        let number = |name: Name| name.number().filter(|it| (self.name)(*it) == name);
+        Ok(self.files.list()?.into_iter().filter_map(number).collect())
+    }
+
+    /// One more than the highest number that the files have room for.
+    pub fn extent(&self) -> Result<u64, StorageError> {
+        (self.volumes()?.last()).map_or(Ok(0), |last| self.extent_of(*last))
+    }
+
+    /// The same for one volume's file.
+    pub fn extent_of(&self, volume: u64) -> Result<u64, StorageError> {
+        let file = self.files.open((self.name)(volume))?;
+        let bytes = file.map_or(Ok(0), |file| file.size())?;
+        Ok(volume * self.span + bytes / self.width as u64)
+    }
+
+    /// `None` if it was never written, or is damaged.
+    pub fn get(&self, number: u64) -> Result<Option<T>, StorageError> {
+        let (writing, name) = (self.writing.read(), (self.name)(number / self.span));
+        match &writing.last {
+            Some(last) if last.name() == name => self.read(last, number),
+            _ => (self.files.open(name)?).map_or(Ok(None), |file| self.read(&file, number)),
+        }
+    }
+
+    /// The sound entries of one volume, with their numbers. One that is written meanwhile may be missed.
+    pub fn entries_of(&self, volume: u64) -> Result<Vec<(u64, T)>, StorageError> {
+        let mut entries = Vec::new();
+        if let Some(file) = self.files.open((self.name)(volume))? {
+            for number in volume * self.span..self.extent_of(volume)? {
+                entries.extend(self.read(&file, number)?.map(|entry| (number, entry)));
+            }
+        }
+        Ok(entries)
+    }
+
+    fn offset(&self, number: u64) -> u64 {
+        number % self.span * self.width as u64
+    }
+
+    fn read(&self, file: &Handle, number: u64) -> Result<Option<T>, StorageError> {
+        let Some(bytes) = file.read_vec(self.offset(number), self.width)? else {
+            return Ok(None);
+        };
+        let sound = bytes
+            .split_last_chunk()
+            .filter(|(entry, check)| checksum(number, entry) == **check);
+        Ok(sound.and_then(|(entry, _)| borsh::from_slice(entry).ok()))
+    }
+
+    pub fn put(&self, number: u64, entry: &T) -> Result<(), StorageError> {
+        self.put_if(number, entry, |_| true)
+    }
+
+    /// The next sync covers the entry also if it stays as it is, since an earlier run may have left it unsynced.
+    pub fn put_if(
+        &self,
+        number: u64,
+        entry: &T,
+        replaces: impl Fn(&T) -> bool,
+    ) -> Result<(), StorageError> {
+        let mut bytes = trellis_ledger::encode(entry);
+        bytes.extend(checksum(number, &bytes));
+        assert_eq!(bytes.len(), self.width, "a table's entries have one size");
+        let (mut writing, volume) = (self.writing.write(), number / self.span);
+        writing.unsynced.insert(volume);
+        let name = (self.name)(volume);
+        let last = writing.last.take().filter(|last| last.name() == name);
+        let file = last.map_or_else(|| self.files.open_or_create(name), Ok)?;
+        let file = writing.last.insert(file);
+        if self.read(file, number)?.is_none_or(|held| replaces(&held)) {
+            file.write(self.offset(number), &bytes)?;
+        }
+        Ok(())
+    }
+
+    /// Has the next sync cover a file that an earlier run wrote.
+    pub fn count_as_unsynced(&self, volume: u64) {
+        self.writing.write().unsynced.insert(volume);
+    }
+
+    /// The names of new files are left for the caller to sync.
+    pub fn sync(&self) -> Result<(), StorageError> {
+        // The syncs are not under the lock, which the way to "confirmed" needs.
+        let unsynced = std::mem::take(&mut self.writing.write().unsynced);
+        for volume in unsynced {
+            let file = self.files.open((self.name)(volume))?;
+            file.map_or(Ok(()), |file| file.sync())?;
+        }
+        Ok(())
+    }
+
+    pub fn remove(&self, volume: u64) -> Result<(), StorageError> {
+        let (mut writing, name) = (self.writing.write(), (self.name)(volume));
+        writing.last.take_if(|last| last.name() == name);
+        // Freeing the blocks is the slow part. It waits for this handle, which outlives the lock.
+        let _file = self.files.open(name)?;
+        let removed = self.files.remove(name);
+        drop(writing);
+        removed
+    }
+}
+
+fn checksum(number: u64, entry: &[u8]) -> [u8; 4] {
+    crc32fast::hash(&[&number.to_le_bytes(), entry].concat()).to_le_bytes()
+}

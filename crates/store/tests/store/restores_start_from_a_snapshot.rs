@@ -1,0 +1,163 @@
+//! No peer helps in these tests, as after the loss of every folder in the network.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::sync::mpsc::channel;
+use std::time::Duration;
+
+use trellis_ledger::SecretKey;
+use trellis_ledger::snapshot::Schedule;
+use trellis_replica::Storage;
+use trellis_store::index::Index;
+use trellis_store::{Options, Restored, restore};
+
+use crate::archived_history_is_served::{MemoryArchive, run_to};
+use crate::chain::{Chain, key};
+use crate::node::{Node, founded};
+use crate::pruning_loses_nothing_and_never_stops::chain_with_a_change;
+use crate::tape::{Crash, Tape};
+
+fn options_of(key: &SecretKey, archive: &Arc<MemoryArchive>) -> Options {
+    Options {
+        archive: Some(archive.clone()),
+        snapshots: Some(Schedule {
+            ledgers: 20,
+            outputs: u64::MAX,
+            chunk_outputs: 8,
+        }),
+        ..Options::tiny(key)
+    }
+}
+
+/// Of a node that ran to ledger 105. The snapshot of ledger 100 is too recent to restore from, since a start reads the last
+/// dozen ledgers.
+fn archive_of(chain: &Chain) -> Arc<MemoryArchive> {
+    let archive = Arc::default();
+    let options = options_of(&key(), &archive);
+    assert!(!run_to(
+        &mut Node::open_with(chain, &founded(chain), options),
+        105
+    ));
+    archive
+}
+
+fn restore_as(
+    key: &SecretKey,
+    chain: &Chain,
+    tape: &Tape,
+    archive: &Arc<MemoryArchive>,
+) -> Restored {
+    let (network, options) = (chain.genesis.hash(), options_of(key, archive));
+    restore(archive.clone(), network, tape.disk(), options, |_| Ok(())).unwrap()
+}
+
+#[test]
+fn a_restore_replays_only_from_the_snapshot_and_the_node_serves_all_history_and_goes_on() {
+    let (chain, tape) = (chain_with_a_change(10, 200), Tape::default());
+    let archive = archive_of(&chain);
+    let restored = restore_as(&key(), &chain, &tape, &archive);
+    assert_eq!((restored.replayed_from, restored.tip), (80, 105));
+
+    archive.is_down.store(true, Ordering::Relaxed);
+    let mut node = Node::open_with(&chain, &tape, options_of(&key(), &archive));
+    let history = node.store.history();
+    assert!((90..=105).all(|sequence| matches!(history.ledger(sequence), Ok(Some(_)))));
+    assert_eq!(history.seals_at_hand(10).unwrap(), chain.step(10).seals);
+    archive.is_down.store(false, Ordering::Relaxed);
+    node.assert_whole();
+    assert_eq!(history.seals(1).unwrap(), chain.step(1).seals);
+
+    assert!(!run_to(&mut node, 200));
+    node.assert_whole();
+    let again = Tape::default();
+    assert_eq!(
+        restore_as(&key(), &chain, &again, &archive).replayed_from,
+        180
+    );
+    Node::open_with(&chain, &again, options_of(&key(), &archive)).assert_whole();
+}
+
+#[test]
+fn a_restore_that_a_power_cut_interrupts_at_any_write_goes_on() {
+    let (chain, whole) = (chain_with_a_change(10, 105), Tape::default());
+    let archive = archive_of(&chain);
+    restore_as(&key(), &chain, &whole, &archive);
+    for moment in 0..=whole.moment() {
+        for crash in [Crash::PowerCut, Crash::Torn(moment as u64)] {
+            let tape = whole.crashed(moment, crash);
+            let restored = restore_as(&key(), &chain, &tape, &archive);
+            assert!(restored.replayed_from >= 80 && restored.tip == 105);
+            let mut node = Node::open_with(&chain, &tape, options_of(&key(), &archive));
+            assert_eq!(
+                node.store.history().seals_at_hand(10).unwrap(),
+                chain.step(10).seals
+            );
+            node.assert_whole();
+        }
+    }
+}
+
+#[test]
+fn a_snapshot_with_any_object_altered_gives_way_to_the_one_before() {
+    let chain = Chain::with_pace(10, 105, 60_000);
+    let archive = archive_of(&chain);
+    let sound = archive.objects.lock().clone();
+    let is_of_it = |name: &&String| name.split('/').any(|it| it == "000000000080");
+    assert!(sound.keys().filter(is_of_it).count() > 4);
+    for name in sound.keys().filter(is_of_it) {
+        let mut objects = sound.clone();
+        *objects.get_mut(name).unwrap().last_mut().unwrap() ^= 1;
+        *archive.objects.lock() = objects;
+        let tape = Tape::default();
+        assert_eq!(
+            restore_as(&key(), &chain, &tape, &archive).replayed_from,
+            60,
+            "{name}"
+        );
+        Node::open_with(&chain, &tape, options_of(&key(), &archive)).assert_whole();
+    }
+}
+
+#[test]
+fn a_node_takes_no_snapshot_that_it_has_not_signed_itself() {
+    let (chain, other) = (
+        Chain::with_pace(10, 105, 60_000),
+        SecretKey::from_seed([7; 32]),
+    );
+    let archive = archive_of(&chain);
+    let (signer, reader) = (key().public().to_string(), other.public().to_string());
+    let objects = std::mem::take(&mut *archive.objects.lock()).into_iter();
+    *archive.objects.lock() = objects
+        .map(|(name, bytes)| (name.replace(&signer, &reader), bytes))
+        .collect();
+    let restored = restore_as(&other, &chain, &Tape::default(), &archive);
+    assert_eq!((restored.replayed_from, restored.tip), (0, 105));
+}
+
+#[test]
+fn indexes_with_a_budget_start_from_a_snapshot_and_know_what_each_owner_holds() {
+    let (chain, tape) = (Chain::with_pace(10, 110, 60_000), Tape::default());
+    let archive = archive_of(&chain);
+    restore_as(&key(), &chain, &tape, &archive);
+    let mut node = Node::open_with(&chain, &tape, options_of(&key(), &archive));
+    node.run_to(110).unwrap();
+    archive.is_down.store(true, Ordering::Relaxed);
+
+    let (folder, (report, reports)) = (tempfile::tempdir().unwrap(), channel());
+    let report = move |last| _ = report.send(last);
+    let index = Index::start(folder.path(), node.store.history(), Some(u64::MAX), report).unwrap();
+    index.extend_to(110);
+    while reports.recv_timeout(Duration::from_secs(60)).unwrap() != Some(110) {}
+    for state in [chain.state(100), chain.state(110)] {
+        let read = index.read(state.tip(), |reader| {
+            assert_eq!(reader.forgotten(), Some(100));
+            reader.holdings(&key().public(), |held| {
+                BTreeMap::from_iter(held.from(0).map(|it| (it.number, it.amount)))
+            })
+        });
+        let unspent = state.spent().unspent_in(0..state.tip().output_count);
+        let expected = unspent.map(|number| (number, chain.outputs[number as usize].amount));
+        assert_eq!(read.unwrap(), expected.collect());
+    }
+}
