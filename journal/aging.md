@@ -91,5 +91,7 @@ Nothing was changed. Without its priority the load would time payments late in e
 
 ## Left
 
+[`a-level-folder.md`](a-level-folder.md) has since settled several of these.
+
 Headers are not pruned: 316 bytes a ledger is 150 GB a year at 15 ledgers a second. The archive holds no snapshots, so a restore replays from the genesis, at about 7 µs a payment. Indexes cannot start from a snapshot. The outputs of the genesis are kept
 and fetched however many are spent. Each snapshot reads every unspent output. Wallets do not know of least amounts, and neither the simulator, the lab's checker nor the outside check knows the junk rules. The simulator's plans run version 2, so it met merged files only in one campaign of 1,200 seeds.

@@ -1,7 +1,11 @@
-use trellis_ledger::Batch;
+use std::sync::Arc;
 
-use crate::chain::Chain;
-use crate::node::{Node, finished};
+use trellis_ledger::Batch;
+use trellis_store::Options;
+
+use crate::archived_history_is_served::MemoryArchive;
+use crate::chain::{Chain, key};
+use crate::node::{Node, finished, founded};
 use crate::tape::Image;
 
 fn bytes_of(image: &Image, stems: &[&str]) -> usize {
@@ -68,4 +72,35 @@ fn files_of_outputs_are_as_few_as_the_unspent_outputs_need() {
     let packed = image.keys().filter(|name| name.starts_with("packed"));
     let segments = state.tip().output_count as usize / 16;
     assert!(packed.count() < segments / 4, "{:?}", image.keys());
+}
+
+/// By the end, the ledgers have spent a third of the outputs in the first segment.
+#[test]
+fn a_folder_that_is_short_of_room_packs_its_outputs_sooner_and_into_the_room_that_it_says_it_needs()
+{
+    let chain = Chain::with_first_outputs(300, 68);
+    let [roomy, short] = [0, u64::MAX].map(|wanted_bytes| {
+        let options = Options {
+            archive: Some(Arc::new(MemoryArchive::default())),
+            segment_outputs: 300,
+            checkpoint_ledgers: 1,
+            ..Options::tiny(&key())
+        };
+        let tape = founded(&chain);
+        let mut node = Node::open_with(&chain, &tape, options);
+        for sequence in 1..=chain.tip() {
+            node.archiver.as_mut().unwrap().prune(wanted_bytes).unwrap();
+            node.run_to(sequence).unwrap();
+        }
+        node.assert_whole();
+        let taken = bytes_of(
+            &tape.image(),
+            &["checkpoint", "genesis-outputs", "outputs", "packed"],
+        );
+        (taken as u64, node.archiver.unwrap().needed_bytes().unwrap())
+    });
+    assert!(
+        short.0 < roomy.0 && short.0 <= short.1,
+        "{short:?} and {roomy:?}"
+    );
 }

@@ -132,7 +132,7 @@ fn the_steady_workload_spends_as_many_outputs_as_it_makes_and_never_runs_short()
     let workload = include_str!("../../../../../workloads/steady.toml")
         .replace("30_000_000", "30_000")
         .replace("businesses = 2_000", "businesses = 200")
-        .replace("business_outputs = 500", "business_outputs = 5");
+        .replace("business_outputs = 500", "business_outputs = 40");
     let setting = setting(&workload);
     let (mut spender, mix) = spender(&setting, Slice::ALL);
     let (mut made, mut spent) = (0, 0);

@@ -1,0 +1,54 @@
+# A folder that stays level
+
+A budget pruned only the log. A validator with a budget of 1.07 GB ended a run at 1.9, and a watcher at 3.6. Headers grew by 150 GB a year at 15 ledgers a second, the catalog was all in memory, and a restore
+replayed from the genesis.
+
+## Headers, the places of seals, and the catalog
+
+| way | why not, or why |
+| --- | --- |
+| Punch holes in the three files | The test disk would need a new call, and a start would still pass over the whole catalog |
+| Keep nothing, and read headers from the bundles | A search by time or by output would download thirty bundles, and a lost bundle would leave nothing to check its replacement against |
+| Turn pruned ledgers into a gap | One lost bundle would hide all the ledgers before it, at every node that shares the archive |
+| **One table type, with a file for each volume of 65,536 ledgers** | Chosen. The three files of a volume go together. Its headers become one object, and the node keeps the last |
+
+Only the last was built. The list of pruned volumes is in the checkpoint, beside the gaps, so there is no new file to order against a crash. The files go only when both checkpoints list the volume. A pruned
+volume has no catalog: one listing of the archive finds its bundles. A search halves at round numbers, so it meets the kept headers first and downloads one volume.
+
+Headers had stayed because the replica's thread seals old ledgers, and must not wait for the archive. It now gets no header the first time, and the disk keeper fetches the volume for the next request. That
+thread also no longer notices a fork from a peer's header in a pruned volume, just as it does not in a gap.
+
+## What proves a snapshot in the archive
+
+| way | why not, or why |
+| --- | --- |
+| Seals on its ledger | They prove the spent bits, but no header commits to the contents of the unspent outputs |
+| A quorum's signatures on the snapshot | Nodes would have to gather them all the time, and a restore would have to follow the trust map first |
+| **The node's own signature** | Chosen. The node trusted that snapshot when it was on its own disk. It signs the list of volumes too, so a restore reads no old header |
+
+The price is that a node with a new key, or with only another firm's archive, still replays from the genesis. A restore passes over a snapshot of the last few minutes, because a start reads those
+ledgers and must not need the archive.
+
+## A snapshot's cost
+
+Chunks were cut by rank, so one spent output moved every later boundary. They are now cut by number, and one that has lost no output keeps its hash. That helps a network at rest, and outputs that lie dormant.
+**It does not help under the workloads**, whose senders are spread over all wallets: two million payments spend about 6% of the outputs, and touch every chunk. On paper nothing else does much better.
+
+| way | why not |
+| --- | --- |
+| Smaller leaves under a tree | With eight outputs in a leaf, 40% of the leaves are touched, and their hashes take 240 MB |
+| A lattice hash, changed by each output spent or made | About a microsecond an output. Eight million changes cost more than hashing all 60 million at 90 ns, and whoever fetches the snapshot pays a minute to check it |
+| Chunks that keep their spent outputs until a quarter are | The layout would depend on earlier snapshots, so a node that missed one would sign other bytes from then on |
+
+The file gave the state's length in 32 bits, twice, which is why a state over 4 GiB stopped the node. It needs no length.
+
+## The indexes
+
+Under a budget of 100 MB, their folder swung between 87 and 520. [Our guess](aging.md#measured) had been a long iterator. The cause was the embedded store's first level, which is as large as 64 merged tables, or 4 GB. So
+every merge rewrote all the tables, and the old copies stayed until the next merge had ended. Tables are now sized so that this level is a sixteenth of the budget. Indexes also get a share of the folder's budget by default,
+since a budget that leaves out the largest part is none.
+
+## The workload
+
+With eight currencies, no mix of shapes stayed level in a model of the wallets. A payment of the lab has one currency, so outputs spread until few wallets hold two of a kind, and the run went void after
+about three payments a wallet. Having senders sweep all that they held of a currency still left 0.2 more outputs a payment. `steady.toml` has one currency instead.
