@@ -86,6 +86,7 @@ counts of ledgers became counts of windows. And a ledger no longer stands for a 
 | `early_votes_and_wrong_clocks`, `survivors_get_past_two_locks` | New here, and restaged from forms that halted the earlier ballots. A lock is a vote to commit. Seed 91119265 is now another run, so its faults are also played by hand. | Each asserts that the locks are as described before it demands progress. | A reader who did not write it: the bounds are those of the earlier forms. |
 | `one_liar_cannot_choose_who_leads` | New here, and restaged likewise. The liar lies in its round trips and its advice, and retracts by seeming to be down. | The bounds are the same. | A reader who did not write it: as strict. |
 | The gateway's tests that issue an added asset | The issue waits its turn with the other deposits. | The assertions are the same. Beside another test's deposit, both could spend the mint's output, and the staging failed. | A reader who did not write it: as strict. Only the funding is put in order, and no request to a gateway is. |
+| The outside check's run (`priceJunk`) | After the trust edits it passes a motion for junk rules, which are too loose to refuse any client. | No step, limit or check was changed or removed. Every later header now also commits to the buckets. | not yet |
 
 ## Not yet strict
 

@@ -28,6 +28,12 @@ func (s *storm) editTrust() error {
 	return s.network.Propose(careful, careful.Nodes[0], patience, relyOn(careful.Need, reversed...))
 }
 
+// priceJunk passes a motion for junk rules that are too loose to hold up any client. The buckets fill all the same, so every
+// later header commits to their levels, through all the faults.
+func (s *storm) priceJunk() error {
+	return s.network.Move(patience, "--junk", "growth_per_s=1,growth_burst=100000000")
+}
+
 // changeMembers makes a validator a watcher, where a firm has one to spare, and replaces another's key. When the old key is
 // gone, firms come back from before both changes, and then all nodes are killed.
 func (s *storm) changeMembers() error {

@@ -52,7 +52,7 @@ func (s *storm) run() error {
 		return err
 	}
 	repeated := slices.Repeat([]func() error{s.rounds, s.loseQuorum, s.losePower}, s.repeat)
-	for _, act := range slices.Concat([]func() error{s.cutOff, s.editTrust}, repeated, []func() error{s.rush, s.rushSilently, s.changeMembers, s.rest}) {
+	for _, act := range slices.Concat([]func() error{s.cutOff, s.editTrust, s.priceJunk}, repeated, []func() error{s.rush, s.rushSilently, s.changeMembers, s.rest}) {
 		if err := act(); err != nil {
 			return err
 		}

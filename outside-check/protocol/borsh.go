@@ -1,5 +1,4 @@
-// Package protocol is docs/protocol.md in Go, written from that page alone. It leaves out the junk rules, and cannot
-// read a ledger that carries a motion for them.
+// Package protocol is docs/protocol.md in Go, written from that page alone.
 package protocol
 
 import (

@@ -33,6 +33,13 @@ type Chain struct {
 	// The total of each asset's unspent outputs.
 	unspent map[uint16]uint64
 	lanes   lanes
+	buckets buckets
+}
+
+// carried is a payment in a ledger, with the firm whose lane it is in.
+type carried struct {
+	*Payment
+	firm string
 }
 
 // Overlap counts the cases that arise only because validators agree on several ledgers at once.
@@ -54,7 +61,7 @@ var (
 // NewChain checks the genesis against the network's hash, and makes ledger 0.
 func NewChain(network Hash, genesis []byte, chunks [][]byte) (*Chain, error) {
 	c := &Chain{Network: network, Applied: map[Hash]*Applied{}, Edits: Edits{Motions: Motions{}}, PassedOver: map[string]int{},
-		spentIn: map[uint64]uint64{}, unspent: map[uint16]uint64{}, lanes: lanes{}}
+		spentIn: map[uint64]uint64{}, unspent: map[uint16]uint64{}, lanes: lanes{}, buckets: buckets{}}
 	g := &c.Genesis
 	if HashBytes("genesis", genesis) != network || Decode(genesis, g) != nil || len(chunks) != len(g.Chunks) || !g.Map.wellFormed() {
 		return nil, errors.New("the genesis is not the network's, or not well formed")
@@ -120,6 +127,9 @@ func (c *Chain) Append(raw []byte) error {
 	at := moment{ledger.Value.Sequence, closeTime}
 	next := c.Edits.advance(c.Network, inForce{c.Maps[parent.Sequence], c.Rulebooks[parent.Sequence]}, ledger.Batches, at)
 	c.Maps, c.Rulebooks = append(c.Maps, next.TrustMap), append(c.Rulebooks, next.rules)
+	if next.rules.Junk.GrowthPerS == 0 {
+		clear(c.buckets)
+	}
 	if len(next.rules.Assets) > len(c.Supplies[at.sequence]) {
 		c.Supplies[at.sequence] = append(c.Supplies[at.sequence], 0)
 	}
@@ -177,7 +187,7 @@ func (c *Chain) admitManifest(ledger *Ledger) (fresh []Entry, err error) {
 	return fresh, nil
 }
 
-func (c *Chain) admitBatches(batches []Batch, fresh []Entry) (all []*Payment, err error) {
+func (c *Chain) admitBatches(batches []Batch, fresh []Entry) (all []carried, err error) {
 	if len(batches) != len(fresh) {
 		return nil, fmt.Errorf("it has %d batches for %d fresh entries", len(batches), len(fresh))
 	}
@@ -202,18 +212,26 @@ func (c *Chain) admitBatches(batches []Batch, fresh []Entry) (all []*Payment, er
 			}
 		}
 		c.lanes.take(b.Lane, b.Number, charter.Window())
-		all = append(all, payments...)
+		for _, payment := range payments {
+			all = append(all, carried{payment, author.Firm.Name})
+		}
 	}
 	return all, nil
 }
 
 // apply judges the next ledger's payments, and compares the outcome with the one that the ledger claims.
-func (c *Chain) apply(payments []*Payment, claimed Bits, closeTime uint64) error {
+func (c *Chain) apply(payments []carried, claimed Bits, closeTime uint64) error {
 	n, applied := c.Tip()+1, newBits(len(payments))
-	for i, p := range payments {
+	junk := c.Rulebooks[n-1].Junk
+	c.buckets.drain(junk, closeTime-c.Headers[n-1].CloseTime)
+	for i, next := range payments {
+		p := next.Payment
 		id, faults := p.ID(c.Network), c.Faults(p, n-1, n, closeTime)
 		if !p.WellSigned(id) {
 			faults = slices.Insert(faults, 0, Rejection{Reason: "bad_signature"})
+		}
+		if len(faults) == 0 && !c.buckets.admit(junk, next.firm, p) {
+			faults = append(faults, Rejection{Reason: "too_much_growth"})
 		}
 		if len(faults) > 0 {
 			if claimed.Has(i) && faults[0].Reason == "spent_input" {
@@ -284,5 +302,9 @@ func (c *Chain) state(n uint64) (Hash, error) {
 	for _, p := range c.pages {
 		pages = append(pages, c.pageHash(p))
 	}
-	return H("state", HashBytes("spent", EndToEnd(pages)), c.Supplies[n], c.lanes.inOrder(), c.Edits.hash()), nil
+	parts := []any{HashBytes("spent", EndToEnd(pages)), c.Supplies[n], c.lanes.inOrder(), c.Edits.hash()}
+	if len(c.buckets) > 0 {
+		parts = append(parts, c.buckets.inOrder())
+	}
+	return H("state", parts...), nil
 }

@@ -110,7 +110,7 @@ func (e *Edits) advance(network Hash, m inForce, batches []Batch, at moment) inF
 	if ready := e.Motions.firstReady(m.TrustMap, at.closeTime); ready != nil && e.scheduled == nil {
 		ready.BucketFull = max(ready.BucketFull, at.closeTime) + 60_000
 		e.scheduled = &scheduled{at.sequence + m.rules.Charter.Window() - 1, ready.ID}
-		if amendment := ready.Edit.Change.Amend; amendment != nil && amendment.SetCharter == nil {
+		if amendment := ready.Edit.Change.Amend; amendment != nil && (amendment.AddAsset != nil || amendment.SetIssuer != nil) {
 			e.scheduled.Ledger = at.sequence
 		}
 	}
@@ -207,6 +207,9 @@ func (e *Edits) enact(chosen *Motion, m inForce, at moment) inForce {
 	}
 	chosen.end(Stage{Enacted: &at.sequence})
 	sameMap := next.Hash() == m.Hash()
+	if sameMap {
+		next.TrustMap = m.TrustMap // Readers of Chain.Maps tell a change by its pointer.
+	}
 	for _, other := range e.Motions.pending() {
 		if !sameMap {
 			other.Endorsers = nil

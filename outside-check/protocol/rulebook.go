@@ -12,12 +12,6 @@ type Rulebook struct {
 	Junk    JunkRules
 }
 
-// JunkRules are hashed, but no run here amends them, so the replay does not apply them.
-type JunkRules struct {
-	GrowthPerS, GrowthBurst uint32
-	MinAmounts              []uint64
-}
-
 type AssetRules struct {
 	Code     string
 	Decimals uint8
@@ -36,7 +30,8 @@ type Amendment struct {
 		Issuer   KeySet
 		Replaces *KeySet
 	}
-	SetCharter *Charter
+	SetCharter   *Charter
+	SetJunkRules *JunkRules
 }
 
 func (Amendment) isChoice() {}
@@ -108,6 +103,10 @@ func (r *Rulebook) amended(a *Amendment) *Rulebook {
 			return nil
 		}
 		next.asset(a.SetIssuer.Code).Issuer = a.SetIssuer.Issuer
+	case a.SetJunkRules != nil:
+		if next.Junk = *a.SetJunkRules; !next.Junk.wellFormed(len(r.Assets)) {
+			return nil
+		}
 	default:
 		if next.Charter = *a.SetCharter; !next.Charter.mayFollow(r.Charter) {
 			return nil

@@ -15,7 +15,8 @@ type Rejection struct {
 
 // Lasting says whether no later ledger can apply the payment either.
 func (r Rejection) Lasting() bool {
-	return !slices.Contains([]string{"too_early", "unknown_input", "supply_overflow", "unknown_asset", "missing_issuer", "newer_format"}, r.Reason)
+	return !slices.Contains([]string{"too_early", "unknown_input", "supply_overflow", "unknown_asset", "missing_issuer", "newer_format",
+		"below_minimum", "too_much_growth"}, r.Reason)
 }
 
 // Faults lists every rule but that of signatures which a payment breaks in the ledger after `parent`, closing at `closeTime`.
@@ -47,6 +48,11 @@ func (c *Chain) Faults(p *Payment, parent, spentBy, closeTime uint64) []Rejectio
 	}
 	if len(inputs) == len(p.Inputs) {
 		faults = append(faults, imbalances(p, inputs)...)
+	}
+	for _, output := range p.Outputs {
+		if c.Rulebooks[parent].Junk.tooSmall(output) {
+			faults = append(faults, Rejection{Reason: "below_minimum", Asset: output.Asset})
+		}
 	}
 	for _, change := range p.Changes {
 		if supplies := c.Supplies[spentBy]; int(change.Asset) < len(supplies) && change.Issued > math.MaxUint64-supplies[change.Asset] {

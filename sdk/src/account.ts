@@ -6,7 +6,7 @@ import { addressOf } from "./keys.js";
 import type { Network } from "./network.js";
 import { PATIENCE_MS } from "./nodes.js";
 import type { Output } from "./payment.js";
-import { NONE_UNLISTED, Purse, type Reservation } from "./purse.js";
+import { NONE_UNLISTED, Purse, type Reservation, totalOf } from "./purse.js";
 
 /** Money that others paid in is noticed this often, and whenever the wallet is short. */
 const LISTING_LIFE_MS = 30_000;
@@ -31,7 +31,7 @@ export class Account {
 
   /** Sets outputs aside. Where that would take too many, it hands some to `merge` first. */
   reserve(
-    need: { spend: bigint; maxInputs: number; maxChange: number },
+    need: { spend: bigint; least: bigint; maxInputs: number; maxChange: number },
     merge: (reservation: Reservation, expiryMs: number) => void,
   ): Promise<{ reservation: Reservation; expiryMs: number }> {
     // Issuing spends an output too, so an issuer that spent its last could never issue again.
@@ -44,13 +44,16 @@ export class Account {
           await this.#list();
           hasListed = true;
         }
-        const choice = this.purse.choose({ ...need, keep, waiting: this.#waiting }, performance.now());
+        const whole = { ...need, keep, waiting: this.#waiting };
+        const choice = this.purse.choose(whole, performance.now());
         if (choice.kind === "wait") {
           await new Promise<void>((resolve) => (this.#wake = resolve));
         } else if (choice.kind === "list_more") {
           await this.#listMore();
         } else if (choice.kind === "short") {
-          const message = `the wallet needs ${need.spend + keep} units of asset ${this.asset} but has ${choice.available}`;
+          // If it has the amount itself, what it lacks is enough for change.
+          const needed = choice.available < need.spend ? need.spend + keep : totalOf(whole);
+          const message = `the wallet needs ${needed} units of asset ${this.asset} but has ${choice.available}`;
           if (hasListed) throw new TrellisError("insufficient", message);
           this.#listAgainAtMs = 0;
         } else {

@@ -41,11 +41,18 @@ export interface Need {
   spend: bigint;
   /** The least change that must come back. */
   keep: bigint;
+  /** The network's least amount of an output. So change is at least this, or there is none. */
+  least: bigint;
   maxInputs: number;
   maxChange: number;
   /** How many payments are waiting for outputs, this one included. */
   waiting: number;
 }
+
+/** What the inputs must come to, unless they are exact. */
+export const totalOf = ({ spend, keep, least }: Need): bigint => spend + (keep > least ? keep : least);
+
+const isExactly = (need: Need, inputs: bigint) => need.keep === 0n && inputs === need.spend;
 
 export type Choice =
   | ({ kind: "spend" } & Reservation)
@@ -100,15 +107,17 @@ export class Purse {
   }
 
   choose(need: Need, nowMs: number): Choice {
-    const [needed, demand] = [need.spend + need.keep, this.#inFlight + need.waiting];
+    const [needed, demand] = [totalOf(need), this.#inFlight + need.waiting];
     // Outputs that exist already are better than splitting change to make more.
     if (this.unlisted.largest >= needed && this.#free.length < Math.min(MAX_POOL, 2 * demand))
       return { kind: "list_more" };
     const largest = this.#free.slice(0, need.maxInputs);
     let [count, total] = [0, 0n];
     while (total < needed) {
+      // Sweeping small outputs into an exact payment could leave too little change.
+      if (isExactly(need, total)) return { kind: "spend", coins: largest.slice(0, count), change: [] };
       const coin = largest[count++];
-      if (!coin) return this.#makeUp(needed, largest, need.maxInputs);
+      if (!coin) return this.#makeUp(need, largest);
       total += coin.amount;
     }
     if (demand >= this.#rush.demand || nowMs > this.#rush.atMs + RUSH_MEMORY_MS) this.#rush = { demand, atMs: nowMs };
@@ -120,15 +129,23 @@ export class Purse {
     const useful = Math.max(0, this.#placeOf({ amount: need.spend, number: Infinity }) - coins.length);
     const lack = Math.max(0, Math.min(MAX_POOL, 2 * demand - 1) - useful - this.#returning.count - 1);
     const wanted = Math.min(need.maxChange, 1 + Math.ceil(lack / (useful + 1)));
-    return { kind: "spend", coins, change: cut(sum(coins) - need.spend, wanted, need.spend) };
+    return {
+      kind: "spend",
+      coins,
+      change: cut(sum(coins) - need.spend, wanted, need.spend > need.least ? need.spend : need.least),
+    };
   }
 
-  /** What to do when the largest free outputs, as many as one payment can spend, come to less than `needed`. */
-  #makeUp(needed: bigint, largest: Coin[], maxInputs: number): Choice {
+  /** What to do when the largest free outputs, as many as one payment can spend, come to too little. */
+  #makeUp(need: Need, largest: Coin[]): Choice {
     const available = sum(this.#free) + this.#returning.amount + this.unlisted.total;
+    const needed = isExactly(need, available) ? available : totalOf(need);
+    const isFull = largest.length === need.maxInputs;
+    const isAllDust = isFull && sum(largest) < need.least;
+    if (isAllDust && this.#returning.count === 0) return { kind: "short", available: sum(largest) };
     if (available < needed) return { kind: "short", available };
-    if (sum(largest) + this.#returning.amount >= needed) return { kind: "wait" };
-    if (largest.length === maxInputs) return { kind: "merge", coins: largest, change: [sum(largest)] };
+    if (isAllDust || sum(largest) + this.#returning.amount >= needed) return { kind: "wait" };
+    if (isFull) return { kind: "merge", coins: largest, change: [sum(largest)] };
     return { kind: "list_more" };
   }
 

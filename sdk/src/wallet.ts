@@ -170,6 +170,8 @@ export class Wallet {
           ? this.network.watch(id, payment.expiryMs, record.coins[0]!.number)
           : this.network.courier.deliver(bytes));
         await this.journal.put(name, { ...record, outcome });
+        // It may have expired because a motion has raised a least amount.
+        if (outcome.status === "expired") await this.network.updateRulebook().catch(() => {});
         if (reservation) account.settle(reservation, payment.outputs, outcome);
         return { id, ...outcome };
       } catch (error) {
@@ -203,6 +205,9 @@ export class Wallet {
     }
     const [account, outputs, { asset }] = [this.#account(order.asset), outputsOf(order), order];
     check(outputs.length < maxParts, "malformed", `this order can have at most ${maxParts - 1} payees`);
+    const least = BigInt(this.network.rulebook.junk.min_amounts[asset] ?? 0);
+    const isAllowed = outputs.every(({ amount }) => amount >= least);
+    check(isAllowed, "malformed", `the network allows no output of less than ${least} units of asset ${asset}`);
     const leg = ({ coins, change }: Reservation, expiryMs: number, paying = outputs): Payment => ({
       expiryMs,
       inputs: coins.map((coin) => coin.number),
@@ -220,7 +225,7 @@ export class Wallet {
       );
     };
     const { reservation, expiryMs } = await account.reserve(
-      { spend: sum(outputs), maxInputs: maxParts, maxChange: maxParts - outputs.length },
+      { spend: sum(outputs), least, maxInputs: maxParts, maxChange: maxParts - outputs.length },
       merge,
     );
     try {

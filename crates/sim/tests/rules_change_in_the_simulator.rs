@@ -1,9 +1,10 @@
 //! Amendments and upgrades among seven firms that each need five. Machine `n` is the validator of firm `fn`.
 
 use trellis_ledger::trust::{Change, Refusal, SignedEdit, Verdict};
-use trellis_ledger::{Amendment, Charter};
+use trellis_ledger::{Amendment, Charter, JunkRules};
 use trellis_quorum::NodeId;
-use trellis_sim::{Aftermath, Fault, Graph, Plan, World};
+use trellis_replica::Answer;
+use trellis_sim::{Aftermath, Fault, Graph, Plan, World, spend_spare_output};
 
 const WINDOW: u32 = 12;
 const LONG_MS: u64 = 60_000;
@@ -142,6 +143,60 @@ fn a_blackout_at_any_point_of_an_upgrade_loses_nothing() {
             (0..7).all(|at| runs_version_two(world, at))
         });
     }
+}
+
+fn enact_junk_rules(world: &mut World, rules: JunkRules) {
+    let change = Change::Amend(Amendment::SetJunkRules(rules.clone()));
+    let signed = world.sign_edit(0, change, 10 * LONG_MS);
+    assert!(world.submit_edit(0, signed));
+    until(world, |world| {
+        world.replica(0).unwrap().state().rulebook().junk == rules
+    });
+}
+
+/// Every third spare output is of asset 1. Each payment halves one, and so adds an output.
+#[test]
+fn junk_rules_hold_through_a_blackout_and_end_when_they_are_lifted() {
+    let mut plan = Plan::calm(1, Graph::flat(5, 7));
+    (plan.spare_outputs, plan.payment_gap_ms) = (1_200, None);
+    let mut world = World::new(plan);
+    until(&mut world, |world| world.height() >= 3);
+    let rules = JunkRules {
+        growth_per_s: 1,
+        growth_burst: 255,
+        min_amounts: vec![0, 1 << 40],
+    };
+    enact_junk_rules(&mut world, rules);
+    let state = world.replica(0).unwrap().state();
+    let expiry_ms = state.tip().close_time_ms + state.rulebook().charter.max_lifetime_ms;
+    let network = state.network();
+    let payments = Vec::from_iter((0..1_200).map(|it| spend_spare_output(&network, it, expiry_ms)));
+    payments.iter().for_each(|it| world.submit(0, it.clone()));
+    world.run_for(5_000).unwrap();
+    let confirmed = |asset| {
+        let of_asset = payments
+            .iter()
+            .filter(|it| it.view().outputs().all(|it| it.asset == asset));
+        of_asset
+            .filter(|it| matches!(world.last_answer(0, it), Some(Answer::Confirmed { .. })))
+            .count()
+    };
+    assert!((510..=515).contains(&confirmed(0)), "{}", confirmed(0));
+    assert_eq!(confirmed(1), 0);
+
+    let blackout = world.begin(Fault::Crash {
+        machines: (0..7).collect(),
+        fuse: None,
+        disk: Aftermath::Synced,
+    });
+    world.end(blackout);
+    let height = world.height();
+    until(&mut world, |world| {
+        world.height() > height + 3 && world.status(0).is_some_and(|it| it.serving)
+    });
+    payments.iter().for_each(|it| world.submit(0, it.clone()));
+    enact_junk_rules(&mut world, JunkRules::default());
+    world.heal().unwrap();
 }
 
 /// The campaign's runs with amendments, with their faults and liars.

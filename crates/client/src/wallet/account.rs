@@ -67,17 +67,13 @@ impl Account {
         self.turn.lock().await
     }
 
-    pub fn choose(&self, spend: u64, keep: u64, room: usize) -> Choice {
-        let waiting = self.waiting.load(SeqCst) + 1;
-        self.purse.lock().choose(
-            &Need {
-                spend,
-                keep,
-                room,
-                waiting,
-            },
-            Instant::now(),
-        )
+    /// How many payments are waiting for outputs, with the one whose turn it is.
+    pub fn waiting(&self) -> usize {
+        self.waiting.load(SeqCst) + 1
+    }
+
+    pub fn choose(&self, need: &Need) -> Choice {
+        self.purse.lock().choose(need, Instant::now())
     }
 
     /// Returns when a payment has settled since it last returned.

@@ -3,7 +3,7 @@
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use tokio::time::{Instant, sleep};
-use trellis_ledger::Hash;
+use trellis_ledger::{Hash, JunkRules};
 
 use super::{Nodes, WalletError};
 use crate::api::Network;
@@ -31,6 +31,8 @@ pub(super) struct Clock {
     chosen: Option<(u64, Instant)>,
     /// How far this machine's clock was found to be ahead of the close times.
     lead_ms: u64,
+    /// The rules that came with the last expiry chosen.
+    pub junk: JunkRules,
 }
 
 impl Clock {
@@ -52,6 +54,7 @@ impl Clock {
             latest = read_network(nodes, network).await?;
         }
         let expiry_ms = latest.close_time_ms.saturating_add(lifetime_ms / 2);
+        self.junk = latest.junk;
         self.chosen = Some((
             expiry_ms,
             Instant::now() + Duration::from_millis(lifetime_ms / 32),

@@ -27,6 +27,10 @@ pub enum WalletError {
         needed: u64,
         available: u64,
     },
+    #[error(
+        "the network allows no output of less than {least} units of asset {asset}; nothing was sent"
+    )]
+    BelowLeastAmount { asset: AssetId, least: u64 },
     #[error("an idempotency key needs 1 to {MAX_KEY_BYTES} bytes")]
     KeyLength,
     #[error(

@@ -13,7 +13,7 @@ use super::account::Account;
 use super::clock::read_network;
 use super::journal::{Journal, Record};
 use super::order::MAX_PARTS;
-use super::purse::{Choice, Coin};
+use super::purse::{Choice, Coin, Need};
 use super::{MAX_KEY_BYTES, Nodes, Order, Paid, WalletError};
 use crate::api::{Address, Keys, Network};
 
@@ -144,11 +144,25 @@ impl Wallet {
         let (mut turn, mut just_listed) = (account.queue().await, false);
         loop {
             let expiry_ms = turn.clock.expiry_ms(nodes, *network).await?;
+            let least = turn.clock.junk.min_amount(order.asset);
+            if order.payees.iter().any(|(_, amount)| *amount < least) {
+                return Err(WalletError::BelowLeastAmount {
+                    asset: order.asset,
+                    least,
+                });
+            }
             if account.needs_listing(&turn) {
                 account.list(&mut turn, nodes).await?;
                 just_listed = true;
             }
-            match account.choose(spend, keep, MAX_PARTS - order.payees.len()) {
+            let need = Need {
+                spend,
+                keep,
+                least,
+                room: MAX_PARTS - order.payees.len(),
+                waiting: account.waiting(),
+            };
+            match account.choose(&need) {
                 Choice::Spend { coins, change } => {
                     let record = self.sign(order.clone(), supply_change, coins, &change, expiry_ms);
                     account.reserve(&record);
@@ -174,7 +188,12 @@ impl Wallet {
                 Choice::Short { available } if just_listed => {
                     return Err(WalletError::Insufficient {
                         asset: order.asset,
-                        needed: spend.saturating_add(keep),
+                        // If it has the amount itself, what it lacks is enough for change.
+                        needed: spend.saturating_add(if available < spend {
+                            keep
+                        } else {
+                            keep.max(least)
+                        }),
                         available,
                     });
                 }

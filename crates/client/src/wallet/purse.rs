@@ -43,10 +43,23 @@ pub(super) struct Need {
     pub spend: u64,
     /// The least change that must come back.
     pub keep: u64,
+    /// The network's least amount of an output. So change is at least this, or there is none.
+    pub least: u64,
     /// How many outputs the change may take.
     pub room: usize,
     /// How many payments are waiting for outputs, this one included.
     pub waiting: usize,
+}
+
+impl Need {
+    /// What the inputs must come to, unless they [are exact](Need::is_exactly).
+    fn total(&self) -> u128 {
+        u128::from(self.spend) + u128::from(self.keep.max(self.least))
+    }
+
+    fn is_exactly(&self, inputs: u128) -> bool {
+        self.keep == 0 && self.spend > 0 && inputs == u128::from(self.spend)
+    }
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -113,7 +126,7 @@ impl Purse {
 
     /// Takes the largest outputs first, which keeps the pieces about even, and so all of them useful.
     pub fn choose(&mut self, need: &Need, now: Instant) -> Choice {
-        let needed = u128::from(need.spend) + u128::from(need.keep);
+        let needed = need.total();
         let demand = self.in_flight + need.waiting;
         // Outputs that exist already are better than splitting change to make more.
         if u128::from(self.unlisted.largest) >= needed.max(1)
@@ -123,14 +136,21 @@ impl Purse {
         }
         let (mut coins, mut sum) = (Vec::new(), 0);
         for coin in self.free.iter().rev().take(MAX_PARTS) {
-            if sum >= needed {
+            if sum >= needed || need.is_exactly(sum) {
                 break;
             }
             coins.push(*coin);
             sum += u128::from(coin.amount);
         }
         if sum < needed {
-            return self.make_up(needed, coins);
+            // Sweeping small outputs into an exact payment could leave too little change.
+            return match need.is_exactly(sum) {
+                true => Choice::Spend {
+                    coins,
+                    change: Vec::new(),
+                },
+                false => self.make_up(need, coins),
+            };
         }
         let pool_after = self.free.len() - coins.len() + self.returning.count + 1;
         let surplus = pool_after.saturating_sub(MIN_POOL.max(4 * self.note_demand(demand, now)));
@@ -143,15 +163,28 @@ impl Purse {
         Choice::Spend { coins, change }
     }
 
-    /// What to do when the largest free outputs, as many as one payment can spend, come to less than `needed`.
-    fn make_up(&self, needed: u128, largest: Vec<Coin>) -> Choice {
+    /// What to do when the largest free outputs, as many as one payment can spend, come to too little.
+    fn make_up(&self, need: &Need, largest: Vec<Coin>) -> Choice {
         let free: u128 = self.free.iter().map(|coin| u128::from(coin.amount)).sum();
         let available = free + self.returning.total + u128::from(self.unlisted.total);
-        if available < needed {
+        let needed = if need.is_exactly(available) {
+            available
+        } else {
+            need.total()
+        };
+        let is_all_dust =
+            largest.len() == MAX_PARTS && total(&largest) < need.least && self.returning.count == 0;
+        if is_all_dust {
+            Choice::Short {
+                available: total(&largest),
+            }
+        } else if available < needed {
             Choice::Short {
                 available: clamp(available),
             }
-        } else if u128::from(total(&largest)) + self.returning.total >= needed {
+        } else if u128::from(total(&largest)) + self.returning.total >= needed
+            || largest.len() == MAX_PARTS && total(&largest) < need.least
+        {
             Choice::Wait
         } else if largest.len() == MAX_PARTS {
             Choice::Merge {
@@ -174,7 +207,7 @@ impl Purse {
 
     /// Shares the lack of outputs among those that are free, and makes no piece too small for a payment like this one.
     fn cut(&self, change: u64, need: &Need, demand: usize, spending: usize) -> Vec<u64> {
-        let useful = need.spend.max(1);
+        let useful = need.spend.max(need.least).max(1);
         let free = self
             .free
             .range(

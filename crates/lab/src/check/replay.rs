@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use trellis_ledger::trust::{Change, Notice};
+use trellis_ledger::trust::{Change, Notice, Roster};
 use trellis_ledger::{
     Amendment, AssetId, Genesis, Hash, Header, KeySet, Ledger, Output, PaymentView, PublicKey,
     Rulebook, State,
@@ -29,7 +29,10 @@ pub struct Replay {
     pub findings: Findings,
     genesis: Genesis,
     /// As the last ledger left it.
-    rulebook: Rulebook,
+    pub(super) rulebook: Rulebook,
+    /// By firm, the level of its bucket under the junk rules, in thousandths of an output. No run changes a firm's keys.
+    buckets: HashMap<Option<usize>, i128>,
+    roster: Roster,
     /// Every motion that a ledger has carried.
     motions: Vec<Amendment>,
     numbering: Numbering,
@@ -63,6 +66,8 @@ impl Replay {
             findings: Findings::default(),
             genesis: genesis.clone(),
             rulebook: genesis.rulebook(),
+            buckets: HashMap::new(),
+            roster: Roster::new(genesis.map.clone()),
             motions: Vec::new(),
             created: Vec::new(),
             numbering,
@@ -109,7 +114,13 @@ impl Replay {
         let (sequence, made_before) = (self.next_sequence(), self.created.len());
         let (mut first_outputs, mut surplus) = (first_outputs.into_iter(), Surplus::new());
         let (mut count, mut payment_bytes) = (0, 0);
-        for ((payment, applied), (id, signed)) in ledger.payments().zip(payments) {
+        self.drain_buckets(ledger.header.close_time_ms);
+        let lanes = ledger
+            .batches
+            .iter()
+            .flat_map(|batch| batch.payments().map(|_| batch.lane()));
+        for (((payment, applied), (id, signed)), lane) in ledger.payments().zip(payments).zip(lanes)
+        {
             // A ledger cannot spend the outputs that it creates.
             let output = |input: u64| match input.checked_sub(self.numbering.end()) {
                 None => self
@@ -119,10 +130,10 @@ impl Replay {
                 Some(place) => self.created[..made_before].get(place as usize).copied(),
             };
             let inputs: Vec<Option<Output>> = payment.inputs().map(output).collect();
-            match (
-                applied,
-                self.objection(payment, &inputs, signed, ledger.header.close_time_ms),
-            ) {
+            let objection = self.objection(payment, &inputs, signed, ledger.header.close_time_ms);
+            let fits = self.fill_bucket(&lane, payment, applied);
+            let too_wide = (!fits).then_some((Promise::Rules, "does not fit its firm's bucket"));
+            match (applied, objection.or(too_wide)) {
                 (true, Some((promise, why))) => {
                     self.findings.violate(
                         promise,
@@ -157,6 +168,32 @@ impl Replay {
             batches: ledger.batches.len(),
             payment_bytes,
         });
+    }
+
+    fn drain_buckets(&mut self, close_time_ms: u64) {
+        let rate = i128::from(self.rulebook.junk.growth_per_s);
+        let parent_ms = self.ledgers[self.ledgers.len() - 1].header.close_time_ms;
+        self.buckets.retain(|_, level| {
+            *level -= rate * i128::from(close_time_ms.saturating_sub(parent_ms));
+            rate > 0 && *level > 0
+        });
+    }
+
+    /// Returns whether the payment fits the bucket of the lane's firm. It goes in if it was `applied`.
+    fn fill_bucket(&mut self, lane: &PublicKey, payment: PaymentView, applied: bool) -> bool {
+        let rules = &self.rulebook.junk;
+        if rules.growth_per_s == 0 {
+            return true;
+        }
+        let firm = self.roster.id(lane).map(|it| self.roster.firm_index(it));
+        let growth = payment.outputs().len() as i128 - payment.inputs().len() as i128;
+        let level = self.buckets.entry(firm).or_default();
+        let filled = (*level + 1_000 * growth).max(0);
+        if applied {
+            *level = filled;
+        }
+        growth <= 0
+            || filled <= i128::from(rules.growth_burst) * if growth == 1 { 2_000 } else { 1_000 }
     }
 
     /// Why no ledger may apply the payment now, and which promise one that did would break.
@@ -198,6 +235,11 @@ impl Replay {
                 .any(|output| output.amount == 0 || asset(output.asset).is_none())
             {
                 "makes an output of nothing"
+            } else if payment
+                .outputs()
+                .any(|output| output.amount < self.rulebook.junk.min_amount(output.asset))
+            {
+                "makes an output below the least amount"
             } else if !payment
                 .supply_changes()
                 .all(|change| asset(change.asset).is_some_and(|asset| is_signed_by(&asset.issuer)))

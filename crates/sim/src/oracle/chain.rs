@@ -4,8 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use trellis_ledger::snapshot::Snapshot;
+use trellis_ledger::trust::Roster;
 use trellis_ledger::{
-    Amendment, Genesis, Hash, Header, KeySet, Ledger, Output, PaymentView, PublicKey, State,
+    Amendment, Genesis, Hash, Header, JunkRules, KeySet, Ledger, Output, PaymentView, PublicKey,
+    State,
 };
 
 use super::{Broken, Verdict, ensure};
@@ -24,6 +26,9 @@ pub struct ChainModel {
     pub protocol: u16,
     /// By asset: its code and its issuer.
     issuers: Vec<(String, KeySet)>,
+    junk: JunkRules,
+    /// By firm, the level of its bucket in thousandths of an output.
+    buckets: BTreeMap<String, i128>,
 }
 
 /// Why a ledger cannot take a payment.
@@ -48,6 +53,8 @@ impl ChainModel {
                 .iter()
                 .map(|asset| (asset.code.clone(), KeySet::single(asset.issuer)))
                 .collect(),
+            junk: JunkRules::default(),
+            buckets: BTreeMap::new(),
             genesis,
         }
     }
@@ -71,12 +78,16 @@ impl ChainModel {
                 named.for_each(|(_, keys)| *keys = issuer.clone());
             }
             Amendment::SetCharter(charter) => self.protocol = charter.protocol,
-            Amendment::SetJunkRules(_) => unreachable!("no simulated firm proposes junk rules"),
+            Amendment::SetJunkRules(rules) => {
+                self.junk = rules.clone();
+                self.buckets.retain(|_, _| rules.growth_per_s > 0);
+            }
         }
     }
 
-    /// Takes in the next ledger, and checks that it applied exactly the payments that it should.
-    pub fn extend(&mut self, ledger: &Ledger) -> Verdict {
+    /// Takes in the next ledger, and checks that it applied exactly the payments that it should. `roster` is the one
+    /// that it was agreed under.
+    pub fn extend(&mut self, ledger: &Ledger, roster: &Roster) -> Verdict {
         let Header {
             sequence,
             parent,
@@ -100,9 +111,19 @@ impl ChainModel {
             "ledger {sequence} holds a batch that its author did not sign"
         );
         let existing = self.outputs.len();
-        for (payment, applied) in ledger.payments() {
+        let drained = i128::from(self.junk.growth_per_s)
+            * i128::from(close_time_ms - self.tip().close_time_ms);
+        (self.buckets.values_mut()).for_each(|level| *level = (*level - drained).max(0));
+        let firms = ledger.batches.iter().flat_map(|batch| {
+            let firm = roster.id(&batch.lane()).map(|lane| roster.firm_index(lane));
+            let name = firm.map_or("", |firm| &roster.map().firms[firm].name);
+            batch.payments().map(move |_| name)
+        });
+        for ((payment, applied), firm) in ledger.payments().zip(firms) {
             let id = payment.id(&self.network);
-            let bar = self.bar(payment, close_time_ms, existing);
+            let level = self.level_after(firm, payment);
+            let bar = (self.bar(payment, close_time_ms, existing))
+                .or(level.is_none().then_some(Obstacle::ForNow));
             let due = bar.is_none() && payment.is_signed(&id);
             ensure!(
                 applied == due,
@@ -110,6 +131,7 @@ impl ChainModel {
                 "ledger {sequence} has {id:?} as applied: {applied}; its bar is {bar:?}"
             );
             if applied {
+                self.buckets.extend(level.map(|level| (firm.into(), level)));
                 payment
                     .inputs()
                     .for_each(|input| self.outputs[input as usize].1 = Some(sequence));
@@ -126,6 +148,17 @@ impl ChainModel {
         );
         self.headers.push(ledger.header.clone());
         Ok(())
+    }
+
+    /// The level of the firm's bucket with `payment` in it, unless it does not fit.
+    fn level_after(&self, firm: &str, payment: PaymentView) -> Option<i128> {
+        if self.junk.growth_per_s == 0 {
+            return Some(0);
+        }
+        let growth = payment.outputs().len() as i128 - payment.inputs().len() as i128;
+        let level = self.buckets.get(firm).unwrap_or(&0) + 1_000 * growth;
+        let size = i128::from(self.junk.growth_burst) * if growth == 1 { 2_000 } else { 1_000 };
+        (growth <= 0 || level <= size).then_some(level.max(0))
     }
 
     /// What keeps `payment`, signatures apart, out of a ledger that can spend the first `existing` outputs.
@@ -168,6 +201,9 @@ impl ChainModel {
         };
         // An amendment may yet allow these.
         let is_forbidden = payment.format() > trellis_ledger::JOINT_FORMAT
+            || payment
+                .outputs()
+                .any(|output| output.amount < self.junk.min_amount(output.asset))
             || payment
                 .supply_changes()
                 .any(|change| !may_issue(change.asset));

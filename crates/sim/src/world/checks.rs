@@ -264,7 +264,7 @@ impl World {
             Quorum,
             "it closed ledger {sequence}, though at most {behind_it:?} had accepted it"
         );
-        self.chain.extend(ledger)?;
+        self.chain.extend(ledger, self.maps.state.roster())?;
         self.check_map(at, ledger)?;
         self.standstill = (self.now_ms, 0);
         self.closed_ms.push(self.now_ms);

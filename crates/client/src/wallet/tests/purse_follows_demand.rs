@@ -17,6 +17,7 @@ fn need(spend: u64, waiting: usize) -> Need {
     Need {
         spend,
         keep: 0,
+        least: 0,
         room: 254,
         waiting,
     }
@@ -187,4 +188,36 @@ fn a_rush_lists_the_outputs_that_exist_before_it_makes_more() {
         Choice::Spend { .. }
     ));
     assert_eq!(purse.choose(&need(PRICE, 900), now), Choice::ListMore);
+}
+
+#[test]
+fn no_change_is_below_the_least_amount() {
+    let change_from = |amounts: &[u64]| {
+        let need = Need {
+            least: 150,
+            ..need(200, 50)
+        };
+        match Shop::new(amounts).purse.choose(&need, Instant::now()) {
+            Choice::Spend { change, .. } => Ok(change),
+            other => Err(other),
+        }
+    };
+    assert_eq!(change_from(&[210, 190]), Ok(vec![200]));
+    assert_eq!(change_from(&[120, 80, 1, 1]), Ok(vec![]));
+    assert_eq!(
+        change_from(&[210, 100]),
+        Err(Choice::Short { available: 310 })
+    );
+    assert_eq!(change_from(&[1; 400]), Ok(vec![]));
+
+    let need = Need {
+        least: 300,
+        ..need(300, 1)
+    };
+    let dust = Shop::new(&[1; 1_000]).purse.choose(&need, Instant::now());
+    assert_eq!(
+        dust,
+        Choice::Short { available: 255 },
+        "no merge could be applied"
+    );
 }

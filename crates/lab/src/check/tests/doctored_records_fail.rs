@@ -1,4 +1,4 @@
-use trellis_ledger::{Hash, Rejection};
+use trellis_ledger::{Hash, JunkRules, Rejection};
 
 use super::sound_run::{FLAWS, Run, VALID};
 use crate::check::Promise;
@@ -216,4 +216,21 @@ fn a_final_answer_needs_a_reason_that_the_ledgers_bear_out() {
 fn rules_that_change_without_a_motion_break_the_rules() {
     let broken = broken_by(|run| run.ledgers[1].header.rulebook = Hash::default());
     assert!(broken.contains(&Promise::Rules), "{broken:?}");
+}
+
+#[test]
+fn a_ledger_that_ignores_the_junk_rules_breaks_the_rules() {
+    let under = |growth_per_s, growth_burst, least| {
+        let min_amounts = vec![least; 8];
+        broken_by(|run| {
+            run.junk = JunkRules {
+                growth_per_s,
+                growth_burst,
+                min_amounts,
+            }
+        })
+    };
+    assert_eq!(under(1, 255, 1), []);
+    assert_eq!(under(1, 5, 1), [Promise::Rules]);
+    assert_eq!(under(0, 0, u64::MAX), [Promise::Rules]);
 }

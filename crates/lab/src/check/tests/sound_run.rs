@@ -1,6 +1,8 @@
 //! A short run in which nothing went wrong, made by the ledger's own code, for tests to doctor.
 
-use trellis_ledger::{Batch, Genesis, Header, Ledger, Output, Rejection, State, check_batches};
+use trellis_ledger::{
+    Batch, Genesis, Header, JunkRules, Ledger, Output, Rejection, State, check_batches,
+};
 
 use crate::check::{
     Examined, Findings, Promise, Replay, check_answers, check_headers, check_reads,
@@ -34,6 +36,8 @@ pub struct Run {
     /// What node 1 serves at the end.
     pub headers: Vec<Header>,
     pub record: Record,
+    /// The rules that the checker believes to be in force. The ledgers were closed under none.
+    pub junk: JunkRules,
 }
 
 impl Run {
@@ -58,6 +62,7 @@ impl Run {
             ledgers: Vec::new(),
             headers: Vec::new(),
             record: Record::default(),
+            junk: JunkRules::default(),
         };
         for sequence in 1..=LEDGERS {
             let order = |_| match spender.take_newest() {
@@ -118,6 +123,7 @@ impl Run {
 
     pub fn findings(&self) -> Findings {
         let (mut replay, network) = (Replay::new(&self.genesis), &self.setting.network);
+        replay.rulebook.junk = self.junk.clone();
         for ledger in &self.ledgers {
             replay.apply(Examined::new(
                 ledger.clone(),
