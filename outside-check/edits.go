@@ -31,7 +31,11 @@ func (s *storm) editTrust() error {
 // priceJunk passes a motion for junk rules that are too loose to hold up any client. The buckets fill all the same, so every
 // later header commits to their levels, through all the faults.
 func (s *storm) priceJunk() error {
-	return s.network.Move(patience, "--junk", "growth_per_s=1,growth_burst=100000000")
+	motion, err := s.network.Draft("junk", s.network.Firms[0], "--junk", "growth_per_s=1,growth_burst=100000000")
+	if err != nil {
+		return err
+	}
+	return motion.Pass()
 }
 
 // changeMembers makes a validator a watcher, where a firm has one to spare, and replaces another's key. When the old key is

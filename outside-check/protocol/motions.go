@@ -210,9 +210,6 @@ func (e *Edits) enact(chosen *Motion, m inForce, at moment) inForce {
 	}
 	chosen.end(Stage{Enacted: &at.sequence})
 	sameMap := next.Hash() == m.Hash()
-	if sameMap {
-		next.TrustMap = m.TrustMap // Readers of Chain.Maps tell a change by its pointer.
-	}
 	for _, other := range e.Motions.pending() {
 		if !sameMap {
 			other.Endorsers = nil

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"strings"
 	"time"
 )
@@ -17,22 +16,6 @@ func (n *Network) Propose(firm *Firm, through *Node, wait time.Duration, edit ..
 		"--node", "http://" + through.API, "--wait-s", fmt.Sprint(int(wait.Seconds()))}, edit...)...)
 	if err != nil {
 		return errors.Join(err, errors.New(out))
-	}
-	return nil
-}
-
-// Move passes a motion that every firm signs, and returns when it is in force.
-func (n *Network) Move(wait time.Duration, motion ...string) error {
-	node := []string{"--node", "http://" + n.Nodes[0].API}
-	commands := [][]string{slices.Concat([]string{"trust", "plan", "--firm", n.Firms[0].Name, "--out", "motion.json"}, node, motion)}
-	for _, firm := range n.Firms {
-		commands = append(commands, []string{"trust", "sign", "motion.json", "--key", firm.Name + "/admin.key"})
-	}
-	commands = append(commands, slices.Concat([]string{"trust", "propose", "--edit", "motion.json", "--wait-s", fmt.Sprint(int(wait.Seconds()))}, node))
-	for _, command := range commands {
-		if out, err := n.Run("trellis", command...); err != nil {
-			return errors.Join(err, errors.New(out))
-		}
 	}
 	return nil
 }
