@@ -127,7 +127,12 @@ impl<T: BorshSerialize + BorshDeserialize> Table<T> {
     /// The names of new files are left for the caller to sync.
     pub fn sync(&self) -> Result<(), StorageError> {
         // The syncs are not under the lock, which the way to "confirmed" needs.
-        let unsynced = std::mem::take(&mut self.writing.write().unsynced);
+        let unsynced = {
+            let mut writing = self.writing.write();
+            // The open file is synced every time, whether or not it was written to.
+            let open = writing.last.as_ref().and_then(|it| it.name().number());
+            std::mem::replace(&mut writing.unsynced, open.into_iter().collect())
+        };
         for volume in unsynced {
             let file = self.files.open((self.name)(volume))?;
             file.map_or(Ok(()), |file| file.sync())?;

@@ -51,6 +51,8 @@ impl World {
         };
         let options = Options {
             snapshots: self.plan.snapshots,
+            // No simulated node has an archive, so none would prune a smaller volume.
+            volume_ledgers: Options::new(&machine.key).volume_ledgers,
             ..sizes
         };
         let Opened {
