@@ -135,8 +135,8 @@ fn the_firms_take_an_asset_from_a_lost_key_and_change_the_charter() {
         .run(NORTH, &format!("{pay} 0.05 USD"))
         .says(0, "confirmed");
     firms
-        .run(NORTH, &format!("{pay} 0.04 USD --timeout 1"))
-        .says(1, "no final answer");
+        .run(NORTH, &format!("{pay} 0.04 USD"))
+        .says(2, "no output of less than 5 units");
 }
 
 #[test]
