@@ -266,7 +266,6 @@ impl Replica {
         }
         self.consensus.on_activity(cx, slot);
         (self.seals).on_waiting(cx, self.consensus.journal(), from, slots.clone())?;
-        self.availability.repeat_proposals(cx, from, slots.clone());
         self.consensus.repeat_to(cx, from, slots.clone());
         if self
             .consensus
@@ -311,9 +310,9 @@ impl Replica {
             let cx = &mut self.shared.context();
             if let Some(earlier) = self.recovery.earlier_to_prove(cx, last.sequence) {
                 self.seals.collect_proof_of(vec![last.sequence, earlier]);
-                self.seals.request(cx, earlier);
+                self.seals.request_for_proof(cx, earlier);
             }
-            self.seals.request(cx, last.sequence);
+            self.seals.request_for_proof(cx, last.sequence);
         }
         Ok(())
     }
