@@ -52,3 +52,27 @@ since a budget that leaves out the largest part is none.
 
 With eight currencies, no mix of shapes stayed level in a model of the wallets. A payment of the lab has one currency, so outputs spread until few wallets hold two of a kind, and the run went void after
 about three payments a wallet. Having senders sweep all that they held of a currency still left 0.2 more outputs a payment. `steady.toml` has one currency instead.
+
+## Measured
+
+[`docs/performance.md`](../docs/performance.md#with-headers-pruned-and-snapshots-in-the-archive) has the table. Five nodes and the load shared four cores with other work, on a machine at a load of 50 to 200.
+
+    trellis-lab run --network networks/quick.toml --workload workloads/steady.toml --wallets 0.1 --rate 1.235 --time 0.081 \
+        --ledger-ms 0 --archive FOLDER --disk-budget-mb 2048 --out OUT
+
+- **The budget was a fifth, not a tenth.** The log that must stay does not shrink with the wallets, and the watcher needed up to 1.7 GB while its indexes forgot. A validator needed 0.7 GB.
+- **A watcher will probably not fit 10 GB at full size.** Its indexes swung up to 1.1 GB here, since what owners hold is written anew beside the old copy. The outputs need 6.9 GB at full size.
+- **The run had 77,063 ledgers**, so only the watcher came to prune a volume. The checker then read its headers through the archive.
+- **The archive** took 4.6 GB of ledgers, 2.2 GB of snapshots and 0.1 GB of headers.
+- **The restore** replayed 3,378 ledgers, in 7 s of CPU for each node. The watcher's indexes started from a snapshot, and served 14 s after it did.
+- **There was one stall**, of 3.5 s, at about the time of the highest load on the machine. Its cause was not found.
+- **A year's volumes were invented**, by writing 6,875 of them into the checkpoints of an aged network in the place of its gap. `--age-days` itself still leaves a gap.
+
+In a first form the simulator's nodes had volumes of 16 ledgers, and a checkpoint synced only the files that had changed. The simulator charges time for each sync, so every scenario took another course, and three of 234 failed:
+`no_override_is_advised_that_could_replace_a_confirmed_ledger`, `a_dead_leader_holds_up_the_window_…` and `a_liar_can_neither_get_its_own_snapshot_…`. The first fails on 6 of 120 seeds with the earlier store too, each time with
+two ledgers that only one node has. The other two were not looked into further. None was changed, and they pass with the shipped size of a volume and two syncs.
+
+## Left
+
+The outputs of the genesis are kept however many are spent. The lanes of retired keys and the history of the trust map still grow. A restore downloads one object at a time, which will be slow from S3. A node that joins by a snapshot fetches the
+skipped ledgers from peers even if it shares an archive that has them. An old network's spent bits take about 250 MB of memory, where a new one's take almost none.

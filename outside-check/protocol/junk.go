@@ -7,8 +7,9 @@ import (
 
 // JunkRules bound how fast each firm adds unspent outputs, and how small an output may be: sections 3 and 5.
 type JunkRules struct {
-	GrowthPerS, GrowthBurst uint32
-	MinAmounts              []uint64
+	GrowthPerS  uint32   `json:"growth_per_s"`
+	GrowthBurst uint32   `json:"growth_burst"`
+	MinAmounts  []uint64 `json:"min_amounts"`
 }
 
 func (r JunkRules) wellFormed(assets int) bool {
