@@ -40,7 +40,8 @@ Chunks were cut by rank, so one spent output moved every later boundary. They ar
 | A lattice hash, changed by each output spent or made | About a microsecond an output. Eight million changes cost more than hashing all 60 million at 90 ns, and whoever fetches the snapshot pays a minute to check it |
 | Chunks that keep their spent outputs until a quarter are | The layout would depend on earlier snapshots, so a node that missed one would sign other bytes from then on |
 
-The file gave the state's length in 32 bits, twice, which is why a state over 4 GiB stopped the node. It needs no length.
+The file gave the state's length in 32 bits, twice, which is why a state over 4 GiB stopped the node. It needs no length. A store has since fetched, installed, made and served a snapshot of 4.36 GB. That takes
+13 GB of memory and as much disk, so it was tried once and is not among the tests.
 
 ## The indexes
 
