@@ -72,6 +72,17 @@ In a first form the simulator's nodes had volumes of 16 ledgers, and a checkpoin
 `no_override_is_advised_that_could_replace_a_confirmed_ledger`, `a_dead_leader_holds_up_the_window_…` and `a_liar_can_neither_get_its_own_snapshot_…`. The first fails on 6 of 120 seeds with the earlier store too, each time with
 two ledgers that only one node has. The other two were not looked into further. None was changed, and they pass with the shipped size of a volume and two syncs.
 
+## What an attack found
+
+A reader who had written none of this found four faults. Each has a test that failed before its mend.
+
+- **An archive could prove one chain and have another restored.** A restore reads each ledger twice, and took whichever bundle was sound at the time. A bundle now keeps its first verdict.
+- **A restore from a snapshot dropped the seals on a change of the map** if the node had skipped that ledger, although the archive held them.
+- **A restore point could count ledgers as archived** that had filled a gap while its snapshot was being copied.
+- **A new archive never got the ledgers of a pruned volume whose files had yet to go.** The node put the headers there from those files, and took that for a mend. It now needs the ledgers.
+
+One case was seen by reading, and left. Ledgers that were fetched again for a pruned volume leave the log unarchived if that volume has become a gap meanwhile. The node is then asking its peers for them anew.
+
 ## Left
 
 The outputs of the genesis are kept however many are spent. The lanes of retired keys and the history of the trust map still grow. A restore downloads one object at a time, which will be slow from S3. A node that joins by a snapshot fetches the

@@ -115,7 +115,10 @@ fn restore_first_outputs(history: &dyn History, store: &mut Store) -> Result<(),
 }
 
 /// Returns whether the store has one to install. The ledgers before it stay in the node's own archive.
-fn fetch_newest_snapshot(history: &dyn History, opened: &mut Opened) -> Result<bool, StorageError> {
+fn fetch_newest_snapshot(
+    history: &ArchivedHistory,
+    opened: &mut Opened,
+) -> Result<bool, StorageError> {
     let (options, mut end) = (opened.store.shared.options.clone(), u64::MAX);
     let Some((archive, archiver)) = options.archive.as_deref().zip(opened.archiver.as_mut()) else {
         return Ok(false);
@@ -142,7 +145,7 @@ fn fetch_newest_snapshot(history: &dyn History, opened: &mut Opened) -> Result<b
 fn fetch_snapshot(
     archive: &dyn Archive,
     RestorePoint { snapshot, gaps }: RestorePoint,
-    history: &dyn History,
+    history: &ArchivedHistory,
     store: &mut Store,
 ) -> Result<(), StorageError> {
     let sequence = snapshot.header.sequence;
@@ -162,7 +165,7 @@ fn fetch_snapshot(
     }
     // Whoever comes from an old trust map needs these, also while the archive is down.
     for (header, _) in state.map_changes().iter() {
-        store.append_seals(header.sequence, &history.seals(header.sequence)?)?;
+        store.append_seals(header.sequence, &history.seals_on(header)?)?;
     }
     store.commit_staging(&contents, &manifest, Some(gaps))
 }

@@ -1,8 +1,10 @@
 //! Reading an archive with no node's folder beside it. Nothing here is proved: seals must do that.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use trellis_ledger::snapshot::{Part, Schedule, Snapshot};
 use trellis_ledger::{Genesis, Header, Ledger, MapChanges, Output, Seal, State};
 use trellis_replica::{History, StorageError};
@@ -12,7 +14,7 @@ use super::{
     genesis_chunk_name, get, unreachable,
 };
 
-/// The archive as it was when this was opened.
+/// The archive as it was when this was opened. A ledger that is read twice is the same both times, or the read fails.
 pub struct ArchivedHistory {
     archive: Arc<dyn Archive>,
     genesis: Arc<Genesis>,
@@ -20,6 +22,9 @@ pub struct ArchivedHistory {
     bundles: Vec<BundleId>,
     late_seals: Vec<SealsId>,
     cache: BundleCache,
+    /// Whether each bundle was sound when it was first read. Otherwise an archive could show one chain to be proved, and
+    /// then another to be used.
+    was_sound: Mutex<BTreeMap<BundleId, bool>>,
 }
 
 impl ArchivedHistory {
@@ -32,6 +37,7 @@ impl ArchivedHistory {
             bundles: BundleId::list_all(&*archive)?,
             late_seals: SealsId::list_all(&*archive)?,
             cache: BundleCache::default(),
+            was_sound: Mutex::default(),
             archive,
         })
     }
@@ -46,11 +52,30 @@ impl ArchivedHistory {
         let near = (begun.iter().rev())
             .take_while(|id| id.first / FOLDER_LEDGERS == sequence / FOLDER_LEDGERS);
         for id in near.filter(|id| id.contains(sequence)) {
-            if let Some(bundle) = self.cache.get(&*self.archive, *id)? {
+            let bundle = self.cache.get(&*self.archive, *id)?;
+            if *self.was_sound.lock().entry(*id).or_insert(bundle.is_some()) {
+                let bundle = bundle.ok_or_else(|| unreachable(&id.name(), LOST))?;
                 return Ok(bundle.entry(sequence).map(look));
             }
         }
         Ok(None)
+    }
+
+    /// The seals on this header. Those that came late are found even if the archive lacks the ledger.
+    pub(crate) fn seals_on(&self, header: &Header) -> Result<Vec<Seal>, StorageError> {
+        let (sequence, network) = (header.sequence, self.genesis.hash());
+        let read = |entry: &Entry| (entry.ledger.header == *header).then(|| entry.seals.clone());
+        let mut seals = self.read(sequence, read)?.flatten().unwrap_or_default();
+        for id in self.late_seals.iter().filter(|id| id.sequence == sequence) {
+            // A bad seal must not take the place of its signer's good one.
+            for seal in id.get(&*self.archive)? {
+                if !seals.contains(&seal) && seal.is_for(&network, header) {
+                    seals.retain(|held| held.signer != seal.signer);
+                    seals.push(seal);
+                }
+            }
+        }
+        Ok(seals)
     }
 }
 
@@ -89,21 +114,8 @@ impl History for ArchivedHistory {
     }
 
     fn seals(&self, sequence: u64) -> Result<Vec<Seal>, StorageError> {
-        let read = |entry: &Entry| (entry.ledger.header.clone(), entry.seals.clone());
-        let Some((header, mut seals)) = self.read(sequence, read)? else {
-            return Ok(Vec::new());
-        };
-        for id in self.late_seals.iter().filter(|id| id.sequence == sequence) {
-            // A bad seal must not take the place of its signer's good one.
-            let network = self.genesis.hash();
-            for seal in id.get(&*self.archive)? {
-                if !seals.contains(&seal) && seal.is_for(&network, &header) {
-                    seals.retain(|held| held.signer != seal.signer);
-                    seals.push(seal);
-                }
-            }
-        }
-        Ok(seals)
+        let header = self.read(sequence, |entry| entry.ledger.header.clone())?;
+        header.map_or(Ok(Vec::new()), |header| self.seals_on(&header))
     }
 
     fn seals_at_hand(&self, _: u64) -> Result<Vec<Seal>, StorageError> {

@@ -173,10 +173,14 @@ impl Archiver {
         let headers = self.volumes().gather_headers(volume)?;
         // An archive that was away meanwhile has lost nothing.
         self.identify()?;
-        match headers {
-            Some(headers) => return volume.put(&*self.archive, &headers),
-            None => self.shared.gaps.lock().lose(volume),
+        if let Some(headers) = headers {
+            return volume.put(&*self.archive, &headers);
         }
+        // A start looks for the ledgers of a gap, and the catalog must not send it to the archive for them.
+        let catalog = &self.shared.catalog;
+        volume.ledgers().try_for_each(|it| catalog.forget(it))?;
+        catalog.sync()?;
+        self.shared.gaps.lock().lose(volume);
         Ok(())
     }
 

@@ -88,13 +88,16 @@ impl Volumes<'_> {
         Ok(Some(volume))
     }
 
-    /// What a folder would know of the ledgers up to `last` had it pruned them all. The archive must have those ledgers,
-    /// and gets their headers here. `None` if one is damaged.
+    /// What a folder would know of the ledgers up to `last` had it pruned them all. The archive gets their headers here.
+    /// `None` if one is damaged, or its ledger is not archived, as when it has only just filled a gap.
     pub fn as_if_pruned_to(&self, last: u64) -> Result<Option<Gaps>, StorageError> {
         let (listed, mut gaps) = (
             Volume::list_names(self.archive)?,
             self.shared.gaps.lock().clone(),
         );
+        if !(self.shared.catalog.unarchived(last, gaps.absent())).is_empty() {
+            return Ok(None);
+        }
         gaps.truncate(last);
         let span = self.shared.options.volume_ledgers;
         for present in gaps.present_in(1..=last) {
@@ -140,24 +143,22 @@ impl Volumes<'_> {
         self.shared.catalog.forget_volume(number)
     }
 
-    /// Finds the headers of a pruned volume again, in the folder or in the archive's bundles, from the last backward.
+    /// Finds the ledgers of a pruned volume again, in the log or in the archive's bundles, from the last backward, and
+    /// returns their headers. A header alone does not count, since its ledger would then pass for archived.
     pub fn gather_headers(&self, volume: &Volume) -> Result<Option<Vec<Header>>, StorageError> {
-        let (shared, mut headers) = (self.shared, vec![volume.last.clone()]);
-        for sequence in (volume.first..volume.last.sequence).rev() {
-            let hash = headers[headers.len() - 1].parent;
-            let own = shared
-                .index
-                .ledgers
-                .get(sequence)?
-                .map(|entry| entry.header);
+        let (shared, mut headers, mut hash) = (self.shared, Vec::new(), volume.last.hash());
+        for sequence in volume.ledgers().rev() {
+            let entry = shared.index.ledgers.get(sequence)?;
+            let own = entry.map_or(Ok(None), |entry| shared.reader.ledger(&entry))?;
             let look = |entry: &Entry| entry.ledger.header.clone();
-            let header = match own.filter(|header| header.hash() == hash) {
-                Some(header) => Some(header),
+            let header = match own.filter(|ledger| ledger.header.hash() == hash) {
+                Some(ledger) => Some(ledger.header),
                 None => shared.bundles.find(self.archive, sequence, hash, look)?,
             };
             let Some(header) = header else {
                 return Ok(None);
             };
+            hash = header.parent;
             headers.push(header);
         }
         headers.reverse();

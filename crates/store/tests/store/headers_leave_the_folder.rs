@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 
 use trellis_ledger::encode;
 use trellis_replica::{History, Missing, Storage};
-use trellis_store::{ArchivedHistory, Options, read_history};
+use trellis_store::{Archive, ArchivedHistory, Options, read_history};
 
 use crate::archived_history_is_served::{MemoryArchive, run_to};
 use crate::chain::{Chain, key};
@@ -199,6 +199,63 @@ fn a_new_archive_gets_the_pruned_volumes_from_peers_at_the_operators_word() {
     assert!(!tape.image().contains_key(SECOND_VOLUME));
     node.assert_whole();
     assert_archive_is_whole(&chain, &new);
+}
+
+#[test]
+fn a_new_archive_also_gets_the_ledgers_of_a_pruned_volume_whose_files_have_yet_to_go() {
+    let (chain, old) = (chain(200), Arc::<MemoryArchive>::default());
+    let tape = founded(&chain);
+    let mut node = Node::open_with(&chain, &tape, options(&old));
+    while old.list("headers").unwrap().is_empty() {
+        let next = node.tip() + 1;
+        run_to(&mut node, next);
+    }
+    // The folder is within its budget from now on, so nothing more is removed.
+    node.run_to(node.tip() + 20).unwrap();
+    let mut image = tape.image();
+    assert!(image.contains_key("ledger-index-00000000"));
+
+    image.remove("archive-identity");
+    let (tape, new) = (Tape::of(image), Arc::default());
+    let mut node = Node::open_with(&chain, &tape, options(&new));
+    tend(&mut node);
+    // It gets the later ledgers, and a restart makes it forget whatever other damage it has noted.
+    for sequence in 16..=node.tip() {
+        node.store
+            .mend_ledger(&chain.step(sequence).ledger)
+            .unwrap();
+    }
+    drop(node);
+    let mut node = Node::open_with(&chain, &tape, options(&new));
+    for last in (100..=200).step_by(10) {
+        tend(&mut node);
+        node.mend();
+        run_to(&mut node, last);
+    }
+    assert_archive_is_whole(&chain, &new);
+}
+
+#[test]
+fn no_start_needs_the_archive_after_it_has_lost_a_volume_whose_files_have_yet_to_go() {
+    let (chain, archive) = (chain(100), Arc::<MemoryArchive>::default());
+    let tape = founded(&chain);
+    let mut node = Node::open_with(&chain, &tape, options(&archive));
+    while archive.list("headers").unwrap().is_empty() {
+        let next = node.tip() + 1;
+        run_to(&mut node, next);
+    }
+    let lost = [&archive.list("headers").unwrap()[0], &archive.bundles()[0]].map(String::clone);
+    (archive.objects.lock()).retain(|name, _| !lost.contains(name));
+    tend(&mut node);
+    assert_eq!(node.store.history().gaps(), [1..=15]);
+    node.run_to(node.tip() + 20).unwrap();
+
+    archive.is_down.store(true, Ordering::Relaxed);
+    let crashed = tape.crashed(tape.moment(), Crash::PowerCut);
+    let mut node = Node::open_with(&chain, &crashed, options(&archive));
+    archive.is_down.store(false, Ordering::Relaxed);
+    node.mend();
+    node.assert_whole();
 }
 
 #[test]

@@ -1,8 +1,9 @@
 //! No peer helps in these tests, as after the loss of every folder in the network.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::channel;
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use trellis_ledger::SecretKey;
 use trellis_ledger::snapshot::Schedule;
 use trellis_replica::Storage;
 use trellis_store::index::Index;
-use trellis_store::{Options, Restored, restore};
+use trellis_store::{Archive, Options, Restored, restore};
 
 use crate::archived_history_is_served::{MemoryArchive, run_to};
 use crate::chain::{Chain, key};
@@ -133,6 +134,76 @@ fn a_node_takes_no_snapshot_that_it_has_not_signed_itself() {
         .collect();
     let restored = restore_as(&other, &chain, &Tape::default(), &archive);
     assert_eq!((restored.replayed_from, restored.tip), (0, 105));
+}
+
+/// It lists the objects of two archives. It gives those of the second once it has given the last ledgers of the first.
+struct TwoFaced {
+    faces: [Arc<MemoryArchive>; 2],
+    has_turned: AtomicBool,
+}
+
+impl Archive for TwoFaced {
+    fn put(&self, _: &str, _: Vec<u8>) -> io::Result<()> {
+        unreachable!("it is only read")
+    }
+
+    fn get(&self, object: &str) -> io::Result<Option<Vec<u8>>> {
+        let is_last = self.faces[0]
+            .bundles()
+            .last()
+            .is_some_and(|it| it == object);
+        let has_turned = self.has_turned.fetch_or(is_last, Ordering::Relaxed);
+        self.faces[usize::from(has_turned)].get(object)
+    }
+
+    fn list(&self, folder: &str) -> io::Result<Vec<String>> {
+        Ok([self.faces[0].list(folder)?, self.faces[1].list(folder)?].concat())
+    }
+}
+
+#[test]
+fn an_archive_cannot_prove_one_chain_and_then_have_another_restored() {
+    let [chain, forged] = [60_000, 61_000].map(|pace| Chain::with_pace(10, 105, pace));
+    let unsealed = Arc::<MemoryArchive>::default();
+    let mut forger = Node::open_with(&forged, &founded(&forged), options_of(&key(), &unsealed));
+    for step in &forged.steps {
+        (forger
+            .store
+            .append_ledger(&step.ledger, &step.applied, &step.state))
+        .unwrap();
+    }
+    forger.store.sync_log().unwrap();
+    while forger.archiver.as_mut().unwrap().archive_next(105).unwrap() {}
+
+    let archive = Arc::new(TwoFaced {
+        faces: [archive_of(&chain), unsealed],
+        has_turned: AtomicBool::new(false),
+    });
+    let (network, tape) = (chain.genesis.hash(), Tape::default());
+    let outcome = restore(archive, network, tape.disk(), Options::tiny(&key()), |_| {
+        Ok(())
+    });
+    Node::open(&chain, &tape).assert_whole();
+    assert!(outcome.is_err());
+}
+
+#[test]
+fn a_restore_of_a_folder_that_has_lost_its_checkpoints_keeps_the_ledgers_that_the_archive_lacks() {
+    let (chain, archive) = (chain_with_a_change(10, 200), Arc::default());
+    let (tape, options) = (founded(&chain), || options_of(&key(), &archive));
+    let mut node = Node::open_with(&chain, &tape, options());
+    run_to(&mut node, 105);
+    node.run_to(125).unwrap();
+    let mut image = tape.image();
+    image.retain(|name, _| !name.starts_with("checkpoint"));
+
+    let tape = Tape::of(image);
+    assert!(restore_as(&key(), &chain, &tape, &archive).replayed_from >= 80);
+    let mut node = Node::open_with(&chain, &tape, options());
+    assert_eq!(node.tip(), 125);
+    node.assert_whole();
+    assert!(!run_to(&mut node, 200));
+    node.assert_whole();
 }
 
 #[test]
