@@ -79,6 +79,16 @@ It covered overlapping slots, the early vote, the fence, snapshots, motions and 
 | A leader could send its outline again with other short ids, and each time got 32 more batches past every budget of the pool. It now gets one outline in a slot. | `a_leader_cannot_go_on_adding_batches_to_its_outline`, in `replica` |
 | A poll of the trusted peers that had been answered ran on to its timeout, of up to 3 s, and noticed no cut meanwhile. The outside check saw a wait of 4.5 s at a validator that was unheard twice in a row. Such a poll now ends at once. | `a_cut_that_follows_an_answered_poll_is_found_within_three_seconds`, in `replica` |
 
+## With certified ballots
+
+The scenarios are in `recovery_is_not_held_up`. Each failed before its mend.
+
+| What it was | Found by | Test |
+| --- | --- | --- |
+| On a thin link, answers took longer than their timeouts, and a node with one peer asked again at once, since it had nobody else. The link filled with copies. Each single ledger that an open slot had asked for also cancelled a request for hundreds, which was sent again: 13 times in half a second. At 1 Mbit/s, a watcher that had been away for 10 s was 7,600 ledgers behind five minutes later. A peer that is asked during its penalty now has until that ends, and a single ledger leaves a longer request open. That watcher is back in 35 s. | Seed 31102085 at `0df8e56`, which [still fails](#still-open) | `a_watcher_on_a_thin_link_catches_up_instead_of_asking_again_and_again` |
+| A node with amnesia needed a liar's height, and the liar inflated it, but kept voting. No slot was stuck, so the node never asked for an override. Restarted nodes that needed one of the two never served. The node now also asks when the handshake has lacked only its own word for ten seconds. The liar now keeps to its story, or asking again would have hidden this. | Seed 2012 at `49bc788` | `a_node_asks_for_an_override_though_a_liar_keeps_the_ledgers_closing` |
+| That height stood for ever, also once the lying had stopped. A height that no tip is near is now asked for again, and the lowest sure one counts. The liar could have given that at first, so the fence is as safe. | Reading the last | `an_inflated_height_holds_a_node_up_only_while_it_is_repeated`, in `replica` |
+
 ## Alarms that were the simulator's own fault
 
 - With ledger time far ahead of the clocks, its fresh payment expired a whole lifetime after the newest ledger. A watcher that was always one ledger behind
@@ -111,6 +121,10 @@ It covered overlapping slots, the early vote, the fence, snapshots, motions and 
   20 messages a second. Honest senders now have the limit to themselves, for each 60 planned ledgers.
 - It demanded skipped ledgers of a node that was expelled while it fetched them (seed 4205399 at `d6dba67`). A change of map now starts the healing over there too.
 - It counted on the override of a node's amnesia to get another past an old map, and then did not give it (seed 70321262 at `cabd869`).
+  The first mend gave overrides that nobody needed, and was taken back, so seed 31070247 at `0df8e56` met it again. A validator closed the ledger that expelled it, and lost
+  its disk, and no peer had kept its acceptance or its seal. A node whose every slice holds that validator cannot close the ledger, since nothing shows that a quorum of its own accepted.
+  The expelled node did name its slot. It now gets that override, but only if the model says that others need it
+  (`an_expelled_validator_with_amnesia_still_votes_others_past_its_last_ledger`). The simulator leaves it its links, though real peers that are past the change would shut it out.
 - Its `Quorum` oracle did not know that a firm's newer set proves history (seeds 4900696 and 5001098 at `d6dba67`).
 
 ## A lone survivor that was a liar
@@ -119,5 +133,8 @@ Believing the last survivor of a quorum was itself wrong at first. Any quorum am
 bind a node to its value for good. The model check of the lopsided pair found it. The quorum must now hold a node that has dropped out.
 
 ## Still open
+
+Seed 31102085 at `0df8e56` still fails with the mend above, though its watcher now reaches ledger 1,387 of 3,108 instead of 243. One validator closes 25 ledgers a second, and the link has 400 kbit/s. Live votes, which are of no use
+to a node so far behind, take at least half of that. The rest carries about 12 ledgers of history a second. At 33 a second, a watcher needs about 800 kbit/s to come back. Sending no votes to a peer that is far behind may mend it, and has not been tried.
 
 In seed 91119265 at `435d607`, the network closes no ledger after the healing: four nodes of five are up and voting, and slot 8 is still being prepared in round 34. It was the one failure in 158,600 fresh seeds there, and has not been looked into.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::Recovery;
-use super::limits::OVERRIDE_ADVICE_MS;
+use super::limits::{FAR_WINDOWS, OVERRIDE_ADVICE_MS};
 use crate::context::{Context, View};
 use crate::progress::SlotProgress;
 use crate::vote_journal::VoteJournal;
@@ -52,12 +52,14 @@ impl Recovery {
         (journal.has_amnesia() || journal.fence() > view.tip()) && !self.is_replaying()
     }
 
-    /// Whether the open slot is stuck, and our vote could complete a quorum.
+    /// Whether we are stuck, and our vote could complete a quorum. The open slot need not be: a validator that we need can
+    /// keep ledgers closing, and yet never give us a height that we can reach.
     fn is_waited_for(&self, view: &View, journal: &VoteJournal, slot: SlotProgress) -> bool {
         let completes_a_quorum = |me| view.membership.is_quorum(&view.peers.linked().with(me));
+        let since_ms = slot.due_ms.min(self.unfenced_since_ms.unwrap_or(u64::MAX));
         self.is_silenced(view, journal)
             && view.can_follow_slots()
-            && view.now.steady_ms >= slot.due_ms + OVERRIDE_ADVICE_MS
+            && view.now.steady_ms >= since_ms + OVERRIDE_ADVICE_MS
             && view.membership.validator().is_some_and(completes_a_quorum)
     }
 
@@ -107,6 +109,11 @@ impl Recovery {
             self.handshake.reconsider();
             return Some(JournalEntry::Fence(sequence - 1));
         }
+        let is_unfenced = journal.has_amnesia()
+            && !view.is_behind_by(FAR_WINDOWS)
+            && self.handshake.lacks_only_us(view);
+        let since_ms = self.unfenced_since_ms.unwrap_or(view.now.steady_ms);
+        self.unfenced_since_ms = is_unfenced.then_some(since_ms);
         if self.is_waited_for(view, journal, slot) {
             self.advise_operator(view, self.slot_to_override(view, journal, slot));
         }
@@ -114,9 +121,12 @@ impl Recovery {
     }
 
     fn advise_operator(&mut self, view: &View, advice: Option<u64>) {
-        if self.advice_logged.replace(advice) == Some(advice) {
+        let now_ms = view.now.steady_ms;
+        let is_told = |(told, at_ms)| told == advice || now_ms < at_ms + OVERRIDE_ADVICE_MS;
+        if self.advice_logged.is_some_and(is_told) {
             return;
         }
+        self.advice_logged = Some((advice, now_ms));
         let slot = self.ledger_at_risk(view).unwrap_or(view.tip() + 1);
         if advice.is_some() {
             tracing::warn!(

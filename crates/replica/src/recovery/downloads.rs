@@ -93,7 +93,7 @@ impl Downloads {
                     rng,
                 )
             {
-                let (sent_ms, until_ms) = (now.steady_ms, sources.deadline_ms(now, bytes));
+                let (sent_ms, until_ms) = (now.steady_ms, sources.deadline_ms(now, &peer, bytes));
                 self.asked.insert(
                     from,
                     Request {
@@ -186,6 +186,10 @@ impl Downloads {
             .asked
             .last_key_value()
             .map_or(first, |(from, request)| from + request.count);
+        // An open slot asks for its one ledger too. That answer says nothing of a longer request, whose own is still to come.
+        let is_for_a_slot = matches!(&ledgers[..], [only]
+            if self.asked.get(&only.header.sequence).is_some_and(|it| it.count > 1)
+                && only.batches.iter().map(Batch::size).sum::<usize>() < REQUEST_BYTES as usize);
         let mut useful = false;
         for ledger in ledgers
             .into_iter()
@@ -206,9 +210,12 @@ impl Downloads {
             self.ready
                 .entry(sequence)
                 .or_insert_with(|| Arc::new(Fetched::new(ledger)));
-            self.asked.remove(&sequence);
+            match is_for_a_slot {
+                true => self.ask_only_after(sequence),
+                false => drop(self.asked.remove(&sequence)),
+            }
         }
-        if let Some(sent_ms) = sent_ms.filter(|_| useful) {
+        if let Some(sent_ms) = sent_ms.filter(|_| useful && !is_for_a_slot) {
             let took_ms = now.steady_ms.saturating_sub(sent_ms);
             sources.answered(now, from, is_whole.then_some(took_ms));
             self.prompt_lead = match took_ms {
@@ -243,6 +250,11 @@ impl Downloads {
     /// The tip has reached this ledger, perhaps by another way.
     pub fn pass(&mut self, sequence: u64) {
         self.ready.remove(&sequence);
+        self.ask_only_after(sequence);
+    }
+
+    /// A request that begins with this ledger stays open for the rest.
+    fn ask_only_after(&mut self, sequence: u64) {
         if let Some(request) = self
             .asked
             .remove(&sequence)

@@ -104,6 +104,14 @@ impl Handshake {
             .collect()
     }
 
+    /// Whether we have come as far as so many responders that our own word would complete a quorum.
+    pub fn lacks_only_us(&self, view: &View) -> bool {
+        let is_reached = |it: &Response| it.height.is_some_and(|height| height <= view.tip());
+        let reached = self.responses.iter().filter(|(_, it)| is_reached(it));
+        let reached = reached.filter_map(|(key, _)| view.roster().validator(key));
+        (view.membership).is_quorum(&(NodeSet::from_iter(reached) | view.membership.only_me()))
+    }
+
     /// The other validators that have not responded.
     fn unheard(&self, view: &View) -> NodeSet {
         let roster = view.roster();
@@ -120,10 +128,10 @@ impl Handshake {
         self.asked_ms = cx.now.steady_ms;
         self.reconsider();
         cx.wake_at(cx.now.steady_ms + ASK_AGAIN_MS);
-        let unsure = self
-            .responses
-            .iter()
-            .filter(|(_, it)| it.starting || it.height.is_none());
+        // A height that no tip is near may be a lie, which should hold us up only for as long as it is repeated.
+        let likely = cx.peers.highest().saturating_add(cx.window());
+        let unsure = (self.responses.iter())
+            .filter(|(_, it)| it.starting || it.height.is_none_or(|height| height > likely));
         let wanted = self.unheard(cx) | unsure.filter_map(|(key, _)| cx.roster().id(key)).collect();
         cx.send_to(wanted, self.request(cx, Vec::new()));
         let unreached: Vec<PublicKey> = (wanted & cx.membership.closure)
@@ -207,10 +215,13 @@ impl Handshake {
     }
 
     fn keep(&mut self, response: &RecoveryResponse) {
-        // A height only rises, so the first sure response is the one that holds us up least.
-        let is_better = |held: &Response| {
-            held.height.is_none()
-                || held.starting && (!response.starting || response.height.is_none())
+        // Any sure response to our nonce is a bound, so we keep the one that holds us up least.
+        let is_better = |held: &Response| match response.height {
+            Some(_) if !response.starting => {
+                held.starting || held.height.is_none() || response.height < held.height
+            }
+            Some(_) => held.height.is_none(),
+            None => held.height.is_none() || held.starting,
         };
         if self
             .responses

@@ -45,8 +45,10 @@ pub(crate) struct Recovery {
     sources: Sources,
     /// Passes over those whose headers went unproved. That may be no fault of theirs, so they are still asked for all else.
     header_sources: Sources,
-    /// What [`Recovery::slot_to_override`] gave when the operator was last told.
-    advice_logged: Option<Option<u64>>,
+    /// Since when we have had amnesia, with nothing left to fetch that could end it.
+    unfenced_since_ms: Option<u64>,
+    /// What [`Recovery::slot_to_override`] gave when the operator was last told, and when that was.
+    advice_logged: Option<(Option<u64>, u64)>,
 }
 
 impl Recovery {
@@ -58,6 +60,7 @@ impl Recovery {
             repair: Repair::new(),
             sources: Sources::default(),
             header_sources: Sources::default(),
+            unfenced_since_ms: None,
             advice_logged: None,
         }
     }

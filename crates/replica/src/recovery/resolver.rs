@@ -100,7 +100,7 @@ impl<Piece: Copy + Ord> Resolver<Piece> {
             let Some(peer) = sources.quickest(now, &free, cx.rng) else {
                 break;
             };
-            let (sent_ms, until_ms) = (now.steady_ms, sources.deadline_ms(now, bytes));
+            let (sent_ms, until_ms) = (now.steady_ms, sources.deadline_ms(now, &peer, bytes));
             self.waiting.pop_front();
             self.asked.insert(
                 piece,

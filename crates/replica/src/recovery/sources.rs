@@ -66,10 +66,18 @@ impl Sources {
         good
     }
 
-    /// By when a peer that is asked now must have sent this much.
-    pub fn deadline_ms(&self, now: Now, bytes: u64) -> u64 {
-        now.steady_ms
-            + (REQUEST_TIMEOUT_MS + bytes * 1_000 / BYTES_PER_SECOND) * (4 + self.timeouts) / 4
+    /// By when `peer`, if it is asked now, must have sent this much.
+    pub fn deadline_ms(&self, now: Now, peer: &PublicKey, bytes: u64) -> u64 {
+        let usual_ms = REQUEST_TIMEOUT_MS + bytes * 1_000 / BYTES_PER_SECOND;
+        self.backed_off_ms(now, peer, usual_ms * (4 + self.timeouts) / 4)
+    }
+
+    /// The end of a wait for `peer`. One that is asked during its penalty, for want of any other, has until that ends.
+    /// Its earlier answers may still be on a thin link, and asking any faster would only queue copies behind them.
+    pub fn backed_off_ms(&self, now: Now, peer: &PublicKey, wait_ms: u64) -> u64 {
+        let mut penalties = self.slow.ends_after(now.steady_ms);
+        let end_ms = penalties.find_map(|(slow, end_ms)| (slow == peer).then_some(end_ms));
+        end_ms.unwrap_or(0).max(now.steady_ms + wait_ms)
     }
 
     /// Whom to ask of `free`, each given with the number of our requests that it has open.

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use rand::RngExt;
 use trellis_ledger::PublicKey;
 use trellis_replica::{Envelope, Message, RecoveryResponse};
 use trellis_scp::{Statement, Value};
@@ -37,7 +36,8 @@ impl Liar for FalseWitness {
             node: truth.requester,
             ..Envelope::sign(&voice.network, &voice.key, slot, 9, made_up)
         };
-        let (height, heard) = match voice.rng.random_range(0..5) {
+        // It keeps to one story for each start, so that asking again does not get around it.
+        let (height, heard) = match truth.nonce.0[0] % 5 {
             0 | 1 => (Some(0), None),
             2 => (Some(slot.saturating_add(1_000)), None),
             3 => (Some(u64::MAX), None),

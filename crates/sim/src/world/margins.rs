@@ -10,7 +10,7 @@ use super::World;
 use crate::guarantees::{Losses, MapInForce};
 use crate::machine::Machine;
 
-/// The nodes that must make progress, and those among them whose operators must first override their amnesia.
+/// The nodes that must make progress, and those whose operators must first override their amnesia.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Due {
     pub nodes: NodeSet,
@@ -100,11 +100,31 @@ impl World {
         if nodes.is_empty() && !voters.is_empty() && self.is_safe_if_contradicted_by(voters) {
             let nodes = self.due(losses, true);
             let overrides = voters & nodes;
-            return Due { nodes, overrides };
+            return self.with_former_validators(Due { nodes, overrides }, losses);
         }
         Due {
             nodes,
             overrides: NodeSet::EMPTY,
+        }
+    }
+
+    /// `due` counts on every override, also that of a validator whom others need only to get past an old map. Such a one
+    /// gets its override if it is needed and the margin has room. Without room, nothing is due that depends on it.
+    fn with_former_validators(&mut self, due: Due, losses: Losses) -> Due {
+        let old_maps = self.past_maps.iter().rev().skip(1);
+        let validators = old_maps.fold(NodeSet::EMPTY, |all, map| all | map.validators);
+        let former = (losses.amnesiac - losses.down - due.overrides) & validators;
+        if due.nodes.is_empty() || former.is_empty() {
+            return due;
+        }
+        let still_silent = Losses {
+            amnesiac: former,
+            ..losses.overridden()
+        };
+        let (nodes, overrides) = (self.due(still_silent, false), due.overrides | former);
+        match nodes != due.nodes && self.is_safe_if_contradicted_by(overrides) {
+            true => Due { overrides, ..due },
+            false => Due { nodes, ..due },
         }
     }
 

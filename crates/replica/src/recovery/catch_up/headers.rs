@@ -55,9 +55,10 @@ impl Recovery {
                 run.peer,
                 "it sent no headers that seals would prove",
             ),
-            (None, None) => self
-                .sources
-                .pass_over(cx.now, run.peer, "it sent no headers"),
+            (None, None) => {
+                self.sources.timed_out(cx.now, run.peer);
+                (self.sources).pass_over(cx.now, run.peer, "it sent no headers");
+            }
         }
         self.catch_up.step_back = (2 * self.catch_up.step_back).clamp(1, MAX_HEADERS);
         None
@@ -87,7 +88,7 @@ impl Recovery {
         let candidates = self.sources.candidates(cx.now, cx.peers, from);
         let candidates = self.header_sources.usable(cx.now, candidates.into_iter());
         if let Some(peer) = cx.rng.pick(&candidates) {
-            let until_ms = cx.now.steady_ms + HEADERS_TIMEOUT_MS;
+            let until_ms = (self.sources).backed_off_ms(cx.now, &peer, HEADERS_TIMEOUT_MS);
             self.catch_up.newer_set = None;
             self.catch_up.unproved = Some(UnprovedRun {
                 peer,

@@ -271,6 +271,21 @@ fn the_first_sure_response_of_a_peer_stands() {
 }
 
 #[test]
+fn an_inflated_height_holds_a_node_up_only_while_it_is_repeated() {
+    let mut it = Starter::with_amnesia();
+    it.hear(&PEERS[..3], 0);
+    it.hear(&["e-1"], u64::MAX);
+    assert_eq!(it.asks_after(ASK_AGAIN_MS)[0].0, it.nodes(&["e-1"]));
+    it.hear_with("e-1", Some(0), true);
+    assert!(
+        !it.serves_after(MAX_HANDSHAKE_WAIT_MS),
+        "it may be an old disk"
+    );
+    it.hear(&["e-1"], 0);
+    assert!(it.serves_after(0));
+}
+
+#[test]
 fn responses_tell_who_has_accepted_a_commit_in_a_slot() {
     let mut it = Starter::with_amnesia();
     it.hear(&["b-1"], 5);

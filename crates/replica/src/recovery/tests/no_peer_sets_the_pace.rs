@@ -241,10 +241,14 @@ fn one_that_quickly_sends_a_part_of_what_was_asked_is_not_asked_for_the_rest() {
         ask(&mut downloads, &mut sources),
         [(ODD_ONE, HistoryRequest::Ledgers { from: 1, count: 8 })]
     );
+    // One alone may be the answer to a slot's request, with ours still on its way.
     downloads.receive(now, ODD_ONE, vec![small(1)], &proved, &mut sources);
+    assert_eq!(ask(&mut downloads, &mut sources), []);
+    let part = vec![small(1), small(2)];
+    downloads.receive(now, ODD_ONE, part, &proved, &mut sources);
     assert_eq!(
         ask(&mut downloads, &mut sources),
-        [(honest, HistoryRequest::Ledgers { from: 2, count: 7 })]
+        [(honest, HistoryRequest::Ledgers { from: 3, count: 6 })]
     );
 }
 
