@@ -87,6 +87,18 @@ counts of ledgers became counts of windows. And a ledger no longer stands for a 
 | `one_liar_cannot_choose_who_leads` | New here, and restaged likewise. The liar lies in its round trips and its advice, and retracts by seeming to be down. | The bounds are the same. | A reader who did not write it: as strict. |
 | The gateway's tests that issue an added asset | The issue waits its turn with the other deposits. | The assertions are the same. Beside another test's deposit, both could spend the mint's output, and the staging failed. | A reader who did not write it: as strict. Only the funding is put in order, and no request to a gateway is. |
 
+## Back to their strict forms
+
+| Test | How it was changed | Why it is as strict | Checked by |
+| --- | --- | --- | --- |
+| `a_later_slot_can_be_given_…` (`fdb5db9`) | The deafness to seals never ends. | It is the first form ([the mend](proving-history.md)). | not yet |
+| `a_forwarder_that_gets_nothing_through_…` (`8fbdf10`) | The clients of the deaf node count again. | It has the first form's bound on the p99, and the later one on the others' longest wait ([the mend](one-owner-for-batches.md)). | not yet |
+| `one_slow_slot_gets_no_relays_…` | It has the shipped settings, without rests. | The assertion is the same, and now covers a second reminder too ([the mend](relaying-for-liars.md)). | not yet |
+| `a_node_keeps_up_through_a_relay_…` | It has the shipped window. The bound of 20 ledgers must hold for 15 s, from the moment at which it was once checked. | The single check passed or failed by chance ([the mend](relaying-for-liars.md)). | not yet |
+| `a_flood_is_not_multiplied_…` | It is unchanged, and `nor_is_a_flood_multiplied_…` plays the shipped pace. | The old bound of 30,000 cannot hold there: a busy network sends 50,000 with no liar, and any validator may keep it busy. That bound left room for over 20,000 copies of the flood, and for several times the calm traffic. The new one allows 20,000 copies, and twice the calm traffic. Its flood is harder to drop. | not yet |
+| `liars_who_claim_to_hear_nobody_…` | It is unchanged, and `nor_do_such_liars_…` plays the shipped pace. | The 34 times compared a busy network with a resting one, and three quarters of those messages were the liars' own. The new form counts the honest nodes' alone, against a busy network, and allows 1.5 times, not 10. It fails without the budget. | not yet |
+| `firms_that_may_all_be_lying_cannot_slow_…` | It is unchanged, and `overlapping_slots_slow_down_only_…` plays the shipped window. | Overlapping slots are at least 30 ms apart, so 700 cannot close in 10 s. It demands 330 of the 333 that can, where the old form demands 700 of 1,000. The firms are further apart, or they would not lag, and a control shows that they would slow the ledgers under a lower margin. | not yet |
+
 ## With handing on
 
 | Test | How it was changed | Why it is as strict | Checked by |
@@ -98,13 +110,6 @@ counts of ledgers became counts of windows. And a ledger no longer stands for a 
 
 These keep an easier form, or other settings than the shipped ones, because the strict form fails or has not been written.
 
-- `a_later_slot_can_be_given_…` (`fdb5db9`). If every seal is lost for good, the wiped node never proves a ledger, since each peer shows only its own seal on its own tip.
-- `a_flood_is_not_multiplied_…`. With the shipped settings honest nodes send 88,000 messages for a flood of 10,000. The bound is 30,000, and they send 16,000 anyway.
-- `liars_who_claim_to_hear_nobody_…`. There are 34 times as many messages as in a calm network, and the bound is 10.
-- `a_forwarder_that_gets_nothing_through_…` (`8fbdf10`) leaves out the clients of the node that gets no batches. With them the 99th percentile goes from 560 to 2,148 ms, and may rise by 400.
-- `one_slow_slot_gets_no_relays_…`. Nodes ask for relays of four peers that had nothing to say.
-- `firms_that_may_all_be_lying_cannot_slow_…`. With a window of 12, 336 ledgers close in 10 s, and it demands 700.
-- `a_node_keeps_up_through_a_relay_…`. With a window of 12 the node trails by 46 ledgers, and the bound is 20.
 - `a_frozen_validator_is_suspected_…` (`ce01edf`) allows 90 wasted rounds in 60 runs, where it once allowed none. There are 60, since the first timeout is what shows the freeze.
 - The firms' shares of capacity (`010e1c4`) add up to the whole only after some rounds, where they once did at every moment.
 - `a_leader_that_pads_its_ledger_…`, `a_lane_whose_bad_batches_are_too_long_…` and `only_a_rush_is_refused` space their ledgers. So nothing shows that a leader who leaves out the others is passed over at the shipped pace.

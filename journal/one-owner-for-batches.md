@@ -57,3 +57,9 @@ learn to avoid such a forwarder, which would take a new message to save about 40
 - More lanes are asked to send directly than before. In the fifth row the busiest node sent 26 MB in place of 22.
 - A flooder that says it is waiting has statements repeated to it each time. With the plan of seed 42 and 60 other streams of chance, 20 runs went over the simulator's
   limit on messages before this work, and 17 after it. Proposals are now repeated with a backoff, but they were the smaller part.
+
+## A node that gets no batches at all
+
+Such a node can still read ledgers from its peers' history. It asked for one at a time, each after two requests for batches had failed, and so fell further and further behind twelve open slots.
+Now the oldest slot's request also covers the slots behind it that lack their bodies. A reply ends after 2 MiB, as any does. In `a_forwarder_that_gets_nothing_through_…` the p99 of all clients
+is 530 ms without the fault. With it, it was 2,768 ms, and is now 729.

@@ -55,3 +55,6 @@ the nodes that remember the value can block any other.
   So the acceptance counts in the slot, and the node applies the value itself.
 - *A lock rested on votes that overridden nodes had forgotten* (seed 2012923). The locked node blocked nobody, so nobody learned of its lock. An overridden node that has no lock
   now takes one peer's word for such a ballot. It counts as a liar in those slots already.
+
+**Peers that stopped at different ledgers.** If seals were lost before a blackout, each peer holds only its own, and sends only that with its headers. Two peers at ledgers 8 and 10 then proved
+nothing together, however long a wiped node waited. Lockstep already counted a seal for all the ancestors of its header. A replay now does so too, and keeps the seals of the last runs that it tried.

@@ -26,3 +26,20 @@ that is nearly cut off gets 61 copies a second from each relay, too few to vote 
 **Honest nodes did the same by mistake.** A node that has nothing to say sends only its seal, every 3 s. After one slow slot all those counted as
 unheard, and their batches came twice more for 20 s, just when the network was short of time. A node outside our closure is now unheard only
 once it has ignored a reminder (`b999dd0`).
+
+## With twelve slots open
+
+The limits above were set for a slot every 500 ms. At the quickest pace a validator sends about 170 messages a second, and a relay passed on 50. A node behind a relay therefore
+lost something in nearly every slot, and trailed by about 50 ledgers, where lockstep took over.
+
+| option | the node trails by | |
+| --- | --- | --- |
+| Ask again as soon as the others are a window ahead, as TCP's fast retransmit does | 12 ledgers, and up to 54 | Dropped. What is lost after the answer still waits for a timeout |
+| Raise the limit for everyone | | Not built. One flooder could use up all that a node may receive from its relay, at any pace |
+| **Eight messages a slot, where every recipient has asked** | 1 at most, after the first 10 s | Kept. What an author has passed on at its own wish stays at 50 a second |
+
+Two things are no longer relayed. A statement that only repeats another with a higher serial says nothing new. And a node that lacks the acceptance of a peer which it does hear now asks
+for that once, with its certificates. It used to subscribe, so a slot that was 4 s overdue had those peers' batches sent twice more for 20 s.
+
+**What a liar still gets.** One of seven that asks for everything and floods takes the honest nodes from 50,000 messages in 10 s to 80,000, of which 10,000 are copies of its own. Nine of forty take them
+from 817,000 in 5 s to 1,120,000. Any validator can also keep an idle network from resting.

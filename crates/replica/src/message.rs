@@ -12,7 +12,7 @@ use crate::{Envelope, HistoryReply, HistoryRequest, Outline, RecoveryResponse, S
 
 /// Only nodes with the same one can link, so raising it would stop a running network. A new version of the protocol
 /// instead adds kinds of message at the end of [`Message`], and sends them only once that version is in force.
-pub const WIRE_VERSION: u16 = 9;
+pub const WIRE_VERSION: u16 = 10;
 
 /// The most batches that one [`Message::WantBatches`] is answered with.
 pub(crate) const MAX_WANTED_BATCHES: usize = 32;
@@ -74,9 +74,11 @@ pub enum Message {
         certificate: Certificate,
     },
     /// Asks for the certificates that would take the sender further, given its `progress` in the slots from `slot` on.
+    /// It also asks once for what the receiver holds there from `silent`, who do not repeat it themselves.
     WantCertificates {
         slot: u64,
         progress: Vec<Progress>,
+        silent: Vec<PublicKey>,
     },
     /// The sender has applied this ledger. A watcher seals it only when asked.
     Closed {

@@ -40,7 +40,8 @@ pub(crate) struct SealBook {
     pages: BTreeMap<u64, Page>,
     /// Ledgers away from the tip whose seals we have asked for, the latest request first.
     wanted: VecDeque<Wanted>,
-    /// The ledgers that catching up waits for. They are kept apart, since peers and clients can push others out of `wanted`.
+    /// The ledgers that catching up has lately tried to prove, the latest first. They are kept apart, since peers and
+    /// clients can push others out of `wanted`.
     proving: Vec<u64>,
 }
 
@@ -49,8 +50,10 @@ impl SealBook {
         &self.proving
     }
 
-    pub fn set_proving(&mut self, sequences: Vec<u64>) {
-        self.proving = sequences;
+    pub fn add_proving(&mut self, sequence: u64) {
+        self.proving.retain(|it| *it != sequence);
+        self.proving.insert(0, sequence);
+        self.proving.truncate(MAX_WANTED_LEDGERS);
     }
 
     pub fn want(&mut self, sequence: u64) {

@@ -51,6 +51,7 @@ fn main() -> Result<()> {
     let mut parts = vec![Part::Crashes, Part::Freezes, Part::Acts(Conduct::Adapts)];
     parts.extend([60, 120, 180, 240].map(Part::Dawdles));
     parts.extend(Lie::ALL.map(|lie| Part::Acts(Conduct::Lies(lie))));
+    parts.push(Part::Acts(Conduct::Lies(Lie::Censor)));
     let is_named = |part: &Part| args.only.iter().any(|it| format!("{part:?}").contains(it));
     parts.retain(|part| args.only.is_empty() || is_named(part));
     parts.insert(0, Part::Honest);

@@ -43,6 +43,11 @@ pub(super) struct SlotBodies {
 }
 
 impl SlotBodies {
+    /// Whether we have had to ask for a body, and still hold none that is valid.
+    pub fn is_lacking(&self) -> bool {
+        !self.fetches.is_empty() && self.bodies.values().all(|it| it.valid != Some(true))
+    }
+
     fn count_by(&self, proposer: &PublicKey) -> usize {
         let values = self.bodies.values().map(|body| &body.proposal.value);
         values.filter(|value| value.proposer == *proposer).count()

@@ -160,7 +160,7 @@ fn neighbours(view: &View) -> NodeSet {
 
 /// Asks a peer that no longer has the slot's ledger in memory. From the third attempt any peer that has applied it
 /// will do, since one that has restarted has it only in its history too.
-fn ask_history(cx: &mut Context, from: u64, attempts: u32) {
+fn ask_history(cx: &mut Context, from: u64, count: u32, attempts: u32) {
     let ahead_by = if attempts < 3 {
         cx.windows(LAST_WINDOWS)
     } else {
@@ -170,7 +170,7 @@ fn ask_history(cx: &mut Context, from: u64, attempts: u32) {
     if let Some(peer) = cx.rng.pick(&ahead) {
         cx.send(
             peer,
-            Message::HistoryRequest(HistoryRequest::Ledgers { from, count: 1 }),
+            Message::HistoryRequest(HistoryRequest::Ledgers { from, count }),
         );
     }
 }
@@ -296,7 +296,15 @@ impl Availability {
                 });
             }
             if is_past || is_oldest {
-                ask_history(cx, slot, fetch.attempts);
+                // The slots that wait behind the oldest come in the same reply. At one ledger a round trip, a node that
+                // gets no batches would never keep up.
+                let attempts = fetch.attempts;
+                let behind = self
+                    .slots
+                    .values()
+                    .skip(1)
+                    .take_while(|it| is_oldest && it.is_lacking());
+                ask_history(cx, slot, 1 + behind.count() as u32, attempts);
             }
         } else if !is_past && !fetch.has_asked_neighbours && cx.is_due(fetch.began_ms + GRACE_MS) {
             fetch.has_asked_neighbours = true;

@@ -7,7 +7,7 @@ use trellis_quorum::{NodeId, NodeSet};
 
 use super::spreading::largest_group;
 use crate::Message;
-use crate::context::{Cause, Context, Cost};
+use crate::context::{Cause, Context, Cost, MAX_RELAYED_PER_SECOND};
 use crate::message::MAX_FORWARDED_BATCHES;
 
 /// The batches that came in this turn, each with whom it is for.
@@ -23,7 +23,7 @@ impl Forwarding {
             .map(|node| NodeId(*node))
             .filter(|node| node.index() < cx.roster().node_count())
             .collect();
-        let cost = Cost::of_relaying(to.len(), batch.size());
+        let cost = Cost::of_relaying(to.len(), batch.size(), MAX_RELAYED_PER_SECOND);
         if cx.charge(&batch.lane(), cost, Cause::ThirdParty) {
             self.0.push((batch, to));
         }

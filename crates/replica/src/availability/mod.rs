@@ -105,11 +105,10 @@ impl Availability {
             Message::WantBatches(hashes) => self.serve_batches(cx, from, &hashes),
             Message::WantOutlined(ids) => self.serve_outlined(cx, from, &ids),
             Message::HistoryReply(reply) => {
-                if let Some(ledger) = single_ledger(&reply)
-                    && self.is_fetching(&ledger.proposal.value)
-                    && ledger.check_body().is_ok()
-                {
-                    self.take_body(cx, &from, ledger)?;
+                for ledger in ledgers_in(&reply) {
+                    if self.is_fetching(&ledger.proposal.value) && ledger.check_body().is_ok() {
+                        self.take_body(cx, &from, ledger)?;
+                    }
                 }
             }
             Message::WantDirect { until } => self.spreading.send_directly_to(cx, from, until),
@@ -123,9 +122,9 @@ impl Availability {
         match message {
             Message::Proposal(proposal) => self.is_fetching(&proposal.value),
             Message::Batch(batch) => self.is_missing(batch),
-            Message::HistoryReply(reply) => {
-                single_ledger(reply).is_some_and(|it| self.is_fetching(&it.proposal.value))
-            }
+            Message::HistoryReply(reply) => ledgers_in(reply)
+                .iter()
+                .any(|it| self.is_fetching(&it.proposal.value)),
             _ => false,
         }
     }
@@ -217,10 +216,9 @@ impl Availability {
     }
 }
 
-/// We ask history for one ledger at a time. Longer replies are for catching up.
-fn single_ledger(reply: &HistoryReply) -> Option<&Ledger> {
+fn ledgers_in(reply: &HistoryReply) -> &[Ledger] {
     match reply {
-        HistoryReply::Ledgers(ledgers) if ledgers.len() == 1 => ledgers.first(),
-        _ => None,
+        HistoryReply::Ledgers(ledgers) => ledgers,
+        _ => &[],
     }
 }

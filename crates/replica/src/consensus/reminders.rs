@@ -137,7 +137,16 @@ impl Consensus {
             },
         );
         let progress = self.slots.iter().map(|it| it.scp.progress()).collect();
-        cx.send_to(relays, Message::WantCertificates { slot, progress });
+        let silent = self.silent_in_slot(cx) - cx.membership.only_me();
+        let silent = silent.iter().map(|node| cx.key_of(node)).collect();
+        cx.send_to(
+            relays,
+            Message::WantCertificates {
+                slot,
+                progress,
+                silent,
+            },
+        );
     }
 
     /// Validators whose acceptance we still wait for, though we have reminded them. One that has lost its journal still
@@ -166,8 +175,7 @@ impl Consensus {
             _ => NodeSet::EMPTY,
         };
         let heard = cx.recently_heard();
-        let unheard = (cx.roster().validators() - heard - quiet) | self.silent_in_slot(cx);
-        let unheard = unheard - cx.membership.only_me();
+        let unheard = cx.roster().validators() - heard - quiet - cx.membership.only_me();
         let unheard = unheard.iter().map(|node| cx.key_of(node)).collect();
         let candidates: Vec<NodeId> = heard.iter().collect();
         let relays: NodeSet = (0..RELAYS_ASKED)
@@ -193,6 +201,25 @@ impl Consensus {
                 if certificate.claim().is_some_and(|claim| theirs.lacks(claim)) {
                     cx.send(to, Message::Certificate { slot, certificate });
                 }
+            }
+        }
+    }
+
+    /// Sends a peer what we hold from `authors` in the window from slot `first`, but for our own statements.
+    pub fn serve_statements(
+        &self,
+        cx: &mut Context,
+        to: PublicKey,
+        first: u64,
+        authors: &[PublicKey],
+    ) {
+        let me = cx.key;
+        for author in authors.iter().take(MAX_NODES).filter(|it| **it != me) {
+            for envelope in self.heard.statements_in(author, cx.window_from(first)) {
+                if !cx.charge(&to, Cost::of_passing_on(1), Cause::ThirdParty) {
+                    return;
+                }
+                cx.send(to, Message::Statement(envelope.clone()));
             }
         }
     }
@@ -224,9 +251,7 @@ impl Consensus {
             cx.subscriptions().subscribe(now, from, *node, both_ways);
             // Beyond the peer's window, only the newest: it shows how far that node has come.
             let newest = self.journal.heard().get(node);
-            let of_window = slots
-                .clone()
-                .flat_map(|slot| self.heard.statements_of(node, slot));
+            let of_window = self.heard.statements_in(node, slots.clone());
             for envelope in of_window.chain(newest.filter(|it| it.slot >= slots.end)) {
                 if cx.subscriptions().pay(now, &from) {
                     cx.send(from, Message::Statement(envelope.clone()));

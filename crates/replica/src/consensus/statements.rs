@@ -46,12 +46,10 @@ impl Consensus {
         if let Some(evidence) = evidence {
             self.weigh_evidence(cx, from, evidence);
         }
-        self.pacer.want(cx, slot);
-        if is_newest || is_news {
+        if is_news {
+            self.pacer.want(cx, slot);
             let message = || Message::Statement(envelope.clone());
             cx.relay(from, &envelope.node, 0, message);
-        }
-        if is_news {
             if let Some(open) = self.find_mut(slot) {
                 open.scp.receive(envelope.signed_by(node), is_relayed);
             }

@@ -16,8 +16,10 @@ pub(super) const TOKEN_BURST_MS: u64 = 4_000;
 pub(super) const RESERVED_TOKENS: u64 = 500;
 /// Sending this many bytes at a peer's request costs it a token.
 pub(super) const BYTES_PER_TOKEN: u64 = 32 << 10;
-/// However few the copies, one peer can have no more messages than this relayed in a second.
-pub(super) const MAX_RELAYED_PER_SECOND: u64 = 50;
+/// However few the copies, one peer can have no more messages than this relayed in a second...
+pub(crate) const MAX_RELAYED_PER_SECOND: u64 = 50;
+/// ...or this many in a slot, if that is more and their recipients asked for them. An honest validator sends about six.
+pub(super) const MAX_RELAYED_PER_SLOT: u64 = 8;
 
 /// How long a request to relay holds.
 pub(crate) const SUBSCRIPTION_MS: u64 = 20_000;

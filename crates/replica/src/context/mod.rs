@@ -21,7 +21,7 @@ use crate::disk::Disk;
 use crate::rng::SeededRng;
 use crate::{Counters, Effect, Message};
 
-pub(crate) use limits::{OVERDUE_MS, SUBSCRIPTION_MS};
+pub(crate) use limits::{MAX_RELAYED_PER_SECOND, OVERDUE_MS, SUBSCRIPTION_MS};
 pub(crate) use rate_limits::{Cause, Cost};
 pub(crate) use shared::Shared;
 pub(crate) use view::View;
@@ -146,9 +146,12 @@ impl Context<'_> {
             .outbox
             .subscriptions
             .recipients(self.view.now, author, from);
-        if !to.is_empty()
-            && self.charge(from, Cost::of_relaying(to.len(), bytes), Cause::ThirdParty)
-        {
+        let per_second = self
+            .outbox
+            .subscriptions
+            .most_per_second(self.view.now, author);
+        let cost = Cost::of_relaying(to.len(), bytes, per_second);
+        if !to.is_empty() && self.charge(from, cost, Cause::ThirdParty) {
             self.emit(Effect::Send {
                 to,
                 message: message(),

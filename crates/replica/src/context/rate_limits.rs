@@ -3,9 +3,7 @@
 use hashbrown::HashMap;
 use trellis_ledger::PublicKey;
 
-use super::limits::{
-    BYTES_PER_TOKEN, MAX_RELAYED_PER_SECOND, RESERVED_TOKENS, TOKEN_BURST_MS, TOKENS_PER_SECOND,
-};
+use super::limits::{BYTES_PER_TOKEN, RESERVED_TOKENS, TOKEN_BURST_MS, TOKENS_PER_SECOND};
 use crate::token_bucket::TokenBucket;
 use crate::{Message, Now};
 
@@ -75,8 +73,8 @@ impl Cost {
         Cost(messages as u64)
     }
 
-    pub fn of_relaying(copies: usize, bytes: usize) -> Cost {
-        let least = TOKENS_PER_SECOND / MAX_RELAYED_PER_SECOND;
+    pub fn of_relaying(copies: usize, bytes: usize, per_second: u64) -> Cost {
+        let least = TOKENS_PER_SECOND.div_ceil(per_second);
         Cost((copies as u64).max(least) + Cost::of_sending(copies * bytes).0)
     }
 

@@ -7,7 +7,10 @@ use std::collections::BTreeMap;
 
 use trellis_ledger::PublicKey;
 
-use super::limits::{RELAY_BURST_MS, RELAY_COPIES_PER_SECOND, SUBSCRIPTION_MS};
+use super::limits::{
+    MAX_RELAYED_PER_SECOND, MAX_RELAYED_PER_SLOT, RELAY_BURST_MS, RELAY_COPIES_PER_SECOND,
+    SUBSCRIPTION_MS,
+};
 use crate::Now;
 use crate::token_bucket::TokenBucket;
 
@@ -16,6 +19,8 @@ pub(crate) struct RelaySubscriptions {
     /// For each author, the recipients of its messages.
     by_author: BTreeMap<PublicKey, BTreeMap<PublicKey, Subscription>>,
     budget: Budget,
+    /// How many messages of one author the pace of slots allows for in a second.
+    paced_per_second: u64,
 }
 
 /// Until when each end wants it. They are kept apart, so that a liar cannot move another's subscription onto its own
@@ -72,6 +77,24 @@ impl RelaySubscriptions {
             .or_default()
             .entry(recipient)
             .or_default()
+    }
+
+    pub fn follow_pace(&mut self, interval_ms: u64) {
+        self.paced_per_second = 1_000 * MAX_RELAYED_PER_SLOT / interval_ms;
+    }
+
+    /// How many of `author`'s messages we pass on in a second. At its own wish they can go to every node, and multiply a
+    /// flood. So only what all recipients have asked for follows the pace.
+    pub(super) fn most_per_second(&self, now: Now, author: &PublicKey) -> u64 {
+        let mut all = self
+            .by_author
+            .get(author)
+            .into_iter()
+            .flat_map(BTreeMap::values);
+        match all.all(|it| it.recipient_until_ms > now.steady_ms) {
+            true => MAX_RELAYED_PER_SECOND.max(self.paced_per_second),
+            false => MAX_RELAYED_PER_SECOND,
+        }
     }
 
     /// Takes one copy from `subscriber`'s share, if it has one left.

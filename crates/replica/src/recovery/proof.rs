@@ -80,16 +80,17 @@ impl Recovery {
         self.catch_up.satisfies_newer_set(roster, sealers) && roster.holds_a_quorum(sealers)
     }
 
-    /// Whether the first `count` headers of `run` may be replayed. They must be linked to our tip.
+    /// Whether the first `count` headers of `run` may be replayed. They must be linked to our tip, and each of
+    /// `sealers` must have sealed the last of them, or a later header of the run.
     pub(super) fn is_proved(
         &self,
         view: &View,
-        records: Records,
+        journal: &VoteJournal,
         run: &VecDeque<Header>,
         count: usize,
+        sealers: NodeSet,
     ) -> bool {
-        let (journal, last) = (records.journal, &run[count - 1]);
-        let sealers = records.seals.sealers(last, view.roster());
+        let last = &run[count - 1];
         // We closed this very ledger before our log was damaged.
         if journal.closed(last.sequence) == Some(last) {
             return true;

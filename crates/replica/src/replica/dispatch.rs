@@ -85,8 +85,13 @@ impl Replica {
                 consensus.on_certificate(cx, &from, slot, certificate)
             }
             Message::RoundTrips(each) => consensus.on_round_trips(cx, &from, each),
-            Message::WantCertificates { slot, progress } => {
-                consensus.serve_certificates(cx, from, slot, &progress)
+            Message::WantCertificates {
+                slot,
+                progress,
+                silent,
+            } => {
+                consensus.serve_certificates(cx, from, slot, &progress);
+                consensus.serve_statements(cx, from, slot, &silent);
             }
             Message::Waiting { slot, unheard } => self.on_waiting(from, slot, &unheard)?,
 
@@ -304,13 +309,13 @@ impl Replica {
         else {
             return Ok(());
         };
-        self.seals.collect_proof_of(vec![last.sequence]);
+        self.seals.collect_proof_of(last.sequence);
         self.on_seals(&from, &last, seals)?;
         self.prove_headers();
         if !self.recovery.is_replaying() {
             let cx = &mut self.shared.context();
             if let Some(earlier) = self.recovery.earlier_to_prove(cx, last.sequence) {
-                self.seals.collect_proof_of(vec![last.sequence, earlier]);
+                self.seals.collect_proof_of(earlier);
                 self.seals.request(cx, earlier);
             }
             self.seals.request(cx, last.sequence);

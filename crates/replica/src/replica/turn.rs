@@ -315,6 +315,7 @@ impl Replica {
             self.consensus.ask_for_relays(cx);
         }
         let opened = self.consensus.on_ledger(cx, &ledger);
+        cx.subscriptions().follow_pace(self.consensus.interval_ms());
         cx.emit(Effect::Closed(ledger));
         self.pass_on_body_events();
         opened.for_each(|slot| self.restart_scp(slot));

@@ -167,9 +167,9 @@ impl Seals {
         }
     }
 
-    /// Keeps the seals on the ledgers that catching up tries to prove, however far they are from the tip.
-    pub fn collect_proof_of(&mut self, sequences: Vec<u64>) {
-        self.book.set_proving(sequences);
+    /// Keeps the seals on a ledger that catching up tries to prove, however far it is from the tip.
+    pub fn collect_proof_of(&mut self, sequence: u64) {
+        self.book.add_proving(sequence);
     }
 
     pub fn request_for_receipt(&mut self, cx: &mut Context, sequence: u64, roster: Arc<Roster>) {

@@ -6,6 +6,7 @@
 
 mod bad_history;
 mod bad_proposer;
+mod censor;
 mod equivocator;
 mod false_sealer;
 mod false_witness;
@@ -68,6 +69,8 @@ pub enum Lie {
     Recant,
     /// It is not among [`Lie::ALL`], since it needs a victim that is far behind and hears nobody else.
     Usurp,
+    /// Nor is this, which can only cost time, and so is for scenarios that measure it.
+    Censor,
 }
 
 impl Lie {
@@ -107,6 +110,7 @@ impl Lie {
             Lie::Scramble => Box::new(scrambler::Scrambler::default()),
             Lie::Straddle => Box::new(straddler::Straddler::default()),
             Lie::Stuff => Box::new(stuffer::Stuffer::default()),
+            Lie::Censor => Box::new(censor::Censor::default()),
             Lie::Usurp => Box::new(usurper::Usurper),
             Lie::Recant => Box::new(recanter::Recanter),
             Lie::ForgeHistory => Box::new(forger::Forger::default()),

@@ -266,7 +266,7 @@ fn a_peer_whose_headers_cannot_be_proved_is_still_asked_for_the_genesis() {
 fn a_later_slot_can_be_given_to_a_node_whose_first_override_was_too_early() {
     for seed in SEEDS {
         play(five_firms(seed, [1; 5]), |world| {
-            let deafness = world.begin(Fault::Deaf {
+            world.begin(Fault::Deaf {
                 machines: (0..5).collect(),
                 to: Topic::Seals,
             });
@@ -274,7 +274,6 @@ fn a_later_slot_can_be_given_to_a_node_whose_first_override_was_too_early() {
             world.begin(crash([2, 3], Aftermath::Synced));
             let outage = world.begin(crash([0, 1, 4], Aftermath::Synced));
             world.restart([4], Aftermath::Empty);
-            world.end(deafness);
             world.end(outage);
             world.run_for(30_000)?;
             let (stuck, kept) = (

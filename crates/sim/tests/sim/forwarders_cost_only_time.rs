@@ -134,29 +134,33 @@ fn a_forwarder_serves_only_its_own_region_and_saves_the_author_half_of_its_copie
     });
 }
 
-/// The longest wait of the next six seconds, but for the clients of machine 4. Enough payments must be confirmed.
-fn slow_wait_ms(world: &mut World) -> Result<u64, Broken> {
+/// Of the next six seconds: the 99th percentile of all waits, and the longest of those not at machine 4.
+fn slow_waits_ms(world: &mut World) -> Result<[u64; 2], Broken> {
     world.start_meter();
     world.run_for(6_000)?;
     let mut waits_ms = world.read_meter().waits_ms;
+    waits_ms.sort_by_key(|(_, ms)| *ms);
+    let p99_ms = waits_ms[waits_ms.len() * 99 / 100].1;
     waits_ms.retain(|(machine, _)| *machine != 4);
     assert!(waits_ms.len() > 60, "{}", waits_ms.len());
-    Ok(waits_ms.iter().map(|(_, ms)| *ms).max().unwrap())
+    Ok([p99_ms, waits_ms[waits_ms.len() - 1].1])
 }
 
 #[test]
 fn a_forwarder_that_gets_nothing_through_costs_less_than_a_round() {
     play(in_two_regions(&[]), |world| {
         world.run_for(5_000)?;
-        let calm_ms = slow_wait_ms(world)?;
+        let calm_ms = slow_waits_ms(world)?;
         let machines = vec![4];
         world.begin(Fault::Deaf {
             machines,
             to: Topic::Batches,
         });
-        let faulty_ms = slow_wait_ms(world)?;
+        let faulty_ms = slow_waits_ms(world)?;
         assert!(fetched_by(world, 0..9) > 0);
-        assert!(faulty_ms < calm_ms + 400, "{calm_ms} ms, then {faulty_ms}");
+        for (calm_ms, faulty_ms) in calm_ms.into_iter().zip(faulty_ms) {
+            assert!(faulty_ms < calm_ms + 400, "{calm_ms} ms, then {faulty_ms}");
+        }
         Ok(())
     });
 }

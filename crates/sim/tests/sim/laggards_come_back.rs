@@ -259,6 +259,24 @@ fn firms_that_may_all_be_lying_cannot_slow_the_ledgers_by_lagging() {
     });
 }
 
+/// Overlapping slots begin at least 30 ms apart, so ten seconds have room for 333. The window would let the two firms keep
+/// up with that, so they are further apart here.
+#[test]
+fn overlapping_slots_slow_down_only_for_laggards_that_cannot_all_be_lying() {
+    for (safety_margin, ledgers) in [(1, 0..200), (2, 330..340)] {
+        let mut plan = outrun(safety_margin);
+        plan.graph.one_way_ms = vec![vec![600; 3]; 3];
+        play(plan, |world| {
+            world.run_for(10_000)?;
+            let height = world.height();
+            world.run_for(10_000)?;
+            let closed = world.height() - height;
+            assert!(ledgers.contains(&closed), "{closed} ledgers closed");
+            Ok(())
+        });
+    }
+}
+
 #[test]
 fn a_node_keeps_up_through_a_relay_that_needs_it() {
     let (top, follows) = (
@@ -274,14 +292,13 @@ fn a_node_keeps_up_through_a_relay_that_needs_it() {
         ..Plan::calm(0, graph)
     };
     (plan.charter.safety_margin, plan.graph.one_way_ms) = (1, vec![vec![1; 4]; 4]);
-    // The bound below is in ledgers, and holds only with one slot at a time.
-    plan.charter.max_open_slots = 1;
     play(never_resting(plan), |world| {
         // Firm 3 is never ahead of firm 2, so it has no history to give, and those ahead cannot see who holds it up.
         world.begin(apart(2, [0, 1], false));
         world.run_for(30_000)?;
+        let trails = |world: &World| world.tip_of(2) < Some(world.height() - 20);
         assert!(
-            world.tip_of(2) >= Some(world.height() - 20),
+            !world.run_until(15_000, trails)?,
             "at {:?} of {}",
             world.tip_of(2),
             world.height()

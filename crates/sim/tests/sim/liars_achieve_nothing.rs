@@ -2,9 +2,9 @@ use trellis_ledger::Signature;
 use trellis_replica::{Envelope, Message};
 use trellis_scp::{Statement, Value};
 use trellis_sim::liars::Lie;
-use trellis_sim::{Aftermath, Fault, Graph, Plan, RarePath};
+use trellis_sim::{Aftermath, Fault, Graph, Plan, RarePath, World};
 
-use crate::stage::{Scene, crash, play, spaced, with_liars};
+use crate::stage::{Scene, crash, never_resting, play, prepare, sent_by, spaced, with_liars};
 
 #[test]
 fn no_kind_of_liar_stops_ledgers_or_misleads_a_node_that_catches_up() {
@@ -130,6 +130,55 @@ fn a_flood_is_not_multiplied_by_the_relays_that_its_sender_asks_for() {
             world.heal()
         },
     );
+}
+
+/// With twelve slots open the honest nodes send over five times the flood anyway, so here the two are told apart. Each
+/// statement of this flood is of a higher round, so that none can be dropped as a repeat.
+#[test]
+fn nor_is_a_flood_multiplied_at_the_shipped_pace() {
+    let (honest, flood) = ([0, 1, 2, 3, 4, 5], 10_000);
+    let [calm, flooded] = [false, true].map(|floods| {
+        let plan = with_liars(0, Graph::flat(5, 7), &[(6, Lie::Withhold)]);
+        let mut world = World::new(never_resting(plan));
+        world.close_ledgers(3).unwrap();
+        let firms = world.map().firms.iter();
+        let keys = Vec::from_iter(firms.map(|firm| firm.nodes[0].key));
+        world.start_meter();
+        if floods {
+            let unheard = keys.clone();
+            world.forge(6, &honest, Message::Waiting { slot: 1, unheard });
+        }
+        for serial in 0..flood {
+            let said = Envelope {
+                node: keys[6],
+                slot: u64::MAX,
+                lead: 0,
+                serial,
+                statement: prepare(serial + 1, Value([0; 32])),
+                signature: Signature([0; 64]),
+            };
+            if floods {
+                world.forge(6, &honest, Message::Statement(said));
+            }
+            world.run_for(1).unwrap();
+        }
+        let readings = world.read_meter();
+        world.heal().unwrap();
+        readings
+    });
+    // The honest hear each other, so all that is relayed to them is the liar's.
+    let received = honest.map(|at| flooded.labels.iter().zip(&flooded.traffic[at].labelled));
+    let relayed = received
+        .into_iter()
+        .flatten()
+        .filter(|(label, _)| label.contains("relayed"));
+    let copies: u64 = relayed.map(|(_, count)| count).sum();
+    assert!(
+        (1..2 * u64::from(flood)).contains(&copies),
+        "{copies} copies"
+    );
+    let (calm, flooded) = (sent_by(&calm, 0..6), sent_by(&flooded, 0..6));
+    assert!(flooded < 2 * calm, "{flooded} messages against {calm}");
 }
 
 #[test]

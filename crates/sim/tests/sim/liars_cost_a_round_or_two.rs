@@ -9,7 +9,7 @@ use trellis_sim::liars::Lie;
 use trellis_sim::network::test_key;
 use trellis_sim::{Broken, Fault, Graph, Plan, Topic, World};
 
-use crate::stage::{Scene, WINDOW, play, spaced, with_liars};
+use crate::stage::{Scene, WINDOW, never_resting, play, sent_by, spaced, with_liars};
 
 const FIRMS: usize = 7;
 
@@ -117,4 +117,20 @@ fn liars_who_claim_to_hear_nobody_share_one_budget_of_relaying() {
     let (calm, flooded) = (messages(false), messages(true));
     // It is 7 times, the flood itself included, and would be 18 times if each liar had all that it asks for.
     assert!(flooded < 10 * calm, "{flooded} messages against {calm}");
+}
+
+/// These liars flood with each statement, so at this pace their own messages would drown all that the honest nodes add.
+/// Only those are counted here.
+#[test]
+fn nor_do_such_liars_get_more_relayed_at_the_shipped_pace() {
+    let messages = |lies: bool| {
+        let liars = Vec::from_iter((0..9).map(|node| (node, Lie::Flood)).filter(|_| lies));
+        let mut world = World::new(never_resting(with_liars(0, Graph::flat(27, 40), &liars)));
+        world.run_for(2_000).unwrap();
+        world.start_meter();
+        world.run_for(5_000).unwrap();
+        sent_by(&world.read_meter(), 9..40)
+    };
+    let (calm, flooded) = (messages(false), messages(true));
+    assert!(2 * flooded < 3 * calm, "{flooded} messages against {calm}");
 }

@@ -5,7 +5,7 @@ use trellis_replica::Message;
 use trellis_sim::network::Network;
 use trellis_sim::{Fault, FaultKind, Graph, Plan, SeededRng, Topic, World};
 
-use crate::stage::{Scene, WINDOW, apart, never_resting, play, spaced};
+use crate::stage::{Scene, WINDOW, apart, never_resting, play};
 
 /// Once the network has had five seconds to settle.
 fn time_of_ten_windows(world: &mut World) -> u64 {
@@ -50,7 +50,7 @@ fn one_slow_slot_gets_no_relays_for_nodes_that_merely_had_nothing_to_say() {
         payment_gap_ms: None,
         ..Plan::calm(0, Graph::new("tiers", vec![(1, top); 8]))
     };
-    play(spaced(plan, 3_000), |world| {
+    play(never_resting(plan), |world| {
         world.run_for(500)?;
         world.overhear();
         let fault = world.begin(Fault::Deaf {

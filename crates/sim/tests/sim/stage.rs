@@ -1,10 +1,13 @@
 //! What the scenarios share.
 
+use std::ops::Range;
+
 use trellis_ledger::{Proposal, SlotId};
 use trellis_quorum::{NodeId, NodeSet};
 use trellis_replica::{Envelope, Message, Stage};
 use trellis_scp::{Ballot, Kind, Statement, Value};
 use trellis_sim::liars::Lie;
+use trellis_sim::meter::Readings;
 use trellis_sim::network::test_key;
 use trellis_sim::{Aftermath, Broken, Conduct, Fault, Graph, Plan, World};
 
@@ -224,4 +227,12 @@ pub fn prepare(round: u32, value: Value) -> Statement {
 pub fn name_of(world: &World, machine: usize) -> String {
     let mut nodes = world.map().firms.iter().flat_map(|firm| &firm.nodes);
     nodes.nth(machine).unwrap().name.clone()
+}
+
+/// How many messages `machines` have sent, by these readings of the meter.
+pub fn sent_by(readings: &Readings, machines: Range<usize>) -> u64 {
+    let flows = readings.traffic[machines]
+        .iter()
+        .flat_map(|it| it.sent.values());
+    flows.map(|flow| flow.messages).sum()
 }

@@ -1,8 +1,9 @@
 //! Getting a run of headers from one peer, and proving it by the seals on its last.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use trellis_ledger::{Header, PublicKey};
+use trellis_quorum::NodeSet;
 
 use super::{Beginning, UnprovedRun};
 use crate::context::{Context, View};
@@ -176,12 +177,14 @@ impl Recovery {
         let remembered = records.journal.closed_after(view.tip());
         let ends = records.seals.proving().iter().chain(remembered);
         let counts = ends.map(|end| end.saturating_sub(view.tip()) as usize);
-        counts
-            .filter(|count| {
-                (1..=headers.len()).contains(count)
-                    && self.is_proved(view, records, headers, *count)
-            })
-            .max()
+        let counts = BTreeSet::from_iter(counts.filter(|it| (1..=headers.len()).contains(it)));
+        // A seal vouches for all the ancestors of its header. So peers that stopped at different ledgers, and hold no
+        // seals but their own, still prove the earliest of those together.
+        let mut sealers = NodeSet::EMPTY;
+        counts.into_iter().rev().find(|count| {
+            sealers = sealers | records.seals.sealers(&headers[count - 1], view.roster());
+            self.is_proved(view, records.journal, headers, *count, sealers)
+        })
     }
 
     /// Begins to replay the first `count` of the run's headers.

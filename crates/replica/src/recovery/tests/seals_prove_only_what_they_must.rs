@@ -63,12 +63,9 @@ impl Judge {
 
     fn may_replay(&self, sealers: &[&str]) -> bool {
         let (book, run) = (self.book(&self.next, sealers), [self.next.clone()]);
-        (self.recovery).is_proved(
-            &self.node.view(),
-            self.records(&book),
-            &VecDeque::from(run),
-            1,
-        )
+        let view = &self.node.view();
+        let sealers = book.sealers(&self.next, view.roster());
+        (self.recovery).is_proved(view, &self.journal, &VecDeque::from(run), 1, sealers)
     }
 
     fn may_close(&self, sealers: &[&str]) -> bool {
@@ -170,6 +167,35 @@ fn a_quorum_proves_a_ledger_by_the_set_that_the_firm_has_chosen_since() {
         assert!(!judge.may_replay(&PEERS[1..]));
         (judge.recovery).on_newer_set(&judge.node.view(), &peer, signed);
         assert!(judge.may_replay(&PEERS[1..]) && !judge.may_replay(&["c-1", "d-1"]));
+    }
+}
+
+#[test]
+fn a_seal_counts_for_the_ancestors_of_its_header_and_for_no_other() {
+    for (on_first, on_second, is_of_the_run, proved) in [
+        (&PEERS[..2], &PEERS[2..], true, Some(1)),
+        (&PEERS[..2], &PEERS[2..], false, None),
+        (&PEERS[..2], &PEERS[1..3], true, None),
+        (&PEERS[..2], &PEERS[..], true, Some(2)),
+    ] {
+        let mut judge = Judge::among(1, ALL_FIVE, ALL_FIVE);
+        let mut second = Header {
+            sequence: 4,
+            parent: judge.next.hash(),
+            ..judge.next.clone()
+        };
+        judge.fetch_headers(vec![judge.next.clone(), second.clone()]);
+        if !is_of_the_run {
+            second.parent = Hash([4; 32]);
+        }
+        let mut book = judge.book(&judge.next, on_first);
+        for seal in judge.seals(&second, on_second) {
+            book.insert(&second, second.hash(), seal);
+        }
+        book.add_proving(3);
+        book.add_proving(4);
+        let count = (judge.recovery).proved_count(&judge.node.view(), judge.records(&book));
+        assert_eq!(count, proved, "{on_first:?} and {on_second:?}");
     }
 }
 
