@@ -34,5 +34,14 @@ version took every validator that was not seen to lag for level, and so missed t
 same 12,000 runs. They, with one firm that they wait for and that is still heard from, must be of more firms than the safety margin, or one liar could slow a
 fast network by lagging on purpose. A charter with ledgers a second or more apart never feels this.
 
+With twelve slots open, those ahead first made way at a lag of four windows, just where a laggard stops keeping their statements. It then stalled for seconds at a time.
+These are four seeds of `it_does_not_outrun_them_…`, for two minutes each:
+
+| Making way at | Median lag | Greatest lag | Ledgers closed | |
+| --- | --- | --- | --- | --- |
+| four windows | 49 to 50 | 91 to 99 | 1,058 to 1,229 | |
+| **three** | 32 to 37 | 50 to 84 | 1,412 to 1,544 | Kept |
+| two | 7 | 43 to 50 | 1,714 to 1,730 | A distant peer tells its tip only once in a window, so a small delay might slow a healthy network. That was not measured |
+
 **What is left.** Validators of no more firms than the margin, who need each other and are further apart than a ledger takes, still
 cannot keep up.

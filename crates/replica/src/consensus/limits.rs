@@ -27,8 +27,8 @@ pub(super) const MOST_COUNTED_LATENESS_US: u64 = 20_000;
 
 // Laggards.
 
-/// A node that lags by this many windows no longer holds the seals that it was sent.
-pub(super) const LAGGARD_WINDOWS: u64 = 4;
+/// We make way for a node that lags by this many windows, before it stops keeping what we say and must ask for it all.
+pub(super) const LAGGARD_WINDOWS: u64 = HEARD_WINDOWS - 1;
 /// A laggard that has closed nothing for this long is stuck, and slower ledgers would not help it. Finding a relay
 /// takes over half of that.
 pub(super) const LAGGARD_STUCK_MS: u64 = 10_000;

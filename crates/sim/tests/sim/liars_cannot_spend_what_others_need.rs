@@ -1,5 +1,7 @@
 //! One firm lies by hand, with all three of its validators, to use up the credit, the memory or the good name of the rest.
 
+use std::ops::Range;
+
 use trellis_ledger::trust::{Change, NamedQuorumSet, Node, Role};
 use trellis_ledger::{
     Batch, Hash, Output, PaymentBuilder, Proposal, PublicKey, SecretKey, Signature,
@@ -306,14 +308,14 @@ fn send_bad_signatures(world: &mut World, number: u64, count: usize) {
     world.forge(LIARS[0], &HONEST, Message::Batch(batch.unwrap()));
 }
 
-/// For how many ledgers node 0 leaves the liar's lane out, from when it does.
-fn ledgers_out(world: &mut World) -> Result<u64, Broken> {
+/// The ledgers for which node 0 leaves the liar's lane out, from when it does.
+fn ledgers_out(world: &mut World) -> Result<Range<u64>, Broken> {
     world.wait_for("the lane's ban", |world| passes_over(world, 0, LIARS[0]))?;
     let from = world.tip_of(0).unwrap();
     world.wait_for("the lane's return", |world| {
         !passes_over(world, 0, LIARS[0])
     })?;
-    Ok(world.tip_of(0).unwrap() - from)
+    Ok(from..world.tip_of(0).unwrap())
 }
 
 #[test]
@@ -326,7 +328,12 @@ fn a_lane_that_lies_by_turns_is_out_for_longer_each_time_but_not_for_good() {
         |world| {
             for (number, windows) in (0..).zip([2, 17, 77]) {
                 send_bad_signature(world, number);
-                assert_eq!(ledgers_out(world)? / WINDOW, windows);
+                // A spell ends with a window, so that all nodes take the lane back together.
+                let out = ledgers_out(world)?;
+                assert_eq!(
+                    out.end,
+                    out.start.next_multiple_of(WINDOW) + windows * WINDOW
+                );
             }
             Ok(())
         },
@@ -350,7 +357,7 @@ fn a_lane_stays_out_while_it_goes_on_lying_and_is_soon_back_once_it_stops() {
                     "it was let in"
                 );
             }
-            assert!(ledgers_out(world)? <= 4 * WINDOW);
+            assert!(ledgers_out(world)?.count() as u64 <= 4 * WINDOW);
             Ok(())
         },
     );
@@ -392,6 +399,33 @@ fn a_lane_whose_bad_batches_are_too_long_to_spot_check_is_out_for_longer_each_ti
             Ok(())
         },
     );
+}
+
+#[test]
+fn at_the_shipped_pace_such_a_lane_is_out_for_as_many_windows() {
+    let plan = Plan {
+        payment_gap_ms: None,
+        large_files: true,
+        ..never_resting(plan())
+    };
+    play(plan, |world| {
+        let mut left_out = Vec::new();
+        for number in 0..120 * WINDOW {
+            send_bad_signatures(world, number, 65);
+            let tip = world.tip_of(0);
+            world.wait_for("a ledger", |world| world.tip_of(0) > tip)?;
+            left_out.push(passes_over(world, 0, LIARS[0]));
+        }
+        // The first lie takes a moment to arrive, and a spell runs on to the end of a window.
+        let spells = left_out.chunk_by(|a, b| a == b).skip_while(|it| !it[0]);
+        let lengths = Vec::from_iter(spells.map(|it| it.len() as u64));
+        let [first, back, second, back_again, third, ..] = lengths[..] else {
+            panic!("{lengths:?}");
+        };
+        assert_eq!([first, second, third].map(|it| it / WINDOW), [2, 17, 77]);
+        assert_eq!([back, back_again], [1, 1]);
+        Ok(())
+    });
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! One slow slot in a minute is the p99, so what matters about a lie is the longest that it can make a slot.
 //!
 //! Each of seven firms needs five. Firms are 100 ms apart, so a good slot takes a little over half a second. Ledgers are
-//! three seconds apart, so that each slot can be timed by itself.
+//! three seconds apart, so that each slot can be timed by itself. The same lies are also told at the shipped pace.
 
 use trellis_ledger::Batch;
 use trellis_replica::Message;
@@ -9,7 +9,7 @@ use trellis_sim::liars::Lie;
 use trellis_sim::network::test_key;
 use trellis_sim::{Broken, Fault, Graph, Plan, Topic, World};
 
-use crate::stage::{Scene, WINDOW, never_resting, play, sent_by, spaced, with_liars};
+use crate::stage::{Scene, WINDOW, never_resting, nodes, play, sent_by, spaced, with_liars};
 
 const FIRMS: usize = 7;
 
@@ -21,6 +21,13 @@ fn plan(seed: u64, liars: &[(u16, Lie)]) -> Plan {
     let mut plan = with_liars(seed, graph, liars);
     // The leaders' schedule is drawn from the genesis, so this gives each seed another.
     (plan.charter.ledger_ms, plan.charter.max_lifetime_ms) = (3_000, 150_000 + seed);
+    plan
+}
+
+/// The shipped settings, with enough payments to keep every slot busy.
+fn busy(mut plan: Plan) -> Plan {
+    (plan.charter.ledger_ms, plan.payment_gap_ms) = (0, Some(20));
+    (plan.ledgers, plan.large_files) = (6_000, true);
     plan
 }
 
@@ -45,6 +52,26 @@ fn two_lying_leaders_in_a_row_leave_a_slot_within_two_seconds() {
     }
 }
 
+/// A slot's time includes its wait for earlier ones here, and lasts until every honest node has closed it.
+#[test]
+fn two_lying_leaders_leave_overlapping_slots_within_three_seconds() {
+    for lie in [
+        Lie::Equivocate,
+        Lie::Withhold,
+        Lie::BadProposal,
+        Lie::Straddle,
+    ] {
+        for seed in 0..12 {
+            let mut world = World::new(busy(plan(seed, &[(0, lie), (1, lie)])));
+            world.close_ledgers(1).unwrap();
+            let slots = world.height() + 1..world.height() + 1 + 2 * WINDOW;
+            let times_ms = world.time_slots_at(nodes(2..FIRMS as u16), slots).unwrap();
+            let slowest_ms = times_ms.into_iter().max().unwrap();
+            assert!(slowest_ms < 3_000, "{lie:?}, seed {seed}: {slowest_ms} ms");
+        }
+    }
+}
+
 #[test]
 fn all_pass_over_an_equivocator_though_only_some_saw_both_proposals() {
     let passes_over_the_liar = |world: &World, machine| {
@@ -56,8 +83,10 @@ fn all_pass_over_an_equivocator_though_only_some_saw_both_proposals() {
             .iter()
             .any(|(name, why)| name == "f0-1" && why.contains("missed its turn"))
     };
-    for seed in 0..6 {
-        let mut world = World::new(plan(seed, &[(0, Lie::Equivocate)]));
+    let plans = (0..6).map(|seed| plan(seed, &[(0, Lie::Equivocate)]));
+    for plan in plans.flat_map(|plan| [plan.clone(), busy(plan)]) {
+        let seed = plan.seed;
+        let mut world = World::new(plan);
         let is_seen =
             |world: &World| (1..FIRMS).any(|machine| passes_over_the_liar(world, machine));
         assert!(world.run_until(300_000, is_seen).unwrap());
@@ -75,33 +104,108 @@ fn all_pass_over_an_equivocator_though_only_some_saw_both_proposals() {
     }
 }
 
+/// Each node gets a batch of its own from the first firm, which no other can fetch.
+fn give_each_leader_a_batch(world: &mut World) {
+    world.begin(Fault::Deaf {
+        machines: (0..FIRMS).collect(),
+        to: Topic::Fetches,
+    });
+    let state = world.replica(1).unwrap().state();
+    let (network, number) = (state.network(), state.tip().close_time_ms + 60_000);
+    for victim in 1..FIRMS {
+        let bytes = world.sound_payment().bytes().to_vec();
+        let batch = Batch::sign(
+            &network,
+            &test_key("f0-1"),
+            number + victim as u64,
+            Vec::new(),
+            bytes,
+        );
+        world.forge(0, &[victim], Message::Batch(batch.unwrap()));
+    }
+}
+
 #[test]
 fn a_batch_for_each_leader_alone_spoils_two_rounds_and_no_more() {
     for seed in 0..6 {
         play(plan(seed, &[]), |world| {
             world.time_a_slot()?;
-            world.begin(Fault::Deaf {
-                machines: (0..FIRMS).collect(),
-                to: Topic::Fetches,
-            });
-            let state = world.replica(1).unwrap().state();
-            let (network, number) = (state.network(), state.tip().close_time_ms + 60_000);
-            for victim in 1..FIRMS {
-                let bytes = world.sound_payment().bytes().to_vec();
-                let batch = Batch::sign(
-                    &network,
-                    &test_key("f0-1"),
-                    number + victim as u64,
-                    Vec::new(),
-                    bytes,
-                );
-                world.forge(0, &[victim], Message::Batch(batch.unwrap()));
-            }
+            give_each_leader_a_batch(world);
             let took_ms = world.time_a_slot()?;
             assert!(took_ms < 1_600, "seed {seed}: {took_ms} ms");
             Ok(())
         });
     }
+}
+
+#[test]
+fn a_batch_for_each_leader_alone_leaves_overlapping_slots_within_two_seconds() {
+    for seed in 0..6 {
+        play(busy(plan(seed, &[])), |world| {
+            world.close_ledgers(2 * WINDOW)?;
+            give_each_leader_a_batch(world);
+            let slots = world.height() + 1..world.height() + 1 + 2 * WINDOW;
+            let times_ms = world.time_slots_at(nodes(0..FIRMS as u16), slots)?;
+            assert!(
+                times_ms.iter().all(|ms| *ms < 2_000),
+                "seed {seed}: {times_ms:?}"
+            );
+            Ok(())
+        });
+    }
+}
+
+/// The next leader lists what a liar has left out, so each of its turns costs those payments one interval. An honest
+/// leader too leaves out what an open slot seems to list, so nobody can be blamed for so short a wait.
+#[test]
+fn a_leader_that_lists_only_its_own_lane_costs_little_at_the_shipped_pace() {
+    let [calm_ms, censored_ms] = [Lie::BadHistory, Lie::Censor].map(|lie| {
+        let mut world = World::new(busy(plan(0, &[(0, lie)])));
+        world.run_for(10_000).unwrap();
+        world.start_meter();
+        world.run_for(30_000).unwrap();
+        let others = world
+            .read_meter()
+            .waits_ms
+            .into_iter()
+            .filter(|(at, _)| *at != 0);
+        let mut waits_ms = Vec::from_iter(others.map(|(_, ms)| ms));
+        waits_ms.sort_unstable();
+        waits_ms[waits_ms.len() * 99 / 100]
+    });
+    assert!(
+        (calm_ms + 1..=calm_ms * 3 / 2).contains(&censored_ms),
+        "the p99 went from {calm_ms} to {censored_ms} ms"
+    );
+}
+
+/// On long links, a few of its turns in a row are enough for that.
+#[test]
+fn such_a_leader_is_passed_over_once_it_has_kept_payments_waiting_for_a_second() {
+    let graph = Graph {
+        one_way_ms: vec![vec![300; 4]; 4],
+        ..Graph::flat(3, 4)
+    };
+    let mut plan = busy(with_liars(0, graph, &[(0, Lie::Censor)]));
+    plan.charter.safety_margin = 1;
+    play(plan, |world| {
+        let blamed_at = |world: &World, machine| {
+            let all = world.status(machine).unwrap().passed_over.into_iter();
+            Vec::from_iter(
+                all.filter(|(_, why)| why.contains("left out most"))
+                    .map(|it| it.0),
+            )
+        };
+        world.wait_for("the blame", |world| {
+            (1..4).all(|at| blamed_at(world, at) == ["f0-1"])
+        })?;
+        world.close_ledgers(2 * WINDOW)?;
+        for _ in 0..2 * WINDOW {
+            world.close_ledgers(1)?;
+            assert_ne!(world.leader_of(world.height() + 1, 1).unwrap(), 0);
+        }
+        Ok(())
+    });
 }
 
 #[test]

@@ -1,7 +1,8 @@
 //! Nodes that pass over different leaders waste rounds, and a lane that is passed over turns its clients away. So no
 //! liar may bring either about for an honest node, and no accident may.
 //!
-//! Ledgers are spaced, so that a scenario can act between one slot and the next.
+//! A scenario can act between one slot and the next where ledgers are spaced, and where a network rests. Each is also played
+//! among overlapping slots.
 
 use std::collections::BTreeSet;
 
@@ -10,7 +11,7 @@ use trellis_replica::{Envelope, Message};
 use trellis_scp::{Ballot, Kind, Statement, Value};
 use trellis_sim::liars::Lie;
 use trellis_sim::network::test_key;
-use trellis_sim::{Aftermath, Fault, Graph, Plan, Topic, World};
+use trellis_sim::{Aftermath, Broken, Fault, Graph, Plan, Topic, World};
 
 use crate::stage::{Scene, WINDOW, apart, declare, offer, play, prepare, with_liars};
 
@@ -26,6 +27,15 @@ fn plan(seed: u64, need: usize, firms: usize) -> Plan {
     // The leaders' schedule is drawn from the genesis, so this gives each seed another.
     (plan.charter.ledger_ms, plan.charter.max_lifetime_ms) = (LEDGER_MS, 150_000 + seed);
     plan
+}
+
+/// As planned, and then with the shipped settings: with payments, and without.
+fn play_at_each_pace(mut plan: Plan, scenario: impl Fn(&mut World) -> Result<(), Broken>) {
+    play(plan.clone(), &scenario);
+    plan.charter.ledger_ms = 0;
+    play(plan.clone(), &scenario);
+    plan.payment_gap_ms = None;
+    play(plan, &scenario);
 }
 
 fn passed_over(world: &World, machine: usize, reason: &str) -> Vec<String> {
@@ -56,7 +66,7 @@ fn convictions(world: &World) -> usize {
 #[test]
 fn a_liar_cannot_split_the_benches_by_confessing_to_half_of_the_nodes() {
     for seed in 0..6 {
-        play(plan(seed, 5, 7), |world| {
+        play_at_each_pace(plan(seed, 5, 7), |world| {
             for _ in 0..3 * WINDOW {
                 world.wait_for("the ledger", |world| {
                     (1..7).all(|at| world.tip_of(at) == Some(world.height()))
@@ -84,7 +94,7 @@ fn a_liar_cannot_split_the_benches_by_confessing_to_half_of_the_nodes() {
 /// An honest key may have signed it on another network, and those who were not shown it would refuse it as proof.
 #[test]
 fn a_proposal_for_another_network_convicts_nobody() {
-    play(plan(0, 5, 7), |world| {
+    play_at_each_pace(plan(0, 5, 7), |world| {
         world.run_for(500)?;
         // In its own turn the liar would make one more proposal for this network.
         while world.status(1).unwrap().slot.leader.as_deref() == Some("f0-1") {
@@ -113,7 +123,7 @@ fn a_proposal_for_another_network_convicts_nobody() {
 #[test]
 fn no_leader_is_blamed_for_a_slot_that_had_no_quorum() {
     for (seed, noticed) in (0..6).zip([true, false].into_iter().cycle()) {
-        play(
+        play_at_each_pace(
             Plan {
                 liars: Vec::new(),
                 ..plan(seed, 5, 7)
@@ -143,7 +153,7 @@ fn no_leader_is_blamed_for_a_slot_that_had_no_quorum() {
 #[test]
 fn a_leader_that_restarts_in_its_round_nominates_no_second_value() {
     for seed in 0..6 {
-        play(
+        play_at_each_pace(
             Plan {
                 liars: Vec::new(),
                 ..plan(seed, 3, 4)
@@ -181,21 +191,23 @@ fn a_leader_that_restarts_in_its_round_nominates_no_second_value() {
 
 #[test]
 fn listing_a_lanes_old_batches_does_not_make_it_a_withholder() {
-    play(plan(0, 3, 4), |world| {
+    play_at_each_pace(plan(0, 3, 4), |world| {
         let (victim, network) = (
             test_key("f1-1").public(),
             world.replica(1).unwrap().state().network(),
         );
         world.overhear();
-        world.close_ledgers(3)?;
-        let old = world
-            .overhear()
-            .into_iter()
-            .find_map(|message| match message {
-                Message::Batch(batch) if batch.lane() == victim => Some(batch),
-                _ => None,
-            });
-        let old = old.expect("the lane has cut a batch");
+        let old = loop {
+            world.close_ledgers(3)?;
+            let said = world.overhear();
+            let mut batches = said.iter().flat_map(Message::batches);
+            if let Some(batch) = batches.find(|it| it.lane() == victim) {
+                break batch.clone();
+            }
+            assert!(world.height() < 100, "the lane cuts no batch");
+            let payment = world.sound_payment();
+            world.submit(1, payment);
+        };
         for _ in 0..200 {
             world.close_ledgers(1)?;
             world.run_for(500)?;

@@ -6,9 +6,9 @@
 
 use trellis_quorum::NodeId;
 use trellis_scp::Path;
-use trellis_sim::{Conduct, Graph, Plan, World};
+use trellis_sim::{Conduct, Fault, Graph, Plan, Topic, World};
 
-use crate::stage::nodes;
+use crate::stage::{Scene, nodes};
 
 const NETWORKS: [(usize, usize); 3] = [(3, 4), (5, 7), (9, 13)];
 
@@ -69,4 +69,17 @@ fn the_same_liar_does_hold_slots_open_and_leave_nodes_locked() {
         carried_over += attacks.iter().filter(|it| it.1).count();
     }
     assert!(carried_over > 0);
+}
+
+/// A second control: the measure above would show a halt.
+#[test]
+fn a_slot_that_never_closes_is_measured_as_far_too_long() {
+    let mut world = World::new(Plan::calm(0, Graph::flat(3, 4)));
+    world.close_ledgers(3).unwrap();
+    world.begin(Fault::Deaf {
+        machines: (0..4).collect(),
+        to: Topic::Slot(20),
+    });
+    let times = world.time_slots_at(nodes(0..3), 3..33).unwrap();
+    assert!(times.into_iter().max() > Some(100_000));
 }
