@@ -86,6 +86,15 @@ counts of ledgers became counts of windows. And a ledger no longer stands for a 
 | `early_votes_and_wrong_clocks`, `survivors_get_past_two_locks` | New here, and restaged from forms that halted the earlier ballots. A lock is a vote to commit. Seed 91119265 is now another run, so its faults are also played by hand. | Each asserts that the locks are as described before it demands progress. | A reader who did not write it: the bounds are those of the earlier forms. |
 | `one_liar_cannot_choose_who_leads` | New here, and restaged likewise. The liar lies in its round trips and its advice, and retracts by seeming to be down. | The bounds are the same. | A reader who did not write it: as strict. |
 | The gateway's tests that issue an added asset | The issue waits its turn with the other deposits. | The assertions are the same. Beside another test's deposit, both could spend the mint's output, and the staging failed. | A reader who did not write it: as strict. Only the funding is put in order, and no request to a gateway is. |
+| The gateway's `restore.js` | It waits until a gateway answers before it creates the customer that the backup lacks. | The assertions are the same. A gateway that had just been started again might not be listening yet, and the staging failed. | not yet |
+| The gateway's `the API and the partners' port speak TLS…` | After each restart it waits for `/ready`. | The assertions are the same. A gateway now names no payee until it is ready, which would also have passed for the refused certificate. | not yet |
+| `a_forwarder_that_passes_nothing_on_…` (`28da503`) | It runs until the liar has been a forwarder, and then for 40 more ledgers. | The assertion is the same, over more ledgers. | A reader who did not write it: as strict. The reader added the last 40 ledgers, since the run could end before any blame came. |
+| `a_slot_closes_though_all_but_the_early_voter_…` (`2afe9d5`) | The override is given after the disks are lost, not before. | An override excuses only the votes that are forgotten by then, as it does in drawn runs. The faults and the demand are the same. | A reader who did not write it: as strict. The earlier order fails only by holding an overridden node to a vote on its lost disk, which nothing promises. |
+| `a_lone_early_vote_…` (`2afe9d5`) | The network rests before the slot, without payments. With them the early vote was never cast. | It is played twice, once with payments from the early vote on. It also asserts that no other node has cast that vote. | A reader who did not write it: it was looser, since it had lost its load. The reader added the second play and the assertion. |
+| `a_node_that_has_proved_headers_…` (`58589b4`, `8f1ca52`) | The node went deaf when a proof was on its way, and later when anybody asked for a run of bodies. It again goes deaf when its own status shows the proof. | It is the earlier form, and also asserts that the node still lacks the bodies 500 ms later. | A reader who did not write it: it was looser: at that request the node's status showed no proof. The reader put the earlier form back. |
+| `a_leader_cannot_make_nodes_store_more_…` (`8f1ca52`) | The listed batches also come in one burst. Clients' batches that the node fetches meanwhile are not counted. | The bound is the same, with and without payments. The earlier form counted 7, of which 2 were clients' batches. | A reader who did not write it: the burst is stricter, but it had lost its load. The reader put that back. |
+| `an_id_that_differs_from_a_confirmed_one_…` (`b80f391`) | It flips every pair of bits, and not only every bit. | A pair of equal bits is one flip, so all the earlier cases remain. | A reader who did not write it: stricter. |
+| `a_slice_proves_a_ledger_only_…`, `a_seal_stands_for_its_signers_quorum_only_…` | Seals of more firms than the margin used to be enough. Now they must contain a quorum. | All that was refused is still refused, and so is more. Each also shows that a quorum's seals are taken. | not yet |
 
 ## Back to their strict forms
 
@@ -98,6 +107,11 @@ counts of ledgers became counts of windows. And a ledger no longer stands for a 
 | `a_flood_is_not_multiplied_…` | It is unchanged, and `nor_is_a_flood_multiplied_…` plays the shipped pace. | The old bound of 30,000 cannot hold there: a busy network sends 50,000 with no liar, and any validator may keep it busy. That bound left room for over 20,000 copies of the flood, and for several times the calm traffic. The new one allows 20,000 copies, and twice the calm traffic. Its flood is harder to drop. | not yet |
 | `liars_who_claim_to_hear_nobody_…` | It is unchanged, and `nor_do_such_liars_…` plays the shipped pace. | The 34 times compared a busy network with a resting one, and three quarters of those messages were the liars' own. The new form counts the honest nodes' alone, against a busy network, and allows 1.5 times, not 10. It fails without the budget. | not yet |
 | `firms_that_may_all_be_lying_cannot_slow_…` | It is unchanged, and `overlapping_slots_slow_down_only_…` plays the shipped window. | Overlapping slots are at least 30 ms apart, so 700 cannot close in 10 s. It demands 330 of the 333 that can, where the old form demands 700 of 1,000. The firms are further apart, or they would not lag, and a control shows that they would slow the ledgers under a lower margin. | not yet |
+| `a_leader_that_pads_its_ledger_…` | It is unchanged, and two new tests play a leader that lists only its own lane at the shipped pace. | It must be passed over once it has kept payments waiting for a second. Less cannot be blamed on it, since an honest leader leaves out what an open slot seems to list, for as long as a slot lasts. So the other test bounds the cost of that at 1.5 times the p99. It is 710 ms without the liar, and 948 with it. | not yet |
+| `a_lane_whose_bad_batches_are_too_long_…` | It is unchanged, and `at_the_shipped_pace_such_a_lane_…` is new. | It demands the same spells in windows, and that the lane is back for only one ledger between them. | not yet |
+| `a_lane_that_lies_by_turns_…` | Each spell is exact again. | It must end with the window in which it began, plus 2, 17 and 77 more. | not yet |
+| `only_the_guilty_are_passed_over`, `all_pass_over_an_equivocator_…` | They are also played with the shipped settings. One waits until its victim has cut a batch. | The assertions are the same, and the spaced runs remain. | not yet |
+| `one_liar_that_watches_the_timers_…` | It has a second control. | That shows that its measure would see a halt. | not yet |
 
 ## With handing on
 
@@ -113,16 +127,24 @@ counts of ledgers became counts of windows. And a ledger no longer stands for a 
 | --- | --- | --- | --- |
 | `kept` | Since `61f803a`, `docs/api.md` has a node that is cut off say `stalled` to a payment that is sent again. The check demands that, where it demanded `pending`. | Each route still has one right answer. By id it is `pending`, and a ledger must still take the payment after the cut. | not yet |
 | `cut-off` | Payments that are sent again are held to the bound on waiting too. | They were left out. | not yet |
-| The specimen | It is recorded anew, since values have changed. Two doctorings take a submission of several payments, not the last. | The flags are the same, and every doctoring is still noticed. | not yet |
+| Histories, under `reads` and `paging` | They must also list a payment that the address only signed, with no movements. `docs/api.md` was silent on that, and no client had made such a payment with a key whose history is read. | Pages are still compared entry by entry. | not yet |
+| `trust-edits` | A change of the map is a ledger whose `trust_map` differs from its parent's. | The replay had counted an amendment as one, which no run had made. | not yet |
+| The load and the faults | Four errands in a hundred, which were plain payments, now try spans and joint addresses. Before the rushes, a watcher's validators are killed and three motions are sent. The terms leave `ledger_ms` to its default, and nodes offer only version 1. | Nothing was taken away, and no bound changed. | not yet |
+| The cut at rest | It never strikes the node whose key was replaced, and the node must say `stalled`. | That node runs as the shipped program and ignored the cut, so the check passed without one. | not yet |
+| The specimen | It is recorded anew, since values have changed. Two doctorings take a submission of several payments, not the last, and the one with a false reason takes a payment of one signer. | The flags are the same, and every doctoring is still noticed. | not yet |
 
 ## Not yet strict
 
 These keep an easier form, or other settings than the shipped ones, because the strict form fails or has not been written.
 
-- `a_frozen_validator_is_suspected_…` (`ce01edf`) allows 90 wasted rounds in 60 runs, where it once allowed none. There are 60, since the first timeout is what shows the freeze.
+- `a_frozen_validator_is_suspected_…` (`ce01edf`) allows 90 wasted rounds in 60 runs, where it once allowed none. There are 65, since the first timeout is what shows the freeze.
 - The firms' shares of capacity (`010e1c4`) add up to the whole only after some rounds, where they once did at every moment.
-- `a_leader_that_pads_its_ledger_…`, `a_lane_whose_bad_batches_are_too_long_…` and `only_a_rush_is_refused` space their ledgers. So nothing shows that a leader who leaves out the others is passed over at the shipped pace.
-- `liars_cost_a_round_or_two` and `only_the_guilty_are_passed_over` still space their ledgers. The tests of snapshots and archives on real processes close five a second.
+- `two_lying_leaders_…` allows a slot 2 s where ledgers are spaced, and 3 s at the shipped pace. There the slowest took 2,424 ms, with two firms that withhold batches. That measure is harsher: it lasts until the last honest node
+  has the ledger, includes the wait for earlier slots, and covers 24 slots, not 8. `a_batch_for_each_leader_alone_…` likewise allows 2 s, not 1.6, and the slowest took 1,644 ms.
+- A leader that lists only its own lane doubles the p99 where links take 2 ms, from 64 to 141 ms. Two such firms of seven, 100 ms apart, raise it 1.6 times. Both come of turns in a row, which the draw allows.
+- `only_a_rush_is_refused` spaces its ledgers, since no simulated load fills them at the shipped pace. The tests of snapshots and archives on real processes close five a second.
+- These rows above are still looser than their first forms: the tests of upgrades, lost messages in drawn runs with hardware, and `an_equivocating_leader_is_outlived_and_caught`.
+- `the_last_statement_of_a_linked_node_…` still waits for the seals on the ledger before. Without them its wiped node has the word of two of four, which is no quorum.
 
 The shipped settings found one defect. A node repeated which version it can run only every three windows of ledgers, so in a resting network
 one lost message held up an upgrade for minutes. It now repeats that every two seconds while an upgrade is pending.
