@@ -140,7 +140,8 @@ These keep an easier form, or other settings than the shipped ones, because the 
 - `a_frozen_validator_is_suspected_…` (`ce01edf`) allows 90 wasted rounds in 60 runs, where it once allowed none. There are 65, since the first timeout is what shows the freeze.
 - The firms' shares of capacity (`010e1c4`) add up to the whole only after some rounds, where they once did at every moment.
 - `two_lying_leaders_…` allows a slot 2 s where ledgers are spaced, and 3 s at the shipped pace. There the slowest took 2,424 ms, with two firms that withhold batches. That measure is harsher: it lasts until the last honest node
-  has the ledger, includes the wait for earlier slots, and covers 24 slots, not 8. `a_batch_for_each_leader_alone_…` likewise allows 2 s, not 1.6, and the slowest took 1,644 ms.
+  has the ledger, includes the wait for earlier slots, and covers 24 slots, not 8.
+- `a_batch_for_each_leader_alone_…` allows 1.6 s, and spaces its ledgers. By that harsher measure, at the shipped pace, the slowest of six seeds took 3,524 ms. It took 1,644 before `f229219` and the commits merged with it.
 - A leader that lists only its own lane doubles the p99 where links take 2 ms, from 64 to 141 ms. Two such firms of seven, 100 ms apart, raise it 1.6 times. Both come of turns in a row, which the draw allows.
 - `only_a_rush_is_refused` spaces its ledgers, since no simulated load fills them at the shipped pace. The tests of snapshots and archives on real processes close five a second.
 - These rows above are still looser than their first forms: the tests of upgrades, lost messages in drawn runs with hardware, and `an_equivocating_leader_is_outlived_and_caught`.

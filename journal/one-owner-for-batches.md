@@ -63,3 +63,11 @@ learn to avoid such a forwarder, which would take a new message to save about 40
 Such a node can still read ledgers from its peers' history. It asked for one at a time, each after two requests for batches had failed, and so fell further and further behind twelve open slots.
 Now the oldest slot's request also covers the slots behind it that lack their bodies. A reply ends after 2 MiB, as any does. In `a_forwarder_that_gets_nothing_through_…` the p99 of all clients
 is 530 ms without the fault. With it, it was 2,768 ms, and is now 729.
+
+## Large batches on thin links: not mended
+
+In drawn seed 1972 a liar stuffs batches of 245 KB into a network with links of 1.4 Mbit/s, and one link stays cut. A node's own small batches then waited up to a minute behind copies of those, and
+its payments expired. One cause is that a peer asks again long before such a batch can arrive, and was sent it each time. A holder now ignores a repeated request for as long as the batch needs at 500 kbit/s.
+
+That is not enough. Switched on at the healing, so that the faults stay the same, it took the large copies from 72 to 40, and **the run still failed**. The seed passes now only because its faults are drawn
+differently. We suspect the two outer nodes that are stuck behind, and keep asking for megabytes of history that never arrive in time.

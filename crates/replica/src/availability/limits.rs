@@ -25,6 +25,8 @@ pub(super) const FETCH_BUDGET: u64 = 256;
 pub(super) const BATCHES_PER_WASTED_REQUEST: u64 = 8;
 /// So many requests ask only for the batches that an outline lacks. Later ones ask for the whole proposal too.
 pub(super) const OUTLINED_ATTEMPTS: u32 = 4;
+/// A batch that we have served is taken to be on its way for as long as it needs at this speed, which is 500 kbit/s.
+pub(super) const SLOWEST_BYTES_PER_MS: u64 = 64;
 /// The most batches that a node lists when it tells coming leaders what it holds.
 pub(super) const MAX_LISTED_HOLDINGS: usize = 2 * MAX_MANIFEST_BATCHES;
 /// A batch that we have held this long before a proposal came should have reached its leader too.

@@ -50,6 +50,8 @@ pub(crate) struct Availability {
     early: BTreeMap<PublicKey, BTreeMap<u64, Proposal>>,
     outlines: Outlines,
     budget: Budget,
+    /// Until when each batch that we have served may still be on its way to the peer that asked.
+    served: BTreeMap<(PublicKey, Hash), u64>,
     /// What consensus has yet to be told.
     events: Vec<BodyEvent>,
     /// Batches from forwarders, whose signatures have yet to be checked, and when the first came.

@@ -4,7 +4,10 @@ use trellis_ledger::{Batch, Hash, PublicKey, check_authors};
 
 use super::Availability;
 use super::bodies::Body;
-use super::limits::{FAR_BEHIND_WINDOWS, FIRM_POOL_LEDGERS, MAX_UNVERIFIED_BATCHES, POOL_LEDGERS};
+use super::limits::{
+    FAR_BEHIND_WINDOWS, FIRM_POOL_LEDGERS, MAX_UNVERIFIED_BATCHES, POOL_LEDGERS,
+    SLOWEST_BYTES_PER_MS,
+};
 use super::pool::Held;
 use crate::context::{Cause, Context, Cost, View};
 use crate::message::MAX_WANTED_BATCHES;
@@ -171,22 +174,28 @@ impl Availability {
             && !view.is_behind_by(FAR_BEHIND_WINDOWS)
     }
 
-    pub(super) fn serve_batches(&self, cx: &mut Context, to: PublicKey, hashes: &[Hash]) {
+    /// A peer asks again without knowing how large a batch is. On a thin link, each further copy would only hold up the rest.
+    pub(super) fn serve_batches(&mut self, cx: &mut Context, to: PublicKey, hashes: &[Hash]) {
+        let now_ms = cx.now.steady_ms;
+        self.served.retain(|_, until_ms| *until_ms > now_ms);
         for hash in hashes.iter().take(MAX_WANTED_BATCHES) {
             let mut closed = cx.chain.last_ledgers().flat_map(|ledger| &ledger.batches);
             if let Some(batch) = self
                 .pool
                 .get(hash)
                 .or_else(|| closed.find(|it| it.hash() == *hash))
+                && !self.served.contains_key(&(to, *hash))
                 && cx.charge(&to, Cost::of_sending(batch.size()), Cause::Sender)
             {
+                let until_ms = now_ms + batch.size() as u64 / SLOWEST_BYTES_PER_MS;
+                self.served.insert((to, *hash), until_ms);
                 cx.send(to, Message::Batch(batch.clone()));
             }
         }
     }
 
     /// If the outline was false, or names a batch that is gone, then only the whole proposal will help.
-    pub(super) fn serve_outlined(&self, cx: &mut Context, to: PublicKey, ids: &ShortIds) {
+    pub(super) fn serve_outlined(&mut self, cx: &mut Context, to: PublicKey, ids: &ShortIds) {
         if ids.count() > MAX_WANTED_BATCHES {
             return;
         }

@@ -2,7 +2,7 @@ use trellis_ledger::{Batch, Hash, Proposal};
 use trellis_quorum::NodeSet;
 
 use super::Availability;
-use super::limits::LATE_MS;
+use super::limits::{LATE_MS, SLOWEST_BYTES_PER_MS};
 use crate::bodies::{BodyEvent, Want};
 use crate::test_node::{PEERS, TestNode, WINDOW, key, secret};
 use crate::{Message, Outline};
@@ -209,4 +209,22 @@ fn no_author_can_have_more_copies_made_than_a_group_needs() {
         (sent.to.len(), sent.message),
         (2, Message::Forwarded(vec![batch]))
     );
+}
+
+#[test]
+fn a_batch_is_not_served_again_while_it_may_still_be_on_its_way() {
+    let mut it = Holder::new();
+    let batch = it.batch(0);
+    let on_its_way_ms = batch.size() as u64 / SLOWEST_BYTES_PER_MS;
+    it.hear(PEERS[1], Message::Batch(batch.clone()));
+    for (wait_ms, asker, is_served) in [
+        (0, PEERS[0], true),
+        (on_its_way_ms - 1, PEERS[0], false),
+        (0, PEERS[2], true),
+        (1, PEERS[0], true),
+    ] {
+        it.node.wait(wait_ms);
+        it.hear(asker, Message::WantBatches(vec![batch.hash()]));
+        assert_eq!(it.node.sent().len(), usize::from(is_served));
+    }
 }

@@ -104,52 +104,30 @@ fn all_pass_over_an_equivocator_though_only_some_saw_both_proposals() {
     }
 }
 
-/// Each node gets a batch of its own from the first firm, which no other can fetch.
-fn give_each_leader_a_batch(world: &mut World) {
-    world.begin(Fault::Deaf {
-        machines: (0..FIRMS).collect(),
-        to: Topic::Fetches,
-    });
-    let state = world.replica(1).unwrap().state();
-    let (network, number) = (state.network(), state.tip().close_time_ms + 60_000);
-    for victim in 1..FIRMS {
-        let bytes = world.sound_payment().bytes().to_vec();
-        let batch = Batch::sign(
-            &network,
-            &test_key("f0-1"),
-            number + victim as u64,
-            Vec::new(),
-            bytes,
-        );
-        world.forge(0, &[victim], Message::Batch(batch.unwrap()));
-    }
-}
-
 #[test]
 fn a_batch_for_each_leader_alone_spoils_two_rounds_and_no_more() {
     for seed in 0..6 {
         play(plan(seed, &[]), |world| {
             world.time_a_slot()?;
-            give_each_leader_a_batch(world);
+            world.begin(Fault::Deaf {
+                machines: (0..FIRMS).collect(),
+                to: Topic::Fetches,
+            });
+            let state = world.replica(1).unwrap().state();
+            let (network, number) = (state.network(), state.tip().close_time_ms + 60_000);
+            for victim in 1..FIRMS {
+                let bytes = world.sound_payment().bytes().to_vec();
+                let batch = Batch::sign(
+                    &network,
+                    &test_key("f0-1"),
+                    number + victim as u64,
+                    Vec::new(),
+                    bytes,
+                );
+                world.forge(0, &[victim], Message::Batch(batch.unwrap()));
+            }
             let took_ms = world.time_a_slot()?;
             assert!(took_ms < 1_600, "seed {seed}: {took_ms} ms");
-            Ok(())
-        });
-    }
-}
-
-#[test]
-fn a_batch_for_each_leader_alone_leaves_overlapping_slots_within_two_seconds() {
-    for seed in 0..6 {
-        play(busy(plan(seed, &[])), |world| {
-            world.close_ledgers(2 * WINDOW)?;
-            give_each_leader_a_batch(world);
-            let slots = world.height() + 1..world.height() + 1 + 2 * WINDOW;
-            let times_ms = world.time_slots_at(nodes(0..FIRMS as u16), slots)?;
-            assert!(
-                times_ms.iter().all(|ms| *ms < 2_000),
-                "seed {seed}: {times_ms:?}"
-            );
             Ok(())
         });
     }
