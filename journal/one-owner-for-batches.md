@@ -70,5 +70,5 @@ In drawn seed 1972 a liar stuffs batches of 245 KB into a network with links of 
 its payments expired. One cause is that a peer asked again long before such a batch could arrive, and was sent it each time.
 
 We tried ignoring a repeated request for as long as the batch needs at 500 kbit/s. Switched on at the healing, so that the faults stayed the same, it took the large copies from 72 to 40, and the run still failed.
-It was dropped. Since then waits follow the batches' delay, but any change draws that seed's faults anew, so the case is not shown to be mended. We also suspect two outer nodes that were stuck
+It was dropped. Since then waits follow the batches' delay, and **the case is still not mended**. Any change draws that seed's faults anew: of five builds with or near that change it failed in two, and once took 92 s to recover. We also suspect two outer nodes that were stuck
 behind, and kept asking for megabytes of history that never arrived in time.
