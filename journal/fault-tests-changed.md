@@ -99,6 +99,23 @@ counts of ledgers became counts of windows. And a ledger no longer stands for a 
 | `a_slice_proves_a_ledger_only_…`, `a_seal_stands_for_its_signers_quorum_only_…` | Seals of more firms than the margin used to be enough. Now they must contain a quorum. | All that was refused is still refused, and so is more. Each also shows that a quorum's seals are taken. | not yet |
 | The outside check's run (`priceJunk`) | After the trust edits it passes a motion for junk rules, which are too loose to refuse any client. | No step, limit or check was changed or removed. Every later header now also commits to the buckets. | not yet |
 
+## Back to their strict forms
+
+| Test | How it was changed | Why it is as strict | Checked by |
+| --- | --- | --- | --- |
+| `a_later_slot_can_be_given_…` (`fdb5db9`) | The deafness to seals never ends. | It is the first form ([the mend](proving-history.md)). | not yet |
+| `a_forwarder_that_gets_nothing_through_…` (`8fbdf10`) | The clients of the deaf node count again. | It has the first form's bound on the p99, and the later one on the others' longest wait ([the mend](one-owner-for-batches.md)). | not yet |
+| `one_slow_slot_gets_no_relays_…` | It has the shipped settings, without rests. | The assertion is the same, and now covers a second reminder too ([the mend](relaying-for-liars.md)). | not yet |
+| `a_node_keeps_up_through_a_relay_…` | It has the shipped window. The bound of 20 ledgers must hold for 15 s, from the moment at which it was once checked. | The single check passed or failed by chance ([the mend](relaying-for-liars.md)). | not yet |
+| `a_flood_is_not_multiplied_…` | It is unchanged, and `nor_is_a_flood_multiplied_…` plays the shipped pace. | The old bound of 30,000 cannot hold there: a busy network sends 50,000 with no liar, and any validator may keep it busy. That bound left room for over 20,000 copies of the flood, and for several times the calm traffic. The new one allows 20,000 copies, and twice the calm traffic. Its flood is harder to drop. | not yet |
+| `liars_who_claim_to_hear_nobody_…` | It is unchanged, and `nor_do_such_liars_…` plays the shipped pace. | The 34 times compared a busy network with a resting one, and three quarters of those messages were the liars' own. The new form counts the honest nodes' alone, against a busy network, and allows 1.5 times, not 10. It fails without the budget. | not yet |
+| `firms_that_may_all_be_lying_cannot_slow_…` | It is unchanged, and `overlapping_slots_slow_down_only_…` plays the shipped window. | Overlapping slots are at least 30 ms apart, so 700 cannot close in 10 s. It demands 330 of the 333 that can, where the old form demands 700 of 1,000. The firms are further apart, or they would not lag, and a control shows that they would slow the ledgers under a lower margin. | not yet |
+| `a_leader_that_pads_its_ledger_…` | It is unchanged, and two new tests play a leader that lists only its own lane at the shipped pace. | It must be passed over once it has kept payments waiting for a second. Less cannot be blamed on it, since an honest leader leaves out what an open slot seems to list, for as long as a slot lasts. So the other test bounds the cost of that at 1.5 times the p99. It is 710 ms without the liar, and 948 with it. | not yet |
+| `a_lane_whose_bad_batches_are_too_long_…` | It is unchanged, and `at_the_shipped_pace_such_a_lane_…` is new. | It demands the same spells in windows, and that the lane is back for only one ledger between them. | not yet |
+| `a_lane_that_lies_by_turns_…` | Each spell is exact again. | It must end with the window in which it began, plus 2, 17 and 77 more. | not yet |
+| `only_the_guilty_are_passed_over`, `all_pass_over_an_equivocator_…` | They are also played with the shipped settings. One waits until its victim has cut a batch. | The assertions are the same, and the spaced runs remain. | not yet |
+| `one_liar_that_watches_the_timers_…` | It has a second control. | That shows that its measure would see a halt. | not yet |
+
 ## With handing on
 
 | Test | How it was changed | Why it is as strict | Checked by |
@@ -123,17 +140,15 @@ counts of ledgers became counts of windows. And a ledger no longer stands for a 
 
 These keep an easier form, or other settings than the shipped ones, because the strict form fails or has not been written.
 
-- `a_later_slot_can_be_given_…` (`fdb5db9`). If every seal is lost for good, the wiped node never proves a ledger, since each peer shows only its own seal on its own tip.
-- `a_flood_is_not_multiplied_…`. With the shipped settings honest nodes send 88,000 messages for a flood of 10,000. The bound is 30,000, and they send 16,000 anyway.
-- `liars_who_claim_to_hear_nobody_…`. There are 34 times as many messages as in a calm network, and the bound is 10.
-- `a_forwarder_that_gets_nothing_through_…` (`8fbdf10`) leaves out the clients of the node that gets no batches. With them the 99th percentile goes from 560 to 2,148 ms, and may rise by 400.
-- `one_slow_slot_gets_no_relays_…`. Nodes ask for relays of four peers that had nothing to say.
-- `firms_that_may_all_be_lying_cannot_slow_…`. With a window of 12, 336 ledgers close in 10 s, and it demands 700.
-- `a_node_keeps_up_through_a_relay_…`. With a window of 12 the node trails by 46 ledgers, and the bound is 20.
-- `a_frozen_validator_is_suspected_…` (`ce01edf`) allows 90 wasted rounds in 60 runs, where it once allowed none. There are 60, since the first timeout is what shows the freeze.
+- `a_frozen_validator_is_suspected_…` (`ce01edf`) allows 90 wasted rounds in 60 runs, where it once allowed none. There are 65, since the first timeout is what shows the freeze.
 - The firms' shares of capacity (`010e1c4`) add up to the whole only after some rounds, where they once did at every moment.
-- `a_leader_that_pads_its_ledger_…`, `a_lane_whose_bad_batches_are_too_long_…` and `only_a_rush_is_refused` space their ledgers. So nothing shows that a leader who leaves out the others is passed over at the shipped pace.
-- `liars_cost_a_round_or_two` and `only_the_guilty_are_passed_over` still space their ledgers. The tests of snapshots and archives on real processes close five a second.
+- `two_lying_leaders_…` allows a slot 2 s where ledgers are spaced, and 3 s at the shipped pace. There the slowest took 2,424 ms, with two firms that withhold batches. That measure is harsher: it lasts until the last honest node
+  has the ledger, includes the wait for earlier slots, and covers 24 slots, not 8.
+- `a_batch_for_each_leader_alone_…` allows 1.6 s, and spaces its ledgers. By that harsher measure, at the shipped pace, the slowest of six seeds took 3,524 ms. It took 1,644 before `f229219` and the commits merged with it.
+- A leader that lists only its own lane doubles the p99 where links take 2 ms, from 64 to 141 ms. Two such firms of seven, 100 ms apart, raise it 1.6 times. Both come of turns in a row, which the draw allows.
+- `only_a_rush_is_refused` spaces its ledgers, since no simulated load fills them at the shipped pace. The tests of snapshots and archives on real processes close five a second.
+- These rows above are still looser than their first forms: the tests of upgrades, lost messages in drawn runs with hardware, and `an_equivocating_leader_is_outlived_and_caught`.
+- `the_last_statement_of_a_linked_node_…` still waits for the seals on the ledger before. Without them its wiped node has the word of two of four, which is no quorum.
 
 The shipped settings found one defect. A node repeated which version it can run only every three windows of ledgers, so in a resting network
 one lost message held up an upgrade for minutes. It now repeats that every two seconds while an upgrade is pending.
