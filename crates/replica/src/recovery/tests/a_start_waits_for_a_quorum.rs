@@ -131,6 +131,7 @@ fn a_node_serves_once_it_is_as_far_as_a_whole_quorum_whatever_one_liar_claims() 
     assert!(!it.serves_after(LINKS_UP_MS) && it.recovery.has_heard_quorum());
     assert_eq!(it.recovery.awaited_responders(&it.node.view()), None);
     it.node.close(Vec::new());
+    it.node.sent();
     assert!(it.serves_after(0) && it.nonce().is_none());
 }
 
@@ -314,7 +315,7 @@ fn those_who_were_silent_or_unsure_are_asked_again_directly_and_through_a_peer()
         assert_eq!((asked[0], asked[1].1), ((wanted, NodeSet::EMPTY), wanted));
     }
     assert_eq!(it.node.next_turn_in_ms(), ASK_AGAIN_MS);
-    it.hear(&PEERS, 9);
+    it.hear(&PEERS, WINDOW);
     assert_eq!(it.asks_after(ASK_AGAIN_MS), []);
 }
 
