@@ -57,8 +57,10 @@ counts of ledgers became counts of windows. And a ledger no longer stands for a 
 | The gateway's `check.js`, `restore.js` and `the_largest_amount_…` (`b5da3d0`) | The first reader made the changes of the rows above. | Each narrows an excuse, or adds a check. | A second reader: stricter. The new check of credits is seen to fail on a doctored record, but the narrower excuses are not. |
 | `a_moved_archive_loses_nothing` (new) | It has `ledger_ms = 20`, and one payment at a time. | Its window is the shipped one, and it finds every confirmed payment again. | A reader who did not write it: sound, but the load is slight, and no node restarts while the archive is away. Only the store's own tests do that. |
 | `starved_and_throttled_nodes_…`, `peak-starved.toml`, `peak-throttled.toml` (new) | Neither fault counts as an outage. | No earlier bound changed. | A reader who did not write it: sound. The test excuses its stall, and bounds neither messages nor the return of the p99. The workloads do, but `scripts/test` does not run them. |
-| `p99_back_s` in the lab's workloads, and `collapses_are_seen` | Calm is the median of the first phase's p99s over each 5 s, and not its p99 as a whole. In the unit test, the fault now also catches the last calm second. | It is stricter. The old figure included payments that the fault had caught, so nearly any wait counted as back. | not yet |
-| Every run of the lab whose load shares cores with nodes | The load's threads are at most half of the cores. | It sends the same payments and retries, and a load that falls behind is still reported. With 24 cores or more, or with `--cores`, nothing changes. | not yet |
+| `p99_back_s` in the lab's workloads, and `collapses_are_seen` | Calm is the median of the first phase's p99s over each 5 s, and not its p99 as a whole. In the unit test, the fault now also catches the last calm second. | It is stricter. The old figure included payments that the fault had caught, so nearly any wait counted as back. | A reader who did not write it: stricter where a fault catches the calm's last second, but a median of p99s can also exceed the p99 of the whole. The reader made it the lower of the two. |
+| Every run of the lab whose load shares cores with nodes | The load's threads are at most half of the cores. | It sends the same payments and retries, and a load that falls behind is still reported. With 24 cores or more, or with `--cores`, nothing changes. | A reader who did not write it: looser. The load had kept a stall going with its retries, and now has half the processors for them. Its lateness is only reported, and fails no run. |
+| `every_payment_is_confirmed_after_a_shortage_…` (`71a68ea`) | The simulator's clients came to avoid a silent machine for 10 s, and to heed only the first "try later" of each try. | No assertion changed. | A reader who did not write it: it was looser, since clients kept away from the slowest machines. The reader turned that off for this test. Heeding one answer only brings retries sooner. |
+| Every scenario, when headers were split into volumes (`6b23d0a`) | Simulated nodes keep the shipped size of a volume, and the store syncs its open index files even if they are unchanged. | Each scenario takes the course that it took before. | A reader who did not write it: as strict as before, but this was done because three scenarios failed on the other course. One of them fails on 6 of 120 seeds, and the other two are unexplained. |
 
 ## With the certified ballots
 
@@ -96,28 +98,29 @@ counts of ledgers became counts of windows. And a ledger no longer stands for a 
 | `a_node_that_has_proved_headers_…` (`58589b4`, `8f1ca52`) | The node went deaf when a proof was on its way, and later when anybody asked for a run of bodies. It again goes deaf when its own status shows the proof. | It is the earlier form, and also asserts that the node still lacks the bodies 500 ms later. | A reader who did not write it: it was looser: at that request the node's status showed no proof. The reader put the earlier form back. |
 | `a_leader_cannot_make_nodes_store_more_…` (`8f1ca52`) | The listed batches also come in one burst. Clients' batches that the node fetches meanwhile are not counted. | The bound is the same, with and without payments. The earlier form counted 7, of which 2 were clients' batches. | A reader who did not write it: the burst is stricter, but it had lost its load. The reader put that back. |
 | `an_id_that_differs_from_a_confirmed_one_…` (`b80f391`) | It flips every pair of bits, and not only every bit. | A pair of equal bits is one flip, so all the earlier cases remain. | A reader who did not write it: stricter. |
-| `a_slice_proves_a_ledger_only_…`, `a_seal_stands_for_its_signers_quorum_only_…` | Seals of more firms than the margin used to be enough. Now they must contain a quorum. | All that was refused is still refused, and so is more. Each also shows that a quorum's seals are taken. | not yet |
-| The outside check's run (`priceJunk`) | After the trust edits it passes a motion for junk rules, which are too loose to refuse any client. | No step, limit or check was changed or removed. Every later header now also commits to the buckets. | not yet |
+| `a_slice_proves_a_ledger_only_…`, `a_seal_stands_for_its_signers_quorum_only_…` | Seals of more firms than the margin used to be enough. Now they must contain a quorum. | All that was refused is still refused, and so is more. Each also shows that a quorum's seals are taken. | A reader who did not write it: stricter in what must be refused. The demand that a slice be enough is gone, along with that promise. |
+| The outside check's run (`priceJunk`) | After the trust edits it passes a motion for junk rules, which are too loose to refuse any client. | No step, limit or check was changed or removed. Every later header now also commits to the buckets. | A reader who did not write it: as strict in its checks. But the repeated faults now all run under junk rules, which are off by default. |
 
 ## With handing on
 
 | Test | How it was changed | Why it is as strict | Checked by |
 | --- | --- | --- | --- |
-| `left_out_lanes_say_so`, now `left_out_lanes_hand_on` | Where it demanded the refusal `left_out`, it demands a confirmation within a window, by way of another lane. | To serve is more than to refuse at once. Whether the node uses its own lane is asserted wherever the refusal was. The node now acts on a blocking set's word at its next ledger. | not yet |
-| `rest_holds_nobody_up` (two on a watcher) | The payment that the watcher's validator loses must be confirmed, where it was refused. | The rest is the same. | not yet |
-| `a_watchers_payments_are_not_lost_in_a_lane_that_has_yet_to_learn_…` | The watcher first gets up to 10 ms to apply the ledger that confirmed the payment before. | Its own payment may spend an output of that ledger, and a node that lags by a moment rightly says "try later". That happened once the timing of slots changed. No assertion is looser, and the 10 ms are a new one. | not yet |
+| `left_out_lanes_say_so`, now `left_out_lanes_hand_on` | Where it demanded the refusal `left_out`, it demands a confirmation within a window, by way of another lane. | To serve is more than to refuse at once. Whether the node uses its own lane is asserted wherever the refusal was. The node now acts on a blocking set's word at its next ledger. | A reader who did not write it: stricter in the answer, but looser in time. A blocking set's word had to act within 50 ms, and now gets a ledger more, without which the test fails. |
+| `rest_holds_nobody_up` (two on a watcher) | The payment that the watcher's validator loses must be confirmed, where it was refused. | The rest is the same. | A reader who did not write it: looser. Both showed that the watcher goes back to its own validator, after 15 s or once that lane is in a ledger. Now another firm can confirm for it, and the watcher goes back only after six windows. The reader added a test of that bound. |
+| `a_watcher_hands_a_lost_payment_off_again` | Only its name changed. It had said "to its only validator". | The payment must be confirmed within the same 6 s. | A reader who did not write it: as strict for the client. Any firm may now carry the payment. |
+| `a_watchers_payments_are_not_lost_in_a_lane_that_has_yet_to_learn_…` | The watcher first gets up to 10 ms to apply the ledger that confirmed the payment before. | Its own payment may spend an output of that ledger, and a node that lags by a moment rightly says "try later". That happened once the timing of slots changed. No assertion is looser, and the 10 ms are a new one. | A reader who did not write it: it was looser: the watcher paid only after a whole confirmation, when the lane might have learned. The reader has it pay at once again, with no 10 ms, and asserts that the lane stays unused. |
 
 ## In the outside check
 
 | Test | How it was changed | Why it is as strict | Checked by |
 | --- | --- | --- | --- |
-| `kept` | Since `61f803a`, `docs/api.md` has a node that is cut off say `stalled` to a payment that is sent again. The check demands that, where it demanded `pending`. | Each route still has one right answer. By id it is `pending`, and a ledger must still take the payment after the cut. | not yet |
-| `cut-off` | Payments that are sent again are held to the bound on waiting too. | They were left out. | not yet |
-| Histories, under `reads` and `paging` | They must also list a payment that the address only signed, with no movements. `docs/api.md` was silent on that, and no client had made such a payment with a key whose history is read. | Pages are still compared entry by entry. | not yet |
-| `trust-edits` | A change of the map is a ledger whose `trust_map` differs from its parent's. | The replay had counted an amendment as one, which no run had made. | not yet |
-| The load and the faults | Four errands in a hundred, which were plain payments, now try spans and joint addresses. Before the rushes, a watcher's validators are killed and three motions are sent. The terms leave `ledger_ms` to its default, and nodes offer only version 1. | Nothing was taken away, and no bound changed. | not yet |
-| The cut at rest | It never strikes the node whose key was replaced, and the node must say `stalled`. | That node runs as the shipped program and ignored the cut, so the check passed without one. | not yet |
-| The specimen | It is recorded anew, since values have changed. Two doctorings take a submission of several payments, not the last, and the one with a false reason takes a payment of one signer. | The flags are the same, and every doctoring is still noticed. | not yet |
+| `kept` | Since `61f803a`, `docs/api.md` has a node that is cut off say `stalled` to a payment that is sent again. The check demands that, where it demanded `pending`. | Each route still has one right answer. By id it is `pending`, and a ledger must still take the payment after the cut. | A reader who did not write it: as strict. That the payment is kept is still shown by id, and by the ledger. |
+| `cut-off` | Payments that are sent again are held to the bound on waiting too. | They were left out. | A reader who did not write it: the bound is stricter, but a `stalled` to a payment that was sent again had come to count as telling a waiting client. The reader left those out of that demand again. |
+| Histories, under `reads` and `paging` | They must also list a payment that the address only signed, with no movements. `docs/api.md` was silent on that, and no client had made such a payment with a key whose history is read. | Pages are still compared entry by entry. | A reader who did not write it: as strict. `docs/api.md` now says so. |
+| `trust-edits` | A change of the map is a ledger whose `trust_map` differs from its parent's. | The replay had counted an amendment as one, which no run had made. | A reader who did not write it: as strict. The replay still computes each header's `trust_map` itself. |
+| The load and the faults | Four errands in a hundred, which were plain payments, now try spans and joint addresses. Before the rushes, a watcher's validators are killed and three motions are sent. The terms leave `ledger_ms` to its default, and nodes offer only version 1. | Nothing was taken away, and no bound changed. | A reader who did not write it: stricter. The killed validators get the usual excuse, the watcher none, and `left_out` is no longer an allowed reason. |
+| The cut at rest | It never strikes the node whose key was replaced, and the node must say `stalled`. | That node runs as the shipped program and ignored the cut, so the check passed without one. | A reader who did not write it: stricter. |
+| The specimen | It is recorded anew, since values have changed. Two doctorings take a submission of several payments, not the last, and the one with a false reason takes a payment of one signer. | The flags are the same, and every doctoring is still noticed. | A reader who did not write it: as strict. The checks are the same, and each doctoring must still break its own promise. |
 
 ## Not yet strict
 
@@ -134,6 +137,9 @@ These keep an easier form, or other settings than the shipped ones, because the 
 - The firms' shares of capacity (`010e1c4`) add up to the whole only after some rounds, where they once did at every moment.
 - `a_leader_that_pads_its_ledger_…`, `a_lane_whose_bad_batches_are_too_long_…` and `only_a_rush_is_refused` space their ledgers. So nothing shows that a leader who leaves out the others is passed over at the shipped pace.
 - `liars_cost_a_round_or_two` and `only_the_guilty_are_passed_over` still space their ledgers. The tests of snapshots and archives on real processes close five a second.
+- A lab run whose load shares cores with nodes gives the load half of them. With all of them, its retries can keep a stall going.
+- `a_blocking_sets_word_moves_…` gives the node 50 ms and a ledger to act, where it gave 50 ms.
+- `a_watcher_goes_back_to_its_own_validator` allows seven windows. The watcher once went back after 15 s of rest, or as soon as a ledger took that lane.
 
 The shipped settings found one defect. A node repeated which version it can run only every three windows of ledgers, so in a resting network
 one lost message held up an upgrade for minutes. It now repeats that every two seconds while an upgrade is pending.

@@ -52,7 +52,9 @@ func (j *judge) cuts() {
 			}
 			watcher := slices.ContainsFunc(m.Nodes(), func(n protocol.Placed) bool { return n.Name == node && n.Role == protocol.Watcher })
 			taken := takenOn(answers[node])
-			j.sentAway(f, node, watcher, waiting, taken)
+			j.sentAway(f, watcher, waiting, taken)
+			j.require(CutOff, !f.Attended || toldUnaware(f, waiting, answers[node]),
+				"%s told no waiting client `stalled` during the %s at %d µs", node, f.Kind, f.From)
 			j.kept(f, waiting, answers[node], taken)
 			if f.Attended {
 				j.servesAgain(f, node, answers[node])
@@ -61,27 +63,40 @@ func (j *judge) cuts() {
 	}
 }
 
-// waitingDuring leaves out requests by id that may be asking again, since those are told "pending" and wait as long as they like.
-// Such a request counts if the node had answered a later one well before it sent anyone away.
-func waitingDuring(f record.Fault, answers []*heard) (waiting []*heard) {
+// unawareUntil is when a request began that the node answered well before it sent anyone away.
+func unawareUntil(f record.Fault, answers []*heard) (until record.Micros) {
 	foundOut := f.Until
 	for _, h := range answers {
 		if h.stalled() && h.Ended > f.Began {
 			foundOut = min(foundOut, h.Ended)
 		}
 	}
-	var unawareUntil record.Micros
 	for _, h := range answers {
 		if h.Ended < foundOut-200*millisecond {
-			unawareUntil = h.Began - 100*millisecond
+			until = h.Began - 100*millisecond
 		}
 	}
+	return until
+}
+
+// waitingDuring leaves out requests by id that may be asking again, since those are told "pending" and wait as long as they like.
+func waitingDuring(f record.Fault, answers []*heard) (waiting []*heard) {
+	until := unawareUntil(f, answers)
 	for _, h := range answers {
-		if h.waits() && h.Began < f.Until && h.Ended > f.From && (h.Sent != nil || h.Began < unawareUntil) {
+		if h.waits() && h.Began < f.Until && h.Ended > f.From && (h.Sent != nil || h.Began < until) {
 			waiting = append(waiting, h)
 		}
 	}
 	return waiting
+}
+
+// toldUnaware says whether "stalled" went to a client who could not have heard it before, and not only to those who came back.
+func toldUnaware(f record.Fault, waiting, answers []*heard) bool {
+	until := unawareUntil(f, answers)
+	return slices.ContainsFunc(waiting, func(h *heard) bool {
+		sentBefore := func(earlier *heard) bool { return earlier.id == h.id && earlier.wellSigned }
+		return h.stalled() && (h.Began < until || !slices.ContainsFunc(answers[:slices.Index(answers, h)], sentBefore))
+	})
 }
 
 // waited is the part of a request's time that lies within the fault.
@@ -110,8 +125,8 @@ func takenOn(answers []*heard) pendings {
 func (p pendings) before(h *heard) bool { return p[h.id] != 0 && p[h.id] < h.Ended }
 
 // sentAway requires "stalled" of a watcher too. It may say "no_validator" only of a payment that it has not taken on.
-func (j *judge) sentAway(f record.Fault, node string, watcher bool, waiting []*heard, taken pendings) {
-	told, role := false, map[bool]string{false: "validator", true: "watcher"}[watcher]
+func (j *judge) sentAway(f record.Fault, watcher bool, waiting []*heard, taken pendings) {
+	role := map[bool]string{false: "validator", true: "watcher"}[watcher]
 	for _, h := range waiting {
 		wait := waited(f, h)
 		j.longest("at a "+role+" behind a "+f.Kind, wait)
@@ -123,9 +138,7 @@ func (j *judge) sentAway(f record.Fault, node string, watcher bool, waiting []*h
 		if f.Attended && taken.before(h) && h.Ended < f.Until {
 			j.require(CutOff, h.reply.Reason != "no_validator", "a request that waited behind the %s is not told `stalled`: %v", f.Kind, h)
 		}
-		told = told || h.stalled()
 	}
-	j.require(CutOff, told || !f.Attended, "%s told no waiting client `stalled` during the %s at %d µs", node, f.Kind, f.From)
 }
 
 // kept follows the payments that a node had called pending before it sent their clients away. By id they are still pending,

@@ -11,8 +11,6 @@ use crate::rng::SeededRng;
 use crate::world::World;
 
 const FIRST_BACKOFF_MS: u64 = 250;
-/// For how long clients avoid a machine that has left one of them without an answer.
-const AVOID_MS: u64 = 10_000;
 /// A payment expires after this long, and its client then gives up.
 const LIFETIME_MS: u64 = 120_000;
 
@@ -22,6 +20,8 @@ pub struct Load {
     pub rate: u64,
     /// How long a client waits for a final answer before it tries again.
     pub patience_ms: u64,
+    /// For how long clients avoid a machine that has left one of them without an answer.
+    pub avoid_ms: u64,
     /// By machine.
     shares: Vec<u64>,
     avoided_until_ms: Vec<u64>,
@@ -108,6 +108,7 @@ impl Load {
         Load {
             rate,
             patience_ms: 5_000,
+            avoid_ms: 10_000,
             avoided_until_ms: vec![0; shares.len()],
             shares,
             rng: SeededRng::new(seed),
@@ -137,7 +138,7 @@ impl Load {
                 // An overloaded node's API does not leave a client waiting that long.
                 let replica = world.replica(client.machine);
                 if !client.was_put_off && !replica.is_some_and(|it| it.is_overloaded()) {
-                    self.avoided_until_ms[client.machine] = due_ms + AVOID_MS;
+                    self.avoided_until_ms[client.machine] = due_ms + self.avoid_ms;
                 }
                 self.send(world, id);
             }

@@ -80,9 +80,8 @@ pub fn figures(
         let mut figures =
             PhaseFigures::new(&setting.network, phase, &setting.shares.0[number], tally);
         let span_s = start_s..start_s + phase.duration_s;
-        let calm = calm
-            .get_or_insert_with(|| (span_s.clone(), usual_p99_s(&figures.p99_s_by_time)))
-            .clone();
+        let p99_s = usual_p99_s(&figures.p99_s_by_time).min(figures.p99_s);
+        let calm = calm.get_or_insert((span_s.clone(), p99_s)).clone();
         figures.congestion = observations.of_phase(span_s, &figures.p99_s_by_time, calm);
         check_expectations(phase, tally, &figures, findings);
         check_congestion(phase, &figures.congestion, findings);

@@ -18,6 +18,8 @@ fn play(fault: &Fault) -> (u64, u64, World) {
         ..far_apart(Plan::calm(0, Graph::flat(5, MACHINES)))
     });
     let mut load = Load::new(0, 0, [1; MACHINES]);
+    // Clients that keep trying a silent machine are the harder case.
+    load.avoid_ms = 0;
     let mut run = |world: &mut World, rate, for_ms| {
         load.rate = rate;
         load.run(world, for_ms).unwrap();

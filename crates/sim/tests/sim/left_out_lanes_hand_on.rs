@@ -76,10 +76,20 @@ fn uses_its_lane(world: &mut World) -> Result<bool, Broken> {
 #[track_caller]
 fn assert_confirms_promptly(world: &mut World, machine: usize) -> Result<(), Broken> {
     let (payment, height) = (pay(world, machine)?, world.height());
+    assert_confirmed_soon_after(world, machine, &payment, height)
+}
+
+#[track_caller]
+fn assert_confirmed_soon_after(
+    world: &mut World,
+    machine: usize,
+    payment: &Payment,
+    height: u64,
+) -> Result<(), Broken> {
     world.wait_for("an answer", |world| {
-        world.last_answer(machine, &payment) != Some(Answer::Pending)
+        world.last_answer(machine, payment) != Some(Answer::Pending)
     })?;
-    let answer = world.last_answer(machine, &payment);
+    let answer = world.last_answer(machine, payment);
     assert!(
         matches!(answer, Some(Answer::Confirmed { ledger, .. }) if ledger <= height + WINDOW + 1),
         "{answer:?} at {height}"
@@ -130,11 +140,12 @@ fn a_watchers_payments_are_not_lost_in_a_lane_that_has_yet_to_learn_that_it_is_b
     play(plan(), |world| {
         spoil_lane(world)?;
         world.wait_for("the lane's return", |world| !is_passed_over(world))?;
-        assert!(!uses_its_lane(world)?);
-        // The next payment may spend what that one made, and the watcher may be a moment behind.
-        let height = Some(world.height());
-        assert!(world.run_until(10, |world| world.tip_of(WATCHER) >= height)?);
-        assert_confirms_promptly(world, WATCHER)
+        // The watcher pays at once, since the lane might learn in the time that a confirmation takes.
+        let (before, own) = (batches_cut(world), pay(world, MENDED)?);
+        let height = world.height();
+        assert_confirms_promptly(world, WATCHER)?;
+        assert_eq!(batches_cut(world), before, "the lane had learned already");
+        assert_confirmed_soon_after(world, MENDED, &own, height)
     });
 }
 

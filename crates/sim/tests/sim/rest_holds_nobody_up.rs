@@ -4,7 +4,7 @@ use trellis_ledger::Payment;
 use trellis_replica::Answer;
 use trellis_sim::{Broken, Graph, Plan, World};
 
-use crate::stage::{Scene, TWO_SEEDS, apart, far_apart, play};
+use crate::stage::{Scene, TWO_SEEDS, WINDOW, apart, far_apart, play};
 
 const VALIDATOR: usize = 0;
 const WATCHER: usize = 1;
@@ -40,6 +40,25 @@ fn make_the_watcher_give_up(world: &mut World) -> Result<(), Broken> {
     world.wait_for("the validator's return", |world| {
         world.tip_of(VALIDATOR) >= Some(height)
     })
+}
+
+/// The validator is its last resort for six windows.
+#[test]
+fn a_watcher_goes_back_to_its_own_validator() {
+    for seed in TWO_SEEDS {
+        play(idle_network(seed), |world| {
+            make_the_watcher_give_up(world)?;
+            let cut = |world: &World| world.replica(VALIDATOR).unwrap().counters().batches_cut;
+            let (before, height) = (cut(world), world.height());
+            while cut(world) == before {
+                let payment = world.sound_payment();
+                let answer = answer_to(world, WATCHER, &payment)?;
+                assert!(matches!(answer, Answer::Confirmed { .. }), "{answer:?}");
+                assert!(world.height() < height + 7 * WINDOW, "it never goes back");
+            }
+            Ok(())
+        });
+    }
 }
 
 #[test]
