@@ -17,7 +17,7 @@ fn main() {
             }
         })
         .collect();
-    let sizes = [8, 32, 128, 512, 1_024, 2_048];
+    let sizes = [2, 4, 8, 32, 128, 256, 512, 1_024, 2_048];
     println!("µs a signature, best of 20, in groups of {sizes:?}");
     for method in Method::FASTEST_FIRST
         .into_iter()

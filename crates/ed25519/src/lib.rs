@@ -109,8 +109,8 @@ impl Method {
     /// Our own methods have a fixed cost, which pays off from about here.
     fn smallest_group(self) -> usize {
         match self {
-            Method::Avx512 => 20,
-            Method::Avx2 => 28,
+            Method::Avx512 => 5,
+            Method::Avx2 => 9,
             Method::Library => 0,
         }
     }

@@ -14,6 +14,7 @@ use rand_chacha::ChaCha8Rng;
 use rand_chacha::rand_core::{Rng, SeedableRng};
 
 use super::point::{Points, decode};
+use super::sum::MANY_TERMS;
 use super::{LANES, has_small_order, is_available};
 use crate::wide::term::{BIAS, SHORT_DIGITS, Term};
 
@@ -101,10 +102,11 @@ fn sums_are_right_with_extreme_digits_and_points_that_repeat_or_cancel() {
     let mut below = |bound: usize| random.next_u32() as usize % bound;
     for round in (0..4 * ROUNDS).filter(|_| is_available()) {
         let (count, point) = (
-            round % 40,
+            round % 40 + round / 40 % 2 * MANY_TERMS,
             ED25519_BASEPOINT_POINT * Scalar::from(round as u64),
         );
-        let kinds: [u8; 2] = from_fn(|_| [0, 1, BIAS - 1, BIAS, BIAS + 1, u8::MAX][below(6)]);
+        let extremes = [0, 1, 7, 8, BIAS - 1, BIAS, BIAS + 1, 247, 248, u8::MAX];
+        let kinds: [u8; 2] = from_fn(|_| extremes[below(extremes.len())]);
         let long_ones = below(count + 1);
         let term = |index: usize| {
             let encoding = ([point, -point, point + point][below(3)] + EIGHT_TORSION[below(8)])

@@ -4,15 +4,20 @@
 //! digit × point. A lane sorts the points by the size of their digit, largest first, and adds them up in that order,
 //! noting the running total each time that it is done with a size. A point with digit d is then in d of the notes,
 //! so the notes add up to the sum. The totals stay in registers, and nothing is scattered back to memory.
+//!
+//! The notes cost the same however few the points are. So a small group is summed in base 16, which takes twice the
+//! additions for each point, and an eighth of the notes.
 
 use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
 
 use super::LANES;
 use super::point::{Points, decode};
 use super::rows::Row;
-use crate::wide::term::{BIAS, SHORT_DIGITS, Term};
+use crate::wide::term::{SHORT_DIGITS, Term};
 
 const LARGEST_DIGIT: usize = 128;
+/// Below this many terms, which is two for each signature, base 16 is the quicker.
+pub(super) const MANY_TERMS: usize = 256;
 
 /// What the lanes do in one addition.
 #[derive(Clone, Default)]
@@ -42,15 +47,22 @@ vectorized! {
                 return false;
             }
         }
+        let total = if terms.len() < MANY_TERMS { sum::<4>(terms, &rows) } else { sum::<8>(terms, &rows) };
+        doubled(total, 3).are_identity()
+    }
+
+    /// With digits of `BITS` bits.
+    fn sum<const BITS: usize>(terms: &[Term], rows: &[Row]) -> Points {
         let long_terms = &terms[..terms.partition_point(|term| term.is_long)];
         let mut total = Points::identity();
-        for first in (0..32).step_by(LANES).rev() {
-            let sums = sum_positions(if first < SHORT_DIGITS { terms } else { long_terms }, &rows, first);
+        for first in (0..256 / BITS).step_by(LANES).rev() {
+            let terms = if first * BITS < 8 * SHORT_DIGITS { terms } else { long_terms };
+            let sums = sum_positions::<BITS>(terms, rows, first);
             for lane in (0..LANES).rev() {
-                total = doubled(total, 8).plus(&sums.lane(lane));
+                total = doubled(total, BITS).plus(&sums.lane(lane));
             }
         }
-        doubled(total, 3).are_identity()
+        total
     }
 
     fn doubled(mut points: Points, times: usize) -> Points {
@@ -61,9 +73,9 @@ vectorized! {
     }
 
     /// In each lane, the sum of digit × point for one of the eight positions from `first` on.
-    fn sum_positions(terms: &[Term], rows: &[Row], first: usize) -> Points {
-        let (steps, notes) = plan(terms, first);
-        let mut noted = vec![Points::identity(); LARGEST_DIGIT];
+    fn sum_positions<const BITS: usize>(terms: &[Term], rows: &[Row], first: usize) -> Points {
+        let (steps, notes) = plan::<BITS>(terms, first);
+        let mut noted = vec![Points::identity(); 1 << (BITS - 1)];
         let (mut running, mut done) = (Points::identity(), 0);
         for note in notes {
             for (index, step) in (done..).zip(&steps[done..note.steps as usize]) {
@@ -95,17 +107,17 @@ vectorized! {
 }
 
 /// A counting sort for each lane. Digits of size zero come last, after the lane's final note.
-fn plan(terms: &[Term], first: usize) -> (Vec<Step>, Vec<Note>) {
+fn plan<const BITS: usize>(terms: &[Term], first: usize) -> (Vec<Step>, Vec<Note>) {
     let mut next = [[0u32; LARGEST_DIGIT + 1]; LANES];
     for term in terms {
-        for (counts, digit) in next.iter_mut().zip(&term.digits[first..]) {
-            counts[usize::from(digit.abs_diff(BIAS))] += 1;
+        for (counts, digit) in next.iter_mut().zip(term.signed_digits::<BITS, LANES>(first)) {
+            counts[usize::from(digit.unsigned_abs())] += 1;
         }
     }
-    let mut notes = Vec::with_capacity(LANES * LARGEST_DIGIT);
+    let mut notes = Vec::with_capacity(LANES << (BITS - 1));
     for (lane, counts) in (0..).zip(&mut next) {
         let mut steps = 0;
-        for (size, count) in counts.iter_mut().enumerate().rev() {
+        for (size, count) in counts[..=1 << (BITS - 1)].iter_mut().enumerate().rev() {
             steps += std::mem::replace(count, steps);
             notes.extend((size > 0).then_some(Note {
                 steps,
@@ -119,11 +131,12 @@ fn plan(terms: &[Term], first: usize) -> (Vec<Step>, Vec<Note>) {
 
     let mut steps = vec![Step::default(); terms.len()];
     for (index, term) in (0..).zip(terms) {
-        for (lane, (places, digit)) in next.iter_mut().zip(&term.digits[first..]).enumerate() {
-            let place = &mut places[usize::from(digit.abs_diff(BIAS))];
+        let digits = term.signed_digits::<BITS, LANES>(first);
+        for (lane, (places, digit)) in next.iter_mut().zip(digits).enumerate() {
+            let place = &mut places[usize::from(digit.unsigned_abs())];
             let step = &mut steps[*place as usize];
             step.terms[lane] = index;
-            step.negated |= u8::from(*digit < BIAS) << lane;
+            step.negated |= u8::from(digit < 0) << lane;
             *place += 1;
         }
     }

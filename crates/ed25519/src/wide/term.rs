@@ -41,4 +41,19 @@ impl Term {
             is_long: false,
         }
     }
+
+    /// `N` digits from position `first` on, in base 256 or, if `BITS` is 4, in base 16 with digits from -8 to 8.
+    #[inline]
+    pub fn signed_digits<const BITS: usize, const N: usize>(&self, first: usize) -> [i8; N] {
+        let bytes = &self.digits[first * BITS / 8..][..N * BITS / 8];
+        std::array::from_fn(|index| {
+            let wide = i16::from(bytes[index * BITS / 8]) - i16::from(BIAS);
+            let high = (wide + 8) >> 4;
+            match (BITS, index % 2) {
+                (8, _) => wide as i8,
+                (_, 0) => (wide - 16 * high) as i8,
+                _ => high as i8,
+            }
+        })
+    }
 }
