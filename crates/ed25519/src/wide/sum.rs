@@ -57,7 +57,7 @@ vectorized! {
         let mut total = Points::identity();
         for first in (0..256 / BITS).step_by(LANES).rev() {
             let terms = if first * BITS < 8 * SHORT_DIGITS { terms } else { long_terms };
-            let sums = sum_positions::<BITS>(terms, rows, first);
+            let sums = sum_positions(plan::<BITS>(terms, first), rows);
             for lane in (0..LANES).rev() {
                 total = doubled(total, BITS).plus(&sums.lane(lane));
             }
@@ -72,10 +72,9 @@ vectorized! {
         points
     }
 
-    /// In each lane, the sum of digit × point for one of the eight positions from `first` on.
-    fn sum_positions<const BITS: usize>(terms: &[Term], rows: &[Row], first: usize) -> Points {
-        let (steps, notes) = plan::<BITS>(terms, first);
-        let mut noted = vec![Points::identity(); 1 << (BITS - 1)];
+    /// In each lane, the sum of digit × point for one of the positions that were planned.
+    fn sum_positions((steps, notes): (Vec<Step>, Vec<Note>), rows: &[Row]) -> Points {
+        let mut noted = vec![Points::identity(); notes.len() / LANES];
         let (mut running, mut done) = (Points::identity(), 0);
         for note in notes {
             for (index, step) in (done..).zip(&steps[done..note.steps as usize]) {
@@ -106,11 +105,14 @@ vectorized! {
     }
 }
 
-/// A counting sort for each lane. Digits of size zero come last, after the lane's final note.
+/// A counting sort for each lane, of its position from `first` on. Digits of size zero come last, after the lane's final note.
 fn plan<const BITS: usize>(terms: &[Term], first: usize) -> (Vec<Step>, Vec<Note>) {
     let mut next = [[0u32; LARGEST_DIGIT + 1]; LANES];
     for term in terms {
-        for (counts, digit) in next.iter_mut().zip(term.signed_digits::<BITS, LANES>(first)) {
+        for (counts, digit) in next
+            .iter_mut()
+            .zip(term.signed_digits::<BITS, LANES>(first))
+        {
             counts[usize::from(digit.unsigned_abs())] += 1;
         }
     }
