@@ -67,6 +67,7 @@ impl State {
             checked.iter().enumerate(),
         );
         for batch in &batches {
+            self.spent().prefetch(batch.payments());
             let mut bucket = buckets.of(&rulebook.junk, &roster, &batch.lane(), 0);
             for (payment, (position, checked)) in batch.payments().zip(&mut checked) {
                 let funding = || {

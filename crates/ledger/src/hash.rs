@@ -30,7 +30,7 @@ impl PartialOrd for Hash {
 
 /// A purpose: keyed BLAKE3, whose key is the purpose's name padded with zeros.
 #[derive(Clone, Copy)]
-pub struct Domain([u8; 32]);
+pub struct Domain(pub(crate) [u8; 32]);
 
 impl Domain {
     pub const fn new(name: &str) -> Domain {

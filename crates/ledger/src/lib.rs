@@ -12,6 +12,7 @@ mod batch;
 mod charter;
 mod genesis;
 mod hash;
+mod hash_many;
 mod header;
 mod hex_text;
 mod junk;

@@ -41,10 +41,10 @@ pub fn follow(leaf: Hash, mut index: usize, mut count: usize, path: &[Hash]) -> 
 }
 
 fn level_above(level: &[Hash]) -> Vec<Hash> {
-    level
-        .chunks(2)
-        .map(|pair| pair.get(1).map_or(pair[0], |right| join(&pair[0], right)))
-        .collect()
+    let (pairs, odd) = level.as_chunks();
+    let pairs = Vec::from_iter(pairs.iter().map(|[left, right]| [left.0, right.0]));
+    let joined = NODE.hash_pairs(&pairs).into_iter().map(Hash);
+    joined.chain(odd.iter().copied()).collect()
 }
 
 fn join(left: &Hash, right: &Hash) -> Hash {

@@ -114,6 +114,8 @@ impl Command {
             }
             Command::Screen { payments, reply } => _ = reply.send(screen(replica, now, payments)),
             Command::Submit { payments, places } => {
+                let views = payments.iter().map(|queued| queued.payment.view());
+                replica.state().spent().prefetch(views);
                 let statuses = payments
                     .into_iter()
                     .map(|queued| submit(replica, now, queued));

@@ -17,7 +17,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use self::list::List;
 use self::page::{PAGE_BITS, Page};
-use crate::{Domain, Hash};
+use crate::{Domain, Hash, PaymentView};
 
 /// Two pages are merged once they have no more unspent outputs than this. So there is at most one page for every half
 /// as many unspent outputs, and the lists take at most four bytes for each.
@@ -61,6 +61,18 @@ impl SpentBits {
         let place = self.place_of(number);
         let page = self.pages.get(place);
         page.is_some_and(|page| page.is_spent(number - self.start_of(place)))
+    }
+
+    /// Brings the bits of these payments' inputs into the processor's cache. Each is a miss, and here the misses overlap.
+    pub fn prefetch<'a>(&self, payments: impl Iterator<Item = PaymentView<'a>>) {
+        let byte_of = |number| {
+            let place = self.place_of(number);
+            self.pages
+                .get(place)?
+                .byte_of(number - self.start_of(place))
+        };
+        let bytes = Vec::from_iter(payments.flat_map(PaymentView::inputs).filter_map(byte_of));
+        std::hint::black_box(bytes.into_iter().fold(0, |all, byte| all | byte));
     }
 
     /// The numbers in `range` that are not spent. Runs of spent ones cost almost nothing to pass over.
@@ -121,6 +133,7 @@ impl SpentBits {
         while self.end() < output_count {
             self.push(Page::all_unspent());
         }
+        Page::hash_together(&mut self.pages);
         let hashes: Vec<[u8; 32]> = self.pages.iter_mut().map(|page| page.hash().0).collect();
         PAGES.hash(hashes.as_flattened())
     }

@@ -7,10 +7,9 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::list::List;
+use crate::hash_many::{HashedPage, PAGE_BYTES};
 use crate::{Domain, Hash};
 
-/// The smallest size at which BLAKE3 runs at full speed.
-const PAGE_BYTES: usize = 16 * 1024;
 /// How many numbers a page without a list has.
 pub(super) const PAGE_BITS: u64 = 8 * PAGE_BYTES as u64;
 const PAGE: Domain = Domain::new("trellis/spent-page");
@@ -19,7 +18,7 @@ const LISTED_PAGE: Domain = Domain::new("trellis/spent-listed-page");
 #[derive(Clone)]
 enum Bits {
     Unspent,
-    Mixed(Box<[u8; PAGE_BYTES]>),
+    Mixed(Box<HashedPage>),
     Spent,
     /// A bit for each number on the list, by rank. All other numbers are spent. Copies of a state share the list.
     Listed(Arc<List>, Box<[u8]>),
@@ -81,26 +80,34 @@ impl Page {
         let is_set = |bytes: &[u8], bit: usize| bytes[bit / 8] & 1 << (bit % 8) != 0;
         match &self.bits {
             Bits::Unspent => false,
-            Bits::Mixed(bytes) => is_set(&bytes[..], offset as usize),
+            Bits::Mixed(page) => is_set(page.bytes(), offset as usize),
             Bits::Spent => true,
             Bits::Listed(list, bytes) => list.rank(offset).map_or(true, |bit| is_set(bytes, bit)),
+        }
+    }
+
+    /// Where the bit is, if the page has one for every number.
+    pub fn byte_of(&self, offset: u64) -> Option<&u8> {
+        match &self.bits {
+            Bits::Mixed(page) => page.bytes().get(offset as usize / 8),
+            _ => None,
         }
     }
 
     /// Returns whether it was unspent.
     pub fn spend(&mut self, offset: u64) -> bool {
         if matches!(self.bits, Bits::Unspent) {
-            self.bits = Bits::Mixed(Box::new([0; PAGE_BYTES]));
+            self.bits = Bits::Mixed(HashedPage::new([0; PAGE_BYTES]));
         }
-        let (bytes, bit) = match &mut self.bits {
-            Bits::Mixed(bytes) => (&mut bytes[..], offset as usize),
+        let (byte, bit) = match &mut self.bits {
+            Bits::Mixed(page) => (page.byte_mut(offset as usize / 8), offset as usize),
             Bits::Listed(list, bytes) => match list.rank(offset) {
-                Ok(bit) => (&mut bytes[..], bit),
+                Ok(bit) => (&mut bytes[bit / 8], bit),
                 Err(_) => return false,
             },
             Bits::Unspent | Bits::Spent => return false,
         };
-        let (byte, mask) = (&mut bytes[bit / 8], 1 << (bit % 8));
+        let mask = 1 << (bit % 8);
         if *byte & mask != 0 {
             return false;
         }
@@ -147,7 +154,7 @@ impl Page {
     fn clear_words(&self, bits: Range<usize>) -> impl Iterator<Item = (usize, u64)> {
         let (bytes, end): (&[u8], _) = match &self.bits {
             Bits::Unspent => (&[0; PAGE_BYTES], bits.end),
-            Bits::Mixed(bytes) => (&bytes[..], bits.end),
+            Bits::Mixed(page) => (page.bytes(), bits.end),
             Bits::Listed(_, bytes) => (bytes, bits.end),
             Bits::Spent => (&[], 0),
         };
@@ -160,10 +167,22 @@ impl Page {
         })
     }
 
+    /// Does the work of [`Page::hash`] for all of these that have a bit for every number, which is quicker together.
+    pub fn hash_together(pages: &mut [Page]) {
+        let changed = pages.iter_mut().filter_map(|page| match &mut page.bits {
+            Bits::Mixed(bits) if page.hash.is_none() => Some((&mut **bits, &mut page.hash)),
+            _ => None,
+        });
+        let (mut bits, hashes): (Vec<_>, Vec<_>) = changed.unzip();
+        for (held, hash) in hashes.into_iter().zip(PAGE.hash_pages(&mut bits)) {
+            *held = Some(hash);
+        }
+    }
+
     pub fn hash(&mut self) -> Hash {
         *self.hash.get_or_insert_with(|| match &self.bits {
             Bits::Unspent => PAGE.hash(&[0; PAGE_BYTES]),
-            Bits::Mixed(bytes) => PAGE.hash(&bytes[..]),
+            Bits::Mixed(page) => PAGE.hash(page.bytes()),
             Bits::Spent => PAGE.hash(&[0xff; PAGE_BYTES]),
             Bits::Listed(list, bytes) => LISTED_PAGE.hash(&[&list.hash.0, &bytes[..]].concat()),
         })
@@ -174,7 +193,7 @@ impl BorshSerialize for Page {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         match &self.bits {
             Bits::Unspent => 0u8.serialize(writer),
-            Bits::Mixed(bytes) => (1u8, bytes).serialize(writer),
+            Bits::Mixed(page) => (1u8, page.bytes()).serialize(writer),
             Bits::Spent => 2u8.serialize(writer),
             Bits::Listed(list, bytes) => {
                 (3u8, &**list).serialize(writer)?;
@@ -188,7 +207,9 @@ impl BorshDeserialize for Page {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Page> {
         Ok(Page::new(match u8::deserialize_reader(reader)? {
             0 => Bits::Unspent,
-            1 => Bits::Mixed(BorshDeserialize::deserialize_reader(reader)?),
+            1 => Bits::Mixed(HashedPage::new(BorshDeserialize::deserialize_reader(
+                reader,
+            )?)),
             2 => Bits::Spent,
             3 => {
                 let list = List::deserialize_reader(reader)?;

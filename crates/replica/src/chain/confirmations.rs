@@ -40,8 +40,17 @@ struct Fingerprint([u32; 3]);
 
 impl Fingerprint {
     fn of(id: &Hash, salt: &Hash) -> Fingerprint {
-        let hash = FINGERPRINT.hash([salt.0, id.0].as_flattened());
-        let words = hash.0.as_chunks().0;
+        Fingerprint::from_hash(FINGERPRINT.hash([salt.0, id.0].as_flattened()).0)
+    }
+
+    fn of_each(confirmations: &[Confirmation], salt: &Hash) -> impl Iterator<Item = Fingerprint> {
+        let salted = Vec::from_iter(confirmations.iter().map(|it| [salt.0, it.id.0]));
+        let hashes = FINGERPRINT.hash_pairs(&salted);
+        hashes.into_iter().map(Fingerprint::from_hash)
+    }
+
+    fn from_hash(hash: [u8; 32]) -> Fingerprint {
+        let words = hash.as_chunks().0;
         Fingerprint([0, 1, 2].map(|index| u32::from_le_bytes(words[index])))
     }
 
@@ -193,7 +202,8 @@ impl RecentConfirmations {
 
     /// `Confirmed`; or "try later" while a damaged or skipped ledger may hold the payment; or `None` if no recent ledger does.
     pub fn look_up(&self, id: &Hash) -> Option<Answer> {
-        let confirmed = self.indexes.iter().find_map(|index| self.find(index, id));
+        let fingerprint = Fingerprint::of(id, &self.salt);
+        let confirmed = (self.indexes.iter()).find_map(|index| self.find(index, fingerprint));
         confirmed.or_else(|| {
             let is_lacking = self.unread.is_some() || self.pages.iter().any(|page| page.is_damaged);
             is_lacking.then_some(Answer::TryLater(TryLater::NotInSync))
@@ -201,12 +211,13 @@ impl RecentConfirmations {
     }
 
     pub fn confirmed_after(&self, id: &Hash, sequence: u64) -> Option<Answer> {
+        let fingerprint = Fingerprint::of(id, &self.salt);
         let later = self
             .indexes
             .iter()
             .take_while(|index| index.last_sequence > sequence);
         later
-            .filter_map(|index| self.find(index, id))
+            .filter_map(|index| self.find(index, fingerprint))
             .find(|answer| matches!(answer, Answer::Confirmed { ledger, .. } if *ledger > sequence))
     }
 
@@ -219,8 +230,9 @@ impl RecentConfirmations {
     /// Makes a page, and indexes it.
     fn page(&mut self, header: &Header, confirmations: Vec<Confirmation>) -> Page {
         let first_output = confirmations.first().map_or(0, |first| first.first_output);
-        let records = Vec::from_iter(confirmations.iter().map(|confirmation| Record {
-            fingerprint: Fingerprint::of(&confirmation.id, &self.salt),
+        let fingerprints = Fingerprint::of_each(&confirmations, &self.salt).zip(&confirmations);
+        let records = Vec::from_iter(fingerprints.map(|(fingerprint, confirmation)| Record {
+            fingerprint,
             outputs_before: (confirmation.first_output - first_output) as u32,
         }));
         for (position, record) in (0..).zip(&records) {
@@ -262,9 +274,8 @@ impl RecentConfirmations {
         &mut self.indexes[0]
     }
 
-    fn find(&self, index: &Index, id: &Hash) -> Option<Answer> {
+    fn find(&self, index: &Index, fingerprint: Fingerprint) -> Option<Answer> {
         let tip = self.pages.front()?.sequence;
-        let fingerprint = Fingerprint::of(id, &self.salt);
         index
             .places
             .iter_hash(fingerprint.table_hash())
