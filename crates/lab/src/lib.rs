@@ -21,7 +21,6 @@ pub mod record;
 pub mod report;
 pub mod run;
 pub mod sim;
-mod uncached;
 pub mod verdict;
 pub mod wallets;
 pub mod workload;

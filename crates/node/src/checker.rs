@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
-use trellis_ledger::{Batch, Hash, check_batches};
+use trellis_ledger::{Batch, Hash, check_payments};
 use trellis_replica::{History, Input, mark_funded};
 
 use crate::inbox::{Inbox, Item, Urgency};
@@ -122,12 +122,15 @@ impl Checker {
 impl Shared {
     fn work(&self, worker: usize, network: &Hash, history: &dyn History, inbox: &Inbox) {
         while let Some(group) = self.next_group(worker) {
-            for (batch, mut checked) in group.iter().zip(check_batches(network, &group)) {
-                mark_funded(history, &Vec::from_iter(batch.payments()), &mut checked);
+            let payments = Vec::from_iter(group.iter().flat_map(Batch::payments));
+            let mut checked = check_payments(network, &payments);
+            mark_funded(history, &payments, &mut checked);
+            let mut checked = checked.into_iter();
+            for batch in &group {
                 inbox.push_without_waking(
                     Item::Input(Input::Checked {
                         batch: batch.hash(),
-                        checked,
+                        checked: checked.by_ref().take(batch.payment_count()).collect(),
                     }),
                     None,
                     Urgency::Now,

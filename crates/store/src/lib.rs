@@ -50,7 +50,7 @@ mod task_queue;
 
 pub use archive::{Archive, ArchivedHistory, Unfinished};
 pub use archiver::Archiver;
-pub use disk::{Disk, File, Folder};
+pub use disk::{Disk, File, Folder, Mapping};
 pub use error::OpenError;
 pub use founding::{
     GenesisWriter, copy_sparse, link_genesis, link_history, read_genesis, write_genesis,

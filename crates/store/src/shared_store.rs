@@ -69,7 +69,7 @@ impl SharedStore {
             index: Index::open(&files)?,
             first_header: State::at_genesis(&genesis).tip().clone(),
             output_count: AtomicU64::new(genesis.output_count),
-            readers: outputs::Readers::new(files.clone(), genesis.clone(), layout),
+            readers: outputs::Readers::new(files.clone(), layout),
             genesis,
             layout,
             files,

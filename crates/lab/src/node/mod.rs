@@ -7,6 +7,7 @@ mod conditions;
 mod process;
 mod ration;
 mod tuning;
+mod uncached;
 mod volatile_disk;
 mod weather;
 
@@ -26,6 +27,7 @@ pub use process::{Launch, NodeProcess};
 pub use tuning::tuned;
 
 use trellis_sim::network::Network;
+use uncached::Uncached;
 use volatile_disk::VolatileDisk;
 use weather::Weather;
 
@@ -42,6 +44,9 @@ pub struct Arguments {
     /// Hold unsynced writes in memory, so that they die with the process
     #[arg(long)]
     volatile_disk: bool,
+    /// Drop the files of outputs from the page cache every two seconds
+    #[arg(long)]
+    uncached_outputs: bool,
     /// Change the replica's tuning, such as timeout_margin_ms=300,cut_age_ms=100
     #[arg(
         long,
@@ -74,12 +79,12 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         key,
         !arguments.no_link_delay,
     )?);
-    let disk: Option<Arc<dyn Disk>> = if arguments.volatile_disk {
-        Some(Arc::new(VolatileDisk::over(Folder::new(
-            DataFolder::store_in(&config.data),
-        )?)?))
-    } else {
-        None
+    let folder = || Folder::new(DataFolder::store_in(&config.data));
+    let disk: Option<Arc<dyn Disk>> = match (arguments.volatile_disk, arguments.uncached_outputs) {
+        (true, true) => Some(Uncached::over(Arc::new(VolatileDisk::over(folder()?)?))),
+        (true, false) => Some(Arc::new(VolatileDisk::over(folder()?)?)),
+        (false, true) => Some(Uncached::over(Arc::new(folder()?))),
+        (false, false) => None,
     };
     let hooks = Hooks {
         disk,

@@ -168,4 +168,8 @@ impl File for VolatileFile {
         drop(content);
         self.real.sync()
     }
+
+    fn drop_from_cache(&self) {
+        self.real.drop_from_cache();
+    }
 }

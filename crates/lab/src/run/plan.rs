@@ -322,6 +322,7 @@ fn node_arguments(plan: &Plan, network: &Network) -> anyhow::Result<Vec<Vec<Stri
         .map(|setting| format!("--tune={setting}"))
         .collect();
     common.extend((!plan.link_delay).then(|| "--no-link-delay".into()));
+    common.extend((plan.options.uncached_outputs).then(|| "--uncached-outputs".into()));
     let mut arguments = vec![common; network.nodes.len()];
     for cap in &plan.options.upload {
         let parsed = cap

@@ -12,14 +12,12 @@ use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 use trellis_client::Client;
 use trellis_client::api::NodeStatus;
-use trellis_node::DataFolder;
 
 use super::watch::impatient_client;
 use super::{Setting, Site};
 use crate::clock::{Clock, SECOND, micros, seconds};
 use crate::faults::FaultedNode;
 use crate::measure::{Meter, Usage, disk_mb};
-use crate::uncached::forget_outputs;
 
 const READ_EVERY: u64 = 2 * SECOND;
 /// How often the report has the size of each node on the disk and in memory.
@@ -37,7 +35,6 @@ pub struct Supervisor {
 struct Supervised {
     node: usize,
     folder: PathBuf,
-    has_uncached_outputs: bool,
     client: Client,
     faulted: Arc<Mutex<FaultedNode>>,
 }
@@ -63,7 +60,6 @@ impl Supervisor {
             Ok(Supervised {
                 node,
                 folder: site.folder.join(setting.network.name(node)),
-                has_uncached_outputs: setting.plan.options.uncached_outputs,
                 client: impatient_client(&setting.url(node))?,
                 faulted: Arc::new(Mutex::new(faulted)),
             })
@@ -235,10 +231,6 @@ impl Supervised {
             }
             if now >= meter.usage.samples.len() as u64 * SAMPLE_EVERY {
                 meter.sample(seconds(now), self.disk_mb().await);
-            }
-            if self.has_uncached_outputs {
-                let store = DataFolder::store_in(&self.folder);
-                _ = spawn_blocking(move || forget_outputs(&store)).await;
             }
             if now >= until {
                 meter.usage.last_disk_mb = self.disk_mb().await;

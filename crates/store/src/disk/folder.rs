@@ -6,7 +6,9 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use super::{Disk, File};
+use parking_lot::Mutex;
+
+use super::{Disk, File, Mapping};
 
 pub struct Folder {
     path: PathBuf,
@@ -30,7 +32,7 @@ impl Folder {
 
 impl Disk for Folder {
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        Ok(Arc::new(
+        Ok(OpenFile::new(
             OpenOptions::new()
                 .read(true)
                 .write(true)
@@ -45,7 +47,7 @@ impl Disk for Folder {
             .write(true)
             .open(self.path.join(name))
         {
-            Ok(file) => Ok(Some(Arc::new(file))),
+            Ok(file) => Ok(Some(OpenFile::new(file))),
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
             Err(error) => Err(error),
         }
@@ -73,21 +75,42 @@ impl Disk for Folder {
     }
 }
 
-impl File for fs::File {
+struct OpenFile {
+    file: fs::File,
+    mapping: Mutex<Option<Arc<Mapping>>>,
+}
+
+impl OpenFile {
+    fn new(file: fs::File) -> Arc<OpenFile> {
+        let mapping = Mutex::default();
+        Arc::new(OpenFile { file, mapping })
+    }
+}
+
+impl File for OpenFile {
     fn size(&self) -> io::Result<u64> {
-        Ok(self.metadata()?.len())
+        Ok(self.file.metadata()?.len())
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.read_exact_at(buffer, offset)
+        self.file.read_exact_at(buffer, offset)
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.write_all_at(bytes, offset)
+        self.file.write_all_at(bytes, offset)
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.sync_data()
+        self.file.sync_data()
+    }
+
+    #[cfg(target_os = "linux")]
+    fn mapping(&self, length: usize) -> Option<Arc<Mapping>> {
+        let mut mapping = self.mapping.lock();
+        if mapping.is_none() {
+            *mapping = Mapping::of(&self.file, length).ok().map(Arc::new);
+        }
+        mapping.clone()
     }
 
     #[cfg(target_os = "linux")]
@@ -98,7 +121,7 @@ impl File for fs::File {
         // Without a flag to wait it consumes no write error, so the next sync still reports any.
         unsafe {
             libc::sync_file_range(
-                self.as_raw_fd(),
+                self.file.as_raw_fd(),
                 offset as _,
                 length as _,
                 libc::SYNC_FILE_RANGE_WRITE,
@@ -108,6 +131,8 @@ impl File for fs::File {
 
     #[cfg(target_os = "linux")]
     fn drop_from_cache(&self) {
-        let _ = rustix::fs::fadvise(self, 0, None, rustix::fs::Advice::DontNeed);
+        // The kernel keeps any page that is mapped.
+        *self.mapping.lock() = None;
+        let _ = rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::DontNeed);
     }
 }

@@ -6,12 +6,15 @@
 
 mod checked;
 mod folder;
+mod mapping;
 mod named;
 
 use std::io;
 use std::sync::Arc;
 
 pub use folder::Folder;
+pub use mapping::Mapping;
+pub(crate) use mapping::gather;
 pub(crate) use named::{Files, Handle};
 
 /// A full disk is reported as [`io::ErrorKind::StorageFull`].
@@ -46,6 +49,11 @@ pub trait File: Send + Sync {
 
     /// Makes the size and the content durable, but not the name.
     fn sync(&self) -> io::Result<()>;
+
+    /// The first `length` bytes, for a quicker way to read many small parts of them. Every call must give the same length.
+    fn mapping(&self, _length: usize) -> Option<Arc<Mapping>> {
+        None
+    }
 
     /// A hint that these bytes are final and may as well go to the disk now. It promises nothing.
     fn start_write_back(&self, _offset: u64, _length: u64) {}

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use trellis_replica::StorageError;
 
-use super::{Disk, File};
+use super::{Disk, File, Mapping};
 use crate::Name;
 
 /// A long write is handed to the disk in pieces of this size, so that others' syncs can get in between.
@@ -139,6 +139,10 @@ impl Handle {
             Err(error) if error.raw_os_error() == Some(libc::EIO) => Ok(false),
             Err(error) => Err(explain(self.name, error)),
         }
+    }
+
+    pub fn mapping(&self, length: usize) -> Option<Arc<Mapping>> {
+        self.file.mapping(length)
     }
 
     pub fn read_vec(&self, offset: u64, length: usize) -> Result<Option<Vec<u8>>, StorageError> {

@@ -1,41 +1,56 @@
 //! Reading outputs from other threads than the replica's, ahead of the ledger that will spend them.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use trellis_ledger::{Genesis, Output};
+use trellis_ledger::Output;
 use trellis_replica::StorageError;
 
-use super::{Created, First, Layout};
-use crate::disk::Files;
+use super::Layout;
+use super::created::MAX_OPEN_SEGMENTS;
+use super::first::OUTPUTS_PER_FILE;
+use super::record::{self, RECORD_BYTES};
+use super::segment::Segment;
+use crate::Name;
+use crate::disk::{Files, Mapping, gather};
+use crate::span::Span;
 
-/// Each thread borrows open files of its own, so that none waits behind another's read of the disk.
+const FILES_AT_ONCE: usize = 32;
+
 pub(crate) struct Readers {
     files: Files,
-    genesis: Arc<Genesis>,
     layout: Layout,
-    pool: Mutex<Pool>,
+    /// By their first numbers. No two overlap. All threads share them, since each mapping has its own pages to fault in.
+    open: Mutex<BTreeMap<u64, Arc<OutputsFile>>>,
 }
 
-#[derive(Default)]
-struct Pool {
-    idle: Vec<OpenFiles>,
-    /// Rises when the files change, so that those which were borrowed at the time are not put back.
-    generation: u64,
+struct OutputsFile {
+    numbers: Range<u64>,
+    segment: Segment,
 }
 
-struct OpenFiles {
-    first: First,
-    created: Created,
+impl OutputsFile {
+    /// Only a file with a record for each number is mapped.
+    fn mapping(&self) -> Option<Arc<Mapping>> {
+        let Segment::Whole(file) = &self.segment else {
+            return None;
+        };
+        file.mapping(self.offset_of(self.numbers.end))
+    }
+
+    fn offset_of(&self, number: u64) -> usize {
+        (number - self.numbers.start) as usize * RECORD_BYTES
+    }
 }
 
 impl Readers {
-    pub fn new(files: Files, genesis: Arc<Genesis>, layout: Layout) -> Readers {
+    pub fn new(files: Files, layout: Layout) -> Readers {
         Readers {
             files,
-            genesis,
             layout,
-            pool: Mutex::default(),
+            open: Mutex::default(),
         }
     }
 
@@ -45,34 +60,77 @@ impl Readers {
         output_count: u64,
         numbers: &[u64],
     ) -> Result<Vec<Option<Output>>, StorageError> {
-        let (idle, generation) = {
-            let mut pool = self.pool.lock();
-            (pool.idle.pop(), pool.generation)
-        };
-        let mut open = match idle {
-            Some(open) => open,
-            None => OpenFiles {
-                first: First::open(&self.files, &self.genesis)?,
-                created: Created::new(&self.files, self.layout),
-            },
-        };
-        let read = |number: &u64| match *number {
-            number if number < self.genesis.output_count => open.first.read(number),
-            number if number < output_count => open.created.read(number),
-            _ => Ok(None),
-        };
-        let outputs = numbers.iter().map(read).collect::<Result<Vec<_>, _>>()?;
-        let mut pool = self.pool.lock();
-        if pool.generation == generation && open.first.is_complete() {
-            pool.idle.push(open);
+        let mut rising = Vec::from_iter(numbers.iter().copied().zip(0..numbers.len()));
+        rising.retain(|(number, _)| *number < output_count);
+        rising.sort_unstable();
+        let (mut outputs, mut rest) = (vec![None; numbers.len()], &rising[..]);
+        while !rest.is_empty() {
+            // However the numbers were chosen, only so many files are held open for them.
+            let mut runs = Vec::new();
+            while let Some((number, _)) = rest.first().filter(|_| runs.len() < FILES_AT_ONCE) {
+                let file = self.file_with(*number)?;
+                let run;
+                (run, rest) = rest.split_at(rest.partition_point(|it| it.0 < file.numbers.end));
+                runs.push((file.mapping(), file, run));
+            }
+            let mut places = Vec::with_capacity(rising.len());
+            for (mapping, file, run) in &runs {
+                if let Some(mapping) = mapping.as_deref() {
+                    places.extend(run.iter().map(|it| (mapping, file.offset_of(it.0))));
+                }
+            }
+            let mut gathered = gather::<RECORD_BYTES>(&places).into_iter();
+            for (mapping, file, run) in &runs {
+                for &(number, index) in *run {
+                    outputs[index] = match mapping.as_ref().and_then(|_| gathered.next()?) {
+                        Some(record) => record::decode(number, &record),
+                        None => file.segment.read(file.numbers.start, number)?,
+                    };
+                }
+            }
         }
         Ok(outputs)
     }
 
-    /// Closes all files, since some were replaced, and an open one would keep its room on the disk.
-    pub fn close(&self) {
-        let mut pool = self.pool.lock();
-        pool.idle.clear();
-        pool.generation += 1;
+    /// Lets go of the files that were replaced, which frees their room on the disk.
+    pub fn close(&self, span: Span) {
+        let numbers = self.layout.numbers_of(span);
+        self.open.lock().retain(|first, _| !numbers.contains(first));
+    }
+
+    fn file_with(&self, number: u64) -> Result<Arc<OutputsFile>, StorageError> {
+        let mut open = self.open.lock();
+        if let Some((_, file)) = open.range(..=number).next_back()
+            && file.numbers.contains(&number)
+        {
+            return Ok(file.clone());
+        }
+        let (file, first_created) = (
+            Arc::new(self.open_file(number)?),
+            self.layout.numbers(0).start,
+        );
+        // A file of the genesis that is not there yet is being fetched.
+        if number >= first_created || !matches!(file.segment, Segment::Gone) {
+            let oldest = open.range(first_created..).rev().nth(MAX_OPEN_SEGMENTS);
+            let oldest = oldest.map(|(first, _)| *first);
+            open.retain(|first, _| !file.numbers.contains(first) && Some(*first) != oldest);
+            open.insert(file.numbers.start, file.clone());
+        }
+        Ok(file)
+    }
+
+    fn open_file(&self, number: u64) -> Result<OutputsFile, StorageError> {
+        let first_created = self.layout.numbers(0).start;
+        if number >= first_created {
+            let (span, segment) = Segment::open(&self.files, self.layout.segment_of(number))?;
+            let numbers = self.layout.numbers_of(span);
+            return Ok(OutputsFile { numbers, segment });
+        }
+        let index = number / OUTPUTS_PER_FILE;
+        let file = self.files.open(Name::GenesisOutputs(index))?;
+        Ok(OutputsFile {
+            numbers: index * OUTPUTS_PER_FILE..first_created.min((index + 1) * OUTPUTS_PER_FILE),
+            segment: file.map_or(Segment::Gone, Segment::Whole),
+        })
     }
 }

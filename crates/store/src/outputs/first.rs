@@ -16,7 +16,7 @@ use crate::Name;
 use crate::disk::{Files, Handle};
 
 pub const CHUNKS_PER_FILE: u64 = 64;
-const OUTPUTS_PER_FILE: u64 = CHUNKS_PER_FILE * GENESIS_CHUNK_OUTPUTS;
+pub(super) const OUTPUTS_PER_FILE: u64 = CHUNKS_PER_FILE * GENESIS_CHUNK_OUTPUTS;
 
 pub(crate) struct ChunkPlace {
     pub file: u64,

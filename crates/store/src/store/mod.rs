@@ -184,7 +184,7 @@ impl Storage for Store {
         }
         for span in self.shared.queue.take_replaced() {
             self.created.close(span);
-            self.shared.readers.close();
+            self.shared.readers.close(span);
         }
         self.created
             .write(self.tip.output_count, &applied.created)?;

@@ -1,0 +1,67 @@
+//! `--uncached-outputs`: a node whose outputs do not fit in the page cache, on a machine where they would.
+//!
+//! The kernel keeps whatever a process has mapped, so only the node itself can have its files forgotten.
+
+use std::io;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use trellis_store::{Disk, File};
+
+const FORGET_EVERY: Duration = Duration::from_secs(2);
+
+pub struct Uncached {
+    disk: Arc<dyn Disk>,
+    outputs: Mutex<Vec<Weak<dyn File>>>,
+}
+
+impl Uncached {
+    pub fn over(disk: Arc<dyn Disk>) -> Arc<Uncached> {
+        let outputs = Mutex::default();
+        let uncached = Arc::new(Uncached { disk, outputs });
+        let shared = uncached.clone();
+        std::thread::spawn(move || {
+            loop {
+                std::thread::sleep(FORGET_EVERY);
+                shared.outputs.lock().retain(|it| it.strong_count() > 0);
+                let open = Vec::from_iter(shared.outputs.lock().iter().filter_map(Weak::upgrade));
+                open.iter().for_each(|file| file.drop_from_cache());
+            }
+        });
+        uncached
+    }
+
+    fn watch(&self, name: &str, file: Arc<dyn File>) -> Arc<dyn File> {
+        if name.contains("outputs") {
+            self.outputs.lock().push(Arc::downgrade(&file));
+        }
+        file
+    }
+}
+
+impl Disk for Uncached {
+    fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        Ok(self.watch(name, self.disk.create(name)?))
+    }
+
+    fn open(&self, name: &str) -> io::Result<Option<Arc<dyn File>>> {
+        Ok(self.disk.open(name)?.map(|file| self.watch(name, file)))
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        self.disk.list()
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.disk.rename(from, to)
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.disk.remove(name)
+    }
+
+    fn sync_names(&self) -> io::Result<()> {
+        self.disk.sync_names()
+    }
+}
