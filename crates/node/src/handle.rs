@@ -22,7 +22,9 @@ use crate::inbox::{Inbox, Item, Urgency};
 use crate::metrics::Metrics;
 
 /// Commands that may wait for the replica at once. It also bounds how long clients can hold up a turn.
-const MAX_COMMANDS: usize = 256;
+const MAX_COMMANDS: u32 = 256;
+/// A question about an id takes a microsecond or two, so this many count as one command.
+const LOOK_UPS_PER_COMMAND: u32 = 16;
 
 /// The replica's state at the end of its last turn. Reading it costs the replica nothing.
 #[derive(Clone, Debug)]
@@ -93,7 +95,9 @@ impl Handle {
     ) -> Handle {
         Handle {
             inbox,
-            commands: Arc::new(Semaphore::new(MAX_COMMANDS)),
+            commands: Arc::new(Semaphore::new(
+                (MAX_COMMANDS * LOOK_UPS_PER_COMMAND) as usize,
+            )),
             view,
             shown: Arc::default(),
             history,
@@ -159,9 +163,11 @@ impl Handle {
             .await
     }
 
-    /// If the replica has stopped, the payments' subscribers are dropped.
-    pub async fn submit(&self, payments: Vec<QueuedPayment>, places: QueuePlaces) {
-        self.send(Command::Submit { payments, places }).await;
+    /// The payments have places of their own, so they never wait behind reads. If the replica has stopped, their
+    /// subscribers are dropped.
+    pub fn submit(&self, payments: Vec<QueuedPayment>, places: QueuePlaces) {
+        let command = Command::Submit { payments, places };
+        self.inbox.push(Item::Command(command), None, Urgency::Soon);
     }
 
     /// If the replica has stopped, the subscriber is dropped.
@@ -246,7 +252,12 @@ impl Handle {
     }
 
     async fn send(&self, command: Command) {
-        let place = self.commands.clone().acquire_owned().await.ok();
+        let weight = match &command {
+            Command::Subscribe { .. } => 1,
+            Command::ConfirmedAfter { ids, .. } if ids.len() == 1 => 1,
+            _ => LOOK_UPS_PER_COMMAND,
+        };
+        let place = self.commands.clone().acquire_many_owned(weight).await.ok();
         self.inbox
             .push(Item::Command(command), place, Urgency::Soon);
     }

@@ -11,6 +11,7 @@ use hashbrown::HashMap;
 use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::Histogram;
+use smallvec::SmallVec;
 use tokio::time::Instant;
 use trellis_client::api::Wait;
 use trellis_ledger::Hash;
@@ -28,7 +29,8 @@ const LATEST_WAITS: usize = 1_000;
 
 struct Pending {
     submitted: Option<Instant>,
-    subscribers: Vec<Subscriber>,
+    /// Nearly always one.
+    subscribers: SmallVec<[Subscriber; 1]>,
 }
 
 struct PendingPayments {
@@ -105,7 +107,7 @@ impl PendingPayments {
             }
             let pending = self.pending.entry(id).or_insert(Pending {
                 submitted,
-                subscribers: Vec::with_capacity(1),
+                subscribers: SmallVec::new(),
             });
             if subscriber.waits_until.is_some() && self.waiters >= MAX_WAITERS {
                 subscriber.send(StatusUpdate::try_later(TryLater::Overloaded));

@@ -7,7 +7,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::{StreamExt, stream};
+use futures_util::future::join_all;
+use tokio::runtime;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::spawn_blocking;
 use tokio::time::Instant;
@@ -22,8 +23,8 @@ use crate::handle::Handle;
 
 /// The most payments that are checked as one. One bad signature makes its whole group cost several times as much.
 pub(super) const FULL_GROUP: usize = 512;
-/// While the replica refuses payments, it screens up to this many in one command. Most of those go no further.
-const FULL_SCREENING: usize = 32 * FULL_GROUP;
+/// The most payments that are taken from a client's queue at a time.
+const FULL_ROUND: usize = 32 * FULL_GROUP;
 /// Up to about a millisecond of checking costs less on the API's own thread than a trip to another.
 const FEW_SIGNATURES: usize = 48;
 /// While payments arrive at most this far apart, a small group waits [`BATCHING_DELAY`] for more.
@@ -72,29 +73,23 @@ impl Pipeline {
         tokio::spawn(async move {
             while let Some(mut group) = queued.recv().await {
                 let screens = is_refusing(&self.handle);
-                let most = if screens {
-                    FULL_SCREENING
-                } else {
-                    MAX_CHECKS_EACH * FULL_GROUP
-                };
-                self.gather(&mut group, most, &mut queued).await;
+                self.gather(&mut group, &mut queued).await;
                 if screens {
                     group.payments = screen(&self.handle, group.payments).await;
                 }
                 let signed = self.keep_signed(group.client, group.payments).await;
                 if !signed.is_empty() {
-                    self.handle.submit(signed, group.places).await;
+                    self.handle.submit(signed, group.places);
                 }
             }
         });
         queue
     }
 
-    /// Adds further submissions to `group`, until it has `most` payments or the queue is empty.
+    /// Adds further submissions to `group`, until it has a full round or the queue is empty.
     async fn gather(
         &mut self,
         group: &mut Submission,
-        most: usize,
         queued: &mut mpsc::UnboundedReceiver<Submission>,
     ) {
         if self.handle.view().borrow().overloaded {
@@ -102,7 +97,7 @@ impl Pipeline {
         } else if group.payments.len() < EFFICIENT_GROUP && Instant::now() < self.busy_until {
             tokio::time::sleep(BATCHING_DELAY).await;
         }
-        while group.payments.len() < most
+        while group.payments.len() < FULL_ROUND
             && let Ok(next) = queued.try_recv()
         {
             group.payments.extend(next.payments);
@@ -146,26 +141,28 @@ impl Pipeline {
         good
     }
 
-    /// A backlog is checked on several threads at once, so that one client's rate is not bound by one core.
+    /// A backlog is checked on several threads at once, so that one client's rate is not bound by one core. Each goes from
+    /// group to group by itself, since the API's thread may be busy, and lets other clients have a turn in between.
     async fn check_on_workers(&self, payments: &[QueuedPayment]) -> Vec<Checked> {
-        let check = async |group: Vec<Payment>| {
-            let (_worker, network) = (self.checks.acquire().await, self.network);
-            let history = self.handle.history().clone();
-            match spawn_blocking(move || check_and_read_inputs(&network, &*history, &group)).await {
+        let check = async |part: Vec<Payment>| {
+            let (checks, network) = (self.checks.clone(), self.network);
+            let (history, runtime) = (self.handle.history().clone(), runtime::Handle::current());
+            let mut first_turn = Some(checks.clone().acquire_owned().await);
+            let check_group = move |group: &[Payment]| {
+                let next_turn = || runtime.block_on(checks.clone().acquire_owned());
+                let _turn = first_turn.take().unwrap_or_else(next_turn);
+                check_and_read_inputs(&network, &*history, group)
+            };
+            let work = move || Vec::from_iter(part.chunks(FULL_GROUP).flat_map(check_group));
+            match spawn_blocking(work).await {
                 Ok(checked) => checked,
                 // The node is stopping.
                 Err(_) => std::future::pending().await,
             }
         };
-        let groups: Vec<_> = payments
-            .chunks(FULL_GROUP)
-            .map(payments_of)
-            .map(check)
-            .collect();
-        stream::iter(groups)
-            .buffered(MAX_CHECKS_EACH)
-            .concat()
-            .await
+        let part = payments.len().div_ceil(MAX_CHECKS_EACH).max(FULL_GROUP);
+        let parts = Vec::from_iter(payments.chunks(part).map(payments_of).map(check));
+        join_all(parts).await.concat()
     }
 }
 

@@ -17,8 +17,14 @@ use super::outbox::LENGTH_BYTES;
 use super::table::{Link, LinkTable};
 use trellis_net::TokenBucket;
 
-/// What a message counts as, at least, against its sender's share of the inbox. It caps that sender's part of a turn.
-const SMALLEST_CHARGE_BYTES: usize = 4 << 10;
+/// By channel, the bytes that one peer may have waiting in the inbox. A lane's last for a long turn at any rate that it may send.
+const INBOX_BYTES: [usize; 3] = [
+    Channel::Votes.max_message_bytes(),
+    4 << 20,
+    Channel::History.max_message_bytes(),
+];
+/// However short they are, no more of its messages than this. It caps that peer's part of a turn.
+const INBOX_MESSAGES: usize = 128;
 /// A peer that relays for a whole network of 250, with ledgers back to back, stays below this.
 const MAX_MESSAGES_PER_S: f64 = 2_000.0;
 /// By channel, each this many bytes count as one more message. Decoding and checking a long one is that much more work.
@@ -83,7 +89,8 @@ async fn read(
     channel: Channel,
     mut reader: ReadHalf<Stream>,
 ) -> Result<Infallible, LinkError> {
-    let share = Arc::new(Semaphore::new(channel.max_message_bytes()));
+    let share_bytes = INBOX_BYTES[channel as usize];
+    let share = Arc::new(Semaphore::new(share_bytes));
     let rate = TokenBucket::new(MAX_MESSAGES_PER_S, BURST);
     loop {
         let prefix = reader.read_u32_le().await?;
@@ -107,7 +114,7 @@ async fn read(
         }
         let place = share
             .clone()
-            .acquire_many_owned(length.max(SMALLEST_CHARGE_BYTES) as u32)
+            .acquire_many_owned(length.max(share_bytes / INBOX_MESSAGES) as u32)
             .await
             .ok();
         let mut bytes = Vec::with_capacity(length);
