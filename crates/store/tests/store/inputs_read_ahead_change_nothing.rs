@@ -1,11 +1,13 @@
 //! Apply takes a payment's mark of "funded" on trust. So a mark must be right, and may only ever be missing.
 
 use std::convert::Infallible;
+use std::sync::Arc;
 
 use trellis_ledger::{
     Batch, Checked, Ledger, Output, Payment, PaymentBuilder, SecretKey, check_batches, encode,
 };
 use trellis_replica::{Storage, mark_funded};
+use trellis_store::{Folder, Options, Store, write_genesis};
 
 use crate::chain::{Chain, key};
 use crate::node::{Node, finished, founded};
@@ -205,5 +207,35 @@ fn a_damaged_output_funds_neither_its_true_amount_nor_the_one_that_it_now_shows(
             [false, false],
             "output {input}"
         );
+    }
+}
+
+/// Only real files are mapped into memory.
+#[test]
+fn real_files_give_the_right_outputs_while_they_grow_and_are_packed_and_none_once_cut_short() {
+    let (chain, folder) = (Chain::new(60), tempfile::tempdir().unwrap());
+    let disk = Arc::new(Folder::new(&folder).unwrap());
+    write_genesis(disk.clone(), &chain.genesis, &chain.first_outputs).unwrap();
+    Store::init(disk.clone(), key().public()).unwrap();
+    let mut node = Node::open_on(&chain, disk, Options::tiny(&key()));
+    let (history, mut numbers) = (node.store.history(), Vec::new());
+    for tip in 0..=chain.tip() {
+        node.run_to(tip).unwrap();
+        let state = chain.state(tip);
+        numbers = Vec::from_iter(state.spent().unspent_in(0..state.tip().output_count));
+        numbers.sort_by_key(|number| number.reverse_bits());
+        let expected = numbers.iter().map(|it| Some(chain.outputs[*it as usize]));
+        assert_eq!(history.outputs_at_hand(&numbers), Ok(expected.collect()));
+    }
+    let is_whole = |name: &str| name.starts_with("outputs") || name.starts_with("genesis-outputs");
+    for entry in std::fs::read_dir(&folder).unwrap().flatten() {
+        if is_whole(&entry.file_name().to_string_lossy()) {
+            std::fs::write(entry.path(), []).unwrap();
+        }
+    }
+    let outputs = history.outputs_at_hand(&numbers).unwrap();
+    assert!(outputs.contains(&None) && outputs.iter().any(Option::is_some));
+    for (number, output) in numbers.iter().zip(outputs) {
+        assert!(output.is_none_or(|it| it == chain.outputs[*number as usize]));
     }
 }

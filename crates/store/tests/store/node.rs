@@ -1,7 +1,9 @@
 //! A store, used the way that a replica uses it.
 
+use std::sync::Arc;
+
 use trellis_replica::{Missing, Recovered, Storage, StorageError};
-use trellis_store::{Archiver, Maintenance, Opened, Options, Store, write_genesis};
+use trellis_store::{Archiver, Disk, Maintenance, Opened, Options, Store, write_genesis};
 
 use crate::chain::{Chain, key};
 use crate::tape::Tape;
@@ -34,12 +36,16 @@ impl<'a> Node<'a> {
     }
 
     pub fn open_with(chain: &'a Chain, tape: &Tape, options: Options) -> Node<'a> {
+        Node::open_on(chain, tape.disk(), options)
+    }
+
+    pub fn open_on(chain: &'a Chain, disk: Arc<dyn Disk>, options: Options) -> Node<'a> {
         let Opened {
             store,
             recovered,
             maintenance,
             archiver,
-        } = Store::open(tape.disk(), options).unwrap();
+        } = Store::open(disk, options).unwrap();
         Node {
             chain,
             store,
