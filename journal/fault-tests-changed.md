@@ -86,6 +86,15 @@ counts of ledgers became counts of windows. And a ledger no longer stands for a 
 | `early_votes_and_wrong_clocks`, `survivors_get_past_two_locks` | New here, and restaged from forms that halted the earlier ballots. A lock is a vote to commit. Seed 91119265 is now another run, so its faults are also played by hand. | Each asserts that the locks are as described before it demands progress. | A reader who did not write it: the bounds are those of the earlier forms. |
 | `one_liar_cannot_choose_who_leads` | New here, and restaged likewise. The liar lies in its round trips and its advice, and retracts by seeming to be down. | The bounds are the same. | A reader who did not write it: as strict. |
 | The gateway's tests that issue an added asset | The issue waits its turn with the other deposits. | The assertions are the same. Beside another test's deposit, both could spend the mint's output, and the staging failed. | A reader who did not write it: as strict. Only the funding is put in order, and no request to a gateway is. |
+| The gateway's `restore.js` | It waits until a gateway answers before it creates the customer that the backup lacks. | The assertions are the same. A gateway that had just been started again might not be listening yet, and the staging failed. | not yet |
+| The gateway's `the API and the partners' port speak TLS…` | After each restart it waits for `/ready`. | The assertions are the same. A gateway now names no payee until it is ready, which would also have passed for the refused certificate. | not yet |
+| `a_forwarder_that_passes_nothing_on_…` (`28da503`) | It runs until the liar has been a forwarder, and then for 40 more ledgers. | The assertion is the same, over more ledgers. | A reader who did not write it: as strict. The reader added the last 40 ledgers, since the run could end before any blame came. |
+| `a_slot_closes_though_all_but_the_early_voter_…` (`2afe9d5`) | The override is given after the disks are lost, not before. | An override excuses only the votes that are forgotten by then, as it does in drawn runs. The faults and the demand are the same. | A reader who did not write it: as strict. The earlier order fails only by holding an overridden node to a vote on its lost disk, which nothing promises. |
+| `a_lone_early_vote_…` (`2afe9d5`) | The network rests before the slot, without payments. With them the early vote was never cast. | It is played twice, once with payments from the early vote on. It also asserts that no other node has cast that vote. | A reader who did not write it: it was looser, since it had lost its load. The reader added the second play and the assertion. |
+| `a_node_that_has_proved_headers_…` (`58589b4`, `8f1ca52`) | The node went deaf when a proof was on its way, and later when anybody asked for a run of bodies. It again goes deaf when its own status shows the proof. | It is the earlier form, and also asserts that the node still lacks the bodies 500 ms later. | A reader who did not write it: it was looser: at that request the node's status showed no proof. The reader put the earlier form back. |
+| `a_leader_cannot_make_nodes_store_more_…` (`8f1ca52`) | The listed batches also come in one burst. Clients' batches that the node fetches meanwhile are not counted. | The bound is the same, with and without payments. The earlier form counted 7, of which 2 were clients' batches. | A reader who did not write it: the burst is stricter, but it had lost its load. The reader put that back. |
+| `an_id_that_differs_from_a_confirmed_one_…` (`b80f391`) | It flips every pair of bits, and not only every bit. | A pair of equal bits is one flip, so all the earlier cases remain. | A reader who did not write it: stricter. |
+| `a_slice_proves_a_ledger_only_…`, `a_seal_stands_for_its_signers_quorum_only_…` | Seals of more firms than the margin used to be enough. Now they must contain a quorum. | All that was refused is still refused, and so is more. Each also shows that a quorum's seals are taken. | not yet |
 
 ## With handing on
 
@@ -93,6 +102,19 @@ counts of ledgers became counts of windows. And a ledger no longer stands for a 
 | --- | --- | --- | --- |
 | `left_out_lanes_say_so`, now `left_out_lanes_hand_on` | Where it demanded the refusal `left_out`, it demands a confirmation within a window, by way of another lane. | To serve is more than to refuse at once. Whether the node uses its own lane is asserted wherever the refusal was. The node now acts on a blocking set's word at its next ledger. | not yet |
 | `rest_holds_nobody_up` (two on a watcher) | The payment that the watcher's validator loses must be confirmed, where it was refused. | The rest is the same. | not yet |
+| `a_watchers_payments_are_not_lost_in_a_lane_that_has_yet_to_learn_…` | The watcher first gets up to 10 ms to apply the ledger that confirmed the payment before. | Its own payment may spend an output of that ledger, and a node that lags by a moment rightly says "try later". That happened once the timing of slots changed. No assertion is looser, and the 10 ms are a new one. | not yet |
+
+## In the outside check
+
+| Test | How it was changed | Why it is as strict | Checked by |
+| --- | --- | --- | --- |
+| `kept` | Since `61f803a`, `docs/api.md` has a node that is cut off say `stalled` to a payment that is sent again. The check demands that, where it demanded `pending`. | Each route still has one right answer. By id it is `pending`, and a ledger must still take the payment after the cut. | not yet |
+| `cut-off` | Payments that are sent again are held to the bound on waiting too. | They were left out. | not yet |
+| Histories, under `reads` and `paging` | They must also list a payment that the address only signed, with no movements. `docs/api.md` was silent on that, and no client had made such a payment with a key whose history is read. | Pages are still compared entry by entry. | not yet |
+| `trust-edits` | A change of the map is a ledger whose `trust_map` differs from its parent's. | The replay had counted an amendment as one, which no run had made. | not yet |
+| The load and the faults | Four errands in a hundred, which were plain payments, now try spans and joint addresses. Before the rushes, a watcher's validators are killed and three motions are sent. The terms leave `ledger_ms` to its default, and nodes offer only version 1. | Nothing was taken away, and no bound changed. | not yet |
+| The cut at rest | It never strikes the node whose key was replaced, and the node must say `stalled`. | That node runs as the shipped program and ignored the cut, so the check passed without one. | not yet |
+| The specimen | It is recorded anew, since values have changed. Two doctorings take a submission of several payments, not the last, and the one with a false reason takes a payment of one signer. | The flags are the same, and every doctoring is still noticed. | not yet |
 
 ## Not yet strict
 

@@ -109,8 +109,11 @@ var doctoringsOfCuts = []doctoring{
 		f := s.attended(record.Cut)
 		set(s.last("/v1/payments/"+s.sentAway(f), `"pending"`, askedAgain(f)), "status", "unknown")
 	}},
-	{Kept, "a payment is turned away when it is sent again", func(s specimen) {
+	{Kept, "a request by id is turned away when it asks again", func(s specimen) {
 		s.rewrite(askedAgain(s.attended(record.OneWayCut)), `"status":"pending"`, `"status":"try_later",`+stalled)
+	}},
+	{Kept, "a client who sends a payment again is told to wait", func(s specimen) {
+		s.rewrite(askedAgain(s.attended(record.OneWayCut)), `"status":"try_later",`+stalled, `"status":"pending"`)
 	}},
 	{Kept, "a payment that was kept reaches no ledger", func(s specimen) {
 		e := s.last("/v1/payments", s.sentAway(s.attended(record.Cut)), func(e *exchange) bool { return e.Sent != nil })
@@ -136,6 +139,9 @@ var doctoringsOfCuts = []doctoring{
 		f := &s.Faults[len(s.Faults)-1]
 		e := s.last(submission, stalled, during(*f))
 		e.Ended, f.Until = e.Began+5000*millisecond, e.Began+5001*millisecond
+	}},
+	{CutOff, "an idle node is never cut off", func(s specimen) {
+		s.rewrite(during(s.Faults[len(s.Faults)-1]), stalled, `"reason":"overloaded"`)
 	}},
 	{Retries, "unmarked retries are put off for good", func(s specimen) { s.rewrite(isSilent, confirmed, `"status":"pending"`) }},
 	{Retries, "an unmarked retry is refused", func(s specimen) {

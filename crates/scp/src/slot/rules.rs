@@ -20,7 +20,7 @@ impl Slot {
                 || self.enter_round(now_ms, host)
                 || self.vote_to_commit(host)
                 || self.has_started(now_ms, timing) && self.nominate(host)
-                || self.vote_to_prepare(now_ms, host)
+                || self.vote_to_prepare(host)
                 || self.join_request(host)
                 || self.time_out(now_ms, timing, host))
         {}
@@ -114,13 +114,12 @@ impl Slot {
     }
 
     /// Rule 1 for the others.
-    fn vote_to_prepare(&mut self, now_ms: u64, host: &mut impl Host) -> bool {
+    fn vote_to_prepare(&mut self, host: &mut impl Host) -> bool {
         let nominated = self.nominated().filter(|_| self.may_prepare());
         let Some(value) = nominated.filter(|it| self.is_justified(*it, host)) else {
             return false;
         };
         self.say(Statement::Prepare(self.ballot(value)), self.voters(), host);
-        self.timer.on_vote(now_ms);
         true
     }
 
@@ -162,14 +161,14 @@ impl Slot {
         true
     }
 
-    /// Rule 4. Whoever has sealed the value needs no slice of its own. But a liar can say that it has, so we go by seals
-    /// only once they are enough to convince the nodes that we leave behind.
+    /// Rule 4. Whoever has sealed the value needs no slice of its own. But it may be lying, or go by a restart that we
+    /// were never given, so we go by seals only once they hold a quorum.
     fn externalize(&mut self) -> bool {
         let Some(value) = self.accepted else {
             return false;
         };
         let (federation, sealers) = (&self.config.federation, self.sealers(value));
-        let settled = match federation.includes_an_honest_node(&sealers) {
+        let settled = match federation.holds_a_quorum(&sealers) {
             true => sealers,
             false => NodeSet::EMPTY,
         };
@@ -244,9 +243,9 @@ impl Slot {
 
     fn leader(&self, timing: &Timing) -> Leader {
         let is_prepared = self.prepared().is_some_and(|it| it.round == self.round);
-        // A leader sees its nomination a delay before the others, and would be the first to give up on it.
-        let is_ours = self.leader_of(self.round) == self.config.node && self.nominated().is_some();
-        if is_prepared || is_ours || self.accepted.is_some() {
+        // Others may still be fetching the body that we have voted for. If too many cannot, we join their requests.
+        let has_voted = self.last_round_of(Kind::Prepare) == self.round;
+        if is_prepared || has_voted || self.accepted.is_some() {
             Leader::HasDoneItsPart
         } else if self.nominated().is_some() {
             Leader::HasNominated
