@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Like `trellis-lab run`, but with the load in five processes, since one cannot decide more than about 140,000 payments a second.
+# Like `trellis-lab run`, but with the load in three processes, since one cannot decide more than about 140,000 payments a second.
 #
 #     scripts/measure_capacity.sh OUT --network networks/four.toml --workload workloads/capacity.toml [other options of `plan`]
 #
@@ -9,13 +9,13 @@ lab=${LAB:-target/release/trellis-lab} out=$1
 shift
 mkdir "$out"
 printf '127.0.9.1 nodes all\n' > "$out/hosts.txt"
-printf '127.0.9.%s load all\n' 2 3 4 5 6 >> "$out/hosts.txt"
+printf '127.0.9.%s load all\n' 2 3 4 >> "$out/hosts.txt"
 "$lab" plan --hosts "$out/hosts.txt" --out "$out" "$@"
 "$lab" prepare --plan "$out/plan.json" --host 0 --data "$out/data/0"
 
 start=$(($(date +%s) + 8)) hosts=()
 trap 'kill "${hosts[@]}" 2> /dev/null || true; wait; rm -rf "$out/data"' EXIT
-for host in 0 1 2 3 4 5; do
+for host in 0 1 2 3; do
     # A load host needs only the genesis, which would take as long to make again.
     mkdir -p "$out/data/$host/trellis-lab-data"
     ((host == 0)) || cp "$out/data/0/trellis-lab-data/prepared" "$out/data/$host/trellis-lab-data"

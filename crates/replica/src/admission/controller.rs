@@ -25,6 +25,8 @@ pub(super) struct Sample {
     pub taken: u64,
     /// Whether our quota made us refuse any.
     pub has_refused: bool,
+    /// How long a slot takes, or the time between slots if that is longer.
+    pub slot_ms: u64,
 }
 
 #[derive(Default)]
@@ -115,10 +117,13 @@ impl Controller {
         self.ledgers.sample(
             all,
             over_ms,
-            ceiling_rate(charter, charter.max_ledger_bytes),
+            ceiling_rate(charter, charter.max_ledger_bytes, sample.slot_ms),
         );
-        self.own_firm
-            .sample(ours, over_ms, ceiling_rate(charter, charter.max_firm_bytes));
+        self.own_firm.sample(
+            ours,
+            over_ms,
+            ceiling_rate(charter, charter.max_firm_bytes, sample.slot_ms),
+        );
     }
 
     /// What our own queues say, from when one is congested until nothing has been refused here for a while.
@@ -143,9 +148,9 @@ impl Controller {
     }
 }
 
-/// The bytes a second that ledgers are sure to take, under a ceiling for each. Even back to back and under load, one
-/// closes in each interval.
-fn ceiling_rate(charter: &Charter, ceiling: u64) -> u64 {
-    let ledger_ms = charter.ledger_ms.max(INTERVAL_MS);
+/// The bytes a second that ledgers are sure to take, under a ceiling for each. Even under load, one closes in the time
+/// that a slot takes. Slots that take longer than an interval are a stall, which is no overload.
+fn ceiling_rate(charter: &Charter, ceiling: u64, slot_ms: u64) -> u64 {
+    let ledger_ms = charter.ledger_ms.max(slot_ms.clamp(1, INTERVAL_MS));
     scaled(ceiling, FULL_PERCENT * 10, ledger_ms).max(1)
 }

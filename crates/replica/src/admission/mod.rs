@@ -22,6 +22,7 @@ use self::controller::{Controller, Sample};
 use self::limits::{FULL_PERCENT, SAMPLE_MS, TOO_FAR_BEHIND_WINDOWS, TOO_OLD_MS};
 use self::quota::Quota;
 use crate::context::{Context, View};
+use crate::progress::Pace;
 use crate::{OverloadReport, TryLater};
 
 /// What a client says of a payment that it sends. It matters only in an overload.
@@ -127,12 +128,19 @@ impl Admission {
     }
 
     /// `checked` are the bytes of each lane that were checked since the last sample, and `unchecked` those that wait.
-    pub fn sample(&mut self, cx: &mut Context, checked: BTreeMap<PublicKey, u64>, unchecked: u64) {
+    pub fn sample(
+        &mut self,
+        cx: &mut Context,
+        checked: BTreeMap<PublicKey, u64>,
+        unchecked: u64,
+        pace: Pace,
+    ) {
         let now_ms = cx.now.steady_ms;
         let sample = Sample {
             over_ms: now_ms - std::mem::replace(&mut self.sampled_ms, now_ms),
             checked,
             unchecked,
+            slot_ms: pace.latency_ms.max(pace.interval_ms),
             taken: std::mem::take(&mut self.taken),
             has_refused: std::mem::take(&mut self.has_refused),
         };

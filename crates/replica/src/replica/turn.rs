@@ -354,7 +354,8 @@ impl Replica {
         let cx = &mut self.shared.context();
         if self.admission.is_sample_due(cx) {
             let (checked, unchecked) = self.availability.take_check_load();
-            self.admission.sample(cx, checked, unchecked);
+            self.admission
+                .sample(cx, checked, unchecked, self.consensus.pace());
         }
     }
 
