@@ -11,7 +11,6 @@ use hashbrown::HashMap;
 use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::Histogram;
-use smallvec::SmallVec;
 use tokio::time::Instant;
 use trellis_client::api::Wait;
 use trellis_ledger::Hash;
@@ -29,8 +28,7 @@ const LATEST_WAITS: usize = 1_000;
 
 struct Pending {
     submitted: Option<Instant>,
-    /// Nearly always one.
-    subscribers: SmallVec<[Subscriber; 1]>,
+    subscribers: Vec<Subscriber>,
 }
 
 struct PendingPayments {
@@ -107,7 +105,7 @@ impl PendingPayments {
             }
             let pending = self.pending.entry(id).or_insert(Pending {
                 submitted,
-                subscribers: SmallVec::new(),
+                subscribers: Vec::with_capacity(1),
             });
             if subscriber.waits_until.is_some() && self.waiters >= MAX_WAITERS {
                 subscriber.send(StatusUpdate::try_later(TryLater::Overloaded));
