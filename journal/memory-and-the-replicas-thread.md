@@ -5,6 +5,8 @@
 Under `summit.toml` a validator's memory reached 1.3 GB, and the replica's thread kept eight cores from doing much more than two. All times here are
 from an EPYC with AVX-512 whose cores were crowded with other work. They compare one build with another, and are no absolute figures.
 
+[Later work](more-from-each-machine.md) found another limit, and took up the mapped files after all.
+
 ## Memory
 
 Two things grew with the rate of payments.
