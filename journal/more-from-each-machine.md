@@ -70,4 +70,4 @@ At 6,000 a second, with a ledger every 200 ms and the two builds side by side on
 ## What is left
 
 Signatures are half of a validator's time without AVX-512. The writes of the log and of the outputs are still on the replica's thread, and the API still has one thread. Among 130 validators, two thirds of a node's time at a low rate goes to the
-replica's thread, and no function has more than a fortieth.
+replica's thread, and no function has more than a fortieth. That network's time for a payment has not been measured again.
