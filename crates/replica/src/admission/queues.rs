@@ -6,8 +6,7 @@
 use std::collections::VecDeque;
 
 use super::limits::{
-    INTERVAL_MS, MAX_PAUSE_MS, MEMORY_MS, MIN_GAIN_PERCENT, MIN_RATE, SAMPLE_MS, SETTLING_MS,
-    TARGET_MS,
+    INTERVAL_MS, MAX_PAUSE_MS, MEMORY_MS, MIN_GAIN_PERCENT, MIN_RATE, SETTLING_MS, TARGET_MS,
 };
 use super::shares::scaled;
 
@@ -32,11 +31,17 @@ impl UsualRate {
 /// shows here first.
 #[derive(Default)]
 pub(super) struct CheckQueue {
-    /// For each sample of the last interval, oldest first: the bytes that were checked, and those left waiting.
-    samples: VecDeque<(u64, u64)>,
+    /// Those of the last interval, oldest first. They go by time, since an overloaded node takes its samples late.
+    samples: VecDeque<CheckSample>,
     usual: UsualRate,
     /// What checks have lately fallen short of their usual rate. So much is waiting only because they were held up.
     shortfall: u64,
+}
+
+struct CheckSample {
+    over_ms: u64,
+    checked: u64,
+    waiting: u64,
 }
 
 impl CheckQueue {
@@ -45,17 +50,27 @@ impl CheckQueue {
         self.shortfall =
             (remembered + scaled(self.usual.0, over_ms, 1_000)).saturating_sub(checked);
         self.usual.sample(checked, over_ms);
-        self.samples.push_back((checked, waiting));
-        if self.samples.len() as u64 > INTERVAL_MS / SAMPLE_MS {
+        self.samples.push_back(CheckSample {
+            over_ms,
+            checked,
+            waiting,
+        });
+        // It takes two to show that a queue is not shrinking.
+        while self.samples.len() > 2 && self.span_ms() - self.samples[0].over_ms >= INTERVAL_MS {
             self.samples.pop_front();
         }
+    }
+
+    fn span_ms(&self) -> u64 {
+        self.samples.iter().map(|it| it.over_ms).sum()
     }
 
     /// Whether it holds an interval's work more than the shortfall explains. As in CoDel it must have stood above its target all that time. And
     /// it must not be shrinking, since then it is only what a pause has left.
     pub fn is_congested(&self) -> bool {
         let last = self.waiting().last().unwrap_or(0);
-        let checked = self.samples.iter().map(|(checked, _)| checked).sum::<u64>();
+        let checked = self.samples.iter().map(|it| it.checked).sum();
+        let checked = scaled(checked, INTERVAL_MS, self.span_ms().max(INTERVAL_MS));
         let checked = checked.max(scaled(self.usual.0.max(MIN_RATE), INTERVAL_MS, 1_000));
         let target = scaled(checked, TARGET_MS, INTERVAL_MS);
         last > checked + self.shortfall
@@ -73,7 +88,7 @@ impl CheckQueue {
     }
 
     fn waiting(&self) -> impl Iterator<Item = u64> {
-        self.samples.iter().map(|(_, waiting)| *waiting)
+        self.samples.iter().map(|it| it.waiting)
     }
 }
 

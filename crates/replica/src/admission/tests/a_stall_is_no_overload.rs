@@ -94,3 +94,14 @@ fn what_checks_missed_while_held_up_is_no_overload_unless_they_stay_slow() {
     ]));
     assert!(is_ever_congested(&[(60_000, 100), (6_000, 40)]));
 }
+
+#[test]
+fn a_node_whose_turns_are_slow_notices_an_overload_as_soon_as_any() {
+    let mut checks = CheckQueue::default();
+    // Twice as much comes as is checked, and each sample takes a whole second.
+    let is_congested = [0, 0, 0, 1, 2].map(|waiting_s| {
+        checks.sample(LIMIT, LIMIT * waiting_s, 1_000);
+        checks.is_congested()
+    });
+    assert_eq!(is_congested, [false, false, false, false, true]);
+}
