@@ -87,7 +87,11 @@ The clients retried by the same rules, up to 90,000 times a second. Back on two 
 So the loop ran through the shared processors. A stall of t seconds leaves 7,500 t payments waiting, and each is sent again every 5 s, which after two minutes is 24 times the load. The clients spent the nodes' processors on that, the nodes
 confirmed less than came in, and so the backlog stayed. Retries do cost the nodes something of their own: each node that is tried packs the payment again, and in those first 5 s a node was sent 57 times its usual bytes.
 
-Nothing was changed. Without its priority the load would time payments late in every other run, and fewer retries would make the fault tests easier.
+Without its priority the load would time payments late in every other run, and fewer retries would make the fault tests easier. So it keeps both, but where it shares cores with nodes, its threads are now at most half of those cores.
+A lane's [window](lane-window.md) also bounds what a stalled node packs again.
+
+We then paused the five nodes for 39 s under 7,500 payments a second, on four cores of a busy machine that they shared with the load. They confirmed 19,400 a second in the next 20 s, and the p99 was 1.1 s from then on. A sixth of the
+pause's payments had expired by then. But a run without the bound on threads recovered as well, so **the standstill no longer shows, and we have not shown which change ended it**.
 
 ## Left
 

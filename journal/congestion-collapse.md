@@ -126,4 +126,4 @@ seemed absent, so their rounds were skipped, and the next slot ended early too. 
 
 We also tried a plainer timer, with two flat steps for any round that has a nomination. Two lying leaders in a row then held a slot for 3.0 s, against 2.0 s.
 
-The eight-minute standstill in [`aging.md`](aging.md) is explained there, and has not been mended.
+The eight-minute standstill in [`aging.md`](aging.md) is explained there. Thin links, and recovery from both faults, are taken further in [`late-batches.md`](late-batches.md).

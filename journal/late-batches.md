@@ -32,3 +32,26 @@ The scenario for thin links, which got 247 payments in its first four seconds wh
 
 **The lab's check could hardly fail.** It compared the p99 after a fault with that of the whole first phase. But a fault catches the payments of the second before it, which are over 1% of them. One run had a "calm" p99 of 35 s, and so was
 "back" at once. It now takes the median over that phase's stretches of 5 s.
+
+## Results
+
+Real processes, `meridian.toml` on a quiet 32-core machine, one run each. That machine confirmed only 5,600 a second at most, so these are at `--rate 0.5`, and the 29.6 s above is not like for like.
+
+| | longest time without a ledger | confirmed a second in the fault | p99 back after | messages over calm, at the worst node |
+| --- | --- | --- | --- | --- |
+| `peak-starved.toml` | 4.4 s | 540 | 15 s | 1.28 times |
+| `peak-throttled.toml` | 7.6 s | 546 | 15 s | 1.25 times |
+
+At the full rate, before this change, the p99 was still 3.3 s and 5.5 s when the runs ended, 35 s after the fault. Refused clients keep trying, so the old p99 cannot return before spare capacity has worked off their backlog.
+
+In the simulator, with a fault of 30 s. Each cell has the median and the worst.
+
+| | seeds | longest time without a ledger | p99 back after | messages at the worst node |
+| --- | --- | --- | --- | --- |
+| `small.toml --rate 3000 --throttle 2.5` | 10 | 3 s; 7 s | 4 s; 9 s | 1.3; 1.46 |
+| `small.toml --rate 3000 --cores 0.3 --starve 0.03` | 10 | 4 s; 5 s | 12 s; **over 18 s** | 1.0; 1.1 |
+| `meridian.toml --rate 1000 --cores 0.3 --starve 0.03` | 2 | 2 s | 6 s | 1.12 |
+| `meridian.toml --rate 1000 --throttle 3` | 2 | **16 s; 17 s** | 4 s | 1.77; **2.82** |
+
+**The last row is still open.** There the votes alone fill the top firms' links: an overdue slot sends everything to everyone, and reminders have it repeated every 2 s. In the run that we read, relayed statements made
+most of the growth in messages, just after the links came back.

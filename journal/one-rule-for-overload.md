@@ -63,12 +63,36 @@ ever less, down to 500 payments a second. An earlier commit of it confirmed 13,6
 
 `stalls.toml` at 9,000 a second refused nothing, in one run. In the simulator, nine scenarios of ceilings, stalls and liars passed on 40 seeds each, for the old rule and for that first draft alike.
 
+## On a quiet machine
+
+**An overload was noticed late where turns are slow.** The check queue took five samples for a second, but an overloaded node takes its samples up to 1.3 s apart. In the simulator, refusals began 6 s into a rush, with 4 s of payments
+already taken on, mostly by the busiest firms. The queue now goes by the clock. The median of the least share rose from 0.48 to 0.90 in a creeping rise, and from 0.56 to 0.74 in a sudden one. After a shortage of processors the old p99 now
+returns a little later, in 12 s and not 9. Going by the last second's rate instead of a mean, to open up faster, gained nothing and was dropped.
+
+Real processes, `small.toml --wallets 0.05`, four runs at a time on a quiet machine. On two cores the capacity was 6,000 a second: the last step of 1,000 at which nothing was refused, in three ramps of four. Each run was offered twice its capacity.
+
+| | runs | of the capacity | least fair share | p99 from 10 s after |
+| --- | --- | --- | --- | --- |
+| Two cores, suddenly | 2 | 103 to 114% | 0.96 | 1.79 s at most |
+| Two cores, by degrees | 2 | 99 to 103% | 0.98 | 1.17 s |
+| At a ceiling of 4,760 a second, ledgers back to back | 2 | 96% | 0.98 | 0.80 s |
+| The same with ledgers 3 s apart | 2 | 98% | 0.96 | 3.62 s |
+
+So the misses above probably came from offering three times the capacity. Offered 3.4 times, these cores checked only 3,500 a second, since each refusal costs about 10 µs. The share of 0.24 at a ceiling did not recur.
+
+In the simulator, ten seeds each. The first two give each node 0.15 of a core, which takes 7,000 a second.
+
+| the worst seed | of the capacity | least fair share, and the median seed's | p99 from 10 s after |
+| --- | --- | --- | --- |
+| Suddenly | 102% | **0.63**; 0.74 | 2.68 s |
+| By degrees | 102% | **0.76**; 0.90 | 1.66 s |
+| At a ceiling, back to back | 98% | 0.97; 0.98 | 0.68 s |
+| At a ceiling, 3 s apart | 98% | 0.96; 0.98 | 3.50 s |
+
 ## Open
 
 - With a ledger every 3 s on two cores, a sudden rise still gets nodes shunned, since its first ledger takes over 5 s. The least share was 0.42 at `855c1ae`, and 0.32 with the old rule, whose own best runs had over 0.8.
-- **At the ceiling of 3 s ledgers it is less fair than the old rule.** With ledgers of 8 MiB it confirmed 13,135 a second, but the busiest firm got 0.24 of its share, where the old gave 0.97. The likely cause is the
-  standing queue: whatever stands at a ceiling waits a whole ledger more, and its node is shunned.
+- One run at the ceiling of 3 s ledgers of 8 MiB gave the busiest firm 0.24 of its share, on a busy machine. Only smaller ledgers have been run since.
 - The flood of retries takes over a quarter of the two cores.
-- A link that is too thin fills neither kind of queue. Only the bound on pending bytes then refuses.
 - A stall during an overload at a ceiling leaves a backlog that the virtual queue does not see, and that drains by 5% of the rate.
 - The overload report keeps two fields that nobody reads, and its capacity is now for a second. An older node takes that for a third as much.
