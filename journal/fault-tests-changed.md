@@ -88,8 +88,8 @@ counts of ledgers became counts of windows. And a ledger no longer stands for a 
 | `early_votes_and_wrong_clocks`, `survivors_get_past_two_locks` | New here, and restaged from forms that halted the earlier ballots. A lock is a vote to commit. Seed 91119265 is now another run, so its faults are also played by hand. | Each asserts that the locks are as described before it demands progress. | A reader who did not write it: the bounds are those of the earlier forms. |
 | `one_liar_cannot_choose_who_leads` | New here, and restaged likewise. The liar lies in its round trips and its advice, and retracts by seeming to be down. | The bounds are the same. | A reader who did not write it: as strict. |
 | The gateway's tests that issue an added asset | The issue waits its turn with the other deposits. | The assertions are the same. Beside another test's deposit, both could spend the mint's output, and the staging failed. | A reader who did not write it: as strict. Only the funding is put in order, and no request to a gateway is. |
-| The gateway's `restore.js` | It waits until a gateway answers before it creates the customer that the backup lacks. | The assertions are the same. A gateway that had just been started again might not be listening yet, and the staging failed. | not yet |
-| The gateway's `the API and the partners' port speak TLS…` | After each restart it waits for `/ready`. | The assertions are the same. A gateway now names no payee until it is ready, which would also have passed for the refused certificate. | not yet |
+| The gateway's `restore.js` | It waits until a gateway answers before it creates the customer that the backup lacks. | The assertions are the same. A gateway that had just been started again might not be listening yet, and the staging failed. | A reader who did not write it: as strict. The wait is a read, and comes after the backup is made, so no less is forgotten. |
+| The gateway's `the API and the partners' port speak TLS…` | After each restart it waits for `/ready`. | The assertions are the same. A gateway now names no payee until it is ready, which would also have passed for the refused certificate. | A reader who did not write it: stricter. Being unready can no longer pass for the refusal, and the look-up that must succeed still has one try. |
 | `a_forwarder_that_passes_nothing_on_…` (`28da503`) | It runs until the liar has been a forwarder, and then for 40 more ledgers. | The assertion is the same, over more ledgers. | A reader who did not write it: as strict. The reader added the last 40 ledgers, since the run could end before any blame came. |
 | `a_slot_closes_though_all_but_the_early_voter_…` (`2afe9d5`) | The override is given after the disks are lost, not before. | An override excuses only the votes that are forgotten by then, as it does in drawn runs. The faults and the demand are the same. | A reader who did not write it: as strict. The earlier order fails only by holding an overridden node to a vote on its lost disk, which nothing promises. |
 | `a_lone_early_vote_…` (`2afe9d5`) | The network rests before the slot, without payments. With them the early vote was never cast. | It is played twice, once with payments from the early vote on. It also asserts that no other node has cast that vote. | A reader who did not write it: it was looser, since it had lost its load. The reader added the second play and the assertion. |
@@ -97,6 +97,7 @@ counts of ledgers became counts of windows. And a ledger no longer stands for a 
 | `a_leader_cannot_make_nodes_store_more_…` (`8f1ca52`) | The listed batches also come in one burst. Clients' batches that the node fetches meanwhile are not counted. | The bound is the same, with and without payments. The earlier form counted 7, of which 2 were clients' batches. | A reader who did not write it: the burst is stricter, but it had lost its load. The reader put that back. |
 | `an_id_that_differs_from_a_confirmed_one_…` (`b80f391`) | It flips every pair of bits, and not only every bit. | A pair of equal bits is one flip, so all the earlier cases remain. | A reader who did not write it: stricter. |
 | `a_slice_proves_a_ledger_only_…`, `a_seal_stands_for_its_signers_quorum_only_…` | Seals of more firms than the margin used to be enough. Now they must contain a quorum. | All that was refused is still refused, and so is more. Each also shows that a quorum's seals are taken. | not yet |
+| The outside check's run (`priceJunk`) | After the trust edits it passes a motion for junk rules, which are too loose to refuse any client. | No step, limit or check was changed or removed. Every later header now also commits to the buckets. | not yet |
 
 ## With handing on
 

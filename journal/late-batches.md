@@ -49,7 +49,7 @@ In the simulator, with a fault of 30 s. Each cell has the median and the worst.
 | | seeds | longest time without a ledger | p99 back after | messages at the worst node |
 | --- | --- | --- | --- | --- |
 | `small.toml --rate 3000 --throttle 2.5` | 10 | 3 s; 7 s | 4 s; 9 s | 1.3; 1.46 |
-| `small.toml --rate 3000 --cores 0.3 --starve 0.03` | 10 | 4 s; 5 s | 12 s; **over 18 s** | 1.0; 1.1 |
+| `small.toml --rate 3000 --cores 0.3 --starve 0.03` | 10 | 4 s; 5 s | 12 s; **over 18 s** in two | 1.0; 1.1 |
 | `meridian.toml --rate 1000 --cores 0.3 --starve 0.03` | 2 | 2 s | 6 s | 1.12 |
 | `meridian.toml --rate 1000 --throttle 3` | 2 | **16 s; 17 s** | 4 s | 1.77; **2.82** |
 

@@ -73,12 +73,13 @@ Real processes, `small.toml --wallets 0.05`, four runs at a time on a quiet mach
 
 | | runs | of the capacity | least fair share | p99 from 10 s after |
 | --- | --- | --- | --- | --- |
-| Two cores, suddenly | 2 | 103 to 114% | 0.96 | 1.79 s at most |
-| Two cores, by degrees | 2 | 99 to 103% | 0.98 | 1.17 s |
+| Two cores, suddenly | 10 | **76** to 131%; six kept 90% | 0.95 | 2.14 s at most |
+| Two cores, by degrees | 10 | **71** to 103%; five kept 90% | 0.94 | 1.50 s |
 | At a ceiling of 4,760 a second, ledgers back to back | 2 | 96% | 0.98 | 0.80 s |
 | The same with ledgers 3 s apart | 2 | 98% | 0.96 | 3.62 s |
 
-So the misses above probably came from offering three times the capacity. Offered 3.4 times, these cores checked only 3,500 a second, since each refusal costs about 10 µs. The share of 0.24 at a ceiling did not recur.
+**So every run was fair and recovered, but nine of twenty missed 90% of the rate.** The four runs on the machine where the capacity was measured all kept it. The other sixteen ran on a second one, whose capacity we did not measure, and
+whose speed varied: the load's own cost was 197 to 306 µs a payment, and the slowest runs were among the dearest. A slower machine is offered more than twice what it can take, and that costs. Offered 3.4 times, these cores checked only 3,500 a second, since each refusal costs about 10 µs. The share of 0.24 at a ceiling did not recur.
 
 In the simulator, ten seeds each. The first two give each node 0.15 of a core, which takes 7,000 a second.
 
