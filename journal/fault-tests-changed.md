@@ -90,6 +90,7 @@ counts of ledgers became counts of windows. And a ledger no longer stands for a 
 | The gateway's tests that issue an added asset | The issue waits its turn with the other deposits. | The assertions are the same. Beside another test's deposit, both could spend the mint's output, and the staging failed. | A reader who did not write it: as strict. Only the funding is put in order, and no request to a gateway is. |
 | The gateway's `restore.js` | It waits until a gateway answers before it creates the customer that the backup lacks. | The assertions are the same. A gateway that had just been started again might not be listening yet, and the staging failed. | A reader who did not write it: as strict. The wait is a read, and comes after the backup is made, so no less is forgotten. |
 | The gateway's `the API and the partners' port speak TLS…` | After each restart it waits for `/ready`. | The assertions are the same. A gateway now names no payee until it is ready, which would also have passed for the refused certificate. | A reader who did not write it: stricter. Being unready can no longer pass for the refusal, and the look-up that must succeed still has one try. |
+| The gateway's three tests on `with_missed_outputs` | Ann's payment to herself is made by the books, and not signed beside them. | The assertions are the same, and the payment still leaves no entry for a rescan to go by. Signed elsewhere, it now raises an alarm of its own, which would hide a missing one. | not yet |
 | `a_forwarder_that_passes_nothing_on_…` (`28da503`) | It runs until the liar has been a forwarder, and then for 40 more ledgers. | The assertion is the same, over more ledgers. | A reader who did not write it: as strict. The reader added the last 40 ledgers, since the run could end before any blame came. |
 | `a_slot_closes_though_all_but_the_early_voter_…` (`2afe9d5`) | The override is given after the disks are lost, not before. | An override excuses only the votes that are forgotten by then, as it does in drawn runs. The faults and the demand are the same. | A reader who did not write it: as strict. The earlier order fails only by holding an overridden node to a vote on its lost disk, which nothing promises. |
 | `a_lone_early_vote_…` (`2afe9d5`) | The network rests before the slot, without payments. With them the early vote was never cast. | It is played twice, once with payments from the early vote on. It also asserts that no other node has cast that vote. | A reader who did not write it: it was looser, since it had lost its load. The reader added the second play and the assertion. |

@@ -107,3 +107,18 @@ A third reader began with the deposits that wait. It found no way for a stranger
 | Reconciliation could call a day over while its totals lacked deposits that had been set aside since the report began. | It went by the last ledger posted. | It goes by the oldest deposit that waits, in the same snapshot as the totals. |
 
 A copy of an SQLite file still takes new customers while it is paused. It cannot be told from a restored backup, which must take them.
+
+## What a fourth attack found
+
+A fourth reader began with those three mends, and found them sound. It found no way for a stranger, a partner or a node to take money, and one fault,
+which needs a second holder of the seed.
+
+| Attack | Cause | Mend |
+| --- | --- | --- |
+| A spend that gave a customer back just what the books saw it spend raised no alarm, though it may have taken missed outputs too. A rescan then credited its change again, and rewrote a later payment of 5 as an unknown spend of 10. | Alarms and rescans both go by entries, and a payment that changed no balance left none. | An unknown spend always has an entry, which may be of zero. |
+
+A move with bulk deposits waiting, and two gateways that then credit them, now have a test, which found nothing. A payment that needs a waiting
+deposit is still refused for good. That agrees with the balance that the customer is shown, and no money moves.
+
+The follower's memory is not mended, and was only read. It holds up to 40 unproven ledgers of 64 MB on their way in, and 500,000 unproven payments of
+any length. The cause is that bodies are downloaded before their headers are proved. Reversing that may add a round trip to every confirmation, so it needs measuring.

@@ -2,14 +2,14 @@
 
 import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
-import { readFileSync } from "node:fs";
+import { readFileSync, writeFileSync } from "node:fs";
 import { after, before, describe, test } from "node:test";
 
 import { bech32m } from "@scure/base";
 
 import { DirectPayer } from "./direct_payer.js";
 import { Firm, http } from "./firms.js";
-import { Process, Site, eventually, sqliteFile, startNetwork, startPostgres } from "./processes.js";
+import { Process, Site, eventually, sqliteFile, startNetwork, startPostgres, trellis } from "./processes.js";
 
 const COLUMNS = {
   SQLite: `SELECT m.name || '.' || c.name AS name FROM sqlite_schema AS m, pragma_table_info(m.name) AS c`,
@@ -26,6 +26,8 @@ const WRONG_BOOKS = [
   "UPDATE payments SET ledger = NULL",
   "UPDATE payments SET status = 'lost', ledger = NULL",
   "UPDATE entries SET amount = -1 WHERE kind = 'deposit'",
+  "UPDATE entries SET amount = 0 WHERE kind = 'deposit'",
+  "UPDATE entries SET amount = 0 WHERE kind = 'payment'",
   "UPDATE entries SET payment = NULL WHERE kind = 'payment'",
   "DELETE FROM payments",
   "DELETE FROM customers",
@@ -113,4 +115,34 @@ test("a gateway that starts while another process has locked its file waits for 
   await eventually("it has met the lock", () => readFileSync(gateway.log).includes("database is locked", before));
   await holder.kill();
   await eventually("it is ready", () => firm.call("GET", "/ready"), 30_000);
+});
+
+test("bulk deposits that wait move with the books, and two gateways credit each of them once", async () => {
+  const [firm, count] = [new Firm(site, network, "south", sqliteFile(site, "south"), { gateways: 2 }), 40];
+  const target = await startPostgres(site, "south-postgres");
+  await firm.setUp([]);
+  const owner = bech32m.decodeToBytes(await firm.addCustomer("eve")).bytes;
+  const payer = new DirectPayer(network.nodes[0].api, network.hash, randomBytes(32).toString("hex"));
+  await network.issue(payer.address, String(2.5 * count), "USD");
+  const funds = await eventually("it is indexed", async () => (await http(`${payer.node}/v1/addresses/${payer.address}/outputs`)).body.outputs[0]);
+  const coins = await payer.share(funds.number, Array(count).fill(payer.owner), 250n);
+  const killAll = () => Promise.all(firm.gateways.map((gateway) => gateway.kill()));
+  await killAll();
+  // The file can credit none that it has set aside, so they are sure to be waiting at the move.
+  await firm.database.execute("CREATE TRIGGER stuck BEFORE DELETE ON deferred BEGIN SELECT RAISE(ABORT, 'stuck'); END");
+  await Promise.all(coins.map((coin) => payer.pay(coin, Array(250).fill([owner, 1]))));
+  firm.gateways[0].start();
+  await eventually("some wait", async () => (await firm.call("GET", "/v1/status", undefined, { gateway: 0 })).pending_deposits > 0);
+  await killAll();
+
+  await trellis("gateway", "move", firm.config, target.location);
+  for (const gateway of firm.gateways) {
+    writeFileSync(gateway.config, readFileSync(gateway.config, "utf8").replace(/^database = .*/m, `database = "${target.location}"`));
+    gateway.start();
+  }
+  await firm.ready();
+  const credits = () => [...firm.receiver.events.values()].filter(({ type }) => type === "deposit.received");
+  await eventually("each is reported", () => credits().length === count);
+  assert.deepEqual([await firm.balances("eve"), firm.receiver.faults], [{ USD: "100.00" }, []]);
+  assert.equal((await firm.reconcile()).exitCode, 0);
 });

@@ -149,7 +149,7 @@ CREATE TABLE entries (
     ledger BIGINT NOT NULL CHECK (ledger > 0),
     place BIGINT NOT NULL CHECK (place >= 0),
     asset BIGINT NOT NULL REFERENCES assets INITIALLY DEFERRED,
-    amount NUMERIC(20) NOT NULL CHECK (abs(amount) BETWEEN 1 AND 18446744073709551615),
+    amount NUMERIC(20) NOT NULL CHECK (abs(amount) <= 18446744073709551615),
     kind TEXT NOT NULL,
     day TEXT COLLATE "C" NOT NULL CHECK (day LIKE '____-__-__'),
     close_time_ms BIGINT NOT NULL CHECK (close_time_ms >= 0),
@@ -159,6 +159,7 @@ CREATE TABLE entries (
     firm TEXT COLLATE "C",
     reference TEXT NOT NULL,
     PRIMARY KEY (customer, ledger, place, asset),
+    CONSTRAINT only_an_unknown_spend_may_change_nothing CHECK (amount <> 0 OR kind = 'unknown_spend'),
     CONSTRAINT an_entry_fits_its_kind CHECK (CASE
         WHEN kind IN ('payment', 'remittance_sent', 'exchange') THEN payment IS NOT NULL
         WHEN kind = 'deposit' THEN amount > 0

@@ -133,7 +133,7 @@ CREATE TABLE entries (
     ledger INTEGER NOT NULL CHECK (ledger > 0),
     place INTEGER NOT NULL CHECK (place >= 0),
     asset INTEGER NOT NULL REFERENCES assets,
-    amount TEXT NOT NULL CHECK ((amount GLOB '[1-9]*' OR amount GLOB '-[1-9]*') AND amount NOT GLOB '?*[^0-9]*'
+    amount TEXT NOT NULL CHECK ((amount = '0' OR amount GLOB '[1-9]*' OR amount GLOB '-[1-9]*') AND amount NOT GLOB '?*[^0-9]*'
         AND (length(ltrim(amount, '-')), ltrim(amount, '-')) <= (20, '18446744073709551615')),
     billions INTEGER AS (CAST(substr(amount, 1, length(amount) - 9) AS INTEGER)),
     rest INTEGER AS (abs(CAST(substr(amount, -9) AS INTEGER)) * iif(amount GLOB '-*', -1, 1)),
@@ -146,6 +146,7 @@ CREATE TABLE entries (
     firm TEXT,
     reference TEXT NOT NULL,
     PRIMARY KEY (customer, ledger, place, asset),
+    CONSTRAINT only_an_unknown_spend_may_change_nothing CHECK (amount <> '0' OR kind = 'unknown_spend'),
     CONSTRAINT an_entry_fits_its_kind CHECK (CASE
         WHEN kind IN ('payment', 'remittance_sent', 'exchange') THEN payment IS NOT NULL
         WHEN kind = 'deposit' THEN amount NOT GLOB '-*'

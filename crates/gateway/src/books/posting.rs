@@ -212,6 +212,11 @@ impl<'a> Posting<'a> {
         {
             let own = own.iter().find(|row| row.customer == customer);
             let kind = entry_kind(own, signers.contains(&customer));
+            // An unknown spend may also have taken outputs that the books lack, so it is entered even if it seems to
+            // change nothing. A rescan goes by that entry to tell that the books have its change.
+            if amount == 0 && kind != EntryKind::UnknownSpend {
+                continue;
+            }
             let mut entry = EntryRow {
                 customer,
                 ledger: applied.ledger,
@@ -298,8 +303,7 @@ impl<'a> Posting<'a> {
                 .entry((Day::of(applied.close_time_ms), row.asset))
                 .or_default() += amount;
         }
-        let changed = nets.into_iter().filter(|(_, amount)| *amount != 0);
-        changed
+        nets.into_iter()
             .map(|((customer, asset), amount)| Movement {
                 customer: customer.into(),
                 asset,

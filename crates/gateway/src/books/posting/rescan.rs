@@ -71,7 +71,7 @@ impl Rescan {
             let Some(row) = outputs.get(&number) else {
                 continue;
             };
-            // A payment from a customer to itself leaves no entry, though the books saw it.
+            // A payment that the books made from a customer to itself leaves no entry, though they saw it.
             let is_own =
                 is_signer(output.owner) && spent.iter().all(|input| input.customer != row.customer);
             if !is_own && !entered.contains(&EntryKey::of(row, &applied)) {

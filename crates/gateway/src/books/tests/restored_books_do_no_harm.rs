@@ -28,6 +28,22 @@ impl Fixture {
         session.execute(sql, vec![]).await.unwrap();
     }
 
+    async fn import(&self, customer: &str) {
+        let customers = vec![(customer.into(), CustomerDetails::default())];
+        self.books.put_customers(customers).await.unwrap();
+    }
+
+    /// By someone else with the seed, who leaves the customer `change` in USD.
+    fn signed_elsewhere(&self, customer: &str, inputs: &[u64], change: u64) -> Payment {
+        let draft = PaymentBuilder {
+            inputs: inputs.into(),
+            outputs: vec![output(self.address(customer), USD, change)],
+            ..Default::default()
+        };
+        let key = self.books.keys.customer(customer);
+        draft.sign(&self.books.network, &[&key]).unwrap()
+    }
+
     async fn pays(&mut self, key: &str) -> std::result::Result<(), ErrorCode> {
         match self.decide(Order::Pay(pay(key, 1))).await {
             Decision::Payment(_) => Ok(()),
@@ -132,33 +148,28 @@ async fn a_gateway_pays_nothing_before_it_has_read_the_ledgers_up_to_its_start()
 async fn with_missed_outputs(is_known_when_it_spends: bool) -> (Fixture, Vec<AppliedLedger>) {
     let mut fixture = Fixture::new().await;
     let (late, ann) = (fixture.address("late"), fixture.address("ann"));
-    let signed = |customer: &str, input: u64, change: Output| {
-        let draft = PaymentBuilder {
-            inputs: vec![input],
-            outputs: vec![change],
-            ..Default::default()
-        };
-        let key = fixture.books.keys.customer(customer);
-        draft.sign(&fixture.books.network, &[&key]).unwrap()
-    };
     let deposits = [
         output(late, USD, 10),
         output(late, USD, 20),
         output(ann, USD, 5),
     ];
-    let first = [fixture.payment(&[0], &deposits, &[])];
-    let second = [
-        signed("late", 10, output(late, USD, 6)),
-        signed("ann", 12, output(ann, USD, 5)),
-    ];
-    let run = vec![fixture.close(1, &first), fixture.close(2, &second)];
-    for (ledger, is_known) in run.chunks(1).zip([is_known_when_it_spends, true]) {
-        fixture.books.post(ledger, None).await.unwrap();
-        if is_known {
-            let customers = vec![("late".into(), CustomerDetails::default())];
-            fixture.books.put_customers(customers).await.unwrap();
-        }
+    let mut run = vec![fixture.close(1, &[fixture.payment(&[0], &deposits, &[])])];
+    fixture.books.post(&run, None).await.unwrap();
+    if is_known_when_it_spends {
+        fixture.import("late").await;
     }
+    let to_herself = Pay {
+        recipient: Recipient::Address(ann),
+        ..pay("merge", 5)
+    };
+    fixture.decide(Order::Pay(to_herself)).await;
+    let spends = [
+        fixture.signed_elsewhere("late", &[10], 6),
+        fixture.signed.clone().unwrap(),
+    ];
+    run.push(fixture.close(2, &spends));
+    fixture.books.post(&run, None).await.unwrap();
+    fixture.import("late").await;
     (fixture, run)
 }
 
@@ -282,4 +293,50 @@ async fn a_second_restore_is_noticed_although_it_is_newer_than_the_first() {
     fixture.execute("UPDATE progress SET ledger = 3").await;
     fixture.reopen("books", 0).await;
     assert_eq!(fixture.books.alarms().await.unwrap().0.len(), 1);
+}
+
+#[tokio::test]
+async fn a_spend_that_the_books_did_not_make_stops_payments_although_it_changes_no_balance() {
+    let mut fixture = Fixture::new().await;
+    fixture.deposit("ann", USD, &[10]).await;
+    let probe = fixture.signed_elsewhere("ann", &[10], 10);
+    fixture.post(5, &[probe]).await;
+    assert_eq!(fixture.pays("key").await, Err(ErrorCode::Paused));
+    let history = fixture.history("ann").await;
+    assert_eq!(history, ["Deposit 10", "UnknownSpend 0"]);
+}
+
+/// The thief spends a missed 10 and a known 5, and gives 5 back, which the books may then pay away.
+#[tokio::test]
+async fn a_rescan_finds_a_theft_that_left_the_known_balance_as_it_was() {
+    for is_change_spent in [true, false] {
+        let mut fixture = Fixture::new().await;
+        let (late, mut run) = (fixture.address("late"), Vec::new());
+        for payment in [
+            fixture.payment(&[0], &[output(late, USD, 10)], &[]),
+            fixture.payment(&[1], &[output(late, USD, 5)], &[]),
+            fixture.signed_elsewhere("late", &[10, 11], 5),
+        ] {
+            run.push(fixture.close(1, &[payment]));
+            fixture.books.post(&run, None).await.unwrap();
+            fixture.import("late").await;
+        }
+        let mut history = vec!["Deposit 10", "Deposit 5", "UnknownSpend -10"];
+        if is_change_spent {
+            fixture.execute("DELETE FROM alarms").await;
+            let from = "late".into();
+            let order = Order::Pay(Pay {
+                from,
+                ..pay("key", 5)
+            });
+            fixture.decide(order).await;
+            run.push(fixture.close(2, &[fixture.signed.clone().unwrap()]));
+            fixture.books.post(&run, None).await.unwrap();
+            history.push("Payment -5");
+        }
+        rescan(&fixture.books, run).await.unwrap();
+        assert_eq!(fixture.history("late").await, history);
+        let totals = fixture.books.day_totals(Day::of(0)).await.unwrap();
+        assert!(totals.differences.is_empty());
+    }
 }
