@@ -98,6 +98,7 @@ counts of ledgers became counts of windows. And a ledger no longer stands for a 
 | `a_leader_cannot_make_nodes_store_more_…` (`8f1ca52`) | The listed batches also come in one burst. Clients' batches that the node fetches meanwhile are not counted. | The bound is the same, with and without payments. The earlier form counted 7, of which 2 were clients' batches. | A reader who did not write it: the burst is stricter, but it had lost its load. The reader put that back. |
 | `an_id_that_differs_from_a_confirmed_one_…` (`b80f391`) | It flips every pair of bits, and not only every bit. | A pair of equal bits is one flip, so all the earlier cases remain. | A reader who did not write it: stricter. |
 | `a_slice_proves_a_ledger_only_…`, `a_seal_stands_for_its_signers_quorum_only_…` | Seals of more firms than the margin used to be enough. Now they must contain a quorum. | All that was refused is still refused, and so is more. Each also shows that a quorum's seals are taken. | not yet |
+| The outside check's run (`priceJunk`) | After the trust edits it passes a motion for junk rules, which are too loose to refuse any client. | No step, limit or check was changed or removed. Every later header now also commits to the buckets. | not yet |
 
 ## With handing on
 
