@@ -28,6 +28,9 @@ These are single runs of 50 validators at 2,000 payments a second and 2 Mbit/s, 
 A batch's number is the time at which it was cut, so its delay costs no message to measure. A node goes by the delay that a blocking set of lanes shows, and forgets it half a second after the last late batch,
 or what a partition had held back would slow the recovery from it. Besides that, certificates for a later round now go to the voters alone, and a body is looked up again only when the pool has changed.
 
+A blocking set of lanes is not enough where batches are forwarded. One forwarder brings the batches of every lane, and by holding them back it could make its group wait four times as long before fetching
+them, and so hold the next ones longer. Now there must also be more late pairs of an author and a forwarder, with no firm in common, than firms may lie. The runs above were not repeated with that rule.
+
 The scenario for thin links, which got 247 payments in its first four seconds where it asks for 300, passes unchanged.
 
 **The lab's check could hardly fail.** It compared the p99 after a fault with that of the whole first phase. But a fault catches the payments of the second before it, which are over 1% of them. One run had a "calm" p99 of 35 s, and so was

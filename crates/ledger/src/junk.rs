@@ -136,6 +136,11 @@ impl Bucket<'_> {
         growth <= 0 || self.level.saturating_add_signed(growth) <= size
     }
 
+    pub fn is_at_most_half_full_with(&self, outputs: u64) -> bool {
+        let level = self.level.saturating_add(outputs.saturating_mul(PARTS));
+        level <= u64::from(self.rules.growth_burst) * PARTS / 2
+    }
+
     pub fn add(&mut self, payment: PaymentView) {
         self.level = self.level.saturating_add_signed(growth_of(payment));
     }

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use crate::junk::Bucket;
 use crate::{AssetId, JOINT_FORMAT, KeySet, Output, PaymentView, PublicKey, State};
 
 /// Why a ledger cannot take a payment. Ledgers record only that they did not.
@@ -118,15 +119,21 @@ impl State {
         payment: PaymentView,
         close_time_ms: u64,
     ) -> Result<(), Rejection> {
-        let elapsed_ms = close_time_ms.saturating_sub(self.tip.close_time_ms);
-        match self
-            .books
-            .buckets
-            .of(&self.rulebook().junk, self.roster(), node, elapsed_ms)
-        {
+        match self.bucket_at(node, close_time_ms) {
             Some(bucket) if !bucket.has_room_for(payment) => Err(Rejection::TooMuchGrowth),
             _ => Ok(()),
         }
+    }
+
+    /// Whether the firm of `node` could add this many outputs then, and still have half of its burst left.
+    pub fn can_spare_growth(&self, node: &PublicKey, outputs: u64, close_time_ms: u64) -> bool {
+        let bucket = self.bucket_at(node, close_time_ms);
+        bucket.is_none_or(|it| it.is_at_most_half_full_with(outputs))
+    }
+
+    fn bucket_at(&self, node: &PublicKey, close_time_ms: u64) -> Option<Bucket<'_>> {
+        let elapsed_ms = close_time_ms.saturating_sub(self.tip.close_time_ms);
+        (self.books.buckets).of(&self.rulebook().junk, self.roster(), node, elapsed_ms)
     }
 
     fn check_unspent(&self, payment: PaymentView) -> Result<(), Rejection> {

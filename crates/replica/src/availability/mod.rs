@@ -54,9 +54,11 @@ pub(crate) struct Availability {
     budget: Budget,
     /// What consensus has yet to be told.
     events: Vec<BodyEvent>,
-    /// Batches from forwarders, whose signatures have yet to be checked, and when the first came.
-    unverified: Vec<Batch>,
+    /// Batches whose signatures have yet to be checked, with their forwarders, and when the first came.
+    unverified: Vec<(PublicKey, Batch)>,
     unverified_since_ms: u64,
+    /// What came of wanted bodies since we last looked for any that is too large.
+    unweighed_bytes: usize,
     spreading: Spreading,
     forwarding: Forwarding,
     survey: Survey,
@@ -102,7 +104,7 @@ impl Availability {
             Message::Outline(outline) => self.on_outline(cx, &from, outline),
             Message::Batch(batch) => self.on_batch(cx, &from, self.is_missing(&batch), batch)?,
             Message::Spread { to, batch } => self.on_spread(cx, &from, batch, &to)?,
-            Message::Forwarded(batches) => self.on_forwarded(cx, batches)?,
+            Message::Forwarded(batches) => self.on_forwarded(cx, from, batches)?,
             Message::Holding { slot, batches } => self.on_holding(cx, &from, slot, batches),
             Message::WantProposal(value) => self.serve_proposal(cx, from, &value),
             Message::WantBatches(hashes) => self.serve_batches(cx, from, &hashes),

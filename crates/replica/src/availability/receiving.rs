@@ -34,7 +34,7 @@ impl Availability {
         } else {
             Route::Indirect
         };
-        self.receive(cx, batch, route, asked_for)
+        self.receive(cx, from, batch, route, asked_for)
     }
 
     /// A batch that its author wants us to pass on to the nodes `to`.
@@ -48,7 +48,13 @@ impl Availability {
         if batch.lane() != *from {
             return Ok(());
         }
-        self.receive(cx, batch.clone(), Route::Direct, self.is_missing(&batch))?;
+        self.receive(
+            cx,
+            from,
+            batch.clone(),
+            Route::Direct,
+            self.is_missing(&batch),
+        )?;
         // Only what the pool took goes further, so an author's budget bounds this too.
         if let Some(held) = self.pool.held_mut(&batch.hash())
             && !std::mem::replace(&mut held.forwarded, true)
@@ -62,12 +68,14 @@ impl Availability {
     pub(super) fn on_forwarded(
         &mut self,
         cx: &mut Context,
+        from: PublicKey,
         batches: Vec<Batch>,
     ) -> Result<(), Halt> {
         if self.unverified.is_empty() {
             self.unverified_since_ms = cx.now.steady_ms;
         }
-        self.unverified.extend(batches);
+        self.unverified
+            .extend(batches.into_iter().map(|it| (from, it)));
         if self.unverified.len() >= MAX_UNVERIFIED_BATCHES {
             self.verify_forwarded(cx)?;
         }
@@ -77,11 +85,11 @@ impl Availability {
     /// Checks the authors' signatures on all forwarded batches together, which costs a third of checking each message's
     /// alone, and takes the good ones in. Call it before anything that needs the pool to be complete.
     pub(super) fn verify_forwarded(&mut self, cx: &mut Context) -> Result<(), Halt> {
-        let batches = std::mem::take(&mut self.unverified);
+        let (forwarders, batches): (Vec<_>, Vec<_>) = self.unverified.drain(..).unzip();
         let verdicts = check_authors(cx.network, &batches);
-        for (batch, is_signed) in batches.into_iter().zip(verdicts) {
+        for ((from, batch), is_signed) in forwarders.into_iter().zip(batches).zip(verdicts) {
             if is_signed {
-                self.receive(cx, batch, Route::Forwarded, false)?;
+                self.receive(cx, &from, batch, Route::Forwarded, false)?;
             }
         }
         Ok(())
@@ -90,6 +98,7 @@ impl Availability {
     fn receive(
         &mut self,
         cx: &mut Context,
+        from: &PublicKey,
         batch: Batch,
         route: Route,
         asked_for: bool,
@@ -106,7 +115,7 @@ impl Availability {
         };
         if let Some(held) = self.pool.held_mut(&batch.hash()) {
             if held.delivered_ms.is_none() && route != Route::Indirect {
-                self.transit.on_arrival(cx, &batch, arrived_ms);
+                self.transit.on_arrival(cx, from, &batch, arrived_ms);
                 // It was on its way after all, so our request for it was a waste.
                 self.budget.spend(1);
                 held.delivered_ms = delivered_ms;
@@ -124,7 +133,7 @@ impl Availability {
         cx.counters.batches_fetched += u64::from(delivered_ms.is_none());
         self.budget.on_arrival(delivered_ms.is_none());
         if route != Route::Indirect {
-            self.transit.on_arrival(cx, &batch, arrived_ms);
+            self.transit.on_arrival(cx, from, &batch, arrived_ms);
             cx.relay(&lane, &lane, batch.size(), || Message::Batch(batch.clone()));
         }
         self.survey.count(cx, &batch);
@@ -145,10 +154,11 @@ impl Availability {
     /// Stops wanting the rest of any body that is already too large. Many batches can arrive in one turn, so that cannot
     /// wait for the next look at the body. It reads whole manifests, so it is done once for each full batch's worth of bytes.
     fn give_up_on_large_bodies(&mut self, view: &View, batch: &Batch) {
-        let full = MAX_BATCH_BYTES as u64;
-        if self.pool.bytes() % full + (batch.size() as u64) < full {
+        self.unweighed_bytes += batch.size();
+        if self.unweighed_bytes < MAX_BATCH_BYTES {
             return;
         }
+        self.unweighed_bytes = 0;
         for open in self.slots.values_mut().filter(|it| !it.missing.is_empty()) {
             for manifest in open.bodies.values().map(|body| &body.proposal.manifest) {
                 let listed = self.pool.look_up(view.state, manifest);

@@ -1,10 +1,10 @@
-use trellis_ledger::{Batch, Hash, Proposal};
+use trellis_ledger::{Batch, Hash, MAX_BATCH_BYTES, Proposal};
 use trellis_quorum::NodeSet;
 
 use super::Availability;
 use super::limits::{DRAINED_MS, LATE_MS, MAX_FETCH_WAIT_MS};
 use crate::bodies::{BodyEvent, Want};
-use crate::test_node::{PEERS, TestNode, WINDOW, key, secret};
+use crate::test_node::{ALL_FIVE, PEERS, TestNode, WINDOW, key, network_file, secret};
 use crate::{Message, Outline};
 
 /// Availability at the genesis.
@@ -15,7 +15,10 @@ struct Holder {
 
 impl Holder {
     fn new() -> Holder {
-        let mut node = TestNode::new();
+        Holder::of(TestNode::new())
+    }
+
+    fn of(mut node: TestNode) -> Holder {
         let availability = Availability::new(&mut node.cx(), Vec::new(), Vec::new());
         Holder { node, availability }
     }
@@ -121,6 +124,57 @@ fn late_batches_lengthen_our_waits_only_if_a_blocking_set_sends_them_and_only_wh
     assert!(!is_waiting(&mut it));
 }
 
+/// Its own late batches, which honest forwarders bring, must not add up with the honest ones that it holds back.
+#[test]
+fn one_forwarder_cannot_lengthen_our_waits_by_holding_back_batches() {
+    let mut it = Holder::new();
+    let (network, cut_ms) = (it.node.network(), it.node.view().now.wall_ms);
+    it.node.wait(3_000);
+    let mut is_waiting_after = |forwarder, lane| {
+        let batch = Batch::sign(&network, &secret(lane), cut_ms, Vec::new(), Vec::new());
+        it.hear(forwarder, Message::Forwarded(vec![batch.unwrap()]));
+        it.availability.verify_forwarded(&mut it.node.cx()).unwrap();
+        it.availability.extra_wait_ms(&mut it.node.cx()) > 0
+    };
+    let [liar, first, second, third] = PEERS;
+    assert!(!is_waiting_after(liar, first));
+    assert!(!is_waiting_after(liar, second));
+    assert!(!is_waiting_after(first, liar));
+    assert!(is_waiting_after(third, third));
+}
+
+/// The pool's size tells nothing of what was fetched, since small batches that come unasked can step over any mark.
+#[test]
+fn a_leader_cannot_have_a_body_fetched_far_beyond_the_ceiling_in_one_turn() {
+    let mut file = network_file(1, ALL_FIVE, ALL_FIVE);
+    (file.charter.max_firm_bytes, file.charter.max_ledger_bytes) = (1 << 20, 1 << 20);
+    let mut it = Holder::of(TestNode::of(&file));
+    let (network, wide) = (it.node.network(), it.node.split(0, 100));
+    let batch = |lane, number, count| {
+        let bytes = wide.bytes().repeat(count);
+        Batch::sign(&network, &secret(lane), number, Vec::new(), bytes).unwrap()
+    };
+    let large = Vec::from_iter((1..=30).map(|number| batch(PEERS[0], number, 59)));
+    let view = it.node.view();
+    let manifest = large.iter().filter_map(|it| view.state.refer_to(it));
+    let (slot, now_ms) = (view.state.slot(1), view.now.wall_ms);
+    let proposal = Proposal::sign(&secret(PEERS[0]), slot, now_ms, manifest.collect());
+    let value = proposal.value.hash();
+    it.hear(PEERS[0], Message::Proposal(proposal));
+    it.want(value);
+    for (number, fetched) in (1..).zip(large) {
+        it.hear(PEERS[0], Message::Batch(fetched));
+        let full = MAX_BATCH_BYTES as u64;
+        let count = (full - it.availability.pool.bytes() % full) as usize / wide.bytes().len();
+        it.hear(
+            PEERS[1],
+            Message::Batch(batch(PEERS[1], number, (count + 1).min(9))),
+        );
+    }
+    let bytes = it.availability.pool.bytes_of(&key(PEERS[0]));
+    assert!(bytes < 3 << 20, "{bytes}");
+}
+
 #[test]
 fn a_leader_is_not_asked_at_once_for_a_proposal_whose_batches_nobody_else_holds() {
     let mut it = Holder::new();
@@ -224,7 +278,9 @@ fn a_forgery_from_a_forwarder_is_dropped_and_what_came_with_it_is_kept() {
         Vec::new(),
     );
     let bundle = [&genuine[..], &[forged.unwrap()]].concat();
-    availability.on_forwarded(&mut node.cx(), bundle).unwrap();
+    availability
+        .on_forwarded(&mut node.cx(), key(PEERS[1]), bundle)
+        .unwrap();
     availability.verify_forwarded(&mut node.cx()).unwrap();
     assert_eq!(availability.pool.iter().len(), genuine.len());
     assert!(

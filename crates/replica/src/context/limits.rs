@@ -16,6 +16,8 @@ pub(super) const TOKEN_BURST_MS: u64 = 4_000;
 pub(super) const RESERVED_TOKENS: u64 = 500;
 /// Sending this many bytes at a peer's request costs it a token.
 pub(super) const BYTES_PER_TOKEN: u64 = 32 << 10;
+/// So does putting this many into our lane for another firm, which is a little more than two plain payments.
+pub(super) const PACKED_BYTES_PER_TOKEN: u64 = 512;
 /// However few the copies, one peer can have no more messages than this relayed in a second.
 pub(super) const MAX_RELAYED_PER_SECOND: u64 = 50;
 

@@ -4,7 +4,8 @@ use hashbrown::HashMap;
 use trellis_ledger::PublicKey;
 
 use super::limits::{
-    BYTES_PER_TOKEN, MAX_RELAYED_PER_SECOND, RESERVED_TOKENS, TOKEN_BURST_MS, TOKENS_PER_SECOND,
+    BYTES_PER_TOKEN, MAX_RELAYED_PER_SECOND, PACKED_BYTES_PER_TOKEN, RESERVED_TOKENS,
+    TOKEN_BURST_MS, TOKENS_PER_SECOND,
 };
 use crate::token_bucket::TokenBucket;
 use crate::{Message, Now};
@@ -69,6 +70,12 @@ impl Cost {
     /// Signatures that are checked together cost a fraction of what they do one by one.
     pub fn of_checking(signatures: usize) -> Cost {
         Cost(signatures.div_ceil(2) as u64)
+    }
+
+    /// Another firm's payments cost their checks, or else their bytes, which come out of our share of links and ledgers.
+    pub fn of_packing(signatures: usize, bytes: usize) -> Cost {
+        let of_bytes = bytes as u64 / PACKED_BYTES_PER_TOKEN;
+        Cost(Cost::of_checking(signatures).0.max(of_bytes))
     }
 
     pub fn of_passing_on(messages: usize) -> Cost {

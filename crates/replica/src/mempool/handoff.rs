@@ -3,7 +3,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use trellis_ledger::{Hash, MAX_BATCH_BYTES, Payment, PaymentView, PublicKey, check_payments};
+use trellis_ledger::{
+    Hash, MAX_BATCH_BYTES, OUTPUT_BYTES, Payment, PaymentView, PublicKey, check_payments,
+};
 
 use super::Mempool;
 use super::limits::{BYTES_PER_PACKER, NEAREST_PACKERS, PACKER_BACKOFF_WINDOWS};
@@ -18,21 +20,29 @@ pub(super) struct Packers {
     handed_bytes: usize,
     /// What was handed off before this time has been sent again, if it was still pending.
     repeated_up_to_ms: u64,
-    /// Validators that lost what we handed them, each with the tip until which they are a last resort.
-    backoff: BTreeMap<PublicKey, u64>,
+    /// Validators that lost what we handed them, and are a last resort: each with the tip until which at least, and the time.
+    backoff: BTreeMap<PublicKey, (u64, u64)>,
     /// Lanes that leaders leave out, which may include ours.
     pub passed_over: BTreeSet<PublicKey>,
 }
 
 impl Packers {
-    pub fn back_off(&mut self, failed: BTreeSet<PublicKey>, view: &View) {
-        let tip = view.tip();
-        self.backoff.retain(|_, until| *until > tip);
-        self.backoff.extend(
-            failed
-                .into_iter()
-                .map(|packer| (packer, tip + view.windows(PACKER_BACKOFF_WINDOWS))),
+    /// A failure counts for as long as a payment that may have met it is pending, or a few packers could pass that one
+    /// round for good. The `oldest_ms` of those is when we took it on. Another firm's validators all answer for one.
+    pub fn back_off(&mut self, view: &View, failed: BTreeSet<PublicKey>, oldest_ms: Option<u64>) {
+        let (roster, tip) = (view.roster(), view.tip());
+        let is_met = |failed_ms| oldest_ms.is_some_and(|it| it <= failed_ms);
+        (self.backoff).retain(|_, (until, failed_ms)| *until > tip || is_met(*failed_ms));
+        let penalty = (
+            tip + view.windows(PACKER_BACKOFF_WINDOWS),
+            view.now.steady_ms,
         );
+        for packer in failed.iter().filter_map(|key| roster.id(key)) {
+            let firm = roster.nodes_of(roster.firm_index(packer));
+            for node in (firm - view.membership.colleagues).with(packer).iter() {
+                self.backoff.insert(view.key_of(node), penalty);
+            }
+        }
     }
 }
 
@@ -45,8 +55,10 @@ impl Mempool {
     pub(super) fn packer(&self, view: &View) -> Option<PublicKey> {
         let (packers, others) = (&self.packers, view.present() - view.membership.only_me());
         let rank = |key: PublicKey| {
-            let backoff = packers.backoff.get(&key).filter(|it| **it > view.tip());
-            let class = (backoff, !view.membership.is_colleague(&key));
+            let class = (
+                packers.backoff.get(&key),
+                !view.membership.is_colleague(&key),
+            );
             (class, view.peers.one_way_ms(&key), key)
         };
         let keys = others.iter().map(|node| view.key_of(node));
@@ -122,18 +134,27 @@ impl Mempool {
         self.give_answers(cx, given_up);
     }
 
-    /// The well signed payments of a handoff, with their ids. Another firm's node pays for the checks out of its rate limit.
+    /// The well signed payments of a handoff, with their ids. Another firm's node pays for them out of its rate limit, and
+    /// leaves half of our firm's allowance of new outputs to our own clients.
     pub fn check_handoff(
         &self,
         cx: &mut Context,
         from: &PublicKey,
-        payments: Vec<Payment>,
+        mut payments: Vec<Payment>,
     ) -> Vec<(Hash, Payment)> {
         let signatures = payments.iter().map(|it| it.view().signatures().len()).sum();
-        let is_paid_for = cx.membership.is_colleague(from)
-            || cx.charge(from, Cost::of_checking(signatures), Cause::ThirdParty);
+        let bytes = payments.iter().map(|it| it.bytes().len()).sum();
+        let is_ours = cx.membership.is_colleague(from);
+        let is_paid_for =
+            is_ours || cx.charge(from, Cost::of_packing(signatures, bytes), Cause::ThirdParty);
         if !cx.membership.is_validator() || !is_paid_for {
             return Vec::new();
+        }
+        // No ledger has counted the pending payments yet, and their bytes bound their outputs.
+        let outputs = (self.pending.bytes() + bytes as u64) / OUTPUT_BYTES as u64;
+        let now_ms = cx.chain.clock().now_ms(cx.now);
+        if !is_ours && !cx.state.can_spare_growth(&cx.key, outputs, now_ms) {
+            payments.retain(|it| it.view().outputs().len() <= it.view().inputs().len());
         }
         let views: Vec<PaymentView> = payments.iter().map(Payment::view).collect();
         let checked = check_payments(cx.network, &views);

@@ -52,14 +52,14 @@ impl Mempool {
                 settlement.answers.push((id, answer));
                 continue;
             }
-            if let Location::HandedTo(packer) = location {
+            if let Location::HandedTo(packer) = location
+                && !is_crowded
+            {
                 failed_packers.insert(packer);
             }
             self.queue_again(cx, id, &payment);
         }
-        if !is_crowded {
-            self.packers.back_off(failed_packers, cx);
-        }
+        self.packers.back_off(cx, failed_packers, backlog.oldest_ms);
         self.give_answers(cx, settlement.answers);
         self.repeat_handoffs(cx, pace);
         Ok(settlement.wants_relays)

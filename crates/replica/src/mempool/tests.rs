@@ -1,9 +1,11 @@
-use trellis_ledger::{Batch, Hash, Rejection, Signature};
+use std::collections::BTreeSet;
+
+use trellis_ledger::{Amendment, Batch, Hash, JunkRules, Rejection, Signature};
 
 use super::Mempool;
 use super::limits::{LOST_MS, LOST_WINDOWS};
 use crate::progress::Pace;
-use crate::test_node::{PEERS, TestNode, WINDOW, key};
+use crate::test_node::{ME, PEERS, TestNode, WINDOW, key};
 use crate::{Answer, Effect, TryLater};
 
 const PACE: Pace = Pace {
@@ -105,4 +107,50 @@ fn a_payment_that_ledgers_keep_leaving_out_is_packed_again_but_not_early() {
         .payments()
         .map(|payment| payment.id(&it.node.network()));
     assert!(ids.eq([it.id]));
+}
+
+#[test]
+fn a_payment_goes_to_every_other_packer_before_it_returns_to_one_that_lost_it() {
+    let (mut it, mut packers) = (WithPending::new(), Vec::new());
+    it.mempool.avoid_lanes([key(ME)].into());
+    while packers.len() < PEERS.len() {
+        it.node.wait(30);
+        it.close(Vec::new());
+        it.mempool.hand_off(&mut it.node.cx(), false);
+        packers.extend(it.node.sent().into_iter().flat_map(|sent| sent.to));
+    }
+    assert_eq!(BTreeSet::from_iter(packers), PEERS.map(key).into());
+}
+
+#[test]
+fn another_firm_cannot_use_up_our_allowance_of_new_outputs() {
+    let (mut node, mempool) = (TestNode::new(), Mempool::default());
+    let rules = JunkRules {
+        growth_per_s: 1,
+        growth_burst: 255,
+        min_amounts: Vec::new(),
+    };
+    node.amend(Amendment::SetJunkRules(rules));
+    let mut taken = 0;
+    for input in 0..3 {
+        let handoff = vec![node.split(input, 100)];
+        for (_, payment) in mempool.check_handoff(&mut node.cx(), &key(PEERS[0]), handoff) {
+            node.close(vec![node.batch(ME, Vec::new(), &[&payment])]);
+            taken += 1;
+        }
+    }
+    let (ours, state) = (node.split(3, 100), node.view().state);
+    assert_eq!(state.check_growth(&key(ME), ours.view(), 0), Ok(()));
+    assert_eq!(taken, 1);
+}
+
+#[test]
+fn another_firm_cannot_fill_our_lane_with_payments_that_are_wide_and_cheap_to_check() {
+    let (mut node, mempool, mut bytes) = (TestNode::new(), Mempool::default(), 0);
+    let wide = node.split(0, 100);
+    for _ in 0..100 {
+        let taken = mempool.check_handoff(&mut node.cx(), &key(PEERS[0]), vec![wide.clone(); 20]);
+        bytes += taken.len() * wide.bytes().len();
+    }
+    assert!((1 << 18..1 << 20).contains(&bytes), "{bytes}");
 }

@@ -7,10 +7,10 @@ mod store;
 
 use std::sync::Arc;
 
-use trellis_ledger::trust::{Change, Edit, NetworkFile, Notice, Restarts};
+use trellis_ledger::trust::{Change, Edit, NetworkFile, Notice, Restarts, SignedEdit};
 use trellis_ledger::{
-    Asset, Batch, Genesis, Hash, Ledger, NEWEST_PROTOCOL, Output, Payment, PaymentBuilder,
-    PublicKey, SecretKey, State, check_batches,
+    Amendment, Asset, Batch, Genesis, Hash, Ledger, NEWEST_PROTOCOL, Output, Payment,
+    PaymentBuilder, PublicKey, SecretKey, State, check_batches,
 };
 
 use self::store::MemoryStore;
@@ -194,6 +194,19 @@ impl TestNode {
         draft.sign(&self.network(), &[&secret("alice")]).unwrap()
     }
 
+    /// Alice divides one of her outputs into equal `parts`.
+    pub fn split(&self, input: u64, parts: u64) -> Payment {
+        let mut part = coin("alice");
+        part.amount /= parts;
+        let draft = PaymentBuilder {
+            expiry_ms: FOUNDED_MS + LIFETIME_MS,
+            inputs: vec![input],
+            outputs: vec![part; parts as usize],
+            ..PaymentBuilder::default()
+        };
+        draft.sign(&self.network(), &[&secret("alice")]).unwrap()
+    }
+
     pub fn id(&self, payment: &Payment) -> Hash {
         payment.view().id(&self.network())
     }
@@ -217,19 +230,30 @@ impl TestNode {
         }
     }
 
+    /// Closes ledgers until one has made this amendment, which every firm signs.
+    pub fn amend(&mut self, amendment: Amendment) {
+        let edit = self.edit("a", Change::Amend(amendment)).unsigned();
+        let firms = ["a", "b", "c", "d", "e"].map(secret);
+        self.endorse(firms.iter().fold(edit, |edit, firm| edit.signed_by(firm)));
+    }
+
     /// Closes ledgers until one has made this change to the map.
     pub fn enact(&mut self, firm: &str, change: Change) {
-        let (edit, map) = (self.edit(firm, change), self.view().roster().hash());
+        let map = self.view().roster().hash();
+        self.endorse(self.edit(firm, change).unsigned().signed_by(&secret(firm)));
+        assert_ne!(self.view().roster().hash(), map);
+    }
+
+    fn endorse(&mut self, signed: SignedEdit) {
         let endorsement = Notice::Endorsement {
-            edit: edit.id(),
-            map,
+            edit: signed.edit.id(),
+            map: self.view().roster().hash(),
         };
-        let signed = Notice::Edit(Box::new(edit.unsigned().signed_by(&secret(firm))));
+        let signed = Notice::Edit(Box::new(signed));
         self.close(vec![self.batch(ME, vec![signed], &[])]);
         let endorsed = PEERS.map(|peer| self.batch(peer, vec![endorsement.clone()], &[]));
         self.close(endorsed.into());
         (1..WINDOW).for_each(|_| drop(self.close(Vec::new())));
-        assert_ne!(self.view().roster().hash(), map);
     }
 
     /// Applies a ledger of these batches that closes now, and that every peer has applied too.

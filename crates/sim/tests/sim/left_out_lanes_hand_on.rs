@@ -237,3 +237,30 @@ fn a_handoff_that_is_lost_costs_about_one_slots_time() {
         Ok(())
     });
 }
+
+/// To the watcher, packers that never get its handoffs are the same as ones that drop them.
+#[test]
+fn a_nearby_firm_that_drops_handoffs_gets_one_try_however_many_validators_it_has() {
+    let trusts = NamedQuorumSet::of_firms(5, (0..7).map(|firm| format!("f{firm}")));
+    let firms = [1, 8, 1, 1, 1, 1, 1].map(|validators| (validators, trusts.clone()));
+    let mut graph = Graph::new("firms", firms).with_watcher(0);
+    (graph.one_way_ms[0][1], graph.one_way_ms[1][0]) = (1, 1);
+    let (watcher, droppers) = (1, 2..10);
+    play(Plan { graph, ..plan() }, |world| {
+        world.close_ledgers(WINDOW)?;
+        world.begin(crash([0], Aftermath::Synced));
+        world.close_ledgers(3 * WINDOW)?;
+        world.begin(Fault::Cut {
+            pairs: Vec::from_iter(droppers.map(|it| (watcher, it))),
+            noticed: false,
+        });
+        let payment = pay(world, watcher)?;
+        world.run_for(3_000)?;
+        let answer = world.last_answer(watcher, &payment);
+        assert!(
+            matches!(answer, Some(Answer::Confirmed { .. })),
+            "{answer:?}"
+        );
+        Ok(())
+    });
+}
