@@ -60,3 +60,9 @@ the nodes that remember the value can block any other.
 goes by seals, in a slot or in a replay, only if they contain a quorum, and it asks all the voters for theirs. An operator's override still makes do with an honest sealer: three
 scenarios of lost disks stall without that. The price is in old maps whose keys are retired, where the peers' logs must hold a quorum's seals on a run's last header, and not just a slice's.
 A node that finds none needs a snapshot or an archive.
+
+**Peers that stopped at different ledgers.** If seals were lost before a blackout, each peer holds only its own, and sends only that with its headers. Two peers at ledgers 8 and 10 then proved
+nothing together, however long a wiped node waited. Lockstep already counted a seal for all the ancestors of its header. A replay now does so too, and keeps the seals of the last runs that it tried.
+
+**Not mended: a false height beside a lost disk.** If every quorum that a starting node could hear needs either a liar or a node with amnesia, the liar can inflate the height, and neither node ever serves. No override
+is advised, since ledgers go on closing with the liar's votes. Seed 2012 at `49bc788` and seed 1739 at `e9ba566` both seem to be this case.
