@@ -92,7 +92,7 @@ counts of ledgers became counts of windows. And a ledger no longer stands for a 
 | The gateway's tests that issue an added asset | The issue waits its turn with the other deposits. | The assertions are the same. Beside another test's deposit, both could spend the mint's output, and the staging failed. | A reader who did not write it: as strict. Only the funding is put in order, and no request to a gateway is. |
 | The gateway's `restore.js` | It waits until a gateway answers before it creates the customer that the backup lacks. | The assertions are the same. A gateway that had just been started again might not be listening yet, and the staging failed. | A reader who did not write it: as strict. The wait is a read, and comes after the backup is made, so no less is forgotten. |
 | The gateway's `the API and the partners' port speak TLS…` | After each restart it waits for `/ready`. | The assertions are the same. A gateway now names no payee until it is ready, which would also have passed for the refused certificate. | A reader who did not write it: stricter. Being unready can no longer pass for the refusal, and the look-up that must succeed still has one try. |
-| The gateway's three tests on `with_missed_outputs` | Ann's payment to herself is made by the books, and not signed beside them. | The assertions are the same, and the payment still leaves no entry for a rescan to go by. Signed elsewhere, it now raises an alarm of its own, which would hide a missing one. | not yet |
+| The gateway's three tests on `with_missed_outputs` | Ann's payment to herself is made by the books, and not signed beside them. | The assertions are the same, and the payment still leaves no entry for a rescan to go by. Signed elsewhere, it now raises an alarm of its own, which would hide a missing one. | A reader who did not write it: as strict. Only the staging changed, and a new test has the spend that is signed elsewhere. |
 | `a_forwarder_that_passes_nothing_on_…` (`28da503`) | It runs until the liar has been a forwarder, and then for 40 more ledgers. | The assertion is the same, over more ledgers. | A reader who did not write it: as strict. The reader added the last 40 ledgers, since the run could end before any blame came. |
 | `a_slot_closes_though_all_but_the_early_voter_…` (`2afe9d5`) | The override is given after the disks are lost, not before. | An override excuses only the votes that are forgotten by then, as it does in drawn runs. The faults and the demand are the same. | A reader who did not write it: as strict. The earlier order fails only by holding an overridden node to a vote on its lost disk, which nothing promises. |
 | `a_lone_early_vote_…` (`2afe9d5`) | The network rests before the slot, without payments. With them the early vote was never cast. | It is played twice, once with payments from the early vote on. It also asserts that no other node has cast that vote. | A reader who did not write it: it was looser, since it had lost its load. The reader added the second play and the assertion. |
@@ -106,18 +106,18 @@ counts of ledgers became counts of windows. And a ledger no longer stands for a 
 
 | Test | How it was changed | Why it is as strict | Checked by |
 | --- | --- | --- | --- |
-| `a_later_slot_can_be_given_…` (`fdb5db9`) | The deafness to seals never ends. | It is the first form ([the mend](proving-history.md)). | not yet |
-| `a_forwarder_that_gets_nothing_through_…` (`8fbdf10`) | The clients of the deaf node count again. | It has the first form's bound on the p99, and the later one on the others' longest wait ([the mend](one-owner-for-batches.md)). | not yet |
-| `one_slow_slot_gets_no_relays_…` | It has the shipped settings, without rests. | The assertion is the same, and now covers a second reminder too ([the mend](relaying-for-liars.md)). | not yet |
-| `a_node_keeps_up_through_a_relay_…` | It has the shipped window. The bound of 20 ledgers must hold for 15 s, from the moment at which it was once checked. | The single check passed or failed by chance ([the mend](relaying-for-liars.md)). | not yet |
-| `a_flood_is_not_multiplied_…` | It is unchanged, and `nor_is_a_flood_multiplied_…` plays the shipped pace. | The old bound of 30,000 cannot hold there: a busy network sends 50,000 with no liar, and any validator may keep it busy. That bound left room for over 20,000 copies of the flood, and for several times the calm traffic. The new one allows 20,000 copies, and twice the calm traffic. Its flood is harder to drop. | not yet |
-| `liars_who_claim_to_hear_nobody_…` | It is unchanged, and `nor_do_such_liars_…` plays the shipped pace. | The 34 times compared a busy network with a resting one, and three quarters of those messages were the liars' own. The new form counts the honest nodes' alone, against a busy network, and allows 1.5 times, not 10. It fails without the budget. | not yet |
-| `firms_that_may_all_be_lying_cannot_slow_…` | It is unchanged, and `overlapping_slots_slow_down_only_…` plays the shipped window. | Overlapping slots are at least 30 ms apart, so 700 cannot close in 10 s. It demands 330 of the 333 that can, where the old form demands 700 of 1,000. The firms are further apart, or they would not lag, and a control shows that they would slow the ledgers under a lower margin. | not yet |
-| `a_leader_that_pads_its_ledger_…` | It is unchanged, and two new tests play a leader that lists only its own lane at the shipped pace. | It must be passed over once it has kept payments waiting for a second. Less cannot be blamed on it, since an honest leader leaves out what an open slot seems to list, for as long as a slot lasts. So the other test bounds the cost of that at 1.5 times the p99. It is 710 ms without the liar, and 948 with it. | not yet |
-| `a_lane_whose_bad_batches_are_too_long_…` | It is unchanged, and `at_the_shipped_pace_such_a_lane_…` is new. | It demands the same spells in windows, and that the lane is back for only one ledger between them. | not yet |
-| `a_lane_that_lies_by_turns_…` | Each spell is exact again. | It must end with the window in which it began, plus 2, 17 and 77 more. | not yet |
-| `only_the_guilty_are_passed_over`, `all_pass_over_an_equivocator_…` | They are also played with the shipped settings. One waits until its victim has cut a batch. | The assertions are the same, and the spaced runs remain. | not yet |
-| `one_liar_that_watches_the_timers_…` | It has a second control. | That shows that its measure would see a halt. | not yet |
+| `a_later_slot_can_be_given_…` (`fdb5db9`) | The deafness to seals never ends. | It is the first form ([the mend](proving-history.md)). | A reader who did not write it: as strict as the first form. |
+| `a_forwarder_that_gets_nothing_through_…` (`8fbdf10`) | The clients of the deaf node count again. | It has the first form's bound on the p99, and the later one on the others' longest wait ([the mend](one-owner-for-batches.md)). | A reader who did not write it: stricter than either earlier form. |
+| `one_slow_slot_gets_no_relays_…` | It has the shipped settings, without rests. | The assertion is the same, and now covers a second reminder too ([the mend](relaying-for-liars.md)). | A reader who did not write it: as strict, though spaced ledgers are no longer played. |
+| `a_node_keeps_up_through_a_relay_…` | It has the shipped window. The bound of 20 ledgers must hold for 15 s, from the moment at which it was once checked. | The single check passed or failed by chance ([the mend](relaying-for-liars.md)). | A reader who did not write it: stricter, though one slot at a time is no longer played. |
+| `a_flood_is_not_multiplied_…` | It is unchanged, and `nor_is_a_flood_multiplied_…` plays the shipped pace. | The old bound of 30,000 cannot hold there: a busy network sends 50,000 with no liar, and any validator may keep it busy. That bound left room for over 20,000 copies of the flood, and for several times the calm traffic. The new one allows 20,000 copies, and twice the calm traffic. Its flood is harder to drop. | A reader who did not write it: the new form was looser: twice the calm traffic is 50,000 more messages, where the old bound left under 30,000. The reader made it 30,000 more, and there are 29,000. |
+| `liars_who_claim_to_hear_nobody_…` | It is unchanged, and `nor_do_such_liars_…` plays the shipped pace. | The 34 times compared a busy network with a resting one, and three quarters of those messages were the liars' own. The new form counts the honest nodes' alone, against a busy network, and allows 1.5 times, not 10. It fails without the budget. | A reader who did not write it: as strict for a busy network. Nothing bounds what such liars cost one that would rest. |
+| `firms_that_may_all_be_lying_cannot_slow_…` | It is unchanged, and `overlapping_slots_slow_down_only_…` plays the shipped window. | Overlapping slots are at least 30 ms apart, so 700 cannot close in 10 s. It demands 330 of the 333 that can, where the old form demands 700 of 1,000. The firms are further apart, or they would not lag, and a control shows that they would slow the ledgers under a lower margin. | A reader who did not write it: as strict, and the control makes it able to fail. |
+| `a_leader_that_pads_its_ledger_…` | It is unchanged, and two new tests play a leader that lists only its own lane at the shipped pace. | It must be passed over once it has kept payments waiting for a second. Less cannot be blamed on it, since an honest leader leaves out what an open slot seems to list, for as long as a slot lasts. So the other test bounds the cost of that at 1.5 times the p99. It is 710 ms without the liar, and 948 with it. | A reader who did not write it: looser at the shipped pace. The liar is passed over only on links of 300 ms, it does not pad, and on short links it exceeds the bound on the p99. |
+| `a_lane_whose_bad_batches_are_too_long_…` | It is unchanged, and `at_the_shipped_pace_such_a_lane_…` is new. | It demands the same spells in windows, and that the lane is back for only one ledger between them. | A reader who did not write it: as strict. |
+| `a_lane_that_lies_by_turns_…` | Each spell is exact again. | It must end with the window in which it began, plus 2, 17 and 77 more. | A reader who did not write it: stricter. |
+| `only_the_guilty_are_passed_over`, `all_pass_over_an_equivocator_…` | They are also played with the shipped settings. One waits until its victim has cut a batch. | The assertions are the same, and the spaced runs remain. | A reader who did not write it: stricter. |
+| `one_liar_that_watches_the_timers_…` | It has a second control. | That shows that its measure would see a halt. | A reader who did not write it: stricter. |
 
 ## With handing on
 

@@ -178,7 +178,10 @@ fn nor_is_a_flood_multiplied_at_the_shipped_pace() {
         "{copies} copies"
     );
     let (calm, flooded) = (sent_by(&calm, 0..6), sent_by(&flooded, 0..6));
-    assert!(flooded < 2 * calm, "{flooded} messages against {calm}");
+    assert!(
+        flooded < calm + 3 * u64::from(flood),
+        "{flooded} messages against {calm}"
+    );
 }
 
 #[test]
