@@ -156,10 +156,11 @@ These keep an easier form, or other settings than the shipped ones, because the 
 - A lab run whose load shares cores with nodes gives the load half of them. With all of them, its retries can keep a stall going.
 - `a_blocking_sets_word_moves_…` gives the node 50 ms and a ledger to act, where it gave 50 ms.
 - `a_watcher_goes_back_to_its_own_validator` allows seven windows. The watcher once went back after 15 s of rest, or as soon as a ledger took that lane.
+- The rows on overrides of former validators, on two `FalseWitness` liars, on `one_that_quickly_sends_a_part_…` and on `a_start_waits_for_a_quorum` are looser too.
 
 The shipped settings found one defect. A node repeated which version it can run only every three windows of ledgers, so in a resting network
 one lost message held up an upgrade for minutes. It now repeats that every two seconds while an upgrade is pending.
-| Drawn runs: overrides of former validators | A validator of an old map that has amnesia gets an override, if the model of who is intact says that others need it and the margin has room. Without room, progress that depends on it is not demanded. | The model already counted on that override, which nobody gave. A node cannot close a slot without the acceptance of one that is in its every slice. Unlike `94635bc`, it gives none where the demand holds without. | not yet |
-| The `FalseWitness` liar | It picks its lie by the nonce, so that it tells each start one story. | Only its first response used to count. Now that a node asks again, a fresh draw each time would soon have let the node off. | not yet |
-| `one_that_quickly_sends_a_part_of_what_was_asked_is_not_asked_for_the_rest` | The part is two ledgers, not one. After a single small ledger, the request must stay open. | It is looser for that one case: a peer that sends one ledger and no more now costs a timeout, as a silent one does, and is passed over for it. An honest peer's answer to an open slot looks the same. | not yet |
-| Two tests in `a_start_waits_for_a_quorum` | One discards the requests sent so far, before it checks that no more are. In the other, the peers' height is a window past their tips, not 9. | A height that no tip is near is now asked for again, on purpose. The assertions are the same. | not yet |
+| Drawn runs: overrides of former validators | A validator of an old map that has amnesia gets an override, if the model of who is intact says that others need it and the margin has room. Without room, progress that depends on it is not demanded. | The model already counted on that override, which nobody gave. A node cannot close a slot without the acceptance of one that is in its every slice. Unlike `94635bc`, it gives none where the demand holds without. | A reader who did not write it: looser. Some runs now get an operator's help, and others lose their demand of progress. The earlier demand may well have been more than is promised. |
+| The `FalseWitness` liar | It picks its lie by the nonce, so that it tells each start one story. | Only its first response used to count. Now that a node asks again, a fresh draw each time would soon have let the node off. | A reader who did not write it: as strict with one such liar. It is looser with two, who now always pick the same lie, and runs with one take another course. |
+| `one_that_quickly_sends_a_part_of_what_was_asked_is_not_asked_for_the_rest` | The part is two ledgers, not one. After a single small ledger, the request must stay open. | It is looser for that one case: a peer that sends one ledger and no more now costs a timeout, as a silent one does, and is passed over for it. An honest peer's answer to an open slot looks the same. | A reader who did not write it: looser, as the row says. |
+| Two tests in `a_start_waits_for_a_quorum` | One discards the requests sent so far, before it checks that no more are. In the other, the peers' height is a window past their tips, not 9. | A height that no tip is near is now asked for again, on purpose. The assertions are the same. | A reader who did not write it: looser. Both showed that peers who have given a sure height are not asked again, and that now holds only for near heights. |
