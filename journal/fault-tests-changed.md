@@ -57,8 +57,10 @@ counts of ledgers became counts of windows. And a ledger no longer stands for a 
 | The gateway's `check.js`, `restore.js` and `the_largest_amount_…` (`b5da3d0`) | The first reader made the changes of the rows above. | Each narrows an excuse, or adds a check. | A second reader: stricter. The new check of credits is seen to fail on a doctored record, but the narrower excuses are not. |
 | `a_moved_archive_loses_nothing` (new) | It has `ledger_ms = 20`, and one payment at a time. | Its window is the shipped one, and it finds every confirmed payment again. | A reader who did not write it: sound, but the load is slight, and no node restarts while the archive is away. Only the store's own tests do that. |
 | `starved_and_throttled_nodes_…`, `peak-starved.toml`, `peak-throttled.toml` (new) | Neither fault counts as an outage. | No earlier bound changed. | A reader who did not write it: sound. The test excuses its stall, and bounds neither messages nor the return of the p99. The workloads do, but `scripts/test` does not run them. |
-| `p99_back_s` in the lab's workloads, and `collapses_are_seen` | Calm is the median of the first phase's p99s over each 5 s, and not its p99 as a whole. In the unit test, the fault now also catches the last calm second. | It is stricter. The old figure included payments that the fault had caught, so nearly any wait counted as back. | not yet |
-| Every run of the lab whose load shares cores with nodes | The load's threads are at most half of the cores. | It sends the same payments and retries, and a load that falls behind is still reported. With 24 cores or more, or with `--cores`, nothing changes. | not yet |
+| `p99_back_s` in the lab's workloads, and `collapses_are_seen` | Calm is the median of the first phase's p99s over each 5 s, and not its p99 as a whole. In the unit test, the fault now also catches the last calm second. | It is stricter. The old figure included payments that the fault had caught, so nearly any wait counted as back. | A reader who did not write it: stricter where a fault catches the calm's last second, but a median of p99s can also exceed the p99 of the whole. The reader made it the lower of the two. |
+| Every run of the lab whose load shares cores with nodes | The load's threads are at most half of the cores. | It sends the same payments and retries, and a load that falls behind is still reported. With 24 cores or more, or with `--cores`, nothing changes. | A reader who did not write it: looser. The load had kept a stall going with its retries, and now has half the processors for them. Its lateness is only reported, and fails no run. |
+| `every_payment_is_confirmed_after_a_shortage_…` (`71a68ea`) | The simulator's clients came to avoid a silent machine for 10 s, and to heed only the first "try later" of each try. | No assertion changed. | A reader who did not write it: it was looser, since clients kept away from the slowest machines. The reader turned that off for this test. Heeding one answer only brings retries sooner. |
+| Every scenario, when headers were split into volumes (`6b23d0a`) | Simulated nodes keep the shipped size of a volume, and the store syncs its open index files even if they are unchanged. | Each scenario takes the course that it took before. | A reader who did not write it: as strict as before, but this was done because three scenarios failed on the other course. One of them fails on 6 of 120 seeds, and the other two are unexplained. |
 
 ## With the certified ballots
 
@@ -90,50 +92,75 @@ counts of ledgers became counts of windows. And a ledger no longer stands for a 
 | The gateway's tests that issue an added asset | The issue waits its turn with the other deposits. | The assertions are the same. Beside another test's deposit, both could spend the mint's output, and the staging failed. | A reader who did not write it: as strict. Only the funding is put in order, and no request to a gateway is. |
 | The gateway's `restore.js` | It waits until a gateway answers before it creates the customer that the backup lacks. | The assertions are the same. A gateway that had just been started again might not be listening yet, and the staging failed. | A reader who did not write it: as strict. The wait is a read, and comes after the backup is made, so no less is forgotten. |
 | The gateway's `the API and the partners' port speak TLS…` | After each restart it waits for `/ready`. | The assertions are the same. A gateway now names no payee until it is ready, which would also have passed for the refused certificate. | A reader who did not write it: stricter. Being unready can no longer pass for the refusal, and the look-up that must succeed still has one try. |
+| The gateway's three tests on `with_missed_outputs` | Ann's payment to herself is made by the books, and not signed beside them. | The assertions are the same, and the payment still leaves no entry for a rescan to go by. Signed elsewhere, it now raises an alarm of its own, which would hide a missing one. | A reader who did not write it: as strict. Only the staging changed, and a new test has the spend that is signed elsewhere. |
 | `a_forwarder_that_passes_nothing_on_…` (`28da503`) | It runs until the liar has been a forwarder, and then for 40 more ledgers. | The assertion is the same, over more ledgers. | A reader who did not write it: as strict. The reader added the last 40 ledgers, since the run could end before any blame came. |
 | `a_slot_closes_though_all_but_the_early_voter_…` (`2afe9d5`) | The override is given after the disks are lost, not before. | An override excuses only the votes that are forgotten by then, as it does in drawn runs. The faults and the demand are the same. | A reader who did not write it: as strict. The earlier order fails only by holding an overridden node to a vote on its lost disk, which nothing promises. |
 | `a_lone_early_vote_…` (`2afe9d5`) | The network rests before the slot, without payments. With them the early vote was never cast. | It is played twice, once with payments from the early vote on. It also asserts that no other node has cast that vote. | A reader who did not write it: it was looser, since it had lost its load. The reader added the second play and the assertion. |
 | `a_node_that_has_proved_headers_…` (`58589b4`, `8f1ca52`) | The node went deaf when a proof was on its way, and later when anybody asked for a run of bodies. It again goes deaf when its own status shows the proof. | It is the earlier form, and also asserts that the node still lacks the bodies 500 ms later. | A reader who did not write it: it was looser: at that request the node's status showed no proof. The reader put the earlier form back. |
 | `a_leader_cannot_make_nodes_store_more_…` (`8f1ca52`) | The listed batches also come in one burst. Clients' batches that the node fetches meanwhile are not counted. | The bound is the same, with and without payments. The earlier form counted 7, of which 2 were clients' batches. | A reader who did not write it: the burst is stricter, but it had lost its load. The reader put that back. |
 | `an_id_that_differs_from_a_confirmed_one_…` (`b80f391`) | It flips every pair of bits, and not only every bit. | A pair of equal bits is one flip, so all the earlier cases remain. | A reader who did not write it: stricter. |
-| `a_slice_proves_a_ledger_only_…`, `a_seal_stands_for_its_signers_quorum_only_…` | Seals of more firms than the margin used to be enough. Now they must contain a quorum. | All that was refused is still refused, and so is more. Each also shows that a quorum's seals are taken. | not yet |
-| The outside check's run (`priceJunk`) | After the trust edits it passes a motion for junk rules, which are too loose to refuse any client. | No step, limit or check was changed or removed. Every later header now also commits to the buckets. | not yet |
+| `a_slice_proves_a_ledger_only_…`, `a_seal_stands_for_its_signers_quorum_only_…` | Seals of more firms than the margin used to be enough. Now they must contain a quorum. | All that was refused is still refused, and so is more. Each also shows that a quorum's seals are taken. | A reader who did not write it: stricter in what must be refused. The demand that a slice be enough is gone, along with that promise. |
+| The outside check's run (`priceJunk`) | After the trust edits it passes a motion for junk rules, which are too loose to refuse any client. | No step, limit or check was changed or removed. Every later header now also commits to the buckets. | A reader who did not write it: as strict in its checks. But the repeated faults now all run under junk rules, which are off by default. |
+
+## Back to their strict forms
+
+| Test | How it was changed | Why it is as strict | Checked by |
+| --- | --- | --- | --- |
+| `a_later_slot_can_be_given_…` (`fdb5db9`) | The deafness to seals never ends. | It is the first form ([the mend](proving-history.md)). | A reader who did not write it: as strict as the first form. |
+| `a_forwarder_that_gets_nothing_through_…` (`8fbdf10`) | The clients of the deaf node count again. | It has the first form's bound on the p99, and the later one on the others' longest wait ([the mend](one-owner-for-batches.md)). | A reader who did not write it: stricter than either earlier form. |
+| `one_slow_slot_gets_no_relays_…` | It has the shipped settings, without rests. | The assertion is the same, and now covers a second reminder too ([the mend](relaying-for-liars.md)). | A reader who did not write it: as strict, though spaced ledgers are no longer played. |
+| `a_node_keeps_up_through_a_relay_…` | It has the shipped window. The bound of 20 ledgers must hold for 15 s, from the moment at which it was once checked. | The single check passed or failed by chance ([the mend](relaying-for-liars.md)). | A reader who did not write it: stricter, though one slot at a time is no longer played. |
+| `a_flood_is_not_multiplied_…` | It is unchanged, and `nor_is_a_flood_multiplied_…` plays the shipped pace. | The old bound of 30,000 cannot hold there: a busy network sends 50,000 with no liar, and any validator may keep it busy. That bound left room for over 20,000 copies of the flood, and for several times the calm traffic. The new one allows 20,000 copies, and twice the calm traffic. Its flood is harder to drop. | A reader who did not write it: the new form was looser: twice the calm traffic is 50,000 more messages, where the old bound left under 30,000. The reader made it 30,000 more, and there are 29,000. |
+| `liars_who_claim_to_hear_nobody_…` | It is unchanged, and `nor_do_such_liars_…` plays the shipped pace. | The 34 times compared a busy network with a resting one, and three quarters of those messages were the liars' own. The new form counts the honest nodes' alone, against a busy network, and allows 1.5 times, not 10. It fails without the budget. | A reader who did not write it: as strict for a busy network. Nothing bounds what such liars cost one that would rest. |
+| `firms_that_may_all_be_lying_cannot_slow_…` | It is unchanged, and `overlapping_slots_slow_down_only_…` plays the shipped window. | Overlapping slots are at least 30 ms apart, so 700 cannot close in 10 s. It demands 330 of the 333 that can, where the old form demands 700 of 1,000. The firms are further apart, or they would not lag, and a control shows that they would slow the ledgers under a lower margin. | A reader who did not write it: as strict, and the control makes it able to fail. |
+| `a_leader_that_pads_its_ledger_…` | It is unchanged, and two new tests play a leader that lists only its own lane at the shipped pace. | It must be passed over once it has kept payments waiting for a second. Less cannot be blamed on it, since an honest leader leaves out what an open slot seems to list, for as long as a slot lasts. So the other test bounds the cost of that at 1.5 times the p99. It is 710 ms without the liar, and 948 with it. | A reader who did not write it: looser at the shipped pace. The liar is passed over only on links of 300 ms, it does not pad, and on short links it exceeds the bound on the p99. |
+| `a_lane_whose_bad_batches_are_too_long_…` | It is unchanged, and `at_the_shipped_pace_such_a_lane_…` is new. | It demands the same spells in windows, and that the lane is back for only one ledger between them. | A reader who did not write it: as strict. |
+| `a_lane_that_lies_by_turns_…` | Each spell is exact again. | It must end with the window in which it began, plus 2, 17 and 77 more. | A reader who did not write it: stricter. |
+| `only_the_guilty_are_passed_over`, `all_pass_over_an_equivocator_…` | They are also played with the shipped settings. One waits until its victim has cut a batch. | The assertions are the same, and the spaced runs remain. | A reader who did not write it: stricter. |
+| `one_liar_that_watches_the_timers_…` | It has a second control. | That shows that its measure would see a halt. | A reader who did not write it: stricter. |
 
 ## With handing on
 
 | Test | How it was changed | Why it is as strict | Checked by |
 | --- | --- | --- | --- |
-| `left_out_lanes_say_so`, now `left_out_lanes_hand_on` | Where it demanded the refusal `left_out`, it demands a confirmation within a window, by way of another lane. | To serve is more than to refuse at once. Whether the node uses its own lane is asserted wherever the refusal was. The node now acts on a blocking set's word at its next ledger. | not yet |
-| `rest_holds_nobody_up` (two on a watcher) | The payment that the watcher's validator loses must be confirmed, where it was refused. | The rest is the same. | not yet |
-| `a_watchers_payments_are_not_lost_in_a_lane_that_has_yet_to_learn_…` | The watcher first gets up to 10 ms to apply the ledger that confirmed the payment before. | Its own payment may spend an output of that ledger, and a node that lags by a moment rightly says "try later". That happened once the timing of slots changed. No assertion is looser, and the 10 ms are a new one. | not yet |
+| `left_out_lanes_say_so`, now `left_out_lanes_hand_on` | Where it demanded the refusal `left_out`, it demands a confirmation within a window, by way of another lane. | To serve is more than to refuse at once. Whether the node uses its own lane is asserted wherever the refusal was. The node now acts on a blocking set's word at its next ledger. | A reader who did not write it: stricter in the answer, but looser in time. A blocking set's word had to act within 50 ms, and now gets a ledger more, without which the test fails. |
+| `rest_holds_nobody_up` (two on a watcher) | The payment that the watcher's validator loses must be confirmed, where it was refused. | The rest is the same. | A reader who did not write it: looser. Both showed that the watcher goes back to its own validator, after 15 s or once that lane is in a ledger. Now another firm can confirm for it, and the watcher goes back only after six windows. The reader added a test of that bound. |
+| `a_watcher_hands_a_lost_payment_off_again` | Only its name changed. It had said "to its only validator". | The payment must be confirmed within the same 6 s. | A reader who did not write it: as strict for the client. Any firm may now carry the payment. |
+| `a_watchers_payments_are_not_lost_in_a_lane_that_has_yet_to_learn_…` | The watcher first gets up to 10 ms to apply the ledger that confirmed the payment before. | Its own payment may spend an output of that ledger, and a node that lags by a moment rightly says "try later". That happened once the timing of slots changed. No assertion is looser, and the 10 ms are a new one. | A reader who did not write it: it was looser: the watcher paid only after a whole confirmation, when the lane might have learned. The reader has it pay at once again, with no 10 ms, and asserts that the lane stays unused. |
 
 ## In the outside check
 
 | Test | How it was changed | Why it is as strict | Checked by |
 | --- | --- | --- | --- |
-| `kept` | Since `61f803a`, `docs/api.md` has a node that is cut off say `stalled` to a payment that is sent again. The check demands that, where it demanded `pending`. | Each route still has one right answer. By id it is `pending`, and a ledger must still take the payment after the cut. | not yet |
-| `cut-off` | Payments that are sent again are held to the bound on waiting too. | They were left out. | not yet |
-| Histories, under `reads` and `paging` | They must also list a payment that the address only signed, with no movements. `docs/api.md` was silent on that, and no client had made such a payment with a key whose history is read. | Pages are still compared entry by entry. | not yet |
-| `trust-edits` | A change of the map is a ledger whose `trust_map` differs from its parent's. | The replay had counted an amendment as one, which no run had made. | not yet |
-| The load and the faults | Four errands in a hundred, which were plain payments, now try spans and joint addresses. Before the rushes, a watcher's validators are killed and three motions are sent. The terms leave `ledger_ms` to its default, and nodes offer only version 1. | Nothing was taken away, and no bound changed. | not yet |
-| The cut at rest | It never strikes the node whose key was replaced, and the node must say `stalled`. | That node runs as the shipped program and ignored the cut, so the check passed without one. | not yet |
-| The specimen | It is recorded anew, since values have changed. Two doctorings take a submission of several payments, not the last, and the one with a false reason takes a payment of one signer. | The flags are the same, and every doctoring is still noticed. | not yet |
+| `kept` | Since `61f803a`, `docs/api.md` has a node that is cut off say `stalled` to a payment that is sent again. The check demands that, where it demanded `pending`. | Each route still has one right answer. By id it is `pending`, and a ledger must still take the payment after the cut. | A reader who did not write it: as strict. That the payment is kept is still shown by id, and by the ledger. |
+| `cut-off` | Payments that are sent again are held to the bound on waiting too. | They were left out. | A reader who did not write it: the bound is stricter, but a `stalled` to a payment that was sent again had come to count as telling a waiting client. The reader left those out of that demand again. |
+| Histories, under `reads` and `paging` | They must also list a payment that the address only signed, with no movements. `docs/api.md` was silent on that, and no client had made such a payment with a key whose history is read. | Pages are still compared entry by entry. | A reader who did not write it: as strict. `docs/api.md` now says so. |
+| `trust-edits` | A change of the map is a ledger whose `trust_map` differs from its parent's. | The replay had counted an amendment as one, which no run had made. | A reader who did not write it: as strict. The replay still computes each header's `trust_map` itself. |
+| The load and the faults | Four errands in a hundred, which were plain payments, now try spans and joint addresses. Before the rushes, a watcher's validators are killed and three motions are sent. The terms leave `ledger_ms` to its default, and nodes offer only version 1. | Nothing was taken away, and no bound changed. | A reader who did not write it: stricter. The killed validators get the usual excuse, the watcher none, and `left_out` is no longer an allowed reason. |
+| The cut at rest | It never strikes the node whose key was replaced, and the node must say `stalled`. | That node runs as the shipped program and ignored the cut, so the check passed without one. | A reader who did not write it: stricter. |
+| The specimen | It is recorded anew, since values have changed. Two doctorings take a submission of several payments, not the last, and the one with a false reason takes a payment of one signer. | The flags are the same, and every doctoring is still noticed. | A reader who did not write it: as strict. The checks are the same, and each doctoring must still break its own promise. |
 
 ## Not yet strict
 
 These keep an easier form, or other settings than the shipped ones, because the strict form fails or has not been written.
 
-- `a_later_slot_can_be_given_…` (`fdb5db9`). If every seal is lost for good, the wiped node never proves a ledger, since each peer shows only its own seal on its own tip.
-- `a_flood_is_not_multiplied_…`. With the shipped settings honest nodes send 88,000 messages for a flood of 10,000. The bound is 30,000, and they send 16,000 anyway.
-- `liars_who_claim_to_hear_nobody_…`. There are 34 times as many messages as in a calm network, and the bound is 10.
-- `a_forwarder_that_gets_nothing_through_…` (`8fbdf10`) leaves out the clients of the node that gets no batches. With them the 99th percentile goes from 560 to 2,148 ms, and may rise by 400.
-- `one_slow_slot_gets_no_relays_…`. Nodes ask for relays of four peers that had nothing to say.
-- `firms_that_may_all_be_lying_cannot_slow_…`. With a window of 12, 336 ledgers close in 10 s, and it demands 700.
-- `a_node_keeps_up_through_a_relay_…`. With a window of 12 the node trails by 46 ledgers, and the bound is 20.
-- `a_frozen_validator_is_suspected_…` (`ce01edf`) allows 90 wasted rounds in 60 runs, where it once allowed none. There are 60, since the first timeout is what shows the freeze.
+- `a_frozen_validator_is_suspected_…` (`ce01edf`) allows 90 wasted rounds in 60 runs, where it once allowed none. There are 65, since the first timeout is what shows the freeze.
 - The firms' shares of capacity (`010e1c4`) add up to the whole only after some rounds, where they once did at every moment.
-- `a_leader_that_pads_its_ledger_…`, `a_lane_whose_bad_batches_are_too_long_…` and `only_a_rush_is_refused` space their ledgers. So nothing shows that a leader who leaves out the others is passed over at the shipped pace.
-- `liars_cost_a_round_or_two` and `only_the_guilty_are_passed_over` still space their ledgers. The tests of snapshots and archives on real processes close five a second.
+- `two_lying_leaders_…` allows a slot 2 s where ledgers are spaced, and 3 s at the shipped pace. There the slowest took 2,424 ms, with two firms that withhold batches. That measure is harsher: it lasts until the last honest node
+  has the ledger, includes the wait for earlier slots, and covers 24 slots, not 8.
+- `a_batch_for_each_leader_alone_…` allows 1.6 s, and spaces its ledgers. By that harsher measure, at the shipped pace, the slowest of six seeds took 3,524 ms. It took 1,644 before `f229219` and the commits merged with it.
+- A leader that lists only its own lane doubles the p99 where links take 2 ms, from 64 to 141 ms. Two such firms of seven, 100 ms apart, raise it 1.6 times. Both come of turns in a row, which the draw allows.
+- `only_a_rush_is_refused` spaces its ledgers, since no simulated load fills them at the shipped pace. The tests of snapshots and archives on real processes close five a second.
+- These rows above are still looser than their first forms: the tests of upgrades, lost messages in drawn runs with hardware, and `an_equivocating_leader_is_outlived_and_caught`.
+- `the_last_statement_of_a_linked_node_…` still waits for the seals on the ledger before. Without them its wiped node has the word of two of four, which is no quorum.
+- A lab run whose load shares cores with nodes gives the load half of them. With all of them, its retries can keep a stall going.
+- `a_blocking_sets_word_moves_…` gives the node 50 ms and a ledger to act, where it gave 50 ms.
+- `a_watcher_goes_back_to_its_own_validator` allows seven windows. The watcher once went back after 15 s of rest, or as soon as a ledger took that lane.
+- The rows on overrides of former validators, on two `FalseWitness` liars, on `one_that_quickly_sends_a_part_…` and on `a_start_waits_for_a_quorum` are looser too.
 
 The shipped settings found one defect. A node repeated which version it can run only every three windows of ledgers, so in a resting network
 one lost message held up an upgrade for minutes. It now repeats that every two seconds while an upgrade is pending.
+| Drawn runs: overrides of former validators | A validator of an old map that has amnesia gets an override, if the model of who is intact says that others need it and the margin has room. Without room, progress that depends on it is not demanded. | The model already counted on that override, which nobody gave. A node cannot close a slot without the acceptance of one that is in its every slice. Unlike `94635bc`, it gives none where the demand holds without. | A reader who did not write it: looser. Some runs now get an operator's help, and others lose their demand of progress. The earlier demand may well have been more than is promised. |
+| The `FalseWitness` liar | It picks its lie by the nonce, so that it tells each start one story. | Only its first response used to count. Now that a node asks again, a fresh draw each time would soon have let the node off. | A reader who did not write it: as strict with one such liar. It is looser with two, who now always pick the same lie, and runs with one take another course. |
+| `one_that_quickly_sends_a_part_of_what_was_asked_is_not_asked_for_the_rest` | The part is two ledgers, not one. After a single small ledger, the request must stay open. | It is looser for that one case: a peer that sends one ledger and no more now costs a timeout, as a silent one does, and is passed over for it. An honest peer's answer to an open slot looks the same. | A reader who did not write it: looser, as the row says. |
+| Two tests in `a_start_waits_for_a_quorum` | One discards the requests sent so far, before it checks that no more are. In the other, the peers' height is a window past their tips, not 9. | A height that no tip is near is now asked for again, on purpose. The assertions are the same. | A reader who did not write it: looser. Both showed that peers who have given a sure height are not asked again, and that now holds only for near heights. |

@@ -57,3 +57,18 @@ learn to avoid such a forwarder, which would take a new message to save about 40
 - More lanes are asked to send directly than before. In the fifth row the busiest node sent 26 MB in place of 22.
 - A flooder that says it is waiting has statements repeated to it each time. With the plan of seed 42 and 60 other streams of chance, 20 runs went over the simulator's
   limit on messages before this work, and 17 after it. Proposals are now repeated with a backoff, but they were the smaller part.
+
+## A node that gets no batches at all
+
+Such a node can still read ledgers from its peers' history. It asked for one at a time, each after two requests for batches had failed, and so fell further and further behind twelve open slots.
+Now the oldest slot's request also covers the slots behind it that lack their bodies. A reply ends after 2 MiB, as any does. In `a_forwarder_that_gets_nothing_through_…` the p99 of all clients
+is 530 ms without the fault. With it, it was 2,768 ms, and is now 729.
+
+## Large batches on thin links
+
+In drawn seed 1972 a liar stuffs batches of 245 KB into a network with links of 1.4 Mbit/s, and one link stays cut. A node's own small batches then waited up to a minute behind copies of those, and
+its payments expired. One cause is that a peer asked again long before such a batch could arrive, and was sent it each time.
+
+We tried ignoring a repeated request for as long as the batch needs at 500 kbit/s. Switched on at the healing, so that the faults stayed the same, it took the large copies from 72 to 40, and the run still failed.
+It was dropped. Since then waits follow the batches' delay, and **the case is still not mended**. Any change draws that seed's faults anew: of five builds with or near that change it failed in two, and once took 92 s to recover. We also suspect two outer nodes that were stuck
+behind, and kept asking for megabytes of history that never arrived in time.

@@ -54,9 +54,11 @@ pub(crate) struct Availability {
     budget: Budget,
     /// What consensus has yet to be told.
     events: Vec<BodyEvent>,
-    /// Batches from forwarders, whose signatures have yet to be checked, and when the first came.
-    unverified: Vec<Batch>,
+    /// Batches whose signatures have yet to be checked, with their forwarders, and when the first came.
+    unverified: Vec<(PublicKey, Batch)>,
     unverified_since_ms: u64,
+    /// What came of wanted bodies since we last looked for any that is too large.
+    unweighed_bytes: usize,
     spreading: Spreading,
     forwarding: Forwarding,
     survey: Survey,
@@ -102,17 +104,16 @@ impl Availability {
             Message::Outline(outline) => self.on_outline(cx, &from, outline),
             Message::Batch(batch) => self.on_batch(cx, &from, self.is_missing(&batch), batch)?,
             Message::Spread { to, batch } => self.on_spread(cx, &from, batch, &to)?,
-            Message::Forwarded(batches) => self.on_forwarded(cx, batches)?,
+            Message::Forwarded(batches) => self.on_forwarded(cx, from, batches)?,
             Message::Holding { slot, batches } => self.on_holding(cx, &from, slot, batches),
             Message::WantProposal(value) => self.serve_proposal(cx, from, &value),
             Message::WantBatches(hashes) => self.serve_batches(cx, from, &hashes),
             Message::WantOutlined(ids) => self.serve_outlined(cx, from, &ids),
             Message::HistoryReply(reply) => {
-                if let Some(ledger) = single_ledger(&reply)
-                    && self.is_fetching(&ledger.proposal.value)
-                    && ledger.check_body().is_ok()
-                {
-                    self.take_body(cx, &from, ledger)?;
+                for ledger in ledgers_in(&reply) {
+                    if self.is_fetching(&ledger.proposal.value) && ledger.check_body().is_ok() {
+                        self.take_body(cx, &from, ledger)?;
+                    }
                 }
             }
             Message::WantDirect { until } => self.spreading.send_directly_to(cx, from, until),
@@ -126,9 +127,9 @@ impl Availability {
         match message {
             Message::Proposal(proposal) => self.is_fetching(&proposal.value),
             Message::Batch(batch) => self.is_missing(batch),
-            Message::HistoryReply(reply) => {
-                single_ledger(reply).is_some_and(|it| self.is_fetching(&it.proposal.value))
-            }
+            Message::HistoryReply(reply) => ledgers_in(reply)
+                .iter()
+                .any(|it| self.is_fetching(&it.proposal.value)),
             _ => false,
         }
     }
@@ -225,10 +226,9 @@ impl Availability {
     }
 }
 
-/// We ask history for one ledger at a time. Longer replies are for catching up.
-fn single_ledger(reply: &HistoryReply) -> Option<&Ledger> {
+fn ledgers_in(reply: &HistoryReply) -> &[Ledger] {
     match reply {
-        HistoryReply::Ledgers(ledgers) if ledgers.len() == 1 => ledgers.first(),
-        _ => None,
+        HistoryReply::Ledgers(ledgers) => ledgers,
+        _ => &[],
     }
 }

@@ -131,6 +131,7 @@ fn a_node_serves_once_it_is_as_far_as_a_whole_quorum_whatever_one_liar_claims() 
     assert!(!it.serves_after(LINKS_UP_MS) && it.recovery.has_heard_quorum());
     assert_eq!(it.recovery.awaited_responders(&it.node.view()), None);
     it.node.close(Vec::new());
+    it.node.sent();
     assert!(it.serves_after(0) && it.nonce().is_none());
 }
 
@@ -271,6 +272,21 @@ fn the_first_sure_response_of_a_peer_stands() {
 }
 
 #[test]
+fn an_inflated_height_holds_a_node_up_only_while_it_is_repeated() {
+    let mut it = Starter::with_amnesia();
+    it.hear(&PEERS[..3], 0);
+    it.hear(&["e-1"], u64::MAX);
+    assert_eq!(it.asks_after(ASK_AGAIN_MS)[0].0, it.nodes(&["e-1"]));
+    it.hear_with("e-1", Some(0), true);
+    assert!(
+        !it.serves_after(MAX_HANDSHAKE_WAIT_MS),
+        "it may be an old disk"
+    );
+    it.hear(&["e-1"], 0);
+    assert!(it.serves_after(0));
+}
+
+#[test]
 fn responses_tell_who_has_accepted_a_commit_in_a_slot() {
     let mut it = Starter::with_amnesia();
     it.hear(&["b-1"], 5);
@@ -299,7 +315,7 @@ fn those_who_were_silent_or_unsure_are_asked_again_directly_and_through_a_peer()
         assert_eq!((asked[0], asked[1].1), ((wanted, NodeSet::EMPTY), wanted));
     }
     assert_eq!(it.node.next_turn_in_ms(), ASK_AGAIN_MS);
-    it.hear(&PEERS, 9);
+    it.hear(&PEERS, WINDOW);
     assert_eq!(it.asks_after(ASK_AGAIN_MS), []);
 }
 
