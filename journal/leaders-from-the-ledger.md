@@ -95,7 +95,10 @@ the 42 validators of `make_network.py` with four.
 | Only this: advice names the whole firm | | 1,371 | 1,172 | | 1,930 | 2,260 |
 | **Advice names the whole firm, and its rounds are skipped meanwhile** | 868 | **1,125** | **1,038** | 1,782 | **1,825** | **1,777** |
 
-The last three rows also keep one firm from leading both of the first two rounds. We had expected most from the patient timer, since real runs showed honest rounds timing out just after a firm froze. It gained in one
+The last three rows also kept one firm from leading both of the first two rounds, which by itself gained about 1%. **That was a mistake, and is gone.** It made later rounds depend on the first
+leader, about whom nodes can differ. With two or three firms they then differed in every round, and three drawn runs of 110,000 halted for good.
+
+We had expected most from the patient timer, since real runs showed honest rounds timing out just after a firm froze. It gained in one
 column of six, so it was left out. Skipping is the rule that already covers a leader that is down, and it lasts three windows. A node that is mistaken withholds its vote from one round, and at most half of the firms can be skipped.
 
 What remains is the first failure of each faulty firm, which nothing foretells. It costs one timeout and a change of round, about 0.6 s, and faulty firms can lead several rounds in a row.

@@ -15,7 +15,8 @@ const SCHEDULE: Domain = Domain::new("trellis/leaders");
 
 /// The leaders of a slot's rounds. The first is the first in the draw that is not `passed_over`. The later rounds go through
 /// the whole draw, from another place. So losing every favoured voter at once costs each slot only a round, and a node
-/// that lacks some recent ledgers seldom differs from the others about more than that one. No firm leads the first two.
+/// that lacks some recent ledgers differs from the others about that one alone. If later rounds depended on the first
+/// leader too, such nodes could differ in every round, and the slot would never end.
 pub(super) fn leaders(view: &View, slot: u64, passed_over: NodeSet) -> Vec<NodeId> {
     let mut drawn = draw(view, slot);
     let first = drawn.iter().find(|node| !passed_over.contains(**node));
@@ -26,9 +27,6 @@ pub(super) fn leaders(view: &View, slot: u64, passed_over: NodeSet) -> Vec<NodeI
         .among(&view.membership.federation.voters());
     // Only the firms' first turns move, so that each still has one before any has a second.
     drawn[..firms.len()].rotate_left(firms.len() / 2);
-    if view.roster().firm_index(drawn[0]) == view.roster().firm_index(first) {
-        drawn.swap(0, firms.len() - 1);
-    }
     drawn.insert(0, first);
     drawn
 }

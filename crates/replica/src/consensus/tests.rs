@@ -1,7 +1,9 @@
 use trellis_ledger::{Hash, Proposal};
+use trellis_quorum::NodeSet;
 use trellis_scp::{Ballot, Kind, Statement};
 
 use super::Consensus;
+use super::leaders::leaders;
 use crate::bodies::BodyEvent;
 use crate::seal_book::SealBook;
 use crate::test_node::{PEERS, TestNode, WINDOW, key, secret};
@@ -124,4 +126,20 @@ fn a_peer_that_contradicts_itself_leaves_evidence() {
         voter.hear(peer, 1, Hash([value; 32]));
     }
     assert!(voter.consensus.journal().evidence().keys().eq([&key(liar)]));
+}
+
+#[test]
+fn nodes_that_differ_about_the_first_leader_agree_on_all_later_ones() {
+    let node = TestNode::new();
+    let view = &node.view();
+    for slot in 1..=20 {
+        let usual = leaders(view, slot, NodeSet::EMPTY);
+        let other = leaders(view, slot, NodeSet::EMPTY.with(usual[0]));
+        assert_ne!(usual[0], other[0]);
+        assert_eq!(usual[1..], other[1..]);
+        for first in view.membership.federation.voters().iter() {
+            let all_others = view.membership.federation.voters().without(first);
+            assert_eq!(usual[1..], leaders(view, slot, all_others)[1..]);
+        }
+    }
 }

@@ -30,7 +30,8 @@ impl World {
             return Ok(());
         };
         let frontier = replica.last_vote().map_or(0, Envelope::frontier);
-        let slots = frontier.saturating_sub(MAX_WINDOW)..=frontier;
+        // One turn can sign in a slot, close a whole window, and sign at the far end of the next.
+        let slots = frontier.saturating_sub(2 * MAX_WINDOW)..=frontier;
         let sent = effects.iter().filter_map(|effect| match effect {
             Effect::Send {
                 message: Message::Statement(said),

@@ -1,4 +1,6 @@
-# How fast it is
+# Results from before the certified ballots
+
+This was the page of results up to `d977a65`. [`performance.md`](../docs/performance.md) has the present ones.
 
 The number that matters is the p99 from when a payment was *due* until its client hears "confirmed", retries included. Unless a row says
 otherwise it is `networks/meridian.toml` (130 validators and 7 watchers in seven regions) under `workloads/peak.toml` (30 million wallets,
@@ -26,7 +28,7 @@ regions. A machine for each node was not to be had. Their tunnels took about a c
 | Idle for ten minutes on one busy machine (`d66b67e`): a validator's CPU; disk; the first four payments | 2%; 200 MB a day; 1.0 s | 1.1%; 134 MB; at most 0.77 s | met |
 
 **Where the time goes.** The median payment waits about 0.2 s for a proposal, and 0.5 s for four message delays, the apply and its answer. At p99 those parts are 0.44 and 0.56 s.
-Distance alone gives 0.76 s at p99 at this pace. A faster one gave 0.80 s, for 1.65 times the payments' bytes ([journal](../journal/cheap-slots.md)).
+Distance alone gives 0.76 s at p99 at this pace. A faster one gave 0.80 s, for 1.65 times the payments' bytes ([journal](cheap-slots.md)).
 
 **The worst firm** is one whose validator is paused. The workload's clients wait 5 s for a silent node, so the figure is the length of the pause, which was 3 s here. At full length we expect about 5.9 s. The
 shipped wallets hedge instead. Where the workload's clients try elsewhere after 1.5 s, the worst firm's p99 under a pause was 2.42 s.
@@ -34,7 +36,7 @@ shipped wallets hedge instead. Where the workload's clients try elsewhere after 
 **At 100,000 a second** the machine that we looked at was 86% busy with its five nodes, and two fifths of that was the kernel. No higher rate was tried, so where it breaks is not known.
 
 **At 400 validators** links were still timing out and being opened a minute after the start, and round after round failed. Each machine's tunnel had about five times the packets that nearly
-fill it at 130, and we think that is the cause. We did not show it. Nothing in a node sheds the traffic of failing slots, which goes to everyone. The [simulator](scaling.md) closes ledgers at that size.
+fill it at 130, and we think that is the cause. We did not show it. Nothing in a node sheds the traffic of failing slots, which goes to everyone. The [simulator](../docs/scaling.md) closes ledgers at that size.
 
 **The worse runs.** With 1,500-byte packets p99 was 1.20 s before busy lanes cut their batches small, and 1.02 s after, so **on an ordinary network the second is missed by a little**. An earlier `peak-tails.toml`
 missed two phases, at 2.04 and 1.16 s. Its cut-off phase has a cliff: if healthy nodes take over 1.5 s even once, the workload's clients shun them for 10 s, and p99 is 5 to 13 s.
@@ -52,38 +54,38 @@ missed two phases, at 2.04 and 1.16 s. Its cut-off phase has a cliff: if healthy
 
 In the upgrades of `meridian.toml` both builds could run version 2, to which the network then moved from 1; the lab added the link delays. A script did the operators' part of the restarts, so those times leave out
 the telephone calls. In the two that ran to the end, the payee had every payment once, a receipt from before still verified, the audit passed, and the five closed nothing when they came back. The
-[journal](../journal/changes-under-load.md) has what these runs found, and the commands.
+[journal](changes-under-load.md) has what these runs found, and the commands.
 
 ## At twice its capacity
 
 `small.toml` on two cores with ledgers back to back, offered 28,050 a second suddenly or by degrees (`855c1ae`, 1.5 million wallets, data in memory). Of 11 runs (6 sudden, 5 creeping), 2 kept 90% of the rate, 10 starved no firm, and 11 recovered in 10 s; 2 met every expectation.
-They confirmed 8,552 to 13,289 a second against a bar of 12,650, so **that bar is missed**. Other work changed the cores' speed by more than half between runs. At the ceiling of 3 s ledgers, one run was less fair than row 8 below. Of 20 later runs on quiet machines, all gave each firm 0.94 of its share and recovered in 10 s, but only 11 kept 90% of the rate. See [`one-rule-for-overload.md`](../journal/one-rule-for-overload.md).
+They confirmed 8,552 to 13,289 a second against a bar of 12,650, so **that bar is missed**. Other work changed the cores' speed by more than half between runs. At the ceiling of 3 s ledgers, one run was less fair than row 8 below. Of 20 later runs on quiet machines, all gave each firm 0.94 of its share and recovered in 10 s, but only 11 kept 90% of the rate. See [`one-rule-for-overload.md`](one-rule-for-overload.md).
 
 ## Under attack
 
 Floods of headers, trailers, idle connections, bad signatures or statements at one node moved another client's p99 there from 136 to 142 ms to at most 145, its
-reads' by at most 30%, and the node's memory by at most 43 MB (`bcc2c49`; the goals are twice, and 200 MB). See [`costly-clients.md`](../journal/costly-clients.md).
+reads' by at most 30%, and the node's memory by at most 43 MB (`bcc2c49`; the goals are twice, and 200 MB). See [`costly-clients.md`](costly-clients.md).
 
 ## When the network is old
 
 `peak.toml` with `ledger_ms = 0`, and 30 million wallets unless a row says otherwise. Each is one run, of `585e964`'s changes applied to the older `bcc2c49` unless it names a commit. None that was checked broke a promise.
-[`journal/aging.md`](../journal/aging.md#measured) has the conditions and the runs that failed.
+[`journal/aging.md`](aging.md#measured) has the conditions and the runs that failed.
 
 | | goal | result | |
 | --- | --- | --- | --- |
 | `small.toml` on separate two-core machines, 20 million payments behind, empty disk: votes after | 40 s | **33.2 s**; has all history after 134 s. The others' p99 was 0.71 s before, and 0.73 s meanwhile | met |
 | The same with its disk | 15 s | **22.9 s** by its log, at `6ccf12e`, with all 15 nodes on one busy machine. The run was cut off before its check. Not run on separate machines. 10 million behind with 9 million wallets: 7.4 s | **missed** |
 | The empty disk with `--age-days 365`; the others' p99 meanwhile | within 25%; 10% | **30.0 s**; 0.74 s. In the 30 s before, it was 1.06 s. The aged genesis has no outputs to fetch | met |
-| `--age-days 365 --uncached-outputs` beside a new network, `small.toml` on 12 cores for 75 s: p99; CPU a payment; memory; restart | within 10%; 25%; 512 MB; 5 s | **0.73** and 0.74 s; **36.4** and 38.6 µs; **339** and 163 MB; **3.1** and 2.6 s. No snapshot fell in these runs | met only with cached outputs: that option [did nothing](../journal/more-from-each-machine.md#a-check-that-could-not-fail) at the time |
+| `--age-days 365 --uncached-outputs` beside a new network, `small.toml` on 12 cores for 75 s: p99; CPU a payment; memory; restart | within 10%; 25%; 512 MB; 5 s | **0.73** and 0.74 s; **36.4** and 38.6 µs; **339** and 163 MB; **3.1** and 2.6 s. No snapshot fell in these runs | met only with cached outputs: that option [did nothing](more-from-each-machine.md#a-check-that-could-not-fail) at the time |
 | The same while all 15 nodes make a snapshot on their one disk | p99 within 10% | **0.88 to 1.01 s**, from 0.69, for 11 s. It takes 5.6 s of CPU, which is 2.8 µs a payment | **missed** |
-| A tenth of 200 million payments, with a tenth of 10 GB, on `quick.toml`: disk, memory and p99 level | | 17.3 million confirmed. A validator passed its 1.07 GB after about 5 million, and ended at **1.9 GB**; the watcher with indexes at **3.6 GB**. For eight minutes the network all but stood still, most likely [starved of processors by its own load](../journal/aging.md#the-standstill) | **missed** |
+| A tenth of 200 million payments, with a tenth of 10 GB, on `quick.toml`: disk, memory and p99 level | | 17.3 million confirmed. A validator passed its 1.07 GB after about 5 million, and ended at **1.9 GB**; the watcher with indexes at **3.6 GB**. For eight minutes the network all but stood still, most likely [starved of processors by its own load](aging.md#the-standstill) | **missed** |
 | Every folder of that run deleted but for keys and vote journals | rebuilt; audit; first receipt | All five were restored at once, in 468 s, and voted. The first payment's receipt verified. `trellis audit` found the archive sound, in 619 s of that busy machine | met |
 
-![Disk, memory and p99 over 44 minutes](images/growth.png)
+![Disk, memory and p99 over 44 minutes](../docs/images/growth.png)
 
 ### With headers pruned, and snapshots in the archive
 
-`steady.toml` on `quick.toml`, all on four cores of a **busy** machine, so the times are only rough. Each is one run, and none broke a promise. [`journal/a-level-folder.md`](../journal/a-level-folder.md#measured) has the conditions.
+`steady.toml` on `quick.toml`, all on four cores of a **busy** machine, so the times are only rough. Each is one run, and none broke a promise. [`journal/a-level-folder.md`](a-level-folder.md#measured) has the conditions.
 
 | | goal | result | |
 | --- | --- | --- | --- |
@@ -92,7 +94,7 @@ reads' by at most 30%, and the node's memory by at most 43 MB (`bcc2c49`; the go
 | Every folder of that run deleted but for keys and vote journals: voting again | 120 s at full size | **18 s**. The first payment's receipt verified, and `trellis audit` found the archive sound | met at this scale |
 | `--age-days 365` with a year's pruned volumes, beside a new network, at full size: disk; memory; time to start | within 25% | **3,196** and 2,688 MB; **271** and 15 MB; **2.4** and 1.8 s. The volumes add 2 MB to each size. The rest is the spent bits | disk met; the others **missed** |
 
-![Disk, memory and p99 over 45 minutes](images/level.png)
+![Disk, memory and p99 over 45 minutes](../docs/images/level.png)
 
 ## More cores
 
@@ -110,24 +112,24 @@ An earlier run on eight cores (`eed3000`) held 144,000, but from 174,000 on it f
 
 **What stays serial** is the replica's thread, which was 83 to 95% busy while other cores idled. It applies each ledger and hashes its tree, writes the log and the outputs, admits its own clients' payments, and answers
 questions by id. That is 4.4 to 5.5 µs a payment on these machines. After each ledger it also looked up every pending payment, so a queue made it slower, and half or more of its time in an overload went to that.
-It now [looks up the ledger's inputs instead](../journal/memory-and-the-replicas-thread.md), and these runs have not been repeated. The API's thread is the next limit, at 2.5 to 4 µs.
+It now [looks up the ledger's inputs instead](memory-and-the-replicas-thread.md), and these runs have not been repeated. The API's thread is the next limit, at 2.5 to 4 µs.
 
 **Since then** we found that admission control refused more than about 140,000 a second, whatever the machines could do. With that mended, four validators that shared one 32-core machine with their load held **220,000** with a p99 of 0.5 s in two
-runs of three, and 184,000 in all three (`efae4f9`). On eight of its cores they held 100,000 with a p99 of 0.26 to 0.71 s, in 300 MB each. Separate machines have not been measured again ([journal](../journal/more-from-each-machine.md)).
+runs of three, and 184,000 in all three (`efae4f9`). On eight of its cores they held 100,000 with a p99 of 0.26 to 0.71 s, in 300 MB each. Separate machines have not been measured again ([journal](more-from-each-machine.md)).
 
 ## With a ledger every 3 s
 
 All that follows was measured before slots overlapped. With this spacing, distance alone makes the p99 3.6 s.
 
 **On two-core machines in seven regions, p99 is 3.74 to 3.79 s. It is at most 3.90 s while top-tier validators, the busiest firm and a whole region are killed, and
-4.23 s while four top-tier firms lie.** The [baseline](../journal/baseline.md) held 3,000 a second on one machine, and had a p99 of 45 to 67 s at 6,000.
+4.23 s while four top-tier firms lie.** The [baseline](baseline.md) held 3,000 a second on one machine, and had a p99 of 45 to 67 s at 6,000.
 
-![Ten minutes of faults on separate machines](images/peak-faults.png)
+![Ten minutes of faults on separate machines](../docs/images/peak-faults.png)
 
 Every run here was checked, and none broke a promise. Each had a fresh seed. Most rows are one run, and they were made at several commits as the
 code changed, so each names its own. The last of them is `88669e3`. **The ten-minute runs with a machine for each node, and those with
-real losses of power, are older than the [led ballots](../journal/led-ballots.md).** That commit's ten-minute runs had ten nodes to a machine.
-[`lab.md`](lab.md) explains the commands and the checker.
+real losses of power, are older than the [led ballots](led-ballots.md).** That commit's ten-minute runs had ten nodes to a machine.
+[`lab.md`](../docs/lab.md) explains the commands and the checker.
 
 ## The machines
 
@@ -153,8 +155,8 @@ real losses of power, are older than the [led ballots](../journal/led-ballots.md
 | | Four top-tier firms lying | On separate machines: **3.96 s** equivocating, **4.23 s** withholding, **3.88 s** with bad payments, **3.98 s** flooding (`c25ccfd`) | met |
 | 5 | Short ledgers: 1.8 s, aiming at 1.5 | **1.52 s**, p50 1.11 s, with ledgers back to back for a minute (`c25ccfd`) | met; the aim missed by 0.02 s |
 | 6 | 18,000 a second within 5 s | **4.04 s** (`d3c8ef1`). With a ledger each second, **1.84 s**; that holds up to 78,000, and [breaks at 96,000](#where-it-breaks) (`c25ccfd`) | met |
-| 7 | 20 million payments behind, votes within 60 s | On eight machines, **34.2 s** with its disk (`f23a138`) and **53.9 s** with an empty one (`daa6292`). The others' p99 did not rise. A machine for each node gave 70.0 s before the mending (`c25ccfd`), with 3.74 s before and 3.75 s meanwhile ([`catching-up.md`](../journal/catching-up.md)) | met, but with the healthy nodes twenty to a machine |
-| 8 | `small.toml` at twice its capacity keeps 90% | Offered 102,000 a second it confirmed **52,110**, and 51,596 where clients do not mark retries: all that its ledgers allow, in 495 MB. Each firm had 0.95 of a fair share, and payments due from 10 s after the rush had a p99 of 3.93 s (`68f7fc3`, 3 million wallets). With all 15 nodes on two cores it confirmed 88 to 113% of half the offer | met; **on two cores, four runs of nine missed narrowly** ([`overload.md`](../journal/overload.md)) |
+| 7 | 20 million payments behind, votes within 60 s | On eight machines, **34.2 s** with its disk (`f23a138`) and **53.9 s** with an empty one (`daa6292`). The others' p99 did not rise. A machine for each node gave 70.0 s before the mending (`c25ccfd`), with 3.74 s before and 3.75 s meanwhile ([`catching-up.md`](catching-up.md)) | met, but with the healthy nodes twenty to a machine |
+| 8 | `small.toml` at twice its capacity keeps 90% | Offered 102,000 a second it confirmed **52,110**, and 51,596 where clients do not mark retries: all that its ledgers allow, in 495 MB. Each firm had 0.95 of a fair share, and payments due from 10 s after the rush had a p99 of 3.93 s (`68f7fc3`, 3 million wallets). With all 15 nodes on two cores it confirmed 88 to 113% of half the offer | met; **on two cores, four runs of nine missed narrowly** ([`overload.md`](overload.md)) |
 
 **The note on 3.** The provider took one machine away during each of the two ten-minute runs. Every payment was confirmed all the same, but the lab
 marks such a run as failed, since that host hands back no summary. That machine's firm had a p99 of 8 s. `peak-faults.toml` lost none, and passed, as did the run on 21 machines.
@@ -174,7 +176,7 @@ With a ledger each second the machines are. This is `ramp.toml` with `--ledger-m
 
 What breaks is the two cores of the busiest firms' nodes. The median validator needed 10.7 µs a payment, which is one core at 96,000. The busiest needed 16 to 17 µs, besides
 the tunnel, and uploaded up to 1.2 Gbit/s. They fell behind, fetched ledgers instead of agreeing on them, and sent clients elsewhere. Every payment was confirmed in the end.
-Memory reached 845 MB, since a node remembers recent ids. [`scaling.md`](scaling.md) has 14 to 1,000 validators.
+Memory reached 845 MB, since a node remembers recent ids. [`scaling.md`](../docs/scaling.md) has 14 to 1,000 validators.
 
 ## Harder conditions
 
@@ -182,9 +184,9 @@ One run a row, at 6,000 a second.
 
 | | p99 s | |
 | --- | --- | --- |
-| A region, the busiest firm, or three top-tier firms cut off from their peers but not their clients (`peak-cuts.toml`, one machine) | 4.23, 4.59, 3.96 | It was 8 s until nodes learned to notice. [`cut-off.md`](../journal/cut-off.md) |
+| A region, the busiest firm, or three top-tier firms cut off from their peers but not their clients (`peak-cuts.toml`, one machine) | 4.23, 4.59, 3.96 | It was 8 s until nodes learned to notice. [`cut-off.md`](cut-off.md) |
 | 1% of packets lost (eight machines) | 4.09 | |
-| 1,500-byte packets, 0.1% lost (`small.toml`, seven machines) | 3.89 | 4.30 without BBR. [`real-packets.md`](../journal/real-packets.md) |
+| 1,500-byte packets, 0.1% lost (`small.toml`, seven machines) | 3.89 | 4.30 without BBR. [`real-packets.md`](real-packets.md) |
 | Bursts to 20,000 a second; 80% of traffic at one firm; 60% at one node (one machine) | 3.75, 3.75, 3.81 | |
 | Four top-tier firms send everything 400 ms late (one machine) | 4.82 | |
 | Four top-tier firms lose a fifth of their messages, in a phase of 18 s (one machine) | **6.67** | A batch that misses its leader waits a ledger |
@@ -213,13 +215,13 @@ Under `peak-faults.toml --time 0.1 --wallets 0.1` the worst phase was 4.73, 4.53
 | run | p99 s | why |
 | --- | --- | --- |
 | One machine without AVX-512, on a busy host (`4617c1e`) | 19.2 | The same work took 35 µs a payment, not 19, so its processors were full. One run of nine; the others gave 3.82 to 4.41 |
-| Four firms flooding, on one machine (`bbd04d5`, `7c28277`) | 14.0, 30.5 | Every node relayed everything for them. [`relaying-for-liars.md`](../journal/relaying-for-liars.md) |
+| Four firms flooding, on one machine (`bbd04d5`, `7c28277`) | 14.0, 30.5 | Every node relayed everything for them. [`relaying-for-liars.md`](relaying-for-liars.md) |
 | One machine without AVX-512, before the AVX2 check (`e06df61`, `ff492e2`) | 6.9, 12.3; 4.98 on the mesh; then 20 to 36 on a busier host | Its processors were full |
-| The same, with it (`b7a0fb9`), on the busier host | 6.3, 20.0, 21.3 | Still full. [`signatures.md`](../journal/signatures.md) |
-| Separate machines, ten minutes (`e06df61`) | 4.53 | Clocks had drifted. [`cutting-batches.md`](../journal/cutting-batches.md) |
+| The same, with it (`b7a0fb9`), on the busier host | 6.3, 20.0, 21.3 | Still full. [`signatures.md`](signatures.md) |
+| Separate machines, ten minutes (`e06df61`) | 4.53 | Clocks had drifted. [`cutting-batches.md`](cutting-batches.md) |
 | Catching up on `meridian.toml`, on one machine (`99cc234`) | 5.17 | The shared machine stalled for a second, twice. Not run again |
-| Liars on separate machines, before led ballots (`fc3bfd9`) | 5.54, 5.20 | [`led-ballots.md`](../journal/led-ballots.md) |
-| Liars, first and second runs | up to 11.7, and 7.6 | Mended firms were kept out. [`dead-and-lying-leaders.md`](../journal/dead-and-lying-leaders.md) |
+| Liars on separate machines, before led ballots (`fc3bfd9`) | 5.54, 5.20 | [`led-ballots.md`](led-ballots.md) |
+| Liars, first and second runs | up to 11.7, and 7.6 | Mended firms were kept out. [`dead-and-lying-leaders.md`](dead-and-lying-leaders.md) |
 | Ledgers every 700 ms, before lanes cut by a timer | 1.99 | |
 | `trust.toml` at peak on one machine, beside a build and a second network of 137 | 16.8, 29.6 | The load average was over 100. Alone on the machine it gave 3.81 and 3.80 (`e067a1e`) |
 
@@ -239,15 +241,15 @@ The checker now reads inputs too. A validator that clients use heavily also spen
 
 | | kept | against | |
 | --- | --- | --- | --- |
-| Message delays | five: p50 2.47 s | seven: 2.74 s | [`five-delays.md`](../journal/five-delays.md) |
+| Message delays | five: p50 2.47 s | seven: 2.74 s | [`five-delays.md`](five-delays.md) |
 | Statements' signatures | when relayed or kept: 16.6 µs a payment | on arrival: 20.7 | the same |
-| Batches, with the busiest firm at 100 Mbit/s | by firm while busy: p99 4.63 s | straight to all: 6.72 s | [`spreading-batches.md`](../journal/spreading-batches.md) |
-| Batches, with every node at 50 Mbit/s (simulated) | whole copies by region: p99 0.93 s, and 1.06 times the bytes | by firm: 6.5 s. Erasure coded: 1.00 s, and 1.67 times | [`forwarders.md`](../journal/forwarders.md) |
-| Cutting batches | just in time: 1,071 messages a ledger | every 250 ms: 1,962 | [`cutting-batches.md`](../journal/cutting-batches.md) |
-| A dead leader | passed over beforehand: nothing | waited for: 400 ms a turn | [`dead-and-lying-leaders.md`](../journal/dead-and-lying-leaders.md) |
-| A lying leader | the next names its own ballot: slowest slot 1.0 s | back to nomination: 2.9 s | [`led-ballots.md`](../journal/led-ballots.md) |
-| Whom to ask for history | the quickest, whose connections are warm: 13.5 s in a model | anyone: 38.2 s | [`catching-up.md`](../journal/catching-up.md) |
-| Reading inputs | on arrival | in apply: up to 1.7 s with a cold cache | [`reading-inputs-early.md`](../journal/reading-inputs-early.md) |
+| Batches, with the busiest firm at 100 Mbit/s | by firm while busy: p99 4.63 s | straight to all: 6.72 s | [`spreading-batches.md`](spreading-batches.md) |
+| Batches, with every node at 50 Mbit/s (simulated) | whole copies by region: p99 0.93 s, and 1.06 times the bytes | by firm: 6.5 s. Erasure coded: 1.00 s, and 1.67 times | [`forwarders.md`](forwarders.md) |
+| Cutting batches | just in time: 1,071 messages a ledger | every 250 ms: 1,962 | [`cutting-batches.md`](cutting-batches.md) |
+| A dead leader | passed over beforehand: nothing | waited for: 400 ms a turn | [`dead-and-lying-leaders.md`](dead-and-lying-leaders.md) |
+| A lying leader | the next names its own ballot: slowest slot 1.0 s | back to nomination: 2.9 s | [`led-ballots.md`](led-ballots.md) |
+| Whom to ask for history | the quickest, whose connections are warm: 13.5 s in a model | anyone: 38.2 s | [`catching-up.md`](catching-up.md) |
+| Reading inputs | on arrival | in apply: up to 1.7 s with a cold cache | [`reading-inputs-early.md`](reading-inputs-early.md) |
 
 ## To repeat them
 
@@ -256,7 +258,7 @@ cargo build --release --workspace
 target/release/trellis-lab run --network networks/meridian.toml --workload workloads/peak.toml --time 0.1 --out out/peak
 ```
 
-That writes about 16 GB, and removes it after a pass. On separate machines, follow [`lab.md`](lab.md#separate-machines), and give `plan` one of
+That writes about 16 GB, and removes it after a pass. On separate machines, follow [`lab.md`](../docs/lab.md#separate-machines), and give `plan` one of
 `--workload workloads/peak.toml` (alone, or with `--time 0.1` and `--rate 3` or `--ledger-ms 0`), `peak-faults.toml`, `peak-liars.toml`, `ramp.toml --ledger-ms 1000` or
 `peak-outside.toml`. In the last, we cut the power of four top-tier validators for 30 s, then cut East Africa's nodes off for 45 s, and then cut the
 power of all. `scripts/plot_run.py` draws the picture above.
