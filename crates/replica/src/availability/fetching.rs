@@ -11,7 +11,8 @@ use trellis_quorum::{NodeId, NodeSet};
 
 use super::Availability;
 use super::limits::{
-    BATCHES_PER_WASTED_REQUEST, FETCH_BUDGET, GRACE_MS, LATE_MS, MAX_FETCH_WAIT_MS,
+    ATTEMPTS_PER_HISTORY_REQUEST, BATCHES_PER_WASTED_REQUEST, FETCH_BUDGET, GRACE_MS, LATE_MS,
+    MAX_FETCH_WAIT_MS,
 };
 use super::pool::Pool;
 use crate::backoff::Backoff;
@@ -298,7 +299,10 @@ impl Availability {
                     message,
                 });
             }
-            if is_past || is_oldest {
+            // A ledger can take a thin link far longer than the longest wait, and each request would queue another copy.
+            let is_history_due = fetch.wait_ms < MAX_FETCH_WAIT_MS
+                || fetch.attempts.is_multiple_of(ATTEMPTS_PER_HISTORY_REQUEST);
+            if (is_past || is_oldest) && is_history_due {
                 // The slots that wait behind the oldest come in the same reply. At one ledger a round trip, a node that
                 // gets no batches would never keep up.
                 let attempts = fetch.attempts;
