@@ -138,3 +138,22 @@ Seed 31102085 at `0df8e56` still fails with the mend above, though its watcher n
 to a node so far behind, take at least half of that. The rest carries about 12 ledgers of history a second. At 33 a second, a watcher needs about 800 kbit/s to come back. Sending no votes to a peer that is far behind may mend it, and has not been tried.
 
 In seed 91119265 at `435d607`, the network closes no ledger after the healing: four nodes of five are up and voting, and slot 8 is still being prepared in round 34. It was the one failure in 158,600 fresh seeds there, and has not been looked into.
+
+## The campaign of 301,500 seeds
+
+No run forked, lost a confirmed payment or gave a wrong answer. The slot's fuzzer also ran 100 million schedules at `18c1647`, from seed 200000000, with no fork and no wedge. But the campaign is **not clean**.
+
+At `18c1647`, 14 of 109,500 seeds failed. Three were halts from [an order of leaders](leaders-from-the-ledger.md#the-first-wasted-turns) that depended on each node's view, and three were the
+oracle's own mistake. Both are mended in `13aff14`. At that commit, 14 of 192,000 seeds from 34000000 still made too little progress. They are sorted here by how the runs ended, and none has been traced.
+
+| Seeds | How they ended |
+| --- | --- |
+| 34072512, 34046909 | No liar and no shortage. One node is ledgers behind, and the rest cannot go on without it. These look like true halts. Suspect first the rule that seals must contain a quorum |
+| 34058089, 34066941 | With liars, a restarted node stays in its handshake while ledgers close |
+| 34002861, 34004035, 34009145, 34034059, 34132727, 34146623 | On links of 400 or 800 kbit/s, a node is catching up but does not gain |
+| 34023704, 34116857, 34029714 | A liar stuffs thin links, or small processors, with the largest batches |
+| 34174837 | Two adaptive liars of seven, with ledgers closing slowly |
+
+Seed 1972 was of the fourth kind. Nodes that were behind asked for the same large ledger every 2 s, though each copy took several times that, and the copies filled their peers' uplinks for minutes. They now ask
+an eighth as often once their waits have stopped growing (`51c7bf5`). That seed passes, but any change makes a seed another run, and others of its kind still failed with a first form of this mend. Our first form also
+skipped some early requests, and failed two scenarios. A node cannot tell whether an answer is still on its way, so the full cure is probably for the sender to queue no second copy.
