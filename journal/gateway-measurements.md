@@ -50,3 +50,11 @@ The failure was no fault of the kills. A sender asked the desk for a lease befor
 remittance needed the desk's one large output, held it for 5 s, and was then refused for lack of funds; so that output was never spent,
 and never split. Such requests came faster than one in 5 s, and the queue never drained. A customer with no money could have done it on
 purpose. The sender now checks the balance before any partner hears of the remittance.
+
+## After the constraints and the mends
+
+At `51c7bf5`, on a quiet machine of 32 cores, with PostgreSQL and a million customers. Three runs of 20 s at 1,400 a second failed no payment, and added **119, 101 and 147 ms** to p99, against an aim of 100.
+Posting a run of ledgers took 26 to 29 ms, and signing 11.
+
+`abuse.js` ran each of its eleven attacks once, on eight cores. Under ten of them, others' p99 rose by at most 28%, and memory by at most 168 MB. Under `burst`, which sent 508,000 outputs of dust, p99 went from
+**117 to 885 ms**, where the aim is to stay within twice.
