@@ -5,7 +5,7 @@ chosen. Failures and wrong guesses stay in, because they are what the next perso
 was built, the entry names the commit that still holds it.
 
 Start with [`starting-point.md`](starting-point.md), which has the probes that the design rests on, and
-[`baseline.md`](baseline.md), which later figures are measured against.
+[`baseline.md`](baseline.md), which later figures are measured against. [`earlier-results.md`](earlier-results.md) has the figures from before the certified ballots.
 
 | Subject | Entries |
 | --- | --- |

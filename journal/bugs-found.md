@@ -154,6 +154,9 @@ oracle's own mistake. Both are mended in `13aff14`. At that commit, 14 of 192,00
 | 34023704, 34116857, 34029714 | A liar stuffs thin links, or small processors, with the largest batches |
 | 34174837 | Two adaptive liars of seven, with ledgers closing slowly |
 
+In 34072512, two of three firms are needed, and one is dead. The node that is behind has accepted in later slots, but in slot 6 it has only requested a round. The survivor closed that slot with the dead node, and is
+twelve ledgers ahead. Its seal alone is no quorum, and we have not found why it sends no certificate that would do instead.
+
 Seed 1972 was of the fourth kind. Nodes that were behind asked for the same large ledger every 2 s, though each copy took several times that, and the copies filled their peers' uplinks for minutes. They now ask
 an eighth as often once their waits have stopped growing (`51c7bf5`). That seed passes, but any change makes a seed another run, and others of its kind still failed with a first form of this mend. Our first form also
 skipped some early requests, and failed two scenarios. A node cannot tell whether an answer is still on its way, so the full cure is probably for the sender to queue no second copy.
