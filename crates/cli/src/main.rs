@@ -10,6 +10,7 @@ mod founding;
 mod gateway;
 mod key;
 mod key_set;
+mod keyring;
 mod node;
 mod recover;
 mod remote;

@@ -42,3 +42,23 @@ pub fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
         .build()?
         .block_on(work)
 }
+
+#[derive(clap::Args)]
+pub struct Remote {
+    /// The API of the node to ask
+    #[arg(
+        long,
+        env = "TRELLIS_NODE",
+        value_name = "URL",
+        default_value = "http://127.0.0.1:7500"
+    )]
+    node: String,
+    #[command(flatten)]
+    access: Access,
+}
+
+impl Remote {
+    pub fn client(&self) -> Result<Client> {
+        self.access.client(&self.node)
+    }
+}

@@ -7,8 +7,8 @@ use trellis_ledger::trust::{Approval, SignedEdit};
 use trellis_ledger::{Hash, PublicKey, SecretKey, Signature};
 use trellis_node::key_file;
 
+use crate::keyring::Keyring;
 use crate::token::{self, TokenKey};
-use crate::wallet::Keyring;
 
 pub enum Signer {
     InMemory(Box<SecretKey>),

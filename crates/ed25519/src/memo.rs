@@ -5,6 +5,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::HashSet;
 
 use crate::Claim;
+use crate::groups::check_in_groups;
 
 const MOST_REMEMBERED: usize = 1 << 16;
 
@@ -53,13 +54,13 @@ pub(crate) fn check(claims: &[Claim]) -> Vec<bool> {
     EFFORT.set(effort);
     HELD.with_borrow_mut(|held| {
         let Some(held) = held else {
-            return crate::check_in_groups(claims);
+            return check_in_groups(claims);
         };
         if held.len() >= MOST_REMEMBERED {
             held.clear();
         }
         let unknown = Vec::from_iter(claims.iter().filter(|it| !held.contains(it)).copied());
-        let verdicts = unknown.iter().zip(crate::check_in_groups(&unknown));
+        let verdicts = unknown.iter().zip(check_in_groups(&unknown));
         held.extend(verdicts.filter(|(_, holds)| *holds).map(|(claim, _)| claim));
         claims.iter().map(|claim| held.contains(claim)).collect()
     })

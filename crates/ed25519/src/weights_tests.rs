@@ -6,7 +6,8 @@ use curve25519_dalek::Scalar;
 use ed25519_zebra::SigningKey;
 use rand_chacha::rand_core::Rng;
 
-use crate::{Claim, Method, weights};
+use crate::groups::weights;
+use crate::{Claim, Method};
 
 /// By one key, because the library hands out weights key by key, in no set order.
 fn good_claims(count: u8) -> Vec<Claim> {

@@ -7,6 +7,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
+use crate::plan::Setting;
 use anyhow::Context;
 use rayon::prelude::*;
 use trellis_ledger::snapshot::{Chunk, Manifest, Schedule, part_hash, piece_hashes};
@@ -15,15 +16,6 @@ use trellis_replica::Storage;
 use trellis_sim::network::test_key;
 use trellis_store::{Folder, Options, Store};
 
-use crate::run::Setting;
-
-pub const DAY_MS: u64 = 86_400_000;
-/// At 1,500 payments a second, with the 2.1 outputs each of `peak.toml`.
-pub const OUTPUTS_A_DAY: u64 = 86_400 * 1_500 * 21 / 10;
-/// The invented state is followed by this many empty ledgers, a rest apart. Nodes then hold every ledger that could have
-/// confirmed a payment which is still alive, and so can give final answers.
-pub const RESTING_LEDGERS: u64 = 300;
-pub const REST_MS: u64 = 8_000;
 const CHUNKS_AT_ONCE: usize = 64;
 
 /// The state that the run's first real ledger follows.

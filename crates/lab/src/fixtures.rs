@@ -1,6 +1,6 @@
 //! What the tests of several modules start from.
 
-use crate::run::{Host, Options, Plan, Setting};
+use crate::plan::{Host, Options, Plan, Setting};
 use crate::workload::Scale;
 
 pub const SMALL: &str = include_str!("../../../networks/small.toml");

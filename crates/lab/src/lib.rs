@@ -4,6 +4,7 @@
 mod fixtures;
 
 mod aged;
+pub mod behind;
 pub mod catch_up;
 pub mod check;
 pub mod clock;
@@ -17,6 +18,7 @@ pub mod load;
 pub mod local;
 pub mod measure;
 pub mod node;
+pub mod plan;
 pub mod record;
 pub mod report;
 pub mod run;

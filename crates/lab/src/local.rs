@@ -9,14 +9,12 @@ use std::time::Duration;
 use anyhow::Context;
 use tokio::time::Instant;
 
-use crate::catch_up::Behind;
+use crate::behind::Behind;
 use crate::clock::{Clock, unix_ms};
 use crate::measure::signature_floor_us;
+use crate::plan::{Host, Options, Plan, Setting};
 use crate::report::BadInput;
-use crate::run::{
-    Host, Options, Plan, Ports, Setting, Site, Summary, Supervisor, interruptible, play,
-    remove_folder,
-};
+use crate::run::{Ports, Site, Summary, Supervisor, interruptible, play, remove_folder};
 use crate::verdict;
 
 const START_WITHIN: Duration = Duration::from_secs(120);

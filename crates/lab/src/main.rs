@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
-use trellis_lab::{catch_up, hosts, local, node, report};
+use trellis_lab::{behind, hosts, local, node, report};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -25,7 +25,7 @@ enum Command {
         #[command(flatten)]
         run: local::Arguments,
         #[command(flatten)]
-        behind: catch_up::Behind,
+        behind: behind::Behind,
     },
     #[command(flatten)]
     Hosts(hosts::Command),

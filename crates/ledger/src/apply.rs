@@ -1,30 +1,12 @@
 //! Turning an agreed proposal into the next ledger.
 
+use crate::buckets::Buckets;
 use crate::genesis::OUTPUTS;
-use crate::junk::Buckets;
 use crate::state::bounds_growth;
 use crate::{
-    Batch, Checked, Domain, Hash, Header, Ledger, OUTPUT_BYTES, Output, Proposal, Results, State,
-    SupplyChange, merkle,
+    Batch, Checked, Confirmation, Hash, Header, Ledger, OUTPUT_BYTES, Output, Proposal, Results,
+    State, SupplyChange, merkle,
 };
-
-const LEAF: Domain = Domain::new("trellis/merkle-leaf");
-
-/// A payment that a ledger applied. Its outputs are numbered on from `first_output`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Confirmation {
-    pub id: Hash,
-    pub first_output: u64,
-}
-
-impl Confirmation {
-    pub(crate) fn leaf(&self) -> Hash {
-        let mut bytes = [0; 40];
-        bytes[..32].copy_from_slice(&self.id.0);
-        bytes[32..].copy_from_slice(&self.first_output.to_le_bytes());
-        LEAF.hash(&bytes)
-    }
-}
 
 /// What a ledger did, for the store to write and for clients to hear.
 #[derive(Clone, Debug, Default)]

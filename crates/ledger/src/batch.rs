@@ -7,10 +7,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use trellis_ed25519::Claim;
 
 use crate::trust::Notice;
-use crate::{Domain, Hash, Malformed, PaymentView, PublicKey, SecretKey, Signature, encode};
+use crate::{
+    Domain, Hash, MAX_BATCH_BYTES, Malformed, PaymentView, PublicKey, SecretKey, Signature, encode,
+};
 
-/// The most that a batch's payments and notices may take together.
-pub const MAX_BATCH_BYTES: usize = 256 * 1024;
 pub const MAX_NOTICES: usize = 64;
 /// Lane, number, two lengths and the signature.
 const FRAME_BYTES: usize = 32 + 8 + 4 + 4 + 64;

@@ -5,7 +5,8 @@ use std::fmt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::MAX_BATCH_BYTES;
+/// The most that a batch's payments and notices may take together.
+pub const MAX_BATCH_BYTES: usize = 256 * 1024;
 
 /// This build can run every version of the protocol up to this one.
 pub const NEWEST_PROTOCOL: u16 = 1;

@@ -5,7 +5,9 @@ use std::fmt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Domain, MAX_SIGNERS, PublicKey};
+use crate::{Domain, PublicKey};
+
+pub const MAX_SIGNERS: usize = 16;
 
 const JOINT_ADDRESS: Domain = Domain::new("trellis/joint-address");
 

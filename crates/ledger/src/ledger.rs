@@ -2,9 +2,26 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Batch, Confirmation, Domain, Hash, Header, PaymentView, Proposal};
+use crate::{Batch, Domain, Hash, Header, PaymentView, Proposal};
 
 const RESULTS: Domain = Domain::new("trellis/results");
+const LEAF: Domain = Domain::new("trellis/merkle-leaf");
+
+/// A payment that a ledger applied. Its outputs are numbered on from `first_output`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Confirmation {
+    pub id: Hash,
+    pub first_output: u64,
+}
+
+impl Confirmation {
+    pub(crate) fn leaf(&self) -> Hash {
+        let mut bytes = [0; 40];
+        bytes[..32].copy_from_slice(&self.id.0);
+        bytes[32..].copy_from_slice(&self.first_output.to_le_bytes());
+        LEAF.hash(&bytes)
+    }
+}
 
 /// What applying a proposal came to. Both lists have one bit for each item, in order, lowest bit first.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

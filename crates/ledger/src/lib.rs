@@ -9,8 +9,11 @@
 mod address;
 mod apply;
 mod batch;
+mod buckets;
 mod charter;
+mod follower;
 mod genesis;
+mod governance;
 mod hash;
 mod hash_many;
 mod header;
@@ -27,9 +30,11 @@ mod payment_builder;
 mod proposal;
 mod receipt;
 mod replay;
+mod restarts;
 mod rulebook;
 mod rules;
 mod signatures;
+mod slots;
 pub mod snapshot;
 mod spent;
 mod state;
@@ -37,21 +42,21 @@ pub mod trust;
 mod verifier;
 
 pub use address::AddressError;
-pub use apply::{Applied, Confirmation};
-pub use batch::{Batch, BatchError, MAX_BATCH_BYTES, MAX_NOTICES};
-pub use charter::{Charter, MAX_WINDOW, NEWEST_PROTOCOL};
+pub use apply::Applied;
+pub use batch::{Batch, BatchError, MAX_NOTICES};
+pub use charter::{Charter, MAX_BATCH_BYTES, MAX_WINDOW, NEWEST_PROTOCOL};
 pub use genesis::{Asset, GENESIS_CHUNK_OUTPUTS, Genesis, GenesisError};
 pub use hash::{Domain, Hash};
 pub use header::{Header, Seal};
 pub use hex_text::HexError;
 pub use junk::JunkRules;
-pub use key_set::{KeySet, KeySetError};
+pub use key_set::{KeySet, KeySetError, MAX_SIGNERS};
 pub use keys::{PublicKey, SecretKey, Signature, verify_each};
-pub use ledger::{Ledger, LedgerMismatch, Results};
+pub use ledger::{Confirmation, Ledger, LedgerMismatch, Results};
 pub use output::{AssetId, OUTPUT_BYTES, Output};
 pub use payment::{
-    JOINT_FORMAT, MAX_PAYMENT_BYTES, MAX_REFERENCE_BYTES, MAX_SIGNERS, Malformed, Payment,
-    PaymentView, Span, SupplyChange,
+    JOINT_FORMAT, MAX_PAYMENT_BYTES, MAX_REFERENCE_BYTES, Malformed, Payment, PaymentView, Span,
+    SupplyChange,
 };
 pub use payment_builder::PaymentBuilder;
 pub use proposal::{

@@ -16,6 +16,7 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use bytes::Bytes;
 
+use crate::MAX_SIGNERS;
 use crate::output::array_at;
 use crate::{AssetId, Domain, Hash, KeySet, OUTPUT_BYTES, Output, PublicKey, Signature};
 
@@ -23,7 +24,6 @@ use crate::{AssetId, Domain, Hash, KeySet, OUTPUT_BYTES, Output, PublicKey, Sign
 pub(crate) const PLAIN_FORMAT: u8 = 1;
 /// Its extension is a list of key sets, by which it can spend from joint addresses.
 pub const JOINT_FORMAT: u8 = 2;
-pub const MAX_SIGNERS: usize = 16;
 pub const MAX_REFERENCE_BYTES: usize = 64;
 pub(crate) const MAX_SUPPLY_CHANGES: usize = 4;
 pub(crate) const MAX_EXTENSION_BYTES: usize = 1_792;

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::junk::Bucket;
-use crate::{AssetId, JOINT_FORMAT, KeySet, Output, PaymentView, PublicKey, State};
+use crate::buckets::Bucket;
+use crate::{AssetId, JOINT_FORMAT, JunkRules, KeySet, Output, PaymentView, PublicKey, State};
 
 /// Why a ledger cannot take a payment. Ledgers record only that they did not.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -260,5 +260,18 @@ impl Balance {
         }
         let left = self.0.into_iter().find(|(_, total)| *total != 0);
         left.map_or(Ok(()), |(asset, _)| Err(Rejection::Unbalanced { asset }))
+    }
+}
+
+impl JunkRules {
+    pub(crate) fn check_amounts(&self, payment: PaymentView) -> Result<(), Rejection> {
+        if self.min_amounts.is_empty() {
+            return Ok(());
+        }
+        let mut outputs = payment.outputs();
+        let small = outputs.find(|output| output.amount < self.min_amount(output.asset));
+        small.map_or(Ok(()), |it| {
+            Err(Rejection::BelowMinimum { asset: it.asset })
+        })
     }
 }

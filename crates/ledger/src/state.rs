@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::buckets::Buckets;
 use crate::genesis::OUTPUTS;
-use crate::junk::Buckets;
 use crate::lanes::Lanes;
 use crate::trust::{Edit, Governance, Roster, Stage};
 use crate::{

@@ -6,9 +6,6 @@ use std::path::Path;
 
 use trellis_tidy::module_cycles;
 
-/// These still have cycles. Any other crate, and any new one, may have none.
-const TANGLED: [&str; 4] = ["cli", "ed25519", "lab", "ledger"];
-
 /// Each of the simulator's liars uses the trait in the module that lists them all. Each of the replica's components is one
 /// struct, whose methods are spread over the files of its folder.
 fn is_by_design(name: &str, cycle: &str) -> bool {
@@ -17,14 +14,11 @@ fn is_by_design(name: &str, cycle: &str) -> bool {
 }
 
 #[test]
-fn in_any_other_crate() {
+fn in_any_crate() {
     let crates = Path::new(env!("CARGO_MANIFEST_DIR")).join("..");
     let mut found = String::new();
     for entry in fs::read_dir(crates).unwrap() {
         let folder = entry.unwrap().path();
-        if TANGLED.iter().any(|name| folder.ends_with(name)) {
-            continue;
-        }
         let roots = ["src/lib.rs", "src/main.rs"].map(|root| folder.join(root));
         for root in roots.iter().filter(|root| root.exists()) {
             let name = folder.file_name().unwrap().to_string_lossy();

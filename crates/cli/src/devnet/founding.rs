@@ -15,7 +15,8 @@ use crate::files;
 use crate::founding::firm::key_at;
 use crate::founding::init::{Setup, found};
 use crate::founding::{AssetTerms, Funds, Terms};
-use crate::wallet::{Keyring, Settings};
+use crate::keyring::Keyring;
+use crate::wallet::Settings;
 
 const DEFAULT_NETWORK: &str = include_str!("../../../../networks/small.toml");
 const DESCRIPTION: Domain = Domain::new("trellis/devnet");

@@ -8,9 +8,10 @@ use trellis_client::api::NodeStatus;
 use trellis_client::restarts::RestartFile;
 use trellis_ledger::trust::{Firm, FirmSet, Restart, RestartVerdict, Roster};
 
-use super::{CHECK_TIME, Proposal, judge};
+use super::proposal::{CHECK_TIME, Proposal, judge};
 use crate::files;
-use crate::trust::{Remote, expression};
+use crate::remote::Remote;
+use crate::trust::expression;
 
 #[derive(clap::Args)]
 pub struct Args {

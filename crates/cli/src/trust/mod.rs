@@ -15,9 +15,8 @@ mod stellarbeat;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use trellis_client::Client;
 
-use crate::remote::{Access, block_on};
+use crate::remote::block_on;
 
 pub use draft::describe;
 pub use status::standing;
@@ -49,25 +48,5 @@ pub fn run(command: Command) -> Result<ExitCode> {
         Command::Status(args) => block_on(status::run(&args)),
         Command::Sign(args) => offline::sign(&args),
         Command::NodeEntry(args) => offline::node_entry(&args),
-    }
-}
-
-#[derive(clap::Args)]
-pub struct Remote {
-    /// The API of the node to ask
-    #[arg(
-        long,
-        env = "TRELLIS_NODE",
-        value_name = "URL",
-        default_value = "http://127.0.0.1:7500"
-    )]
-    node: String,
-    #[command(flatten)]
-    access: Access,
-}
-
-impl Remote {
-    pub fn client(&self) -> Result<Client> {
-        self.access.client(&self.node)
     }
 }

@@ -8,9 +8,9 @@ use anyhow::Result;
 use serde_json::json;
 use trellis_ledger::trust::{Change, Edit, EditSafety, Refusal, Roster, Verdict};
 
-use super::Remote;
 use super::draft::{Draft, Situation, describe};
 use crate::files;
+use crate::remote::Remote;
 
 /// About the longest that a validator gives one check.
 const CHECK_TIME: Duration = Duration::from_secs(16);

@@ -8,9 +8,9 @@ use trellis_client::Client;
 use trellis_client::api::{EditInfo, EditState};
 use trellis_ledger::trust::{Edit, MAX_PENDING_MS, Verdict};
 
-use super::Remote;
 use super::draft::{Draft, Situation, describe};
 use super::status::standing;
+use crate::remote::Remote;
 use crate::signer::Signer;
 
 const POLL: Duration = Duration::from_millis(100);

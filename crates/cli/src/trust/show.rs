@@ -8,8 +8,9 @@ use trellis_client::api::TrustMapReply;
 use trellis_client::{Client, restarts};
 use trellis_ledger::trust::{Follower, Role, Roster};
 
-use super::{Remote, stellarbeat};
+use super::stellarbeat;
 use crate::founding::GenesisFile;
+use crate::remote::Remote;
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -5,8 +5,8 @@ use std::process::ExitCode;
 use anyhow::Result;
 use trellis_client::api::{EditInfo, EditState};
 
-use super::Remote;
 use super::draft::describe;
+use crate::remote::Remote;
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -20,9 +20,9 @@ use trellis_client::wallet::{MapFile, Nodes, Verifier, Wallet, format_amount, pa
 use trellis_ledger::trust::Restarts;
 use trellis_ledger::{AssetId, Genesis, Hash, Rulebook};
 
-use super::Keyring;
 use crate::files;
 use crate::founding::GenesisFile;
+use crate::keyring::Keyring;
 use crate::remote::Access;
 
 const SETTINGS: &str = "wallet.toml";

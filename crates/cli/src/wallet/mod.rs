@@ -3,23 +3,22 @@
 mod cosign;
 mod draft;
 mod home;
-mod keyring;
 mod pay;
 mod read;
 mod receipt;
+mod reply;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
-use serde::Serialize;
 use serde_json::json;
 use trellis_client::api::Address;
 use trellis_ledger::Hash;
 
 pub use home::{Connection, Home, Settings};
-pub use keyring::Keyring;
 pub use pay::{PayArgs, issue};
+pub use reply::Reply;
 
 use crate::remote::{Access, block_on};
 
@@ -87,23 +86,6 @@ enum Command {
     Receipt(receipt::ReceiptArgs),
     /// Check a receipt, offline
     Verify(receipt::VerifyArgs),
-}
-
-/// What a command has to say, for people and for programs.
-pub struct Reply {
-    pub text: String,
-    json: serde_json::Value,
-    pub holds: bool,
-}
-
-impl Reply {
-    fn new(text: String, json: impl Serialize) -> Result<Reply> {
-        Ok(Reply {
-            text,
-            json: serde_json::to_value(json)?,
-            holds: true,
-        })
-    }
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {

@@ -4,11 +4,12 @@ use serde::{Deserialize, Serialize};
 use trellis_client::Client;
 use trellis_client::api::Stage;
 
-use super::{Behind, COMPLETE_BOUND_S, Latecomer, VOTING_BOUND_S};
+use crate::behind::{Behind, COMPLETE_BOUND_S, VOTING_BOUND_S};
 use crate::check::Findings;
 use crate::clock::{Clock, Micros, SECOND, micros, seconds};
+use crate::faults::Latecomer;
 use crate::measure::{Latencies, SLICE_S, Tally};
-use crate::run::Setting;
+use crate::plan::Setting;
 
 const POLL_EVERY: Micros = SECOND / 10;
 

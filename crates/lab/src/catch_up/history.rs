@@ -12,11 +12,11 @@ use trellis_ledger::{Batch, Checked, Genesis, Seal, SecretKey, State};
 use trellis_replica::{Storage, Tuning};
 use trellis_store::{Folder, Opened, Options, Store};
 
-use super::Behind;
 use super::orders::Orders;
+use crate::behind::Behind;
 use crate::load::{Mint, Order};
+use crate::plan::Setting;
 use crate::report::BadInput;
-use crate::run::Setting;
 use crate::wallets::Purses;
 use trellis_sim::network::test_key;
 

@@ -3,7 +3,7 @@
 use rayon::prelude::*;
 
 use crate::load::{Mix, Order, Spender, Void};
-use crate::run::Setting;
+use crate::plan::Setting;
 use crate::wallets::{Purses, Slice};
 
 /// Wallets are divided among at most this many spenders. It does not follow the cores, which differ among hosts.

@@ -6,11 +6,11 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 
-use super::{host_called, read_plan};
 use crate::clock::{Clock, micros, seconds};
 use crate::measure::signature_floor_us;
+use crate::plan::{Setting, host_called, read_plan};
 use crate::report::BadInput;
-use crate::run::{Setting, Site, Summary, Supervisor, interruptible, play};
+use crate::run::{Site, Summary, Supervisor, interruptible, play};
 
 /// The ends of a host's logs go back with its summary, this much of them in all.
 const LOG_BYTES: usize = 96 << 10;

@@ -5,7 +5,7 @@ use std::fmt::Write;
 use anyhow::{Context, bail, ensure};
 
 use crate::load::EntryShares;
-use crate::run::{Host, carriers};
+use crate::plan::{Host, carriers};
 use trellis_sim::network::Network;
 
 struct Listed<'a> {

@@ -6,14 +6,15 @@ mod list;
 mod outside;
 
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
 
-use crate::catch_up::Behind;
+use crate::behind::Behind;
+use crate::plan::{Options, Plan, Setting, read_plan};
 use crate::report::{BadInput, read_input};
-use crate::run::{Options, Plan, Setting, Summary};
+use crate::run::Summary;
 use crate::verdict;
 use trellis_sim::network::Network;
 
@@ -186,10 +187,6 @@ fn check(
     report.write(out)
 }
 
-fn read_plan(path: &Path) -> anyhow::Result<Setting> {
-    Setting::new(read_input(path, |text| Ok(serde_json::from_str(text)?))?)
-}
-
 /// At least one summary, all of one run, and no two from the same host.
 fn collect(setting: &Setting, folders: &[PathBuf]) -> anyhow::Result<Vec<Summary>> {
     let (mut paths, mut summaries, digest) =
@@ -223,16 +220,4 @@ fn collect(setting: &Setting, folders: &[PathBuf]) -> anyhow::Result<Vec<Summary
         Summary::SUFFIX
     );
     Ok(summaries)
-}
-
-/// A host by its name or, since names may repeat on loopback, by its number in the plan.
-fn host_called(setting: &Setting, name: &str) -> anyhow::Result<usize> {
-    let hosts = &setting.plan.hosts;
-    let named: Vec<usize> = (0..hosts.len())
-        .filter(|host| hosts[*host].name == name)
-        .collect();
-    let only = named.first().copied().filter(|_| named.len() == 1);
-    (only.or_else(|| name.parse().ok().filter(|host| *host < hosts.len()))).with_context(|| {
-        format!("the plan has no one host called {name:?}; give its number, from 0")
-    })
 }

@@ -3,9 +3,8 @@
 use anyhow::ensure;
 use serde::Deserialize;
 
-use super::host_called;
 use crate::faults::Episode;
-use crate::run::Setting;
+use crate::plan::{Setting, host_called};
 use crate::workload::{Action, DiskFate};
 
 #[derive(Deserialize)]

@@ -10,7 +10,6 @@ use trellis_client::api::{Answer, Delay, MAX_BODY_BYTES, MAX_SUBMIT_PAYMENTS, Pa
 use trellis_client::{Client, ClientError};
 use trellis_ledger::MAX_PAYMENT_BYTES;
 
-use super::Habits;
 use super::entry::Entrances;
 use super::order::Signed;
 use crate::clock::Clock;
@@ -275,4 +274,12 @@ fn word(asked: &Signed, answer: Result<Answer, ClientError>) -> Word {
         Err(ClientError::Silent { .. }) => Word::Silent,
         Err(_) => Word::Garbled,
     }
+}
+
+/// What clients do beyond the retry rules of `workloads/README.md`.
+#[derive(Clone, Copy)]
+pub struct Habits {
+    pub marks_retries: bool,
+    /// By the rules alone they avoid every node that was slow once, and so turn to those that refuse at once.
+    pub avoids_stalled: bool,
 }

@@ -25,6 +25,7 @@ use trellis_client::Client;
 pub use arrivals::arrivals;
 pub use client::GIVE_UP_AFTER;
 pub use entry::EntryShares;
+pub use line::Habits;
 pub use mix::Mix;
 pub use order::{Mint, Order, Signed};
 pub use spender::{Spender, Void};
@@ -65,14 +66,6 @@ pub struct Load {
     pub habits: Habits,
     /// Whether nodes run on the cores that it does.
     pub shares_cores: bool,
-}
-
-/// What clients do beyond the retry rules of `workloads/README.md`.
-#[derive(Clone, Copy)]
-pub struct Habits {
-    pub marks_retries: bool,
-    /// By the rules alone they avoid every node that was slow once, and so turn to those that refuse at once.
-    pub avoids_stalled: bool,
 }
 
 impl Load {

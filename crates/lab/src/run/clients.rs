@@ -6,13 +6,14 @@ use trellis_client::Client;
 use trellis_ledger::Genesis;
 use trellis_ledger::trust::Roster;
 
+use super::Site;
 use super::summary::{ClientSummary, LedgerDigest};
 use super::watch::{Watch, impatient_client};
-use super::{Setting, Site};
 use crate::check::{self, Evidence, Findings};
 use crate::clock::{Clock, micros, seconds};
 use crate::load::{Habits, Load, Mint, Spender};
 use crate::measure::{SlowPayment, Tally, cpu_s};
+use crate::plan::Setting;
 use crate::record::Record;
 
 /// How long after the load the nodes have to come level, unless a fault allows them longer.

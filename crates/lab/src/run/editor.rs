@@ -11,10 +11,10 @@ use trellis_ledger::{Charter, Hash};
 use trellis_quorum::analysis::Split;
 use trellis_quorum::{NodeId, NodeSet};
 
-use super::Setting;
 use super::watch::impatient_client;
 use crate::clock::{Clock, Micros, SECOND, micros, seconds};
 use crate::faults::TrustRequest;
+use crate::plan::Setting;
 
 const POLL_EVERY: Micros = SECOND / 4;
 /// How long past the last phase an edit is followed while its outcome is open.

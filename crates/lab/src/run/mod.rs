@@ -6,7 +6,6 @@
 mod clients;
 mod editor;
 mod operator;
-mod plan;
 mod ports;
 mod site;
 mod summary;
@@ -19,7 +18,6 @@ use tokio::signal::unix::{SignalKind, signal};
 
 pub use clients::{carry, load_of};
 pub use editor::EditOutcome;
-pub use plan::{Host, Options, Plan, Setting, carriers};
 pub use ports::Ports;
 pub use site::{Site, remove_folder};
 pub use summary::{ClientSummary, LedgerDigest, Summary};
@@ -27,6 +25,7 @@ pub use supervisor::Supervisor;
 
 use crate::catch_up::await_arrival;
 use crate::clock::Clock;
+use crate::plan::Setting;
 use crate::record::Record;
 
 /// One host's part of the run: its nodes' faults and meters, and its share of the load, if it has one.

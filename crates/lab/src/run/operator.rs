@@ -13,8 +13,9 @@ use trellis_client::api::Address;
 use trellis_node::key_file;
 use trellis_sim::network::test_key;
 
-use super::{Setting, Site};
+use super::Site;
 use crate::clock::{Clock, micros, seconds};
+use crate::plan::Setting;
 use crate::wallets::OPERATOR;
 use crate::workload::Action;
 

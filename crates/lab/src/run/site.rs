@@ -22,9 +22,9 @@ use trellis_ledger::{Genesis, Hash, encode};
 use trellis_node::{DataFolder, NodeConfig, key_file};
 use trellis_store::{Folder, GenesisWriter, link_genesis, link_history};
 
-use super::Setting;
 use crate::catch_up::{make_history, make_rest};
 use crate::node::Launch;
+use crate::plan::Setting;
 use crate::wallets::Purses;
 use crate::{aged, genesis};
 use trellis_sim::network::test_key;

@@ -13,11 +13,12 @@ use tokio::time::{Instant, sleep};
 use trellis_client::Client;
 use trellis_client::api::NodeStatus;
 
+use super::Site;
 use super::watch::impatient_client;
-use super::{Setting, Site};
 use crate::clock::{Clock, SECOND, micros, seconds};
 use crate::faults::FaultedNode;
 use crate::measure::{Meter, Usage, disk_mb};
+use crate::plan::Setting;
 
 const READ_EVERY: u64 = 2 * SECOND;
 /// How often the report has the size of each node on the disk and in memory.

@@ -24,8 +24,9 @@ use crate::catch_up;
 use crate::check::{CatchUp, Findings, Promise, Timeline};
 use crate::faults::Episode;
 use crate::measure::{Heard, SlowPayment, TICK, Tally, Tick};
+use crate::plan::{Options, Setting};
 use crate::report::Report;
-use crate::run::{ClientSummary, EditOutcome, LedgerDigest, Options, Setting, Summary};
+use crate::run::{ClientSummary, EditOutcome, LedgerDigest, Summary};
 use crate::workload::{Action, DiskFate};
 
 /// `docs/lab.md` says what each means.

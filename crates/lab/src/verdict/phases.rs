@@ -9,7 +9,7 @@ use super::fairness;
 use crate::check::Findings;
 use crate::clock::{SECOND, seconds};
 use crate::measure::{Latencies, PhaseTally, SLICE_S, TICK, Tally};
-use crate::run::Setting;
+use crate::plan::Setting;
 use crate::workload::{Phase, Workload};
 use trellis_sim::network::Network;
 

@@ -7,7 +7,8 @@ use curve25519_dalek::{EdwardsPoint, Scalar};
 use sha2::{Digest, Sha512};
 use trellis_ledger::{Hash, PublicKey, Signature};
 
-use super::Wallet;
+/// A wallet's number. The businesses come first.
+pub type Wallet = u32;
 
 const ROW: u32 = 4_096;
 

@@ -8,19 +8,17 @@ use std::ops::Range;
 
 use trellis_ledger::{AssetId, Output};
 
-pub use keys::WalletKeys;
+pub use keys::{Wallet, WalletKeys};
 pub use numbering::Numbering;
 pub use purses::Purses;
 
 use trellis_sim::network::test_key;
 
 use crate::workload::{Action, Workload};
+use numbering::{GOLDEN, scramble};
 
 /// The name of the key that a workload's commands pay with. It owns the last output of the genesis, if there are any.
 pub const OPERATOR: &str = "operator";
-
-/// A wallet's number. The businesses come first.
-pub type Wallet = u32;
 
 /// An output that a wallet can spend.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -161,14 +159,6 @@ impl Slice {
         self.0
             .contains(&fraction(u64::from(wallet).wrapping_mul(GOLDEN)))
     }
-}
-
-const GOLDEN: u64 = 0x9e37_79b9_7f4a_7c15;
-
-fn scramble(word: u64) -> u64 {
-    (0..3).fold(word, |word, _| {
-        (word ^ (word >> 29)).wrapping_add(1).wrapping_mul(GOLDEN)
-    })
 }
 
 fn fraction(word: u64) -> f64 {

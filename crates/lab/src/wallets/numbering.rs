@@ -1,7 +1,5 @@
 //! Which numbers the wallets' first outputs have.
 
-use super::scramble;
-
 /// An output's *place* counts only the outputs that a run can spend: the first ones, and then all that it creates. In
 /// a new network that is its number. In an aged one, each first output lies somewhere in a `stride` of spent numbers.
 #[derive(Clone, Copy, Debug)]
@@ -37,4 +35,12 @@ impl Numbering {
             Some(later) => Some(self.count + later),
         }
     }
+}
+
+pub(super) const GOLDEN: u64 = 0x9e37_79b9_7f4a_7c15;
+
+pub(super) fn scramble(word: u64) -> u64 {
+    (0..3).fold(word, |word, _| {
+        (word ^ (word >> 29)).wrapping_add(1).wrapping_mul(GOLDEN)
+    })
 }

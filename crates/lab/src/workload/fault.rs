@@ -3,7 +3,8 @@
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 
-use super::{Selector, check_amount, check_positive, check_share};
+use super::Selector;
+use super::ranges::{check_amount, check_positive, check_share};
 
 #[derive(Clone, Debug)]
 pub struct Fault {

@@ -2,6 +2,7 @@
 
 mod fault;
 mod phase;
+mod ranges;
 mod scale;
 mod selector;
 mod traffic;
@@ -16,6 +17,7 @@ use serde::Deserialize;
 
 pub use fault::{Action, DiskFate, Expected, Fault, LieMode};
 pub use phase::{Burst, Phase};
+use ranges::{check_positive, check_weights};
 pub use scale::Scale;
 pub use selector::{FULL_FIRMS, Pick, Selector};
 pub use traffic::{Entry, Flaw, Popularity, Shape, Traffic};
@@ -80,7 +82,7 @@ impl Workload {
             phases,
             faults,
         };
-        scale.apply(&mut workload)?;
+        workload.scale_by(scale)?;
         workload.check()?;
         Ok(workload)
     }
@@ -96,6 +98,46 @@ impl Workload {
             *end_s += phase.duration_s;
             Some((start_s, phase))
         })
+    }
+
+    fn scale_by(&mut self, scale: Scale) -> anyhow::Result<()> {
+        for (name, factor) in [
+            ("--rate", scale.rate),
+            ("--wallets", scale.wallets),
+            ("--time", scale.time),
+        ] {
+            check_positive(name, factor)?;
+        }
+        let largest_hot = self.largest_hot();
+        let wallets = &mut self.wallets;
+        ensure!(
+            f64::from(wallets.count) * scale.wallets < f64::from(u32::MAX),
+            "there can be at most 2^32 wallets"
+        );
+        let scaled = |count: u32| (f64::from(count) * scale.wallets).round() as u32;
+        wallets.businesses = scaled(wallets.businesses).max(largest_hot);
+        wallets.count = scaled(wallets.count).max(largest_hot);
+
+        for phase in &mut self.phases {
+            phase.duration_s *= scale.time;
+            phase.rate *= scale.rate;
+            phase.rate_to = phase.rate_to.map(|rate| rate * scale.rate);
+            phase.min_rate = phase.min_rate.map(|rate| rate * scale.rate);
+            if let Some(burst) = &mut phase.burst {
+                burst.rate *= scale.rate;
+                burst.every_s *= scale.time;
+                burst.for_s *= scale.time;
+            }
+        }
+        for fault in &mut self.faults {
+            fault.at_s *= scale.time;
+            fault.every_s *= scale.time;
+            fault.for_s = fault.for_s.map(|for_s| for_s * scale.time);
+            if let Action::Kill(DiskFate::Old { age_s }) = &mut fault.action {
+                *age_s *= scale.time;
+            }
+        }
+        Ok(())
     }
 
     /// The most wallets that any phase treats as hot.
@@ -124,39 +166,4 @@ impl Workload {
         );
         check_weights("[wallets] assets", assets.values().copied())
     }
-}
-
-fn check_weights(name: &str, weights: impl Iterator<Item = f64> + Clone) -> anyhow::Result<()> {
-    weights
-        .clone()
-        .try_for_each(|weight| check_amount(name, weight))?;
-    ensure!(
-        weights.sum::<f64>() > 0.0,
-        "{name} needs at least one weight above 0"
-    );
-    Ok(())
-}
-
-fn check_amount(name: &str, amount: f64) -> anyhow::Result<()> {
-    ensure!(
-        amount.is_finite() && amount >= 0.0,
-        "{name} is {amount}; give a number of 0 or more"
-    );
-    Ok(())
-}
-
-fn check_positive(name: &str, amount: f64) -> anyhow::Result<()> {
-    ensure!(
-        amount.is_finite() && amount > 0.0,
-        "{name} is {amount}; give a number above 0"
-    );
-    Ok(())
-}
-
-fn check_share(name: &str, share: f64) -> anyhow::Result<()> {
-    ensure!(
-        (0.0..=1.0).contains(&share),
-        "{name} is {share}; give a share from 0 to 1"
-    );
-    Ok(())
 }

@@ -3,7 +3,8 @@
 use anyhow::Context;
 use serde::Deserialize;
 
-use super::{Traffic, check_amount, check_positive};
+use super::Traffic;
+use super::ranges::{check_amount, check_positive};
 
 /// `T` is the phase's traffic; in the file, only the keys that it replaces.
 #[derive(Clone, Debug, Deserialize)]

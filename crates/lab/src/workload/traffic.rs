@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use anyhow::ensure;
 use serde::{Deserialize, Serialize};
 
-use super::{Selector, check_amount, check_positive, check_share, check_weights};
+use super::Selector;
+use super::ranges::{check_amount, check_positive, check_share, check_weights};
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(default, deny_unknown_fields)]

@@ -5,8 +5,8 @@ use std::fmt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use super::{Edit, EditError, Firm, Member, NamedQuorumSet, Node, Restart, Role, TrustMap};
-use crate::{Amendment, KeySet, PublicKey};
+use super::{EditError, Firm, Member, NamedQuorumSet, Node, Role, TrustMap};
+use crate::{Amendment, Hash, KeySet, PublicKey};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
@@ -55,45 +55,54 @@ impl Change {
     }
 }
 
-impl Edit {
-    /// The well-formed map that this edit makes of `map`. Whether that one is safe is for the safety check to say.
-    pub fn applied_to(&self, map: &TrustMap) -> Result<TrustMap, EditError> {
-        if let Change::Restart(restart) = &self.change {
-            return restart.applied_to(map);
+/// What a restart's edit has in place of a firm. No firm can have this name, so none can void it with a later edit.
+pub const RESTART_SPONSOR: &str = "(survivors)";
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(deny_unknown_fields)]
+pub struct Restart {
+    /// The hash of the trust map under which the network halted.
+    pub map: Hash,
+    /// The margin for which it was judged. No ledger takes it while the charter's is higher.
+    pub safety_margin: u32,
+    /// The firms that together close ledgers until the new map is in force. The admin of each must sign.
+    pub survivors: Vec<String>,
+    /// The firms that the new map leaves out.
+    pub gone: Vec<String>,
+    pub quorum_sets: Vec<FirmSet>,
+}
+
+/// A firm's quorum set in the new map.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(deny_unknown_fields)]
+pub struct FirmSet {
+    pub firm: String,
+    pub trusts: NamedQuorumSet,
+}
+
+impl Restart {
+    pub fn applied_to(&self, halted: &TrustMap) -> Result<TrustMap, EditError> {
+        if halted.hash() != self.map {
+            return Err(EditError::OtherMap);
         }
-        let mut edited = map.clone();
-        let firm = &mut edited.firms[map.position(&self.firm)?];
-        match &self.change {
-            Change::Trust(trusts) => firm.trusts = trusts.clone(),
-            Change::PutNode(node) => {
-                match firm.nodes.iter_mut().find(|old| old.name == node.name) {
-                    Some(old) => *old = node.clone(),
-                    None => firm.nodes.push(node.clone()),
-                }
-            }
-            Change::RetireNode(name) => {
-                let unknown = || EditError::UnknownNode {
-                    firm: self.firm.clone(),
-                    node: name.clone(),
-                };
-                firm.nodes.remove(
-                    firm.nodes
-                        .iter()
-                        .position(|node| node.name == *name)
-                        .ok_or_else(unknown)?,
-                );
-                edited
-                    .firms
-                    .iter_mut()
-                    .for_each(|firm| firm.trusts.forget(&[name]));
-            }
-            Change::RotateAdmin(key) => firm.admin = *key,
-            Change::Amend(_) | Change::Restart(_) => {}
-            Change::Admit(newcomer) => edited.firms.push(newcomer.clone()),
-            Change::Expel(names) => edited.expel(names)?,
+        let mut map = halted.clone();
+        map.expel(&self.gone)?;
+        for FirmSet { firm, trusts } in &self.quorum_sets {
+            let position = map.position(firm)?;
+            map.firms[position].trusts = trusts.clone();
         }
-        edited.check_after(map)?;
-        Ok(edited)
+        map.check_after(halted)?;
+        // The survivors must be a quorum set that a firm of the new map could have.
+        let mut as_a_set = map.clone();
+        as_a_set.firms[0].trusts = self.named_quorum_set();
+        as_a_set.check_after(halted)?;
+        Ok(map)
+    }
+
+    fn named_quorum_set(&self) -> NamedQuorumSet {
+        NamedQuorumSet::of_firms(self.survivors.len() as u32, &self.survivors)
     }
 }
 
@@ -142,7 +151,7 @@ impl NamedQuorumSet {
 
     /// Strikes out firms or validators that are leaving. Thresholds stay as high as they can, since lowering one
     /// counts a leaver as agreeing to everything.
-    fn forget(&mut self, leavers: &[&String]) {
+    pub(super) fn forget(&mut self, leavers: &[&String]) {
         self.members.retain_mut(|member| match member {
             Member::Firm(name) | Member::Validator(name) => !leavers.contains(&&*name),
             Member::Group(group) => {

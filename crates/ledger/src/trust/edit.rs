@@ -5,13 +5,10 @@ use std::collections::BTreeSet;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use super::{Change, MapError, RESTART_SPONSOR, Restart, Roster};
+use super::{Change, EditError, MAX_EDIT_BYTES, RESTART_SPONSOR, Restart, Roster, TrustMap};
 use crate::{
     Charter, Domain, Hash, MAX_SIGNERS, PublicKey, Rulebook, SecretKey, Signature, encode,
 };
-
-/// Room for a quorum set that names every firm of the largest network.
-pub const MAX_EDIT_BYTES: usize = 48 * 1024;
 
 const EDIT: Domain = Domain::new("trellis/trust-edit");
 
@@ -51,50 +48,6 @@ pub struct SignedEdit {
     pub approvals: Vec<Approval>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum EditError {
-    #[error("the edit was made for another network; make it again for this one")]
-    Network,
-    #[error(
-        "the edit is over the limit of {MAX_EDIT_BYTES} bytes or {MAX_SIGNERS} new keys, or its groups are nested too deep; simplify it"
-    )]
-    TooLarge,
-    #[error("the edit has expired; make it again")]
-    Expired,
-    #[error("firm {firm} has already used serial {latest}; make the edit again with a higher one")]
-    Serial { firm: String, latest: u64 },
-    #[error("the serial is too far above {latest}, which {firm} used last; make the edit again")]
-    SerialTooHigh { firm: String, latest: u64 },
-    #[error("the edit does not follow the firms' last decision; make it and sign it again")]
-    Superseded,
-    #[error("the edit replaces other keys than those that issue {0} now; make it again")]
-    OtherIssuer(String),
-    #[error("{0:?} is not a firm of this network")]
-    UnknownFirm(String),
-    #[error("firm {firm} has no node called {node:?}")]
-    UnknownNode { firm: String, node: String },
-    #[error("the edit lacks the signature of {0}; have that key sign it")]
-    Unsigned(String),
-    #[error("this edit needs the admin keys of a quorum of firms; collect more signatures")]
-    NoQuorumOfAdmins,
-    #[error(
-        "replacing an issuer needs {0} of its present keys, or else the admin keys of a quorum of firms; collect more signatures"
-    )]
-    NoIssuer(u8),
-    #[error("the restart is for another trust map; plan it again")]
-    OtherMap,
-    #[error("the restart was judged for a safety margin below the charter's {0}; plan it again")]
-    MarginTooLow(u32),
-    #[error("the edit must leave out at least one firm")]
-    NobodyGone,
-    #[error("key {0} signed twice, or has no say in this edit; remove its signature")]
-    StraySigner(PublicKey),
-    #[error("the signature of key {0} is not for this edit; have it sign again")]
-    Signature(PublicKey),
-    #[error(transparent)]
-    Map(#[from] MapError),
-}
-
 impl Edit {
     /// What approvals sign and endorsements name. It leaves the signatures out, so they can be gathered in any order.
     pub fn id(&self) -> Hash {
@@ -108,17 +61,64 @@ impl Edit {
         }
     }
 
+    pub fn restart(&self) -> Option<&Restart> {
+        match &self.change {
+            Change::Restart(restart) => Some(restart),
+            _ => None,
+        }
+    }
+
+    /// The well-formed map that this edit makes of `map`. Whether that one is safe is for the safety check to say.
+    pub fn applied_to(&self, map: &TrustMap) -> Result<TrustMap, EditError> {
+        if let Change::Restart(restart) = &self.change {
+            return restart.applied_to(map);
+        }
+        let mut edited = map.clone();
+        let firm = &mut edited.firms[map.position(&self.firm)?];
+        match &self.change {
+            Change::Trust(trusts) => firm.trusts = trusts.clone(),
+            Change::PutNode(node) => {
+                match firm.nodes.iter_mut().find(|old| old.name == node.name) {
+                    Some(old) => *old = node.clone(),
+                    None => firm.nodes.push(node.clone()),
+                }
+            }
+            Change::RetireNode(name) => {
+                let unknown = || EditError::UnknownNode {
+                    firm: self.firm.clone(),
+                    node: name.clone(),
+                };
+                firm.nodes.remove(
+                    firm.nodes
+                        .iter()
+                        .position(|node| node.name == *name)
+                        .ok_or_else(unknown)?,
+                );
+                edited
+                    .firms
+                    .iter_mut()
+                    .for_each(|firm| firm.trusts.forget(&[name]));
+            }
+            Change::RotateAdmin(key) => firm.admin = *key,
+            Change::Amend(_) | Change::Restart(_) => {}
+            Change::Admit(newcomer) => edited.firms.push(newcomer.clone()),
+            Change::Expel(names) => edited.expel(names)?,
+        }
+        edited.check_after(map)?;
+        Ok(edited)
+    }
+
     /// Whether several firms sign it together, so that it is a link in the chain of their decisions.
-    pub(super) fn is_joint(&self) -> bool {
+    pub(crate) fn is_joint(&self) -> bool {
         self.change.needs_the_members() || self.restart().is_some()
     }
 
-    pub(super) fn is_superseded_by(&self, last_decision: Option<Hash>) -> bool {
+    pub(crate) fn is_superseded_by(&self, last_decision: Option<Hash>) -> bool {
         self.is_joint() && self.follows != last_decision
     }
 
     /// Whether `signers` are all the keys that this edit needs, under the map and the rulebook that it was made for.
-    pub(super) fn check_authority(
+    pub(crate) fn check_authority(
         &self,
         roster: &Roster,
         rulebook: &Rulebook,
@@ -244,4 +244,15 @@ impl SignedEdit {
         }
         Ok(signers)
     }
+}
+
+/// What a batch can carry besides payments.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Notice {
+    /// The batch's author has checked an edit against a map, and found it safe.
+    Endorsement {
+        edit: Hash,
+        map: Hash,
+    },
+    Edit(Box<SignedEdit>),
 }

@@ -5,9 +5,8 @@
 
 mod change;
 mod edit;
+mod edit_error;
 mod edit_safety;
-mod follower;
-mod governance;
 mod map;
 mod network_file;
 mod refusal;
@@ -16,15 +15,17 @@ mod roster;
 #[cfg(test)]
 mod tests;
 
-pub use change::Change;
-pub use edit::{Approval, Edit, EditError, MAX_EDIT_BYTES, SignedEdit};
+pub use change::{Change, FirmSet, RESTART_SPONSOR, Restart};
+pub use edit::{Approval, Edit, Notice, SignedEdit};
+pub use edit_error::{EditError, MAX_EDIT_BYTES};
 pub use edit_safety::{EditSafety, Presence, Verdict};
-pub use follower::{FollowError, Follower, MapChange, SealedMap, SealedRulebook};
-pub use governance::{
-    ChosenSet, Governance, MAX_LANE_EDITS, MAX_PENDING_MS, Motion, Notice, Stage,
-};
 pub use map::{Firm, MAX_FIRM_NODES, MapError, Member, NamedQuorumSet, Node, Role, TrustMap};
 pub use network_file::{FirmEntry, NetworkFile, NetworkFileError, NodeEntry};
 pub use refusal::Refusal;
-pub use restart::{Doubt, FirmSet, RESTART_SPONSOR, Restart, RestartVerdict, Restarts};
+pub use restart::{Doubt, RestartVerdict};
 pub use roster::Roster;
+
+// These also know of batches and ledgers, so they are defined above this module. Users look for them here.
+pub use crate::follower::{FollowError, Follower, MapChange, SealedMap, SealedRulebook};
+pub use crate::governance::{ChosenSet, Governance, MAX_LANE_EDITS, MAX_PENDING_MS, Motion, Stage};
+pub use crate::restarts::Restarts;

@@ -13,45 +13,15 @@
 //! that carries a restart which its operator has not installed, and that no reader follows one that it was not given.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use serde::{Deserialize, Serialize};
 use trellis_quorum::analysis::{self, KeepGoing, OutOfTime};
 use trellis_quorum::{NodeSet, QuorumSet};
 
 use super::{
-    Change, Edit, EditError, EditSafety, Member, NamedQuorumSet, Notice, Refusal, Roster,
-    SignedEdit, TrustMap, Verdict,
+    Change, Edit, EditSafety, FirmSet, Member, NamedQuorumSet, RESTART_SPONSOR, Refusal, Restart,
+    Roster, Verdict,
 };
-use crate::{Batch, Charter, Hash, State};
-
-/// What a restart's edit has in place of a firm. No firm can have this name, so none can void it with a later edit.
-pub const RESTART_SPONSOR: &str = "(survivors)";
-
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
-#[serde(deny_unknown_fields)]
-pub struct Restart {
-    /// The hash of the trust map under which the network halted.
-    pub map: Hash,
-    /// The margin for which it was judged. No ledger takes it while the charter's is higher.
-    pub safety_margin: u32,
-    /// The firms that together close ledgers until the new map is in force. The admin of each must sign.
-    pub survivors: Vec<String>,
-    /// The firms that the new map leaves out.
-    pub gone: Vec<String>,
-    pub quorum_sets: Vec<FirmSet>,
-}
-
-/// A firm's quorum set in the new map.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
-#[serde(deny_unknown_fields)]
-pub struct FirmSet {
-    pub firm: String,
-    pub trusts: NamedQuorumSet,
-}
+use crate::{Charter, Hash};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum RestartVerdict {
@@ -192,28 +162,6 @@ impl Restart {
         }
     }
 
-    pub fn applied_to(&self, halted: &TrustMap) -> Result<TrustMap, EditError> {
-        if halted.hash() != self.map {
-            return Err(EditError::OtherMap);
-        }
-        let mut map = halted.clone();
-        map.expel(&self.gone)?;
-        for FirmSet { firm, trusts } in &self.quorum_sets {
-            let position = map.position(firm)?;
-            map.firms[position].trusts = trusts.clone();
-        }
-        map.check_after(halted)?;
-        // The survivors must be a quorum set that a firm of the new map could have.
-        let mut as_a_set = map.clone();
-        as_a_set.firms[0].trusts = self.named_quorum_set();
-        as_a_set.check_after(halted)?;
-        Ok(map)
-    }
-
-    fn named_quorum_set(&self) -> NamedQuorumSet {
-        NamedQuorumSet::of_firms(self.survivors.len() as u32, &self.survivors)
-    }
-
     /// Every survivor, each by most of its validators. One that `halted` lacks can never agree.
     pub fn quorum_set(&self, halted: &Roster) -> QuorumSet {
         let firms = halted.map().firms.iter().enumerate();
@@ -238,73 +186,5 @@ impl NamedQuorumSet {
         let members: Vec<Member> = self.members.iter().filter_map(kept).collect();
         let need = (self.need as usize * members.len()).div_ceil(self.members.len()) as u32;
         (need > 0).then_some(NamedQuorumSet { need, members })
-    }
-}
-
-/// The restarts that the operator of a node or a wallet has installed, in the order of installing. Of two plans for one
-/// map a node acts on the later, so that choice is its operator's and never a drafter's. Cheap to clone.
-#[derive(Clone, Debug, Default)]
-pub struct Restarts(Arc<[SignedEdit]>);
-
-impl Restarts {
-    /// Edits that are no restarts are left out.
-    pub fn new(mut edits: Vec<SignedEdit>) -> Restarts {
-        edits.retain(|signed| signed.edit.restart().is_some());
-        Restarts(edits.into())
-    }
-
-    /// Those that are for the map with this hash.
-    pub fn of_map(&self, map: Hash) -> impl DoubleEndedIterator<Item = (&SignedEdit, &Restart)> {
-        let all = self
-            .0
-            .iter()
-            .filter_map(|signed| Some((signed, signed.edit.restart()?)));
-        all.filter(move |(_, restart)| restart.map == map)
-    }
-
-    /// `roster`, with the survivors of each restart of its map as one more quorum.
-    pub fn widen(&self, roster: &Arc<Roster>) -> Arc<Roster> {
-        let sets: Vec<QuorumSet> = self
-            .of_map(roster.hash())
-            .map(|(_, restart)| restart.quorum_set(roster))
-            .collect();
-        if sets.is_empty() {
-            roster.clone()
-        } else {
-            Arc::new(roster.widened(&sets))
-        }
-    }
-
-    /// False for a restart that is not one of these.
-    pub fn allow(&self, edit: &Edit) -> bool {
-        edit.restart().is_none() || self.0.iter().any(|signed| signed.edit == *edit)
-    }
-
-    pub fn allow_batch(&self, batch: &Batch) -> bool {
-        self.lacking_in(batch).next().is_none()
-    }
-
-    /// A restart that a ledger with these batches could take, and that is not one of these. Validators keep plans that
-    /// failed, so a liar can get those into any ledger. They change nothing there, and must not stop its readers.
-    pub fn lacking_for<'a>(&self, state: &State, batches: &'a [Batch]) -> Option<&'a Edit> {
-        let mut lacking = batches.iter().flat_map(|batch| self.lacking_in(batch));
-        let valid = lacking.find(|it| state.governance().has_authority(it));
-        valid.map(|signed| &signed.edit)
-    }
-
-    fn lacking_in<'a>(&self, batch: &'a Batch) -> impl Iterator<Item = &'a SignedEdit> {
-        batch.notices().iter().filter_map(|notice| match notice {
-            Notice::Edit(signed) if !self.allow(&signed.edit) => Some(&**signed),
-            _ => None,
-        })
-    }
-}
-
-impl Edit {
-    pub fn restart(&self) -> Option<&Restart> {
-        match &self.change {
-            Change::Restart(restart) => Some(restart),
-            _ => None,
-        }
     }
 }

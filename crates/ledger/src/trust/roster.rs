@@ -70,7 +70,7 @@ impl Roster {
     }
 
     /// The same map and numbers, but any of `sets` satisfies every node too. Only restarts need this.
-    pub(super) fn widened(&self, sets: &[QuorumSet]) -> Roster {
+    pub(crate) fn widened(&self, sets: &[QuorumSet]) -> Roster {
         let either = |node| {
             let own = self.fbas.quorum_set(node);
             QuorumSet::nested(1, sets.iter().chain([own]).cloned().collect())

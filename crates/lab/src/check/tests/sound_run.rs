@@ -9,8 +9,8 @@ use crate::check::{
 };
 use crate::fixtures::{SMOKE, setting};
 use crate::load::{Mint, Mix, Order, Signed, Spender};
+use crate::plan::Setting;
 use crate::record::{Ask, Exchange, Poll, Record, Served, Word};
-use crate::run::Setting;
 use crate::wallets::Slice;
 use crate::workload::{Flaw, Shape};
 use trellis_sim::network::test_key;

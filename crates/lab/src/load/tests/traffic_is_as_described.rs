@@ -7,7 +7,7 @@ use crate::clock::{Clock, SECOND, unix_ms};
 use crate::fixtures::{SMOKE, setting, smoke_with};
 use crate::load::entry::Entrances;
 use crate::load::{Mix, Order, Spender, Void, arrivals};
-use crate::run::Setting;
+use crate::plan::Setting;
 use crate::wallets::Slice;
 
 fn assert_near(found: usize, expected: f64) {

@@ -5,9 +5,10 @@ use crate::check::Promise;
 use crate::clock::{SECOND, micros};
 use crate::fixtures::{setting, smoke_with};
 use crate::measure::Tally;
+use crate::plan::Setting;
 use crate::record::{Ask, Errand, Exchange, Record, Word};
 use crate::report::Report;
-use crate::run::{ClientSummary, LedgerDigest, Setting, Summary};
+use crate::run::{ClientSummary, LedgerDigest, Summary};
 use crate::verdict::{Fields, judge};
 
 /// One phase of 100 s.

@@ -2,7 +2,7 @@
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::num::NonZeroUsize;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::Context;
@@ -12,8 +12,7 @@ use serde::{Deserialize, Serialize};
 use trellis_ledger::trust::TrustMap;
 use trellis_ledger::{Charter, Domain, Hash};
 
-use crate::aged::{DAY_MS, OUTPUTS_A_DAY, REST_MS, RESTING_LEDGERS};
-use crate::catch_up::{Behind, CORES};
+use crate::behind::{Behind, CORES};
 use crate::clock::unix_ms;
 use crate::faults::Schedule;
 use crate::load::EntryShares;
@@ -24,6 +23,13 @@ use trellis_sim::network::{Network, test_key};
 
 const SEEDS: usize = 5;
 const PLAN: Domain = Domain::new("trellis-lab/plan");
+const DAY_MS: u64 = 86_400_000;
+/// At 1,500 payments a second, with the 2.1 outputs each of `peak.toml`.
+const OUTPUTS_A_DAY: u64 = 86_400 * 1_500 * 21 / 10;
+/// An aged network's invented state is followed by this many empty ledgers, a rest apart. Nodes then hold every ledger that could have
+/// confirmed a payment which is still alive, and so can give final answers.
+const RESTING_LEDGERS: u64 = 300;
+const REST_MS: u64 = 8_000;
 
 #[derive(Clone, Debug, clap::Args, Serialize, Deserialize)]
 pub struct Options {
@@ -339,4 +345,20 @@ fn node_arguments(plan: &Plan, network: &Network) -> anyhow::Result<Vec<Vec<Stri
         }
     }
     Ok(arguments)
+}
+
+pub fn read_plan(path: &Path) -> anyhow::Result<Setting> {
+    Setting::new(read_input(path, |text| Ok(serde_json::from_str(text)?))?)
+}
+
+/// A host by its name or, since names may repeat on loopback, by its number in the plan.
+pub fn host_called(setting: &Setting, name: &str) -> anyhow::Result<usize> {
+    let hosts = &setting.plan.hosts;
+    let named: Vec<usize> = (0..hosts.len())
+        .filter(|host| hosts[*host].name == name)
+        .collect();
+    let only = named.first().copied().filter(|_| named.len() == 1);
+    (only.or_else(|| name.parse().ok().filter(|host| *host < hosts.len()))).with_context(|| {
+        format!("the plan has no one host called {name:?}; give its number, from 0")
+    })
 }

@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use trellis_quorum::NodeSet;
 
-use super::{Edit, Restarts, Roster, TrustMap};
+use crate::trust::{Edit, Restarts, Roster, TrustMap};
 use crate::{Genesis, Hash, Header, Receipt, ReceiptError, Rulebook, Seal};
 
 /// The header of a ledger that changed the trust map, the edit that did it, and seals under the map before.

@@ -14,7 +14,9 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use trellis_quorum::{NodeId, NodeSet};
 
-use super::{Approval, Change, Edit, EditError, RESTART_SPONSOR, Roster, SignedEdit, TrustMap};
+use crate::trust::{
+    Approval, Change, Edit, EditError, Notice, RESTART_SPONSOR, Roster, SignedEdit, TrustMap,
+};
 use crate::{Amendment, Batch, Domain, Hash, PublicKey, Rulebook};
 
 /// An edit that is not endorsed in this time lapses, however far off its expiry. Signatures may take days to gather,
@@ -31,17 +33,6 @@ const CHANGE_BURST: u64 = 16;
 const CHANGE_INTERVAL_MS: u64 = 60_000;
 
 const MOTIONS: Domain = Domain::new("trellis/trust-motions");
-
-/// What a batch can carry besides payments.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Notice {
-    /// The batch's author has checked an edit against a map, and found it safe.
-    Endorsement {
-        edit: Hash,
-        map: Hash,
-    },
-    Edit(Box<SignedEdit>),
-}
 
 /// An edit that a ledger has taken, and how it stands.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -240,7 +231,7 @@ impl Governance {
     }
 
     /// Whether the right keys signed it, for the map, the rulebook and the last decision as they stand.
-    pub(super) fn has_authority(&self, signed: &SignedEdit) -> bool {
+    pub(crate) fn has_authority(&self, signed: &SignedEdit) -> bool {
         !signed.edit.is_superseded_by(self.last_decision)
             && signed.verify(&self.roster, &self.rulebook).is_ok()
     }
