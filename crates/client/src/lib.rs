@@ -3,6 +3,8 @@
 //!
 //! `docs/api.md` describes the routes, and every node serves their OpenAPI document at `/openapi.json`.
 
+#![deny(missing_docs)]
+
 pub mod api;
 mod client;
 pub mod restarts;

@@ -14,11 +14,13 @@ pub const FOLDER: &str = "restarts";
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct RestartFile {
+    /// The restart, with the signatures of the survivors that have signed so far.
     pub signed: SignedEdit,
     /// The map that the restart names by its hash, so that it can be judged offline.
     pub halted_map: TrustMap,
 }
 
+/// An installed restart, or the folder of them, cannot be read.
 #[derive(Debug, thiserror::Error)]
 #[error("cannot use the restart {}: {problem}", path.display())]
 pub struct RestartFileError {

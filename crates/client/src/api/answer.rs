@@ -6,12 +6,14 @@ use utoipa::ToSchema;
 
 use super::ApiError;
 
+/// A request to take on one payment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct SubmitOne {
     /// The payment's bytes in base64.
     pub payment: String,
 }
 
+/// A request to take on many payments. Each gets an answer of its own.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct SubmitMany {
     /// Each payment's bytes in base64.
@@ -27,11 +29,14 @@ impl From<&Payment> for SubmitOne {
     }
 }
 
+/// What a node says of one payment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Answer {
+    /// The payment's id, which does not depend on its signatures.
     pub id: Hash,
     /// The ledger that the answer reflects. Only `try_later` can be without one.
     pub as_of: Option<u64>,
+    /// How the payment stands.
     #[serde(flatten)]
     pub status: PaymentStatus,
 }
@@ -43,12 +48,16 @@ pub struct Answer {
 pub enum PaymentStatus {
     /// It is in a ledger that is on disk. Its outputs are numbered on from `first_output`.
     Confirmed {
+        /// The sequence of that ledger.
         ledger: u64,
+        /// The number of the payment's first output.
         first_output: u64,
     },
     /// No ledger has taken it, and none will.
     Rejected {
+        /// The rule that it breaks.
         rejection: Rejection,
+        /// The same, for people.
         message: String,
     },
     /// No ledger has taken it, and by the close times it is too late for any to.
@@ -57,10 +66,14 @@ pub enum PaymentStatus {
     Pending,
     /// This node cannot tell. `watchers` names nodes that keep indexes; it is empty if this node searched its own.
     Unknown {
+        /// The names of nodes that may know more.
         watchers: Vec<String>,
     },
+    /// This node has not taken it on. Send the same bytes again, here or elsewhere.
     TryLater {
+        /// Why not.
         reason: Delay,
+        /// The same, for people.
         message: String,
     },
 }
@@ -69,8 +82,11 @@ pub enum PaymentStatus {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Delay {
+    /// The node is starting or catching up.
     NotInSync,
+    /// More payments are arriving than the node can take on.
     Overloaded,
+    /// The node sees no ledgers close, so it may be cut off.
     Stalled,
     /// The node cannot put payments into ledgers itself, and reaches no validator that can.
     NoValidator,
@@ -85,6 +101,7 @@ pub enum Delay {
 }
 
 impl PaymentStatus {
+    /// Whether it is `confirmed`, `rejected` or `expired`.
     pub fn is_final(&self) -> bool {
         matches!(
             self,
@@ -100,8 +117,10 @@ impl PaymentStatus {
 pub struct AnswerLine {
     /// The payment's place in the request, from 0.
     pub index: u32,
+    /// What the node says of the payment.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub answer: Option<Answer>,
+    /// Why the node would not look at these bytes.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub error: Option<ApiError>,
 }

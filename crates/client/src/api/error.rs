@@ -3,9 +3,11 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+/// The body of every reply whose HTTP status is an error.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
 #[error("{message}")]
 pub struct ApiError {
+    /// The kind of error, for programs.
     pub code: ErrorCode,
     /// Whether the same request may succeed later, or at another node.
     pub retry: bool,
@@ -13,6 +15,7 @@ pub struct ApiError {
     pub message: String,
 }
 
+/// The kinds of error. Each has one HTTP status.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum ErrorCode {
@@ -24,9 +27,11 @@ pub enum ErrorCode {
     BadSignature,
     /// No ledger would take this trust edit: it is stale, or lacks a signature.
     BadEdit,
+    /// The node needs a token, and the request has none that it knows.
     Unauthorized,
     /// There is no such route.
     NotFound,
+    /// The route does not take this HTTP method.
     MethodNotAllowed,
     /// This node does not hold that yet. It may lag.
     NotYet,
@@ -34,14 +39,18 @@ pub enum ErrorCode {
     NoIndex,
     /// The request's body took too long to arrive.
     TooSlow,
+    /// The request's body is over a limit.
     TooLarge,
+    /// The route does not take a body of this `Content-Type`.
     UnsupportedMediaType,
+    /// The client has used up its rate for now.
     RateLimited,
     /// This node is starting, catching up, indexing or busy.
     TryLater,
 }
 
 impl ErrorCode {
+    /// The status of a reply that carries this code.
     pub fn http_status(self) -> u16 {
         match self {
             ErrorCode::BadRequest
@@ -59,6 +68,7 @@ impl ErrorCode {
         }
     }
 
+    /// An error of this kind, with a message for people.
     pub fn because(self, message: impl ToString) -> ApiError {
         use ErrorCode::{NoIndex, NotYet, RateLimited, TooSlow, TryLater};
         let retry = matches!(self, NotYet | NoIndex | TooSlow | RateLimited | TryLater);

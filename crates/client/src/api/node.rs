@@ -12,32 +12,45 @@ use super::{Address, Amount};
 /// What a wallet needs before it signs anything.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Network {
+    /// The ledger that the reply reflects.
     pub as_of: u64,
     /// That ledger's close time. Reckon a payment's expiry from it, not from your own clock.
     pub close_time_ms: u64,
     /// The hash of the genesis, to which every payment is bound.
     pub network: Hash,
+    /// The name that the network was founded under.
     pub name: String,
+    /// The pace, ceilings and margins that are in force.
     pub charter: Charter,
+    /// Every asset, in the order of their ids.
     pub assets: Vec<AssetInfo>,
+    /// The bounds on new outputs that are in force.
     pub junk: JunkRules,
     /// What an edit that admits, expels or amends must give as `follows`.
     pub last_decision: Option<Hash>,
 }
 
+/// An asset, with its rules and its supply.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct AssetInfo {
+    /// The number by which payments name it.
     pub id: AssetId,
+    /// The name by which people do, such as `USD`.
     pub code: String,
+    /// How many decimals people write. With 2, the amount 1250 is 12.50.
     pub decimals: u8,
+    /// Who may issue and redeem it.
     pub issuer: Keys,
+    /// How much of it exists.
     pub supply: Amount,
 }
 
 /// Several keys, of which `need` must sign.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Keys {
+    /// How many of the keys must sign.
     pub need: u8,
+    /// The keys, as addresses.
     pub keys: Vec<Address>,
 }
 
@@ -69,21 +82,27 @@ impl Network {
     }
 }
 
+/// The rules that are in force, with proof.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct RulebookReply {
+    /// The ledger that the reply reflects.
     pub as_of: u64,
+    /// The rulebook, a header that commits to it, and seals on that header.
     pub sealed: SealedRulebook,
 }
 
 /// A node's account of itself. It is the one read that a node gives while it is not serving.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct NodeStatus {
+    /// The hash of the genesis.
     pub network: Hash,
     /// The program's version.
     pub version: String,
     /// Missing while its key is not in the trust map.
     pub name: Option<String>,
+    /// The firm that runs it. Missing while its key is not in the trust map.
     pub firm: Option<String>,
+    /// Whether it takes part in agreement, and if not, why not.
     pub stage: Stage,
     /// Whether it answers clients.
     pub serving: bool,
@@ -91,7 +110,9 @@ pub struct NodeStatus {
     pub tip: Option<Header>,
     /// How far its disk has come. That is progress and no read: while it is not serving, this can be lower than before.
     pub applied: u64,
+    /// How agreement on the next ledger stands.
     pub slot: SlotStatus,
+    /// Set while it is catching up.
     pub catch_up: Option<CatchUpStatus>,
     /// Chunks of the genesis and damaged ledgers that it is fetching.
     pub missing_pieces: u64,
@@ -123,6 +144,7 @@ pub struct NodeStatus {
     pub pending_payments: u64,
     /// Missing until one of them is confirmed.
     pub wait: Option<Wait>,
+    /// What it has done since it started.
     pub counters: Counters,
     /// Missing if it keeps no indexes.
     pub index: Option<IndexStatus>,
@@ -130,14 +152,17 @@ pub struct NodeStatus {
     pub disk: Option<DiskStatus>,
 }
 
+/// What a node is doing, as far as agreement goes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Stage {
     /// It has not yet heard from a quorum since it started.
     Starting,
+    /// It is fetching ledgers that its peers have closed.
     CatchingUp,
     /// It is a validator that may have forgotten its own votes, so it follows in silence until it is past them.
     Amnesia,
+    /// It is a validator that takes part in agreement.
     Voting,
     /// It is a watcher, or is not in the trust map.
     Following,
@@ -146,8 +171,11 @@ pub enum Stage {
 /// The slot after the tip.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct SlotStatus {
+    /// The step of agreement that the node is at, for people.
     pub phase: String,
+    /// It rises each time that the slot moves on to another leader.
     pub round: u32,
+    /// The node that leads that round.
     pub leader: Option<String>,
     /// How long ago its proposal was due.
     pub open_ms: u64,
@@ -158,17 +186,23 @@ pub struct SlotStatus {
     pub override_amnesia_from: Option<u64>,
 }
 
+/// How far a node has come in catching up.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct CatchUpStatus {
+    /// The ledger that it began at.
     pub from: u64,
+    /// The ledger that it is heading for.
     pub target: u64,
+    /// An estimate of the time that this will still take, once there is one.
     pub left_ms: Option<u64>,
     /// Set while it fetches the snapshot of ledger `target`.
     pub snapshot: Option<SnapshotProgress>,
 }
 
+/// How far a node has come in fetching a snapshot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct SnapshotProgress {
+    /// How many parts it has.
     pub parts_done: u64,
     /// It rises at first, as the node learns what the snapshot holds.
     pub parts_left: u64,
@@ -177,7 +211,9 @@ pub struct SnapshotProgress {
 /// Both ends are included.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct LedgerRange {
+    /// The sequence of the first ledger.
     pub first: u64,
+    /// The sequence of the last.
     pub last: u64,
 }
 
@@ -190,8 +226,11 @@ pub struct Counters {
     pub first_ballot_ledgers: u64,
     /// Ledgers that it fetched as history, and replayed on the strength of their seals.
     pub ledgers_fetched: u64,
+    /// Payments in the ledgers that it applied.
     pub payments_confirmed: u64,
+    /// Its own votes and acceptances.
     pub statements_signed: u64,
+    /// Batches that it made of its clients' payments.
     pub batches_cut: u64,
     /// Batches that it had to ask for.
     pub batches_fetched: u64,
@@ -200,6 +239,7 @@ pub struct Counters {
 /// A node whose clock is more than two seconds from the median of the validators'.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct WrongClock {
+    /// The node's name.
     pub node: String,
     /// Negative if it is behind.
     pub ahead_ms: i64,
@@ -210,10 +250,13 @@ pub struct WrongClock {
 pub struct Wait {
     /// How many payments that is.
     pub payments: u32,
+    /// Half of them waited no longer than this.
     pub p50_ms: u64,
+    /// 99% of them waited no longer than this.
     pub p99_ms: u64,
 }
 
+/// How far a node's indexes by payment and by address have come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct IndexStatus {
     /// The last ledger that is in the indexes.
@@ -222,10 +265,12 @@ pub struct IndexStatus {
     pub serving: bool,
 }
 
+/// A node's data folder, beside its budget.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct DiskStatus {
     /// The size of the data folder, indexes included.
     pub folder_bytes: u64,
+    /// The size that its operator wants it to stay within.
     pub budget_bytes: u64,
     /// What no pruning can free: the room for the unspent outputs, the genesis and the indexes. Without an archive, all of it.
     pub needed_bytes: u64,
@@ -233,19 +278,25 @@ pub struct DiskStatus {
     pub is_tight: bool,
 }
 
+/// The validators that a node has caught contradicting themselves.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct EvidenceList {
+    /// The ledger that the reply reflects.
     pub as_of: u64,
+    /// One entry for each contradiction that the node has kept.
     pub evidence: Vec<EvidenceInfo>,
 }
 
 /// Two things that one validator signed, and that no honest one could both have signed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct EvidenceInfo {
+    /// The validator's key.
     pub liar: PublicKey,
     /// Missing if the key has left the trust map.
     pub name: Option<String>,
+    /// The slot or ledger that both are about.
     pub slot: u64,
+    /// What the two things are.
     pub kind: EvidenceKind,
     /// The two, written out for people.
     pub said: Vec<String>,
@@ -253,10 +304,13 @@ pub struct EvidenceInfo {
     pub proof: String,
 }
 
+/// What a validator contradicted itself in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum EvidenceKind {
+    /// Its statements in agreement on one slot.
     Statements,
+    /// Its seals, on two different headers of one sequence.
     Seals,
 }
 
@@ -267,6 +321,7 @@ pub struct Activity {
     pub minutes: Vec<Minute>,
 }
 
+/// What one node saw in one minute.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Minute {
     /// By the node's clock.

@@ -5,19 +5,27 @@ use trellis_ledger::Hash;
 use trellis_ledger::trust::{Edit, MapChange, Refusal, TrustMap};
 use utoipa::ToSchema;
 
+/// The trust map that is in force, on the node's word.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct TrustMapReply {
+    /// The ledger that the reply reflects.
     pub as_of: u64,
+    /// The map's hash, as headers give it.
     pub hash: Hash,
+    /// The firms, their nodes, and whom each relies on.
     pub map: TrustMap,
 }
 
 /// What a node's disk has in force. It is no read: a node that is not serving may be behind what it served before.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct RecoveryInfo {
+    /// The hash of the genesis.
     pub network: Hash,
+    /// The last ledger on the node's disk.
     pub applied: u64,
+    /// The trust map that this ledger left.
     pub map: TrustMap,
+    /// How many lying firms the charter says that the network must withstand.
     pub safety_margin: u32,
     /// The serial of the last restart that a ledger has taken, or 0.
     pub last_restart: u64,
@@ -28,28 +36,38 @@ pub struct RecoveryInfo {
 /// Consecutive changes of the trust map, oldest first. An empty page means that there are no more up to `as_of`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct MapChangePage {
+    /// The ledger that the reply reflects.
     pub as_of: u64,
+    /// Each with the seals that prove it under the map before.
     pub changes: Vec<MapChange>,
 }
 
 /// The node will put the edit in a ledger. That is no promise that it takes effect.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct EditSubmitted {
+    /// The ledger that the reply reflects.
     pub as_of: u64,
+    /// The edit's id, which does not depend on its signatures.
     pub id: Hash,
 }
 
 /// The latest edit of each firm that a ledger has taken.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct EditList {
+    /// The ledger that the reply reflects.
     pub as_of: u64,
+    /// At most one for each firm.
     pub edits: Vec<EditInfo>,
 }
 
+/// An edit that a ledger has taken, and how it stands.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct EditInfo {
+    /// The edit's id, which does not depend on its signatures.
     pub id: Hash,
+    /// What the firm asked for.
     pub edit: Edit,
+    /// How it stands.
     pub state: EditState,
     /// The ledger that took it as pending.
     pub taken_in: u64,
@@ -72,17 +90,22 @@ pub struct EditInfo {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum EditState {
+    /// The node is checking whether the edit is safe.
     Checking,
     /// The check ran out of time, which is no endorsement.
     Undecided,
+    /// It failed the check, and `refusal` says why.
     Refused,
     /// It passed the check, and waits for a quorum of endorsements.
     Endorsed,
+    /// It is in force.
     Enacted,
+    /// It ended without coming into force.
     Lapsed,
 }
 
 impl EditList {
+    /// The edit with this id, if it is still its firm's latest.
     pub fn find(&self, id: &Hash) -> Option<&EditInfo> {
         self.edits.iter().find(|info| info.id == *id)
     }

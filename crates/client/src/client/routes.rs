@@ -21,6 +21,7 @@ const NO_WAIT: Duration = Duration::ZERO;
 
 /// Payments. With a `wait`, the node holds its reply for up to that long while a payment is pending.
 impl Client {
+    /// Sends a payment to the node. It is safe to send the same one again, to any node.
     pub async fn submit(&self, payment: &Payment, wait: Duration) -> Reply<Answer> {
         self.post_waiting(
             &format!("/v1/payments?wait_ms={}", wait.as_millis()),
@@ -71,6 +72,7 @@ impl Client {
         Ok(Answers::new(Lines::new(self, body), count, deadline))
     }
 
+    /// What the node knows of a payment, by its id alone.
     pub async fn status(&self, id: &Hash, wait: Duration) -> Reply<Answer> {
         self.parse(
             &self
@@ -108,10 +110,12 @@ impl Client {
 
 /// Ledgers. One that the node does not hold yet is the error `NotYet`.
 impl Client {
+    /// The header of the newest ledger that the node serves.
     pub async fn latest_ledger(&self) -> Reply<LedgerInfo> {
         self.get("/v1/ledgers/latest").await
     }
 
+    /// The header of one ledger.
     pub async fn ledger_info(&self, sequence: u64) -> Reply<LedgerInfo> {
         self.get(&format!("/v1/ledgers/{sequence}")).await
     }
@@ -129,6 +133,7 @@ impl Client {
             .await
     }
 
+    /// Up to `limit` of the payments that a ledger applied, starting with the one at place `from`.
     pub async fn ledger_payments(
         &self,
         sequence: u64,
@@ -147,6 +152,7 @@ impl Client {
             .await
     }
 
+    /// The header of one ledger, with the seals that the node holds on it.
     pub async fn seals(&self, sequence: u64) -> Reply<SealedHeader> {
         self.get(&format!("/v1/ledgers/{sequence}/seals")).await
     }
@@ -168,10 +174,12 @@ impl Client {
 
 /// Outputs and addresses. Only a node that keeps indexes knows about addresses.
 impl Client {
+    /// Whether the output with this number is unspent, spent or still to come.
     pub async fn output(&self, number: u64) -> Reply<OutputReply> {
         self.get(&format!("/v1/outputs/{number}")).await
     }
 
+    /// The total of the address's unspent outputs, for each asset.
     pub async fn balances(&self, owner: &PublicKey) -> Reply<Balances> {
         self.get(&format!("/v1/addresses/{}/balances", owner.address()))
             .await
@@ -260,6 +268,7 @@ impl Client {
 
 /// The network and the node.
 impl Client {
+    /// The network's hash, rules and assets, on the node's word.
     pub async fn network(&self) -> Reply<Network> {
         self.get("/v1/network").await
     }
@@ -280,10 +289,12 @@ impl Client {
             .await
     }
 
+    /// The node's account of itself, which it gives even while it is not serving.
     pub async fn node_status(&self) -> Reply<NodeStatus> {
         self.get("/v1/node").await
     }
 
+    /// The contradictions that the node has caught validators in.
     pub async fn evidence(&self) -> Reply<EvidenceList> {
         self.get("/v1/evidence").await
     }

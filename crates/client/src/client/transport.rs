@@ -27,6 +27,7 @@ const MAX_REPLY_BYTES: usize = 64 << 20;
 /// A connection on which a ping goes unanswered for this long is dropped, so that the next request makes a new one.
 const PING: Duration = Duration::from_secs(15);
 
+/// Why a request came to nothing. [`ClientError::may_retry`] says whether to try again.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ClientError {
     /// The node refused the request.
@@ -34,14 +35,30 @@ pub enum ClientError {
     Api(#[from] ApiError),
     /// The node may have got the request all the same.
     #[error("cannot reach {url} ({cause}); check that the node is running, or try another")]
-    Unreachable { url: String, cause: String },
+    Unreachable {
+        /// The node's URL.
+        url: String,
+        /// What the connection failed with.
+        cause: String,
+    },
     /// The node may have got the request all the same.
     #[error("{url} did not answer in time; try again, or try another node")]
-    Silent { url: String },
+    Silent {
+        /// The node's URL.
+        url: String,
+    },
+    /// The reply could not be decoded, or failed a check.
     #[error("{url} did not answer as a Trellis node of this version does ({cause})")]
-    Garbled { url: String, cause: String },
+    Garbled {
+        /// The node's URL.
+        url: String,
+        /// What was wrong with the reply.
+        cause: String,
+    },
+    /// The URL, the token or the certificates that the client was given are unusable.
     #[error("{0}")]
     Settings(String),
+    /// A change of the trust map that the node gave has no valid proof.
     #[error(transparent)]
     MapChange(#[from] FollowError),
 }
@@ -59,6 +76,7 @@ impl ClientError {
         }
     }
 
+    /// The node's own code for the error, if it was the node that refused.
     pub fn code(&self) -> Option<ErrorCode> {
         if let ClientError::Api(error) = self {
             Some(error.code)
@@ -68,8 +86,10 @@ impl ClientError {
     }
 }
 
+/// How a [`Client`] reaches its node.
 #[derive(Clone)]
 pub struct ClientOptions {
+    /// The bearer token, if the node needs one.
     pub token: Option<String>,
     /// Certificates, in PEM, to trust instead of the system's.
     pub roots_pem: Option<Vec<u8>>,
@@ -106,6 +126,7 @@ impl Client {
         Client::with_options(url, ClientOptions::default())
     }
 
+    /// As [`Client::new`], with a token, certificates or a timeout of your own.
     pub fn with_options(url: &str, options: ClientOptions) -> Result<Client, ClientError> {
         let bad_url = || {
             ClientError::Settings(format!(
@@ -146,6 +167,7 @@ impl Client {
         })))
     }
 
+    /// The node's URL, with its scheme.
     pub fn url(&self) -> &str {
         &self.0.url
     }

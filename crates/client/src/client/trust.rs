@@ -16,14 +16,17 @@ impl Client {
         self.get("/v1/node/recovery").await
     }
 
+    /// Hands the node an edit to put in a ledger. [`Client::edits`] tells what comes of it.
     pub async fn submit_edit(&self, edit: &SignedEdit) -> Result<EditSubmitted, ClientError> {
         self.post("/v1/trust/edits", edit).await
     }
 
+    /// Each firm's latest edit, and how it stands.
     pub async fn edits(&self) -> Result<EditList, ClientError> {
         self.get("/v1/trust/edits").await
     }
 
+    /// A page of the trust map's changes after ledger `after`, unchecked. [`Client::follow_trust_map`] checks them.
     pub async fn map_changes(&self, after: u64) -> Result<MapChangePage, ClientError> {
         self.get(&format!("/v1/trust/changes?after={after}")).await
     }

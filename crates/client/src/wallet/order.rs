@@ -9,16 +9,20 @@ use crate::api::{Address, PaymentStatus};
 /// A payment counts its inputs, and its outputs, in one byte.
 pub(super) const MAX_PARTS: usize = u8::MAX as usize;
 
+/// What a wallet is to pay. It chooses the inputs and the change itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Order {
+    /// The one asset that the order moves.
     pub asset: AssetId,
     /// Each with an amount in the asset's smallest unit. All are paid, or none.
     pub payees: Vec<(Address, u64)>,
+    /// Where the money comes from.
     pub source: Source,
     /// Anyone who reads the ledger can see it.
     pub reference: Vec<u8>,
 }
 
+/// Where an order's money comes from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Source {
@@ -31,6 +35,7 @@ pub enum Source {
 }
 
 impl Order {
+    /// Pays `amount`, in the asset's smallest unit, from the wallet.
     pub fn pay(payee: Address, asset: AssetId, amount: u64) -> Order {
         Order {
             asset,
@@ -40,6 +45,7 @@ impl Order {
         }
     }
 
+    /// Pays `amount` of new money. Only the asset's issuer can.
     pub fn issue(payee: Address, asset: AssetId, amount: u64) -> Order {
         Order {
             source: Source::Issue,
@@ -47,6 +53,7 @@ impl Order {
         }
     }
 
+    /// Destroys `amount` of the wallet's money. Only the asset's issuer can.
     pub fn redeem(asset: AssetId, amount: u64) -> Order {
         Order {
             asset,
@@ -109,9 +116,12 @@ impl Order {
     }
 }
 
+/// The payment that an order became, and its final answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct Paid {
+    /// The payment's id, which does not depend on its signatures.
     pub id: Hash,
+    /// Whether it was confirmed.
     #[serde(flatten)]
     pub outcome: Outcome,
 }
@@ -121,9 +131,17 @@ pub struct Paid {
 #[serde(tag = "status", rename_all = "snake_case")]
 pub enum Outcome {
     /// The payees' outputs are numbered on from `first_output`, in the order's order.
-    Confirmed { ledger: u64, first_output: u64 },
+    Confirmed {
+        /// The sequence of that ledger.
+        ledger: u64,
+        /// The number of the payment's first output.
+        first_output: u64,
+    },
     /// It was never applied, and never will be.
-    Rejected { rejection: Rejection },
+    Rejected {
+        /// The rule that it breaks.
+        rejection: Rejection,
+    },
     /// It was never applied, and never will be.
     Expired,
 }

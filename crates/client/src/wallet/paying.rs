@@ -78,6 +78,7 @@ impl Wallet {
         Ok(wallet)
     }
 
+    /// The address that the wallet pays from, and that others can pay to.
     pub fn address(&self) -> Address {
         Address(self.key.public())
     }
