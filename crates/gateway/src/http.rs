@@ -12,7 +12,7 @@ use axum::http::request::Parts;
 use axum::response::{AppendHeaders, IntoResponse, Response};
 use axum::{Json, Router};
 use serde::de::DeserializeOwned;
-use tower_service::Service;
+use tower::Service;
 use trellis_net::{Connection, Limits, ReadLimit, Sender, Server, holding_until_sent, open_files};
 
 use crate::config::Tls;

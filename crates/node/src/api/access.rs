@@ -4,18 +4,19 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use axum::Router;
-use axum::http::header::{self, HeaderValue};
+use axum::http::header;
 use axum::http::{Method, Request, Version};
 use axum::response::{IntoResponse, Response};
 use hyper::body::{Body as _, Incoming};
 use parking_lot::{Mutex, MutexGuard};
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tower_service::Service;
+use tower::util::option_layer;
+use tower::{Layer, Service, service_fn};
 use trellis_client::api::ErrorCode;
 use trellis_net::{Connection, Overrun, Sender, Server, holding_until_sent};
 
-use super::browsers::{self, BrowserPolicy};
+use super::browsers::BrowserPolicy;
 use super::budget::MAX_REQUESTS;
 use super::clients::{Client, Clients};
 use super::failure::Failure;
@@ -56,17 +57,10 @@ enum Place {
     Unadmitted(OwnedSemaphorePermit),
 }
 
-/// What is to become of a request. It holds nothing of a refused one, whose headers may be large.
+/// What is to become of a request.
 struct Decision {
     permit: Permit,
-    origin: Option<HeaderValue>,
-    action: Action,
-}
-
-enum Action {
-    Route(Request<Incoming>),
-    Preflight,
-    Refuse(Failure),
+    refusal: Option<Failure>,
 }
 
 impl AccessControl {
@@ -90,11 +84,9 @@ impl AccessControl {
         let attend = |connection| {
             let (access, router, retries) = (access.clone(), router.clone(), Arc::default());
             move |request| {
-                let (decision, router) = (
-                    access.decide(request, &connection, &retries),
-                    router.clone(),
-                );
-                async move { Ok(decision?.carry_out(router).await) }
+                let decision = access.decide(&request, &connection, &retries);
+                let reply = decision.map(|it| access.carry_out(it, request, router.clone()));
+                async move { Ok(reply?.await) }
             }
         };
         server.run(attend).await
@@ -102,12 +94,12 @@ impl AccessControl {
 
     fn decide(
         &self,
-        request: Request<Incoming>,
+        request: &Request<Incoming>,
         connection: &Arc<Connection>,
         retries: &Arc<Mutex<RetryClassifier>>,
     ) -> Result<Decision, Overrun> {
         self.requests.inc();
-        let client = bearer_token(&request).and_then(|token| self.clients.find(token));
+        let client = bearer_token(request).and_then(|token| self.clients.find(token));
         let is_stranger = client.is_none() && self.clients.need_tokens();
         match &client {
             Some(client) => {
@@ -122,21 +114,18 @@ impl AccessControl {
             None => connection.set_sender(Sender::Unlimited),
         }
         let admitted = self
-            .check_headers(&request)
+            .check_headers(request)
             .and_then(|()| match is_stranger {
                 true if needs_token(request.uri().path()) => Err(unauthorized()),
                 true => Ok(None),
-                false => self.admit(client.as_deref(), connection, &request),
+                false => self.admit(client.as_deref(), connection, request),
             });
-        let origin = self.browsers.allowed_origin(&request);
-        let (place, action) = match admitted {
-            _ if origin.is_some() && request.method() == Method::OPTIONS => {
-                (None, Action::Preflight)
-            }
-            Ok(place) => (place, Action::Route(request)),
+        let (place, refusal) = match admitted {
+            _ if self.is_preflight(request) => (None, None),
+            Ok(place) => (place, None),
             Err(failure) => {
                 self.turned_away.inc();
-                (None, Action::Refuse(failure))
+                (None, Some(failure))
             }
         };
         let unadmitted = || connection.unadmitted_place().map(Place::Unadmitted);
@@ -146,11 +135,49 @@ impl AccessControl {
             retries: retries.clone(),
             _place: place.map_or_else(unadmitted, Ok)?,
         }));
-        Ok(Decision {
+        Ok(Decision { permit, refusal })
+    }
+
+    /// The future holds nothing of a refused request, whose headers may be large.
+    fn carry_out(
+        &self,
+        Decision {
             permit,
-            origin,
-            action,
-        })
+            mut refusal,
+        }: Decision,
+        mut request: Request<Incoming>,
+        mut router: Router,
+    ) -> impl Future<Output = Response> + use<> {
+        let preflight = self.is_preflight(&request).then(|| permit.clone());
+        let cors = option_layer(self.browsers.cors_for(&request));
+        request.extensions_mut().insert(permit.clone());
+        let routes = service_fn(move |request: Request<Incoming>| {
+            let routed = match refusal.take() {
+                None => Ok(router.call(request)),
+                Some(failure) => Err(failure),
+            };
+            let permit = permit.clone();
+            async move {
+                let response = match routed {
+                    Ok(routed) => routed.await.into_response(),
+                    Err(failure) => failure.into_response(),
+                };
+                Ok::<_, Infallible>(permit.attach_to(response))
+            }
+        });
+        let reply = cors.layer(routes).call(request);
+        async move {
+            let Ok(response) = reply.await;
+            match preflight {
+                Some(permit) => permit.attach_to(response),
+                None => response,
+            }
+        }
+    }
+
+    /// A browser asks this way before it sends a token. The CORS layer replies, so the request never reaches the routes.
+    fn is_preflight(&self, request: &Request<Incoming>) -> bool {
+        request.method() == Method::OPTIONS && self.browsers.cors_for(request).is_some()
     }
 
     fn check_headers(&self, request: &Request<Incoming>) -> Result<(), Failure> {
@@ -181,24 +208,6 @@ impl AccessControl {
         connection.mark_in_use();
         client.map_or(Ok(()), Client::admit_request)?;
         Ok(Some(place))
-    }
-}
-
-impl Decision {
-    async fn carry_out(self, mut router: Router) -> Response {
-        let response = match self.action {
-            Action::Route(mut request) => {
-                request.extensions_mut().insert(self.permit.clone());
-                router.call(request).await.into_response()
-            }
-            Action::Preflight => browsers::preflight_reply(),
-            Action::Refuse(failure) => failure.into_response(),
-        };
-        let mut response = self.permit.attach_to(response);
-        if let Some(origin) = self.origin {
-            browsers::share_with(origin, &mut response);
-        }
-        response
     }
 }
 

@@ -1,18 +1,19 @@
 //! Which web pages can reach the API through a visitor's browser.
 
 use std::net::IpAddr;
+use std::time::Duration;
 
-use axum::http::header::{self, HeaderValue};
+use axum::http::Request;
+use axum::http::header::{self, HeaderName, HeaderValue};
 use axum::http::uri::Authority;
-use axum::http::{Request, StatusCode};
-use axum::response::{IntoResponse, Response};
+use tower_http::cors::{AllowOrigin, CorsLayer};
 use trellis_client::api::{AS_OF_HEADER, ErrorCode};
 
 use super::failure::Failure;
 use crate::api_config::ApiConfig;
 
 pub(super) struct BrowserPolicy {
-    origins: Vec<String>,
+    cors: CorsLayer,
     /// Names that the API answers to besides `localhost` and IP addresses. `None` if it answers to any.
     hosts: Option<Vec<String>>,
 }
@@ -20,10 +21,21 @@ pub(super) struct BrowserPolicy {
 impl BrowserPolicy {
     pub fn new(config: &ApiConfig) -> BrowserPolicy {
         let is_loopback = config.listen.ip().is_loopback();
+        let origins = config.allow_origins.clone();
+        let is_allowed = move |origin: &HeaderValue, _: &_| origins.iter().any(|it| origin == it);
         BrowserPolicy {
-            origins: config.allow_origins.clone(),
+            cors: CorsLayer::new()
+                .allow_origin(AllowOrigin::predicate(is_allowed))
+                .allow_headers([header::AUTHORIZATION, header::CONTENT_TYPE])
+                .expose_headers([HeaderName::from_static(AS_OF_HEADER)])
+                .max_age(Duration::from_secs(3_600)),
             hosts: is_loopback.then(|| config.allow_hosts.clone()),
         }
+    }
+
+    /// CORS, for a request that a web page made. The replies to other clients are spared its headers.
+    pub fn cors_for<B>(&self, request: &Request<B>) -> Option<&CorsLayer> {
+        (request.headers().contains_key(header::ORIGIN)).then_some(&self.cors)
     }
 
     /// Stops DNS rebinding, in which a page points its own name at loopback, so that the browser takes the API for part
@@ -48,34 +60,4 @@ impl BrowserPolicy {
         let message = "this node does not answer to that host name; use localhost, or add the name to `allow_hosts`";
         Err(Failure::new(ErrorCode::BadRequest, message))
     }
-
-    /// The request's `Origin`, if pages from there may call the API.
-    pub fn allowed_origin<B>(&self, request: &Request<B>) -> Option<HeaderValue> {
-        let origin = request.headers().get(header::ORIGIN)?;
-        let is_allowed = self.origins.iter().any(|allowed| origin == allowed);
-        is_allowed.then(|| origin.clone())
-    }
-}
-
-/// The reply to a CORS preflight request, which a browser makes before it sends a token.
-pub(super) fn preflight_reply() -> Response {
-    let headers = [
-        (
-            header::ACCESS_CONTROL_ALLOW_HEADERS,
-            "authorization, content-type",
-        ),
-        (header::ACCESS_CONTROL_MAX_AGE, "3600"),
-    ];
-    (StatusCode::NO_CONTENT, headers).into_response()
-}
-
-/// Lets a page from `origin` read the reply.
-pub(super) fn share_with(origin: HeaderValue, response: &mut Response) {
-    let headers = response.headers_mut();
-    headers.insert(header::ACCESS_CONTROL_ALLOW_ORIGIN, origin);
-    headers.insert(
-        header::ACCESS_CONTROL_EXPOSE_HEADERS,
-        HeaderValue::from_static(AS_OF_HEADER),
-    );
-    headers.insert(header::VARY, HeaderValue::from_static("origin"));
 }

@@ -1,7 +1,6 @@
 //! Costly results that many clients ask for.
 
-use std::collections::VecDeque;
-
+use hashlink::LruCache;
 use parking_lot::Mutex;
 use trellis_client::api::Margins;
 use trellis_ledger::{Hash, Seal};
@@ -19,25 +18,20 @@ pub(crate) struct CachedMargins {
 
 /// The seals that have been found valid, on the ledgers that were asked about last. Every reader who follows the trust
 /// map asks about the same ones.
-#[derive(Default)]
-pub(crate) struct VerifiedSeals(Mutex<VecDeque<SealedLedger>>);
+pub(crate) struct VerifiedSeals(Mutex<LruCache<u64, Vec<Seal>>>);
 
-struct SealedLedger {
-    sequence: u64,
-    seals: Vec<Seal>,
+impl Default for VerifiedSeals {
+    fn default() -> VerifiedSeals {
+        VerifiedSeals(Mutex::new(LruCache::new(MAX_VERIFIED_LEDGERS)))
+    }
 }
 
 impl VerifiedSeals {
     pub fn on(&self, sequence: u64) -> Vec<Seal> {
-        let ledgers = self.0.lock();
-        let found = ledgers.iter().find(|ledger| ledger.sequence == sequence);
-        found.map(|ledger| ledger.seals.clone()).unwrap_or_default()
+        self.0.lock().get(&sequence).cloned().unwrap_or_default()
     }
 
     pub fn keep(&self, sequence: u64, seals: Vec<Seal>) {
-        let mut ledgers = self.0.lock();
-        ledgers.retain(|ledger| ledger.sequence != sequence);
-        ledgers.push_front(SealedLedger { sequence, seals });
-        ledgers.truncate(MAX_VERIFIED_LEDGERS);
+        self.0.lock().insert(sequence, seals);
     }
 }

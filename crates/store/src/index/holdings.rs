@@ -1,8 +1,9 @@
 //! What an owner holds: its first outputs, with its postings applied in order.
 
 use std::cmp::Ordering;
-use std::collections::{BTreeMap, BinaryHeap, VecDeque};
+use std::collections::{BTreeMap, BinaryHeap};
 
+use hashlink::LruCache;
 use parking_lot::Mutex;
 use trellis_ledger::{AssetId, PublicKey};
 
@@ -157,42 +158,34 @@ impl Holdings {
 }
 
 /// A busy wallet asks again and again, and then only its newest postings need reading.
-#[derive(Default)]
-pub(super) struct HoldingsCache(Mutex<VecDeque<Cached>>);
+pub(super) struct HoldingsCache(Mutex<LruCache<PublicKey, (When, Holdings)>>);
 
-struct Cached {
-    owner: PublicKey,
-    as_of: When,
-    holdings: Holdings,
+impl Default for HoldingsCache {
+    fn default() -> HoldingsCache {
+        HoldingsCache(Mutex::new(LruCache::new(MAX_CACHED_OWNERS)))
+    }
 }
 
 impl HoldingsCache {
     /// The owner's holdings after some ledger no later than `latest`.
     pub fn take(&self, owner: &PublicKey, latest: u64) -> Option<(When, Holdings)> {
         let mut cached = self.0.lock();
-        let place = cached
-            .iter()
-            .position(|entry| entry.owner == *owner && entry.as_of.ledger <= latest)?;
-        cached
-            .remove(place)
-            .map(|entry| (entry.as_of, entry.holdings))
+        (cached.peek(owner)).filter(|(as_of, _)| as_of.ledger <= latest)?;
+        cached.remove(owner)
     }
 
     pub fn put(&self, owner: PublicKey, as_of: When, holdings: Holdings) {
-        let mut cached = self.0.lock();
-        cached.retain(|entry| entry.owner != owner);
-        cached.push_front(Cached {
-            owner,
-            as_of,
-            holdings,
-        });
-        cached.truncate(MAX_CACHED_OWNERS);
         // An owner that does not fit is left out alone, and takes no older one with it.
-        let mut room = MAX_CACHED_OUTPUTS;
-        cached.retain(|Cached { holdings, .. }| {
-            let left = room.checked_sub(holdings.outputs.len());
-            room = left.unwrap_or(room);
-            left.is_some()
-        });
+        if holdings.outputs.len() > MAX_CACHED_OUTPUTS {
+            return;
+        }
+        let mut cached = self.0.lock();
+        cached.insert(owner, (as_of, holdings));
+        let mut outputs: usize = cached.iter().map(|(_, (_, it))| it.outputs.len()).sum();
+        while outputs > MAX_CACHED_OUTPUTS
+            && let Some((_, (_, oldest))) = cached.remove_lru()
+        {
+            outputs -= oldest.outputs.len();
+        }
     }
 }
