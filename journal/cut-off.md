@@ -79,7 +79,7 @@ moment in the rest of the network gets every healthy node shunned, and leaves th
 | --- | --- |
 | At 6,000 a second. Europe's part of the tries went from a fifth to nearly half for a second, until its nodes were shunned too | 1.92 s |
 | With six more small firms in Europe, 300 a second, and two other firms paused for 1.2 s during the cut | 12.89 s |
-| The same with `--avoid-stalled` | 3.77 s |
+| The same with clients that avoid a stalled node | 3.77 s |
 
-The shipped wallet is not drawn in, since it tries its nodes in turn and stays with the one that answered. The lab's clients keep the rules of the format unless given that flag. Under
+The shipped wallet is not drawn in, since it tries its nodes in turn and stays with the one that answered. The lab's clients keep the rules of the format unless told to hedge. Under
 those rules the bar is met only if no payment elsewhere takes 1.5 s when the region goes. That this is what happened on 137 nodes fits their figures, but was not traced there.

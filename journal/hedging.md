@@ -23,4 +23,4 @@ that are all slow, 1,000 payments made 1,010 requests.
 **The price.** Any of a wallet's nodes may now give the answer that counts, and not only the first that works. A wallet believed
 all of them before, but seldom asked the later ones. Receipts do not depend on this.
 
-The lab's clients do not hedge. The workloads' format fixes their retry rules, and figures must stay comparable.
+The lab's clients hedge only with `--hedging-clients`, which runs the wallet's own policy. The workloads' format fixes their retry rules, and figures must stay comparable.

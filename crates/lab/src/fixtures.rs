@@ -24,7 +24,7 @@ pub fn setting(workload: &str) -> Setting {
         upload: Vec::new(),
         cores: None,
         unmarked_retries: false,
-        avoid_stalled: false,
+        hedging_clients: false,
         archive: None,
         disk_budget_mb: None,
         index_budget_mb: None,

@@ -57,6 +57,8 @@ pub struct Exchange {
 pub enum Ask {
     Payment,
     Retry,
+    /// A wallet moves on from a node that has failed it. Unlike a retry, this is not marked as one.
+    Failover,
     Duplicate,
     Status,
     Invalid(Flaw),
@@ -100,6 +102,13 @@ pub struct Served {
     pub sequence: u64,
     pub hash: Hash,
     pub close_time_ms: u64,
+}
+
+impl Ask {
+    /// Whether a client that waits for its payment asks this.
+    pub fn is_try(self) -> bool {
+        matches!(self, Ask::Payment | Ask::Retry | Ask::Failover)
+    }
 }
 
 impl Word {

@@ -36,7 +36,7 @@ mod tests;
 pub use amount::{AmountError, format_amount, parse_amount};
 pub use error::{MAX_KEY_BYTES, WalletError};
 pub use incoming::Incoming;
-pub use nodes::Nodes;
+pub use nodes::{Attempt, Nodes};
 pub use order::{Order, Outcome, Paid, Source};
 pub use paying::Wallet;
 pub use proof::MapFile;

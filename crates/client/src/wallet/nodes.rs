@@ -36,7 +36,8 @@ struct Shared {
 }
 
 /// One try of a request, at one node.
-pub(super) struct Attempt {
+pub struct Attempt {
+    /// Its place among the clients that [`Nodes::new`] was given.
     pub node: usize,
     /// A hedge, or a second round of the nodes. That one node is down is no reason to give way at the next, so moving
     /// on within the first round is not a repeat.
@@ -82,15 +83,19 @@ impl Nodes {
             let not_final = || ErrorCode::NotYet.because("no final answer yet").into();
             Outcome::of(&answer.status).ok_or_else(not_final)
         };
+        self.deliver_by(attempt).await
+    }
+
+    /// [`Nodes::deliver`] for a caller that makes each attempt itself, such as one that sends many payments in a request.
+    pub async fn deliver_by<T, F>(&self, attempt: impl Fn(Attempt) -> F) -> Result<T, ClientError>
+    where
+        F: Future<Output = Result<T, ClientError>>,
+    {
         self.race(Kind::Payment, attempt).await
     }
 
     /// Makes attempts until one succeeds, and then drops those that are still open.
-    pub(super) async fn race<T, F>(
-        &self,
-        kind: Kind,
-        attempt: impl Fn(Attempt) -> F,
-    ) -> Result<T, ClientError>
+    async fn race<T, F>(&self, kind: Kind, attempt: impl Fn(Attempt) -> F) -> Result<T, ClientError>
     where
         F: Future<Output = Result<T, ClientError>>,
     {
@@ -130,7 +135,7 @@ impl Nodes {
 }
 
 #[derive(Clone, Copy)]
-pub(super) enum Kind {
+enum Kind {
     Read,
     Payment,
 }

@@ -11,6 +11,7 @@ use tokio::sync::oneshot;
 use tokio::time::{timeout, timeout_at};
 
 use super::entry::Entrances;
+use super::hedgers::Hedgers;
 use super::line::Line;
 use super::mix::Mix;
 use super::order::{Mint, Order, Signed};
@@ -30,6 +31,8 @@ pub struct Clients {
     pub mixes: Arc<[Mix]>,
     pub entrances: Arc<Entrances>,
     pub lines: Vec<Line>,
+    /// With these, payments are not sent by the retry rules.
+    pub hedgers: Option<Hedgers>,
     pub endings: mpsc::Sender<Ending>,
 }
 
@@ -58,11 +61,11 @@ pub struct Ending {
 
 /// A final word or, if the client gave up, silence.
 #[derive(Clone, Copy)]
-struct Verdict {
-    word: Word,
-    at: Micros,
+pub struct Verdict {
+    pub word: Word,
+    pub at: Micros,
     /// Of the first try, if that was answered.
-    sent: Option<Micros>,
+    pub sent: Option<Micros>,
 }
 
 impl Clients {
@@ -164,6 +167,10 @@ impl Clients {
             micros(self.mixes[phase].traffic.retry_s),
             from + GIVE_UP_AFTER,
         );
+        if let Some(hedgers) = &self.hedgers {
+            // Boxed, so that other clients do not carry room for it.
+            return Box::pin(hedgers.deliver(self, &signed, node, give_up_at)).await;
+        }
         let (mut tries, mut backoff) = (FuturesUnordered::new(), FIRST_BACKOFF.min(patience));
         let mut sent = None;
         for number in 0_u32.. {

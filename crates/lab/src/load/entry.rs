@@ -150,7 +150,7 @@ impl Entrances {
         self.avoided_until[node].store(self.clock.now() + AVOID_FOR, Relaxed);
     }
 
-    fn draw(&self, phase: usize, rng: &mut impl Rng, fits: impl Fn(usize) -> bool) -> usize {
+    pub fn draw(&self, phase: usize, rng: &mut impl Rng, fits: impl Fn(usize) -> bool) -> usize {
         let odds = &self.phases[phase];
         let best = |node: usize| fits(node) && self.is_welcome(node);
         if let Some(node) = (0..QUICK_DRAWS)
@@ -172,7 +172,7 @@ impl Entrances {
         left.as_ref().unwrap_or(&odds.anywhere).draw(rng)
     }
 
-    fn is_welcome(&self, node: usize) -> bool {
+    pub fn is_welcome(&self, node: usize) -> bool {
         self.avoided_until[node].load(Relaxed) <= self.clock.now()
             && !self.is_lying(node)
             && !self.schedule.is_latecomer(node)

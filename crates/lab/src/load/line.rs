@@ -6,7 +6,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
-use trellis_client::api::{Answer, Delay, MAX_BODY_BYTES, MAX_SUBMIT_PAYMENTS, PaymentStatus};
+use trellis_client::api::{Answer, MAX_BODY_BYTES, MAX_SUBMIT_PAYMENTS, PaymentStatus};
 use trellis_client::{Client, ClientError};
 use trellis_ledger::MAX_PAYMENT_BYTES;
 
@@ -215,11 +215,8 @@ impl Request {
         };
         let as_of = answer.as_ref().ok().and_then(|answer| answer.as_of);
         let word = word(&question.signed, answer);
-        let is_stalled = matches!(
-            word,
-            Word::TryLater(Some(Delay::Stalled | Delay::NotInSync))
-        );
-        if word == Word::Broken || is_stalled && self.end.habits.avoids_stalled {
+        // A wallet learns nothing from what happens to other wallets.
+        if word == Word::Broken && !self.end.habits.hedges {
             self.end.entrances.avoid(self.end.node);
         }
         self.record(question, as_of, word);

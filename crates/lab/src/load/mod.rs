@@ -7,6 +7,7 @@ mod arrivals;
 mod client;
 mod dispatcher;
 mod entry;
+mod hedgers;
 mod line;
 mod mix;
 mod order;
@@ -32,6 +33,7 @@ pub use spender::{Spender, Void};
 use self::client::Clients;
 use self::dispatcher::{Books, Dispatcher};
 use self::entry::Entrances;
+use self::hedgers::Hedgers;
 use self::line::{Line, Log};
 use crate::clock::Clock;
 use crate::faults::Schedule;
@@ -71,8 +73,8 @@ pub struct Load {
 #[derive(Clone, Copy)]
 pub struct Habits {
     pub marks_retries: bool,
-    /// By the rules alone they avoid every node that was slow once, and so turn to those that refuse at once.
-    pub avoids_stalled: bool,
+    /// They follow the shipped wallet's policy instead of those rules.
+    pub hedges: bool,
 }
 
 impl Load {
@@ -162,22 +164,21 @@ impl Load {
             self.schedule.clone(),
             clock,
         ));
-        let line = |(node, url): (usize, &String)| {
-            Ok(Line::open(
+        let apis = self.urls.iter().map(|url| Client::new(url));
+        let apis = apis.collect::<Result<Vec<_>, _>>()?;
+        let hedgers = || Hedgers::new(&apis, &entrances, self.seed);
+        let hedgers = self.habits.hedges.then(hedgers).transpose()?;
+        let line = |(node, api): (usize, Client)| {
+            Line::open(
                 node,
-                Client::new(url)?,
+                api,
                 clock,
                 entrances.clone(),
                 logs[node].clone(),
                 self.habits,
-            ))
+            )
         };
-        let lines = self
-            .urls
-            .iter()
-            .enumerate()
-            .map(line)
-            .collect::<anyhow::Result<_>>()?;
+        let lines = apis.into_iter().enumerate().map(line).collect();
         let wallets = self.workload.wallets.count;
         let mixes = self
             .workload
@@ -193,6 +194,7 @@ impl Load {
                 mixes,
                 entrances,
                 lines,
+                hedgers,
                 endings,
             }),
             ended,

@@ -9,7 +9,7 @@ use trellis_ledger::Hash;
 use trellis_sim::network::Network;
 
 use crate::clock::{Micros, seconds};
-use crate::record::{Ask, Exchange};
+use crate::record::Exchange;
 
 const PAYMENTS: usize = 3;
 /// Of a payment with more, the first and the last are kept.
@@ -38,10 +38,7 @@ pub struct Try {
 impl SlowPayment {
     /// Of the payments that got a final answer.
     pub fn find(network: &Network, exchanges: &[Exchange]) -> Vec<SlowPayment> {
-        let tries = || {
-            let all = exchanges.iter();
-            all.filter(|it| matches!(it.ask, Ask::Payment | Ask::Retry))
-        };
+        let tries = || exchanges.iter().filter(|it| it.ask.is_try());
         let mut spans: HashMap<Hash, (Micros, Micros)> = HashMap::new();
         for it in tries() {
             let (sent, ended) = spans.entry(it.id).or_insert((Micros::MAX, Micros::MAX));

@@ -111,7 +111,7 @@ impl Tally {
         for exchange in record
             .exchanges
             .iter()
-            .filter(|exchange| matches!(exchange.ask, Ask::Payment | Ask::Retry))
+            .filter(|exchange| exchange.ask.is_try())
         {
             if let Some(during) = spans.iter().position(|span| span.contains(&exchange.sent)) {
                 let firm = network.nodes[usize::from(exchange.node)].firm as u16;
@@ -187,7 +187,7 @@ impl Tally {
             }
             if matches!(
                 (exchange.ask, word),
-                (Ask::Payment | Ask::Retry, Word::TryLater(_))
+                (Ask::Payment | Ask::Retry | Ask::Failover, Word::TryLater(_))
             ) {
                 self.tick(exchange.heard).try_later += 1;
             }

@@ -43,7 +43,7 @@ pub fn load_of(setting: &Setting, host: usize, site: &Site) -> Load {
             && !setting.plan.hosts[host].nodes.is_empty(),
         habits: Habits {
             marks_retries: !setting.plan.options.unmarked_retries,
-            avoids_stalled: setting.plan.options.avoid_stalled,
+            hedges: setting.plan.options.hedging_clients,
         },
     }
 }

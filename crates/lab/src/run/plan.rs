@@ -59,9 +59,9 @@ pub struct Options {
     /// Keeps clients from saying which payments they have sent before
     #[arg(long)]
     pub unmarked_retries: bool,
-    /// Has clients avoid a node that says it is stalled or not in sync, as they do one that broke
+    /// Has clients send payments as the shipped wallet does, and not by the workload's retry rules
     #[arg(long)]
-    pub avoid_stalled: bool,
+    pub hedging_clients: bool,
     /// Has all nodes copy their history to this folder, or to s3://bucket/prefix. It must hold no other network's
     #[arg(long, value_name = "LOCATION")]
     pub archive: Option<String>,

@@ -8,8 +8,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::Client;
 use crate::api::ErrorCode;
-use crate::wallet::Nodes;
-use crate::wallet::nodes::{Attempt, Kind};
+use crate::wallet::{Attempt, Nodes};
 
 const FROZEN: u64 = 1_000_000;
 
@@ -40,7 +39,7 @@ impl Network {
             Ok(())
         };
         let began = Instant::now();
-        let replies = join_all((0..count).map(|_| self.nodes.race(Kind::Payment, attempt))).await;
+        let replies = join_all((0..count).map(|_| self.nodes.deliver_by(attempt))).await;
         assert!(replies.iter().all(Result::is_ok));
         began.elapsed().as_millis()
     }
@@ -89,7 +88,7 @@ async fn nodes_that_put_a_payment_off_are_asked_again_while_another_is_frozen() 
             Ok(())
         }
     };
-    network.nodes.race(Kind::Payment, attempt).await.unwrap();
+    network.nodes.deliver_by(attempt).await.unwrap();
     assert!(began.elapsed() < Duration::from_secs(2));
     assert!(network.attempts() <= 12, "{}", network.attempts());
 }

@@ -18,6 +18,10 @@ const WORKLOAD: &str = "wallets = { count = 1000, outputs = 2, assets = { USD = 
 
 /// The stand-in gives `at_first` to the first `times` tries of each payment, and then confirms it.
 fn record(traffic: &str, at_first: PaymentStatus, times: usize) -> Record {
+    record_of(false, traffic, at_first, times)
+}
+
+fn record_of(hedges: bool, traffic: &str, at_first: PaymentStatus, times: usize) -> Record {
     let setting = setting(&format!("{WORKLOAD}{traffic}"));
     let genesis = crate::genesis::make(
         &setting.wallets,
@@ -75,6 +79,7 @@ fn record(traffic: &str, at_first: PaymentStatus, times: usize) -> Record {
             purses: Mutex::default(),
         },
     );
+    load.habits.hedges = hedges;
     load.urls.fill(listener.local_addr().unwrap().to_string());
     runtime.spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
     let (record, void) = load.run(Clock::starting_at(unix_ms())).unwrap();
@@ -127,6 +132,23 @@ fn try_later_is_followed_by_a_backoff_that_doubles_and_counts_in_the_wait() {
             .iter()
             .all(|errand| errand.ended - errand.timed_from >= 7 * SECOND / 4)
     );
+}
+
+#[test]
+fn hedging_clients_try_three_nodes_in_turn_and_mark_only_their_second_round() {
+    let stalled = PaymentStatus::TryLater {
+        reason: Delay::Stalled,
+        message: String::new(),
+    };
+    for tries in tries(&record_of(true, "", stalled, 3)) {
+        let asks = Vec::from_iter(tries.iter().map(|it| it.ask));
+        assert_eq!(
+            asks,
+            [Ask::Payment, Ask::Failover, Ask::Failover, Ask::Retry]
+        );
+        let nodes = Vec::from_iter(tries.iter().map(|it| it.node));
+        assert!(nodes[0] != nodes[1] && nodes[1] != nodes[2] && nodes[3] == nodes[0]);
+    }
 }
 
 #[test]
