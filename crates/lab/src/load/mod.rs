@@ -7,6 +7,7 @@ mod arrivals;
 mod client;
 mod dispatcher;
 mod entry;
+mod hedgers;
 mod line;
 mod mix;
 mod order;
@@ -33,6 +34,7 @@ pub use spender::{Spender, Void};
 use self::client::Clients;
 use self::dispatcher::{Books, Dispatcher};
 use self::entry::Entrances;
+use self::hedgers::Hedgers;
 use self::line::{Line, Log};
 use crate::clock::Clock;
 use crate::faults::Schedule;
@@ -155,22 +157,21 @@ impl Load {
             self.schedule.clone(),
             clock,
         ));
-        let line = |(node, url): (usize, &String)| {
-            Ok(Line::open(
+        let apis = self.urls.iter().map(|url| Client::new(url));
+        let apis = apis.collect::<Result<Vec<_>, _>>()?;
+        let hedgers = || Hedgers::new(&apis, &entrances, self.seed);
+        let hedgers = self.habits.hedges.then(hedgers).transpose()?;
+        let line = |(node, api): (usize, Client)| {
+            Line::open(
                 node,
-                Client::new(url)?,
+                api,
                 clock,
                 entrances.clone(),
                 logs[node].clone(),
                 self.habits,
-            ))
+            )
         };
-        let lines = self
-            .urls
-            .iter()
-            .enumerate()
-            .map(line)
-            .collect::<anyhow::Result<_>>()?;
+        let lines = apis.into_iter().enumerate().map(line).collect();
         let wallets = self.workload.wallets.count;
         let mixes = self
             .workload
@@ -186,6 +187,7 @@ impl Load {
                 mixes,
                 entrances,
                 lines,
+                hedgers,
                 endings,
             }),
             ended,
