@@ -6,13 +6,13 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
-use trellis_client::api::{Answer, Delay, MAX_BODY_BYTES, MAX_SUBMIT_PAYMENTS, PaymentStatus};
+use trellis_client::api::{Answer, MAX_BODY_BYTES, MAX_SUBMIT_PAYMENTS, PaymentStatus};
 use trellis_client::{Client, ClientError};
 use trellis_ledger::MAX_PAYMENT_BYTES;
 
 use super::entry::Entrances;
 use super::order::Signed;
-use crate::clock::Clock;
+use crate::clock::{Clock, Micros};
 use crate::record::{Ask, Exchange, Record, Word};
 use crate::workload::Flaw;
 
@@ -214,11 +214,8 @@ impl Request {
         };
         let as_of = answer.as_ref().ok().and_then(|answer| answer.as_of);
         let word = word(&question.signed, answer);
-        let is_stalled = matches!(
-            word,
-            Word::TryLater(Some(Delay::Stalled | Delay::NotInSync))
-        );
-        if word == Word::Broken || is_stalled && self.end.habits.avoids_stalled {
+        // A wallet learns nothing from what happens to other wallets.
+        if word == Word::Broken && !self.end.habits.hedges {
             self.end.entrances.avoid(self.end.node);
         }
         self.record(question, as_of, word);
@@ -280,6 +277,15 @@ fn word(asked: &Signed, answer: Result<Answer, ClientError>) -> Word {
 #[derive(Clone, Copy)]
 pub struct Habits {
     pub marks_retries: bool,
-    /// By the rules alone they avoid every node that was slow once, and so turn to those that refuse at once.
-    pub avoids_stalled: bool,
+    /// They follow the shipped wallet's policy instead of those rules.
+    pub hedges: bool,
+}
+
+/// A final word or, if the client gave up, silence.
+#[derive(Clone, Copy)]
+pub struct Verdict {
+    pub word: Word,
+    pub at: Micros,
+    /// Of the first try, if that was answered.
+    pub sent: Option<Micros>,
 }
