@@ -1,6 +1,7 @@
 need_node
 need "${CHROMIUM:-chromium}" chromium
+node_modules sdk
+lane devnet
 build
 cd sdk
-npm ci --ignore-scripts
 npm test

@@ -3,7 +3,8 @@ need "${CHROMIUM:-chromium}" chromium
 need sqlite3 sqlite3
 # The tests start servers of their own, from $POSTGRES_BIN or else from where Debian keeps the programs.
 [[ -n ${POSTGRES_BIN:-} ]] || need pg_ctlcluster postgresql
+node_modules tests
+lane gateway
 build
 cd tests
-npm ci --ignore-scripts
 CHROMIUM=$(command -v "${CHROMIUM:-chromium}") node --test --test-concurrency=$(($(nproc) > 4 ? 4 : 1)) compliance/*.test.js

@@ -1,6 +1,7 @@
 need_node
 need "${CHROMIUM:-chromium}" chromium
+node_modules tests
+lane devnet
 build
 cd tests
-npm ci --ignore-scripts
 CHROMIUM=$(command -v "${CHROMIUM:-chromium}") node --test console.test.js

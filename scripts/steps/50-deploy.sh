@@ -1,6 +1,7 @@
 need prometheus prometheus
 need systemd-analyze systemd
 need python3 python3
+lane devnet
 build
 
 promtool check config deploy/prometheus.yml

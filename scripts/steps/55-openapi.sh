@@ -1,5 +1,6 @@
 need_node
-build
-environment=$TRELLIS_BIN/../schemathesis
+environment=$toolchains/schemathesis
 python_environment "$environment" schemathesis==4.32.5
+lane devnet
+build
 SCHEMATHESIS=$environment/bin/schemathesis node --test tests/openapi.test.js

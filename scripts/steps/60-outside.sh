@@ -1,4 +1,5 @@
 need_go
+lane lab
 build
 cd outside-check
 if gofmt -l . | grep .; then exit 1; fi

@@ -5,4 +5,6 @@ export S3_SERVER=$toolchains/s3/versitygw
 # An address of this run's own, below the ports that the system hands out.
 export AWS_ENDPOINT=http://127.$(($$ / 256 % 256)).$(($$ % 256)).1:10990 AWS_ALLOW_HTTP=true AWS_REGION=us-east-1
 export AWS_ACCESS_KEY_ID=trellis AWS_SECRET_ACCESS_KEY=only-for-this-test
-cargo test --release --workspace --locked --test archive_on_s3
+lane cli
+build
+cargo_test --test archive_on_s3

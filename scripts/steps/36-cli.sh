@@ -1,0 +1,6 @@
+need softhsm2-util softhsm2
+need jq jq
+lane cli
+build
+tests=$(integration_tests '. == "trellis-cli"')
+cargo_test $tests
