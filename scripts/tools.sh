@@ -28,7 +28,7 @@ lane() {
     sleep 1
   done
   # Another process holds the lock until this one ends, so a server that a failed test leaves behind cannot inherit it.
-  read -r < <(flock "$TEST_RUN/$1.lane" sh -c "echo; exec tail --pid=$$ -f /dev/null")
+  read -r < <(flock "$TEST_RUN/$1.lane" sh -c "echo; exec tail --pid=$$ -f /dev/null >/dev/null")
   date +%s >"$TEST_RUN/$STEP.began"
 }
 
