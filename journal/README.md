@@ -4,30 +4,141 @@ One file for each key decision: the problem and how we knew of it, every option 
 chosen. Failures and wrong guesses stay in, because they are what the next person would otherwise repeat. Where a loser
 was built, the entry names the commit that still holds it.
 
-Start with [`starting-point.md`](starting-point.md), which has the probes that the design rests on, and
-[`baseline.md`](baseline.md), which later figures are measured against. [`earlier-results.md`](earlier-results.md) has the figures from before the certified ballots.
+An entry tells of the code as it was then. [The book](../docs/introduction.md) tells how it is now. When you add an entry, add a row here that says what was decided.
 
-| Subject | Entries |
+## Where it began
+
+| Entry | The decision |
 | --- | --- |
-| Agreement | [certified-ballots](certified-ballots.md), [proof](proof.md), [leaders-from-the-ledger](leaders-from-the-ledger.md), [congestion-collapse](congestion-collapse.md), [overlapping-slots](overlapping-slots.md), [what-the-window-broke](what-the-window-broke.md), [cheap-slots](cheap-slots.md), [ledger-time](ledger-time.md), [relaying-for-liars](relaying-for-liars.md), [a-forged-vote-muted-its-node](a-forged-vote-muted-its-node.md), [cut-off](cut-off.md) |
-| Batches and overload | [one-owner-for-batches](one-owner-for-batches.md), [forwarders](forwarders.md), [cutting-batches](cutting-batches.md), [handing-on](handing-on.md), [one-rule-for-overload](one-rule-for-overload.md), [lane-window](lane-window.md), [late-batches](late-batches.md) |
-| Payments and wallets | [spans](spans.md), [receipts-and-old-keys](receipts-and-old-keys.md), [dust](dust.md), [busy-wallet](busy-wallet.md), [hedging](hedging.md) |
-| Trust and governance | [trust-edits](trust-edits.md), [quorum-analysis](quorum-analysis.md), [binding-motions](binding-motions.md), [changing-the-rules](changing-the-rules.md), [one-protocol](one-protocol.md), [membership-under-faults](membership-under-faults.md), [restarting-a-halted-network](restarting-a-halted-network.md), [changes-under-load](changes-under-load.md) |
-| Storage and recovery | [storage](storage.md), [indexes](indexes.md), [catching-up](catching-up.md), [proving-history](proving-history.md), [lockstep](lockstep.md), [snapshots](snapshots.md), [archive](archive.md), [pruning-without-loss](pruning-without-loss.md), [aging](aging.md), [a-level-folder](a-level-folder.md) |
-| The node and its costs | [components](components.md), [one-turn-one-sync](one-turn-one-sync.md), [signatures](signatures.md), [reading-inputs-early](reading-inputs-early.md), [waking-threads](waking-threads.md), [votes-on-the-replicas-thread](votes-on-the-replicas-thread.md), [memory-and-the-replicas-thread](memory-and-the-replicas-thread.md), [more-from-each-machine](more-from-each-machine.md), [real-packets](real-packets.md), [cost-of-a-request](cost-of-a-request.md), [costly-clients](costly-clients.md), [tracing-slow-payments](tracing-slow-payments.md) |
-| The gateway | [gateway-books](gateway-books.md), [gateway-restores](gateway-restores.md), [gateway-remittances](gateway-remittances.md), [gateway-partners-shares](gateway-partners-shares.md), [gateway-strangers-and-slow-nodes](gateway-strangers-and-slow-nodes.md), [gateway-measurements](gateway-measurements.md) |
-| Testing | [simulator](simulator.md), [bugs-found](bugs-found.md), [review](review.md), [mutation](mutation.md), [load-and-record](load-and-record.md), [outside-check](outside-check.md), [peak-faults-on-the-small-network](peak-faults-on-the-small-network.md), [tests-that-failed-by-chance](tests-that-failed-by-chance.md), [fault-tests-changed](fault-tests-changed.md) |
+| [starting-point](starting-point.md) | From probes before the first line: do not flood, check signatures in large batches, number the outputs and keep them in a plain file, and use TLS over TCP and not QUIC. Distance sets the floor on latency |
+| [baseline](baseline.md) | Measure later work against the first commit that ran, which held 3,000 payments a second with a p99 of 4.8 s |
+| [earlier-results](earlier-results.md) | No decision: the figures from before the certified ballots |
+
+## Agreement
+
+| Entry | The decision |
+| --- | --- |
+| [certified-ballots](certified-ballots.md) | Replace SCP's nomination and ballots by IBFT's rounds with signed certificates, since crashes alone could halt the old ballots for good. Keep SCP's last step, so that safety rests on a node's own quorum |
+| [proof](proof.md) | Check the rules in three ways: an inductive proof in Z3, a fuzzer of one slot, and an oracle that holds the code to the proof's steps |
+| [leaders-from-the-ledger](leaders-from-the-ledger.md) | Each proposal says who should not lead, and all nodes follow the majority of that advice, so that they agree on leaders and a liar cannot escape blame |
+| [congestion-collapse](congestion-collapse.md) | Pace slots and set timeouts as TCP does, from measured latency, so that trouble makes slots fewer and never more |
+| [overlapping-slots](overlapping-slots.md) | Keep up to 12 independent slots open at once. A value names no parent, and applying it skips the batches that an earlier ledger took |
+| [what-the-window-broke](what-the-window-broke.md) | Mend each rule that still assumed one open slot, with a scenario for each |
+| [cheap-slots](cheap-slots.md) | Cut packets and not bytes: distant nodes get statements once an interval, and seals ride with other messages |
+| [ledger-time](ledger-time.md) | After wrong clocks have put close times ahead, let them run at seven eighths of real time. They neither go back nor stand still |
+| [relaying-for-liars](relaying-for-liars.md) | A node relays out of one budget, shared equally among those who ask, so that liars cannot multiply its traffic |
+| [a-forged-vote-muted-its-node](a-forged-vote-muted-its-node.md) | Treat a statement for an impossibly distant slot as a forgery, so that one stray signature cannot silence a validator for ever |
+| [cut-off](cut-off.md) | A node finds out that it is cut off by pinging one peer at a time and polling all when one is silent. It then sends its clients elsewhere |
+
+## Batches and overload
+
+| Entry | The decision |
+| --- | --- |
+| [one-owner-for-batches](one-owner-for-batches.md) | One component owns spreading and fetching. Requests wait a measured round trip and have a budget, so that fetching cannot multiply traffic |
+| [forwarders](forwarders.md) | Send whole batches through forwarders in each measured region, and proposals as outlines. Erasure coding lost |
+| [cutting-batches](cutting-batches.md) | Cut a batch just in time to reach the next leader, and not on a fixed timer |
+| [handing-on](handing-on.md) | A validator whose batches are being left out hands its clients' payments to another, and does not refuse them |
+| [one-rule-for-overload](one-rule-for-overload.md) | Replace five triggers by one rule: when the queueing delay stays above 1 s, admit only the rate that holds it at 0.7 s |
+| [lane-window](lane-window.md) | Give each lane a window on what it has in flight, beside admission control, for links that are too thin |
+| [late-batches](late-batches.md) | Lengthen timeouts by the batches' measured delay, so that a late batch is not taken for a lost one |
+
+## Payments and wallets
+
+| Entry | The decision |
+| --- | --- |
+| [spans](spans.md) | Each signature names the range of inputs that it is for, so that a co-signer cannot slip in another of the signer's outputs |
+| [receipts-and-old-keys](receipts-and-old-keys.md) | A receipt needs a whole quorum's seals under the newest map that the reader has verified, so that retiring a key revokes it |
+| [dust](dust.md) | List an address's outputs from the largest down, with the total of the rest, so that a million tiny outputs cannot hide its money |
+| [busy-wallet](busy-wallet.md) | A busy wallet cuts its change into as many outputs as there is demand for, and sweeps them up when it is quiet |
+| [hedging](hedging.md) | Wallets send a late request to a second node, within a budget of one in ten, and leave a node that alone is silent |
+
+## Trust and governance
+
+| Entry | The decision |
+| --- | --- |
+| [trust-edits](trust-edits.md) | Refuse an edit that lets liars split the network or be a quorum, or that leaves any firm worse off. A pending edit lapses after ten minutes |
+| [quorum-analysis](quorum-analysis.md) | Rule out most splits by counting, and give a SAT solver only what is left, so that checking an edit takes milliseconds |
+| [binding-motions](binding-motions.md) | A motion names the firms' last decision, so that a signed copy that was kept back cannot undo a later vote |
+| [changing-the-rules](changing-the-rules.md) | Change the charter, the assets and the protocol's version by the same mechanism as the trust map |
+| [one-protocol](one-protocol.md) | Keep only the newest of three versions of the protocol, and test the settings that ship |
+| [membership-under-faults](membership-under-faults.md) | Nodes keep asking for the seals on a ledger that changes the map, and keep a retired key's link for five seconds so that its seal gets out |
+| [restarting-a-halted-network](restarting-a-halted-network.md) | Let the survivors act as one more quorum of the running protocol, and do not found a new network from a snapshot |
+| [changes-under-load](changes-under-load.md) | Enact motions about assets at once, without draining the open slots. A restart's plan counts frozen nodes as missing |
+
+## Storage and recovery
+
+| Entry | The decision |
+| --- | --- |
+| [storage](storage.md) | Start writing the log back early, never cut it at a bad record, and write votes twice |
+| [indexes](indexes.md) | Indexes only append, with one entry for each owner that a ledger touches. What an owner holds is worked out when somebody asks |
+| [catching-up](catching-up.md) | Catch up by replaying sealed ledgers from many peers, and not by fetching the state first. Snapshots were added later |
+| [proving-history](proving-history.md) | Seals prove a ledger only if they satisfy the node's own quorum set and contain a whole quorum |
+| [lockstep](lockstep.md) | Nodes that need each other and are behind together agree again on each missed slot, while the others slow down for them |
+| [snapshots](snapshots.md) | A node that is far behind fetches a snapshot that validators sign apart from the ledgers, and fetches the skipped ledgers afterwards |
+| [archive](archive.md) | Archive ledgers as self-contained bundles that anyone can read, and prune the folder to a budget |
+| [pruning-without-loss](pruning-without-loss.md) | A node marks its archive, and downloads every ledger from it once more before pruning it |
+| [aging](aging.md) | Merge sparse pages of spent bits and sparse files, so that a node's size follows the unspent outputs and not the network's age |
+| [a-level-folder](a-level-folder.md) | Keep headers in volumes of 65,536 ledgers that leave the folder too, and restore from a snapshot in the archive |
+
+## The node and its costs
+
+| Entry | The decision |
+| --- | --- |
+| [components](components.md) | Split the replica into components with private state, which only a router connects |
+| [one-turn-one-sync](one-turn-one-sync.md) | The replica syncs once a turn and blocks while it does, so that one place ensures that nothing leaves before it is durable |
+| [signatures](signatures.md) | Write our own vectorized check of many Ed25519 signatures, which takes 3.6 µs each against the library's 14.9 |
+| [reading-inputs-early](reading-inputs-early.md) | Read a payment's inputs when its batch arrives, so that applying a ledger does not wait for the disk |
+| [waking-threads](waking-threads.md) | Let threads nap between small messages, since waking costs more than handling one |
+| [votes-on-the-replicas-thread](votes-on-the-replicas-thread.md) | Read and write votes on the replica's own thread, and use no huge pages, which together halved the cost of a slot |
+| [memory-and-the-replicas-thread](memory-and-the-replicas-thread.md) | Remember recent payments by a keyed fingerprint, and bound the recent ledgers in memory by their bytes |
+| [more-from-each-machine](more-from-each-machine.md) | Admission control reckons with ledgers as often as they really close, since its guess of one a second had capped the rate. Files of outputs are mapped |
+| [real-packets](real-packets.md) | Ask for BBR on each link, which takes 0.4 s off the p99 when packets are small and some are lost |
+| [cost-of-a-request](cost-of-a-request.md) | Take many payments in one request, since a request costs several times what a payment in it does |
+| [costly-clients](costly-clients.md) | Charge a client by what its requests cost, and bound the connections and headers of strangers |
+| [tracing-slow-payments](tracing-slow-payments.md) | Keep three times with each pending payment, and log one span if it turns out to be slow |
+
+## The gateway
+
+| Entry | The decision |
+| --- | --- |
+| [gateway-books](gateway-books.md) | Keep the books in SQL, in large batches under one lock for signing and one for posting, so that two gateways need no leader |
+| [gateway-restores](gateway-restores.md) | Have the database check amounts and references, and stop paying at any sign that the books were restored |
+| [gateway-remittances](gateway-remittances.md) | A remittance is one payment, which the sender signs first and the desk signs last and submits, so that a dead sender cannot tie up the desk |
+| [gateway-partners-shares](gateway-partners-shares.md) | Give each partner a bounded share of the gateway, and let the desk sign only for inputs and change that it chose |
+| [gateway-strangers-and-slow-nodes](gateway-strangers-and-slow-nodes.md) | Share the node's hardened HTTP server, and take each ledger from whichever node proves it first |
+| [gateway-measurements](gateway-measurements.md) | No decision: what one gateway carries, and 100,000 remittances under random kills |
+
+## Testing and documents
+
+| Entry | The decision |
+| --- | --- |
+| [simulator](simulator.md) | Draw faults as a run goes, take what must survive from the safety check, and plant bugs to show that the simulator can see them |
+| [bugs-found](bugs-found.md) | Give each bug that the simulator finds a named test. This is the list |
+| [review](review.md) | What an adversarial reading of the code found, what was mended, and what was left and why |
+| [mutation](mutation.md) | Judge the tests by mutating the code, and account for the mutants that survive |
+| [load-and-record](load-and-record.md) | One thread decides every payment of the lab's load, so that it keeps one set of books, and other threads sign and send |
+| [outside-check](outside-check.md) | Check real networks with a client and checker that were written from the documents alone. This has its runs and findings |
+| [peak-faults-on-the-small-network](peak-faults-on-the-small-network.md) | Warn of any turn over 750 ms, after a run failed and the logs could not show whether the disk was the cause |
+| [tests-that-failed-by-chance](tests-that-failed-by-chance.md) | Trace each flaky test to its cause before changing it. This is the list |
+| [fault-tests-changed](fault-tests-changed.md) | A fault test may be replaced only by one as strict, and someone else must check that. This is the list |
+| [the-book](the-book.md) | Make the documents a book whose links, diagrams and tutorial are checked by tests |
 
 ## Superseded
 
-An entry tells of the code as it was then. These describe mechanisms that are gone.
+These describe mechanisms that are gone.
 
-| Entries | What is gone | Read instead |
+| Entry | The decision then | Read instead |
 | --- | --- | --- |
-| [scp-rules](scp-rules.md), [five-delays](five-delays.md), [four-delays](four-delays.md), [led-ballots](led-ballots.md), [leader-rotation](leader-rotation.md) | The earlier ballots, with their counters and early votes | [certified-ballots](certified-ballots.md) |
-| [model-check](model-check.md) | The model check of those ballots | [proof](proof.md) |
-| [dead-and-lying-leaders](dead-and-lying-leaders.md) | Leaders that each node chose and penalized for itself | [leaders-from-the-ledger](leaders-from-the-ledger.md) |
-| [spreading-batches](spreading-batches.md) | One copy of a batch to each firm | [forwarders](forwarders.md) |
-| [overload](overload.md) | Rations | [one-rule-for-overload](one-rule-for-overload.md) |
-| [overlapping-slots](overlapping-slots.md), [cheap-slots](cheap-slots.md), [what-the-window-broke](what-the-window-broke.md) | Only their pace, timeouts and choice of leaders | [congestion-collapse](congestion-collapse.md), [leaders-from-the-ledger](leaders-from-the-ledger.md) |
-| [changing-the-rules](changing-the-rules.md), [changes-under-load](changes-under-load.md) | Only their versions 2 and 3 of the protocol | [one-protocol](one-protocol.md) |
+| [scp-rules](scp-rules.md) | Follow published SCP, apart from a few listed points | [certified-ballots](certified-ballots.md) |
+| [five-delays](five-delays.md) | Open the first ballot on the leader's value, and trust the link for a peer's own statement | [certified-ballots](certified-ballots.md) |
+| [four-delays](four-delays.md) | Vote to commit a step early in the first ballot | [certified-ballots](certified-ballots.md) |
+| [led-ballots](led-ballots.md) | Let the leaders of the first six rounds each name a ballot | [certified-ballots](certified-ballots.md) |
+| [leader-rotation](leader-rotation.md) | Give every ballot a leader, so that a liar who watches the timers cannot keep a slot open | [certified-ballots](certified-ballots.md) |
+| [model-check](model-check.md) | Check those ballots exhaustively, for four nodes | [proof](proof.md) |
+| [dead-and-lying-leaders](dead-and-lying-leaders.md) | Let each node pass over dead and lying leaders by what it had seen itself | [leaders-from-the-ledger](leaders-from-the-ledger.md) |
+| [spreading-batches](spreading-batches.md) | Send one copy of a batch to each firm | [forwarders](forwarders.md) |
+| [overload](overload.md) | Ration each lane by what the last ledger took from it | [one-rule-for-overload](one-rule-for-overload.md) |
+
+Some other entries are superseded in part. The pace, timeouts and choice of leaders in [overlapping-slots](overlapping-slots.md), [cheap-slots](cheap-slots.md) and
+[what-the-window-broke](what-the-window-broke.md) gave way to [congestion-collapse](congestion-collapse.md) and [leaders-from-the-ledger](leaders-from-the-ledger.md). Versions 2 and 3 of the protocol in
+[changing-the-rules](changing-the-rules.md) and [changes-under-load](changes-under-load.md) went with [one-protocol](one-protocol.md).

@@ -57,7 +57,7 @@ All but the last four were hidden by cases that it used to write off. These seed
 | On links too slow for the first ballot, every slot crept up to a long enough timeout, 100 ms a round. The second ballot now gets five times the delay to the nearest quorum. With default timeouts, 600 ms links and one of them cut, a slot takes 7 s where it took 17. Learning from how long slots take was rejected, since liars can lengthen those. | 3014767, 3015602, 3015715 and 3015882 at `c9732c0` | `ballots_soon_get_the_time_that_slow_links_need` |
 | Behind cut links, nodes differed about leaders and each slot took nine seconds. In each they called themselves stalled after six, so no client ever saw its payment confirmed. They now allow twice the slowest recent slot. | 4204990 and 4600296 at `d6dba67` | `a_node_whose_every_slot_is_slow_lets_its_clients_wait` |
 | A survivor was locked through a node that died unheard. As leader it waited for other locks to show, and the rest, who knew of no prepared ballot, never waited for it. After the first leaders, everyone now does. Seeds 304950 and 305107 before `8ef7da0` looked the same, but were not run again. | 3021433 at `c9732c0` | `after_the_first_leaders_one_that_waits_is_followed_though_we_know_of_no_lock`, in `scp` |
-| With two of three, each survivor was locked on another value, and the statement that would have released the earlier lock had died with the third. Journaling the statements behind each lock would not survive a second lost disk. So the later lock is [believed](../docs/safety.md#progress) where its holders could fork the network anyway. | 4803741 at `d6dba67` | `a_lone_survivors_later_lock_releases_ours_only_where_it_could_fork_the_network_anyway`, in `scp` |
+| With two of three, each survivor was locked on another value, and the statement that would have released the earlier lock had died with the third. Journaling the statements behind each lock would not survive a second lost disk. So the later lock is [believed](../docs/internals/progress.md) where its holders could fork the network anyway. | 4803741 at `d6dba67` | `a_lone_survivors_later_lock_releases_ours_only_where_it_could_fork_the_network_anyway`, in `scp` |
 | A quorum closed a slot under wrong clocks, and neither blocked nor satisfied a node that everyone later needed. That node held the value for too early, for good. | 3200875 at `ef770e2` | `a_value_is_backed_by_a_quorum_that_is_not_ours`, in `scp` |
 | Two restarted laggards needed each other, and a node that had sealed the ledgers they missed and then left. Without its response to their handshakes neither could vote. Its seal now stands in for that, in the slot that it closed. | 3300733 at `e5ac4e4` | `restarted_nodes_that_need_each_other_get_as_far_as_a_departed_node_has_sealed` |
 | A liar made a node accept a made-up value. Its firm edited the liar out, but only the old quorum set could outweigh that acceptance. | 4901883 at `d6dba67` | `a_firm_that_edits_out_a_liar_gets_past_the_value_that_the_liar_made_it_accept` |

@@ -28,7 +28,7 @@ None of these could fork, and the proof is blind to all: each is about a step th
 
 **One wedge is assumed away.** At first a node that had closed the slot could drop its certificate at any time, and keep only its own seal. That wedged 21 schedules in 300,000: with two of three, one node
 is far behind, another dies, and the third cannot prove the slot alone. A real node keeps certificates for 32 slots, and the seals that it has heard in its log. The fuzzer now does the same, and
-[safety.md](../docs/safety.md#progress) states the assumption. Accepting on the word of any firms beyond the margin would end it, but would let that many liars bind everyone.
+[The argument for progress](../docs/internals/progress.md) states the assumption. Accepting on the word of any firms beyond the margin would end it, but would let that many liars bind everyone.
 
 **Since then,** 50 million schedules (seeds from 22000000) have run at `7c6d0fa` with no fork and no wedge. In 15 million of them a quorum still had to decide when the faults ended.
 The aim was 100 million, which takes about 20 minutes on eight idle cores:

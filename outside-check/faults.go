@@ -15,7 +15,7 @@ import (
 	"trellis/outside-check/testnet"
 )
 
-// docs/safety.md gives a healed network two minutes.
+// docs/internals/progress.md gives a healed network two minutes.
 const patience = 2 * time.Minute
 
 const mostInARush = 30_000

@@ -67,7 +67,7 @@ const (
 	Lie = "lie_"
 )
 
-// LinksClosed is how long after an edit the key that it retired has no links: the five seconds of docs/operating.md, and two
+// LinksClosed is how long after an edit the key that it retired has no links: the five seconds of docs/operating/keys.md, and two
 // for a busy machine.
 const LinksClosed = 7 * time.Second
 

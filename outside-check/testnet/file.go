@@ -1,4 +1,4 @@
-// Package testnet founds a network with the commands of docs/operating.md, and does things to its nodes.
+// Package testnet founds a network with the commands of docs/operating/founding.md, and does things to its nodes.
 package testnet
 
 import (

@@ -2,6 +2,7 @@ need_node
 need "${CHROMIUM:-chromium}" chromium
 need sqlite3 sqlite3
 need curl curl
+need jq jq
 need openssl openssl
 # The tests start servers of their own, from $POSTGRES_BIN or else from where Debian keeps the programs.
 [[ -n ${POSTGRES_BIN:-} ]] || need pg_ctlcluster postgresql

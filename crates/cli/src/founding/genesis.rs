@@ -12,7 +12,7 @@ use crate::files;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The network's name, charter and assets (TOML); see docs/operating.md
+    /// The network's name, charter and assets (TOML); see docs/operating/founding.md
     terms: PathBuf,
     /// Each firm's public file, in any order
     #[arg(required = true)]

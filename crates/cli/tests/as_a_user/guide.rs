@@ -1,4 +1,4 @@
-//! Four firms, each in a folder of its own, that run the commands of `docs/operating.md` as they are written.
+//! Four firms, each in a folder of its own, that run the commands in `docs/operating/` as they are written.
 
 use std::process::{Command, Stdio};
 
@@ -21,9 +21,22 @@ pub struct Step {
     pub script: String,
 }
 
+/// The page with this title, or else the section with this heading.
+fn text_under(heading: &str) -> String {
+    let found = |page: String| {
+        let (_, rest) = page.split_once(&format!("# {heading}\n"))?;
+        if page.starts_with(&format!("# {heading}\n")) {
+            return Some(rest.into());
+        }
+        rest.split("\n## ").next().map(String::from)
+    };
+    let mut pages = std::fs::read_dir(in_repository("docs/operating")).unwrap();
+    pages
+        .find_map(|page| found(std::fs::read_to_string(page.unwrap().path()).unwrap()))
+        .unwrap_or_else(|| panic!("no page has the heading {heading}"))
+}
+
 pub fn steps(heading: &str) -> Vec<Step> {
-    let guide = std::fs::read_to_string(in_repository("docs/operating.md")).unwrap();
-    let (_, rest) = guide.split_once(&format!("\n## {heading}\n")).unwrap();
     let step = |block: &str| {
         let (who, script) = block.strip_prefix("sh ")?.split_once('\n')?;
         Some(Step {
@@ -31,8 +44,7 @@ pub fn steps(heading: &str) -> Vec<Step> {
             script: script.into(),
         })
     };
-    let section = rest.split("\n## ").next().unwrap();
-    let steps: Vec<Step> = section.split("```").filter_map(step).collect();
+    let steps: Vec<Step> = text_under(heading).split("```").filter_map(step).collect();
     assert!(!steps.is_empty(), "{heading} has no commands");
     steps
 }

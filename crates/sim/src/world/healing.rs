@@ -154,7 +154,7 @@ impl World {
         Ok(due)
     }
 
-    /// What `docs/operating.md` tells the operator of a node with amnesia to do when the network cannot go on without it.
+    /// What `docs/operating/lost-disk.md` tells the operator of a node with amnesia to do when the network cannot go on without it.
     fn override_where_asked(&mut self) {
         for at in self.operators.iter().map(NodeId::index) {
             let Some(slot) = self.slot_to_override(at) else {

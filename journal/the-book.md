@@ -1,0 +1,21 @@
+# The documents as a book
+
+**The problem.** The documents were 39,000 words in one folder, with no order and no index. They were accurate, but they gave rules without
+the problems that those solve, and used the project's own words for things that the field has names for. "UTXO" did not appear. Nothing
+checked their links.
+
+**What was done.** `docs/` is now the source of an mdBook. The concepts were written afresh for a reader who knows Raft, around one example of four
+firms. The long pages were split by what a reader is trying to do. The examples of quorum sets were put through `trellis trust check`, and the steps for a stall
+and for overriding amnesia were followed by hand on a devnet.
+
+| Question | Chosen | Instead of |
+| --- | --- | --- |
+| Where mdBook comes from | A wheel from PyPI, which with the link checker's installs in 8 s | `cargo install`, which compiles it in a CI that has no time to spare. Debian 12 has no package |
+| What checks links | lychee, on the Markdown and again on the HTML | mdBook's own plug-in, which would have to be compiled, and does not see the files outside `docs/` |
+| Diagrams | Mermaid's library from npm, copied in at the build. A headless browser must draw each one | Committing its 3 MB, or pictures that nobody can edit |
+| Links to the journal and the code | A preprocessor points them at the repository | Taking the journal into the book, whose search would then find mechanisms that are gone |
+
+The whole step takes about 15 s. The tutorial's test takes 4 s, and compares what each command prints with what the page shows.
+
+**What rendering showed.** The operator's commands say who runs them in the first line of their block, where a test reads it. No renderer shows that line,
+so a reader could not tell which firm should run what. The book now shows it as a caption.
