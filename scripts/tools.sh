@@ -1,6 +1,12 @@
 # What the steps of scripts/test share. Sourced, never run.
 # shellcheck shell=bash
 
+# The steps of one run share their locks through this folder. A script that runs by itself gets one of its own.
+if [[ -z ${TEST_RUN:-} ]]; then
+  TEST_RUN=$(mktemp -d)
+  trap 'rm -rf "$TEST_RUN"' EXIT
+fi
+
 release_builds=${CARGO_TARGET_DIR:-$PWD/target}/release
 # Where `build` leaves the two programs. They are copies, since `cargo test` puts builds of its own in target/release.
 export TRELLIS_BIN=${CARGO_TARGET_DIR:-$PWD/target}/under-test
