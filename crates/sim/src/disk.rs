@@ -103,8 +103,10 @@ impl Platter {
 
     /// A file that has lost its name for good, and that nobody has open, can never be read again.
     fn free_removed_files(&mut self) {
+        let mut is_named = vec![false; self.files.len()];
+        self.names.values().for_each(|file| is_named[*file] = true);
         self.handles.retain(|file, handle| {
-            let is_kept = handle.strong_count() > 0 || self.names.values().any(|it| it == file);
+            let is_kept = is_named[*file] || handle.strong_count() > 0;
             if !is_kept {
                 self.files[*file] = Content::default();
             }
