@@ -24,7 +24,7 @@ for (const kind of ["SQLite", "PostgreSQL"]) {
       const firm = async (name, options) => new Firm(site, network, name, await open(name), options);
       const firms = await Promise.all([
         firm("north", { gateways: 2, remittances: 'default_desk = "south"' }),
-        firm("east", { screens: true, remittances: 'required_details = ["sender_name"]' }),
+        firm("east", { screens: true, remittances: 'required_details = ["originator"]' }),
         firm("south", { remittances: 'desk_customer = "desk"' }),
         firm("west", { certifiedBy: "north" }),
       ]);
@@ -32,7 +32,7 @@ for (const kind of ["SQLite", "PostgreSQL"]) {
       await Promise.all(firms.map((firm) => firm.setUp(firms)));
       await south.addCustomer("desk", {}, { KES: "1000000" });
       await south.call("PUT", "/v1/rates/USD/KES", { rate: "129.25" });
-      east.receiver.answer = ({ type, data }) => (type === "remittance.proposed" && data.details.sender_name === "Mallory" ? 403 : 204);
+      east.receiver.answer = ({ type, data }) => (type === "remittance.proposed" && JSON.stringify(data.ivms101).includes("Mallory") ? 403 : 204);
     });
     after(() => site?.close());
 
@@ -57,7 +57,7 @@ for (const kind of ["SQLite", "PostgreSQL"]) {
       const lines = [...first.entries, ...second.entries].map(({ kind, amount }) => `${kind} ${amount}`);
       assert.deepEqual([lines, second.next], [["payment -2.50", "payment -1.00", "deposit 10.00"], null]);
       assert.deepEqual([first.entries[0].counterparty, first.entries[0].reference], ["bea", Buffer.from("rent").toString("hex")]);
-      assert.equal((await north.receiver.expect("deposit.received", ({ customer, amount }) => customer === "bea" && amount === "2.50")).counterparty, address);
+      assert.equal((await north.receiver.expect("transfer.received", ({ customer, amount }) => customer === "bea" && amount === "2.50")).counterparty, "ann");
     });
 
     test("a key pays once, at whichever gateway and however often it is sent, and a refusal stands too", async () => {
@@ -123,7 +123,8 @@ for (const kind of ["SQLite", "PostgreSQL"]) {
       const paid = await north.settle("/v1/remittances", toKes("hal", "+254700000001", "10.01", { quote, details: { purpose: "school" } }));
       assert.deepEqual([paid.status, paid.received_amount], ["confirmed", "1293.79"]);
       const received = await east.receiver.expect("remittance.received", ({ customer }) => customer === "ida");
-      assert.deepEqual([received.firm, received.amount, received.details], ["north", "1293.79", { sender_name: "Hal Jordan", purpose: "school" }]);
+      assert.deepEqual([received.firm, received.amount, received.details], ["north", "1293.79", { purpose: "school" }]);
+      assert.match(JSON.stringify(received.ivms101.originator), /Hal Jordan/);
       assert.deepEqual((await east.call("GET", "/v1/customers/ida/history")).entries, [received]);
       const ledger = await (await fetch(`${network.nodes[0].api}/v1/ledgers/${paid.ledger}/raw`)).text();
       assert.ok(!/Hal Jordan|school|254700000001/.test(ledger));
@@ -183,10 +184,13 @@ for (const kind of ["SQLite", "PostgreSQL"]) {
       await north.addCustomer("lou", {}, { USD: "100000" });
       await east.addCustomer("max");
       await east.addCustomer("ned", { accepts_remittances: false });
-      const named = { details: { sender_name: "Lou" } };
+      const from = (primaryIdentifier) => ({
+        originator: { naturalPerson: { name: { nameIdentifier: [{ primaryIdentifier, naturalPersonNameIdentifierType: "LEGL" }] }, customerIdentification: "lou" } },
+      });
+      const named = from("Lou");
       for (const [request, code] of [
         [toKes("lou", "max", "1"), "declined"],
-        [toKes("lou", "max", "1", { details: { sender_name: "Mallory" } }), "declined"],
+        [toKes("lou", "max", "1", from("Mallory")), "declined"],
         [toKes("lou", "ned", "1", named), "declined"],
         [toKes("lou", "nobody", "1", named), "unknown_payee"],
         [toKes("nobody", "max", "1", named), "unknown_customer"],

@@ -33,7 +33,7 @@ const WRONG_BOOKS = [
   "DELETE FROM customers",
   "INSERT INTO outbox (id, signed, created_ms, expires_ms) VALUES ('no payment', '', 0, 0)",
   "INSERT INTO progress SELECT * FROM progress",
-  "INSERT INTO rates VALUES (0, 0, 1)",
+  "INSERT INTO rates VALUES (0, 0, 1, 0)",
 ];
 
 let site, network;

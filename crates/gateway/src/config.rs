@@ -75,7 +75,8 @@ pub struct Remittances {
     pub certificate_file: PathBuf,
     /// The firm to ask for quotes, where a request names none.
     pub default_desk: Option<String>,
-    /// An incoming remittance without one of these details is declined.
+    /// An incoming remittance without one of these is declined. Each is the name of a detail, or `originator` or
+    /// `beneficiary`, or an IVMS101 element of either, such as `originator.dateAndPlaceOfBirth`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub required_details: Vec<String>,
     /// Makes this gateway an exchange desk, which trades with that customer's money.

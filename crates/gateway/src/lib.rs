@@ -17,6 +17,7 @@
 //! | `follower` | Reads ledgers, checks their seals, and posts them to the books |
 //! | `partners` | Asks other firms' gateways, and checks who answers |
 //! | `partner_api` | Answers them, as a payee's firm and as an exchange desk |
+//! | `ivms101` | Describes a remittance's sender and payee, in the travel rule's standard form |
 //! | `webhooks` | Delivers events |
 //! | `office` | Reconciles the books with the ledger, and mends them |
 //! | `books` | Every transaction and query |
@@ -32,6 +33,7 @@ mod error;
 mod follower;
 mod http;
 mod intake;
+mod ivms101;
 mod keys;
 mod metrics;
 mod model;

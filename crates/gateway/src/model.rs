@@ -12,12 +12,13 @@ use trellis_ledger::Hash;
 use utoipa::ToSchema;
 
 use crate::error::{ApiError, ErrorCode};
+use crate::ivms101::{Ivms101, Person};
 
 const MAX_ID_BYTES: usize = 64;
 const MAX_TEXT_BYTES: usize = 256;
 const MAX_DETAILS: usize = 16;
 
-/// Facts about a sender and a payee, such as `sender_name`. They go to the payee's firm, and never on the ledger.
+/// Facts about a remittance that IVMS101 has no place for, such as its `purpose`. They go to the payee's firm, and never on the ledger.
 pub type Details = BTreeMap<String, String>;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -61,6 +62,8 @@ pub struct Balance {
 pub enum EntryKind {
     Deposit,
     Payment,
+    /// From another customer of this firm, by a payment that these books made.
+    TransferReceived,
     RemittanceSent,
     RemittanceReceived,
     /// One side of a trade that this firm's desk made.
@@ -86,7 +89,7 @@ pub struct Entry {
     pub ledger_payment: Hash,
     /// The payment's id at this gateway, if it was made here.
     pub payment: Option<String>,
-    /// The payee as the request named it, or the address of the payment's first signer.
+    /// The payee as the request named it, the customer who made a transfer, or else the address of the payment's first signer.
     pub counterparty: Option<String>,
     /// The other firm of a remittance or an exchange.
     pub firm: Option<String>,
@@ -95,6 +98,9 @@ pub struct Entry {
     /// What the sender's firm said, for a remittance received.
     #[schema(value_type = BTreeMap<String, String>)]
     pub details: Details,
+    /// The sender and the payee of a remittance received.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub ivms101: Option<Ivms101>,
 }
 
 #[derive(Debug, Serialize, ToSchema)]
@@ -140,7 +146,11 @@ pub struct RemittanceRequest {
     pub desk: Option<String>,
     /// Refuse to pay if the payee would get less.
     pub min_received: Option<String>,
-    /// For the payee's firm alone. `sender_name` and `sender_phone` are filled in from the customer if missing.
+    /// The sender, for the payee's firm alone. By default, the customer's name and id.
+    pub originator: Option<Person>,
+    /// The payee, as the sender knows it. By default, the name and id that the payee's firm has.
+    pub beneficiary: Option<Person>,
+    /// For the payee's firm alone. `sender_phone` is filled in from the customer if missing.
     #[serde(default)]
     #[schema(value_type = BTreeMap<String, String>)]
     pub details: Details,
@@ -186,6 +196,16 @@ pub struct Payment {
     pub ledger: Option<u64>,
     pub created_ms: u64,
     pub expires_ms: u64,
+    /// The part of a remittance's `amount` that a desk took as its fee.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub fee: Option<String>,
+    /// What the payee's firm was told of a remittance.
+    #[serde(skip_serializing_if = "Details::is_empty")]
+    #[schema(value_type = BTreeMap<String, String>, required = false)]
+    pub details: Details,
+    /// A remittance's sender and payee. The payee's firm keeps the same record.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub ivms101: Option<Ivms101>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -197,7 +217,10 @@ pub struct Payee {
 #[derive(Clone, Debug, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct QuoteRequest {
-    pub amount: String,
+    /// What the sender pays, fee included. Give either this or `received_amount`.
+    pub amount: Option<String>,
+    /// What the payee must get, exactly.
+    pub received_amount: Option<String>,
     pub asset: String,
     pub payee_asset: String,
     pub desk: Option<String>,
@@ -209,6 +232,14 @@ pub struct Quote {
     /// Pass it with the remittance.
     pub quote: String,
     pub desk: String,
+    /// What the sender pays, and so the remittance's `amount`. There is no other charge.
+    pub amount: String,
+    pub asset: String,
+    /// The part of `amount` that the desk takes before it exchanges the rest.
+    pub fee: String,
+    /// What the payee gets for each whole unit of that rest. It is worked out from the amounts, so it includes their
+    /// rounding. Null if it is too large to work out.
+    pub rate: Option<String>,
     pub received_amount: String,
     pub received_asset: String,
     pub expires_ms: u64,
@@ -220,6 +251,9 @@ pub struct RateRequest {
     /// How much the desk gives for each whole unit that it gets, with up to nine decimals. `"0"` ends the trade.
     #[schema(example = "129.25")]
     pub rate: String,
+    /// What the desk takes from each trade before the rate applies, in the asset that it gets. By default nothing.
+    #[schema(example = "1.50")]
+    pub fee: Option<String>,
 }
 
 #[derive(Debug, Serialize, ToSchema)]
@@ -227,6 +261,7 @@ pub struct Rate {
     pub buys: String,
     pub sells: String,
     pub rate: String,
+    pub fee: String,
 }
 
 #[derive(Debug, Serialize, ToSchema)]

@@ -39,6 +39,11 @@ impl AssetName {
     }
 }
 
+pub fn format_rate(rate: u64) -> String {
+    let rate = format_amount(rate, RATE_DECIMALS);
+    rate.trim_end_matches('0').trim_end_matches('.').into()
+}
+
 /// The network's assets, in the order of their numbers. The firms can add more while the gateway runs.
 pub struct Assets(RwLock<Vec<AssetName>>);
 
@@ -91,6 +96,39 @@ impl Assets {
 
     pub fn format(&self, asset: AssetId, units: impl Into<i128>) -> String {
         format_amount(units, self.decimals(asset))
+    }
+
+    /// Unlike a payment's amount, a fee may be zero.
+    pub fn parse_fee(&self, fee: &str, asset: AssetId) -> Result<u64, ApiError> {
+        parse_amount(fee, self.decimals(asset))
+            .map_err(|error| ErrorCode::BadRequest.because(error))
+    }
+
+    /// The least amount of asset `from` that [`convert`](Self::convert) makes at least `wanted` of.
+    pub fn cost(&self, wanted: Money, from: AssetId, rate: u64) -> Option<u64> {
+        let (scaled, divisor) = self.quotient(wanted, from, rate)?;
+        scaled.div_ceil(divisor).try_into().ok()
+    }
+
+    /// The rate at which `paid` buys `received`, rounded down.
+    pub fn rate_between(&self, paid: Money, received: Money) -> Option<String> {
+        let (scaled, divisor) = self.quotient(received, paid.asset, paid.units)?;
+        Some(format_rate((scaled / divisor).try_into().ok()?))
+    }
+
+    /// What is received is the product of a rate and an amount of asset `from`. Given one of those two as `factor`, this
+    /// is the other, as a fraction.
+    fn quotient(&self, received: Money, from: AssetId, factor: u64) -> Option<(u128, u128)> {
+        let (up, down) = (
+            self.decimals(from) + RATE_DECIMALS,
+            self.decimals(received.asset),
+        );
+        let scaled =
+            |number: u64, digits: u8| 10_u128.pow(digits.into()).checked_mul(number.into());
+        Some((
+            scaled(received.units, up.saturating_sub(down))?,
+            scaled(factor, down.saturating_sub(up)).filter(|divisor| *divisor > 0)?,
+        ))
     }
 
     /// What `money` buys of asset `to`, rounded down. `rate` is in billionths of a whole `to` for each whole unit paid.

@@ -69,16 +69,28 @@ impl Office {
     }
 
     /// The desk will give `rate` of the asset that it `sells` for each whole unit of the one that it `buys`.
-    pub async fn set_rate(&self, buys: &str, sells: &str, rate: &str) -> Result<Rate, ApiError> {
+    pub async fn set_rate(
+        &self,
+        buys: &str,
+        sells: &str,
+        rate: &str,
+        fee: &str,
+    ) -> Result<Rate, ApiError> {
         let assets = self.books.assets();
         let rate = parse_amount(rate, RATE_DECIMALS)
             .map_err(|error| ErrorCode::BadRequest.because(error))?;
         let read = |assets: &Assets| Ok((assets.id(buys)?, assets.id(sells)?));
         let (buys, sells) = self.books.with_assets(read).await?;
-        let row = RateRow { buys, sells, rate };
-        if row.buys == row.sells || i64::try_from(rate).is_err() {
+        let fee = assets.parse_fee(fee, buys)?;
+        let row = RateRow {
+            buys,
+            sells,
+            rate,
+            fee,
+        };
+        if row.buys == row.sells || i64::try_from(rate.max(fee)).is_err() {
             return Err(ErrorCode::BadRequest
-                .because("a rate is between two different assets, and below nine billion"));
+                .because("a rate is between two different assets, and below nine billion; a fee is below 2^63 units"));
         }
         self.books.set_rate(row).await?;
         Ok(row.show(assets))

@@ -12,16 +12,17 @@ use tokio::time::{Instant, timeout_at};
 use trellis_ledger::{AssetId, Hash, MAX_REFERENCE_BYTES, PublicKey};
 
 use crate::books::{
-    Books, Claim, Decision, Order, Pay, PaymentRow, Recipient, Reservation, Reserve,
+    Books, Claim, Decision, Order, Particulars, Pay, PaymentRow, Recipient, Reservation, Reserve,
 };
 use crate::clock::{millis, now_ms};
 use crate::error::{ApiError, ErrorCode};
 use crate::follower::{Feed, Posting};
 use crate::intake::Intake;
+use crate::ivms101::{Ivms101, Person};
 use crate::keys::Keys;
 use crate::model::*;
 use crate::money::{Assets, Money};
-use crate::partners::{Announcement, DeskQuote, LEASE_TIME, Partners};
+use crate::partners::{Announcement, DeskQuote, LEASE_TIME, Partners, Wanted};
 
 /// How long a payment waits for its payer's outputs to come back from earlier ones.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -97,6 +98,7 @@ impl Payments {
             expires_ms: now_ms() + self.books.lifetime_ms(),
             exchange: None,
             reservation: None,
+            particulars: None,
         });
         let decision = self.intake.decide(order, PATIENCE).await?;
         self.outcome(payment_of(decision)?, postings, deadline)
@@ -141,21 +143,32 @@ impl Payments {
 
     pub async fn quote(&self, request: &QuoteRequest) -> Reply<Quote> {
         let assets = self.books.assets();
-        let read = |assets: &Assets| {
-            Ok((
-                assets.parse(&request.amount, &request.asset)?,
-                assets.id(&request.payee_asset)?,
-            ))
+        let read = |assets: &Assets| match (&request.amount, &request.received_amount) {
+            (Some(amount), None) => Ok(Wanted::ToPay {
+                price: assets.parse(amount, &request.asset)?,
+                payee_asset: assets.id(&request.payee_asset)?,
+            }),
+            (None, Some(amount)) => Ok(Wanted::ToReceive {
+                asset: assets.id(&request.asset)?,
+                received: assets.parse(amount, &request.payee_asset)?,
+            }),
+            _ => Err(ErrorCode::BadRequest.because("give either amount or received_amount")),
         };
-        let (price, payee_asset) = self.books.with_assets(read).await?;
+        let wanted = self.books.with_assets(read).await?;
         let quote = self
             .partners()?
-            .quote(self.desk(request.desk.as_deref())?, price, payee_asset)
+            .quote(self.desk(request.desk.as_deref())?, wanted)
             .await?;
+        let (price, received) = (quote.price, quote.received);
+        let units = price.units - quote.fee;
         Ok(Quote {
             quote: quote.encode(),
-            received_amount: assets.format(payee_asset, quote.received.units),
-            received_asset: assets.code(payee_asset),
+            amount: assets.format(price.asset, price.units),
+            asset: assets.code(price.asset),
+            fee: assets.format(price.asset, quote.fee),
+            rate: assets.rate_between(Money { units, ..price }, received),
+            received_amount: assets.format(received.asset, received.units),
+            received_asset: assets.code(received.asset),
             expires_ms: quote.expires_ms,
             desk: quote.desk,
         })
@@ -181,6 +194,11 @@ impl Payments {
         check_id_or_phone(&request.to)?;
         check_text("the firm", &request.firm)?;
         check_details(&request.details)?;
+        let (originator, beneficiary) = (&request.originator, &request.beneficiary);
+        originator
+            .iter()
+            .try_for_each(Person::check_as_originator)?;
+        beneficiary.iter().try_for_each(Person::check)?;
         let assets = self.books.assets();
         let price = assets.parse(&request.amount, &request.asset)?;
         let quote = request
@@ -256,11 +274,11 @@ impl Payments {
             return Err(ErrorCode::RateTooLow.because(format!("the payee would get only {amount}")));
         }
         let mut details = request.details.clone();
-        for (name, known) in [("sender_name", sender.name), ("sender_phone", sender.phone)] {
-            if let Some(value) = known {
-                details.entry(name.into()).or_insert(value);
-            }
+        if let Some(phone) = sender.phone {
+            details.entry("sender_phone".into()).or_insert(phone);
         }
+        let known = Person::of_customer(&sender.id, sender.name.as_deref());
+        let originator = request.originator.clone().or(known);
         check_details(&details)?;
         // A desk cannot make the sender's money wait longer than any payment would.
         let expires_ms = quote
@@ -272,11 +290,22 @@ impl Payments {
             payer: sender.address,
             payee: request.to.clone(),
             received,
-            details,
+            originator: originator.clone(),
+            beneficiary: request.beneficiary.clone(),
+            details: details.clone(),
             expires_ms,
         };
         let reference = announcement.reference(partners.own_firm());
         let payee = partners.announce(&request.firm, announcement).await?;
+        let beneficiary = request.beneficiary.clone().or(payee.beneficiary);
+        let particulars = Particulars {
+            details,
+            ivms101: Some(Ivms101::new(
+                (originator, sender.address),
+                (beneficiary, payee.address),
+            )),
+            fee: quote.as_ref().map(|quote| quote.fee),
+        };
         let exchange = match &quote {
             Some(quote) => Some(partners.lease(quote).await?),
             None => None,
@@ -286,13 +315,14 @@ impl Payments {
             kind: PaymentKind::Remittance,
             from: sender.id,
             price: remittance.price,
-            recipient: Recipient::Address(payee.0),
+            recipient: Recipient::Address(payee.address.0),
             payee: request.to.clone(),
             firm: Some(request.firm.clone()),
             reference,
             expires_ms,
             exchange,
             reservation: Some(reservation.clone().into()),
+            particulars: Some(particulars.encode()),
         })
     }
 
@@ -302,10 +332,11 @@ impl Payments {
             return Ok(remittance.quote.clone());
         }
         let desk = self.desk(remittance.request.desk.as_deref())?;
-        self.partners()?
-            .quote(desk, remittance.price, remittance.payee_asset)
-            .await
-            .map(Some)
+        let wanted = Wanted::ToPay {
+            price: remittance.price,
+            payee_asset: remittance.payee_asset,
+        };
+        self.partners()?.quote(desk, wanted).await.map(Some)
     }
 
     /// Waits until the payment is settled, or until `deadline`. `postings` must be older than `row`.

@@ -83,7 +83,7 @@ pub fn found(devnet: &Devnet, ports: &[SocketAddr]) -> Result<Vec<DevNode>> {
                 listen: *for_partners,
                 certificate_file: CERTIFICATE.into(),
                 default_desk: Some(firms[DESK][0].firm.clone()),
-                required_details: vec!["sender_name".into()],
+                required_details: vec!["originator".into()],
                 limits: Default::default(),
                 desk_customer: (place == DESK).then(|| CUSTOMERS[DESK].id.into()),
                 partners: partners.clone(),
@@ -120,7 +120,7 @@ pub async fn open_accounts(devnet: &Devnet) -> Result<()> {
         };
         let address = office.import(vec![(customer.id.into(), details)]).await?[0].address();
         if place == DESK {
-            office.set_rate("USD", "KES", "129.25").await?;
+            office.set_rate("USD", "KES", "129.25", "0").await?;
         }
         if let Some([amount, asset]) = customer.funds {
             let key = format!("--idempotency-key=open-{}", customer.id);

@@ -65,6 +65,8 @@ CREATE TABLE payments (
     created_ms BIGINT NOT NULL CHECK (created_ms >= 0),
     expires_ms BIGINT NOT NULL CHECK (expires_ms >= 0),
     ledger BIGINT CHECK (ledger > 0),
+    -- A remittance's parties, details and fee, in JSON.
+    particulars TEXT,
     CONSTRAINT only_a_confirmed_payment_has_a_ledger CHECK ((status = 'confirmed') = (ledger IS NOT NULL)),
     CONSTRAINT only_a_trade_lacks_a_key CHECK ((kind = 'exchange') = (idempotency_key IS NULL))
 );
@@ -125,7 +127,7 @@ CREATE TABLE announcements (
     customer TEXT COLLATE "C" NOT NULL REFERENCES customers,
     asset BIGINT NOT NULL REFERENCES assets,
     amount NUMERIC(20) NOT NULL CHECK (amount BETWEEN 1 AND 18446744073709551615),
-    details TEXT NOT NULL,
+    particulars TEXT NOT NULL,
     expires_ms BIGINT NOT NULL CHECK (expires_ms >= 0),
     ledger BIGINT CHECK (ledger > 0)
 );
@@ -163,6 +165,7 @@ CREATE TABLE entries (
     CONSTRAINT an_entry_fits_its_kind CHECK (CASE
         WHEN kind IN ('payment', 'remittance_sent', 'exchange') THEN payment IS NOT NULL
         WHEN kind = 'deposit' THEN amount > 0
+        WHEN kind = 'transfer_received' THEN amount > 0 AND payment IS NOT NULL
         WHEN kind = 'remittance_received' THEN amount > 0 AND firm IS NOT NULL
         WHEN kind = 'unknown_spend' THEN payment IS NULL
         ELSE false END)
@@ -191,6 +194,8 @@ CREATE TABLE rates (
     buys BIGINT NOT NULL REFERENCES assets,
     sells BIGINT NOT NULL REFERENCES assets,
     rate BIGINT NOT NULL CHECK (rate >= 0),
+    -- Of the asset bought. It is taken from each trade before the rate applies.
+    fee BIGINT NOT NULL CHECK (fee >= 0),
     PRIMARY KEY (buys, sells),
     CONSTRAINT a_rate_is_between_two_assets CHECK (buys <> sells)
 );

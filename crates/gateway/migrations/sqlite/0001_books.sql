@@ -56,6 +56,7 @@ CREATE TABLE payments (
     created_ms INTEGER NOT NULL CHECK (created_ms >= 0),
     expires_ms INTEGER NOT NULL CHECK (expires_ms >= 0),
     ledger INTEGER CHECK (ledger > 0),
+    particulars TEXT,
     CONSTRAINT only_a_confirmed_payment_has_a_ledger CHECK ((status = 'confirmed') = (ledger IS NOT NULL)),
     CONSTRAINT only_a_trade_lacks_a_key CHECK ((kind = 'exchange') = (idempotency_key IS NULL))
 ) STRICT;
@@ -111,7 +112,7 @@ CREATE TABLE announcements (
     customer TEXT NOT NULL REFERENCES customers,
     asset INTEGER NOT NULL REFERENCES assets,
     amount TEXT NOT NULL CHECK (amount GLOB '[1-9]*' AND amount NOT GLOB '*[^0-9]*' AND (length(amount), amount) <= (20, '18446744073709551615')),
-    details TEXT NOT NULL,
+    particulars TEXT NOT NULL,
     expires_ms INTEGER NOT NULL CHECK (expires_ms >= 0),
     ledger INTEGER CHECK (ledger > 0)
 ) STRICT;
@@ -150,6 +151,7 @@ CREATE TABLE entries (
     CONSTRAINT an_entry_fits_its_kind CHECK (CASE
         WHEN kind IN ('payment', 'remittance_sent', 'exchange') THEN payment IS NOT NULL
         WHEN kind = 'deposit' THEN amount NOT GLOB '-*'
+        WHEN kind = 'transfer_received' THEN amount NOT GLOB '-*' AND payment IS NOT NULL
         WHEN kind = 'remittance_received' THEN amount NOT GLOB '-*' AND firm IS NOT NULL
         WHEN kind = 'unknown_spend' THEN payment IS NULL
         ELSE false END)
@@ -177,6 +179,7 @@ CREATE TABLE rates (
     buys INTEGER NOT NULL REFERENCES assets,
     sells INTEGER NOT NULL REFERENCES assets,
     rate INTEGER NOT NULL CHECK (rate >= 0),
+    fee INTEGER NOT NULL CHECK (fee >= 0),
     PRIMARY KEY (buys, sells),
     CONSTRAINT a_rate_is_between_two_assets CHECK (buys <> sells)
 ) STRICT;

@@ -45,7 +45,12 @@ pub async fn put_rate(
 ) -> Reply<Rate> {
     caller.needs(Scope::Desk)?;
     api.office
-        .set_rate(&buys, &sells, &request.rate)
+        .set_rate(
+            &buys,
+            &sells,
+            &request.rate,
+            request.fee.as_deref().unwrap_or("0"),
+        )
         .await
         .map(Json)
 }

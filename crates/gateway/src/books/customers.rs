@@ -228,17 +228,14 @@ impl Books {
         Ok(rows)
     }
 
-    pub async fn rate(&self, buys: AssetId, sells: AssetId) -> Result<Option<u64>> {
-        let found = self
-            .rates()
-            .await?
-            .into_iter()
-            .find(|row| row.buys == buys && row.sells == sells);
-        Ok(found.map(|row| row.rate))
+    pub async fn rate(&self, buys: AssetId, sells: AssetId) -> Result<Option<RateRow>> {
+        let mut rates = self.rates().await?.into_iter();
+        Ok(rates.find(|row| row.buys == buys && row.sells == sells))
     }
 
     pub async fn set_rate(&self, rate: RateRow) -> Result<()> {
-        let replace = "ON CONFLICT (buys, sells) DO UPDATE SET rate = excluded.rate";
+        let replace =
+            "ON CONFLICT (buys, sells) DO UPDATE SET rate = excluded.rate, fee = excluded.fee";
         let mut session = self.begin_change().await?;
         session.upsert("rates", &[rate], replace).await?;
         session.commit().await

@@ -40,7 +40,8 @@ pub use self::orders::{
 };
 pub use self::posting::{AppliedLedger, Rescan};
 pub use self::rows::{
-    AnnouncementRow, CustomerRow, EventRow, Holder, OutboxRow, PaymentRow, Progress, RateRow,
+    AnnouncementRow, CustomerRow, EventRow, Holder, OutboxRow, Particulars, PaymentRow, Progress,
+    RateRow,
 };
 use crate::SetupError;
 use crate::database::{Cell, Database, DatabaseError, Result, Session};

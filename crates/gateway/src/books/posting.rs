@@ -210,6 +210,7 @@ impl<'a> Posting<'a> {
             amount,
         } in self.movements(applied, &partial)
         {
+            let transfer = own.iter().find(|row| row.kind == PaymentKind::Payment);
             let own = own.iter().find(|row| row.customer == customer);
             let kind = entry_kind(own, signers.contains(&customer));
             // An unknown spend may also have taken outputs that the books lack, so it is entered even if it seems to
@@ -239,6 +240,11 @@ impl<'a> Posting<'a> {
                 firm: own.and_then(|row| row.firm.clone()),
                 reference: hex::encode(payment.reference()),
             };
+            if let (EntryKind::Deposit, Some(row)) = (kind, transfer) {
+                entry.kind = EntryKind::TransferReceived;
+                entry.payment = Some(row.id.clone());
+                entry.counterparty = Some(row.customer.clone());
+            }
             self.match_announcement(&mut entry, payment);
             self.report_entry(&entry);
             self.entries.push(entry);
@@ -315,6 +321,7 @@ impl<'a> Posting<'a> {
     fn report_entry(&mut self, entry: &EntryRow) {
         let kind = match entry.kind {
             EntryKind::Deposit => "deposit.received",
+            EntryKind::TransferReceived => "transfer.received",
             EntryKind::RemittanceReceived => "remittance.received",
             EntryKind::UnknownSpend => "spend.unknown",
             EntryKind::Payment | EntryKind::RemittanceSent | EntryKind::Exchange => return,

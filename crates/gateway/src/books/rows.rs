@@ -1,13 +1,14 @@
 //! The rows of the tables in `migrations/`, and how the API shows them.
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use trellis_client::api::Address;
 use trellis_ledger::{AssetId, Hash, Header, Output};
 
 use crate::database::{self, Cell, Key, Session, read_as};
 use crate::error::ErrorCode;
+use crate::ivms101::Ivms101;
 use crate::model::{self, Day, Details, EntryKind, PaymentKind, PaymentStatus};
-use crate::money::{Assets, RATE_DECIMALS};
+use crate::money::{Assets, format_rate};
 
 pub const CUSTOMER_ID: Key = Key {
     table: "customers",
@@ -146,6 +147,27 @@ impl OutputRow {
     }
 }
 
+/// What a firm keeps of a remittance, beyond what the ledger shows. A row has it in JSON.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Particulars {
+    pub details: Details,
+    pub ivms101: Option<Ivms101>,
+    /// The desk's, which only the sender's firm learns.
+    pub fee: Option<u64>,
+}
+
+impl Particulars {
+    pub fn encode(&self) -> String {
+        serde_json::json!(self).to_string()
+    }
+
+    fn decode(text: Option<&str>) -> Particulars {
+        text.and_then(|text| serde_json::from_str(text).ok())
+            .unwrap_or_default()
+    }
+}
+
 #[derive(Clone, Debug, Serialize, sqlx::FromRow)]
 pub struct PaymentRow {
     pub id: String,
@@ -175,10 +197,12 @@ pub struct PaymentRow {
     pub expires_ms: u64,
     #[sqlx(try_from = "Cell")]
     pub ledger: Option<u64>,
+    pub particulars: Option<String>,
 }
 
 impl PaymentRow {
     pub fn show(&self, assets: &Assets) -> model::Payment {
+        let particulars = Particulars::decode(self.particulars.as_deref());
         model::Payment {
             id: self.id.clone(),
             idempotency_key: self.idempotency_key.clone(),
@@ -195,6 +219,9 @@ impl PaymentRow {
             ledger: self.ledger,
             created_ms: self.created_ms,
             expires_ms: self.expires_ms,
+            fee: particulars.fee.map(|fee| assets.format(self.asset, fee)),
+            details: particulars.details,
+            ivms101: particulars.ivms101,
         }
     }
 }
@@ -233,8 +260,7 @@ pub struct AnnouncementRow {
     pub asset: AssetId,
     #[sqlx(try_from = "Cell")]
     pub amount: u64,
-    /// In JSON.
-    pub details: String,
+    pub particulars: String,
     #[sqlx(try_from = "Cell")]
     pub expires_ms: u64,
     #[sqlx(try_from = "Cell")]
@@ -274,8 +300,7 @@ impl EntryRow {
 
     pub fn show(&self, assets: &Assets, announcement: Option<&AnnouncementRow>) -> model::Entry {
         let announcement = announcement.filter(|_| self.kind == EntryKind::RemittanceReceived);
-        let details =
-            announcement.and_then(|row| serde_json::from_str::<Details>(&row.details).ok());
+        let particulars = Particulars::decode(announcement.map(|row| &*row.particulars));
         model::Entry {
             cursor: self.cursor(),
             customer: self.customer.clone(),
@@ -289,7 +314,8 @@ impl EntryRow {
             counterparty: self.counterparty.clone(),
             firm: self.firm.clone(),
             reference: self.reference.clone(),
-            details: details.unwrap_or_default(),
+            details: particulars.details,
+            ivms101: particulars.ivms101,
         }
     }
 }
@@ -312,15 +338,17 @@ pub struct RateRow {
     pub sells: AssetId,
     #[sqlx(try_from = "Cell")]
     pub rate: u64,
+    #[sqlx(try_from = "Cell")]
+    pub fee: u64,
 }
 
 impl RateRow {
     pub fn show(self, assets: &Assets) -> model::Rate {
-        let rate = trellis_client::wallet::format_amount(self.rate, RATE_DECIMALS);
         model::Rate {
             buys: assets.code(self.buys),
             sells: assets.code(self.sells),
-            rate: rate.trim_end_matches('0').trim_end_matches('.').into(),
+            rate: format_rate(self.rate),
+            fee: assets.format(self.buys, self.fee),
         }
     }
 }

@@ -3,15 +3,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use trellis_ledger::{AssetId, Hash, Payment};
+use trellis_ledger::{Hash, Payment};
 
-use crate::books::{Books, Claim, Countersign, Decision, DeskLeg, Lease, Order};
+use crate::books::{Books, Claim, Countersign, Decision, DeskLeg, Lease, Order, RateRow};
 use crate::clock::{millis, now_ms};
 use crate::error::{ApiError, ErrorCode};
 use crate::intake::Intake;
 use crate::keys::Keys;
 use crate::money::Money;
-use crate::partners::{DeskQuote, LEASE_TIME};
+use crate::partners::{DeskQuote, LEASE_TIME, Wanted};
 
 const QUOTE_TIME: Duration = Duration::from_secs(60);
 /// How long a partner's request may wait for free outputs, or for this gateway to see the sender's.
@@ -43,34 +43,47 @@ impl Desk {
         }
     }
 
-    pub(super) async fn quote(
-        &self,
-        firm: &str,
-        price: Money,
-        payee_asset: AssetId,
-    ) -> Result<DeskQuote, ApiError> {
+    pub(super) async fn quote(&self, firm: &str, wanted: Wanted) -> Result<DeskQuote, ApiError> {
         self.books.check_ready(now_ms()).await?;
-        let assets = self.books.assets();
-        let rate = self
-            .books
-            .rate(assets.check(price)?.asset, payee_asset)
-            .await?;
+        let (buys, sells) = match wanted {
+            Wanted::ToPay { price, payee_asset } => (price.asset, payee_asset),
+            Wanted::ToReceive { asset, received } => (asset, received.asset),
+        };
+        let rate = self.books.rate(buys, sells).await?;
         let rate =
             rate.ok_or_else(|| ErrorCode::NoQuote.because("it does not make that exchange"))?;
-        let received = assets.convert(price, payee_asset, rate);
+        let (price, received) = self
+            .amounts(wanted, rate)
+            .ok_or_else(|| ErrorCode::NoQuote.because("the amount is too small or too large"))?;
         let mut quote = DeskQuote {
             nonce: Hash(rand::random()),
             desk: self.firm.clone(),
             firm: firm.into(),
             price,
-            received: received.ok_or_else(|| {
-                ErrorCode::NoQuote.because("the amount is too small or too large")
-            })?,
+            fee: rate.fee,
+            received,
             expires_ms: now_ms() + millis(QUOTE_TIME).min(self.books.lifetime_ms()),
             tag: Hash::default(),
         };
         quote.tag = self.tag(&quote);
         Ok(quote)
+    }
+
+    /// What the sender pays and what the payee gets. The side that is not fixed is rounded in the desk's favour.
+    fn amounts(&self, wanted: Wanted, terms: RateRow) -> Option<(Money, Money)> {
+        let assets = self.books.assets();
+        match wanted {
+            Wanted::ToPay { price, payee_asset } => {
+                let units = price.units.checked_sub(terms.fee)?;
+                let received = assets.convert(Money { units, ..price }, payee_asset, terms.rate)?;
+                Some((price, received))
+            }
+            Wanted::ToReceive { asset, received } => {
+                let cost = assets.cost(assets.check(received).ok()?, asset, terms.rate)?;
+                let units = cost.checked_add(terms.fee)?;
+                Some((Money { asset, units }, received))
+            }
+        }
     }
 
     pub(super) async fn lease(&self, firm: &str, text: String) -> Result<DeskLeg, ApiError> {

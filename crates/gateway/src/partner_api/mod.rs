@@ -80,9 +80,11 @@ impl PartnerServer {
                 return Err(ErrorCode::BadRequest.because("it is encrypted twice"));
             }
             Request::LookUp { payee } => json!(self.payees.look_up(firm, &payee).await?),
-            Request::Announce(announcement) => json!(self.payees.accept(firm, announcement).await?),
-            Request::Quote { price, payee_asset } => {
-                json!(desk()?.quote(firm, price, payee_asset).await?.encode())
+            Request::Announce(announcement) => {
+                json!(self.payees.accept(firm, *announcement).await?)
+            }
+            Request::Quote(wanted) => {
+                json!(desk()?.quote(firm, wanted).await?.encode())
             }
             Request::Lease { quote } => json!(desk()?.lease(firm, quote).await?),
             Request::Settle { quote, payment } => {

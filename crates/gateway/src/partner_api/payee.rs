@@ -4,14 +4,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use serde_json::json;
-use trellis_client::api::Address;
 
-use crate::books::{AnnouncementRow, Books, CustomerRow};
+use crate::books::{AnnouncementRow, Books, CustomerRow, Particulars};
 use crate::clock::now_ms;
 use crate::config::Remittances;
 use crate::error::{ApiError, ErrorCode};
+use crate::ivms101::{Ivms101, Person};
 use crate::model::{Payee, check_details};
-use crate::partners::Announcement;
+use crate::partners::{Acceptance, Announcement};
 use crate::webhooks::Webhooks;
 
 pub struct Payees {
@@ -48,10 +48,15 @@ impl Payees {
         &self,
         firm: &str,
         announcement: Announcement,
-    ) -> Result<Address, ApiError> {
+    ) -> Result<Acceptance, ApiError> {
         let (assets, details) = (self.books.assets(), &announcement.details);
         let received = assets.check(announcement.received)?;
         check_details(details)?;
+        let (originator, named) = (&announcement.originator, &announcement.beneficiary);
+        originator
+            .iter()
+            .try_for_each(Person::check_as_originator)?;
+        named.iter().try_for_each(Person::check)?;
         if announcement.expires_ms > now_ms() + 2 * self.books.lifetime_ms() {
             return Err(ErrorCode::BadRequest.because("no payment can expire that late"));
         }
@@ -59,10 +64,20 @@ impl Payees {
         if let Some(missing) = self
             .required_details
             .iter()
-            .find(|name| !details.contains_key(*name))
+            .find(|name| !has_detail(&announcement, name))
         {
             return Err(ErrorCode::Declined.because(format!("it needs the detail {missing}")));
         }
+        let known = Person::of_customer(&customer.id, customer.name.as_deref());
+        let known = known.filter(|_| named.is_none());
+        let particulars = Particulars {
+            details: details.clone(),
+            ivms101: Some(Ivms101::new(
+                (originator.clone(), announcement.payer),
+                (named.clone().or(known.clone()), customer.address),
+            )),
+            fee: None,
+        };
         let reference = hex::encode(announcement.reference(firm));
         if let Some(webhooks) = &self.webhooks {
             let proposal = json!({
@@ -72,6 +87,7 @@ impl Payees {
                 "asset": assets.code(received.asset),
                 "reference": reference,
                 "details": details,
+                "ivms101": particulars.ivms101,
             });
             webhooks
                 .screen(&format!("ask_{reference}"), proposal)
@@ -84,12 +100,15 @@ impl Payees {
             customer: customer.id,
             asset: received.asset,
             amount: received.units,
-            details: json!(details).to_string(),
+            particulars: particulars.encode(),
             expires_ms: announcement.expires_ms,
             ledger: None,
         };
         self.books.announce(&row).await?;
-        Ok(customer.address)
+        Ok(Acceptance {
+            address: customer.address,
+            beneficiary: known,
+        })
     }
 
     async fn find(&self, firm: &str, payee: &str) -> Result<CustomerRow, ApiError> {
@@ -122,4 +141,15 @@ impl Payees {
             Some(customer) => Ok(customer),
         }
     }
+}
+
+/// `name` is one of the configuration's `required_details`.
+fn has_detail(announcement: &Announcement, name: &str) -> bool {
+    let (party, element) = name.split_once('.').unwrap_or((name, "name"));
+    let person = match party {
+        "originator" => &announcement.originator,
+        "beneficiary" => &announcement.beneficiary,
+        _ => return announcement.details.contains_key(name),
+    };
+    person.as_ref().is_some_and(|person| person.has(element))
 }

@@ -7,11 +7,10 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use parking_lot::Mutex;
 use reqwest::header::CONTENT_TYPE;
 use serde::de::DeserializeOwned;
-use trellis_client::api::Address;
-use trellis_ledger::{AssetId, Payment};
+use trellis_ledger::Payment;
 
 use super::identity::{Certificate, Context, Envelope, Identity, Impostor};
-use super::messages::{Announcement, DeskQuote, PATH, Request};
+use super::messages::{Acceptance, Announcement, DeskQuote, PATH, Request, Wanted};
 use super::privacy::{Conversation, EncryptionKey, Unreadable};
 use crate::books::DeskLeg;
 use crate::clock::now_ms;
@@ -19,7 +18,6 @@ use crate::error::{ApiError, ErrorCode};
 use crate::follower::Feed;
 use crate::http::MAX_PARTNER_BODY_BYTES;
 use crate::model::Payee;
-use crate::money::Money;
 
 /// Why a URL gave no reply that the firm has signed.
 #[derive(Debug, thiserror::Error)]
@@ -93,24 +91,21 @@ impl Partners {
         &self,
         firm: &str,
         announcement: Announcement,
-    ) -> Result<Address, ApiError> {
-        self.ask_privately(firm, &Request::Announce(announcement))
-            .await
+    ) -> Result<Acceptance, ApiError> {
+        let request = Request::Announce(announcement.into());
+        let acceptance: Acceptance = self.ask_privately(firm, &request).await?;
+        if acceptance.beneficiary.iter().any(|it| it.check().is_err()) {
+            return Err(unavailable(
+                firm,
+                "its description of the payee is not IVMS101",
+            ));
+        }
+        Ok(acceptance)
     }
 
-    pub async fn quote(
-        &self,
-        desk: &str,
-        price: Money,
-        payee_asset: AssetId,
-    ) -> Result<DeskQuote, ApiError> {
-        let text: String = self
-            .ask(desk, &Request::Quote { price, payee_asset })
-            .await?;
-        let is_as_asked = |quote: &DeskQuote| {
-            (quote.desk.as_str(), quote.price, quote.received.asset) == (desk, price, payee_asset)
-                && quote.received.units > 0
-        };
+    pub async fn quote(&self, desk: &str, wanted: Wanted) -> Result<DeskQuote, ApiError> {
+        let text: String = self.ask(desk, &Request::Quote(wanted)).await?;
+        let is_as_asked = |quote: &DeskQuote| quote.desk == desk && quote.is_for(wanted);
         DeskQuote::decode(&text)
             .ok()
             .filter(is_as_asked)

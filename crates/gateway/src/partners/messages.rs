@@ -8,6 +8,7 @@ use trellis_client::api::Address;
 use trellis_ledger::{AssetId, Domain, Hash, Payment};
 
 use crate::error::{ApiError, ErrorCode};
+use crate::ivms101::Person;
 use crate::model::Details;
 use crate::money::Money;
 
@@ -25,10 +26,10 @@ pub enum Request {
     Private(String),
     /// Gets a `Payee`.
     LookUp { payee: String },
-    /// Gets the payee's `Address`.
-    Announce(Announcement),
+    /// Gets an [`Acceptance`].
+    Announce(Box<Announcement>),
     /// Gets an encoded [`DeskQuote`].
-    Quote { price: Money, payee_asset: AssetId },
+    Quote(Wanted),
     /// Gets a `DeskLeg`.
     Lease { quote: String },
     /// The payment has the sender's signature, and zeros for the desk's.
@@ -44,8 +45,18 @@ pub struct Announcement {
     /// An id or a phone number.
     pub payee: String,
     pub received: Money,
+    pub originator: Option<Person>,
+    pub beneficiary: Option<Person>,
     pub details: Details,
     pub expires_ms: u64,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Acceptance {
+    /// The payee's.
+    pub address: Address,
+    /// Who the payee is, if the announcement did not say and its firm knows.
+    pub beneficiary: Option<Person>,
 }
 
 impl Announcement {
@@ -57,6 +68,14 @@ impl Announcement {
     }
 }
 
+/// An exchange with one side fixed. A quote gives the other.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(untagged)]
+pub enum Wanted {
+    ToPay { price: Money, payee_asset: AssetId },
+    ToReceive { asset: AssetId, received: Money },
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DeskQuote {
     pub nonce: Hash,
@@ -64,6 +83,9 @@ pub struct DeskQuote {
     /// The firm that may use it.
     pub firm: String,
     pub price: Money,
+    /// The part of the price that is not exchanged.
+    #[serde(default)]
+    pub fee: u64,
     pub received: Money,
     /// It is also the payment's expiry, so the ledger itself enforces it.
     pub expires_ms: u64,
@@ -72,6 +94,18 @@ pub struct DeskQuote {
 }
 
 impl DeskQuote {
+    pub fn is_for(&self, wanted: Wanted) -> bool {
+        let is_as_wanted = match wanted {
+            Wanted::ToPay { price, payee_asset } => {
+                self.price == price && self.received.asset == payee_asset
+            }
+            Wanted::ToReceive { asset, received } => {
+                self.price.asset == asset && self.received == received
+            }
+        };
+        is_as_wanted && self.fee < self.price.units && self.received.units > 0
+    }
+
     pub fn encode(&self) -> String {
         BASE64_URL_SAFE_NO_PAD
             .encode(serde_json::to_vec(self).expect("a quote has only strings for keys"))

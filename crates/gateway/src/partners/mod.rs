@@ -17,5 +17,5 @@ mod privacy;
 
 pub use self::client::Partners;
 pub use self::identity::{Certificate, Context, Envelope, Identity};
-pub use self::messages::{Announcement, DeskQuote, LEASE_TIME, PATH, Request};
+pub use self::messages::{Acceptance, Announcement, DeskQuote, LEASE_TIME, PATH, Request, Wanted};
 pub use self::privacy::{Conversation, DecryptionKey, Unreadable};

@@ -224,6 +224,7 @@ impl<'a> Batch<'a> {
             created_ms: self.now_ms,
             expires_ms: order.expires_ms,
             ledger: None,
+            particulars: order.particulars.clone(),
         };
         let quote = order.exchange.as_ref().map(|leg| leg.quote.clone());
         Ok(self.record(row, signed, &selection.inputs, quote))

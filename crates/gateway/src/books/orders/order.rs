@@ -64,6 +64,8 @@ pub struct Pay {
     pub expires_ms: u64,
     pub exchange: Option<DeskLeg>,
     pub reservation: Option<Box<Reservation>>,
+    /// A remittance's, encoded.
+    pub particulars: Option<String>,
 }
 
 #[derive(Clone, Debug)]

@@ -94,7 +94,7 @@ async fn only_the_announced_amount_is_a_remittance_and_only_once() {
         customer: "ann".into(),
         asset: USD,
         amount: 5,
-        details: "{}".into(),
+        particulars: "{}".into(),
         expires_ms: EXPIRY_MS,
         ledger: None,
     };

@@ -79,6 +79,7 @@ fn pay(key: &str, units: u64) -> Pay {
         expires_ms: EXPIRY_MS,
         exchange: None,
         reservation: None,
+        particulars: None,
     }
 }
 
@@ -109,7 +110,7 @@ fn announcement(customer: &str, money: Money) -> AnnouncementRow {
         customer: customer.into(),
         asset: money.asset,
         amount: money.units,
-        details: "{}".into(),
+        particulars: "{}".into(),
         expires_ms: EXPIRY_MS,
         ledger: None,
     }

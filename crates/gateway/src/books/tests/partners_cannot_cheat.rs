@@ -165,7 +165,9 @@ fn a_remittance_cannot_take_the_reference_of_one_that_passed_screening() {
             payer: Address(stranger().public()),
             payee: "ann".into(),
             received: Money { asset: KES, units },
-            details: [("sender_name".into(), sender_name.into())].into(),
+            originator: crate::ivms101::Person::of_customer("id", Some(sender_name)),
+            beneficiary: None,
+            details: Default::default(),
             expires_ms: EXPIRY_MS,
         };
         announcement.reference("east")

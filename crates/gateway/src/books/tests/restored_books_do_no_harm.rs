@@ -65,7 +65,7 @@ async fn a_credit_keeps_its_webhook_id_in_books_restored_from_before_its_announc
                 customer: "ann".into(),
                 asset: KES,
                 amount: 100,
-                details: "{}".into(),
+                particulars: "{}".into(),
                 expires_ms: EXPIRY_MS,
                 ledger: None,
             };
@@ -272,7 +272,17 @@ async fn a_file_that_the_books_have_left_gives_no_address_and_takes_no_change() 
     }
     assert!(books.customer("late").await.unwrap().is_none());
     let (buys, sells, rate) = (USD, KES, 1);
-    assert!(books.set_rate(RateRow { buys, sells, rate }).await.is_err());
+    assert!(
+        books
+            .set_rate(RateRow {
+                buys,
+                sells,
+                rate,
+                fee: 0
+            })
+            .await
+            .is_err()
+    );
 }
 
 /// As when an operator restores, looks at the books, and then finds a newer backup. The alarm goes with the first.

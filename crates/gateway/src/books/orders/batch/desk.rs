@@ -113,6 +113,7 @@ impl Batch<'_> {
             created_ms: self.now_ms,
             expires_ms: payment.expiry_ms(),
             ledger: None,
+            particulars: None,
         };
         Ok(self.record(
             row,

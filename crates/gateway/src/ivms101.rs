@@ -1,0 +1,389 @@
+//! Who sends a remittance and who receives it, in IVMS101.2023, the data model that firms use for the travel rule.
+//!
+//! The names of types and fields are the standard's, and C1 to C11 are its constraints. A text of the wrong length or an
+//! unknown code is refused as it is read. [`Person::check`] has the constraints that span several fields.
+
+use serde::{Deserialize, Serialize};
+use trellis_client::api::Address;
+use utoipa::ToSchema;
+
+use crate::error::{ApiError, ErrorCode};
+use crate::model::Day;
+
+/// The standard sets no bound on its lists, and a partner's announcements are stored before anything is paid.
+const MAX_PERSON_BYTES: usize = 2_048;
+
+/// Declares a string that can be read only if it passes a test.
+macro_rules! text {
+    ($name:ident, $rule:literal, $is_valid:expr) => {
+        #[doc = $rule]
+        #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+        #[serde(try_from = "String")]
+        pub struct $name(String);
+
+        impl TryFrom<String> for $name {
+            type Error = &'static str;
+            fn try_from(text: String) -> Result<$name, Self::Error> {
+                let is_valid: fn(&str) -> bool = $is_valid;
+                is_valid(&text)
+                    .then_some($name(text))
+                    .ok_or(concat!("expected ", $rule))
+            }
+        }
+    };
+}
+
+text!(Max16Text, "1 to 16 characters", |it| fits(it, 16));
+text!(Max35Text, "1 to 35 characters", |it| fits(it, 35));
+text!(Max50Text, "1 to 50 characters", |it| fits(it, 50));
+text!(Max70Text, "1 to 70 characters", |it| fits(it, 70));
+text!(Max100Text, "1 to 100 characters", |it| fits(it, 100));
+text!(Max512Text, "1 to 512 characters", |it| fits(it, 512));
+text!(CountryCode, "a country's two capital letters", |it| {
+    it.len() == 2 && it.bytes().all(|byte| byte.is_ascii_uppercase())
+});
+text!(RegistrationAuthority, "RA and six digits", |it| {
+    let digits = it.strip_prefix("RA").unwrap_or_default();
+    digits.len() == 6 && digits.bytes().all(|byte| byte.is_ascii_digit())
+});
+
+fn fits(text: &str, most: usize) -> bool {
+    (1..=most).contains(&text.chars().count()) && !text.contains(char::is_control)
+}
+
+/// The record of a remittance that both firms keep. It lacks a party that neither firm has a name for.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "camelCase")]
+pub struct Ivms101 {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub originator: Option<Originator>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub beneficiary: Option<Beneficiary>,
+    pub payload_metadata: PayloadMetadata,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "camelCase")]
+pub struct Originator {
+    pub originator_person: Vec<Person>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "camelCase")]
+pub struct Beneficiary {
+    pub beneficiary_person: Vec<Person>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "camelCase")]
+pub struct PayloadMetadata {
+    pub payload_version: String,
+}
+
+/// An IVMS101 person: either `naturalPerson` or `legalPerson`.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
+pub struct Person {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    natural_person: Option<NaturalPerson>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    legal_person: Option<LegalPerson>,
+    /// The gateway replaces it with the person's address on the ledger.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    account_number: Vec<Max512Text>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
+pub struct NaturalPerson {
+    name: NaturalPersonName,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    geographic_address: Vec<GeographicAddress>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    national_identification: Option<NationalIdentification>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    customer_identification: Option<Max50Text>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    date_and_place_of_birth: Option<DateAndPlaceOfBirth>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    country_of_residence: Option<CountryCode>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
+pub struct NaturalPersonName {
+    name_identifier: Vec<NaturalPersonNameId>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
+pub struct NaturalPersonNameId {
+    /// The family name, or the whole name if it cannot be divided.
+    primary_identifier: Max100Text,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    secondary_identifier: Option<Max100Text>,
+    natural_person_name_identifier_type: NaturalPersonNameType,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "UPPERCASE")]
+pub enum NaturalPersonNameType {
+    Alia,
+    Birt,
+    Maid,
+    Legl,
+    Misc,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
+pub struct DateAndPlaceOfBirth {
+    date_of_birth: Day,
+    place_of_birth: Max70Text,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
+pub struct LegalPerson {
+    name: LegalPersonName,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    geographic_address: Vec<GeographicAddress>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    national_identification: Option<NationalIdentification>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    customer_identification: Option<Max50Text>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    country_of_registration: Option<CountryCode>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
+pub struct LegalPersonName {
+    name_identifier: Vec<LegalPersonNameId>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
+pub struct LegalPersonNameId {
+    legal_person_name: Max100Text,
+    legal_person_name_identifier_type: LegalPersonNameType,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "UPPERCASE")]
+pub enum LegalPersonNameType {
+    Legl,
+    Shrt,
+    Trad,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
+pub struct GeographicAddress {
+    address_type: AddressType,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    address_line: Vec<Max70Text>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    street_name: Option<Max70Text>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    building_number: Option<Max16Text>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    building_name: Option<Max35Text>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    postcode: Option<Max16Text>,
+    town_name: Max35Text,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    country_sub_division: Option<Max35Text>,
+    country: CountryCode,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "UPPERCASE")]
+pub enum AddressType {
+    Home,
+    Bizz,
+    Geog,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
+pub struct NationalIdentification {
+    national_identifier: Max35Text,
+    national_identifier_type: NationalIdentifierType,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    country_of_issue: Option<CountryCode>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    registration_authority: Option<RegistrationAuthority>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "UPPERCASE")]
+pub enum NationalIdentifierType {
+    Arnu,
+    Ccpt,
+    Raid,
+    Drlc,
+    Fiin,
+    Txid,
+    Socs,
+    Idcd,
+    Leix,
+    Misc,
+}
+
+impl Ivms101 {
+    /// Each party comes with its address on the ledger.
+    pub fn new(
+        originator: (Option<Person>, Address),
+        beneficiary: (Option<Person>, Address),
+    ) -> Ivms101 {
+        let with_account = |(person, address): (Option<Person>, Address)| {
+            let account_number = vec![Max512Text(address.0.address())];
+            Some(vec![Person {
+                account_number,
+                ..person?
+            }])
+        };
+        Ivms101 {
+            originator: with_account(originator)
+                .map(|originator_person| Originator { originator_person }),
+            beneficiary: with_account(beneficiary)
+                .map(|beneficiary_person| Beneficiary { beneficiary_person }),
+            payload_metadata: PayloadMetadata {
+                payload_version: "101.2023".into(),
+            },
+        }
+    }
+}
+
+impl Person {
+    /// What the books know of a customer: its name as one piece, and the firm's id for it. Both are cut to fit.
+    pub fn of_customer(id: &str, name: Option<&str>) -> Option<Person> {
+        let name_identifier = vec![NaturalPersonNameId {
+            primary_identifier: Max100Text(name?.chars().take(100).collect()),
+            secondary_identifier: None,
+            natural_person_name_identifier_type: NaturalPersonNameType::Legl,
+        }];
+        Some(Person {
+            natural_person: Some(NaturalPerson {
+                name: NaturalPersonName { name_identifier },
+                customer_identification: Some(Max50Text(id.chars().take(50).collect())),
+                ..NaturalPerson::default()
+            }),
+            legal_person: None,
+            account_number: Vec::new(),
+        })
+    }
+
+    pub fn legal_name(&self) -> Option<String> {
+        if let Some(person) = &self.legal_person {
+            let mut names = person.name.name_identifier.iter();
+            let name =
+                names.find(|it| it.legal_person_name_identifier_type == LegalPersonNameType::Legl);
+            return Some(name?.legal_person_name.0.clone());
+        }
+        let mut names = self.natural_person.as_ref()?.name.name_identifier.iter();
+        let name = names
+            .find(|it| it.natural_person_name_identifier_type == NaturalPersonNameType::Legl)?;
+        Some(match &name.secondary_identifier {
+            Some(given) => format!("{} {}", given.0, name.primary_identifier.0),
+            None => name.primary_identifier.0.clone(),
+        })
+    }
+
+    /// Whether it has an element such as `dateAndPlaceOfBirth`.
+    pub fn has(&self, element: &str) -> bool {
+        let fields = serde_json::json!([self.natural_person, self.legal_person]);
+        fields[0].get(element).or(fields[1].get(element)).is_some()
+    }
+
+    /// The constraints on either party.
+    pub fn check(&self) -> Result<(), ApiError> {
+        let addresses = match (&self.natural_person, &self.legal_person) {
+            (Some(person), None) => {
+                let birth = person.date_and_place_of_birth.as_ref();
+                let is_born = birth.is_none_or(|birth| birth.date_of_birth < Day::today());
+                require(is_born, "a date of birth in the past (C2)")?;
+                &person.geographic_address
+            }
+            (None, Some(person)) => {
+                let mut identification = person.national_identification.iter();
+                identification.try_for_each(NationalIdentification::check_as_legal_persons)?;
+                &person.geographic_address
+            }
+            _ => return require(false, "either naturalPerson or legalPerson"),
+        };
+        require(self.legal_name().is_some(), "a name of type LEGL (C5, C6)")?;
+        require(
+            addresses.iter().all(GeographicAddress::is_complete),
+            "in each address, 1 to 7 lines or else a street with a building (C8)",
+        )?;
+        let size = serde_json::json!(self).to_string().len();
+        require(size <= MAX_PERSON_BYTES, "to fit in 2,048 bytes of JSON")
+    }
+
+    /// A name alone does not identify a sender.
+    pub fn check_as_originator(&self) -> Result<(), ApiError> {
+        self.check()?;
+        let has_address = match &self.legal_person {
+            Some(person) => {
+                let mut addresses = person.geographic_address.iter();
+                addresses.any(|address| address.address_type == AddressType::Geog)
+            }
+            None => self.has("geographicAddress"),
+        };
+        let others = [
+            "customerIdentification",
+            "nationalIdentification",
+            "dateAndPlaceOfBirth",
+        ];
+        require(
+            has_address || others.iter().any(|element| self.has(element)),
+            "as an originator, an address, an identification or a date of birth (C1, C4)",
+        )
+    }
+}
+
+impl GeographicAddress {
+    fn is_complete(&self) -> bool {
+        let has_building = self.building_name.is_some() || self.building_number.is_some();
+        match self.address_line.len() {
+            0 => self.street_name.is_some() && has_building,
+            lines => lines <= 7,
+        }
+    }
+}
+
+impl NationalIdentification {
+    fn check_as_legal_persons(&self) -> Result<(), ApiError> {
+        use NationalIdentifierType::{Leix, Misc, Raid, Txid};
+        let kind = self.national_identifier_type;
+        require(
+            matches!(kind, Raid | Misc | Leix | Txid),
+            "as a legal person, an identifier of type RAID, MISC, LEIX or TXID (C7)",
+        )?;
+        require(
+            self.country_of_issue.is_none()
+                && self.registration_authority.is_none() == (kind == Leix),
+            "as a legal person, no countryOfIssue, and a registrationAuthority unless it has an LEI (C9)",
+        )?;
+        require(
+            kind != Leix || is_lei(&self.national_identifier.0),
+            "an LEI with the right check digits (C11)",
+        )
+    }
+}
+
+/// A legal entity identifier (ISO 17442) leaves 1 when divided by 97, with A read as 10, B as 11 and so on.
+fn is_lei(text: &str) -> bool {
+    let remainder = text.chars().try_fold(0, |so_far, letter| {
+        let value = letter.to_digit(36).filter(|_| !letter.is_lowercase())?;
+        Some((so_far * if value < 10 { 10 } else { 100 } + value) % 97)
+    });
+    text.len() == 20 && remainder == Some(1)
+}
+
+fn require(is_met: bool, what: &str) -> Result<(), ApiError> {
+    let refusal = || ErrorCode::BadRequest.because(format!("an IVMS101 person needs {what}"));
+    is_met.then_some(()).ok_or_else(refusal)
+}
