@@ -6,47 +6,22 @@ import { readFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 
-import axe from "axe-core";
-import { chromium } from "playwright-core";
-
+import { SCREENS, isFitForAll, launchBrowser, openOffice, rows } from "./browser.js";
 import { Site, eventually, run, startNetwork } from "./processes.js";
-
-const SCREENS = {
-  desktop: { viewport: { width: 1280, height: 720 }, colorScheme: "light" },
-  phone: { viewport: { width: 360, height: 740 }, colorScheme: "dark", isMobile: true },
-};
 
 let site, network, browser, paid;
 
 before(async () => {
   site = await Site.open();
   network = await startNetwork(site, { file: "small.toml", options: ["--gateways"] });
-  browser = await chromium.launch({ executablePath: process.env.CHROMIUM ?? "/usr/bin/chromium" });
-  site.onClose(() => browser.close());
+  browser = await launchBrowser(site);
   const readme = await readFile(new URL("../../README.md", import.meta.url), "utf8");
   const [command] = readme.match(/^curl .*\\\n.*$/m);
   paid = JSON.parse(await run("bash", ["-c", command.replace("http://127.0.0.1:7530", network.gateways[0].api)]));
 });
 after(() => site?.close());
 
-async function open(t, gateway, screen = "desktop") {
-  const [page, faults] = [await browser.newPage({ ...SCREENS[screen], httpCredentials: { username: "any", password: "devnet" } }), []];
-  page.on("console", (line) => line.text().includes("Content Security Policy") && faults.push(line.text()));
-  t.after(() => page.close().then(() => assert.deepEqual(faults, [])));
-  assert.equal((await page.goto(network.gateways[gateway].api)).status(), 200);
-  return page;
-}
-
-async function isFitForAll(page, name) {
-  const { width } = page.viewportSize();
-  if (process.env.SCREENSHOTS) await page.screenshot({ path: join(process.env.SCREENSHOTS, `${name}-${width}.png`), fullPage: true, caret: "initial" });
-  assert.ok((await page.evaluate(() => document.documentElement.scrollWidth)) <= width, `${name} scrolls sideways`);
-  await page.evaluate(axe.source);
-  const { violations } = await page.evaluate(() => axe.run({ preload: false }));
-  assert.deepEqual(violations.map(({ id, nodes }) => `${name}: ${id}: ${nodes[0].html}`), []);
-}
-
-const rows = async (page) => (await page.locator("tbody tr").allInnerTexts()).map((row) => row.split(/\s+/).join(" "));
+const open = (t, gateway, screen = "desktop") => openOffice(t, browser, network.gateways[gateway].api, "devnet", SCREENS[screen]);
 
 async function csv(page) {
   const [file] = await Promise.all([page.waitForEvent("download"), page.getByRole("link", { name: "Download as CSV" }).click()]);

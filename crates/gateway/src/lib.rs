@@ -18,6 +18,7 @@
 //! | `partners` | Asks other firms' gateways, and checks who answers |
 //! | `partner_api` | Answers them, as a payee's firm and as an exchange desk |
 //! | `ivms101` | Describes a remittance's sender and payee, in the travel rule's standard form |
+//! | `camt053` | Writes a customer's statement as an ISO 20022 message |
 //! | `webhooks` | Delivers events |
 //! | `office` | Reconciles the books with the ledger, and mends them |
 //! | `books` | Every transaction and query |
@@ -26,6 +27,7 @@
 
 mod api;
 mod books;
+mod camt053;
 mod clock;
 pub mod config;
 mod database;

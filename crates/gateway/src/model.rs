@@ -305,6 +305,13 @@ impl Day {
         Day::of(crate::clock::now_ms())
     }
 
+    /// Its milliseconds since 1970.
+    pub(crate) fn span_ms(self) -> std::ops::Range<u64> {
+        let since = self.0.duration_since(jiff::civil::date(1970, 1, 1));
+        let start = u64::try_from(since.as_millis()).unwrap_or_default();
+        start..start + 86_400_000
+    }
+
     pub(crate) fn of(time_ms: u64) -> Day {
         let time = i64::try_from(time_ms)
             .ok()

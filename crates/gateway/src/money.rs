@@ -94,6 +94,14 @@ impl Assets {
             .unwrap_or_default()
     }
 
+    pub fn codes(&self) -> Vec<String> {
+        self.0
+            .read()
+            .iter()
+            .map(|asset| asset.code.clone())
+            .collect()
+    }
+
     pub fn format(&self, asset: AssetId, units: impl Into<i128>) -> String {
         format_amount(units, self.decimals(asset))
     }

@@ -1,6 +1,6 @@
 //! Calls the firm's own back end, by the Standard Webhooks convention.
 //!
-//! An event is written in the transaction that it tells of, and deleted once it has been taken. So each arrives at
+//! An event is written in the transaction that it tells of, and leaves the queue once it has been taken. So each arrives at
 //! least once, always with the same `webhook-id`, and in no particular order.
 
 use std::convert::Infallible;
@@ -108,7 +108,7 @@ impl Webhooks {
         }
         metrics.webhooks_taken.inc_by(taken.len() as u64);
         metrics.webhooks_failed.inc_by(failed.len() as u64);
-        books.finish_events(&taken, &failed).await?;
+        books.finish_events(&taken, &failed, now_ms()).await?;
         Ok(taken.len())
     }
 

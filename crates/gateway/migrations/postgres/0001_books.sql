@@ -70,6 +70,8 @@ CREATE TABLE payments (
     CONSTRAINT only_a_confirmed_payment_has_a_ledger CHECK ((status = 'confirmed') = (ledger IS NOT NULL)),
     CONSTRAINT only_a_trade_lacks_a_key CHECK ((kind = 'exchange') = (idempotency_key IS NULL))
 );
+CREATE INDEX payments_by_time ON payments (created_ms, id);
+CREATE INDEX payments_by_customer ON payments (customer, created_ms);
 CREATE TABLE refusals (id TEXT COLLATE "C" PRIMARY KEY, request_hash TEXT NOT NULL, code TEXT NOT NULL, message TEXT NOT NULL);
 
 -- The signed bytes of each pending payment. With a quote, they still lack the signature of that quote's desk.
@@ -188,6 +190,10 @@ CREATE TABLE events (
     due_ms BIGINT NOT NULL CHECK (due_ms >= 0)
 );
 CREATE INDEX events_by_due ON events (due_ms);
+
+-- Webhooks that have been taken lately, which can be replayed.
+CREATE TABLE taken_events (id TEXT COLLATE "C" PRIMARY KEY, body TEXT NOT NULL, taken_ms BIGINT NOT NULL CHECK (taken_ms >= 0));
+CREATE INDEX taken_events_by_time ON taken_events (taken_ms, id);
 
 -- In billionths of a whole unit sold, for each whole unit bought.
 CREATE TABLE rates (

@@ -60,6 +60,8 @@ CREATE TABLE payments (
     CONSTRAINT only_a_confirmed_payment_has_a_ledger CHECK ((status = 'confirmed') = (ledger IS NOT NULL)),
     CONSTRAINT only_a_trade_lacks_a_key CHECK ((kind = 'exchange') = (idempotency_key IS NULL))
 ) STRICT;
+CREATE INDEX payments_by_time ON payments (created_ms, id);
+CREATE INDEX payments_by_customer ON payments (customer, created_ms);
 CREATE TABLE refusals (id TEXT PRIMARY KEY, request_hash TEXT NOT NULL, code TEXT NOT NULL, message TEXT NOT NULL) STRICT;
 
 CREATE TABLE outbox (
@@ -174,6 +176,9 @@ CREATE TABLE events (
     due_ms INTEGER NOT NULL CHECK (due_ms >= 0)
 ) STRICT;
 CREATE INDEX events_by_due ON events (due_ms);
+
+CREATE TABLE taken_events (id TEXT PRIMARY KEY, body TEXT NOT NULL, taken_ms INTEGER NOT NULL CHECK (taken_ms >= 0)) STRICT;
+CREATE INDEX taken_events_by_time ON taken_events (taken_ms, id);
 
 CREATE TABLE rates (
     buys INTEGER NOT NULL REFERENCES assets,

@@ -47,7 +47,8 @@ pub fn token_of<'a>(parts: &Parts, api: &'a Api) -> Option<&'a Token> {
     api.tokens.iter().find(|token| token.sha256 == digest)
 }
 
-/// A browser sends a password along with requests that other sites cause, so it counts only for reading.
+/// A browser sends a password along with requests that other sites cause, so it counts only for reading, and
+/// for the forms of the gateway's own pages. No page can forge the header by which a browser says that.
 fn presented_token(parts: &Parts) -> Option<String> {
     let (scheme, credentials) = parts
         .headers
@@ -55,7 +56,10 @@ fn presented_token(parts: &Parts) -> Option<String> {
         .to_str()
         .ok()?
         .split_once(' ')?;
-    if scheme.eq_ignore_ascii_case("basic") && parts.method == Method::GET {
+    let site = parts.headers.get("sec-fetch-site");
+    let is_own_form =
+        parts.uri.path().starts_with("/office/") && site.is_some_and(|site| site == "same-origin");
+    if scheme.eq_ignore_ascii_case("basic") && (parts.method == Method::GET || is_own_form) {
         let pair = String::from_utf8(BASE64_STANDARD.decode(credentials).ok()?).ok()?;
         return Some(pair.split_once(':')?.1.into());
     }

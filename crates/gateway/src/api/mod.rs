@@ -8,6 +8,7 @@ mod operations;
 mod pages;
 mod payments;
 mod probe;
+mod records;
 mod state;
 
 use std::convert::Infallible;
@@ -53,11 +54,14 @@ fn documented() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(customers::put_customer, customers::get_customer))
         .routes(routes!(customers::get_balances))
         .routes(routes!(customers::get_history))
-        .routes(routes!(payments::create_payment))
+        .routes(routes!(payments::create_payment, records::list_payments))
         .routes(routes!(payments::get_payment))
         .routes(routes!(payments::look_up_payee))
         .routes(routes!(payments::create_quote))
         .routes(routes!(payments::create_remittance))
+        .routes(routes!(records::get_statement))
+        .routes(routes!(records::list_webhooks))
+        .routes(routes!(records::replay_webhooks))
         .routes(routes!(operations::get_rates))
         .routes(routes!(operations::put_rate))
         .routes(routes!(office::get_reconciliation))

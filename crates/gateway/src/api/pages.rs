@@ -1,5 +1,7 @@
 //! The back office's pages. They are plain HTML, with no script.
 
+mod records;
+
 use std::sync::Arc;
 
 use axum::Router;
@@ -25,6 +27,7 @@ pub fn routes() -> Router<Arc<Api>> {
         .route("/", get(async || Redirect::to("/office/reconciliation")))
         .route("/office/reconciliation", get(reconciliation))
         .route("/office/positions", get(positions))
+        .merge(records::routes())
         .route(
             "/office/style.css",
             get(async || ([(CONTENT_TYPE, "text/css")], include_str!("style.css"))),
@@ -47,7 +50,7 @@ async fn reconciliation(
     Ok(page(
         &operations::status(&api).await?,
         "reconciliation",
-        day,
+        Some(day),
         reconciliation_body(&report),
     ))
 }
@@ -62,7 +65,7 @@ async fn positions(
     Ok(page(
         &operations::status(&api).await?,
         "positions",
-        day,
+        Some(day),
         positions_body(&report),
     ))
 }
@@ -128,10 +131,14 @@ fn positions_body(report: &Positions) -> Markup {
     }
 }
 
-fn page(status: &Status, name: &str, day: Day, body: Markup) -> Response {
+/// A page that reports on one `day` gets a form for choosing another.
+fn page(status: &Status, name: &str, day: Option<Day>, body: Markup) -> Response {
     let pages = [
         ("reconciliation", "Reconciliation"),
         ("positions", "Net positions"),
+        ("payments", "Payments"),
+        ("statements", "Statements"),
+        ("webhooks", "Webhooks"),
     ];
     let title = pages
         .iter()
@@ -143,7 +150,7 @@ fn page(status: &Status, name: &str, day: Day, body: Markup) -> Response {
             head {
                 meta charset="utf-8";
                 meta name="viewport" content="width=device-width, initial-scale=1";
-                title { (title) " of " (status.firm) ", " (day) }
+                title { (title) " of " (status.firm) @if let Some(day) = day { ", " (day) } }
                 link rel="stylesheet" href="/office/style.css";
                 link rel="icon" href="data:,";
             }
@@ -151,15 +158,17 @@ fn page(status: &Status, name: &str, day: Day, body: Markup) -> Response {
                 header {
                     strong { (status.firm) " back office" }
                     nav { @for (path, text) in pages {
-                        a href={ "/office/" (path) "?day=" (day) } aria-current=[(path == name).then_some("page")] { (text) }
+                        a href={ "/office/" (path) @if let Some(day) = day { "?day=" (day) } } aria-current=[(path == name).then_some("page")] { (text) }
                     } }
                 }
                 main {
                     h1 { (title) }
-                    form {
-                        label { "Day (UTC) " input type="date" name="day" value=(day) required; }
-                        button { "Show" }
-                        a href={ "/v1/days/" (day) "/" (name) ".csv" } { "Download as CSV" }
+                    @if let Some(day) = day {
+                        form {
+                            label { "Day (UTC) " input type="date" name="day" value=(day) required; }
+                            button { "Show" }
+                            a href={ "/v1/days/" (day) "/" (name) ".csv" } { "Download as CSV" }
+                        }
                     }
                     (body)
                 }

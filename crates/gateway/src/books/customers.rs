@@ -1,6 +1,6 @@
 //! Customers, their balances and their history, and the other small things that need no lock.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use trellis_client::api::Address;
 use trellis_ledger::AssetId;
@@ -10,10 +10,10 @@ use super::rows::{
     ANNOUNCEMENT_REFERENCE, AnnouncementRow, CUSTOMER_ID, CustomerRow, EntryRow, Holder,
     PaymentRow, RateRow,
 };
-use crate::database::{Cell, Param, Result};
+use crate::database::{Cell, Param, Result, Session};
 use crate::error::{ApiError, ErrorCode};
 use crate::model::{
-    Balance, CustomerDetails, EntryKind, HistoryPage, check_id, check_id_or_phone, is_phone,
+    Balance, CustomerDetails, Entry, EntryKind, HistoryPage, check_id, check_id_or_phone, is_phone,
 };
 
 type Reply<T> = std::result::Result<T, ApiError>;
@@ -171,27 +171,28 @@ impl Books {
         let mut rows: Vec<EntryRow> = session.query(sql, params).await?;
         let next = (rows.len() > limit).then(|| rows[limit - 1].cursor());
         rows.truncate(limit);
-        self.load_names(&mut session, rows.iter().map(|row| row.asset).collect())
-            .await?;
+        let entries = self.show_entries(&mut session, &rows).await?;
+        Ok(HistoryPage { entries, next })
+    }
 
+    pub(super) async fn show_entries(
+        &self,
+        session: &mut Session,
+        rows: &[EntryRow],
+    ) -> Result<Vec<Entry>> {
+        self.load_names(session, rows.iter().map(|row| row.asset).collect())
+            .await?;
         let received = rows
             .iter()
             .filter(|row| row.kind == EntryKind::RemittanceReceived);
         let references = Vec::from_iter(received.map(|row| &row.reference));
         let announcements: Vec<AnnouncementRow> =
             session.select(ANNOUNCEMENT_REFERENCE, references).await?;
-        let show = |row: &EntryRow| {
-            row.show(
-                &self.assets,
-                announcements
-                    .iter()
-                    .find(|found| found.reference == row.reference),
-            )
-        };
-        Ok(HistoryPage {
-            entries: rows.iter().map(show).collect(),
-            next,
-        })
+        let announcements =
+            HashMap::<_, _>::from_iter(announcements.iter().map(|row| (&row.reference, row)));
+        let show =
+            |row: &EntryRow| row.show(&self.assets, announcements.get(&row.reference).copied());
+        Ok(rows.iter().map(show).collect())
     }
 
     pub async fn payment(&self, id: &str) -> Result<Option<PaymentRow>> {

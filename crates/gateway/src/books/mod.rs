@@ -19,8 +19,11 @@ mod moving;
 mod orders;
 mod posting;
 mod queues;
+mod replay;
 mod reports;
 mod rows;
+mod search;
+mod statement;
 #[cfg(test)]
 mod tests;
 
@@ -39,10 +42,13 @@ pub use self::orders::{
     Claim, Countersign, Decision, DeskLeg, Lease, Order, Pay, Recipient, Reservation, Reserve,
 };
 pub use self::posting::{AppliedLedger, Rescan};
+pub use self::replay::{ReplayRequest, Replayed, WebhookPage};
 pub use self::rows::{
     AnnouncementRow, CustomerRow, EventRow, Holder, OutboxRow, Particulars, PaymentRow, Progress,
     RateRow,
 };
+pub use self::search::{PaymentFilter, PaymentPage};
+pub use self::statement::{Line, Period, Statement};
 use crate::SetupError;
 use crate::database::{Cell, Database, DatabaseError, Result, Session};
 use crate::keys::Keys;

@@ -1,7 +1,7 @@
 //! The two queues in the database: payments to send, and webhooks to deliver. Any gateway may work on either.
 
-use super::Books;
 use super::rows::{EVENT_ID, EventRow, OutboxRow};
+use super::{Books, replay};
 use crate::database::{Cell, Result};
 
 #[derive(sqlx::FromRow)]
@@ -53,11 +53,19 @@ impl Books {
             .await
     }
 
-    /// Forgets the events that were `taken`, and sets when those that `failed` are next due.
-    pub async fn finish_events(&self, taken: &[EventRow], failed: &[EventRow]) -> Result<()> {
+    /// Takes the events that were `taken` out of the queue, and sets when those that `failed` are next due.
+    pub async fn finish_events(
+        &self,
+        taken: &[EventRow],
+        failed: &[EventRow],
+        now_ms: u64,
+    ) -> Result<()> {
         let mut session = self.database.write().await?;
+        replay::keep(&mut session, taken, now_ms).await?;
+        // One with no attempt has been replayed since it was leased.
+        let ids = taken.iter().map(|row| &row.id).collect();
         session
-            .delete(EVENT_ID, taken.iter().map(|row| &row.id).collect())
+            .query_by::<()>("DELETE", EVENT_ID, ids, "AND attempts > 0")
             .await?;
         session
             .upsert(

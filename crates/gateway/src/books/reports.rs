@@ -80,6 +80,13 @@ fn turnover(session: &Session) -> String {
     format!("{credits} AS credits, {debits} AS debits, COUNT(amount) AS entries")
 }
 
+/// Whether the books have passed the end of `day`, and credited all that was deposited until then.
+pub(super) async fn is_over(session: &mut Session, day: Day) -> Result<bool> {
+    let sql = "SELECT COALESCE((SELECT close_time_ms FROM deferred ORDER BY first_output LIMIT 1), close_time_ms) FROM progress";
+    let (credited_ms,): (i64,) = session.one(sql, vec![]).await?;
+    Ok(Day::of(credited_ms.unsigned_abs()) > day)
+}
+
 impl Books {
     pub async fn day_totals(&self, day: Day) -> Result<DayTotals> {
         let mut session = self.database.snapshot().await?;
@@ -98,12 +105,9 @@ impl Books {
         let rows: Vec<TotalsRow> = session
             .query(&sql, vec![day.to_string().as_str().into()])
             .await?;
-        let sql = "SELECT close_time_ms FROM deferred ORDER BY first_output LIMIT 1";
-        let waiting: Option<(i64,)> = session.first(sql, vec![]).await?;
-        let credited_ms = waiting.map_or(progress.close_time_ms, |(ms,)| ms.unsigned_abs());
         let mut totals = DayTotals {
             progress,
-            is_over: Day::of(credited_ms) > day,
+            is_over: is_over(&mut session, day).await?,
             assets: Vec::new(),
             differences: Vec::new(),
         };

@@ -1,0 +1,213 @@
+//! The pages on which staff search for payments, download statements and replay webhooks.
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::extract::Query;
+use axum::http::{StatusCode, Uri};
+use axum::response::{IntoResponse, Redirect, Response};
+use axum::routing::{get, post};
+use maud::{Markup, html};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+
+use super::{count, grouped, page, table};
+use crate::api::customers::Page;
+use crate::api::extract::{Caller, InQuery};
+use crate::api::operations::status;
+use crate::api::records::statement_file;
+use crate::api::state::{Api, Shared};
+use crate::books::{PaymentFilter, ReplayRequest};
+use crate::clock::{now_ms, timestamp};
+use crate::config::Scope;
+use crate::error::{ApiError, ErrorCode};
+use crate::model::{Day, Payment};
+
+const ROWS: usize = 50;
+
+type Reply = Result<Response, ApiError>;
+
+pub fn routes() -> Router<Arc<Api>> {
+    Router::new()
+        .route("/office/payments", get(payments))
+        .route("/office/statements", get(statements))
+        .route("/office/webhooks", get(webhooks))
+        .route("/office/webhooks/replay", post(replay))
+}
+
+async fn payments(api: Shared, caller: Caller, uri: Uri) -> Reply {
+    caller.needs(Scope::Office)?;
+    let (filter, Page { cursor, .. }): (PaymentFilter, Page) = (filled(&uri)?, filled(&uri)?);
+    let found = api
+        .books
+        .search_payments(&filter, cursor.as_deref(), ROWS)
+        .await;
+    let chosen = serde_json::json!(filter.status);
+    let body = html! {
+        form.fields {
+            label { "Customer's id or phone" input name="customer" value=[&filter.customer]; }
+            label { "Payee, key or payment's id" input name="search" value=[&filter.search]; }
+            label { "Other firm" input name="firm" size="10" value=[&filter.firm]; }
+            label { "Status" select name="status" {
+                option value="" { "any" }
+                @for status in ["pending", "confirmed", "expired"] { option selected[chosen == status] { (status) } }
+            } }
+            label { "First day (UTC)" input type="date" name="first_day" value=[filter.first_day]; }
+            label { "Last day (UTC)" input type="date" name="last_day" value=[filter.last_day]; }
+            button { "Search" }
+        }
+        @match &found {
+            Err(error) => (problem(error)),
+            Ok(found) if found.payments.is_empty() => p.verdict { "No payment matches." },
+            Ok(found) => {
+                (table("Newest first", 4, &["Made (UTC)", "From", "To", "Status", "Paid", "Received"], html! {
+                    @for payment in &found.payments { (payment_row(payment)) }
+                }))
+                @if let [payment] = &found.payments[..] {
+                    h2 { "All that the books have on it" }
+                    pre { (serde_json::to_string_pretty(payment).unwrap_or_default()) }
+                }
+                (older(&uri, found.next.as_deref()))
+            }
+        }
+    };
+    show(&api, "payments", body, found.err()).await
+}
+
+fn payment_row(payment: &Payment) -> Markup {
+    html! {
+        tr {
+            th scope="row" { a href={ "?search=" (payment.id) } { (time(payment.created_ms)) } }
+            td { (payment.from) }
+            td { span.clipped { (payment.to) } @if let Some(firm) = &payment.firm { " at " (firm) } }
+            td { (serde_json::json!(payment.status).as_str().unwrap_or_default()) }
+            td.number { (grouped(&payment.amount)) " " (payment.asset) }
+            td.number { (grouped(&payment.received_amount)) " " (payment.received_asset) }
+        }
+    }
+}
+
+#[derive(Deserialize)]
+struct StatementForm {
+    customer: Option<String>,
+    asset: Option<String>,
+    #[serde(default = "Day::today")]
+    first_day: Day,
+    #[serde(default = "Day::today")]
+    last_day: Day,
+}
+
+/// The form comes back only if there is no statement to download.
+async fn statements(api: Shared, caller: Caller, uri: Uri) -> Reply {
+    caller.needs(Scope::Office)?;
+    let form: StatementForm = filled(&uri)?;
+    let error = match &form.customer {
+        Some(name) => match statement_file(&api, name, filled(&uri)?).await {
+            Ok(file) => return Ok(file),
+            Err(error) => Some(error),
+        },
+        None => None,
+    };
+    let body = html! {
+        p { "A customer's opening balance, entries and closing balance, as an ISO 20022 camt.053 file for an accounting program." }
+        form.fields {
+            label { "Customer's id or phone" input name="customer" value=[&form.customer] required; }
+            label { "Asset" select name="asset" {
+                @for code in api.books.assets().codes() { option selected[form.asset.as_ref() == Some(&code)] { (code) } }
+            } }
+            label { "First day (UTC)" input type="date" name="first_day" value=(form.first_day) required; }
+            label { "Last day (UTC)" input type="date" name="last_day" value=(form.last_day) required; }
+            button { "Download" }
+        }
+        @if let Some(error) = &error { (problem(error)) }
+    };
+    show(&api, "statements", body, error).await
+}
+
+#[derive(Deserialize)]
+struct WebhooksView {
+    cursor: Option<String>,
+    replayed: Option<u64>,
+}
+
+async fn webhooks(api: Shared, caller: Caller, uri: Uri) -> Reply {
+    caller.needs(Scope::Office)?;
+    let view: WebhooksView = filled(&uri)?;
+    let found = api
+        .books
+        .taken_webhooks(view.cursor.as_deref(), ROWS)
+        .await?;
+    let body = html! {
+        p { "The webhooks that your back end has taken in the last 30 days. A replay delivers the same body under the same id." }
+        @if let Some(number) = view.replayed {
+            p.verdict.good role="status" { (count(number, "webhook")) " will be delivered again." }
+        }
+        @if found.webhooks.is_empty() {
+            p.verdict { "There are none." }
+        } @else {
+            (table("The last to be taken come first", 5, &["Taken (UTC)", "Type", "Customer", "Amount", "Replay"], html! {
+                @for webhook in &found.webhooks {
+                    @let data = |field: &str| webhook.body["data"][field].as_str();
+                    tr {
+                        th scope="row" { (time(webhook.taken_ms)) }
+                        td { (webhook.body["type"].as_str().unwrap_or_default()) }
+                        td { (data("customer").or(data("from")).unwrap_or_default()) }
+                        td { (grouped(data("amount").unwrap_or_default())) " " (data("asset").unwrap_or_default()) }
+                        td { form method="post" {
+                            button formaction={ "/office/webhooks/replay?id=" (webhook.id) } { "This one" }
+                            button formaction={ "/office/webhooks/replay?since_ms=" (webhook.taken_ms) } { "This and all later" }
+                        } }
+                    }
+                }
+            }))
+            (older(&Uri::default(), found.next.as_deref()))
+        }
+    };
+    show(&api, "webhooks", body, None).await
+}
+
+/// It redirects, so that reloading the page replays nothing.
+async fn replay(api: Shared, caller: Caller, InQuery(request): InQuery<ReplayRequest>) -> Reply {
+    caller.needs(Scope::Office)?;
+    let number = api.books.replay(&request, now_ms()).await?.count;
+    Ok(Redirect::to(&format!("/office/webhooks?replayed={number}")).into_response())
+}
+
+async fn show(api: &Api, name: &str, body: Markup, error: Option<ApiError>) -> Reply {
+    let code = error.and_then(|error| StatusCode::from_u16(error.code.http_status()).ok());
+    let page = page(&status(api).await?, name, None, body);
+    Ok((code.unwrap_or_default(), page).into_response())
+}
+
+fn problem(error: &ApiError) -> Markup {
+    html! { p.verdict.bad role="alert" { strong { "That did not work: " } (error.message) "." } }
+}
+
+/// A link to the next page of the search in `uri`.
+fn older(uri: &Uri, next: Option<&str>) -> Markup {
+    let kept = filled_fields(uri).filter(|field| !field.starts_with("cursor="));
+    html! { @if let Some(next) = next { p { a href={ "?" @for field in kept { (field) "&" } "cursor=" (next) } { "Older" } } } }
+}
+
+/// A browser also sends the fields of a form that were left empty.
+fn filled_fields(uri: &Uri) -> impl Iterator<Item = &str> {
+    let fields = uri.query().unwrap_or_default().split('&');
+    fields.filter(|field| !field.is_empty() && !field.ends_with('='))
+}
+
+fn filled<T: DeserializeOwned>(uri: &Uri) -> Result<T, ApiError> {
+    let query = format!("/?{}", Vec::from_iter(filled_fields(uri)).join("&"));
+    let uri = query
+        .parse()
+        .map_err(|error| ErrorCode::BadRequest.because(error))?;
+    let Query(fields) = Query::try_from_uri(&uri)
+        .map_err(|error| ErrorCode::BadRequest.because(error.body_text()))?;
+    Ok(fields)
+}
+
+/// Such as `2027-01-31 09:30:05`.
+fn time(time_ms: u64) -> String {
+    timestamp(time_ms / 1_000 * 1_000)
+        .replace('T', " ")
+        .replace('Z', "")
+}

@@ -1,0 +1,37 @@
+// The back office in headless Chromium. With SCREENSHOTS set to a folder, every page that is checked leaves a picture there.
+
+import assert from "node:assert/strict";
+import { join } from "node:path";
+
+import axe from "axe-core";
+import { chromium } from "playwright-core";
+
+export const SCREENS = {
+  desktop: { viewport: { width: 1280, height: 720 }, colorScheme: "light" },
+  phone: { viewport: { width: 360, height: 740 }, colorScheme: "dark", isMobile: true },
+};
+
+export async function launchBrowser(site) {
+  const browser = await chromium.launch({ executablePath: process.env.CHROMIUM ?? "/usr/bin/chromium" });
+  site.onClose(() => browser.close());
+  return browser;
+}
+
+export async function openOffice(t, browser, url, password, screen) {
+  const [page, faults] = [await browser.newPage({ ...screen, httpCredentials: { username: "any", password } }), []];
+  page.on("console", (line) => line.text().includes("Content Security Policy") && faults.push(line.text()));
+  t.after(() => page.close().then(() => assert.deepEqual(faults, [])));
+  assert.equal((await page.goto(url)).status(), 200);
+  return page;
+}
+
+export async function isFitForAll(page, name) {
+  const { width } = page.viewportSize();
+  if (process.env.SCREENSHOTS) await page.screenshot({ path: join(process.env.SCREENSHOTS, `${name}-${width}.png`), fullPage: true, caret: "initial" });
+  assert.ok((await page.evaluate(() => document.documentElement.scrollWidth)) <= width, `${name} scrolls sideways`);
+  await page.evaluate(axe.source);
+  const { violations } = await page.evaluate(() => axe.run({ preload: false }));
+  assert.deepEqual(violations.map(({ id, nodes }) => `${name}: ${id}: ${nodes[0].html}`), []);
+}
+
+export const rows = async (page) => (await page.locator("tbody tr").allInnerTexts()).map((row) => row.split(/\s+/).join(" "));
