@@ -15,7 +15,7 @@ Start with [`starting-point.md`](starting-point.md), which has the probes that t
 | Trust and governance | [trust-edits](trust-edits.md), [quorum-analysis](quorum-analysis.md), [binding-motions](binding-motions.md), [changing-the-rules](changing-the-rules.md), [one-protocol](one-protocol.md), [membership-under-faults](membership-under-faults.md), [restarting-a-halted-network](restarting-a-halted-network.md), [changes-under-load](changes-under-load.md) |
 | Storage and recovery | [storage](storage.md), [indexes](indexes.md), [catching-up](catching-up.md), [proving-history](proving-history.md), [lockstep](lockstep.md), [snapshots](snapshots.md), [archive](archive.md), [pruning-without-loss](pruning-without-loss.md), [aging](aging.md), [a-level-folder](a-level-folder.md) |
 | The node and its costs | [components](components.md), [one-turn-one-sync](one-turn-one-sync.md), [signatures](signatures.md), [reading-inputs-early](reading-inputs-early.md), [waking-threads](waking-threads.md), [votes-on-the-replicas-thread](votes-on-the-replicas-thread.md), [memory-and-the-replicas-thread](memory-and-the-replicas-thread.md), [more-from-each-machine](more-from-each-machine.md), [real-packets](real-packets.md), [cost-of-a-request](cost-of-a-request.md), [costly-clients](costly-clients.md), [tracing-slow-payments](tracing-slow-payments.md) |
-| The gateway | [gateway-books](gateway-books.md), [gateway-restores](gateway-restores.md), [gateway-remittances](gateway-remittances.md), [gateway-partners-shares](gateway-partners-shares.md), [gateway-strangers-and-slow-nodes](gateway-strangers-and-slow-nodes.md), [gateway-measurements](gateway-measurements.md) |
+| The gateway | [gateway-books](gateway-books.md), [gateway-restores](gateway-restores.md), [gateway-remittances](gateway-remittances.md), [gateway-formats](gateway-formats.md), [gateway-partners-shares](gateway-partners-shares.md), [gateway-strangers-and-slow-nodes](gateway-strangers-and-slow-nodes.md), [gateway-measurements](gateway-measurements.md) |
 | Testing | [simulator](simulator.md), [bugs-found](bugs-found.md), [review](review.md), [mutation](mutation.md), [load-and-record](load-and-record.md), [outside-check](outside-check.md), [peak-faults-on-the-small-network](peak-faults-on-the-small-network.md), [tests-that-failed-by-chance](tests-that-failed-by-chance.md), [fault-tests-changed](fault-tests-changed.md) |
 
 ## Superseded

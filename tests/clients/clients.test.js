@@ -42,7 +42,7 @@ async function pays(...command) {
   const { secretKey, publicKey } = ed25519.keygen();
   const key = [Buffer.from(secretKey).toString("hex"), bech32m.encode("trl", bech32m.toWords(publicKey), 90)];
   await eventually("the gateway is ready", async () => (await fetch(`${urls.gateway}/ready`)).ok);
-  assert.match(await run(...command, urls.gateway, urls.node, network.hash, ...key), /^confirmed in ledger \d+/);
+  assert.match(await run(...command, urls.gateway, urls.node, network.hash, ...key, network.gateways[1].firm), /^confirmed in ledger \d+/);
 }
 
 test("Python", async () => {

@@ -9,14 +9,17 @@ from nacl.signing import SigningKey
 
 import gateway_client
 import node_client
-from gateway_client.api.payments import create_payment
-from gateway_client.models import ApiError, ErrorCode, PaymentRequest, PaymentStatus
+from gateway_client.api.customers import get_statement
+from gateway_client.api.payments import create_payment, list_payments
+from gateway_client.api.remittances import create_quote, create_remittance
+from gateway_client.api.webhooks import replay_webhooks
+from gateway_client.models import ApiError, ErrorCode, PaymentRequest, PaymentStatus, Person, QuoteRequest, RemittanceRequest, ReplayRequest
 from node_client.api.addresses import output, outputs
 from node_client.api.ledgers import latest_ledger
 from node_client.api.payments import submit
 from node_client.models import AnswerConfirmed, OutputReplySpent, OutputReplyUnspent, SubmitOne
 
-gateway_url, node_url, network, seed, address = sys.argv[1:]
+gateway_url, node_url, network, seed, address, payee_firm = sys.argv[1:]
 gateway = gateway_client.AuthenticatedClient(gateway_url, token="devnet", raise_on_unexpected_status=True)
 node = node_client.Client(node_url, raise_on_unexpected_status=True)
 
@@ -29,6 +32,16 @@ def pay(amount):
 refused = pay("1000000")
 assert isinstance(refused, ApiError) and refused.code == ErrorCode.INSUFFICIENT_FUNDS, refused
 assert pay("3.50").status == PaymentStatus.CONFIRMED
+
+quote = create_quote.sync(client=gateway, body=QuoteRequest(received_amount="500", asset="USD", payee_asset="KES"))
+name = {"nameIdentifier": [{"primaryIdentifier": "Lopez", "naturalPersonNameIdentifierType": "LEGL"}]}
+originator = Person.from_dict({"naturalPerson": {"name": name, "customerIdentification": "maria"}})
+request = RemittanceRequest(from_="maria", firm=payee_firm, to="+254700000001", amount=quote.amount, asset="USD", quote=quote.quote, originator=originator)
+assert create_remittance.sync(client=gateway, body=request, idempotency_key="python", wait_ms=60_000).received_amount == "500.00"
+[found] = list_payments.sync(client=gateway, search="python", status=PaymentStatus.CONFIRMED).payments
+assert found.ivms101.originator.originator_person[0].natural_person == originator.natural_person
+assert found.id in get_statement.sync("maria", client=gateway, asset="USD", first_day="2000-01-01", last_day="2099-01-01")
+assert replay_webhooks.sync(client=gateway, body=ReplayRequest(since_ms=0)).count == 0  # A devnet has no webhook.
 
 # The key that was paid now pays itself, as docs/protocol.md has it.
 key = SigningKey(bytes.fromhex(seed))

@@ -22,6 +22,9 @@ const pay = (amount: string) =>
 assert.equal((await pay("1000000")).error?.code, "insufficient_funds");
 assert.equal((await pay("3.50")).data?.status, "confirmed");
 
+const { data: found } = await gateway.GET("/v1/payments", { params: { query: { search: "typescript-3.50", status: "confirmed" } } });
+assert.deepEqual(found?.payments.map(({ amount }) => amount), ["3.50"]);
+
 // The key that was paid now pays itself, as docs/protocol.md has it.
 let held: Node.components["schemas"]["OutputInfo"] | undefined;
 while (!held) held = (await node.GET("/v1/addresses/{address}/outputs", { params: { path: { address } } })).data?.outputs[0];

@@ -52,8 +52,10 @@ async fn payments(api: Shared, caller: Caller, uri: Uri) -> Reply {
                 option value="" { "any" }
                 @for status in ["pending", "confirmed", "expired"] { option selected[chosen == status] { (status) } }
             } }
-            label { "First day (UTC)" input type="date" name="first_day" value=[filter.first_day]; }
-            label { "Last day (UTC)" input type="date" name="last_day" value=[filter.last_day]; }
+            div.days {
+                label { "First day (UTC)" input type="date" name="first_day" value=[filter.first_day]; }
+                label { "Last day (UTC)" input type="date" name="last_day" value=[filter.last_day]; }
+            }
             button { "Search" }
         }
         @match &found {
@@ -115,8 +117,10 @@ async fn statements(api: Shared, caller: Caller, uri: Uri) -> Reply {
             label { "Asset" select name="asset" {
                 @for code in api.books.assets().codes() { option selected[form.asset.as_ref() == Some(&code)] { (code) } }
             } }
-            label { "First day (UTC)" input type="date" name="first_day" value=(form.first_day) required; }
-            label { "Last day (UTC)" input type="date" name="last_day" value=(form.last_day) required; }
+            div.days {
+                label { "First day (UTC)" input type="date" name="first_day" value=(form.first_day) required; }
+                label { "Last day (UTC)" input type="date" name="last_day" value=(form.last_day) required; }
+            }
             button { "Download" }
         }
         @if let Some(error) = &error { (problem(error)) }
