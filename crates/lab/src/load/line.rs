@@ -10,10 +10,9 @@ use trellis_client::api::{Answer, MAX_BODY_BYTES, MAX_SUBMIT_PAYMENTS, PaymentSt
 use trellis_client::{Client, ClientError};
 use trellis_ledger::MAX_PAYMENT_BYTES;
 
-use super::Habits;
 use super::entry::Entrances;
 use super::order::Signed;
-use crate::clock::Clock;
+use crate::clock::{Clock, Micros};
 use crate::record::{Ask, Exchange, Record, Word};
 use crate::workload::Flaw;
 
@@ -272,4 +271,21 @@ fn word(asked: &Signed, answer: Result<Answer, ClientError>) -> Word {
         Err(ClientError::Silent { .. }) => Word::Silent,
         Err(_) => Word::Garbled,
     }
+}
+
+/// What clients do beyond the retry rules of `workloads/README.md`.
+#[derive(Clone, Copy)]
+pub struct Habits {
+    pub marks_retries: bool,
+    /// They follow the shipped wallet's policy instead of those rules.
+    pub hedges: bool,
+}
+
+/// A final word or, if the client gave up, silence.
+#[derive(Clone, Copy)]
+pub struct Verdict {
+    pub word: Word,
+    pub at: Micros,
+    /// Of the first try, if that was answered.
+    pub sent: Option<Micros>,
 }
