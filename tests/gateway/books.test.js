@@ -83,8 +83,8 @@ for (const kind of Object.keys(COLUMNS)) {
       assert.equal((await firm.settle("/v1/payments", { from: "fay", to: "eve", amount: "1", asset: "USD" })).status, "confirmed");
       await eventually("all are credited", async () => (await firm.call("GET", "/v1/status")).pending_deposits === 0);
       assert.deepEqual(await firm.balances("eve"), { USD: "251.00" });
-      const credits = () => [...firm.receiver.events.values()].filter(({ type, data }) => type === "deposit.received" && data.customer === "eve");
-      await eventually("each is reported", () => credits().length === count + 1);
+      const credits = (kind) => [...firm.receiver.events.values()].filter(({ type, data }) => type === `${kind}.received` && data.customer === "eve");
+      await eventually("each is reported", () => credits("deposit").length === count && credits("transfer").length === 1);
       assert.equal((await firm.reconcile()).exitCode, 0);
     });
 
