@@ -29,3 +29,9 @@ These options were weighed by argument.
 | Make the events again from entries and payments | It stores nothing, but each new kind of event needs its own way of being made again, and a body could change |
 | Mark the row in the queue as taken | The queue would no longer be small, and every posting writes to its index |
 | **Copy it to a second table when it is taken** | One more row for each event, for 30 days. It is written by the task that delivers, which no payment waits for on PostgreSQL |
+
+## What makes a transfer
+
+The first version called a credit a transfer if it came of one of the books' own pending payments. The test of restores showed why that is wrong:
+restored books have forgotten the payment, so a rescan would report the same credit as a deposit, under the same webhook id and in other words. A credit
+is now a transfer if a customer alone signed the payment, which the ledger shows. For the same reason, the entry does not carry the payment's id.

@@ -106,8 +106,8 @@ for (const [kind, own, other] of [["PostgreSQL", "north", "east"], ["SQLite", "e
     });
 
     test("a transfer between the firm's own customers is no deposit", async () => {
-      const { counterparty, payment } = await firm.receiver.expect("transfer.received", ({ amount }) => amount === "3.00");
-      assert.deepEqual([counterparty, payment], ["maria", transfers[2].id]);
+      const { counterparty, ledger_payment } = await firm.receiver.expect("transfer.received", ({ amount }) => amount === "3.00");
+      assert.deepEqual([counterparty, ledger_payment], ["maria", transfers[2].ledger_payment]);
       const { entries } = await firm.call("GET", "/v1/customers/ben/history");
       assert.deepEqual(entries.map(({ kind }) => kind), Array(3).fill("transfer_received"));
     });

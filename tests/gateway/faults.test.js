@@ -58,7 +58,7 @@ for (const name of ["north", "east"]) {
   test(`the check and the gateway's own reconciliation fail on ${name}'s doctored books`, async () => {
     const firm = world.firms.find((firm) => firm.name === name);
     const output = (customer) => `number = (SELECT MIN(number) FROM outputs WHERE customer = '${customer}' AND asset = 0)`;
-    const entry = (customer) => `customer = '${customer}' AND kind = 'deposit' AND asset = 0`;
+    const entry = (customer) => `customer = '${customer}' AND kind = 'transfer_received' AND asset = 0`;
     // Each is done with a sign, and undone with the other. The last keeps all totals, and the two tables, in agreement.
     const doctors = [
       [["balance differs", "outputs differ"], (sign) => `UPDATE outputs SET amount = amount + ${sign} WHERE ${output("c1")}`],

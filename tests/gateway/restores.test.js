@@ -27,7 +27,7 @@ describe("out-of-date books", { concurrency: true }, () => {
     await firm.addCustomer("new");
     const pay = () => firm.send("POST", "/v1/payments", usd("old", "new", "4"), { key: "once" });
     const { ledger_payment } = (await pay()).body;
-    await firm.receiver.expect("deposit.received", ({ customer }) => customer === "new");
+    await firm.receiver.expect("transfer.received", ({ customer }) => customer === "new");
 
     await restore();
     assert.equal((await pay()).body.retry, true);
@@ -48,7 +48,7 @@ describe("out-of-date books", { concurrency: true }, () => {
     assert.equal((await firm.reconcile(undefined, "--customers", ids)).exitCode, 0);
 
     await eventually("all webhooks are delivered", async () => (await firm.call("GET", "/v1/status")).pending_webhooks === 0);
-    const credits = [...firm.receiver.events.values()].filter(({ type, data }) => type === "deposit.received" && data.customer === "new");
+    const credits = [...firm.receiver.events.values()].filter(({ type, data }) => type.endsWith(".received") && data.customer === "new");
     assert.deepEqual([credits.length, firm.receiver.faults], [1, []]);
   });
 

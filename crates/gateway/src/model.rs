@@ -62,7 +62,7 @@ pub struct Balance {
 pub enum EntryKind {
     Deposit,
     Payment,
-    /// From another customer of this firm, by a payment that these books made.
+    /// From another customer of this firm.
     TransferReceived,
     RemittanceSent,
     RemittanceReceived,

@@ -166,8 +166,7 @@ CREATE TABLE entries (
     CONSTRAINT only_an_unknown_spend_may_change_nothing CHECK (amount <> 0 OR kind = 'unknown_spend'),
     CONSTRAINT an_entry_fits_its_kind CHECK (CASE
         WHEN kind IN ('payment', 'remittance_sent', 'exchange') THEN payment IS NOT NULL
-        WHEN kind = 'deposit' THEN amount > 0
-        WHEN kind = 'transfer_received' THEN amount > 0 AND payment IS NOT NULL
+        WHEN kind IN ('deposit', 'transfer_received') THEN amount > 0
         WHEN kind = 'remittance_received' THEN amount > 0 AND firm IS NOT NULL
         WHEN kind = 'unknown_spend' THEN payment IS NULL
         ELSE false END)

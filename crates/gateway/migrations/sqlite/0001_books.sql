@@ -152,8 +152,7 @@ CREATE TABLE entries (
     CONSTRAINT only_an_unknown_spend_may_change_nothing CHECK (amount <> '0' OR kind = 'unknown_spend'),
     CONSTRAINT an_entry_fits_its_kind CHECK (CASE
         WHEN kind IN ('payment', 'remittance_sent', 'exchange') THEN payment IS NOT NULL
-        WHEN kind = 'deposit' THEN amount NOT GLOB '-*'
-        WHEN kind = 'transfer_received' THEN amount NOT GLOB '-*' AND payment IS NOT NULL
+        WHEN kind IN ('deposit', 'transfer_received') THEN amount NOT GLOB '-*'
         WHEN kind = 'remittance_received' THEN amount NOT GLOB '-*' AND firm IS NOT NULL
         WHEN kind = 'unknown_spend' THEN payment IS NULL
         ELSE false END)

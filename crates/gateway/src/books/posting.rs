@@ -90,6 +90,8 @@ struct Posting<'a> {
     /// The pending payments that held those which it spends, by id.
     pending: HashMap<String, PaymentRow>,
     announcements: HashMap<String, AnnouncementRow>,
+    /// For a rescan, which sees only some of a payment's outputs: the customers who signed.
+    other_signers: HashMap<PublicKey, String>,
     entries: Vec<EntryRow>,
     settled: Vec<PaymentRow>,
     events: Vec<EventRow>,
@@ -154,6 +156,7 @@ impl<'a> Posting<'a> {
             spent: by_number(spent),
             pending: HashMap::new(),
             announcements: HashMap::new(),
+            other_signers: HashMap::new(),
             entries: Vec::new(),
             settled: Vec::new(),
             events: Vec::new(),
@@ -210,7 +213,6 @@ impl<'a> Posting<'a> {
             amount,
         } in self.movements(applied, &partial)
         {
-            let transfer = own.iter().find(|row| row.kind == PaymentKind::Payment);
             let own = own.iter().find(|row| row.customer == customer);
             let kind = entry_kind(own, signers.contains(&customer));
             // An unknown spend may also have taken outputs that the books lack, so it is entered even if it seems to
@@ -240,10 +242,8 @@ impl<'a> Posting<'a> {
                 firm: own.and_then(|row| row.firm.clone()),
                 reference: hex::encode(payment.reference()),
             };
-            if let (EntryKind::Deposit, Some(row)) = (kind, transfer) {
-                entry.kind = EntryKind::TransferReceived;
-                entry.payment = Some(row.id.clone());
-                entry.counterparty = Some(row.customer.clone());
+            if let (EntryKind::Deposit, Some(payer)) = (kind, self.payer(applied, &signers)) {
+                (entry.kind, entry.counterparty) = (EntryKind::TransferReceived, Some(payer));
             }
             self.match_announcement(&mut entry, payment);
             self.report_entry(&entry);
@@ -260,6 +260,14 @@ impl<'a> Posting<'a> {
             .map(|(number, _)| self.created.get(&number));
         let rows = spent.chain(returned).flatten();
         rows.map(|row| row.customer.clone()).collect()
+    }
+
+    /// The customer who alone signed the payment. It goes by the ledger and not by the books' own payments, so that
+    /// restored books report a transfer in the same words.
+    fn payer(&self, applied: &Applied, signers: &BTreeSet<String>) -> Option<String> {
+        let mut keys = applied.payment.view().signers();
+        let key = keys.next().filter(|_| keys.next().is_none())?;
+        signers.first().or(self.other_signers.get(&key)).cloned()
     }
 
     /// Settles the pending payments that this is. There are two if this firm is both the sender's and the desk.

@@ -11,7 +11,7 @@ use std::collections::{HashMap, HashSet};
 use serde::Serialize;
 use trellis_ledger::{Hash, PublicKey};
 
-use super::{Applied, AppliedLedger, Movement, Posting, customers_outputs};
+use super::{Applied, AppliedLedger, Movement, Posting, customers_outputs, holders_of};
 use crate::books::rows::{EntryRow, OutputRow};
 use crate::books::{Books, lock_for_posting};
 use crate::database::{DatabaseError, Result, Session};
@@ -149,6 +149,11 @@ impl Books {
         self.reload_assets(&mut session).await?;
         let rows = |found: &HashMap<u64, OutputRow>| found.values().cloned().collect();
         let mut posting = Posting::new(self, rows(&rescan.missed), rows(&rescan.spent));
+        let signers = rescan
+            .payments
+            .iter()
+            .flat_map(|it| it.payment.view().signers());
+        posting.other_signers = holders_of(&mut session, signers.collect()).await?;
         for applied in &rescan.payments {
             // If the books knew the customer by then, they entered the change of a missed output without the output.
             let inputs = applied
