@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use trellis_client::api::Address;
 use utoipa::ToSchema;
 
+use crate::clock::{now_ms, timestamp};
 use crate::error::{ApiError, ErrorCode};
-use crate::model::Day;
 
 /// The standard sets no bound on its lists, and a partner's announcements are stored before anything is paid.
 const MAX_PERSON_BYTES: usize = 2_048;
@@ -41,6 +41,10 @@ text!(Max100Text, "1 to 100 characters", |it| fits(it, 100));
 text!(Max512Text, "1 to 512 characters", |it| fits(it, 512));
 text!(CountryCode, "a country's two capital letters", |it| {
     it.len() == 2 && it.bytes().all(|byte| byte.is_ascii_uppercase())
+});
+text!(CalendarDate, "a date such as 1985-03-14", |it| {
+    it.parse::<jiff::civil::Date>()
+        .is_ok_and(|date| it.len() == 10 && date.to_string() == it)
 });
 text!(RegistrationAuthority, "RA and six digits", |it| {
     let digits = it.strip_prefix("RA").unwrap_or_default();
@@ -138,7 +142,7 @@ pub enum NaturalPersonNameType {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "camelCase", deny_unknown_fields)]
 pub struct DateAndPlaceOfBirth {
-    date_of_birth: Day,
+    date_of_birth: CalendarDate,
     place_of_birth: Max70Text,
 }
 
@@ -302,7 +306,8 @@ impl Person {
         let addresses = match (&self.natural_person, &self.legal_person) {
             (Some(person), None) => {
                 let birth = person.date_and_place_of_birth.as_ref();
-                let is_born = birth.is_none_or(|birth| birth.date_of_birth < Day::today());
+                let today = &timestamp(now_ms())[..10];
+                let is_born = birth.is_none_or(|birth| birth.date_of_birth.0.as_str() < today);
                 require(is_born, "a date of birth in the past (C2)")?;
                 &person.geographic_address
             }
