@@ -8,6 +8,7 @@ mod operations;
 mod pages;
 mod payments;
 mod probe;
+mod record_pages;
 mod records;
 mod state;
 
@@ -89,6 +90,7 @@ impl Api {
                 get(async || ([(CONTENT_TYPE, "application/json")], DOCUMENT.as_str())),
             )
             .merge(pages::routes())
+            .merge(record_pages::routes())
             .fallback(async || {
                 ErrorCode::NotFound.because("there is no such route; /openapi.json lists them")
             })

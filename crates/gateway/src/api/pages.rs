@@ -1,7 +1,5 @@
 //! The back office's pages. They are plain HTML, with no script.
 
-mod records;
-
 use std::sync::Arc;
 
 use axum::Router;
@@ -27,7 +25,6 @@ pub fn routes() -> Router<Arc<Api>> {
         .route("/", get(async || Redirect::to("/office/reconciliation")))
         .route("/office/reconciliation", get(reconciliation))
         .route("/office/positions", get(positions))
-        .merge(records::routes())
         .route(
             "/office/style.css",
             get(async || ([(CONTENT_TYPE, "text/css")], include_str!("style.css"))),
@@ -132,7 +129,7 @@ fn positions_body(report: &Positions) -> Markup {
 }
 
 /// A page that reports on one `day` gets a form for choosing another.
-fn page(status: &Status, name: &str, day: Option<Day>, body: Markup) -> Response {
+pub fn page(status: &Status, name: &str, day: Option<Day>, body: Markup) -> Response {
     let pages = [
         ("reconciliation", "Reconciliation"),
         ("positions", "Net positions"),
@@ -190,7 +187,7 @@ fn page(status: &Status, name: &str, day: Option<Day>, body: Markup) -> Response
 }
 
 /// The first `text_columns` hold text, and the rest numbers. On a narrow screen it scrolls by itself.
-fn table(caption: &str, text_columns: usize, heads: &[&str], rows: Markup) -> Markup {
+pub fn table(caption: &str, text_columns: usize, heads: &[&str], rows: Markup) -> Markup {
     html! {
         h2 { (caption) }
         div.scrolls role="region" aria-label=(caption) tabindex="0" {
@@ -206,7 +203,7 @@ fn number(amount: &str) -> Markup {
     html! { td.number { (grouped(amount)) } }
 }
 
-fn count(number: u64, noun: &str) -> String {
+pub fn count(number: u64, noun: &str) -> String {
     format!(
         "{} {noun}{}",
         grouped(&number.to_string()),
@@ -215,7 +212,7 @@ fn count(number: u64, noun: &str) -> String {
 }
 
 /// `-1234.50` becomes `-1,234.50`.
-fn grouped(amount: &str) -> String {
+pub fn grouped(amount: &str) -> String {
     let (mut text, first_digit) = (amount.to_owned(), usize::from(amount.starts_with('-')));
     let mut place = amount.find('.').unwrap_or(amount.len());
     while place > first_digit + 3 {

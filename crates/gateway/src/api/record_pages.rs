@@ -11,12 +11,12 @@ use maud::{Markup, html};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
-use super::{count, grouped, page, table};
-use crate::api::customers::Page;
-use crate::api::extract::{Caller, InQuery};
-use crate::api::operations::status;
-use crate::api::records::statement_file;
-use crate::api::state::{Api, Shared};
+use super::customers::Page;
+use super::extract::{Caller, InQuery};
+use super::operations::status;
+use super::pages::{count, grouped, page, table};
+use super::records::statement_file;
+use super::state::{Api, Shared};
 use crate::books::{PaymentFilter, ReplayRequest};
 use crate::clock::{now_ms, timestamp};
 use crate::config::Scope;
