@@ -34,6 +34,7 @@ type Chain struct {
 	unspent map[uint16]uint64
 	lanes   lanes
 	buckets buckets
+	frozen  frozen
 }
 
 // carried is a payment in a ledger, with the firm whose lane it is in.
@@ -61,7 +62,7 @@ var (
 // NewChain checks the genesis against the network's hash, and makes ledger 0.
 func NewChain(network Hash, genesis []byte, chunks [][]byte) (*Chain, error) {
 	c := &Chain{Network: network, Applied: map[Hash]*Applied{}, Edits: Edits{Motions: Motions{}}, PassedOver: map[string]int{},
-		spentIn: map[uint64]uint64{}, unspent: map[uint16]uint64{}, lanes: lanes{}, buckets: buckets{}}
+		spentIn: map[uint64]uint64{}, unspent: map[uint16]uint64{}, lanes: lanes{}, buckets: buckets{}, frozen: frozen{}}
 	g := &c.Genesis
 	if HashBytes("genesis", genesis) != network || Decode(genesis, g) != nil || len(chunks) != len(g.Chunks) || !g.Map.wellFormed() {
 		return nil, errors.New("the genesis is not the network's, or not well formed")
@@ -244,6 +245,7 @@ func (c *Chain) apply(payments []carried, claimed Bits, closeTime uint64) error 
 		c.Applied[id] = &Applied{p, id, n, uint64(len(c.Outputs))}
 		c.Payments[n] = append(c.Payments[n], c.Applied[id])
 		c.create(p.Outputs)
+		c.frozen.apply(p)
 		for _, input := range p.Inputs {
 			c.spend(input, n)
 		}
@@ -303,8 +305,11 @@ func (c *Chain) state(n uint64) (Hash, error) {
 		pages = append(pages, c.pageHash(p))
 	}
 	parts := []any{HashBytes("spent", EndToEnd(pages)), c.Supplies[n], c.lanes.inOrder(), c.Edits.hash()}
-	if len(c.buckets) > 0 {
+	if len(c.buckets) > 0 || len(c.frozen) > 0 {
 		parts = append(parts, c.buckets.inOrder())
+	}
+	if len(c.frozen) > 0 {
+		parts = append(parts, c.frozen.inOrder())
 	}
 	return H("state", parts...), nil
 }

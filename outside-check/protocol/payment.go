@@ -69,10 +69,7 @@ func (p *Payment) speaksFor(owner Key, place int) bool {
 			signers = slices.DeleteFunc(signers, func(key Key) bool { return key == signer })
 		}
 	}
-	var sets []KeySet
-	if p.format() != 2 || Decode(p.Later.Extension, &sets) != nil {
-		sets = nil
-	}
+	sets, _ := p.extension()
 	return slices.Contains(signers, owner) || slices.ContainsFunc(sets, func(set KeySet) bool {
 		return Key(H("joint-address", set)) == owner && set.wellFormed() && set.metBy(signers)
 	})

@@ -94,7 +94,7 @@ func (r *Rulebook) amended(a *Amendment) *Rulebook {
 	switch {
 	case a.AddAsset != nil:
 		added := *a.AddAsset
-		if len(r.Assets) == 1024 || r.asset(added.Code) != nil || !codePattern.MatchString(added.Code) || added.Decimals > 18 || !added.Issuer.wellFormed() {
+		if len(r.Assets) == 1024 || r.asset(added.Code) != nil || !codePattern.MatchString(added.Code) || added.Decimals%freezable > 18 || !added.Issuer.wellFormed() {
 			return nil
 		}
 		next.Assets = append(next.Assets, added)

@@ -16,11 +16,11 @@ type Rejection struct {
 // Lasting says whether no later ledger can apply the payment either.
 func (r Rejection) Lasting() bool {
 	return !slices.Contains([]string{"too_early", "unknown_input", "supply_overflow", "unknown_asset", "missing_issuer", "newer_format",
-		"below_minimum", "too_much_growth"}, r.Reason)
+		"below_minimum", "too_much_growth", "frozen", "too_many_frozen"}, r.Reason)
 }
 
 // Faults lists every rule but that of signatures which a payment breaks in the ledger after `parent`, closing at `closeTime`.
-// Inputs count as spent if a ledger up to `spentBy` has spent them.
+// Inputs count as spent if a ledger up to `spentBy` has spent them, and as frozen if they are at the chain's end.
 func (c *Chain) Faults(p *Payment, parent, spentBy, closeTime uint64) []Rejection {
 	var faults []Rejection
 	if closeTime > p.Expiry {
@@ -28,10 +28,11 @@ func (c *Chain) Faults(p *Payment, parent, spentBy, closeTime uint64) []Rejectio
 	} else if p.Expiry-closeTime > c.Genesis.Charter.MaxLifetime {
 		faults = append(faults, Rejection{Reason: "too_early"})
 	}
-	if p.format() > 2 {
+	if p.format() > 3 {
 		return append(faults, Rejection{Reason: "newer_format"})
 	}
 	faults = append(faultsOfForm(p, c.Rulebooks[parent].Assets), faults...)
+	faults = append(faults, c.frozen.faults(p, c.Rulebooks[parent].Assets)...)
 	var inputs []Output
 	for place, input := range p.Inputs {
 		if input >= c.Headers[parent].OutputCount {
@@ -41,6 +42,9 @@ func (c *Chain) Faults(p *Payment, parent, spentBy, closeTime uint64) []Rejectio
 		inputs = append(inputs, c.Outputs[input])
 		if c.Spent(input, spentBy) {
 			faults = append(faults, Rejection{Reason: "spent_input", Input: input})
+		}
+		if held := c.Outputs[input]; held.Amount > 0 && c.frozen[held.Asset][held.Owner] {
+			faults = append(faults, Rejection{Reason: "frozen", Input: input})
 		}
 		if !p.speaksFor(c.Outputs[input].Owner, place) {
 			faults = append(faults, Rejection{Reason: "wrong_owner", Input: input})

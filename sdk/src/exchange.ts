@@ -70,6 +70,7 @@ export async function checkLeg(
   wants: Order,
 ): Promise<void> {
   check(leg.supplyChanges.length === 0, "unfair", "the other party's side issues or redeems money");
+  check(!leg.freezes, "unfair", "the other party's side freezes or thaws someone");
   check(!leg.keySets, "unfair", "the other party's side spends from a joint address");
   const offered = leg.outputs.map(describe);
   for (const wanted of outputsOf(wants).map(describe)) {

@@ -12,6 +12,7 @@ export {
   encodePayment,
   paymentId,
   signPayment,
+  type Freeze,
   type Output,
   type Payment,
   type Span,

@@ -102,6 +102,13 @@ export class Network {
     return this.nodes.ask((node) => node.get<Tip>("/v1/network"));
   }
 
+  /** Whether the asset's issuer has frozen the address, by a node's word. Its payments then wait, and may expire. */
+  async isFrozen(address: string, asset: number): Promise<boolean> {
+    const path = `/v1/assets/${asset}/frozen?from=${address}&limit=1`;
+    const { owners } = await this.nodes.ask((node) => node.get<{ owners: string[] }>(path));
+    return owners[0] === address.toLowerCase();
+  }
+
   output(number: number): Promise<OutputReply> {
     return this.nodes.ask((node) => node.get<OutputReply>(`/v1/outputs/${number}`));
   }

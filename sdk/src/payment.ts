@@ -37,6 +37,14 @@ export interface Span {
   end: number;
 }
 
+/** An issuer's order about all of an owner's outputs of one asset. With `frozen: false` it thaws them. */
+export interface Freeze {
+  asset: number;
+  /** An address. */
+  owner: string;
+  frozen: boolean;
+}
+
 export interface Payment {
   expiryMs: number;
   inputs: number[];
@@ -49,6 +57,8 @@ export interface Payment {
   reference: Uint8Array;
   /** Those of the joint addresses that it spends from. */
   keySets?: KeySet[];
+  /** Each needs the signatures of its asset's issuer. */
+  freezes?: Freeze[];
   /** One for each signer. */
   signatures: Hex[];
 }
@@ -57,7 +67,7 @@ export interface Payment {
 export const MAX_PARTS = 255;
 export const MAX_REFERENCE_BYTES = 64;
 
-const [PLAIN_FORMAT, JOINT_FORMAT] = [1, 2];
+const [PLAIN_FORMAT, JOINT_FORMAT, FREEZE_FORMAT] = [1, 2, 3];
 const UNSIGNED = "00".repeat(64);
 const address = adapt(hex32, addressOf, keyOf);
 const output = struct({ owner: address, asset: u16, amount });
@@ -65,17 +75,22 @@ const supplyChange = struct({ asset: u16, issued: amount, redeemed: amount });
 const span = struct({ start: u8, end: u8 });
 const head = struct({ format: u8, inputs: u8, outputs: u8, changes: u8, signers: u8, reference: u8 });
 
-const extension: Codec<KeySet[]> = {
-  write(sets, out) {
-    const bytes = encode(list(keySet), sets);
-    u16.write(bytes.length, out);
-    out.push(...bytes);
-  },
-  read: (take) => decode(list(keySet), take(u16.read(take))),
-};
+const flag = adapt(u8, (byte) => (check(byte <= 1, "malformed", "a flag is 0 or 1"), byte === 1), Number);
+const freeze = struct({ asset: u16, owner: address, frozen: flag });
+
+function extension<T>(content: Codec<T>): Codec<T> {
+  return {
+    write(value, out) {
+      const bytes = encode(content, value);
+      u16.write(bytes.length, out);
+      out.push(...bytes);
+    },
+    read: (take) => decode(content, take(u16.read(take))),
+  };
+}
 
 function fields(counts: ReturnType<typeof head.read>): Codec<Payment> {
-  const isKnown = counts.format === PLAIN_FORMAT || counts.format === JOINT_FORMAT;
+  const isKnown = [PLAIN_FORMAT, JOINT_FORMAT, FREEZE_FORMAT].includes(counts.format);
   check(isKnown, "malformed", `the payment has format ${counts.format}, which this SDK cannot read`);
   const isInRange = counts.changes <= 4 && counts.signers <= 16 && counts.reference <= MAX_REFERENCE_BYTES;
   check(isInRange, "malformed", "a payment has at most 4 supply changes, 16 signers and 64 bytes of reference");
@@ -89,15 +104,23 @@ function fields(counts: ReturnType<typeof head.read>): Codec<Payment> {
     reference: raw(counts.reference),
   };
   const signatures = repeat(hex64, counts.signers);
+  if (counts.format === FREEZE_FORMAT) {
+    const lists = extension(struct({ keySets: list(keySet), freezes: list(freeze) }));
+    return adapt(
+      struct({ ...body, lists, signatures }),
+      ({ lists, ...rest }): Payment => ({ ...rest, ...lists }),
+      ({ keySets = [], freezes = [], ...rest }) => ({ ...rest, lists: { keySets, freezes } }),
+    );
+  }
   return counts.format === JOINT_FORMAT
-    ? (struct({ ...body, keySets: extension, signatures }) as Codec<Payment>)
+    ? (struct({ ...body, keySets: extension(list(keySet)), signatures }) as Codec<Payment>)
     : struct({ ...body, signatures });
 }
 
 const whole: Codec<Payment> = {
   write(payment, out) {
     const counts = {
-      format: payment.keySets ? JOINT_FORMAT : PLAIN_FORMAT,
+      format: payment.freezes ? FREEZE_FORMAT : payment.keySets ? JOINT_FORMAT : PLAIN_FORMAT,
       inputs: payment.inputs.length,
       outputs: payment.outputs.length,
       changes: payment.supplyChanges.length,

@@ -1,6 +1,7 @@
 // The charter and the assets in force: docs/protocol.md, sections 5 and 9.
 
-import { type Hex, type Value, decode, encode, hash, hex32, list, struct, text, u16, u32, u64, u8 } from "./codec.js";
+import { type Codec, type Hex, type Value, adapt, decode, encode, hash, hex32, list, struct, text, u16, u32, u64, u8 } from "./codec.js";
+import { check } from "./error.js";
 
 export const charter = struct({
   ledger_ms: u64,
@@ -13,7 +14,22 @@ export const charter = struct({
   protocol: u16,
 });
 export const keySet = struct({ need: u8, keys: list(hex32) });
-const assetRules = struct({ code: text, decimals: u8, issuer: keySet });
+
+const FREEZABLE = 128;
+
+/** An asset, whose byte for `decimals` also says whether its issuer can freeze it. */
+export function withFreezable<T extends { decimals: number }>(codec: Codec<T>): Codec<T & { freezable?: boolean }> {
+  return adapt<T, T & { freezable?: boolean }>(
+    codec,
+    (asset) => (asset.decimals < FREEZABLE ? asset : { ...asset, decimals: asset.decimals - FREEZABLE, freezable: true }),
+    (asset) => {
+      check(asset.decimals >= 0 && asset.decimals < FREEZABLE, "malformed", "an asset has too many decimals");
+      return asset.freezable ? { ...asset, decimals: asset.decimals + FREEZABLE } : asset;
+    },
+  );
+}
+
+const assetRules = withFreezable(struct({ code: text, decimals: u8, issuer: keySet }));
 const junkRules = struct({ growth_per_s: u32, growth_burst: u32, min_amounts: list(u64) });
 const rulebook = struct({ charter, assets: list(assetRules), junk: junkRules });
 

@@ -11,11 +11,11 @@ import type { Hex } from "./codec.js";
 import { check } from "./error.js";
 import { type Counterparty, checkLeg, checkSignedByOthers, joinLegs, otherLeg } from "./exchange.js";
 import type { Journal, PaymentRecord } from "./journal.js";
-import type { Key } from "./keys.js";
+import { type Key, addressOf, keyOf } from "./keys.js";
 import type { Network } from "./network.js";
 import { type Draft, Offers } from "./offers.js";
 import { type Order, fingerprint, outputsOf, referenceOf } from "./order.js";
-import { MAX_PARTS, type Payment, decodePayment, encodePayment, paymentId, signPayment } from "./payment.js";
+import { MAX_PARTS, type Freeze, type Payment, decodePayment, encodePayment, paymentId, signPayment } from "./payment.js";
 import type { Reservation } from "./purse.js";
 
 export type Paid = { id: Hex } & Outcome;
@@ -73,6 +73,23 @@ export class Wallet {
     return this.#once(idempotencyKey, "pay", [order], async (request) =>
       this.#sign(request, await this.#draft(request, order, MAX_PARTS, async (leg) => leg), false),
     ).paid;
+  }
+
+  /**
+   * As the issuer of a freezable asset, freezes an owner's outputs of it or thaws them. The order travels in a payment of
+   * the asset's least amount from this wallet to itself, and its key works as in `pay`.
+   */
+  async freeze(idempotencyKey: string, { asset, owner, frozen }: Freeze): Promise<Paid> {
+    const freezes = [{ asset, owner: addressOf(keyOf(owner)), frozen }];
+    return this.#once(idempotencyKey, JSON.stringify(freezes), [], async (request) => {
+      const { assets, junk } = await this.network.updateRulebook();
+      const [rules, own] = [assets[asset], keyOf(this.address)];
+      const isIssuer = rules?.freezable && rules.issuer.need === 1 && rules.issuer.keys.includes(own);
+      check(isIssuer, "malformed", "only the issuer of a freezable asset can freeze it");
+      check(keyOf(owner) !== own, "malformed", "an issuer that froze itself would have no output to spend on the thaw");
+      const order = { asset, payees: [{ address: this.address, amount: BigInt(junk.min_amounts[asset] || 1) }] };
+      return this.#sign(request, await this.#draft(request, order, MAX_PARTS, async (leg) => ({ ...leg, freezes })), false);
+    }).paid;
   }
 
   /**

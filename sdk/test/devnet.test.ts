@@ -118,7 +118,7 @@ describe("against a devnet", { concurrency: true, timeout: 300_000 }, () => {
       "--key",
       `${dir}/${name}.key`,
     ]);
-    const motion = ["--firm", "north", "--add-asset", "EUR", "--decimals", "2", "--issuer", issuer];
+    const motion = ["--firm", "north", "--add-asset", "EUR", "--decimals", "2", "--freezable", "--issuer", issuer];
     await run(trellis, ["trust", "propose", "--node", options.nodes[0]!, ...motion, ...keys]);
     const cli = (...words: string[]) => run(trellis, ["wallet", "--home", `${dir}/wallet`, ...words], { cwd: dir });
     await wallet.pay("seed", to({ address: addressOf(issuer) }, 1n));
@@ -128,6 +128,17 @@ describe("against a devnet", { concurrency: true, timeout: 300_000 }, () => {
 
     await network.updateRulebook();
     assert.equal((await wallet.pay("euros", to(payee, 200n, network.asset("EUR")))).status, "confirmed");
+
+    const minter = new Key((await readFile(`${dir}/euro.key`, "utf8")).trim());
+    const [{ wallet: mint }, euro] = [await open(context, minter), network.asset("EUR")];
+    await wallet.pay("to the issuer", to(minter, 1n, euro));
+    const order = { asset: euro, owner: key.address, frozen: true };
+    await assert.rejects(wallet.freeze("not ours", order), /only the issuer/);
+    assert.equal((await mint.freeze("freeze", order)).status, "confirmed");
+    while (!(await network.isFrozen(key.address, euro)));
+    const waiting = wallet.pay("frozen euros", to(payee, 1n, euro));
+    const [thaw, paid] = await Promise.all([mint.freeze("thaw", { ...order, frozen: false }), waiting]);
+    assert.ok(thaw.status === "confirmed" && paid.status === "confirmed" && paid.first_output > thaw.first_output);
 
     const liar = await serve(async (incoming, reply) => {
       const answer = await forward(incoming, options.nodes[0]!);

@@ -77,6 +77,14 @@ test("a joint address, and a payment from it, are those of the vectors", () => {
   assert.equal(hex.encode(sdk.encodePayment(decoded)), payment.bytes);
 });
 
+test("a freezable asset, and a payment that freezes, are those of the vectors", () => {
+  const { rulebook, rulebook_hash, order, payment } = vectors.freeze;
+  assert.equal(rulebookHash(rulebook), rulebook_hash);
+  const decoded = sdk.decodePayment(hex.decode(payment.bytes));
+  assert.deepEqual([decoded.freezes, sdk.paymentId(network, decoded)], [[order], payment.id]);
+  assert.equal(hex.encode(sdk.encodePayment(decoded)), payment.bytes);
+});
+
 test("Merkle paths lead to their roots, and headers to their hashes", () => {
   for (const { leaves, root, paths } of vectors.trees) {
     leaves.forEach((leaf: string, index: number) =>

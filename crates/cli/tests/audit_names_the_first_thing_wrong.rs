@@ -65,6 +65,7 @@ fn genesis(cheat: Cheat) -> (Genesis, Vec<u8>, Output) {
         assets: vec![Asset {
             code: "USD".into(),
             decimals: 2,
+            freezable: false,
             issuer: owner,
             supply: 0,
         }],

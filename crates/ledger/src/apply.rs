@@ -4,8 +4,8 @@ use crate::genesis::OUTPUTS;
 use crate::junk::Buckets;
 use crate::state::bounds_growth;
 use crate::{
-    Batch, Checked, Domain, Hash, Header, Ledger, OUTPUT_BYTES, Output, Proposal, Results, State,
-    SupplyChange, merkle,
+    Batch, Checked, Domain, Freeze, Hash, Header, Ledger, OUTPUT_BYTES, Output, Proposal, Results,
+    State, SupplyChange, merkle,
 };
 
 const LEAF: Domain = Domain::new("trellis/merkle-leaf");
@@ -70,19 +70,18 @@ impl State {
             self.spent().prefetch(batch.payments());
             let mut bucket = buckets.of(&rulebook.junk, &roster, &batch.lane(), 0);
             for (payment, (position, checked)) in batch.payments().zip(&mut checked) {
-                let funding = || {
-                    if checked.funded {
-                        Ok(Ok(()))
-                    } else {
-                        payment.check_funding(&mut read)
-                    }
-                };
                 if checked.signed
                     && bucket.as_ref().is_none_or(|it| it.has_room_for(payment))
-                    && self.judge_with(payment, close_time_ms, funding)?.is_ok()
+                    && self
+                        .judge_with(payment, close_time_ms, checked.funded, &mut read)?
+                        .is_ok()
                 {
-                    self.take(payment.inputs(), payment.supply_changes())
-                        .expect("the rules allowed this payment");
+                    self.take(
+                        payment.inputs(),
+                        payment.supply_changes(),
+                        payment.freezes(),
+                    )
+                    .expect("the rules allowed this payment");
                     bucket.iter_mut().for_each(|it| it.add(payment));
                     let first_output = self.tip.output_count + applied.output_count();
                     applied.confirmations.push(Confirmation {
@@ -139,11 +138,12 @@ impl State {
         buckets
     }
 
-    /// Moves the money. Even when replaying, it refuses to spend an output twice.
+    /// Moves the money, and freezes or thaws. Even when replaying, it refuses to spend an output twice.
     pub(crate) fn take(
         &mut self,
         inputs: impl IntoIterator<Item = u64>,
         supply_changes: impl IntoIterator<Item = SupplyChange>,
+        freezes: Vec<Freeze>,
     ) -> Option<()> {
         for input in inputs {
             if input >= self.tip.output_count || !self.books.spent.spend(input) {
@@ -155,6 +155,9 @@ impl State {
             *supply = supply
                 .checked_add(change.issued)?
                 .checked_sub(change.redeemed)?;
+        }
+        for order in freezes {
+            self.books.frozen.apply(order);
         }
         Some(())
     }

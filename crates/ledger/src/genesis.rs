@@ -1,9 +1,12 @@
 //! The document that founds a network. Its hash is the network's identity.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use trellis_quorum::analysis::KeepGoing;
 
+use crate::freeze::{read_traits, traits_byte};
 use crate::trust::{EditSafety, MapError, Refusal, Roster, TrustMap, Verdict};
 use crate::{
     AssetId, AssetRules, Charter, Domain, Hash, KeySet, OUTPUT_BYTES, Output, PublicKey, Rulebook,
@@ -16,14 +19,39 @@ pub const GENESIS_CHUNK_OUTPUTS: u64 = 16_384;
 const GENESIS: Domain = Domain::new("trellis/genesis");
 pub(crate) const OUTPUTS: Domain = Domain::new("trellis/outputs");
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Asset {
     pub code: String,
     /// Where wallets put the decimal point. The ledger knows only whole numbers.
     pub decimals: u8,
+    /// Whether its issuer can freeze an owner's outputs of it. This never changes.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub freezable: bool,
     pub issuer: PublicKey,
     /// The total of the asset's first outputs.
     pub supply: u64,
+}
+
+impl BorshSerialize for Asset {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let traits = traits_byte(self.decimals, self.freezable);
+        BorshSerialize::serialize(&(&self.code, traits, self.issuer, self.supply), writer)
+    }
+}
+
+impl BorshDeserialize for Asset {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Asset> {
+        let code = String::deserialize_reader(reader)?;
+        let (decimals, freezable) = read_traits(reader)?;
+        let (issuer, supply) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Asset {
+            code,
+            decimals,
+            freezable,
+            issuer,
+            supply,
+        })
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -98,6 +126,7 @@ impl Genesis {
         let rules = |asset: &Asset| AssetRules {
             code: asset.code.clone(),
             decimals: asset.decimals,
+            freezable: asset.freezable,
             issuer: KeySet::single(asset.issuer),
         };
         Rulebook {

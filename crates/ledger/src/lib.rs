@@ -10,6 +10,7 @@ mod address;
 mod apply;
 mod batch;
 mod charter;
+mod freeze;
 mod genesis;
 mod hash;
 mod hash_many;
@@ -40,6 +41,7 @@ pub use address::AddressError;
 pub use apply::{Applied, Confirmation};
 pub use batch::{Batch, BatchError, MAX_BATCH_BYTES, MAX_NOTICES};
 pub use charter::{Charter, MAX_WINDOW, NEWEST_PROTOCOL};
+pub use freeze::{Freeze, Frozen, MAX_FROZEN_OWNERS};
 pub use genesis::{Asset, GENESIS_CHUNK_OUTPUTS, Genesis, GenesisError};
 pub use hash::{Domain, Hash};
 pub use header::{Header, Seal};
@@ -50,8 +52,8 @@ pub use keys::{PublicKey, SecretKey, Signature, verify_each};
 pub use ledger::{Ledger, LedgerMismatch, Results};
 pub use output::{AssetId, OUTPUT_BYTES, Output};
 pub use payment::{
-    JOINT_FORMAT, MAX_PAYMENT_BYTES, MAX_REFERENCE_BYTES, MAX_SIGNERS, Malformed, Payment,
-    PaymentView, Span, SupplyChange,
+    FREEZE_FORMAT, JOINT_FORMAT, MAX_PAYMENT_BYTES, MAX_REFERENCE_BYTES, MAX_SIGNERS, Malformed,
+    Payment, PaymentView, Span, SupplyChange,
 };
 pub use payment_builder::PaymentBuilder;
 pub use proposal::{

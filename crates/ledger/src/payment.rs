@@ -17,12 +17,14 @@ use base64::prelude::BASE64_STANDARD;
 use bytes::Bytes;
 
 use crate::output::array_at;
-use crate::{AssetId, Domain, Hash, KeySet, OUTPUT_BYTES, Output, PublicKey, Signature};
+use crate::{AssetId, Domain, Freeze, Hash, KeySet, OUTPUT_BYTES, Output, PublicKey, Signature};
 
 /// It has no extension.
 pub(crate) const PLAIN_FORMAT: u8 = 1;
 /// Its extension is a list of key sets, by which it can spend from joint addresses.
 pub const JOINT_FORMAT: u8 = 2;
+/// Its extension is a list of key sets, and then one of an issuer's orders to freeze or thaw.
+pub const FREEZE_FORMAT: u8 = 3;
 pub const MAX_SIGNERS: usize = 16;
 pub const MAX_REFERENCE_BYTES: usize = 64;
 pub(crate) const MAX_SUPPLY_CHANGES: usize = 4;
@@ -109,7 +111,7 @@ impl<'a> PaymentView<'a> {
         self.bytes
     }
 
-    /// What its extension holds. A format above [`JOINT_FORMAT`] needs a later version of the protocol.
+    /// What its extension holds. A format above [`FREEZE_FORMAT`] needs a later version of the protocol.
     pub fn format(self) -> u8 {
         self.bytes[0]
     }
@@ -198,13 +200,27 @@ impl<'a> PaymentView<'a> {
         &self.bytes[self.reference_at()..self.reference_end()]
     }
 
-    /// The key sets behind the joint addresses that it spends from. An extension that is no such list has none.
+    /// The key sets behind the joint addresses that it spends from.
     pub fn key_sets(self) -> Vec<KeySet> {
-        if self.format() != JOINT_FORMAT {
-            return Vec::new();
+        self.extension().0
+    }
+
+    /// The orders to freeze or thaw that it carries.
+    pub fn freezes(self) -> Vec<Freeze> {
+        match self.format() {
+            FREEZE_FORMAT => self.extension().1,
+            _ => Vec::new(),
         }
-        let extension = &self.bytes[self.reference_end() + 2..self.signatures_at()];
-        borsh::from_slice(extension).unwrap_or_default()
+    }
+
+    /// An extension that does not fit its format holds nothing.
+    fn extension(self) -> (Vec<KeySet>, Vec<Freeze>) {
+        let bytes = || &self.bytes[self.reference_end() + 2..self.signatures_at()];
+        match self.format() {
+            JOINT_FORMAT => (borsh::from_slice(bytes()).unwrap_or_default(), Vec::new()),
+            FREEZE_FORMAT => borsh::from_slice(bytes()).unwrap_or_default(),
+            _ => Default::default(),
+        }
     }
 
     pub fn signatures(self) -> impl ExactSizeIterator<Item = Signature> + Clone + 'a {

@@ -1,9 +1,9 @@
 //! Writing a payment. It checks only that the fields fit; whether a ledger would take it is the rules' business.
 
-use crate::payment::{ID, JOINT_FORMAT, MAX_EXTENSION_BYTES, PLAIN_FORMAT};
+use crate::payment::{FREEZE_FORMAT, ID, JOINT_FORMAT, MAX_EXTENSION_BYTES, PLAIN_FORMAT};
 use crate::{
-    Hash, KeySet, Malformed, Output, Payment, PublicKey, SecretKey, Signature, Span, SupplyChange,
-    encode,
+    Freeze, Hash, KeySet, Malformed, Output, Payment, PublicKey, SecretKey, Signature, Span,
+    SupplyChange, encode,
 };
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -19,6 +19,8 @@ pub struct PaymentBuilder {
     pub reference: Vec<u8>,
     /// Those of the joint addresses that it spends from.
     pub key_sets: Vec<KeySet>,
+    /// Each needs the signatures of its asset's issuer.
+    pub freezes: Vec<Freeze>,
 }
 
 impl PaymentBuilder {
@@ -43,8 +45,12 @@ impl PaymentBuilder {
 
     fn body(&self) -> Result<Vec<u8>, Malformed> {
         let mut body = Vec::with_capacity(256);
-        let is_joint = !self.key_sets.is_empty();
-        body.push(if is_joint { JOINT_FORMAT } else { PLAIN_FORMAT });
+        let (format, extension) = match (&self.key_sets[..], &self.freezes[..]) {
+            ([], []) => (PLAIN_FORMAT, None),
+            (key_sets, []) => (JOINT_FORMAT, Some(encode(key_sets))),
+            both => (FREEZE_FORMAT, Some(encode(&both))),
+        };
+        body.push(format);
         for (count, what) in [
             (self.inputs.len(), "inputs"),
             (self.outputs.len(), "outputs"),
@@ -69,8 +75,7 @@ impl PaymentBuilder {
             _ => return Err(Malformed::Spans),
         }
         body.extend(&self.reference);
-        if is_joint {
-            let extension = encode(&self.key_sets);
+        if let Some(extension) = extension {
             if extension.len() > MAX_EXTENSION_BYTES {
                 return Err(Malformed::TooMany("extension bytes"));
             }

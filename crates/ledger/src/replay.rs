@@ -2,7 +2,7 @@
 //! so this needs neither signatures nor the outputs being spent.
 
 use crate::apply::Commitments;
-use crate::{Applied, Confirmation, Hash, Ledger, OUTPUT_BYTES, State, SupplyChange};
+use crate::{Applied, Confirmation, Freeze, Hash, Ledger, OUTPUT_BYTES, State, SupplyChange};
 
 /// Replaying a ledger did not lead to its header. The state is unusable afterwards.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -16,6 +16,7 @@ pub struct Diverged {
 pub struct Summary {
     inputs: Vec<u64>,
     supply_changes: Vec<SupplyChange>,
+    freezes: Vec<Freeze>,
     applied: Applied,
     commitments: Commitments,
 }
@@ -36,6 +37,7 @@ impl Ledger {
             .output_count
             .saturating_sub((created_bytes / OUTPUT_BYTES) as u64);
         let (mut inputs, mut supply_changes) = (Vec::with_capacity(2 * payments.len()), Vec::new());
+        let mut freezes = Vec::new();
         let mut applied = Applied {
             created: Vec::with_capacity(created_bytes),
             confirmations: Vec::with_capacity(payments.len()),
@@ -43,6 +45,7 @@ impl Ledger {
         for payment in payments {
             inputs.extend(payment.inputs());
             supply_changes.extend(payment.supply_changes());
+            freezes.extend(payment.freezes());
             let first_output = first + applied.output_count();
             applied.confirmations.push(Confirmation {
                 id: payment.id(network),
@@ -53,6 +56,7 @@ impl Ledger {
         Summary {
             inputs,
             supply_changes,
+            freezes,
             commitments: applied.commitments(),
             applied,
         }
@@ -69,13 +73,15 @@ impl State {
         let Summary {
             inputs,
             supply_changes,
+            freezes,
             applied,
             commitments,
         } = summary;
         let diverged = Diverged {
             sequence: ledger.header.sequence,
         };
-        self.take(inputs, supply_changes).ok_or(diverged.clone())?;
+        self.take(inputs, supply_changes, freezes)
+            .ok_or(diverged.clone())?;
         self.advance(
             &ledger.proposal,
             &ledger.batches,

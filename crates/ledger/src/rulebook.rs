@@ -4,11 +4,12 @@
 //! checked, endorsed and enacted as those are, and no slot ever runs under two rulebooks.
 
 use std::collections::BTreeSet;
-use std::fmt;
+use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use crate::freeze::{read_traits, traits_byte};
 use crate::{AssetId, Charter, Domain, Hash, JunkRules, KeySet, KeySetError};
 
 /// Every ledger hashes each asset's supply.
@@ -25,15 +26,39 @@ pub struct Rulebook {
     pub junk: JunkRules,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(deny_unknown_fields)]
 pub struct AssetRules {
     pub code: String,
     /// Where wallets put the decimal point. The ledger knows only whole numbers.
     pub decimals: u8,
-    /// Who must sign a payment that changes the supply.
+    /// Whether its issuer can freeze an owner's outputs of it. This never changes.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub freezable: bool,
+    /// Who must sign a payment that changes the supply, or that freezes or thaws.
     pub issuer: KeySet,
+}
+
+impl BorshSerialize for AssetRules {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let traits = traits_byte(self.decimals, self.freezable);
+        BorshSerialize::serialize(&(&self.code, traits, &self.issuer), writer)
+    }
+}
+
+impl BorshDeserialize for AssetRules {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<AssetRules> {
+        let code = String::deserialize_reader(reader)?;
+        let (decimals, freezable) = read_traits(reader)?;
+        let issuer = KeySet::deserialize_reader(reader)?;
+        Ok(AssetRules {
+            code,
+            decimals,
+            freezable,
+            issuer,
+        })
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -170,8 +195,15 @@ impl fmt::Display for Amendment {
         match self {
             Amendment::AddAsset(asset) => write!(
                 f,
-                "add the asset {}, with {} decimals, to be issued by {}",
-                asset.code, asset.decimals, asset.issuer
+                "add the asset {}, with {} decimals, to be issued by {}{}",
+                asset.code,
+                asset.decimals,
+                asset.issuer,
+                if asset.freezable {
+                    ", who can freeze any owner's outputs of it"
+                } else {
+                    ""
+                }
             ),
             Amendment::SetIssuer {
                 code,

@@ -6,7 +6,10 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::junk::Bucket;
-use crate::{AssetId, JOINT_FORMAT, KeySet, Output, PaymentView, PublicKey, State};
+use crate::{
+    AssetId, FREEZE_FORMAT, Freeze, KeySet, MAX_FROZEN_OWNERS, Output, PaymentView, PublicKey,
+    State,
+};
 
 /// Why a ledger cannot take a payment. Ledgers record only that they did not.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -19,10 +22,12 @@ pub enum Rejection {
     RepeatedInput { input: u64 },
     #[error("the payment creates an output of amount 0; leave that output out")]
     ZeroAmount,
-    #[error("the network has no asset {asset} to issue or redeem; a motion must add it first")]
+    #[error(
+        "the network has no asset {asset} to issue, redeem or freeze; a motion must add it first"
+    )]
     UnknownAsset { asset: AssetId },
     #[error(
-        "issuing or redeeming asset {asset} needs enough of its issuer's keys among the signers"
+        "issuing, redeeming or freezing asset {asset} needs enough of its issuer's keys among the signers"
     )]
     MissingIssuer { asset: AssetId },
     #[error("the payment changes the supply of asset {asset} twice; make that one change")]
@@ -55,10 +60,22 @@ pub enum Rejection {
         "this firm has lately added as many outputs as the network allows; send the payment later, or to another firm"
     )]
     TooMuchGrowth,
+    #[error(
+        "the issuer has frozen output {input}; no ledger takes the payment unless its owner is thawed before the expiry"
+    )]
+    Frozen { input: u64 },
+    #[error("asset {asset} was not declared freezable, and so can never be frozen")]
+    NotFreezable { asset: AssetId },
+    #[error("as many owners are frozen in asset {asset} as can be; thaw some first")]
+    TooManyFrozen { asset: AssetId },
+    #[error(
+        "the payment has the format for freezing, but no order that can be read; check how it was encoded"
+    )]
+    NoFreeze,
 }
 
 impl Rejection {
-    /// Whether no later ledger can take the payment either, whatever is amended meanwhile.
+    /// Whether no later ledger can take the payment either, whatever is amended or thawed meanwhile.
     pub fn is_for_good(self) -> bool {
         !matches!(
             self,
@@ -70,6 +87,8 @@ impl Rejection {
                 | Rejection::NewerFormat { .. }
                 | Rejection::BelowMinimum { .. }
                 | Rejection::TooMuchGrowth
+                | Rejection::Frozen { .. }
+                | Rejection::TooManyFrozen { .. }
         )
     }
 }
@@ -84,18 +103,19 @@ impl State {
         close_time_ms: u64,
         read: impl FnMut(u64) -> Result<Output, E>,
     ) -> Result<Result<(), Rejection>, E> {
-        self.judge_with(payment, close_time_ms, || payment.check_funding(read))
+        self.judge_with(payment, close_time_ms, false, read)
     }
 
-    /// The same, for a caller that may know what `funding` comes to without reading.
+    /// The same, for a caller that may know that the payment is `funded`: that it passes [`PaymentView::check_funding`].
     pub fn judge_with<E>(
         &self,
         payment: PaymentView,
         close_time_ms: u64,
-        funding: impl FnOnce() -> Result<Result<(), Rejection>, E>,
+        funded: bool,
+        mut read: impl FnMut(u64) -> Result<Output, E>,
     ) -> Result<Result<(), Rejection>, E> {
         let format = payment.format();
-        if format > JOINT_FORMAT {
+        if format > FREEZE_FORMAT {
             // The rules for it are unknown to this build. Only its expiry means the same in every format.
             let in_time = self.check_time(payment, close_time_ms);
             return Ok(in_time.and(Err(Rejection::NewerFormat { format })));
@@ -106,9 +126,18 @@ impl State {
         if before_reading.is_err() {
             return Ok(before_reading);
         }
-        let amendable =
-            |()| (self.check_supply(payment)).and(self.rulebook().junk.check_amounts(payment));
-        Ok(funding()?.and_then(amendable))
+        let funding = match funded {
+            true => Ok(()),
+            false => payment.check_funding(&mut read)?,
+        };
+        let amendable = funding
+            .and_then(|()| self.check_supply(payment))
+            .and_then(|()| self.check_freezes(payment))
+            .and_then(|()| self.rulebook().junk.check_amounts(payment));
+        match amendable {
+            Ok(()) if self.may_spend_frozen(payment) => self.check_not_frozen(payment, read),
+            judged => Ok(judged),
+        }
     }
 
     /// The one rule that [`State::judge`] leaves out, since it depends on the lane: whether the firm of `node` could
@@ -173,6 +202,57 @@ impl State {
         }
         Ok(())
     }
+
+    fn check_freezes(&self, payment: PaymentView) -> Result<(), Rejection> {
+        let orders = payment.freezes();
+        for &Freeze { asset, .. } in &orders {
+            let rules = self.rulebook().asset(asset);
+            let rules = rules.ok_or(Rejection::UnknownAsset { asset })?;
+            if !rules.freezable {
+                return Err(Rejection::NotFreezable { asset });
+            }
+            if !rules.issuer.is_met(|key| payment.lists_signer(key)) {
+                return Err(Rejection::MissingIssuer { asset });
+            }
+            let added = orders.iter().filter(|it| it.asset == asset && it.frozen);
+            let listed = self.frozen().owners(asset).map_or(0, |keys| keys.len());
+            if listed + added.count() > MAX_FROZEN_OWNERS {
+                return Err(Rejection::TooManyFrozen { asset });
+            }
+        }
+        Ok(())
+    }
+
+    /// A funded payment spends only what its signers and joint addresses own, and only assets that it pays or redeems.
+    /// So its inputs need not be read again unless one of those owners is frozen in one of those assets.
+    fn may_spend_frozen(&self, payment: PaymentView) -> bool {
+        if self.frozen().is_empty() {
+            return false;
+        }
+        let joint = LazyCell::new(|| payment.joint_owners());
+        let assets = payment.outputs().map(|output| output.asset);
+        let assets = assets.chain(payment.supply_changes().map(|change| change.asset));
+        let mut lists = assets.filter_map(|asset| self.frozen().owners(asset));
+        lists.any(|frozen| {
+            let mut spenders = payment.signers().chain(joint.iter().copied());
+            spenders.any(|key| frozen.contains(&key))
+        })
+    }
+
+    fn check_not_frozen<E>(
+        &self,
+        payment: PaymentView,
+        mut read: impl FnMut(u64) -> Result<Output, E>,
+    ) -> Result<Result<(), Rejection>, E> {
+        for input in payment.inputs() {
+            let output = read(input)?;
+            // Only a genesis can make an empty output, and it can be spent without naming its asset.
+            if output.amount > 0 && self.frozen().contains(output.asset, &output.owner) {
+                return Ok(Err(Rejection::Frozen { input }));
+            }
+        }
+        Ok(Ok(()))
+    }
 }
 
 impl PaymentView<'_> {
@@ -219,6 +299,9 @@ fn check_shape(payment: PaymentView) -> Result<(), Rejection> {
     }
     if payment.outputs().any(|output| output.amount == 0) {
         return Err(Rejection::ZeroAmount);
+    }
+    if payment.format() == FREEZE_FORMAT && payment.freezes().is_empty() {
+        return Err(Rejection::NoFreeze);
     }
     let repeated = first_repeat(payment.supply_changes().map(|change| change.asset));
     repeated.map_or(Ok(()), |asset| {

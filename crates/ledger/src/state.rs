@@ -10,7 +10,8 @@ use crate::junk::Buckets;
 use crate::lanes::Lanes;
 use crate::trust::{Edit, Governance, Roster, Stage};
 use crate::{
-    AssetId, Domain, Genesis, Hash, Header, MAX_WINDOW, PublicKey, Results, Rulebook, SpentBits,
+    AssetId, Domain, Frozen, Genesis, Hash, Header, MAX_WINDOW, PublicKey, Results, Rulebook,
+    SpentBits,
 };
 
 const STATE: Domain = Domain::new("trellis/state");
@@ -40,6 +41,8 @@ pub(crate) struct Books {
     pub governance: Governance,
     /// Empty unless the rulebook bounds growth.
     pub buckets: Buckets,
+    /// Empty unless an asset is freezable.
+    pub frozen: Frozen,
 }
 
 impl Books {
@@ -51,9 +54,10 @@ impl Books {
             &self.lanes,
             self.governance.pending_hash(),
         );
-        match self.buckets.is_empty() {
-            true => STATE.hash_of(&always),
-            false => STATE.hash_of(&(always, &self.buckets)),
+        match (self.buckets.is_empty(), self.frozen.is_empty()) {
+            (true, true) => STATE.hash_of(&always),
+            (false, true) => STATE.hash_of(&(always, &self.buckets)),
+            (_, false) => STATE.hash_of(&(always, &self.buckets, self.frozen.hashes())),
         }
     }
 }
@@ -62,13 +66,20 @@ pub(crate) fn bounds_growth(governance: &Governance) -> bool {
     governance.rulebook().junk.growth_per_s > 0
 }
 
+fn can_freeze(governance: &Governance) -> bool {
+    governance.rulebook().assets.iter().any(|it| it.freezable)
+}
+
 impl BorshSerialize for Books {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         (&self.spent, &self.supply, &self.lanes, &self.governance).serialize(writer)?;
-        match bounds_growth(&self.governance) {
-            true => self.buckets.serialize(writer),
-            false => Ok(()),
+        if bounds_growth(&self.governance) {
+            self.buckets.serialize(writer)?;
         }
+        if can_freeze(&self.governance) {
+            self.frozen.serialize(writer)?;
+        }
+        Ok(())
     }
 }
 
@@ -79,12 +90,17 @@ impl BorshDeserialize for Books {
             true => Buckets::deserialize_reader(reader)?,
             false => Buckets::default(),
         };
+        let frozen = match can_freeze(&governance) {
+            true => Frozen::deserialize_reader(reader)?,
+            false => Frozen::default(),
+        };
         Ok(Books {
             spent,
             supply,
             lanes,
             governance,
             buckets,
+            frozen,
         })
     }
 }
@@ -99,6 +115,7 @@ impl State {
             lanes: Lanes::default(),
             governance: Governance::new(genesis.map.clone(), genesis.rulebook()),
             buckets: Buckets::default(),
+            frozen: Frozen::default(),
         };
         let tip = Header {
             sequence: 0,
@@ -166,6 +183,10 @@ impl State {
     /// The total of each asset's unspent outputs, by [`AssetId`].
     pub fn supplies(&self) -> &[u64] {
         &self.books.supply
+    }
+
+    pub fn frozen(&self) -> &Frozen {
+        &self.books.frozen
     }
 
     pub(crate) fn supply(&self, asset: AssetId) -> u64 {

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use tokio::sync::{Semaphore, oneshot, watch};
 use trellis_ledger::trust::{Governance, Motion, Restarts, Roster, SignedEdit, Verdict};
-use trellis_ledger::{Genesis, Hash, Header, Rulebook, Seal};
+use trellis_ledger::{Frozen, Genesis, Hash, Header, Rulebook, Seal};
 use trellis_replica::{
     Answer, EditNotTaken, Evidence, History, Now, OutputState, Replica, Status, TryLater,
 };
@@ -35,6 +35,7 @@ pub(crate) struct View {
     pub tip: Header,
     pub roster: Arc<Roster>,
     pub rulebook: Arc<Rulebook>,
+    pub frozen: Frozen,
     pub restarts: Restarts,
     /// Why all new payments would be refused now.
     pub refusal: Option<TryLater>,
@@ -49,6 +50,7 @@ impl View {
             tip: replica.state().tip().clone(),
             roster: replica.state().roster().clone(),
             rulebook: replica.state().rulebook().clone(),
+            frozen: replica.state().frozen().clone(),
             restarts: replica.restarts().clone(),
             refusal: replica.refusal(now),
             overloaded: replica.is_overloaded(),

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
 use trellis_ledger::{
-    Asset, Genesis, Hash, KeySet, Output, Payment, PaymentBuilder, PublicKey, SecretKey,
+    Asset, Freeze, Genesis, Hash, KeySet, Output, Payment, PaymentBuilder, PublicKey, SecretKey,
     SupplyChange,
 };
 use trellis_replica::{Answer, Try};
@@ -51,6 +51,7 @@ pub fn genesis_of(plan: &Plan) -> (Genesis, Vec<Output>, Vec<u8>) {
     let asset = |code: &str| Asset {
         code: code.into(),
         decimals: 2,
+        freezable: plan.freezes && code == "USD",
         issuer: wallets[0].public(),
         supply: 0,
     };
@@ -253,6 +254,24 @@ impl Clients {
         draft
             .signers
             .extend(rng.some_of(self.wallets.iter().map(SecretKey::public), count));
+        self.sign(chain, draft)
+    }
+
+    /// Freezes or thaws a wallet or the joint address, in an asset that may not allow it, and mostly as its issuer.
+    pub fn draw_freeze(
+        &mut self,
+        rng: &mut SeededRng,
+        chain: &ChainModel,
+        expiry_ms: u64,
+    ) -> Payment {
+        let mut draft = self.draft(rng, chain, expiry_ms);
+        let owner = self.wallets.get(rng.count(0..=WALLETS));
+        draft.freezes.push(Freeze {
+            asset: rng.one_of([0, 0, 0, 0, 1, 2]),
+            owner: owner.map_or(self.treasury_address, SecretKey::public),
+            frozen: rng.percent(40),
+        });
+        (draft.signers).extend(rng.percent(80).then(|| self.wallets[0].public()));
         self.sign(chain, draft)
     }
 

@@ -64,6 +64,8 @@ pub struct Plan {
     pub edit_gap_ms: Option<u64>,
     /// `None` draws no amendments of the rulebook.
     pub amendment_gap_ms: Option<u64>,
+    /// Whether the first asset is freezable, and clients send orders to freeze and thaw among their payments.
+    pub freezes: bool,
     /// The nodes whose programs cannot run the version of the protocol after the genesis', until they are upgraded.
     pub outdated: NodeSet,
     /// The firms whose edits no check ever settles.
@@ -99,6 +101,7 @@ impl Plan {
             large_files: false,
             edit_gap_ms: None,
             amendment_gap_ms: None,
+            freezes: false,
             outdated: NodeSet::EMPTY,
             hard_edits: Vec::new(),
             work_ms: 2,

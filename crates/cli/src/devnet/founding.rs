@@ -166,6 +166,7 @@ fn terms(charter: Charter, keyring: &Keyring) -> Result<Terms> {
             .map(|code| AssetTerms {
                 code: code.into(),
                 decimals: 2,
+                freezable: code == "KES",
                 issuer,
             })
             .into(),

@@ -61,9 +61,14 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     for asset in &genesis.assets {
         let supply = format_amount(asset.supply, asset.decimals);
         println!(
-            "{} starts with {supply}, and {} issues it",
+            "{} starts with {supply}, and {} issues it{}",
             asset.code,
-            asset.issuer.address()
+            asset.issuer.address(),
+            if asset.freezable {
+                " and can freeze it"
+            } else {
+                ""
+            }
         );
     }
     let (liars, down) = (

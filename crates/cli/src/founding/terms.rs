@@ -31,6 +31,8 @@ pub struct Terms {
 pub struct AssetTerms {
     pub code: String,
     pub decimals: u8,
+    #[serde(default)]
+    pub freezable: bool,
     pub issuer: Address,
 }
 
@@ -59,10 +61,12 @@ impl Terms {
         let asset = |AssetTerms {
                          code,
                          decimals,
+                         freezable,
                          issuer,
                      }| Asset {
             code,
             decimals,
+            freezable,
             issuer: issuer.0,
             supply: 0,
         };

@@ -11,6 +11,9 @@ pub struct AssetDetails {
     /// With --add-asset: where wallets put the decimal point
     #[arg(long, value_name = "N", requires = "add_asset")]
     decimals: Option<u8>,
+    /// With --add-asset: let its issuer freeze any owner's outputs of it. This can never be changed
+    #[arg(long, requires = "add_asset")]
+    freezable: bool,
     /// With --add-asset or --set-issuer: one key, or a set as in "2 of (KEY, KEY, KEY)". Each of them must sign
     #[arg(long, value_name = "KEYS")]
     issuer: Option<String>,
@@ -24,6 +27,7 @@ impl AssetDetails {
         Ok(Amendment::AddAsset(AssetRules {
             code: code.into(),
             decimals: self.decimals.context("give the asset's --decimals")?,
+            freezable: self.freezable,
             issuer: self.issuer()?,
         }))
     }

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use trellis_client::wallet::{Outcome, Paid};
-use trellis_ledger::{Hash, JOINT_FORMAT, Payment};
+use trellis_ledger::{FREEZE_FORMAT, Hash, Payment};
 
 use super::home::Money;
 use super::pay::describe;
@@ -128,7 +128,7 @@ impl Draft {
     pub fn show(&self, connection: &Connection) -> Result<Reply> {
         let (payment, missing) = (self.payment.view(), self.missing_signers());
         ensure!(
-            payment.format() <= JOINT_FORMAT,
+            payment.format() <= FREEZE_FORMAT,
             "the draft has format {}, which this program cannot read; install a newer one",
             payment.format()
         );
@@ -151,6 +151,15 @@ impl Draft {
                     text += &format!("\n  {verb} {}", money(change.asset, units));
                 }
             }
+        }
+        for order in payment.freezes() {
+            let verb = if order.frozen { "freezes" } else { "thaws" };
+            let code = connection
+                .rulebook
+                .asset(order.asset)
+                .map(|it| it.code.clone());
+            let code = code.unwrap_or_else(|| format!("asset {}", order.asset));
+            text += &format!("\n  {verb} the {code} of {}", order.owner.address());
         }
         for output in payment.outputs() {
             text += &format!(

@@ -5,7 +5,9 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use trellis_client::ClientError;
 use trellis_client::api::{Address, ErrorCode, Network, OutputInfo};
-use trellis_ledger::{AssetId, KeySet, Output, PaymentBuilder, PublicKey, Signature, SupplyChange};
+use trellis_ledger::{
+    AssetId, Freeze, KeySet, Output, PaymentBuilder, PublicKey, Rejection, Signature, SupplyChange,
+};
 
 use super::cosign::Draft;
 use super::home::Money;
@@ -40,6 +42,20 @@ pub enum Command {
         #[command(flatten)]
         details: Details,
     },
+    /// Stop an address from spending a freezable asset. As for `issue`, a signer must hold a little of any asset
+    Freeze(FreezeDetails),
+    /// Let a frozen address spend again
+    Thaw(FreezeDetails),
+}
+
+#[derive(clap::Args)]
+pub struct FreezeDetails {
+    /// An address, or the name of a key
+    owner: String,
+    /// Such as USD
+    asset: String,
+    #[command(flatten)]
+    signing: Signing,
 }
 
 #[derive(clap::Args)]
@@ -48,6 +64,12 @@ pub struct Details {
     amount: String,
     /// Such as USD
     asset: String,
+    #[command(flatten)]
+    signing: Signing,
+}
+
+#[derive(clap::Args)]
+struct Signing {
     /// Exactly the keys that will sign: addresses, or names of keys in this wallet
     #[arg(long, required = true, value_delimiter = ',', value_name = "KEY,..")]
     signers: Vec<String>,
@@ -97,11 +119,18 @@ pub fn name_joint_address(home: &Home, name: &str, keys: &str) -> Result<Address
 }
 
 pub async fn run(home: &Home, command: &Command) -> Result<Reply> {
-    let (Command::Pay { details, .. }
-    | Command::Issue { details, .. }
-    | Command::Redeem { details, .. }) = command;
-    let mut drafting = Drafting::begin(home, details).await?;
+    let (amount, asset, details) = match command {
+        Command::Pay { details, .. }
+        | Command::Issue { details, .. }
+        | Command::Redeem { details, .. } => {
+            (Some(&*details.amount), &details.asset, &details.signing)
+        }
+        Command::Freeze(it) | Command::Thaw(it) => (None, &it.asset, &it.signing),
+    };
+    let mut drafting = Drafting::begin(home, amount, asset, details).await?;
     match command {
+        Command::Freeze(it) => drafting.freeze(resolve(home, &it.owner)?, true).await?,
+        Command::Thaw(it) => drafting.freeze(resolve(home, &it.owner)?, false).await?,
         Command::Issue { to, .. } => drafting.issue(resolve(home, to)?).await?,
         Command::Redeem { from, .. } => drafting.redeem(Holder::named(home, from)?).await?,
         Command::Pay { from, to, .. } => {
@@ -135,13 +164,19 @@ fn resolve(home: &Home, word: &str) -> Result<PublicKey> {
 }
 
 impl Drafting {
-    async fn begin(home: &Home, details: &Details) -> Result<Drafting> {
+    async fn begin(
+        home: &Home,
+        amount: Option<&str>,
+        code: &str,
+        details: &Signing,
+    ) -> Result<Drafting> {
         let mut connection = home.connection()?;
         connection.update_rulebook().await?;
-        let (asset, amount) = connection
-            .parse_money(&details.amount, &details.asset)
-            .await?;
-        ensure!(amount > 0, "the amount must be above zero");
+        let (asset, units) = connection.parse_money(amount.unwrap_or("0"), code).await?;
+        ensure!(
+            units > 0 || amount.is_none(),
+            "the amount must be above zero"
+        );
         let network = connection
             .nodes
             .ask(|node| async move { node.network().await })
@@ -163,16 +198,33 @@ impl Drafting {
             network,
             builder,
             asset,
-            amount,
+            amount: units,
         })
     }
 
     async fn issue(&mut self, payee: PublicKey) -> Result<()> {
         self.change_supply(self.amount, 0)?;
         self.pay(payee, self.amount);
-        // Like any payment it must spend an output, so that it can be applied only once.
+        self.spend_and_return_an_output().await
+    }
+
+    async fn freeze(&mut self, owner: PublicKey, frozen: bool) -> Result<()> {
+        let asset = self.asset;
+        let rules = &self.connection.rulebook.assets[usize::from(asset)];
+        ensure!(rules.freezable, Rejection::NotFreezable { asset });
+        self.require(&rules.issuer)?;
+        self.builder.freezes.push(Freeze {
+            asset,
+            owner,
+            frozen,
+        });
+        self.spend_and_return_an_output().await
+    }
+
+    /// Like any payment, an issuer's must spend an output, so that it can be applied only once.
+    async fn spend_and_return_an_output(&mut self) -> Result<()> {
         let held = self.any_output_of_a_signer().await?.context(
-            "issuing spends an output and gives it back, but no signer has one; pay one of them a little of any asset",
+            "issuing or freezing spends an output and gives it back, but no signer has one; pay one of them a little of any asset",
         )?;
         self.builder.inputs.push(held.number);
         self.builder.outputs.push(Output {
@@ -251,7 +303,7 @@ impl Drafting {
                 let reply = node.balances(signer).await?;
                 caught_up(reply.as_of, self.network.as_of).map(|()| reply.balances)
             });
-            if let Some(balance) = balances.await?.first() {
+            if let Some(balance) = balances.await?.iter().find(|it| !it.frozen) {
                 return Ok(self.largest_outputs(*signer, balance.asset).await?.pop());
             }
         }

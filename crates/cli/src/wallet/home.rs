@@ -190,22 +190,24 @@ impl Connection {
     }
 
     pub async fn parse_money(&mut self, amount: &str, code: &str) -> Result<(AssetId, u64)> {
+        let asset = self.parse_asset(code).await?;
+        let decimals = self.rulebook.assets[usize::from(asset)].decimals;
+        Ok((asset, parse_amount(amount, decimals)?))
+    }
+
+    pub async fn parse_asset(&mut self, code: &str) -> Result<AssetId> {
         let code = code.to_uppercase();
         if self.rulebook.asset_id(&code).is_none() {
             self.update_rulebook().await?;
         }
         let assets = &self.rulebook.assets;
-        let asset = self.rulebook.asset_id(&code).with_context(|| {
+        self.rulebook.asset_id(&code).with_context(|| {
             let codes: Vec<&str> = assets.iter().map(|asset| &*asset.code).collect();
             format!(
                 "the network has no asset {code}; it has {}",
                 codes.join(", ")
             )
-        })?;
-        Ok((
-            asset,
-            parse_amount(amount, assets[usize::from(asset)].decimals)?,
-        ))
+        })
     }
 }
 

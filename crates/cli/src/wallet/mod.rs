@@ -76,6 +76,12 @@ enum Command {
     Issue(pay::PayArgs),
     /// Destroy money that its issuer holds
     Redeem(pay::RedeemArgs),
+    /// Stop an address from spending a freezable asset, as its issuer
+    Freeze(pay::FreezeArgs),
+    /// Let a frozen address spend again
+    Thaw(pay::FreezeArgs),
+    /// List the addresses that an asset's issuer has frozen
+    Frozen { asset: String },
     /// Write a payment to a file, for several keys to sign
     #[command(subcommand)]
     Draft(draft::Command),
@@ -172,6 +178,9 @@ async fn answer(home: &Home, command: Command) -> Result<Reply> {
         Command::Pay(args) => pay::pay(home, &args).await,
         Command::Issue(args) => issue(home, &args).await,
         Command::Redeem(args) => pay::redeem(home, &args).await,
+        Command::Freeze(args) => pay::freeze(home, &args, true).await,
+        Command::Thaw(args) => pay::freeze(home, &args, false).await,
+        Command::Frozen { asset } => read::frozen(home, &asset).await,
         Command::Draft(command) => draft::run(home, &command).await,
         Command::Sign(args) => cosign::sign(home, &args),
         Command::Send(args) => cosign::send(home, &args).await,

@@ -1,10 +1,13 @@
-//! `pay`, `issue` and `redeem`. Each exits with 0 only if its payment is confirmed.
+//! `pay`, `issue`, `redeem`, `freeze` and `thaw`. Each exits with 0 only if its payment is confirmed.
 
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use serde_json::json;
+use trellis_client::Client;
+use trellis_client::api::Address;
 use trellis_client::wallet::{Order, Outcome, Paid, Source, WalletError};
+use trellis_ledger::AssetId;
 
 use super::home::Money;
 use super::{Connection, Home, Reply};
@@ -30,6 +33,17 @@ pub struct RedeemArgs {
     from: String,
     #[arg(allow_negative_numbers = true)]
     amount: String,
+    asset: String,
+    #[command(flatten)]
+    sending: Sending,
+}
+
+#[derive(clap::Args)]
+pub struct FreezeArgs {
+    /// The name of the issuer's key
+    issuer: String,
+    /// An address, or the name of a key
+    owner: String,
     asset: String,
     #[command(flatten)]
     sending: Sending,
@@ -98,6 +112,29 @@ pub async fn redeem(home: &Home, args: &RedeemArgs) -> Result<Reply> {
         .await
 }
 
+pub async fn freeze(home: &Home, args: &FreezeArgs, frozen: bool) -> Result<Reply> {
+    let mut connection = home.connection()?;
+    let asset = connection.parse_asset(&args.asset).await?;
+    let order = Order::freeze(home.keyring().resolve(&args.owner)?, asset, frozen);
+    let verb = if frozen { "froze" } else { "thawed" };
+    let deed = format!(
+        "{} {verb} the {} of {}",
+        args.issuer, args.asset, args.owner
+    );
+    (args.sending)
+        .send(home, &connection, &args.issuer, order, &deed)
+        .await
+}
+
+/// By one node's word. It only spares a user the wait for the payment's expiry.
+async fn is_frozen(connection: &Connection, asset: AssetId, owner: Address) -> Result<bool> {
+    if !connection.rulebook.assets[usize::from(asset)].freezable {
+        return Ok(false);
+    }
+    let ask = |node: Client| async move { node.frozen_owners(asset, Some(owner), 1).await };
+    Ok(connection.nodes.ask(ask).await?.owners == [owner])
+}
+
 impl Sending {
     async fn send(
         &self,
@@ -116,7 +153,16 @@ impl Sending {
             .clone()
             .unwrap_or_else(|| hex::encode(rand::random::<[u8; 8]>()));
         let (wallet, began) = (home.open(from, connection).await?, Instant::now());
+        // A key that is given may have paid before the freeze, so only the wallet can say what became of it.
         if self.idempotency_key.is_none() {
+            if is_frozen(connection, order.asset, wallet.address()).await? {
+                let text = format!("not sent: the asset's issuer has frozen {from}");
+                let reply = Reply::new(text, json!({ "status": "frozen" }))?;
+                return Ok(Reply {
+                    holds: false,
+                    ..reply
+                });
+            }
             eprintln!("If this is interrupted, run it again with --idempotency-key {key}");
         }
         let (text, mut json) = match tokio::time::timeout(

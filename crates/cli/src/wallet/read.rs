@@ -1,4 +1,4 @@
-//! `balance` and `history`. They need no passphrase, and work for anyone's address.
+//! `balance`, `history` and `frozen`. They need no passphrase, and work for anyone's address.
 
 use std::time::Duration;
 
@@ -79,7 +79,20 @@ pub async fn balance(home: &Home, owner: &str) -> Result<Reply> {
         .iter()
         .map(|balance| Money::new(&connection.rulebook, balance.asset, balance.amount.0));
     let held = held.collect::<Vec<_>>();
-    let lines: String = held.iter().map(|money| format!("\n{money:>24}")).collect();
+    let marks = reply.balances.iter().map(|it| {
+        if it.frozen {
+            "  frozen by its issuer"
+        } else {
+            ""
+        }
+    });
+    let lines = held
+        .iter()
+        .zip(marks)
+        .map(|(money, mark)| format!("\n{money:>24}{mark}"));
+    let lines: String = lines.collect();
+    let frozen = held.iter().zip(&reply.balances).filter(|(_, it)| it.frozen);
+    let frozen = Vec::from_iter(frozen.map(|(money, _)| money));
     let text = format!(
         "As of ledger {}, {owner} holds{}",
         reply.as_of,
@@ -87,8 +100,30 @@ pub async fn balance(home: &Home, owner: &str) -> Result<Reply> {
     );
     Reply::new(
         text,
-        json!({ "address": address, "as_of": reply.as_of, "balances": held }),
+        json!({ "address": address, "as_of": reply.as_of, "balances": held, "frozen": frozen }),
     )
+}
+
+pub async fn frozen(home: &Home, code: &str) -> Result<Reply> {
+    let mut connection = home.connection()?;
+    let asset = connection.parse_asset(code).await?;
+    let (mut owners, mut from) = (Vec::new(), None);
+    loop {
+        let ask = |node: Client| async move { node.frozen_owners(asset, from, MAX_PAGE).await };
+        let page = from_a_live_node(&connection.nodes, ask).await?;
+        owners.extend(page.owners);
+        from = page.next;
+        if from.is_none() {
+            break;
+        }
+    }
+    let freezable = connection.rulebook.assets[usize::from(asset)].freezable;
+    let text = match (freezable, owners.len()) {
+        (false, _) => format!("{code} was not declared freezable, and can never be frozen"),
+        (true, 0) => format!("The issuer of {code} can freeze it, and has frozen nobody"),
+        _ => Vec::from_iter(owners.iter().map(ToString::to_string)).join("\n"),
+    };
+    Reply::new(text, json!({ "freezable": freezable, "owners": owners }))
 }
 
 pub async fn history(home: &Home, args: &HistoryArgs) -> Result<Reply> {

@@ -113,6 +113,7 @@ impl Network {
             assets: vec![Asset {
                 code: "USD".into(),
                 decimals: 2,
+                freezable: false,
                 issuer: alice().public(),
                 supply: 0,
             }],

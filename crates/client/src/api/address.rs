@@ -77,6 +77,17 @@ pub struct Balance {
     pub amount: Amount,
     /// How many outputs make up the amount.
     pub outputs: u64,
+    /// Whether the asset's issuer has frozen the address, which then cannot spend it.
+    pub frozen: bool,
+}
+
+/// Some of the owners whom an asset's issuer has frozen.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct FrozenOwners {
+    pub as_of: u64,
+    pub owners: Vec<Address>,
+    /// The `from` of the next page, if there is one.
+    pub next: Option<Address>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

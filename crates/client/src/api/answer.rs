@@ -80,6 +80,8 @@ pub enum Delay {
     UnknownInput,
     /// Its expiry is further ahead than the charter's lifetime.
     TooEarly,
+    /// An input's owner is frozen by the asset's issuer. A thaw before the expiry would let the payment through.
+    Frozen,
     /// The ledger's rules refuse it now for some other reason, but may not later.
     NotYet,
 }

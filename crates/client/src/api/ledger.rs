@@ -37,6 +37,8 @@ pub struct PaymentInfo {
     pub inputs: Vec<u64>,
     pub outputs: Vec<OutputInfo>,
     pub supply_changes: Vec<SupplyChangeInfo>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub freezes: Vec<FreezeInfo>,
     pub signers: Vec<Address>,
     /// In hexadecimal.
     pub reference: String,
@@ -49,12 +51,25 @@ pub struct SupplyChangeInfo {
     pub redeemed: Amount,
 }
 
+/// An issuer's order to freeze an owner's outputs of an asset, or to thaw them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct FreezeInfo {
+    pub asset: AssetId,
+    pub owner: Address,
+    pub frozen: bool,
+}
+
 impl PaymentInfo {
     pub fn new(network: &Hash, payment: PaymentView, first_output: u64) -> PaymentInfo {
         let supply_changes = payment.supply_changes().map(|change| SupplyChangeInfo {
             asset: change.asset,
             issued: Amount(change.issued),
             redeemed: Amount(change.redeemed),
+        });
+        let freezes = payment.freezes().into_iter().map(|order| FreezeInfo {
+            asset: order.asset,
+            owner: Address(order.owner),
+            frozen: order.frozen,
         });
         PaymentInfo {
             id: payment.id(network),
@@ -65,6 +80,7 @@ impl PaymentInfo {
                 .map(OutputInfo::from)
                 .collect(),
             supply_changes: supply_changes.collect(),
+            freezes: freezes.collect(),
             signers: payment.signers().map(Address).collect(),
             reference: hex::encode(payment.reference()),
         }

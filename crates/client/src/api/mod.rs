@@ -13,14 +13,14 @@ mod text;
 mod trust;
 
 pub use address::{
-    Balance, Balances, HistoryEntry, HistoryPage, LargestOutputs, Movement, OutputInfo, OutputPage,
-    OutputReply, OutputStatus,
+    Balance, Balances, FrozenOwners, HistoryEntry, HistoryPage, LargestOutputs, Movement,
+    OutputInfo, OutputPage, OutputReply, OutputStatus,
 };
 pub use answer::{Answer, AnswerLine, Delay, PaymentStatus, SubmitMany, SubmitOne};
 pub use error::{ApiError, ErrorCode};
 pub use ledger::{
-    AssetTotal, HeaderPage, LedgerInfo, LedgerTotals, PaymentInfo, PaymentPage, PaymentReply,
-    ReceiptReply, SealedHeader, SpentOutput, SupplyChangeInfo,
+    AssetTotal, FreezeInfo, HeaderPage, LedgerInfo, LedgerTotals, PaymentInfo, PaymentPage,
+    PaymentReply, ReceiptReply, SealedHeader, SpentOutput, SupplyChangeInfo,
 };
 pub use margins::{FirmMargin, Margin, Margins};
 pub use node::{

@@ -30,6 +30,8 @@ pub struct AssetInfo {
     pub id: AssetId,
     pub code: String,
     pub decimals: u8,
+    /// Whether its issuer can freeze an owner's outputs of it. This never changes.
+    pub freezable: bool,
     pub issuer: Keys,
     pub supply: Amount,
 }
@@ -56,6 +58,7 @@ impl Network {
         let rules = |asset: &AssetInfo| AssetRules {
             code: asset.code.clone(),
             decimals: asset.decimals,
+            freezable: asset.freezable,
             issuer: KeySet {
                 need: asset.issuer.need,
                 keys: asset.issuer.keys.iter().map(|address| address.0).collect(),

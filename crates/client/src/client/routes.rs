@@ -10,9 +10,9 @@ use trellis_ledger::{AssetId, Genesis, Hash, Ledger, Payment, PublicKey};
 use super::lines::Lines;
 use super::{Answers, Client, ClientError, LedgerStream};
 use crate::api::{
-    Answer, Balances, EvidenceList, HeaderPage, HistoryPage, LargestOutputs, LedgerInfo, Network,
-    NodeStatus, OutputPage, OutputReply, PaymentPage, PaymentReply, ReceiptReply, RulebookReply,
-    SealedHeader, SubmitOne,
+    Address, Answer, Balances, EvidenceList, FrozenOwners, HeaderPage, HistoryPage, LargestOutputs,
+    LedgerInfo, Network, NodeStatus, OutputPage, OutputReply, PaymentPage, PaymentReply,
+    ReceiptReply, RulebookReply, SealedHeader, SubmitOne,
 };
 
 type Reply<T> = Result<T, ClientError>;
@@ -174,6 +174,18 @@ impl Client {
 
     pub async fn balances(&self, owner: &PublicKey) -> Reply<Balances> {
         self.get(&format!("/v1/addresses/{}/balances", owner.address()))
+            .await
+    }
+
+    /// The owners whom the asset's issuer has frozen, in the order of their keys, starting at `from`.
+    pub async fn frozen_owners(
+        &self,
+        asset: AssetId,
+        from: Option<Address>,
+        limit: u32,
+    ) -> Reply<FrozenOwners> {
+        let from = pair("from", from);
+        self.get(&format!("/v1/assets/{asset}/frozen?{from}limit={limit}"))
             .await
     }
 

@@ -16,7 +16,7 @@ pub enum WalletError {
     #[error("the network has no asset {0}")]
     UnknownAsset(AssetId),
     #[error(
-        "only an asset's issuer can issue or redeem it; use the issuer's key, or a draft if several keys must sign"
+        "only an asset's issuer can issue, redeem or freeze it; use the issuer's key, or a draft if several keys must sign"
     )]
     NotIssuer,
     #[error(

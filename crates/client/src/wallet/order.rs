@@ -1,7 +1,7 @@
 //! What a wallet is asked to do, and what came of it.
 
 use serde::{Deserialize, Serialize};
-use trellis_ledger::{AssetId, Hash, MAX_REFERENCE_BYTES, Output, Rejection, SupplyChange};
+use trellis_ledger::{AssetId, Freeze, Hash, MAX_REFERENCE_BYTES, Output, Rejection, SupplyChange};
 
 use super::WalletError;
 use crate::api::{Address, PaymentStatus};
@@ -28,6 +28,8 @@ pub enum Source {
     Issue,
     /// As `Balance`, and this much more leaves the wallet and ceases to exist.
     Redeem(u64),
+    /// Nobody is paid. The wallet is the asset's issuer, and freezes the owner's outputs of it or thaws them.
+    Freeze { owner: Address, frozen: bool },
 }
 
 impl Order {
@@ -56,6 +58,27 @@ impl Order {
         }
     }
 
+    /// With `frozen: false` it thaws.
+    pub fn freeze(owner: Address, asset: AssetId, frozen: bool) -> Order {
+        Order {
+            asset,
+            payees: Vec::new(),
+            source: Source::Freeze { owner, frozen },
+            reference: Vec::new(),
+        }
+    }
+
+    pub(super) fn freezes(&self) -> Option<Freeze> {
+        let Source::Freeze { owner, frozen } = self.source else {
+            return None;
+        };
+        Some(Freeze {
+            asset: self.asset,
+            owner: owner.0,
+            frozen,
+        })
+    }
+
     /// What it takes from the wallet and does to the supply, if it can be a payment at all.
     pub(super) fn cost(&self) -> Result<(u64, Option<SupplyChange>), WalletError> {
         let redeemed = if let Source::Redeem(amount) = self.source {
@@ -69,9 +92,9 @@ impl Order {
             .map(|(_, amount)| *amount)
             .chain(redeemed)
             .collect();
-        if amounts.is_empty() || amounts.contains(&0) {
+        if amounts.is_empty() != self.freezes().is_some() || amounts.contains(&0) {
             return Err(WalletError::Order(
-                "every amount must be above zero, and there must be one",
+                "every amount must be above zero, and there must be one unless it is a freeze",
             ));
         } else if self.payees.len() >= MAX_PARTS {
             return Err(WalletError::Order(
@@ -94,7 +117,7 @@ impl Order {
             })
         };
         Ok(match self.source {
-            Source::Balance => (total, None),
+            Source::Balance | Source::Freeze { .. } => (total, None),
             Source::Issue => (0, change(total, 0)),
             Source::Redeem(amount) => (total, change(0, amount)),
         })

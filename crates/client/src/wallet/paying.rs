@@ -130,14 +130,19 @@ impl Wallet {
     async fn reserve_and_sign(&self, order: &Order) -> Result<Record, WalletError> {
         let Shared { network, nodes, .. } = &*self.shared;
         let (spend, supply_change) = order.cost()?;
-        let issuer = self
-            .shared
-            .issuer(order.asset, supply_change.is_some())
-            .await?;
+        let needs_issuer = supply_change.is_some() || order.freezes().is_some();
+        let issuer = self.shared.issuer(order.asset, needs_issuer).await?;
         let is_issuer = issuer.need == 1 && issuer.keys.contains(&self.address());
         let account = self.shared.account(order);
-        if supply_change.is_some() && !is_issuer {
+        if needs_issuer && !is_issuer {
             return Err(WalletError::NotIssuer);
+        } else if order
+            .freezes()
+            .is_some_and(|it| it.owner == self.shared.owner)
+        {
+            return Err(WalletError::Order(
+                "an issuer that froze itself would have no output to spend on the thaw",
+            ));
         }
         // Issuing spends an output too, so an issuer that spent its last could never issue again.
         let keep = u64::from(is_issuer);
@@ -224,6 +229,7 @@ impl Wallet {
             inputs: coins.iter().map(|coin| coin.number).collect(),
             outputs: order.outputs().chain(change).collect(),
             supply_changes: supply.into_iter().collect(),
+            freezes: order.freezes().into_iter().collect(),
             reference: order.reference.clone(),
             ..PaymentBuilder::default()
         };

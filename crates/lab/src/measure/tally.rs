@@ -270,7 +270,11 @@ impl Served {
     fn count(&mut self, Exchange { ask, word, .. }: &Exchange) {
         let is_refusal = match word {
             Word::TryLater(Some(
-                Delay::InputPending | Delay::UnknownInput | Delay::TooEarly | Delay::NotYet,
+                Delay::InputPending
+                | Delay::UnknownInput
+                | Delay::TooEarly
+                | Delay::Frozen
+                | Delay::NotYet,
             )) => false,
             word => matches!(word, Word::TryLater(_)),
         };

@@ -16,6 +16,7 @@ fn add_euro() -> Amendment {
     Amendment::AddAsset(AssetRules {
         code: "EUR".into(),
         decimals: 2,
+        freezable: false,
         issuer: key_set(2, &["ann", "ben", "cy"]),
     })
 }
@@ -291,6 +292,7 @@ fn what_other_promises_rest_on_cannot_be_amended() {
     let again = AssetRules {
         code: "USD".into(),
         decimals: 0,
+        freezable: false,
         issuer: key_set(1, &["ann"]),
     };
     let protocol = world.genesis.charter.protocol;

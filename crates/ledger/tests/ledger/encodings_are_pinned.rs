@@ -10,8 +10,9 @@ use crate::batch_checks_agree_with_single::edge_cases;
 use crate::merkle_paths_prove_one_leaf::leaves;
 use crate::world::*;
 use crate::{
-    amendments_change_the_rules, joint_outputs_need_enough_keys, readers_opt_in_to_restarts,
-    receipts_cannot_be_forged, retired_keys_prove_nothing, rules_name_each_rejection,
+    amendments_change_the_rules, frozen_money_stays_put, joint_outputs_need_enough_keys,
+    readers_opt_in_to_restarts, receipts_cannot_be_forged, retired_keys_prove_nothing,
+    rules_name_each_rejection,
 };
 
 const FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/vectors.json");
@@ -81,7 +82,7 @@ fn trees() -> Vec<Value> {
     [0, 1, 2, 5].map(entry).into()
 }
 
-/// Good payments; every kind of bad one; nothing; a trust edit; the endorsements that enact it; amendments; and a joint address.
+/// Good payments; every kind of bad one; nothing; a trust edit; the endorsements that enact it; amendments; a joint address; and freezes.
 fn ledgers() -> Vec<Value> {
     let mut world = World::new();
     let mut ledgers = vec![world.close(&world.three_payments())];
@@ -125,6 +126,7 @@ fn ledgers() -> Vec<Value> {
     assert_ne!(world.state.tip().trust_map, world.genesis.map.hash());
     ledgers.extend(amendments_change_the_rules::story(&mut world));
     ledgers.extend(joint_outputs_need_enough_keys::story(&mut world));
+    ledgers.extend(frozen_money_stays_put::story(&mut world));
 
     let entry = |ledger: &Ledger| {
         let payments = ledger
@@ -228,6 +230,20 @@ fn proofs() -> Vec<Value> {
         .collect()
 }
 
+/// A rulebook with a freezable asset, and a payment that freezes an owner in it.
+fn freeze() -> Value {
+    let mut world = World::new();
+    let ledgers = frozen_money_stays_put::story(&mut world);
+    let (payment, _) = ledgers[2].payments().next().unwrap();
+    let order = payment.freezes()[0];
+    json!({
+        "rulebook": world.state.rulebook().as_ref(),
+        "rulebook_hash": world.state.tip().rulebook,
+        "order": { "asset": order.asset, "owner": order.owner.address(), "frozen": order.frozen },
+        "payment": payment_json(&world, &payment.to_payment()),
+    })
+}
+
 fn vectors() -> Value {
     let (world, treasury) = (World::new(), joint_outputs_need_enough_keys::treasury());
     json!({
@@ -248,6 +264,7 @@ fn vectors() -> Value {
             "address": treasury.joint_address().address(),
             "payment": payment_json(&world, &joint_outputs_need_enough_keys::spend(&world, std::slice::from_ref(&treasury), &["bob", "desk"])),
         },
+        "freeze": freeze(),
         "trees": trees(),
         "ledgers": ledgers(),
         "receipts": receipts(),

@@ -129,6 +129,7 @@ impl World {
         let asset = |code: &str| Asset {
             code: code.into(),
             decimals: 2,
+            freezable: false,
             issuer: key("mint").public(),
             supply: 0,
         };

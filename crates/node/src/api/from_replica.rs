@@ -16,6 +16,7 @@ pub(super) fn try_later(why: TryLater) -> PaymentStatus {
         TryLater::InputPending { .. } => Delay::InputPending,
         TryLater::NotYet(Rejection::UnknownInput { .. }) => Delay::UnknownInput,
         TryLater::NotYet(Rejection::TooEarly) => Delay::TooEarly,
+        TryLater::NotYet(Rejection::Frozen { .. }) => Delay::Frozen,
         TryLater::NotYet(_) => Delay::NotYet,
     };
     PaymentStatus::TryLater {

@@ -273,13 +273,12 @@ impl Chain {
             .close_time_ms
             .saturating_add(1)
             .max(opens_ms);
-        let funding = || match funded {
-            true => Ok(Ok(())),
-            false => payment.view().check_funding(|input| disk.output(input)),
-        };
+        let read = |input| disk.output(input);
         let our_lanes =
             |()| (self.state).check_growth(&self.key, payment.view(), self.clock.now_ms(now));
-        let judged = self.state.judge_with(payment.view(), soonest_ms, funding)?;
+        let judged = self
+            .state
+            .judge_with(payment.view(), soonest_ms, funded, read)?;
         let Err(rejection) = judged.and_then(our_lanes) else {
             return Ok(None);
         };

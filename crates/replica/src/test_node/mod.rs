@@ -67,6 +67,7 @@ fn genesis(file: &NetworkFile, outputs: &[Output]) -> Genesis {
         assets: vec![Asset {
             code: "USD".into(),
             decimals: 2,
+            freezable: false,
             issuer: key("mint"),
             supply: 0,
         }],

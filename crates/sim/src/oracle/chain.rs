@@ -29,6 +29,9 @@ pub struct ChainModel {
     junk: JunkRules,
     /// By firm, the level of its bucket in thousandths of an output.
     buckets: BTreeMap<String, i128>,
+    freezable: Vec<bool>,
+    /// Each asset and owner that an issuer has frozen.
+    frozen: BTreeSet<(u16, PublicKey)>,
 }
 
 /// Why a ledger cannot take a payment.
@@ -55,6 +58,8 @@ impl ChainModel {
                 .collect(),
             junk: JunkRules::default(),
             buckets: BTreeMap::new(),
+            freezable: genesis.assets.iter().map(|it| it.freezable).collect(),
+            frozen: BTreeSet::new(),
             genesis,
         }
     }
@@ -70,9 +75,11 @@ impl ChainModel {
     /// The tip has enacted `amendment`.
     pub fn amend(&mut self, amendment: &Amendment) {
         match amendment {
-            Amendment::AddAsset(asset) => self
-                .issuers
-                .push((asset.code.clone(), asset.issuer.clone())),
+            Amendment::AddAsset(asset) => {
+                self.issuers
+                    .push((asset.code.clone(), asset.issuer.clone()));
+                self.freezable.push(asset.freezable);
+            }
             Amendment::SetIssuer { code, issuer, .. } => {
                 let named = self.issuers.iter_mut().filter(|(held, _)| held == code);
                 named.for_each(|(_, keys)| *keys = issuer.clone());
@@ -135,6 +142,11 @@ impl ChainModel {
                 payment
                     .inputs()
                     .for_each(|input| self.outputs[input as usize].1 = Some(sequence));
+                for order in payment.freezes() {
+                    self.frozen.remove(&(order.asset, order.owner));
+                    self.frozen
+                        .extend(order.frozen.then_some((order.asset, order.owner)));
+                }
                 self.confirmed
                     .insert(id, (sequence, self.outputs.len() as u64));
                 self.outputs
@@ -199,8 +211,13 @@ impl ChainModel {
                 .get(usize::from(asset))
                 .is_some_and(|(_, issuer)| is_met(issuer, &signers))
         };
-        // An amendment may yet allow these.
-        let is_forbidden = payment.format() > trellis_ledger::JOINT_FORMAT
+        let freezes = payment.freezes();
+        // An amendment or a thaw may yet allow these.
+        let is_forbidden = payment.format() > trellis_ledger::FREEZE_FORMAT
+            || freezes.iter().any(|order| !may_issue(order.asset))
+            || known
+                .iter()
+                .any(|(it, _)| self.frozen.contains(&(it.asset, it.owner)))
             || payment
                 .outputs()
                 .any(|output| output.amount < self.junk.min_amount(output.asset))
@@ -226,6 +243,9 @@ impl ChainModel {
             || payment.outputs().any(|output| output.amount == 0)
             || known.iter().any(|(_, spent)| spent.is_some())
             || steals
+            || freezes
+                .iter()
+                .any(|it| self.freezable.get(usize::from(it.asset)) == Some(&false))
             || (known.len() == inputs.len() && balance.values().any(|left| *left != 0));
         let early = payment.expiry_ms()
             > close_time_ms.saturating_add(self.genesis.charter.max_lifetime_ms);

@@ -85,6 +85,7 @@ impl World {
             0 => Amendment::AddAsset(AssetRules {
                 code,
                 decimals: 2,
+                freezable: false,
                 issuer,
             }),
             1 => Amendment::SetIssuer {

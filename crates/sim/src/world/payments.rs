@@ -13,10 +13,14 @@ impl World {
             return;
         };
         let (wall_ms, lifetime_ms) = (self.ledger_time_ms(), self.plan.charter.max_lifetime_ms);
-        for payment in self
-            .clients
-            .draw(&mut self.rng, &self.chain, wall_ms, lifetime_ms)
-        {
+        let (rng, chain) = (&mut self.rng, &self.chain);
+        let mut payments = self.clients.draw(rng, chain, wall_ms, lifetime_ms);
+        if self.plan.freezes && rng.percent(30) {
+            let expiry_ms = wall_ms + lifetime_ms / 2;
+            payments.push(self.clients.draw_freeze(rng, chain, expiry_ms));
+            payments.push(self.clients.draw_joint(rng, chain, expiry_ms));
+        }
+        for payment in payments {
             let machine = self.rng.count(0..=self.machines.len() - 1);
             self.events.add(
                 self.now_ms + self.rng.within(0..=20),

@@ -129,6 +129,7 @@ impl Fixture {
         let asset = |code: &str| Asset {
             code: code.into(),
             decimals: 0,
+            freezable: false,
             issuer: stranger().public(),
             supply: 0,
         };

@@ -179,7 +179,7 @@ async fn a_desk_does_not_sign_a_format_that_it_cannot_read() {
     let blanks = [trellis_ledger::Signature([0; 64]); 2];
     let mut bytes = trade.with_signatures(&blanks).unwrap().bytes().to_vec();
     let end_of_body = bytes.len() - 2 * 64;
-    bytes[0] = trellis_ledger::JOINT_FORMAT + 1;
+    bytes[0] = trellis_ledger::FREEZE_FORMAT + 1;
     bytes.splice(end_of_body..end_of_body, [1, 0, 7]);
     let order = Order::Countersign(Countersign {
         claim: claim("quote"),

@@ -17,6 +17,7 @@ fn with_an_asset() -> Small {
     let asset = Amendment::AddAsset(AssetRules {
         code: "USD".into(),
         decimals: 2,
+        freezable: false,
         issuer: keys(2, &["ann", "ben", "cy"]),
     });
     let motion = small.motion("m01", 1, Change::Amend(asset));
@@ -118,6 +119,7 @@ fn each_new_key_of_an_issuer_must_sign_and_they_may_be_no_more_than_a_payment_ca
         let asset = Amendment::AddAsset(AssetRules {
             code: "USD".into(),
             decimals: 2,
+            freezable: false,
             issuer,
         });
         small

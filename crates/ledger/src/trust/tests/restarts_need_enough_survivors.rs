@@ -209,6 +209,7 @@ fn a_restart_waits_for_the_open_slots_even_beside_an_edit_that_need_not() {
     let asset = Amendment::AddAsset(AssetRules {
         code: "USD".into(),
         decimals: 2,
+        freezable: false,
         issuer: KeySet::single(key("m01").public()),
     });
     let (prompt, restart) = (

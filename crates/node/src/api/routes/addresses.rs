@@ -44,10 +44,10 @@ pub(super) async fn balances(
     api: Context,
     InPath(owner): InPath<Address>,
 ) -> Result<Json<Balances>, Failure> {
-    let tip = api.served().await?.tip;
-    let as_of = tip.sequence;
+    let view = api.served().await?;
+    let as_of = view.tip.sequence;
     let held = api
-        .read_index(tip, move |_, reader| {
+        .read_index(view.tip, move |_, reader| {
             reader.holdings(&owner.0, Holdings::balances)
         })
         .await?;
@@ -55,6 +55,7 @@ pub(super) async fn balances(
         asset,
         amount: Amount(held.amount),
         outputs: held.outputs,
+        frozen: view.frozen.contains(asset, &owner.0),
     });
     Ok(Json(Balances {
         as_of,

@@ -79,6 +79,7 @@ fn documented() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(trust::edits, trust::submit_edit))
         .routes(routes!(network::network))
         .routes(routes!(network::rulebook))
+        .routes(routes!(network::frozen_owners))
         .routes(routes!(network::genesis))
         .routes(routes!(network::genesis_chunk))
         .routes(routes!(margins::margins))

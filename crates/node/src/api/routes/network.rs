@@ -3,12 +3,14 @@
 use axum::Json;
 use axum::response::Response;
 use serde::Deserialize;
-use trellis_client::api::{Amount, AssetInfo, ErrorCode, Network, RulebookReply};
+use trellis_client::api::{
+    Address, Amount, AssetInfo, ErrorCode, FrozenOwners, Network, RulebookReply,
+};
 use trellis_ledger::trust::SealedRulebook;
-use trellis_ledger::{Rulebook, encode};
+use trellis_ledger::{AssetId, Rulebook, encode};
 use utoipa::IntoParams;
 
-use super::RawBytes;
+use super::{RawBytes, page_size};
 use crate::api::context::Context;
 use crate::api::failure::{Failure, InPath, InQuery};
 use crate::api::media::BYTES;
@@ -25,6 +27,7 @@ pub(super) async fn network(api: Context) -> Result<Json<Network>, Failure> {
         id,
         code: asset.code.clone(),
         decimals: asset.decimals,
+        freezable: asset.freezable,
         issuer: (&asset.issuer).into(),
         supply: Amount(supply),
     });
@@ -69,6 +72,50 @@ pub(super) async fn rulebook(
         seals,
     };
     api.download_json(as_of, &RulebookReply { as_of, sealed })
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct FrozenQuery {
+    /// The first address to list, if it is frozen. With `limit=1` this asks about one owner.
+    from: Option<Address>,
+    /// By default 100; at most 1,000.
+    limit: Option<u32>,
+}
+
+/// The owners whom an asset's issuer has frozen
+#[utoipa::path(get, path = "/v1/assets/{asset}/frozen", tag = "network",
+    params(("asset" = u16, Path, maximum = 65535), FrozenQuery),
+    responses((status = 200, description = "In the order of their keys", body = FrozenOwners)))]
+pub(super) async fn frozen_owners(
+    api: Context,
+    InPath(asset): InPath<AssetId>,
+    InQuery(query): InQuery<FrozenQuery>,
+) -> Result<Response, Failure> {
+    let view = api.served().await?;
+    if view.rulebook.asset(asset).is_none() {
+        return Err(Failure::new(
+            ErrorCode::NotFound,
+            format!("the network has no asset {asset}"),
+        ));
+    }
+    let from = query.from.map(|address| address.0).unwrap_or_default();
+    let listed = view.frozen.owners(asset).into_iter();
+    let mut listed = listed
+        .flat_map(|keys| keys.range(from..))
+        .copied()
+        .map(Address);
+    let as_of = view.tip.sequence;
+    let owners = listed.by_ref().take(page_size(query.limit)).collect();
+    let next = listed.next();
+    api.download_json(
+        as_of,
+        &FrozenOwners {
+            as_of,
+            owners,
+            next,
+        },
+    )
 }
 
 /// The genesis, in its canonical bytes

@@ -157,6 +157,7 @@ impl Chain {
                 .map(|code| Asset {
                     code: code.into(),
                     decimals: 2,
+                    freezable: false,
                     issuer: owner(0),
                     supply: 0,
                 })

@@ -91,7 +91,7 @@ const supplies = (assets) =>
     key: (asset) => asset.id,
     empty: "The network has no assets.",
     columns: [
-      ["Asset", (asset) => asset.code],
+      ["Asset", (asset) => (asset.freezable ? `${asset.code} (freezable)` : asset.code)],
       ["Issuer", (asset) => signers(asset.issuer), "spare"],
       ["In circulation", (asset) => decimal(asset.supply, asset), "number"],
     ],

@@ -21,6 +21,7 @@ export async function show({ status, id }) {
     getFor(`${id} ${status.index?.serving}`, `/v1/payments/${id}/details`),
   ]);
   const supply = ({ asset, issued, redeemed }) => money(BigInt(issued) - BigInt(redeemed), assets[asset]);
+  const order = ({ asset, owner, frozen }) => [frozen ? "froze " : "thawed ", assets[asset]?.code, " of ", addressLink(owner), " "];
   return [
     top,
     card("Who paid whom", transfersTable(transfers(payment, spent), assets)),
@@ -31,6 +32,7 @@ export async function show({ status, id }) {
         ["Ledger", ledgerLink(answer.ledger), `, closed ${moment(close_time_ms)}`],
         ["Signed by", payment.signers.map((signer) => [addressLink(signer), " "])],
         payment.supply_changes.length > 0 && ["Changed the supply by", list(payment.supply_changes.map(supply))],
+        payment.freezes?.length > 0 && ["The issuer", payment.freezes.map(order)],
         payment.reference && ["Reference", reference(payment.reference)],
       ),
       h("form", { "data-form": "receipt", class: "fields" }, h("button", {}, "Download a receipt"), h("output")),

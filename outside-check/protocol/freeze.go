@@ -1,0 +1,83 @@
+package protocol
+
+import (
+	"maps"
+	"slices"
+)
+
+// The byte of an asset's decimals has this bit set if the asset is freezable: section 5.
+const freezable = 128
+
+// Freeze is an issuer's order. Frozen is 1 to freeze and 0 to thaw.
+type Freeze struct {
+	Asset  uint16
+	Owner  Key
+	Frozen uint8
+}
+
+// extension is what a payment of format 2 or 3 lists. Bytes that do not fit the format list nothing.
+func (p *Payment) extension() ([]KeySet, []Freeze) {
+	var both struct {
+		Sets    []KeySet
+		Freezes []Freeze
+	}
+	switch {
+	case p.format() == 2 && Decode(p.Later.Extension, &both.Sets) == nil:
+	case p.format() == 3 && Decode(p.Later.Extension, &both) == nil && !slices.ContainsFunc(both.Freezes, func(f Freeze) bool { return f.Frozen > 1 }):
+	default:
+		return nil, nil
+	}
+	return both.Sets, both.Freezes
+}
+
+// frozen has the frozen owners of each asset that has any, as the payments applied so far have left them.
+type frozen map[uint16]map[Key]bool
+
+func (f frozen) apply(p *Payment) {
+	_, orders := p.extension()
+	for _, order := range orders {
+		if f[order.Asset] == nil {
+			f[order.Asset] = map[Key]bool{}
+		}
+		if f[order.Asset][order.Owner] = true; order.Frozen == 0 {
+			delete(f[order.Asset], order.Owner)
+		}
+		if len(f[order.Asset]) == 0 {
+			delete(f, order.Asset)
+		}
+	}
+}
+
+func (f frozen) faults(p *Payment, assets []AssetRules) (faults []Rejection) {
+	_, orders := p.extension()
+	if p.format() == 3 && len(orders) == 0 {
+		return []Rejection{{Reason: "no_freeze"}}
+	}
+	added := map[uint16]int{}
+	for _, order := range orders {
+		added[order.Asset] += int(order.Frozen)
+		switch {
+		case int(order.Asset) >= len(assets):
+			faults = append(faults, Rejection{Reason: "unknown_asset", Asset: order.Asset})
+		case assets[order.Asset].Decimals < freezable:
+			faults = append(faults, Rejection{Reason: "not_freezable", Asset: order.Asset})
+		case !assets[order.Asset].Issuer.metBy(p.Signers):
+			faults = append(faults, Rejection{Reason: "missing_issuer", Asset: order.Asset})
+		case len(f[order.Asset])+added[order.Asset] > 65536:
+			faults = append(faults, Rejection{Reason: "too_many_frozen", Asset: order.Asset})
+		}
+	}
+	return faults
+}
+
+type frozenHash struct {
+	Asset uint16
+	Hash  Hash
+}
+
+func (f frozen) inOrder() (hashes []frozenHash) {
+	for _, asset := range slices.Sorted(maps.Keys(f)) {
+		hashes = append(hashes, frozenHash{asset, H("frozen", slices.SortedFunc(maps.Keys(f[asset]), compareKeys))})
+	}
+	return hashes
+}
