@@ -1,12 +1,13 @@
 //! `trellis key`: the private keys of nodes, admins and issuers.
 
+use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::Result;
-use trellis_node::key_file;
+use anyhow::{Result, ensure};
+use trellis_keys::key_file;
+use trellis_keys::token::{self, TokenKey};
 
 use crate::signer::Signer;
-use crate::token::{self, TokenKey};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -14,6 +15,17 @@ pub enum Command {
     New {
         /// A file, or pkcs11:token=LABEL;object=LABEL?module-path=FILE
         place: String,
+        /// Encrypt the file under an AES key on a token, which is made if it is not there
+        #[arg(long, value_name = "PKCS11_URI")]
+        wrapped_by: Option<String>,
+    },
+    /// Copy a node's key or a gateway's seed into a file that only a token can open
+    Wrap {
+        from: PathBuf,
+        to: PathBuf,
+        /// The token's AES key, which is made if it is not there
+        #[arg(long, value_name = "PKCS11_URI")]
+        by: String,
     },
     /// Print the public half of a key
     Show { place: String },
@@ -21,14 +33,23 @@ pub enum Command {
 
 pub fn run(command: Command) -> Result<ExitCode> {
     let public = match &command {
-        Command::New { place } if place.starts_with(token::SCHEME) => {
+        Command::New { place, wrapped_by } if place.starts_with(token::SCHEME) => {
+            ensure!(wrapped_by.is_none(), "only a key in a file can be wrapped");
             let key = TokenKey::log_in(place)?;
             key.generate()?;
             key.public()?
         }
-        Command::New { place } => {
+        Command::New { place, wrapped_by } => {
             let key = key_file::generate();
-            key_file::write(place.as_ref(), &key)?;
+            match wrapped_by {
+                Some(uri) => key_file::write_wrapped(place.as_ref(), &key, uri)?,
+                None => key_file::write(place.as_ref(), &key)?,
+            }
+            key.public()
+        }
+        Command::Wrap { from, to, by } => {
+            let key = key_file::read(from)?;
+            key_file::write_wrapped(to, &key, by)?;
             key.public()
         }
         Command::Show { place } => Signer::open(place)?.public(),

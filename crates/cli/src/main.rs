@@ -15,7 +15,6 @@ mod recover;
 mod remote;
 mod signer;
 mod status;
-mod token;
 mod trust;
 mod wallet;
 

@@ -3,11 +3,11 @@
 use std::path::Path;
 
 use anyhow::{Context, Result};
+use trellis_keys::key_file;
+use trellis_keys::token::{self, TokenKey};
 use trellis_ledger::trust::{Approval, SignedEdit};
 use trellis_ledger::{Hash, PublicKey, SecretKey, Signature};
-use trellis_node::key_file;
 
-use crate::token::{self, TokenKey};
 use crate::wallet::Keyring;
 
 pub enum Signer {
@@ -46,7 +46,7 @@ impl Signer {
     pub fn sign(&self, digest: &Hash) -> Result<Signature> {
         match self {
             Signer::InMemory(key) => Ok(key.sign(digest)),
-            Signer::OnToken { key, .. } => key.sign(digest),
+            Signer::OnToken { key, .. } => Ok(key.sign(digest)?),
         }
     }
 

@@ -25,7 +25,6 @@ mod history_server;
 mod hooks;
 mod inbox;
 mod join;
-pub mod key_file;
 mod links;
 mod logging;
 mod metrics;
@@ -46,6 +45,7 @@ pub use hooks::{Hooks, Interceptor, Sender};
 use metrics::Metrics;
 pub use restore::restore;
 pub use run::run;
+pub use trellis_keys::key_file;
 
 #[cfg(test)]
 mod tests;

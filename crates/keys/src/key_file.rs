@@ -1,4 +1,7 @@
 //! A private key on disk: its seed in hexadecimal, in a file that only its owner can read.
+//!
+//! The seed may be *wrapped*: encrypted under a key that never leaves a hardware token, whose URI is then the file's first
+//! line. Reading such a file asks the token once. The key signs in memory from then on, so no token can slow it.
 
 use std::fs::{File, OpenOptions};
 use std::io::{self, Read, Write};
@@ -6,6 +9,8 @@ use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use trellis_ledger::SecretKey;
+
+use crate::token::{SCHEME, TokenError, TokenKey};
 
 const MAX_FILE_BYTES: u64 = 1024;
 
@@ -19,6 +24,8 @@ pub enum KeyFileError {
     Exposed(String),
     #[error("{} is not a key file, which holds 64 hexadecimal digits", .0.display())]
     Malformed(PathBuf),
+    #[error("the key file {} needs its token: {}", .0.display(), .1)]
+    Token(PathBuf, TokenError),
 }
 
 /// A new key from the system's randomness.
@@ -27,13 +34,24 @@ pub fn generate() -> SecretKey {
 }
 
 pub fn write(path: &Path, key: &SecretKey) -> Result<(), KeyFileError> {
+    create(path, &hex::encode(key.seed()))
+}
+
+/// `uri` names the token, and the AES key on it.
+pub fn write_wrapped(path: &Path, key: &SecretKey, uri: &str) -> Result<(), KeyFileError> {
+    let wrapped = TokenKey::log_in(uri).and_then(|token| token.wrap(&key.seed()));
+    let wrapped = wrapped.map_err(|error| KeyFileError::Token(path.into(), error))?;
+    create(path, &format!("{uri}\n{}", hex::encode(wrapped)))
+}
+
+fn create(path: &Path, text: &str) -> Result<(), KeyFileError> {
     let written = OpenOptions::new()
         .write(true)
         .create_new(true)
         .mode(0o600)
         .open(path)
         .and_then(|mut file| {
-            writeln!(file, "{}", hex::encode(key.seed()))?;
+            writeln!(file, "{text}")?;
             file.sync_all()?;
             File::open(std::path::absolute(path)?.with_file_name("."))?.sync_all()
         });
@@ -49,11 +67,21 @@ pub fn read(path: &Path) -> Result<SecretKey, KeyFileError> {
     if file.metadata().map_err(failed)?.permissions().mode() & 0o077 != 0 {
         return Err(KeyFileError::Exposed(path.display().to_string()));
     }
-    let (mut digits, mut seed) = (Vec::new(), [0; 32]);
+    let mut bytes = Vec::new();
     file.take(MAX_FILE_BYTES)
-        .read_to_end(&mut digits)
+        .read_to_end(&mut bytes)
         .map_err(failed)?;
-    hex::decode_to_slice(digits.trim_ascii(), &mut seed)
-        .map_err(|_| KeyFileError::Malformed(path.into()))?;
+    let (text, malformed) = (String::from_utf8_lossy(&bytes), || {
+        KeyFileError::Malformed(path.into())
+    });
+    let decode = |digits: &str| hex::decode(digits.trim()).map_err(|_| malformed());
+    let seed = match text.split_once('\n') {
+        Some((uri, digits)) if uri.starts_with(SCHEME) => {
+            let wrapped = decode(digits)?;
+            let seed = TokenKey::log_in(uri).and_then(|token| token.unwrap(&wrapped));
+            seed.map_err(|error| KeyFileError::Token(path.into(), error))?
+        }
+        _ => decode(&text)?.try_into().map_err(|_| malformed())?,
+    };
     Ok(SecretKey::from_seed(seed))
 }

@@ -2,9 +2,9 @@
 //!
 //! A key is named by the few parts of an RFC 7512 URI that it takes: `pkcs11:token=LABEL;object=LABEL?module-path=FILE`.
 
-use anyhow::{Context, Result, bail, ensure};
 use cryptoki::context::{CInitializeArgs, CInitializeFlags, Pkcs11};
 use cryptoki::mechanism::Mechanism;
+use cryptoki::mechanism::aead::GcmParams;
 use cryptoki::mechanism::eddsa::{EddsaParams, EddsaSignatureScheme};
 use cryptoki::object::{Attribute, AttributeType, KeyType, ObjectClass, ObjectHandle};
 use cryptoki::session::{Session, UserType};
@@ -15,6 +15,45 @@ const PIN_VARIABLE: &str = "TRELLIS_PIN";
 const MODULE_VARIABLE: &str = "TRELLIS_PKCS11_MODULE";
 /// The object identifier of Ed25519, 1.3.101.112, in DER.
 const ED25519: [u8; 5] = [0x06, 0x03, 0x2b, 0x65, 0x70];
+
+/// A secret is wrapped with AES-GCM, and these are the sizes of its nonce and its tag.
+const NONCE_BYTES: usize = 12;
+const TAG_BITS: u32 = 128;
+
+type Result<T> = std::result::Result<T, TokenError>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum TokenError {
+    /// The URI is not quoted, since it may hold a PIN.
+    #[error(
+        "write the key as {SCHEME}token=LABEL;object=LABEL?module-path=FILE, with no other part"
+    )]
+    Uri,
+    #[error("name the token's library, with ?module-path= or {MODULE_VARIABLE}")]
+    NoModule,
+    #[error("cannot load {0}: {1}")]
+    Module(String, cryptoki::error::Error),
+    #[error("no token called {0} is present")]
+    Absent(String),
+    #[error("cannot ask for a PIN; set {PIN_VARIABLE}")]
+    NoPin,
+    #[error("cannot log in to the token {0}: {1}")]
+    Login(String, cryptoki::error::Error),
+    #[error("the token has a key called {0} already, and none is ever overwritten")]
+    Exists(String),
+    #[error("the token has {count} {kind} keys called {label}, and needs one")]
+    NotOne {
+        count: usize,
+        kind: &'static str,
+        label: String,
+    },
+    #[error("the token's key {0} does not act as an Ed25519 key")]
+    NotEd25519(String),
+    #[error("the token's key {0} did not wrap this secret, or the secret is damaged")]
+    NotWrapped(String),
+    #[error("the token failed: {0}")]
+    Failed(#[from] cryptoki::error::Error),
+}
 
 /// A place for one key on a token. It holds a session, so that a command opens each token for only one key at a time.
 pub struct TokenKey {
@@ -48,18 +87,13 @@ impl Uri {
                 Some(("token", label)) => token = Some(label.into()),
                 Some(("object", label)) => object = Some(label.into()),
                 Some(("module-path", path)) => module = Some(path.into()),
-                // It is not quoted, since it may be a PIN.
-                _ => bail!(
-                    "write the key as {SCHEME}token=LABEL;object=LABEL?module-path=FILE, with no other part"
-                ),
+                _ => return Err(TokenError::Uri),
             }
         }
         Ok(Uri {
-            module: module.with_context(|| {
-                format!("name the token's library, with ?module-path= or {MODULE_VARIABLE}")
-            })?,
-            token: token.context("the key's URI needs token=LABEL")?,
-            object: object.context("the key's URI needs object=LABEL")?,
+            module: module.ok_or(TokenError::NoModule)?,
+            token: token.ok_or(TokenError::Uri)?,
+            object: object.ok_or(TokenError::Uri)?,
         })
     }
 }
@@ -72,7 +106,7 @@ impl TokenKey {
             token,
             object,
         } = Uri::parse(uri)?;
-        let library = Pkcs11::new(&module).with_context(|| format!("cannot load {module}"))?;
+        let library = Pkcs11::new(&module).map_err(|error| TokenError::Module(module, error))?;
         library.initialize(CInitializeArgs::new(CInitializeFlags::OS_LOCKING_OK))?;
         let module = Module(library);
         let has_label = |slot: &_| {
@@ -82,13 +116,13 @@ impl TokenKey {
                 .is_ok_and(|info| info.label() == token)
         };
         let slot = module.0.get_slots_with_token()?.into_iter().find(has_label);
-        let slot = slot.with_context(|| format!("no token called {token} is present"))?;
+        let slot = slot.ok_or_else(|| TokenError::Absent(token.clone()))?;
         let session = module.0.open_rw_session(slot)?;
         let typed = || rpassword::prompt_password(format!("PIN of {token}: "));
         let pin = std::env::var(PIN_VARIABLE).or_else(|_| typed());
-        let pin = pin.with_context(|| format!("cannot ask for a PIN; set {PIN_VARIABLE}"))?;
+        let pin = pin.map_err(|_| TokenError::NoPin)?;
         let login = session.login(UserType::User, Some(&pin.into()));
-        login.with_context(|| format!("cannot log in to the token {token}"))?;
+        login.map_err(|error| TokenError::Login(token, error))?;
         Ok(TokenKey {
             session,
             label: object,
@@ -98,12 +132,9 @@ impl TokenKey {
 
     /// Has the token make the key, such that it can never be read out.
     pub fn generate(&self) -> Result<()> {
-        let is_free = self.find(ObjectClass::PRIVATE_KEY)?.is_empty();
-        ensure!(
-            is_free,
-            "the token has a key called {} already, and none is ever overwritten",
-            self.label
-        );
+        if !self.find(ObjectClass::PRIVATE_KEY)?.is_empty() {
+            return Err(TokenError::Exists(self.label.clone()));
+        }
         let (label, id) = (
             Attribute::Label(self.label.clone().into()),
             Attribute::Id(rand::random::<[u8; 16]>().into()),
@@ -123,8 +154,7 @@ impl TokenKey {
         let made =
             self.session
                 .generate_key_pair(&Mechanism::EccEdwardsKeyPairGen, &public, &private);
-        made.map(drop)
-            .context("the token cannot make an Ed25519 key")
+        Ok(made.map(drop)?)
     }
 
     pub fn public(&self) -> Result<PublicKey> {
@@ -138,7 +168,7 @@ impl TokenKey {
         {
             return Ok(PublicKey(*key));
         }
-        bail!("the token's key {} is not an Ed25519 key", self.label)
+        Err(TokenError::NotEd25519(self.label.clone()))
     }
 
     pub fn sign(&self, digest: &Hash) -> Result<Signature> {
@@ -152,31 +182,78 @@ impl TokenKey {
             .ok()
             .map(Signature)
             .filter(|signature| public.verifies(digest, signature));
-        signature.with_context(|| {
-            format!(
-                "the token's signature does not hold for its key {}",
-                self.label
-            )
-        })
+        signature.ok_or_else(|| TokenError::NotEd25519(self.label.clone()))
+    }
+
+    /// Encrypts a secret under the token's AES key of this name, which it makes if there is none. That key can never
+    /// be read out.
+    pub fn wrap(&self, secret: &[u8; 32]) -> Result<Vec<u8>> {
+        if self.find(ObjectClass::SECRET_KEY)?.is_empty() {
+            let template = [
+                Attribute::Token(true),
+                Attribute::Label(self.label.clone().into()),
+                Attribute::ValueLen(32.into()),
+                Attribute::Private(true),
+                Attribute::Sensitive(true),
+                Attribute::Extractable(false),
+                Attribute::Encrypt(true),
+                Attribute::Decrypt(true),
+            ];
+            self.session
+                .generate_key(&Mechanism::AesKeyGen, &template)?;
+        }
+        let (key, mut nonce) = (self.only(ObjectClass::SECRET_KEY)?, rand::random());
+        let sealed = self.session.encrypt(&aes_gcm(&mut nonce)?, key, secret)?;
+        let wrapped = [&nonce[..], &sealed].concat();
+        // The caller may keep no other copy.
+        match self.unwrap(&wrapped)? == *secret {
+            true => Ok(wrapped),
+            false => Err(TokenError::NotWrapped(self.label.clone())),
+        }
+    }
+
+    pub fn unwrap(&self, wrapped: &[u8]) -> Result<[u8; 32]> {
+        let (key, refused) = (self.only(ObjectClass::SECRET_KEY)?, || {
+            TokenError::NotWrapped(self.label.clone())
+        });
+        let (&(mut nonce), sealed) = wrapped.split_first_chunk().ok_or_else(refused)?;
+        let secret = self.session.decrypt(&aes_gcm(&mut nonce)?, key, sealed);
+        secret
+            .map_err(|_| refused())?
+            .try_into()
+            .map_err(|_| refused())
     }
 
     fn only(&self, class: ObjectClass) -> Result<ObjectHandle> {
         match self.find(class)?[..] {
             [handle] => Ok(handle),
-            ref found => bail!(
-                "the token has {} Ed25519 keys called {}, and needs one",
-                found.len(),
-                self.label
-            ),
+            ref found => Err(TokenError::NotOne {
+                count: found.len(),
+                kind: type_of(class).1,
+                label: self.label.clone(),
+            }),
         }
     }
 
     fn find(&self, class: ObjectClass) -> Result<Vec<ObjectHandle>> {
         let wanted = [
             Attribute::Class(class),
-            Attribute::KeyType(KeyType::EC_EDWARDS),
+            Attribute::KeyType(type_of(class).0),
             Attribute::Label(self.label.clone().into()),
         ];
         Ok(self.session.find_objects(&wanted)?)
     }
+}
+
+fn type_of(class: ObjectClass) -> (KeyType, &'static str) {
+    match class {
+        ObjectClass::SECRET_KEY => (KeyType::AES, "AES"),
+        _ => (KeyType::EC_EDWARDS, "Ed25519"),
+    }
+}
+
+/// Some tokens choose the nonce themselves, and write it here.
+fn aes_gcm(nonce: &mut [u8; NONCE_BYTES]) -> Result<Mechanism<'_>> {
+    let tag_bits = std::ffi::c_ulong::from(TAG_BITS).into();
+    Ok(Mechanism::AesGcm(GcmParams::new(nonce, &[], tag_bits)?))
 }
