@@ -8,7 +8,7 @@ use trellis_keys::token::{self, TokenKey};
 use trellis_ledger::trust::{Approval, SignedEdit};
 use trellis_ledger::{Hash, PublicKey, SecretKey, Signature};
 
-use crate::wallet::Keyring;
+use crate::keyring::Keyring;
 
 pub enum Signer {
     InMemory(Box<SecretKey>),

@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::junk::Bucket;
+use crate::buckets::Bucket;
 use crate::{
-    AssetId, FREEZE_FORMAT, Freeze, KeySet, MAX_FROZEN_OWNERS, Output, PaymentView, PublicKey,
-    State,
+    AssetId, FREEZE_FORMAT, Freeze, JunkRules, KeySet, MAX_FROZEN_OWNERS, Output, PaymentView,
+    PublicKey, State,
 };
 
 /// Why a ledger cannot take a payment. Ledgers record only that they did not.
@@ -343,5 +343,18 @@ impl Balance {
         }
         let left = self.0.into_iter().find(|(_, total)| *total != 0);
         left.map_or(Ok(()), |(asset, _)| Err(Rejection::Unbalanced { asset }))
+    }
+}
+
+impl JunkRules {
+    pub(crate) fn check_amounts(&self, payment: PaymentView) -> Result<(), Rejection> {
+        if self.min_amounts.is_empty() {
+            return Ok(());
+        }
+        let mut outputs = payment.outputs();
+        let small = outputs.find(|output| output.amount < self.min_amount(output.asset));
+        small.map_or(Ok(()), |it| {
+            Err(Rejection::BelowMinimum { asset: it.asset })
+        })
     }
 }

@@ -12,7 +12,7 @@ use tokio::time::{timeout, timeout_at};
 
 use super::entry::Entrances;
 use super::hedgers::Hedgers;
-use super::line::Line;
+use super::line::{Line, Verdict};
 use super::mix::Mix;
 use super::order::{Mint, Order, Signed};
 use crate::clock::{Clock, Micros, SECOND, micros};
@@ -57,15 +57,6 @@ pub struct Ending {
     pub confirmed: Option<(Order, u64)>,
     /// The order that lost to its rival. All its inputs but the first are free again.
     pub outbid: Option<Order>,
-}
-
-/// A final word or, if the client gave up, silence.
-#[derive(Clone, Copy)]
-pub struct Verdict {
-    pub word: Word,
-    pub at: Micros,
-    /// Of the first try, if that was answered.
-    pub sent: Option<Micros>,
 }
 
 impl Clients {
@@ -169,7 +160,15 @@ impl Clients {
         );
         if let Some(hedgers) = &self.hedgers {
             // Boxed, so that other clients do not carry room for it.
-            return Box::pin(hedgers.deliver(self, &signed, node, give_up_at)).await;
+            return Box::pin(hedgers.deliver(
+                &self.lines,
+                &self.entrances,
+                self.clock,
+                &signed,
+                node,
+                give_up_at,
+            ))
+            .await;
         }
         let (mut tries, mut backoff) = (FuturesUnordered::new(), FIRST_BACKOFF.min(patience));
         let mut sent = None;

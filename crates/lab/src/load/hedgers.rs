@@ -10,10 +10,10 @@ use trellis_client::api::ErrorCode;
 use trellis_client::wallet::{Attempt, Nodes};
 use trellis_client::{Client, ClientError};
 
-use super::client::{Clients, Verdict};
 use super::entry::Entrances;
+use super::line::{Line, Verdict};
 use super::order::Signed;
-use crate::clock::Micros;
+use crate::clock::{Clock, Micros};
 use crate::record::{Ask, Word};
 
 const NODES_A_WALLET: usize = 3;
@@ -46,7 +46,9 @@ impl Hedgers {
 
     pub async fn deliver(
         &self,
-        clients: &Clients,
+        lines: &[Line],
+        entrances: &Entrances,
+        clock: Clock,
         signed: &Signed,
         entry: usize,
         give_up_at: Micros,
@@ -56,7 +58,7 @@ impl Hedgers {
         let attempt = |attempt: Attempt| async move {
             let (node, not_yet) = (nodes[attempt.node], || ErrorCode::NotYet.because("").into());
             // As under the retry rules, no client turns to a liar, whose answers the check could not judge.
-            if !clients.entrances.is_welcome(node) {
+            if !entrances.is_welcome(node) {
                 return Err(not_yet());
             }
             let ask = match has_tried.swap(true, Relaxed) {
@@ -64,14 +66,14 @@ impl Hedgers {
                 true if attempt.is_repeat => Ask::Retry,
                 true => Ask::Failover,
             };
-            let heard = clients.lines[node].ask(ask, signed).await;
+            let heard = lines[node].ask(ask, signed).await;
             let heard = heard.map_err(|_| not_yet())?;
             if ask == Ask::Payment {
                 _ = first_sent.set(heard.sent);
             }
             heard.word.is_final().then_some(heard).ok_or_else(not_yet)
         };
-        let deadline = clients.clock.instant(give_up_at);
+        let deadline = clock.instant(give_up_at);
         let (word, at) = match timeout_at(deadline, policy.deliver_by(attempt)).await {
             Ok(Ok(heard)) => (heard.word, heard.heard),
             _ => (Word::Silent, give_up_at),
