@@ -28,6 +28,9 @@ export function networkOf(document: Genesis): Hex {
 
 /** The rules that the network started with. */
 export function firstRulebook({ charter, assets }: Genesis): Rulebook {
-  const rules = assets.map(({ supply: _supply, issuer, ...rest }) => ({ ...rest, issuer: { need: 1, keys: [issuer] } }));
+  const rules = assets.map(({ supply: _supply, issuer, ...rest }) => ({
+    ...rest,
+    issuer: { need: 1, keys: [issuer] },
+  }));
   return { charter, assets: rules, junk: { growth_per_s: 0, growth_burst: 0, min_amounts: [] } };
 }

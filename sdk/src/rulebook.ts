@@ -1,6 +1,22 @@
 // The charter and the assets in force: docs/protocol.md, sections 5 and 9.
 
-import { type Codec, type Hex, type Value, adapt, decode, encode, hash, hex32, list, struct, text, u16, u32, u64, u8 } from "./codec.js";
+import {
+  type Codec,
+  type Hex,
+  type Value,
+  adapt,
+  decode,
+  encode,
+  hash,
+  hex32,
+  list,
+  struct,
+  text,
+  u16,
+  u32,
+  u64,
+  u8,
+} from "./codec.js";
 import { check } from "./error.js";
 
 export const charter = struct({
@@ -21,7 +37,8 @@ const FREEZABLE = 128;
 export function withFreezable<T extends { decimals: number }>(codec: Codec<T>): Codec<T & { freezable?: boolean }> {
   return adapt<T, T & { freezable?: boolean }>(
     codec,
-    (asset) => (asset.decimals < FREEZABLE ? asset : { ...asset, decimals: asset.decimals - FREEZABLE, freezable: true }),
+    (asset) =>
+      asset.decimals < FREEZABLE ? asset : { ...asset, decimals: asset.decimals - FREEZABLE, freezable: true },
     (asset) => {
       check(asset.decimals >= 0 && asset.decimals < FREEZABLE, "malformed", "an asset has too many decimals");
       return asset.freezable ? { ...asset, decimals: asset.decimals + FREEZABLE } : asset;

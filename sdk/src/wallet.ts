@@ -15,7 +15,15 @@ import { type Key, addressOf, keyOf } from "./keys.js";
 import type { Network } from "./network.js";
 import { type Draft, Offers } from "./offers.js";
 import { type Order, fingerprint, outputsOf, referenceOf } from "./order.js";
-import { MAX_PARTS, type Freeze, type Payment, decodePayment, encodePayment, paymentId, signPayment } from "./payment.js";
+import {
+  MAX_PARTS,
+  type Freeze,
+  type Payment,
+  decodePayment,
+  encodePayment,
+  paymentId,
+  signPayment,
+} from "./payment.js";
 import type { Reservation } from "./purse.js";
 
 export type Paid = { id: Hex } & Outcome;
@@ -88,7 +96,11 @@ export class Wallet {
       check(isIssuer, "malformed", "only the issuer of a freezable asset can freeze it");
       check(keyOf(owner) !== own, "malformed", "an issuer that froze itself would have no output to spend on the thaw");
       const order = { asset, payees: [{ address: this.address, amount: BigInt(junk.min_amounts[asset] || 1) }] };
-      return this.#sign(request, await this.#draft(request, order, MAX_PARTS, async (leg) => ({ ...leg, freezes })), false);
+      return this.#sign(
+        request,
+        await this.#draft(request, order, MAX_PARTS, async (leg) => ({ ...leg, freezes })),
+        false,
+      );
     }).paid;
   }
 

@@ -53,5 +53,5 @@ test("a frozen owner's payment waits, also at a node that has restarted, and the
   await wallet("sign", thaw, "mint");
   await wallet("send", thaw);
   await eventually("the payment is confirmed", async () => (await send(nodes[1])).status === "confirmed");
-  await trellis("audit", "--node", nodes[0].api, "--network", network.hash);
+  await trellis("audit", nodes[0].api, "--network", network.hash, "--scratch", site.folder);
 });
