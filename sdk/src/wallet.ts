@@ -84,23 +84,25 @@ export class Wallet {
   }
 
   /**
-   * As the issuer of a freezable asset, freezes an owner's outputs of it or thaws them. The order travels in a payment of
-   * the asset's least amount from this wallet to itself, and its key works as in `pay`.
+   * As the issuer of a freezable asset, freezes an owner's outputs of it or thaws them. The order travels in a payment that
+   * spends some of this wallet's own outputs of the asset and gives them back. Its key works as in `pay`.
    */
   async freeze(idempotencyKey: string, { asset, owner, frozen }: Freeze): Promise<Paid> {
     const freezes = [{ asset, owner: addressOf(keyOf(owner)), frozen }];
     return this.#once(idempotencyKey, JSON.stringify(freezes), [], async (request) => {
-      const { assets, junk } = await this.network.updateRulebook();
+      const { assets } = await this.network.updateRulebook();
       const [rules, own] = [assets[asset], keyOf(this.address)];
       const isIssuer = rules?.freezable && rules.issuer.need === 1 && rules.issuer.keys.includes(own);
       check(isIssuer, "malformed", "only the issuer of a freezable asset can freeze it");
       check(keyOf(owner) !== own, "malformed", "an issuer that froze itself would have no output to spend on the thaw");
-      const order = { asset, payees: [{ address: this.address, amount: BigInt(junk.min_amounts[asset] || 1) }] };
-      return this.#sign(
+      const draft = await this.#draft(
         request,
-        await this.#draft(request, order, MAX_PARTS, async (leg) => ({ ...leg, freezes })),
-        false,
+        { asset, payees: [] },
+        MAX_PARTS,
+        async (leg) => ({ ...leg, freezes }),
+        [],
       );
+      return this.#sign(request, draft, false);
     }).paid;
   }
 
@@ -227,14 +229,15 @@ export class Wallet {
     order: Order,
     maxParts: number,
     complete: (leg: Payment) => Promise<Payment>,
+    outputs = outputsOf(order),
   ): Promise<Draft> {
     if (!this.network.rulebook.assets[order.asset]) {
       const { assets } = await this.network.updateRulebook();
       check(assets[order.asset], "malformed", `the network has no asset ${order.asset}`);
     }
-    const [account, outputs, { asset }] = [this.#account(order.asset), outputsOf(order), order];
+    const [account, { asset }] = [this.#account(order.asset), order];
     check(outputs.length < maxParts, "malformed", `this order can have at most ${maxParts - 1} payees`);
-    const least = BigInt(this.network.rulebook.junk.min_amounts[asset] ?? 0);
+    const least = BigInt(this.network.rulebook.junk.min_amounts[asset] || 1);
     const isAllowed = outputs.every(({ amount }) => amount >= least);
     check(isAllowed, "malformed", `the network allows no output of less than ${least} units of asset ${asset}`);
     const leg = ({ coins, change }: Reservation, expiryMs: number, paying = outputs): Payment => ({
