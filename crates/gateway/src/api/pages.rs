@@ -47,7 +47,7 @@ async fn reconciliation(
     Ok(page(
         &operations::status(&api).await?,
         "reconciliation",
-        day,
+        Some(day),
         reconciliation_body(&report),
     ))
 }
@@ -62,7 +62,7 @@ async fn positions(
     Ok(page(
         &operations::status(&api).await?,
         "positions",
-        day,
+        Some(day),
         positions_body(&report),
     ))
 }
@@ -128,10 +128,14 @@ fn positions_body(report: &Positions) -> Markup {
     }
 }
 
-fn page(status: &Status, name: &str, day: Day, body: Markup) -> Response {
+/// A page that reports on one `day` gets a form for choosing another.
+pub fn page(status: &Status, name: &str, day: Option<Day>, body: Markup) -> Response {
     let pages = [
         ("reconciliation", "Reconciliation"),
         ("positions", "Net positions"),
+        ("payments", "Payments"),
+        ("statements", "Statements"),
+        ("webhooks", "Webhooks"),
     ];
     let title = pages
         .iter()
@@ -143,7 +147,7 @@ fn page(status: &Status, name: &str, day: Day, body: Markup) -> Response {
             head {
                 meta charset="utf-8";
                 meta name="viewport" content="width=device-width, initial-scale=1";
-                title { (title) " of " (status.firm) ", " (day) }
+                title { (title) " of " (status.firm) @if let Some(day) = day { ", " (day) } }
                 link rel="stylesheet" href="/office/style.css";
                 link rel="icon" href="data:,";
             }
@@ -151,15 +155,17 @@ fn page(status: &Status, name: &str, day: Day, body: Markup) -> Response {
                 header {
                     strong { (status.firm) " back office" }
                     nav { @for (path, text) in pages {
-                        a href={ "/office/" (path) "?day=" (day) } aria-current=[(path == name).then_some("page")] { (text) }
+                        a href={ "/office/" (path) @if let Some(day) = day { "?day=" (day) } } aria-current=[(path == name).then_some("page")] { (text) }
                     } }
                 }
                 main {
                     h1 { (title) }
-                    form {
-                        label { "Day (UTC) " input type="date" name="day" value=(day) required; }
-                        button { "Show" }
-                        a href={ "/v1/days/" (day) "/" (name) ".csv" } { "Download as CSV" }
+                    @if let Some(day) = day {
+                        form {
+                            label { "Day (UTC) " input type="date" name="day" value=(day) required; }
+                            button { "Show" }
+                            a href={ "/v1/days/" (day) "/" (name) ".csv" } { "Download as CSV" }
+                        }
                     }
                     (body)
                 }
@@ -181,7 +187,7 @@ fn page(status: &Status, name: &str, day: Day, body: Markup) -> Response {
 }
 
 /// The first `text_columns` hold text, and the rest numbers. On a narrow screen it scrolls by itself.
-fn table(caption: &str, text_columns: usize, heads: &[&str], rows: Markup) -> Markup {
+pub fn table(caption: &str, text_columns: usize, heads: &[&str], rows: Markup) -> Markup {
     html! {
         h2 { (caption) }
         div.scrolls role="region" aria-label=(caption) tabindex="0" {
@@ -197,7 +203,7 @@ fn number(amount: &str) -> Markup {
     html! { td.number { (grouped(amount)) } }
 }
 
-fn count(number: u64, noun: &str) -> String {
+pub fn count(number: u64, noun: &str) -> String {
     format!(
         "{} {noun}{}",
         grouped(&number.to_string()),
@@ -206,7 +212,7 @@ fn count(number: u64, noun: &str) -> String {
 }
 
 /// `-1234.50` becomes `-1,234.50`.
-fn grouped(amount: &str) -> String {
+pub fn grouped(amount: &str) -> String {
     let (mut text, first_digit) = (amount.to_owned(), usize::from(amount.starts_with('-')));
     let mut place = amount.find('.').unwrap_or(amount.len());
     while place > first_digit + 3 {
