@@ -12,6 +12,7 @@ mod batch;
 mod buckets;
 mod charter;
 mod follower;
+mod freeze;
 mod genesis;
 mod governance;
 mod hash;
@@ -45,6 +46,7 @@ pub use address::AddressError;
 pub use apply::Applied;
 pub use batch::{Batch, BatchError, MAX_NOTICES};
 pub use charter::{Charter, MAX_BATCH_BYTES, MAX_WINDOW, NEWEST_PROTOCOL};
+pub use freeze::{Freeze, Frozen, MAX_FROZEN_OWNERS};
 pub use genesis::{Asset, GENESIS_CHUNK_OUTPUTS, Genesis, GenesisError};
 pub use hash::{Domain, Hash};
 pub use header::{Header, Seal};
@@ -55,8 +57,8 @@ pub use keys::{PublicKey, SecretKey, Signature, verify_each};
 pub use ledger::{Confirmation, Ledger, LedgerMismatch, Results};
 pub use output::{AssetId, OUTPUT_BYTES, Output};
 pub use payment::{
-    JOINT_FORMAT, MAX_PAYMENT_BYTES, MAX_REFERENCE_BYTES, Malformed, Payment, PaymentView, Span,
-    SupplyChange,
+    FREEZE_FORMAT, JOINT_FORMAT, MAX_PAYMENT_BYTES, MAX_REFERENCE_BYTES, Malformed, Payment,
+    PaymentView, Span, SupplyChange,
 };
 pub use payment_builder::PaymentBuilder;
 pub use proposal::{

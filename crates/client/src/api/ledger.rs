@@ -50,6 +50,9 @@ pub struct PaymentInfo {
     pub outputs: Vec<OutputInfo>,
     /// The money that it issued or redeemed, if any.
     pub supply_changes: Vec<SupplyChangeInfo>,
+    /// The issuer's orders that it carried. Left out if there are none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub freezes: Vec<FreezeInfo>,
     /// The keys that signed it.
     pub signers: Vec<Address>,
     /// In hexadecimal.
@@ -67,6 +70,17 @@ pub struct SupplyChangeInfo {
     pub redeemed: Amount,
 }
 
+/// An issuer's order to freeze an owner's outputs of an asset, or to thaw them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct FreezeInfo {
+    /// The asset's id.
+    pub asset: AssetId,
+    /// Whose outputs it is about.
+    pub owner: Address,
+    /// `false` thaws.
+    pub frozen: bool,
+}
+
 impl PaymentInfo {
     /// Decodes a payment whose outputs a ledger numbered on from `first_output`.
     pub fn new(network: &Hash, payment: PaymentView, first_output: u64) -> PaymentInfo {
@@ -74,6 +88,11 @@ impl PaymentInfo {
             asset: change.asset,
             issued: Amount(change.issued),
             redeemed: Amount(change.redeemed),
+        });
+        let freezes = payment.freezes().into_iter().map(|order| FreezeInfo {
+            asset: order.asset,
+            owner: Address(order.owner),
+            frozen: order.frozen,
         });
         PaymentInfo {
             id: payment.id(network),
@@ -84,6 +103,7 @@ impl PaymentInfo {
                 .map(OutputInfo::from)
                 .collect(),
             supply_changes: supply_changes.collect(),
+            freezes: freezes.collect(),
             signers: payment.signers().map(Address).collect(),
             reference: hex::encode(payment.reference()),
         }

@@ -39,6 +39,8 @@ pub struct AssetInfo {
     pub code: String,
     /// How many decimals people write. With 2, the amount 1250 is 12.50.
     pub decimals: u8,
+    /// Whether its issuer can freeze an owner's outputs of it. This never changes.
+    pub freezable: bool,
     /// Who may issue and redeem it.
     pub issuer: Keys,
     /// How much of it exists.
@@ -69,6 +71,7 @@ impl Network {
         let rules = |asset: &AssetInfo| AssetRules {
             code: asset.code.clone(),
             decimals: asset.decimals,
+            freezable: asset.freezable,
             issuer: KeySet {
                 need: asset.issuer.need,
                 keys: asset.issuer.keys.iter().map(|address| address.0).collect(),
