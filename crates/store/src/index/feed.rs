@@ -25,6 +25,11 @@ const FULL_TABLE_LEDGERS: u64 = 4_096;
 /// How long the feed waits for a ledger that the log lacks, or after a failure.
 const PAUSE: Duration = Duration::from_secs(1);
 
+/// The size to which tables may grow from this one, both before they must be folded again and while they are.
+fn with_slack(bytes: u64) -> u64 {
+    bytes.saturating_add(bytes / 8)
+}
+
 /// Dropping it stops the feed.
 pub struct Index {
     shared: Arc<Shared>,
@@ -204,7 +209,7 @@ impl<R: Fn(Option<u64>)> Feed<R> {
         }
         // What owners hold is never forgotten. If that alone fills the budget, folding must not go on without a break.
         let least = if tables.forgotten > 0 {
-            tables.bytes() * 5 / 4
+            with_slack(tables.bytes())
         } else {
             0
         };
@@ -219,11 +224,14 @@ impl<R: Fn(Option<u64>)> Feed<R> {
             &*self.shared.history,
             AtomicBool::new(true),
         );
+        let goal = &self.shared.goal;
+        let keep_going = || is_wanted.load(Ordering::Relaxed) && goal.lock().is_some();
         thread::scope(|scope| {
-            let folding = scope
-                .spawn(|| tables.fold_into(folded, history, || is_wanted.load(Ordering::Relaxed)));
-            let followed = self.follow(tables, || folding.is_finished());
-            is_wanted.store(false, Ordering::Relaxed);
+            let folding = scope.spawn(|| tables.fold_into(folded, history, keep_going));
+            // What is added meanwhile serves only until the copy takes over. A feed that is far behind would add gigabytes.
+            let is_done = || folding.is_finished() || tables.bytes() > with_slack(limit);
+            let followed = self.follow(tables, is_done);
+            is_wanted.store(matches!(followed, Ok(true)), Ordering::Relaxed);
             let outcome = folding.join().unwrap_or_else(|panic| resume_unwind(panic));
             if !followed? {
                 return Ok(Ending::Stopped);

@@ -205,7 +205,7 @@ fn options(budget_bytes: Option<u64>) -> KeyspaceCreateOptions {
     let table_bytes = budget_bytes.unwrap_or(u64::MAX) / 16 / u64::from(NEW_TABLES);
     let merging = fjall::compaction::Leveled::default()
         .with_l0_threshold(NEW_TABLES)
-        .with_table_target_size(table_bytes.clamp(1 << 20, 64 << 20));
+        .with_table_target_size(table_bytes.clamp(128 << 10, 64 << 20));
     KeyspaceCreateOptions::default()
         .filter_policy(FilterPolicy::disabled())
         .data_block_compression_policy(CompressionPolicy::disabled())
