@@ -161,11 +161,6 @@ impl State {
         state
     }
 
-    /// Frees what this state has in common with `other`, as if it were a copy of that. It changes no answer.
-    pub fn share_memory_with(&mut self, other: &State) {
-        self.books.spent.share_lists_with(&other.books.spent);
-    }
-
     /// The hash of the genesis.
     pub fn network(&self) -> Hash {
         self.network

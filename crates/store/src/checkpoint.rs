@@ -79,7 +79,7 @@ impl Checkpoint {
             .into_iter()
             .rev()
             .skip(KEPT)
-            .try_for_each(|old| files.remove(old))
+            .try_for_each(|old| files.erase(old))
     }
 }
 

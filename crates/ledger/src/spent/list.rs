@@ -1,8 +1,10 @@
 //! The numbers that were still unspent in a long, thin range, at two bytes each. A list never changes.
 
 use std::io::{self, Read};
+use std::sync::{Arc, LazyLock, Mutex, PoisonError, Weak};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use hashbrown::HashMap;
 
 use crate::{Domain, Hash};
 
@@ -39,6 +41,20 @@ impl List {
             hash: LIST.hash(&crate::encode(&list)),
             ..list
         }
+    }
+
+    /// The process's one copy of this list. A start decodes a checkpoint and two snapshots, which have nearly the same
+    /// lists. Had each its own, even for a moment, the allocator would keep hundreds of megabytes that nothing uses.
+    pub fn into_shared(self) -> Arc<List> {
+        static LISTS: LazyLock<Mutex<HashMap<Hash, Weak<List>>>> = LazyLock::new(Mutex::default);
+        let mut lists = LISTS.lock().unwrap_or_else(PoisonError::into_inner);
+        if lists.len() == lists.capacity() {
+            lists.retain(|_, list| list.strong_count() > 0);
+        }
+        let known = lists.entry(self.hash).or_default();
+        let list = known.upgrade().unwrap_or_else(|| Arc::new(self));
+        *known = Arc::downgrade(&list);
+        list
     }
 
     pub fn span(&self) -> u64 {

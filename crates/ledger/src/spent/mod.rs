@@ -97,15 +97,6 @@ impl SpentBits {
         lists.map(|list| list.bytes() as u64).sum()
     }
 
-    /// Frees each list that `other` has too, and uses that one.
-    pub(crate) fn share_lists_with(&mut self, other: &SpentBits) {
-        for (page, end) in self.pages.iter_mut().zip(&self.ends) {
-            if let Ok(place) = other.ends.binary_search(end) {
-                page.share_list_with(&other.pages[place]);
-            }
-        }
-    }
-
     /// Returns whether it was unspent. `number` must be below the count last given to [`SpentBits::commit`].
     pub(crate) fn spend(&mut self, number: u64) -> bool {
         let place = self.place_of(number);

@@ -20,7 +20,7 @@ enum Bits {
     Unspent,
     Mixed(Box<HashedPage>),
     Spent,
-    /// A bit for each number on the list, by rank. All other numbers are spent. Copies of a state share the list.
+    /// A bit for each number on the list, by rank. All other numbers are spent. States share the list.
     Listed(Arc<List>, Box<[u8]>),
 }
 
@@ -39,7 +39,7 @@ impl Page {
 
     pub fn listed(list: List) -> Page {
         let bits = vec![0; list.len().div_ceil(8)];
-        Page::new(Bits::Listed(Arc::new(list), bits.into()))
+        Page::new(Bits::Listed(list.into_shared(), bits.into()))
     }
 
     fn new(bits: Bits) -> Page {
@@ -65,14 +65,6 @@ impl Page {
         match &self.bits {
             Bits::Listed(list, _) => Some(list),
             _ => None,
-        }
-    }
-
-    pub fn share_list_with(&mut self, other: &Page) {
-        if let (Bits::Listed(own, _), Some(theirs)) = (&mut self.bits, other.list())
-            && own.hash == theirs.hash
-        {
-            *own = theirs.clone();
         }
     }
 
@@ -215,7 +207,7 @@ impl BorshDeserialize for Page {
                 let list = List::deserialize_reader(reader)?;
                 let mut bytes = vec![0; list.len().div_ceil(8)];
                 reader.read_exact(&mut bytes)?;
-                Bits::Listed(Arc::new(list), bytes.into())
+                Bits::Listed(list.into_shared(), bytes.into())
             }
             _ => return Err(io::Error::other("no such kind of page")),
         }))

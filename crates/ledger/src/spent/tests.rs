@@ -59,7 +59,15 @@ fn merging_changes_no_answer_and_keeps_the_pages_few() {
 
     let mut decoded: SpentBits = borsh::from_slice(&crate::encode(&bits)).unwrap();
     assert_eq!(decoded.commit(count), bits.commit(count));
-    decoded.share_lists_with(&bits);
+    let places = |bits: &SpentBits| {
+        Vec::from_iter(
+            bits.pages
+                .iter()
+                .filter_map(Page::list)
+                .map(std::sync::Arc::as_ptr),
+        )
+    };
+    assert!(!places(&bits).is_empty() && places(&decoded) == places(&bits));
     assert_same(&decoded, &model, count);
 }
 

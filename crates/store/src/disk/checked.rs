@@ -111,7 +111,8 @@ impl Write for Writer<'_> {
 
     fn flush(&mut self) -> io::Result<()> {
         let written = self.file.write_through(self.offset, &self.piece);
-        written.map_err(io::Error::other)?;
+        // Waiting for each piece keeps the disk's queue short, so the log's syncs do not wait behind the whole file.
+        (written.and_then(|()| self.file.sync())).map_err(io::Error::other)?;
         self.checksum.update(&self.piece);
         self.offset += self.piece.len() as u64;
         self.piece.clear();

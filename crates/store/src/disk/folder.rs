@@ -2,13 +2,15 @@
 
 use std::fs::{self, OpenOptions};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 
 use super::{Disk, File, Mapping};
+
+const ERASE_STEP_BYTES: u64 = 1 << 20;
 
 pub struct Folder {
     path: PathBuf,
@@ -68,6 +70,21 @@ impl Disk for Folder {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
             other => other,
         }
+    }
+
+    /// A file system that discards freed blocks holds up others' syncs meanwhile, for 20 ms or more per 100 MB.
+    fn erase(&self, name: &str) -> io::Result<()> {
+        let file = OpenOptions::new().write(true).open(self.path.join(name));
+        self.remove(name)?;
+        let Ok(file) = file else { return Ok(()) };
+        let metadata = file.metadata()?;
+        // Another folder may share it by a hard link.
+        if metadata.nlink() == 0 {
+            for steps in (1..metadata.len() / ERASE_STEP_BYTES).rev() {
+                file.set_len(steps * ERASE_STEP_BYTES)?;
+            }
+        }
+        Ok(())
     }
 
     fn sync_names(&self) -> io::Result<()> {

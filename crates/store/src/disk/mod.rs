@@ -33,6 +33,11 @@ pub trait Disk: Send + Sync {
     /// It is no error if there is no such file.
     fn remove(&self, name: &str) -> io::Result<()>;
 
+    /// The same, but whoever has the file open may lose it too. That lets a large one be freed a little at a time.
+    fn erase(&self, name: &str) -> io::Result<()> {
+        self.remove(name)
+    }
+
     /// Makes all creations, renames and removals so far durable.
     fn sync_names(&self) -> io::Result<()>;
 }

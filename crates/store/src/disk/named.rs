@@ -58,6 +58,10 @@ impl Files {
             .map_err(|error| explain(name, error))
     }
 
+    pub fn erase(&self, name: Name) -> Result<(), StorageError> {
+        (self.0.erase(&name.to_string())).map_err(|error| explain(name, error))
+    }
+
     /// The store's own files, in order.
     pub fn list(&self) -> Result<Vec<Name>, StorageError> {
         let mut names: Vec<Name> = self

@@ -101,16 +101,13 @@ impl HeldSnapshot {
 pub(crate) struct HeldSnapshots(Mutex<Vec<Arc<HeldSnapshot>>>);
 
 impl HeldSnapshots {
-    /// Damaged ones are removed. The others share what memory they can with `state`.
+    /// Damaged ones are removed.
     pub fn load(&self, files: &Files, state: &State) -> Result<(), StorageError> {
         for name in files.list()? {
             if let Name::Snapshot(_) = name {
                 let file = files.load::<SnapshotFile>(name)?;
                 match file.filter(|file| file.state.network() == state.network()) {
-                    Some(mut file) => {
-                        file.state.share_memory_with(state);
-                        self.insert(files, HeldSnapshot::new(file))?
-                    }
+                    Some(file) => self.insert(files, HeldSnapshot::new(file))?,
                     None => files.remove(name)?,
                 }
             }
@@ -134,7 +131,7 @@ impl HeldSnapshots {
         };
         dropped
             .iter()
-            .try_for_each(|old| files.remove(Name::Snapshot(old.sequence())))
+            .try_for_each(|old| files.erase(Name::Snapshot(old.sequence())))
     }
 
     /// Those that follow no later ledger than `tip`.

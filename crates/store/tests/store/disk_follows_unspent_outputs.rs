@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
 use trellis_ledger::Batch;
-use trellis_store::Options;
+use trellis_store::{Disk, Folder, Options};
 
 use crate::archived_history_is_served::MemoryArchive;
 use crate::chain::{Chain, key};
@@ -103,4 +103,16 @@ fn a_folder_that_is_short_of_room_packs_its_outputs_sooner_and_into_the_room_tha
         short.0 < roomy.0 && short.0 <= short.1,
         "{short:?} and {roomy:?}"
     );
+}
+
+#[test]
+fn erasing_a_file_leaves_it_whole_in_a_folder_that_shares_it() {
+    let root = tempfile::tempdir().unwrap();
+    let (folder, bytes) = (Folder::new(root.path()).unwrap(), vec![7; 3 << 20]);
+    folder.create("ours").unwrap().write_at(0, &bytes).unwrap();
+    std::fs::hard_link(root.path().join("ours"), root.path().join("theirs")).unwrap();
+    folder.erase("ours").unwrap();
+    assert!(std::fs::read(root.path().join("theirs")).unwrap() == bytes);
+    (0..2).for_each(|_| folder.erase("theirs").unwrap());
+    assert!(folder.list().unwrap().is_empty());
 }
