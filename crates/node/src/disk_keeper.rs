@@ -95,7 +95,7 @@ impl Gauges {
             ),
             (
                 "folder_needed_bytes",
-                "What the data folder needs however much is pruned: the unspent outputs, the genesis and the indexes",
+                "What the data folder needs however much is pruned: the unspent outputs, the state and the indexes",
                 &gauges.needed_bytes,
             ),
             (

@@ -12,12 +12,13 @@ use crate::outputs::record::RECORD_BYTES;
 use crate::outputs::{read_or_recreate, segment};
 use crate::shared_store::SharedStore;
 use crate::span::Span;
+use crate::task_queue::Replaced;
 
 /// A file is packed once no more than this share of its outputs is unspent. So it takes at most twice the room that it
 /// needs, and all the packing of its life writes no more than its first size.
 const SPARSE: f64 = 0.5;
 /// The same in a folder that is short of room. That wastes a third as much, for three times the writing.
-const SPARSE_WHEN_SHORT: f64 = 0.75;
+pub(crate) const SPARSE_WHEN_SHORT: f64 = 0.75;
 /// Packing holds this many outputs in memory at a time.
 const RUN_OUTPUTS: usize = 16_384;
 
@@ -30,10 +31,10 @@ struct Compaction<'a> {
     sparse: f64,
 }
 
-/// The room that the outputs may take however tightly they are packed. Those of the genesis are never dropped.
+/// The room that the outputs may take however tightly they are packed.
 pub(crate) fn needed_bytes(shared: &SharedStore) -> u64 {
     let packed = shared.room.unspent_outputs.load(Ordering::Relaxed) * segment::ENTRY_BYTES as u64;
-    shared.genesis.output_count * RECORD_BYTES as u64 + (packed as f64 / SPARSE_WHEN_SHORT) as u64
+    shared.unpackable_outputs() * RECORD_BYTES as u64 + (packed as f64 / SPARSE_WHEN_SHORT) as u64
 }
 
 /// Only what `state` has spent is dropped, so it must be one that the node cannot fall back from.
@@ -82,7 +83,7 @@ impl Compaction<'_> {
         if is_replaced {
             let mut replaced = files.into_iter().filter(|name| *name != own);
             replaced.try_for_each(|name| shared.files.remove(name))?;
-            shared.queue.note_replaced(span);
+            shared.queue.note_replaced(Replaced::Created(span));
         }
         Ok(())
     }

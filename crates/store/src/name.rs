@@ -14,6 +14,8 @@ pub(crate) enum Name {
     Genesis,
     /// A run of chunks of the first outputs.
     GenesisOutputs(u64),
+    /// The same, with the spent ones left out. The archive has them all.
+    PackedGenesis(u64),
     /// A segment of the log.
     Log(u64),
     /// Which ledgers of this volume the archive has, and where.
@@ -55,6 +57,7 @@ impl Name {
         match self {
             Name::Genesis => ("genesis", None),
             Name::GenesisOutputs(number) => ("genesis-outputs", Some(number)),
+            Name::PackedGenesis(number) => ("packed-genesis-outputs", Some(number)),
             Name::Log(number) => ("log", Some(number)),
             Name::Catalog(number) => ("archive-catalog", Some(number)),
             Name::ArchiveIdentity => ("archive-identity", None),
@@ -109,6 +112,7 @@ impl Name {
         };
         let numbered: [fn(u64) -> Name; _] = [
             GenesisOutputs,
+            PackedGenesis,
             Log,
             Catalog,
             LedgerIndex,

@@ -57,7 +57,7 @@ impl Horizons {
 /// What maintenance and pruning tell each other about the room in the folder.
 #[derive(Default)]
 pub(crate) struct Room {
-    /// How many outputs that ledgers made are unspent, as of the last checkpoint.
+    /// How many of the outputs that can be packed are unspent, as of the last checkpoint.
     pub unspent_outputs: AtomicU64,
     /// Pruning has freed less than it was asked to, so the next compaction packs more tightly.
     pub is_short: AtomicBool,

@@ -125,10 +125,7 @@ fn fetch_newest_snapshot(
     };
     while let Some(point) = RestorePoint::newest(archive, &options.key.public(), end)? {
         end = point.snapshot.header.sequence;
-        // A start must not depend on the archive, so the replay has to bring the ledgers that it reads.
-        if history.header(end)?.as_ref() != Some(&point.snapshot.header)
-            || is_read_at_start(history, end)?
-        {
+        if history.header(end)?.as_ref() != Some(&point.snapshot.header) {
             continue;
         }
         archiver.identify()?;
@@ -167,7 +164,31 @@ fn fetch_snapshot(
     for (header, _) in state.map_changes().iter() {
         store.append_seals(header.sequence, &history.seals_on(header)?)?;
     }
+    copy_recent_ledgers(history, &snapshot.header, store)?;
     store.commit_staging(&contents, &manifest, Some(gaps))
+}
+
+/// A start reads the last few minutes' ledgers, and must not need the archive for them, wherever the restore has stopped.
+/// So those up to `last` go into the log before its snapshot counts. Peers must send any that the archive lacks.
+fn copy_recent_ledgers(
+    history: &ArchivedHistory,
+    last: &Header,
+    store: &mut Store,
+) -> Result<(), StorageError> {
+    let mut hash = last.hash();
+    for sequence in (1..=last.sequence).rev() {
+        let ledger = history.ledger(sequence)?;
+        let Some(ledger) = ledger.filter(|it| it.header.hash() == hash) else {
+            break;
+        };
+        store.write_ledger(&ledger)?;
+        store.append_seals(sequence, &history.seals_on(&ledger.header)?)?;
+        if !is_read_at_start(history, sequence, last.sequence)? {
+            break;
+        }
+        hash = ledger.header.parent;
+    }
+    Ok(())
 }
 
 struct Candidate {

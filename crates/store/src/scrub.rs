@@ -3,6 +3,8 @@
 use trellis_ledger::{Batch, Domain};
 use trellis_replica::{History, StorageError};
 
+use crate::Name;
+use crate::outputs::chunk_place;
 use crate::shared_store::SharedStore;
 
 /// A round reads this part of what the log grows by between two checkpoints.
@@ -26,10 +28,13 @@ impl Scrub {
         }
     }
 
-    /// Reading is all that it takes: the shared store notes what it finds damaged. Archived ledgers are not read.
+    /// Reading is all that it takes: the shared store notes what it finds damaged. The archive is not read.
     pub fn round(&mut self, shared: &SharedStore) -> Result<(), StorageError> {
         if let Some(index) = self.chunk.checked_rem(shared.genesis.chunks.len() as u64) {
-            shared.genesis_chunk(index)?;
+            let whole = Name::GenesisOutputs(chunk_place(index).file);
+            if shared.files.open(whole)?.is_some() {
+                shared.genesis_chunk(index)?;
+            }
             self.chunk = index + 1;
         }
         let (mut bytes, tip) = (0, shared.tip());

@@ -12,7 +12,10 @@ use trellis_ledger::snapshot::{Part, Schedule, Snapshot};
 use trellis_ledger::{Genesis, Header, Ledger, MapChanges, Output, Seal, State};
 use trellis_replica::{History, StorageError};
 
-use crate::archive::{Archive, BundleCache, Entry, Volume, VolumeCache, unreachable};
+use crate::archive::{
+    Archive, BundleCache, Entry, Volume, VolumeCache, genesis_chunk_name, get_genesis_chunk,
+    unreachable,
+};
 use crate::catalog::Catalog;
 use crate::damage::Damage;
 use crate::disk::Files;
@@ -105,9 +108,15 @@ impl SharedStore {
         self.output_count.store(count, Ordering::Release);
     }
 
+    /// The outputs of the genesis are packed as of a snapshot, so a store that makes none keeps them all.
+    pub fn unpackable_outputs(&self) -> u64 {
+        (self.options.snapshots).map_or(self.genesis.output_count, |_| 0)
+    }
+
     pub fn count_unspent(&self, state: &State) {
-        let made = self.genesis.output_count..state.tip().output_count;
-        (self.room.unspent_outputs).store(state.spent().count_unspent(made), Ordering::Relaxed);
+        let numbers = self.unpackable_outputs()..state.tip().output_count;
+        let unspent = state.spent().count_unspent(numbers);
+        (self.room.unspent_outputs).store(unspent, Ordering::Relaxed);
     }
 
     pub fn set_last_found(&self, sequence: u64) {
@@ -210,17 +219,20 @@ impl History for SharedStore {
     }
 
     fn genesis_chunk(&self, index: u64) -> Result<Option<Vec<u8>>, StorageError> {
-        if index >= self.genesis.chunks.len() as u64 || self.damage.lock().chunks.contains(&index) {
+        if index >= self.genesis.chunks.len() as u64 {
             return Ok(None);
         }
-        // A file that is still being fetched is no damage.
-        let Some(file) = self
-            .files
-            .open(Name::GenesisOutputs(outputs::chunk_place(index).file))?
-        else {
-            return Ok(None);
+        let file = outputs::chunk_place(index).file;
+        let chunk = match self.files.open(Name::GenesisOutputs(file))? {
+            Some(_) if self.damage.lock().chunks.contains(&index) => return Ok(None),
+            Some(whole) => outputs::read_chunk(&whole, &self.genesis, index)?,
+            // A file that is still being fetched is no damage.
+            None if self.files.open(Name::PackedGenesis(file))?.is_none() => return Ok(None),
+            None => {
+                let archive = self.archive_for(&genesis_chunk_name(index))?;
+                get_genesis_chunk(archive, &self.genesis, index)?
+            }
         };
-        let chunk = outputs::read_chunk(&file, &self.genesis, index)?;
         if chunk.is_none() {
             self.damage.lock().note_chunk(index);
         }

@@ -29,6 +29,13 @@ pub(crate) enum Task {
     Survey(u64),
 }
 
+/// Files of outputs that were replaced, and that the store must open again.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Replaced {
+    First { file: u64 },
+    Created(Span),
+}
+
 /// It holds at most one task of each kind.
 #[derive(Default)]
 pub(crate) struct TaskQueue {
@@ -43,8 +50,7 @@ struct QueueState {
     /// From when a checkpoint is added until it is durable.
     checkpointing: bool,
     failure: Option<StorageError>,
-    /// Segments of outputs whose files were replaced, and that the store must open again.
-    replaced: BTreeSet<Span>,
+    replaced: BTreeSet<Replaced>,
     /// How far the log is synced.
     synced: Position,
 }
@@ -105,11 +111,11 @@ impl TaskQueue {
         self.state.lock().synced
     }
 
-    pub fn note_replaced(&self, span: Span) {
-        self.state.lock().replaced.insert(span);
+    pub fn note_replaced(&self, replaced: Replaced) {
+        self.state.lock().replaced.insert(replaced);
     }
 
-    pub fn take_replaced(&self) -> BTreeSet<Span> {
+    pub fn take_replaced(&self) -> BTreeSet<Replaced> {
         std::mem::take(&mut self.state.lock().replaced)
     }
 

@@ -275,7 +275,7 @@ pub struct DiskStatus {
     pub folder_bytes: u64,
     /// The size that its operator wants it to stay within.
     pub budget_bytes: u64,
-    /// What no pruning can free: the room for the unspent outputs, the genesis and the indexes. Without an archive, all of it.
+    /// What no pruning can free: the room for the unspent outputs, the state and the indexes. Without an archive, all of it.
     pub needed_bytes: u64,
     /// Whether that is over three quarters of the budget, which should then be raised.
     pub is_tight: bool,

@@ -293,12 +293,14 @@ impl RecentConfirmations {
     }
 }
 
-/// Whether a node that started now might read this ledger back, to learn which payments were confirmed lately.
-pub fn is_read_at_start(history: &dyn History, sequence: u64) -> Result<bool, StorageError> {
+/// Whether a node that started at `tip` might read this ledger back, to learn which payments were confirmed lately.
+pub fn is_read_at_start(
+    history: &dyn History,
+    sequence: u64,
+    tip: u64,
+) -> Result<bool, StorageError> {
     let charter = &history.genesis().charter;
-    let later = history
-        .tip()
-        .saturating_sub(REMEMBERED_WINDOWS * charter.window());
+    let later = tip.saturating_sub(REMEMBERED_WINDOWS * charter.window());
     let headers = history.header(sequence)?.zip(history.header(later)?);
     Ok(headers.is_none_or(|(header, later)| {
         later.close_time_ms <= needed_until_ms(header.close_time_ms, charter)

@@ -10,8 +10,8 @@ use trellis_ledger::{Genesis, Header, Ledger, MapChanges, Output, Seal, State};
 use trellis_replica::{History, StorageError};
 
 use super::{
-    Archive, BundleCache, BundleId, Entry, FOLDER_LEDGERS, GENESIS, LOST, SealsId,
-    genesis_chunk_name, get, unreachable,
+    Archive, BundleCache, BundleId, Entry, FOLDER_LEDGERS, GENESIS, LOST, SealsId, get,
+    get_genesis_chunk, unreachable,
 };
 
 /// The archive as it was when this was opened. A ledger that is read twice is the same both times, or the read fails.
@@ -85,9 +85,7 @@ impl History for ArchivedHistory {
     }
 
     fn genesis_chunk(&self, index: u64) -> Result<Option<Vec<u8>>, StorageError> {
-        let listed = self.genesis.chunks.get(index as usize);
-        let bytes = get(&*self.archive, &genesis_chunk_name(index))?;
-        Ok(bytes.filter(|bytes| listed == Some(&Genesis::chunk_hash(bytes))))
+        get_genesis_chunk(&*self.archive, &self.genesis, index)
     }
 
     fn tip(&self) -> u64 {

@@ -9,6 +9,7 @@ mod volume;
 
 use std::io;
 
+use trellis_ledger::Genesis;
 use trellis_replica::StorageError;
 
 pub use bundle::Unfinished;
@@ -35,6 +36,17 @@ pub trait Archive: Send + Sync {
 
 pub(crate) fn genesis_chunk_name(index: u64) -> String {
     format!("genesis-outputs/{index:08}")
+}
+
+/// `None` if it is gone or damaged.
+pub(crate) fn get_genesis_chunk(
+    archive: &dyn Archive,
+    genesis: &Genesis,
+    index: u64,
+) -> Result<Option<Vec<u8>>, StorageError> {
+    let listed = genesis.chunks.get(index as usize);
+    let bytes = get(archive, &genesis_chunk_name(index))?;
+    Ok(bytes.filter(|bytes| listed == Some(&Genesis::chunk_hash(bytes))))
 }
 
 pub(crate) fn unreachable(object: &str, why: impl std::fmt::Display) -> StorageError {

@@ -2,6 +2,7 @@
 //!
 //! This is apart from maintenance, so that an archive that is slow or down holds up no checkpoint.
 
+mod first_outputs;
 mod snapshots;
 mod volumes;
 
@@ -104,6 +105,7 @@ impl Archiver {
         let (files, archive) = (&self.shared.files, &*self.archive);
         let names = files.list()?;
         let has_pruned = !self.shared.gaps.lock().pruned().is_empty()
+            || names.iter().any(|it| matches!(it, Name::PackedGenesis(_)))
             || !names.contains(&Name::Log(1)) && names.iter().any(|it| matches!(it, Name::Log(_)));
         if let Some(kept) = Identity::load(files)?
             && (has_pruned || kept.is_of(archive)?)
@@ -307,9 +309,11 @@ impl Archiver {
     fn put_bundle(&self, run: RangeInclusive<u64>) -> Result<Option<BundleId>, StorageError> {
         let (mut entries, mut bytes) = (Vec::new(), 0);
         for sequence in run {
-            let Some(ledger) = self.shared.ledger(sequence)? else {
-                break;
+            let ledger = match self.shared.is_in_gap(sequence) {
+                true => self.shared.find_ledger(sequence)?,
+                false => self.shared.ledger(sequence)?,
             };
+            let Some(ledger) = ledger else { break };
             let seals = self.shared.seals_at_hand(sequence)?;
             bytes +=
                 ledger.batches.iter().map(Batch::size).sum::<usize>() + size_of_val(&seals[..]);
@@ -323,7 +327,8 @@ impl Archiver {
     }
 
     /// Removes the oldest segments of the log until `bytes` are freed, or the next one is still needed. Returns how much
-    /// that freed. The headers of a volume follow once none of its ledgers is left.
+    /// that freed. The headers of a volume follow once none of its ledgers is left. If the log cannot give enough, the
+    /// spent outputs of the genesis go too.
     pub fn prune(&mut self, bytes: u64) -> Result<u64, StorageError> {
         let (shared, mut freed) = (self.shared.clone(), 0);
         for name in shared.files.list()? {
@@ -338,6 +343,7 @@ impl Archiver {
         }
         if freed < bytes {
             shared.room.is_short.store(true, Ordering::Relaxed);
+            freed += self.pack_first_outputs(bytes - freed)?;
         }
         if bytes > 0 {
             self.prune_volumes()?;
@@ -374,7 +380,7 @@ impl Archiver {
         let absent = || [gaps.ranges(), shared.gaps.lock().absent()].concat();
         let is_archived = || shared.catalog.unarchived(*last, absent()).is_empty();
         // A start must not depend on the archive.
-        if !is_archived() || is_read_at_start(&*shared, *last)? {
+        if !is_archived() || is_read_at_start(&*shared, *last, shared.tip())? {
             return Ok(false);
         }
         self.identify()?;
@@ -395,15 +401,17 @@ impl Archiver {
         let ledgers = ledgers_using(&shared.reader, &shared.options.salt, segment, lifetime)?;
         let (ledgers, mut sound) = (BTreeSet::from_iter(ledgers), BTreeSet::<BundleId>::new());
         for &sequence in &ledgers {
-            if shared.pruned_volume(sequence).is_some() {
-                // It is back in the log because the archive had lost it. No catalog covers it, so it is copied here.
+            if shared.pruned_volume(sequence).is_some() || shared.is_in_gap(sequence) {
+                // No catalog covers it, and it may be back in the log because the archive had lost it. So it is copied here.
                 if !sound.iter().any(|id| id.contains(sequence)) {
                     let last = (sequence..).take_while(|it| ledgers.contains(it)).last();
                     let run = self.within_one_volume(sequence..=last.unwrap_or(sequence));
-                    let Some(id) = self.find_or_put_bundle(run)? else {
-                        return Ok(false);
-                    };
-                    sound.insert(id);
+                    match self.find_or_put_bundle(run)? {
+                        Some(id) => _ = sound.insert(id),
+                        // It cannot be read, and no repair will come for it.
+                        None if shared.is_in_gap(sequence) => {}
+                        None => return Ok(false),
+                    }
                 }
             } else if let Some(id) = shared.catalog.bundle_of(sequence)
                 && !sound.contains(&id)

@@ -10,12 +10,10 @@ use trellis_replica::StorageError;
 
 use super::Layout;
 use super::created::MAX_OPEN_SEGMENTS;
-use super::first::OUTPUTS_PER_FILE;
+use super::first::{self, OUTPUTS_PER_FILE};
 use super::record::{self, RECORD_BYTES};
 use super::segment::Segment;
-use crate::Name;
 use crate::disk::{Files, Mapping, gather};
-use crate::span::Span;
 
 const FILES_AT_ONCE: usize = 32;
 
@@ -93,8 +91,7 @@ impl Readers {
     }
 
     /// Lets go of the files that were replaced, which frees their room on the disk.
-    pub fn close(&self, span: Span) {
-        let numbers = self.layout.numbers_of(span);
+    pub fn close(&self, numbers: Range<u64>) {
         self.open.lock().retain(|first, _| !numbers.contains(first));
     }
 
@@ -127,10 +124,9 @@ impl Readers {
             return Ok(OutputsFile { numbers, segment });
         }
         let index = number / OUTPUTS_PER_FILE;
-        let file = self.files.open(Name::GenesisOutputs(index))?;
         Ok(OutputsFile {
-            numbers: index * OUTPUTS_PER_FILE..first_created.min((index + 1) * OUTPUTS_PER_FILE),
-            segment: file.map_or(Segment::Gone, Segment::Whole),
+            numbers: first::numbers_of(index, first_created),
+            segment: first::open_file(&self.files, index)?,
         })
     }
 }

@@ -1,7 +1,8 @@
 //! The first outputs, which the genesis lists by the hashes of their chunks.
 //!
 //! A file has its name only once it is whole. So a start learns what is missing from the names alone, and a node that
-//! is interrupted while it fetches them loses only the files that it had begun.
+//! is interrupted while it fetches them loses only the files that it had begun. A packed file is never mended in place: if one of
+//! its chunks is needed, the whole file is fetched again.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -11,7 +12,7 @@ use trellis_ledger::{GENESIS_CHUNK_OUTPUTS, Genesis, OUTPUT_BYTES, Output};
 use trellis_replica::StorageError;
 
 use super::record::{self, RECORD_BYTES};
-use super::segment::read_record;
+use super::segment::{Segment, read_record};
 use crate::Name;
 use crate::disk::{Files, Handle};
 
@@ -27,6 +28,22 @@ pub(crate) fn chunk_place(index: u64) -> ChunkPlace {
     ChunkPlace {
         file: index / CHUNKS_PER_FILE,
         offset: index % CHUNKS_PER_FILE * GENESIS_CHUNK_OUTPUTS * RECORD_BYTES as u64,
+    }
+}
+
+pub(crate) fn numbers_of(file: u64, output_count: u64) -> Range<u64> {
+    file * OUTPUTS_PER_FILE..output_count.min((file + 1) * OUTPUTS_PER_FILE)
+}
+
+pub(crate) fn chunks_of(file: u64, chunks: u64) -> Range<u64> {
+    file * CHUNKS_PER_FILE..chunks.min((file + 1) * CHUNKS_PER_FILE)
+}
+
+/// The packed form is there before the whole one goes, so looking in this order cannot miss both.
+pub(super) fn open_file(files: &Files, file: u64) -> Result<Segment, StorageError> {
+    match files.open(Name::GenesisOutputs(file))? {
+        Some(whole) => Ok(Segment::Whole(whole)),
+        None => (files.open(Name::PackedGenesis(file))?).map_or(Ok(Segment::Gone), Segment::packed),
     }
 }
 
@@ -55,7 +72,7 @@ pub(crate) fn read_chunk(
 pub(crate) struct First {
     files: Files,
     chunks: u64,
-    whole: Vec<Option<Handle>>,
+    open: Vec<Segment>,
     drafts: BTreeMap<u64, Draft>,
 }
 
@@ -69,45 +86,59 @@ struct Draft {
 impl First {
     pub fn open(files: &Files, genesis: &Genesis) -> Result<First, StorageError> {
         let chunks = genesis.chunks.len() as u64;
-        let whole = (0..chunks.div_ceil(CHUNKS_PER_FILE))
-            .map(|file| files.open(Name::GenesisOutputs(file)));
+        let open = (0..chunks.div_ceil(CHUNKS_PER_FILE)).map(|file| open_file(files, file));
         Ok(First {
             files: files.clone(),
             chunks,
-            whole: whole.collect::<Result<_, _>>()?,
+            open: open.collect::<Result<_, _>>()?,
             drafts: BTreeMap::new(),
         })
     }
 
+    /// Lets go of a file that was replaced, which frees its room on the disk.
+    pub fn reopen(&mut self, file: u64) -> Result<(), StorageError> {
+        self.open[file as usize] = open_file(&self.files, file)?;
+        Ok(())
+    }
+
     pub fn is_complete(&self) -> bool {
-        self.whole.iter().all(Option::is_some)
+        !self.open.iter().any(|it| matches!(it, Segment::Gone))
     }
 
     /// The chunks of the files that are not there.
     pub fn absent_chunks(&self) -> impl Iterator<Item = u64> {
         (0..)
-            .zip(&self.whole)
-            .filter(|(_, file)| file.is_none())
-            .flat_map(|(file, _)| self.chunks_of(file))
+            .zip(&self.open)
+            .filter(|(_, file)| matches!(file, Segment::Gone))
+            .flat_map(|(file, _)| chunks_of(file, self.chunks))
+    }
+
+    /// The chunks that this file still needs, if it is being fetched.
+    pub fn unwritten_chunks(&self, file: u64) -> impl Iterator<Item = u64> {
+        let written = self.drafts.get(&file).map_or(u64::MAX, |it| it.written);
+        chunks_of(file, self.chunks).filter(move |it| written >> (it % CHUNKS_PER_FILE) & 1 == 0)
     }
 
     pub fn read(&self, number: u64) -> Result<Option<Output>, StorageError> {
         let file = number / OUTPUTS_PER_FILE;
-        self.whole[file as usize]
-            .as_ref()
-            .map_or(Ok(None), |whole| {
-                read_record(whole, file * OUTPUTS_PER_FILE, number)
-            })
+        let start = file * OUTPUTS_PER_FILE;
+        match (
+            self.open[file as usize].read(start, number)?,
+            self.drafts.get(&file),
+        ) {
+            (None, Some(draft)) => read_record(&draft.file, start, number),
+            (found, _) => Ok(found),
+        }
     }
 
     pub fn write_chunk(&mut self, index: u64, outputs: &[u8]) -> Result<(), StorageError> {
         let ChunkPlace { file, offset } = chunk_place(index);
         let mut records = Vec::new();
         record::encode(index * GENESIS_CHUNK_OUTPUTS, outputs, &mut records);
-        if let Some(whole) = &self.whole[file as usize] {
+        if let Segment::Whole(whole) = &self.open[file as usize] {
             return whole.write(offset, &records).and_then(|()| whole.sync());
         }
-        let chunks = self.chunks_of(file).count();
+        let chunks = chunks_of(file, self.chunks).count();
         let Draft {
             file: draft,
             written,
@@ -123,12 +154,9 @@ impl First {
         if written.count_ones() as usize == chunks {
             self.files.publish(draft)?;
             self.files.sync_names()?;
-            self.whole[file as usize] = self.drafts.remove(&file).map(|draft| draft.file);
+            self.open[file as usize] = Segment::Whole(draft.clone());
+            self.drafts.remove(&file);
         }
         Ok(())
-    }
-
-    fn chunks_of(&self, file: u64) -> Range<u64> {
-        file * CHUNKS_PER_FILE..self.chunks.min((file + 1) * CHUNKS_PER_FILE)
     }
 }

@@ -90,7 +90,7 @@ impl Segment {
         Ok((Span::single(segment), Segment::Gone))
     }
 
-    fn packed(file: Handle) -> Result<Segment, StorageError> {
+    pub(super) fn packed(file: Handle) -> Result<Segment, StorageError> {
         let entries = packed_entries(file.size()?) as usize;
         // The list needs no check of its own: a wrong one leads to no record that passes for the one sought.
         let list = file.read_vec(

@@ -18,10 +18,10 @@ use crate::Name;
 use crate::checkpoint::{Checkpoint, Due};
 use crate::journal::VoteJournal;
 use crate::log::{Kind, LedgerEntry, LedgerRecord, Place, Position, SealsRecord, Writer};
-use crate::outputs::{Created, First, Recreated};
+use crate::outputs::{Created, First, Recreated, chunk_place, numbers_of};
 use crate::shared_store::SharedStore;
 use crate::snapshots::Staging;
-use crate::task_queue::Task;
+use crate::task_queue::{Replaced, Task};
 
 /// A batch in the log that no ledger has taken.
 #[derive(Clone, Copy)]
@@ -97,7 +97,23 @@ impl Store {
             && !self.shared.queue.is_checkpointing()
     }
 
-    fn write_ledger(&mut self, ledger: &Ledger) -> Result<(), StorageError> {
+    fn close_replaced_files(&mut self) -> Result<(), StorageError> {
+        for replaced in self.shared.queue.take_replaced() {
+            self.shared.readers.close(match replaced {
+                Replaced::First { file } => {
+                    self.first.reopen(file)?;
+                    numbers_of(file, self.shared.genesis.output_count)
+                }
+                Replaced::Created(span) => {
+                    self.created.close(span);
+                    self.shared.layout.numbers_of(span)
+                }
+            });
+        }
+        Ok(())
+    }
+
+    pub(crate) fn write_ledger(&mut self, ledger: &Ledger) -> Result<(), StorageError> {
         let mut batches = Vec::with_capacity(ledger.batches.len());
         for batch in &ledger.batches {
             batches.push(match self.loose.remove(&batch.hash()) {
@@ -182,10 +198,7 @@ impl Storage for Store {
         {
             self.write_ledger(ledger)?;
         }
-        for span in self.shared.queue.take_replaced() {
-            self.created.close(span);
-            self.shared.readers.close(span);
-        }
+        self.close_replaced_files()?;
         self.created
             .write(self.tip.output_count, &applied.created)?;
         let schedule = self.shared.options.snapshots;
@@ -291,7 +304,10 @@ impl Storage for Store {
     }
 
     fn mend_chunk(&mut self, index: u64, outputs: &[u8]) -> Result<(), StorageError> {
+        self.close_replaced_files()?;
         self.first.write_chunk(index, outputs)?;
+        let unwritten = self.first.unwritten_chunks(chunk_place(index).file);
+        self.shared.damage.lock().chunks.extend(unwritten);
         self.shared.damage.lock().chunks.remove(&index);
         self.no_longer_want(Name::WantedChunk(index))
     }

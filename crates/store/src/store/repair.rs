@@ -97,7 +97,7 @@ impl Store {
         let first = if gap.last >= from {
             gap.first.max(from)
         } else if self.shared.pruned_volume(gap.last + 1).is_none()
-            && is_read_at_start(&*self.shared, gap.last + 1)?
+            && is_read_at_start(&*self.shared, gap.last + 1, self.shared.tip())?
             || self.wanted.iter().any(is_wanted)
         {
             gap.first

@@ -176,6 +176,29 @@ fn a_ledger_of_a_pruned_volume_that_rots_is_fetched_from_peers_and_archived_befo
 }
 
 #[test]
+fn a_ledger_that_was_fetched_again_is_archived_before_it_goes_even_if_its_volume_is_now_a_gap() {
+    let (chain, archive) = (chain(200), Arc::<MemoryArchive>::default());
+    let (tape, mut node) = pruned(&chain, &archive);
+    let name = object_with_ledger_20(&archive, "ledgers");
+    archive.objects.lock().remove(&name);
+    assert_eq!(node.store.history().ledger(20), Ok(None));
+    node.finish_maintenance();
+    node.mend();
+
+    // The archive loses the volume's headers and its last ledger, and this time no peer helps.
+    let is_lost = |name: &str| name.contains("000000000031");
+    archive.objects.lock().retain(|name, _| !is_lost(name));
+    let mut node = Node::open_with(&chain, &tape, options(&archive));
+    tend(&mut node);
+    assert_eq!(node.store.history().gaps(), [16..=31]);
+    let segments = Vec::from_iter(tape.image().into_keys().filter(|it| it.starts_with("log")));
+    run_to(&mut node, 200);
+    assert!(segments.iter().all(|it| !tape.image().contains_key(it)));
+    let alone = ArchivedHistory::open(archive).unwrap();
+    assert!(alone.ledger(20).unwrap().as_ref() == Some(&chain.step(20).ledger));
+}
+
+#[test]
 fn a_new_archive_gets_the_pruned_volumes_from_peers_at_the_operators_word() {
     let (chain, old, new) = (chain(200), Arc::default(), Arc::<MemoryArchive>::default());
     let (tape, _) = pruned(&chain, &old);

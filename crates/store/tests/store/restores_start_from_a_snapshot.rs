@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use trellis_ledger::SecretKey;
 use trellis_ledger::snapshot::Schedule;
-use trellis_replica::Storage;
+use trellis_replica::{Storage, is_read_at_start};
 use trellis_store::index::Index;
 use trellis_store::{Archive, Options, Restored, restore};
 
@@ -31,15 +31,16 @@ fn options_of(key: &SecretKey, archive: &Arc<MemoryArchive>) -> Options {
     }
 }
 
-/// Of a node that ran to ledger 105. The snapshot of ledger 100 is too recent to restore from, since a start reads the last
-/// dozen ledgers.
+/// Of a node that ran to ledger 105, and stopped before it could vouch for its snapshot of ledger 100.
 fn archive_of(chain: &Chain) -> Arc<MemoryArchive> {
-    let archive = Arc::default();
+    let archive = Arc::<MemoryArchive>::default();
     let options = options_of(&key(), &archive);
     assert!(!run_to(
         &mut Node::open_with(chain, &founded(chain), options),
         105
     ));
+    let point = format!("restore-points/{}/{:012}", key().public(), 100);
+    archive.objects.lock().remove(&point).unwrap();
     archive
 }
 
@@ -74,7 +75,7 @@ fn a_restore_replays_only_from_the_snapshot_and_the_node_serves_all_history_and_
     let again = Tape::default();
     assert_eq!(
         restore_as(&key(), &chain, &again, &archive).replayed_from,
-        180
+        200
     );
     Node::open_with(&chain, &again, options_of(&key(), &archive)).assert_whole();
 }
@@ -97,6 +98,34 @@ fn a_restore_that_a_power_cut_interrupts_at_any_write_goes_on() {
             node.assert_whole();
         }
     }
+}
+
+#[test]
+fn wherever_a_restore_stops_the_node_can_start_without_the_archive() {
+    let (chain, whole) = (Chain::with_pace(10, 105, 60_000), Tape::default());
+    let archive = archive_of(&chain);
+    restore_as(&key(), &chain, &whole, &archive);
+    archive.is_down.store(true, Ordering::Relaxed);
+    let mut tips = Vec::new();
+    for moment in 0..=whole.moment() {
+        let tape = whole.crashed(moment, Crash::PowerCut);
+        if !tape.image().contains_key("genesis") {
+            continue;
+        }
+        let node = Node::open_with(&chain, &tape, options_of(&key(), &archive));
+        let history = node.store.history();
+        // A start reads back until a header shows that its ledger is old enough.
+        for sequence in (1..=node.tip()).rev() {
+            assert!(history.header_at_hand(sequence).unwrap().is_some());
+            if !is_read_at_start(&*history, sequence, node.tip()).unwrap() {
+                break;
+            }
+            let ledger = history.ledger(sequence).unwrap();
+            assert_eq!(ledger.as_ref(), Some(&chain.step(sequence).ledger));
+        }
+        tips.push(node.tip());
+    }
+    assert!(tips.contains(&80), "it stopped just after the snapshot");
 }
 
 #[test]
