@@ -28,6 +28,7 @@ pub fn setting(workload: &str) -> Setting {
         archive: None,
         disk_budget_mb: None,
         index_budget_mb: None,
+        snapshot_every: None,
         age_days: 0,
         uncached_outputs: false,
     };

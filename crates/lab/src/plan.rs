@@ -78,6 +78,10 @@ pub struct Options {
     #[arg(long, value_name = "MB")]
     #[serde(default)]
     pub index_budget_mb: Option<std::num::NonZeroU32>,
+    /// Has the nodes make a snapshot every so many ledgers
+    #[arg(long, value_name = "N")]
+    #[serde(default)]
+    pub snapshot_every: Option<std::num::NonZeroU64>,
     /// Starts from the state that this many days at 1,500 payments a second would leave, without their ledgers
     #[arg(long, default_value_t = 0, value_name = "N", value_parser = clap::value_parser!(u64).range(..=10_000))]
     #[serde(default)]

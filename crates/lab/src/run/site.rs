@@ -186,6 +186,9 @@ impl Site {
         config.archive.location = setting.plan.options.archive.clone();
         config.api.index_budget_mb = setting.plan.options.index_budget_mb;
         config.disk.budget_mb = setting.plan.options.disk_budget_mb;
+        if let Some(ledgers) = setting.plan.options.snapshot_every {
+            config.snapshots.every_ledgers = ledgers;
+        }
         config.disk.fetch_history_from = NonZeroU64::new(setting.first_ledger() + 1);
         fs::create_dir(&home)?;
         key_file::write(&home.join(&config.key_file), &test_key(name))?;
