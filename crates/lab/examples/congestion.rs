@@ -8,9 +8,13 @@ use std::path::PathBuf;
 
 use anyhow::anyhow;
 use clap::Parser;
+use trellis_quorum::NodeId;
+use trellis_sim::liars::Lie;
 use trellis_sim::meter::{Readings, Traffic};
 use trellis_sim::network::Network;
-use trellis_sim::{Fault, Graph, Hardware, Load, Outcome, Plan, SeededRng, World};
+use trellis_sim::{
+    Aftermath, Conduct, Fault, Graph, Hardware, Load, Outcome, Plan, SeededRng, World,
+};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -62,6 +66,12 @@ struct Args {
     /// Those that are cut off still hear the rest.
     #[arg(long)]
     one_way: bool,
+    /// A fault that kills these firms or regions.
+    #[arg(long, value_delimiter = ',')]
+    kill: Vec<String>,
+    /// These firms flood from start to end, so the calm to compare with is another run's.
+    #[arg(long, value_delimiter = ',')]
+    flood: Vec<String>,
     /// The share of the machines that a shortage strikes.
     #[arg(long, default_value_t = 100)]
     percent: usize,
@@ -87,7 +97,8 @@ struct Args {
 impl Args {
     fn until_s(&self) -> u64 {
         let is_shortage = self.starve.or(self.throttle).is_some();
-        let is_calm = !is_shortage && self.rush.is_none() && self.cut.is_empty();
+        let is_calm =
+            !is_shortage && self.rush.is_none() && self.cut.is_empty() && self.kill.is_empty();
         self.until_s.unwrap_or(match is_calm {
             true => self.load_from_s + 15,
             false => self.fault_from_s + self.fault_for_s + 20,
@@ -126,6 +137,8 @@ impl Args {
             kbit_s: thousandths(self.mbit_s),
             packet_bytes: self.packet_bytes,
         });
+        let flooders = nodes_of(network, &self.flood).into_iter();
+        (plan.liars).extend(flooders.map(|it| (NodeId(it as u16), Conduct::Lies(Lie::Flood))));
         Ok(plan)
     }
 
@@ -140,10 +153,13 @@ impl Args {
             machines: machines(),
             kbit_s: thousandths(mbit_s),
         });
-        let is_cut = |node: usize| {
-            let firm = &network.file.firms[network.nodes[node].firm];
-            self.cut.contains(&firm.name) || self.cut.contains(&firm.region)
-        };
+        let kill = (!self.kill.is_empty()).then(|| Fault::Crash {
+            machines: nodes_of(network, &self.kill),
+            fuse: None,
+            disk: Aftermath::Kept,
+        });
+        let cut_off = nodes_of(network, &self.cut);
+        let is_cut = |node: usize| cut_off.contains(&node);
         let pairs = (0..count).flat_map(|from| (0..count).map(move |to| (from, to)));
         let is_lost = |(from, to): &(usize, usize)| {
             is_cut(*from) != is_cut(*to) && (is_cut(*from) || !self.one_way)
@@ -152,8 +168,17 @@ impl Args {
             pairs: pairs.filter(is_lost).collect(),
             noticed: false,
         });
-        starve.into_iter().chain(throttle).chain(cut)
+        starve.into_iter().chain(throttle).chain(cut).chain(kill)
     }
+}
+
+/// The nodes of these firms or regions.
+fn nodes_of(network: &Network, names: &[String]) -> Vec<usize> {
+    let is_named = |node: &usize| {
+        let firm = &network.file.firms[network.nodes[*node].firm];
+        names.contains(&firm.name) || names.contains(&firm.region)
+    };
+    (0..network.nodes.len()).filter(is_named).collect()
 }
 
 fn thousandths(amount: f64) -> u64 {

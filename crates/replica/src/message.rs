@@ -12,7 +12,7 @@ use crate::{Envelope, HistoryReply, HistoryRequest, Outline, RecoveryResponse, S
 
 /// Only nodes with the same one can link, so raising it would stop a running network. A new version of the protocol
 /// instead adds kinds of message at the end of [`Message`], and sends them only once that version is in force.
-pub const WIRE_VERSION: u16 = 10;
+pub const WIRE_VERSION: u16 = 11;
 
 /// The most batches that one [`Message::WantBatches`] is answered with.
 pub(crate) const MAX_WANTED_BATCHES: usize = 32;
@@ -159,6 +159,9 @@ pub enum Message {
     Outline(Outline),
     /// Asks for batches that an outline lists.
     WantOutlined(ShortIds),
+    /// The sender is too far behind to use [live](Message::is_live) messages, and wants only the receiver's tip. That holds
+    /// for a few seconds, or until it says that it is waiting in a recent slot.
+    FarBehind,
 }
 
 /// Each batch is hashed as it is read, before any rate limit has counted it.
@@ -211,6 +214,13 @@ impl Message {
             Message::HistoryReply(_) => Channel::History,
             _ => Channel::Votes,
         }
+    }
+
+    /// Whether it is about the newest slots, and so of no use to a node that is far behind.
+    pub(crate) fn is_live(&self) -> bool {
+        use Message::*;
+        matches!(self, Statement(_) | Certificate { .. } | Closed { .. })
+            || matches!(self, Proposal(_) | Outline(_) | Batch(_) | Forwarded(_))
     }
 
     /// The batches that it carries on the lanes' channel.

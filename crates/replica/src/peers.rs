@@ -51,6 +51,8 @@ pub(crate) struct Peers {
     linked: NodeSet,
     /// The furthest ledger that any peer claims.
     highest: u64,
+    /// Until when each peer that is far behind wants no live messages.
+    far_behind: BTreeMap<PublicKey, u64>,
 }
 
 impl Peers {
@@ -73,6 +75,7 @@ impl Peers {
 
     pub fn link_down(&mut self, key: &PublicKey) {
         self.by_key.remove(key);
+        self.far_behind.remove(key);
         self.linked = self.those(|_| true);
         self.highest = self
             .by_key
@@ -114,6 +117,21 @@ impl Peers {
         let (at_ms, end) = recent.unwrap_or((now.steady_ms, 0));
         peer.repeated = Some((at_ms, end.max(slots.end)));
         slots.start.max(end).min(slots.end)..slots.end
+    }
+
+    pub fn is_far_behind(&mut self, key: PublicKey, until_ms: u64) {
+        self.far_behind.insert(key, until_ms);
+    }
+
+    pub fn is_following(&mut self, key: &PublicKey) {
+        self.far_behind.remove(key);
+    }
+
+    pub fn far_behind(&self, now: Now) -> NodeSet {
+        let lasting = self.far_behind.iter().filter(|it| now.steady_ms < *it.1);
+        lasting
+            .filter_map(|(key, _)| self.by_key.get(key)?.id)
+            .collect()
     }
 
     pub fn can_run(&mut self, key: &PublicKey, protocol: u16) {

@@ -193,6 +193,11 @@ impl Connection {
         }
         #[cfg(target_os = "linux")]
         socket.set_tcp_user_timeout(Some(SILENCE_LIMIT))?;
+        // Megabytes could otherwise wait in the socket, where the outbox cannot see that it is asked for a copy of them.
+        #[cfg(target_os = "linux")]
+        if self.channel != Channel::Votes {
+            let _ = socket.set_tcp_notsent_lowat(super::outbox::WRITE_BYTES as u32);
+        }
         *reader = BufReader::with_capacity(
             READ_BUFFER_BYTES[self.channel as usize],
             TcpStream::from_std(socket.into())?,

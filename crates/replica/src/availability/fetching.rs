@@ -11,8 +11,7 @@ use trellis_quorum::{NodeId, NodeSet};
 
 use super::Availability;
 use super::limits::{
-    ATTEMPTS_PER_HISTORY_REQUEST, BATCHES_PER_WASTED_REQUEST, FETCH_BUDGET, GRACE_MS, LATE_MS,
-    MAX_FETCH_WAIT_MS,
+    BATCHES_PER_WASTED_REQUEST, FETCH_BUDGET, GRACE_MS, LATE_MS, MAX_FETCH_WAIT_MS,
 };
 use super::pool::Pool;
 use crate::backoff::Backoff;
@@ -299,18 +298,11 @@ impl Availability {
                     message,
                 });
             }
-            // A ledger can take a thin link far longer than the longest wait, and each request would queue another copy.
-            let is_history_due = fetch.wait_ms < MAX_FETCH_WAIT_MS
-                || fetch.attempts.is_multiple_of(ATTEMPTS_PER_HISTORY_REQUEST);
-            if (is_past || is_oldest) && is_history_due {
+            if is_oldest {
                 // The slots that wait behind the oldest come in the same reply. At one ledger a round trip, a node that
                 // gets no batches would never keep up.
                 let attempts = fetch.attempts;
-                let behind = self
-                    .slots
-                    .values()
-                    .skip(1)
-                    .take_while(|it| is_oldest && it.is_lacking());
+                let behind = self.slots.values().skip(1).take_while(|it| it.is_lacking());
                 ask_history(cx, slot, 1 + behind.count() as u32, attempts);
             }
         } else if !is_past

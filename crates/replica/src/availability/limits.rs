@@ -19,8 +19,6 @@ pub(super) const GRACE_MS: u64 = 2 * NEAR_MS;
 pub(super) const LATE_MS: u64 = 2 * GRACE_MS + 2 * NEAR_MS;
 /// The wait for an answer doubles with each request, up to this.
 pub(super) const MAX_FETCH_WAIT_MS: u64 = 2_000;
-/// Once waits are that long, only one request in this many also asks for whole ledgers.
-pub(super) const ATTEMPTS_PER_HISTORY_REQUEST: u32 = 8;
 /// Requests may have been in vain for this many batches before only the oldest slot may ask for more.
 pub(super) const FETCH_BUDGET: u64 = 256;
 /// It takes this many batches that come unasked to pay for one that was asked for in vain.
@@ -42,8 +40,6 @@ pub(super) const SURELY_ARRIVED_MS: u64 = 1_000;
 pub(super) const POOL_LEDGERS: u64 = 4;
 /// The most of the pool that one firm may use, in multiples of what a ledger takes from a firm.
 pub(super) const FIRM_POOL_LEDGERS: u64 = 2;
-/// With a blocking set this far ahead we keep no live batches, which would be in history before we needed them.
-pub(super) const FAR_BEHIND_WINDOWS: u64 = 8;
 
 // Spreading batches through forwarders.
 

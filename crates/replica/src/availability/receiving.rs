@@ -3,7 +3,7 @@
 use trellis_ledger::{Batch, Hash, MAX_BATCH_BYTES, PublicKey, check_authors};
 
 use super::Availability;
-use super::limits::{FAR_BEHIND_WINDOWS, FIRM_POOL_LEDGERS, MAX_UNVERIFIED_BATCHES, POOL_LEDGERS};
+use super::limits::{FIRM_POOL_LEDGERS, MAX_UNVERIFIED_BATCHES, POOL_LEDGERS};
 use super::pool::Held;
 use crate::context::{Cause, Context, Cost, View};
 use crate::message::MAX_WANTED_BATCHES;
@@ -189,7 +189,6 @@ impl Availability {
             pool_bytes / roster.map().firms.len() as u64 / 2
         };
         firm_bytes < budget.min(FIRM_POOL_LEDGERS * charter.max_firm_bytes)
-            && !view.is_behind_by(FAR_BEHIND_WINDOWS)
     }
 
     pub(super) fn serve_batches(&self, cx: &mut Context, to: PublicKey, hashes: &[Hash]) {

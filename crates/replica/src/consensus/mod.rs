@@ -85,7 +85,7 @@ impl Consensus {
             advisers,
             reputation: Reputation::default(),
             placement: Placement::default(),
-            reminders: Reminders::default(),
+            reminders: Reminders::new(view),
             heard_since_ms: 0,
             far_audience: FarAudience::default(),
             paths: Paths::default(),

@@ -13,16 +13,22 @@ use trellis_scp::Progress;
 use super::Consensus;
 use super::limits::{HEARD_WINDOWS, LOCKSTEP_REMINDER_MS, RELAYS_ASKED};
 use crate::Message;
+use crate::chain::LAST_WINDOWS;
 use crate::context::{Cause, Context, Cost, OVERDUE_MS, SUBSCRIPTION_MS, View};
 
 /// Only the slot after the tip is ever overdue. A reminder about it is answered for a whole window of slots.
 #[derive(Default)]
 pub(super) struct Reminders {
+    /// Until then our links are still coming up.
+    starting_until_ms: u64,
     last_ms: u64,
     /// The last slot that the answers to that reminder were about.
     covered_up_to: u64,
     /// What was said in the slots up to this one went by while we were too far behind to keep it.
     missed_up_to: u64,
+    /// Since when we have been far behind, and when we last told our peers so.
+    far_behind_since_ms: Option<u64>,
+    declined_ms: Option<u64>,
     /// The furthest slot of any statement that was relayed to us, true or not.
     highest_relayed_slot: u64,
     /// When a new statement of each validator last reached us through a relay.
@@ -30,6 +36,13 @@ pub(super) struct Reminders {
 }
 
 impl Reminders {
+    pub fn new(view: &View) -> Reminders {
+        Reminders {
+            starting_until_ms: view.now.steady_ms + OVERDUE_MS,
+            ..Reminders::default()
+        }
+    }
+
     /// Whether nothing more of `slot` will come unless we ask for it.
     pub fn has_missed(&self, slot: u64) -> bool {
         slot <= self.missed_up_to
@@ -51,6 +64,25 @@ impl Reminders {
 }
 
 impl Consensus {
+    /// A node that stays far behind has no use for live votes and batches, which on a thin link would leave too little
+    /// room for history. So it tells its peers, and does so again before they forget.
+    pub fn decline_live_messages(&mut self, cx: &mut Context) {
+        let (reminders, now_ms) = (&mut self.reminders, cx.now.steady_ms);
+        if !cx.is_behind_by(LAST_WINDOWS) {
+            reminders.far_behind_since_ms = None;
+            return;
+        }
+        let since_ms = *reminders.far_behind_since_ms.get_or_insert(now_ms);
+        let due_ms = match reminders.declined_ms {
+            Some(at_ms) if since_ms < at_ms + OVERDUE_MS => at_ms + OVERDUE_MS / 2,
+            _ => since_ms + OVERDUE_MS,
+        };
+        if cx.is_due(due_ms) {
+            reminders.declined_ms = Some(now_ms);
+            cx.broadcast(Message::FarBehind);
+        }
+    }
+
     /// For a slot that still needs something from the network.
     pub fn remind_if_overdue(&mut self, cx: &mut Context, in_lockstep: bool) {
         if cx.membership.me.is_none() {
@@ -126,6 +158,10 @@ impl Consensus {
             .relayed_ms
             .retain(|node, _| cx.roster().id(node).is_some());
         self.reminders.covered_up_to = self.open_slots().end - 1;
+        if self.reminders.declined_ms >= Some(self.reminders.last_ms) {
+            // Live messages resume with this reminder, from wherever our peers have got to.
+            self.reminders.missed_up_to = cx.tip() + cx.windows(HEARD_WINDOWS + 1);
+        }
         cx.wake_at(cx.now.steady_ms + self.overdue_ms(cx));
         let (slot, relays) = (self.first().sequence, self.ask_for_relays(cx));
         self.reminders.last_ms = cx.now.steady_ms;
@@ -168,6 +204,7 @@ impl Consensus {
         // Nodes that are far from us in the trust graph, or whose slots are slow, may just have had nothing to say. A peer
         // is silent only once it has ignored a reminder.
         let quiet = match reminders {
+            _ if cx.now.steady_ms < self.reminders.starting_until_ms => cx.roster().validators(),
             1 if !self.reminders.has_missed(slot) => {
                 cx.peers.at_least(slot.saturating_sub(cx.windows(2))) - cx.membership.trusted()
             }

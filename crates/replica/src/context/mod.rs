@@ -54,9 +54,12 @@ impl<'a> Deref for Context<'a> {
 }
 
 impl View<'_> {
-    /// The effect that sends `message` to those of `nodes` that we have a link with, if there are any.
+    /// The effect that sends `message` to those of `nodes` that we have a link with and that can use it, if there are any.
     fn addressed(&self, nodes: NodeSet, message: Message) -> Option<Effect> {
-        let linked = nodes & self.peers.linked();
+        let linked = match message.is_live() {
+            true => (nodes & self.peers.linked()) - self.peers.far_behind(self.now),
+            false => nodes & self.peers.linked(),
+        };
         let to: Vec<PublicKey> = linked.iter().map(|node| self.key_of(node)).collect();
         (!to.is_empty()).then_some(Effect::Send { to, message })
     }

@@ -44,6 +44,7 @@ impl Cost {
             | Message::Region(_)
             | Message::WantDirect { .. }
             | Message::LeavingOut
+            | Message::FarBehind
             | Message::CanRun(_)
             | Message::Due(_)
             | Message::WantSeal(_)

@@ -5,7 +5,8 @@ use trellis_quorum::MAX_NODES;
 
 use super::Replica;
 use crate::admission::Submitter;
-use crate::context::{Cause, Cost};
+use crate::chain::LAST_WINDOWS;
+use crate::context::{Cause, Cost, OVERDUE_MS};
 use crate::seals::Received;
 use crate::{Envelope, Halt, HistoryReply, Input, JournalEntry, Message, Now, Try};
 
@@ -95,6 +96,11 @@ impl Replica {
             }
             Message::Waiting { slot, unheard } => self.on_waiting(from, slot, &unheard)?,
 
+            Message::FarBehind => {
+                seals.send_tip(cx, from);
+                let until_ms = cx.now.steady_ms + OVERDUE_MS;
+                self.shared.peers_mut().is_far_behind(from, until_ms);
+            }
             Message::Closed { header, seal } => {
                 seals.compare_tips(cx, from, &header)?;
                 consensus.on_activity(cx, header.sequence);
@@ -261,8 +267,12 @@ impl Replica {
         unheard: &[PublicKey],
     ) -> Result<(), Halt> {
         let view = self.shared.view();
+        let is_near = slot >= view.tip().saturating_sub(view.windows(LAST_WINDOWS + 1));
         let (now, window, peers) = (view.now, view.window_from(slot), self.shared.peers_mut());
         peers.reached(&from, slot.saturating_sub(1));
+        if is_near {
+            peers.is_following(&from);
+        }
         let slots = peers.grant_repeats(now, &from, window);
         let cx = &mut self.shared.context();
         let cost = Cost::of_passing_on(2 * slots.clone().count().saturating_sub(1));

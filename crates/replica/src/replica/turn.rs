@@ -345,6 +345,7 @@ impl Replica {
     }
 
     fn step_reminders(&mut self) {
+        (self.consensus).decline_live_messages(&mut self.shared.context());
         if !self.recovery.is_replaying() && !self.slot_progress().is_decided {
             let in_lockstep = self.recovery.is_in_lockstep();
             self.consensus

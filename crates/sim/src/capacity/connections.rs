@@ -2,6 +2,9 @@
 //!
 //! What a node has written to a socket is beyond recall, and stays in the sockets' buffers until the peer reads it. Only
 //! when those are full do messages wait in the outbox, where a newer one can replace an older, and where they are dropped.
+//!
+//! The sockets of lanes and of history take little more than is on the wire. A message that has not come that far is
+//! still in its sender's hands, and no second copy of it is queued.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
@@ -14,6 +17,8 @@ use crate::parcel::Parcel;
 /// By channel, what the buffers of both sockets hold together. Linux lets them grow only on a connection that is busy.
 const SOCKET_BYTES: [u64; 3] = [256 << 10, 4 << 20, 4 << 20];
 const OUTBOX_BYTES: [u64; 3] = [1 << 20, 16 << 20, 8 << 20];
+/// What a socket of lanes or of history takes beyond what it can send at once.
+const UNSENT_BYTES: u64 = 32 << 10;
 /// A turn takes this many messages from one connection, and leaves later writes in the socket.
 const MESSAGES_A_TURN: usize = 128;
 /// Of TCP, IP and TLS.
@@ -52,7 +57,19 @@ struct Outbox {
     bytes: u64,
 }
 
+/// What one connection has taken on and not yet brought to the other end.
+#[derive(Default)]
+struct Backlog {
+    /// The bytes that it has taken on, and those that have arrived or were lost.
+    taken: u64,
+    gone: u64,
+    /// By fingerprint, where among those bytes each message ends.
+    ends: BTreeMap<u64, u64>,
+}
+
 pub struct Connections {
+    /// Of lanes and of history, and only those that hold something.
+    backlogs: BTreeMap<Route, Backlog>,
     /// The bytes that were written and not yet read, by sender, receiver and channel.
     unread: Vec<[u32; 3]>,
     /// Only those that hold something.
@@ -66,6 +83,7 @@ pub struct Connections {
 impl Connections {
     pub fn new(machines: usize) -> Connections {
         Connections {
+            backlogs: BTreeMap::new(),
             unread: vec![[0; 3]; machines * machines],
             outboxes: BTreeMap::new(),
             unflushed: BTreeMap::new(),
@@ -89,6 +107,23 @@ impl Connections {
 
     /// False if there was no room for it.
     pub fn send(&mut self, route: Route, parcel: Rc<Parcel>) -> bool {
+        let (fingerprint, bytes) = (parcel.fingerprint, parcel.wire_bytes);
+        let holds_a_copy = |backlog: &Backlog| {
+            (backlog.ends.get(&fingerprint)).is_some_and(|end| *end > backlog.gone + UNSENT_BYTES)
+        };
+        if self.backlogs.get(&route).is_some_and(holds_a_copy) {
+            return true;
+        }
+        let fits = self.queue(route, parcel);
+        if fits && route.channel != Channel::Votes {
+            let backlog = self.backlogs.entry(route).or_default();
+            backlog.taken += bytes;
+            backlog.ends.insert(fingerprint, backlog.taken);
+        }
+        fits
+    }
+
+    fn queue(&mut self, route: Route, parcel: Rc<Parcel>) -> bool {
         if self.has_room(route) {
             self.write(route, parcel);
             return true;
@@ -112,14 +147,29 @@ impl Connections {
         !self.unflushed.is_empty()
     }
 
-    /// Each write must in the end be given to [`Connections::arrive`] or [`Connections::release`].
+    /// Each write must in the end be given to [`Connections::arrive`] or [`Connections::lose`].
     pub fn flush(&mut self) -> impl Iterator<Item = Write> + use<> {
         let unflushed = std::mem::take(&mut self.unflushed).into_iter();
         unflushed.map(|(route, parcels)| Write { route, parcels })
     }
 
     pub fn arrive(&mut self, write: Write) {
+        self.shorten_backlog(&write);
         self.arrived[write.route.to.machine].push(write);
+    }
+
+    pub fn lose(&mut self, write: &Write) {
+        self.shorten_backlog(write);
+        self.release(write);
+    }
+
+    fn shorten_backlog(&mut self, write: &Write) {
+        if let Some(backlog) = self.backlogs.get_mut(&write.route) {
+            backlog.gone += write.bytes();
+            if backlog.gone >= backlog.taken {
+                self.backlogs.remove(&write.route);
+            }
+        }
     }
 
     pub fn has_arrivals(&self, machine: usize) -> bool {
@@ -140,7 +190,7 @@ impl Connections {
     }
 
     /// The write has been read or lost, which makes room in the sockets for what waits in the outbox.
-    pub fn release(&mut self, write: &Write) {
+    fn release(&mut self, write: &Write) {
         let route = write.route;
         *self.unread(route) -= write.bytes() as u32;
         let Some(mut outbox) = self.outboxes.remove(&route) else {
@@ -159,8 +209,9 @@ impl Connections {
 
     /// The machine's process has ended, and its connections with it.
     pub fn close(&mut self, machine: usize) {
-        self.outboxes
-            .retain(|route, _| route.from.machine != machine && route.to.machine != machine);
+        let stays = |route: &Route| route.from.machine != machine && route.to.machine != machine;
+        self.outboxes.retain(|route, _| stays(route));
+        self.backlogs.retain(|route, _| stays(route));
         for write in std::mem::take(&mut self.arrived[machine]) {
             self.release(&write);
         }

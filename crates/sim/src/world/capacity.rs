@@ -267,7 +267,7 @@ impl World {
                 self.now_ms + delay_ms,
                 Event::Enter(Direction::Down, Box::new(write)),
             ),
-            _ => self.capacity().connections.release(&write),
+            _ => self.capacity().connections.lose(&write),
         }
     }
 
@@ -283,7 +283,7 @@ impl World {
             return self.wake(to, tick_ms.max(self.now_ms + nap_ms));
         }
         // A machine that is fetching its genesis has no turns.
-        self.capacity().connections.release(&write);
+        self.capacity().connections.lose(&write);
         for parcel in write.parcels {
             self.deliver(from, to, parcel.message.clone());
         }

@@ -93,6 +93,25 @@ async fn a_full_outbox_drops_all_but_the_newest_own_statement() {
     assert!(push(&outbox, &statement(1, 5, 2), Duration::ZERO));
 }
 
+#[tokio::test(start_paused = true)]
+async fn an_answer_is_queued_again_only_once_it_has_been_written() {
+    let outbox = Outbox::new(Channel::History);
+    let ask = |index| {
+        let reply = HistoryReply::GenesisChunk(index, vec![0; 1 << 20]);
+        assert!(push(
+            &outbox,
+            &Message::HistoryReply(Box::new(reply)),
+            Duration::ZERO
+        ));
+        outbox.bytes() >> 20
+    };
+    assert_eq!([1, 2, 1].map(ask), [1, 2, 2]);
+    outbox.next().await;
+    assert_eq!(ask(1), 1, "it is being written");
+    outbox.next().await;
+    assert_eq!(ask(1), 1, "the first copy may have been of no use");
+}
+
 #[test]
 fn a_flood_takes_a_bounded_part_of_each_turn_and_leaves_other_channels_open() {
     let (one, two) = linked_pair();

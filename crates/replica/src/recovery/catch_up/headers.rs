@@ -91,6 +91,7 @@ impl Recovery {
         if let Some(peer) = cx.rng.pick(&candidates) {
             let until_ms = (self.sources).backed_off_ms(cx.now, &peer, HEADERS_TIMEOUT_MS);
             self.catch_up.newer_set = None;
+            self.catch_up.owing_headers.insert(peer);
             self.catch_up.unproved = Some(UnprovedRun {
                 peer,
                 until_ms,
@@ -112,9 +113,12 @@ impl Recovery {
         from: PublicKey,
         mut headers: Vec<Header>,
     ) -> Option<Header> {
-        self.catch_up
-            .unproved
-            .take_if(|run| run.peer == from && run.headers.is_empty())?;
+        let has_a_run =
+            (self.catch_up.unproved.as_ref()).is_some_and(|run| !run.headers.is_empty());
+        if !self.catch_up.owing_headers.remove(&from) || has_a_run || self.is_replaying() {
+            return None;
+        }
+        self.catch_up.unproved.take_if(|run| run.peer == from);
         let tip = cx.state.tip();
         // The open slot may have closed since we asked.
         headers.retain(|header| header.sequence > tip.sequence);

@@ -8,7 +8,7 @@ mod lockstep;
 mod newer_set;
 mod replay;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use trellis_ledger::trust::NamedQuorumSet;
 use trellis_ledger::{Header, Ledger, PublicKey};
@@ -46,6 +46,8 @@ pub(super) struct CatchUp {
     /// Since when some peer has claimed to be past our tip.
     behind_since_ms: Option<u64>,
     unproved: Option<UnprovedRun>,
+    /// The peers that were asked for headers and have sent none since. A late answer is as good as any.
+    owing_headers: BTreeSet<PublicKey>,
     /// The quorum set that our firm has chosen since our tip, by a signed edit that the run's peer has shown us.
     newer_set: Option<NamedQuorumSet>,
     /// How far before its last header a run is also tried. See [`Recovery::earlier_to_prove`].
@@ -73,6 +75,7 @@ impl CatchUp {
 
     pub fn forget_requests_to(&mut self, peer: &PublicKey) {
         self.unproved.take_if(|run| run.peer == *peer);
+        self.owing_headers.remove(peer);
         let (_, downloads) = self.active_downloads();
         downloads.forget_requests_to(peer);
     }

@@ -51,8 +51,9 @@ impl Fetch {
         self.snapshot.header.sequence
     }
 
-    pub fn has_stalled(&self, now: Now) -> bool {
+    pub fn has_stalled(&self, now: Now, search: Option<&Search>) -> bool {
         now.steady_ms >= self.last_part_ms + SNAPSHOT_STALL_MS
+            || search.is_some_and(|it| it.is_withdrawn(&self.snapshot))
     }
 
     pub fn forget_requests_to(&mut self, peer: &PublicKey) {

@@ -224,6 +224,13 @@ impl Search {
         holding.map(|(peer, _)| peer)
     }
 
+    /// Whether all the peers that we have asked now offer other snapshots instead.
+    pub fn is_withdrawn(&self, snapshot: &Snapshot) -> bool {
+        let offers_others =
+            |it: &PeerOffer| !it.snapshots.is_empty() && !it.snapshots.contains(snapshot);
+        !self.offers.is_empty() && self.offers.values().all(offers_others)
+    }
+
     /// Under the latest map that is proved.
     fn membership<'a>(&'a self, view: &View<'a>) -> &'a Membership {
         self.later_map
