@@ -1,6 +1,6 @@
 //! What the tests of several modules start from.
 
-use crate::run::{Host, Options, Plan, Setting};
+use crate::plan::{Host, Options, Plan, Setting};
 use crate::workload::Scale;
 
 pub const SMALL: &str = include_str!("../../../networks/small.toml");
@@ -24,7 +24,7 @@ pub fn setting(workload: &str) -> Setting {
         upload: Vec::new(),
         cores: None,
         unmarked_retries: false,
-        avoid_stalled: false,
+        hedging_clients: false,
         archive: None,
         disk_budget_mb: None,
         index_budget_mb: None,

@@ -11,7 +11,8 @@ use tokio::sync::oneshot;
 use tokio::time::{timeout, timeout_at};
 
 use super::entry::Entrances;
-use super::line::Line;
+use super::hedgers::Hedgers;
+use super::line::{Line, Verdict};
 use super::mix::Mix;
 use super::order::{Mint, Order, Signed};
 use crate::clock::{Clock, Micros, SECOND, micros};
@@ -30,6 +31,8 @@ pub struct Clients {
     pub mixes: Arc<[Mix]>,
     pub entrances: Arc<Entrances>,
     pub lines: Vec<Line>,
+    /// With these, payments are not sent by the retry rules.
+    pub hedgers: Option<Hedgers>,
     pub endings: mpsc::Sender<Ending>,
 }
 
@@ -54,15 +57,6 @@ pub struct Ending {
     pub confirmed: Option<(Order, u64)>,
     /// The order that lost to its rival. All its inputs but the first are free again.
     pub outbid: Option<Order>,
-}
-
-/// A final word or, if the client gave up, silence.
-#[derive(Clone, Copy)]
-struct Verdict {
-    word: Word,
-    at: Micros,
-    /// Of the first try, if that was answered.
-    sent: Option<Micros>,
 }
 
 impl Clients {
@@ -164,6 +158,18 @@ impl Clients {
             micros(self.mixes[phase].traffic.retry_s),
             from + GIVE_UP_AFTER,
         );
+        if let Some(hedgers) = &self.hedgers {
+            // Boxed, so that other clients do not carry room for it.
+            return Box::pin(hedgers.deliver(
+                &self.lines,
+                &self.entrances,
+                self.clock,
+                &signed,
+                node,
+                give_up_at,
+            ))
+            .await;
+        }
         let (mut tries, mut backoff) = (FuturesUnordered::new(), FIRST_BACKOFF.min(patience));
         let mut sent = None;
         for number in 0_u32.. {
