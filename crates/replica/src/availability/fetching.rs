@@ -298,11 +298,16 @@ impl Availability {
                     message,
                 });
             }
-            if is_oldest {
+            // Further behind, catching up asks for the same ledgers, and could not tell its answers from ours.
+            if (is_past || is_oldest) && !cx.is_behind_by(LAST_WINDOWS) {
                 // The slots that wait behind the oldest come in the same reply. At one ledger a round trip, a node that
                 // gets no batches would never keep up.
                 let attempts = fetch.attempts;
-                let behind = self.slots.values().skip(1).take_while(|it| it.is_lacking());
+                let behind = self
+                    .slots
+                    .values()
+                    .skip(1)
+                    .take_while(|it| is_oldest && it.is_lacking());
                 ask_history(cx, slot, 1 + behind.count() as u32, attempts);
             }
         } else if !is_past

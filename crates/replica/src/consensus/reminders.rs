@@ -19,7 +19,7 @@ use crate::context::{Cause, Context, Cost, OVERDUE_MS, SUBSCRIPTION_MS, View};
 /// Only the slot after the tip is ever overdue. A reminder about it is answered for a whole window of slots.
 #[derive(Default)]
 pub(super) struct Reminders {
-    /// Until then our links are still coming up.
+    /// Until then our links are still coming up, and a missing one is no reason to have its peer relayed.
     starting_until_ms: u64,
     last_ms: u64,
     /// The last slot that the answers to that reminder were about.
@@ -61,6 +61,11 @@ impl Reminders {
     pub fn note_relayed(&mut self, slot: u64) {
         self.highest_relayed_slot = self.highest_relayed_slot.max(slot);
     }
+}
+
+fn is_linked_to_a_slice(view: &View) -> bool {
+    let (fbas, linked) = (view.roster().fbas(), view.peers.linked());
+    (view.membership.me).is_some_and(|me| fbas.satisfies(me, &linked.with(me)))
 }
 
 impl Consensus {
@@ -112,12 +117,11 @@ impl Consensus {
     /// When to ask for relays though no slot is overdue: before those that we use lapse, or because our links alone could
     /// not carry the next payment.
     fn relay_renewal_ms(&self, view: &View) -> Option<u64> {
-        let (me, last_ms) = (view.membership.me?, self.reminders.last_ms);
+        let last_ms = self.reminders.last_ms;
         if self.needs_relays(view) {
             return Some(last_ms + SUBSCRIPTION_MS - OVERDUE_MS);
         }
-        let has_a_slice = (view.roster().fbas()).satisfies(me, &view.peers.linked().with(me));
-        (!has_a_slice).then(|| last_ms + self.overdue_ms(view))
+        (!is_linked_to_a_slice(view)).then(|| last_ms + self.overdue_ms(view))
     }
 
     /// A network that is slow is not asked to repeat itself, which would make it slower.
@@ -203,8 +207,9 @@ impl Consensus {
         let (slot, reminders) = (self.first().sequence, self.first().reminders);
         // Nodes that are far from us in the trust graph, or whose slots are slow, may just have had nothing to say. A peer
         // is silent only once it has ignored a reminder.
+        let is_starting = cx.now.steady_ms < self.reminders.starting_until_ms;
         let quiet = match reminders {
-            _ if cx.now.steady_ms < self.reminders.starting_until_ms => cx.roster().validators(),
+            _ if is_starting && is_linked_to_a_slice(cx) => cx.roster().validators(),
             1 if !self.reminders.has_missed(slot) => {
                 cx.peers.at_least(slot.saturating_sub(cx.windows(2))) - cx.membership.trusted()
             }

@@ -186,12 +186,10 @@ impl Downloads {
             .asked
             .last_key_value()
             .map_or(first, |(from, request)| from + request.count);
-        // Open slots ask for their ledgers too. That answer says nothing of a longer request, whose own is still to come.
-        let batches = ledgers.iter().flat_map(|ledger| &ledger.batches);
-        let last = ledgers.last().map_or(0, |it| it.header.sequence);
-        let is_for_a_slot = (self.asked.range(..=last).next_back())
-            .is_some_and(|(from, request)| last < from + request.count - 1)
-            && batches.map(Batch::size).sum::<usize>() < REQUEST_BYTES as usize;
+        // An open slot asks for its one ledger too. That answer says nothing of a longer request, whose own is still to come.
+        let is_for_a_slot = matches!(&ledgers[..], [only]
+            if self.asked.get(&only.header.sequence).is_some_and(|it| it.count > 1)
+                && only.batches.iter().map(Batch::size).sum::<usize>() < REQUEST_BYTES as usize);
         let mut useful = false;
         for ledger in ledgers
             .into_iter()
