@@ -60,6 +60,8 @@ An entry tells of the code as it was then. [The book](../docs/introduction.md) t
 | [quorum-analysis](quorum-analysis.md) | Rule out most splits by counting, and give a SAT solver only what is left, so that checking an edit takes milliseconds |
 | [binding-motions](binding-motions.md) | A motion names the firms' last decision, so that a signed copy that was kept back cannot undo a later vote |
 | [changing-the-rules](changing-the-rules.md) | Change the charter, the assets and the protocol's version by the same mechanism as the trust map |
+| [freezing](freezing.md) | Let an issuer freeze an owner by an order inside a payment, and never call a frozen payment rejected |
+| [wrapped-keys](wrapped-keys.md) | Have a hardware token unwrap a node's key or a gateway's seed once, at the start |
 | [one-protocol](one-protocol.md) | Keep only the newest of three versions of the protocol, and test the settings that ship |
 | [membership-under-faults](membership-under-faults.md) | Nodes keep asking for the seals on a ledger that changes the map, and keep a retired key's link for five seconds so that its seal gets out |
 | [restarting-a-halted-network](restarting-a-halted-network.md) | Let the survivors act as one more quorum of the running protocol, and do not found a new network from a snapshot |
@@ -104,6 +106,7 @@ An entry tells of the code as it was then. [The book](../docs/introduction.md) t
 | [gateway-books](gateway-books.md) | Keep the books in SQL, in large batches under one lock for signing and one for posting, so that two gateways need no leader |
 | [gateway-restores](gateway-restores.md) | Have the database check amounts and references, and stop paying at any sign that the books were restored |
 | [gateway-remittances](gateway-remittances.md) | A remittance is one payment, which the sender signs first and the desk signs last and submits, so that a dead sender cannot tie up the desk |
+| [gateway-formats](gateway-formats.md) | Write IVMS101 and camt.053 here and check them with others' validators, since the libraries round amounts. Keep webhooks that were taken, for replays |
 | [gateway-partners-shares](gateway-partners-shares.md) | Give each partner a bounded share of the gateway, and let the desk sign only for inputs and change that it chose |
 | [gateway-strangers-and-slow-nodes](gateway-strangers-and-slow-nodes.md) | Share the node's hardened HTTP server, and take each ledger from whichever node proves it first |
 | [gateway-measurements](gateway-measurements.md) | No decision: what one gateway carries, and 100,000 remittances under random kills |

@@ -20,7 +20,7 @@ pub enum WalletError {
     UnknownAsset(AssetId),
     /// The order issues or redeems an asset that this key alone cannot.
     #[error(
-        "only an asset's issuer can issue or redeem it; use the issuer's key, or a draft if several keys must sign"
+        "only an asset's issuer can issue, redeem or freeze it; use the issuer's key, or a draft if several keys must sign"
     )]
     NotIssuer,
     /// The wallet holds too little.
