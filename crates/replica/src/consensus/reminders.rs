@@ -70,10 +70,11 @@ fn is_linked_to_a_slice(view: &View) -> bool {
 
 impl Consensus {
     /// A node that stays far behind has no use for live votes and batches, which on a thin link would leave too little
-    /// room for history. So it tells its peers, and does so again before they forget.
-    pub fn decline_live_messages(&mut self, cx: &mut Context) {
+    /// room for history. So it tells those who are ahead, and does so again before they forget. Nodes in lockstep
+    /// still agree on each slot, and may relay for each other, so they decline nothing.
+    pub fn decline_live_messages(&mut self, cx: &mut Context, in_lockstep: bool) {
         let (reminders, now_ms) = (&mut self.reminders, cx.now.steady_ms);
-        if !cx.is_behind_by(LAST_WINDOWS) {
+        if in_lockstep || !cx.is_behind_by(LAST_WINDOWS) {
             reminders.far_behind_since_ms = None;
             return;
         }
@@ -84,7 +85,8 @@ impl Consensus {
         };
         if cx.is_due(due_ms) {
             reminders.declined_ms = Some(now_ms);
-            cx.broadcast(Message::FarBehind);
+            let ahead = cx.peers.at_least(cx.tip() + cx.windows(LAST_WINDOWS));
+            cx.send_to(ahead, Message::FarBehind);
         }
     }
 

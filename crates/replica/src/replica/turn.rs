@@ -345,9 +345,9 @@ impl Replica {
     }
 
     fn step_reminders(&mut self) {
-        (self.consensus).decline_live_messages(&mut self.shared.context());
+        let in_lockstep = self.recovery.is_in_lockstep();
+        (self.consensus).decline_live_messages(&mut self.shared.context(), in_lockstep);
         if !self.recovery.is_replaying() && !self.slot_progress().is_decided {
-            let in_lockstep = self.recovery.is_in_lockstep();
             self.consensus
                 .remind_if_overdue(&mut self.shared.context(), in_lockstep);
         }

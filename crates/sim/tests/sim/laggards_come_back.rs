@@ -257,6 +257,20 @@ fn it_does_not_outrun_them_though_it_hears_one_only_through_the_other() {
     });
 }
 
+/// They are far behind for a time, and must go on hearing each other's votes and what the one relays for the other.
+#[test]
+fn laggards_that_need_each_other_decline_no_live_messages_that_they_need() {
+    for seed in 1..6 {
+        play(Plan { seed, ..outrun(1) }, |world| {
+            world.begin(apart(0, [2], true));
+            world.run_for(120_000)?;
+            let behind = world.height() - world.tip_of(2).unwrap();
+            assert!(behind <= 5 * WINDOW, "it is {behind} ledgers behind");
+            Ok(())
+        });
+    }
+}
+
 #[test]
 fn firms_that_may_all_be_lying_cannot_slow_the_ledgers_by_lagging() {
     // Only with one slot at a time do ledgers come as fast as the one firm can close them.
