@@ -97,6 +97,19 @@ pub struct Balance {
     pub amount: Amount,
     /// How many outputs make up the amount.
     pub outputs: u64,
+    /// Whether the asset's issuer has frozen the address, which then cannot spend it.
+    pub frozen: bool,
+}
+
+/// Some of the owners whom an asset's issuer has frozen.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct FrozenOwners {
+    /// The ledger that the reply reflects.
+    pub as_of: u64,
+    /// In the order of their keys.
+    pub owners: Vec<Address>,
+    /// The `from` of the next page, if there is one.
+    pub next: Option<Address>,
 }
 
 /// Some of the payments that touched an address, in the order that was asked for.
