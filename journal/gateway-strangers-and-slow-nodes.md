@@ -51,3 +51,11 @@ remittances of a seed are as before. Restores have a second campaign, because re
 The first campaign with restores never ended. Its receiver refused a known webhook id with another body, and restored books call a forgotten remittance a deposit.
 `docs/gateway.md` says so, and the receiver now allows exactly that change. A later run stopped at a real fault: `payment.expired` bore the time of the last ledger
 that was posted together with it, which differs when ledgers are posted again. It now bears the expiry.
+
+## What a lying node can make it hold
+
+The follower bounded how many unproven ledgers and payments it kept, but not their size. By its constants, a node that made up ledgers could fill 8
+downloads and 32 places in a queue with 64 MiB each, and then 500,000 payments of 10 KB. Downloading a body only after its seals would end that, but adds a
+round trip to every payment. Now each download reserves its greatest size from a budget of 192 MiB for that node, and keeps what it needs until its ledger is
+posted. Eight downloads at once may read 8 MiB each. When a ledger is larger, they go one at a time until a small one comes. The bound on the number of
+payments is gone. The test counts the ledgers that a made-up node gets in; the process's own memory under such a node has not been measured.

@@ -10,4 +10,4 @@ mod client;
 pub mod restarts;
 pub mod wallet;
 
-pub use client::{Answers, Client, ClientError, ClientOptions, LedgerStream};
+pub use client::{Answers, Client, ClientError, ClientOptions, LedgerStream, MAX_REPLY_BYTES};

@@ -167,3 +167,34 @@ impl Assets {
             .map_or(0, |asset| asset.decimals)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_cost_of_an_amount_is_the_least_that_buys_it_whatever_the_decimals() {
+        let name = |(asset, decimals)| AssetName {
+            asset,
+            code: String::new(),
+            decimals,
+        };
+        let assets = Assets::new((0..).zip([0, 2, 6, 18]).map(name).collect());
+        let mut checked = 0;
+        for (from, to) in (0..4).flat_map(|from| (0..4).map(move |to| (from, to))) {
+            for rate in [1, 7_736_943, 1_000_000_000, 129_250_000_000] {
+                for units in [1, 99, 500_000, 10_u64.pow(18) + 1] {
+                    let Some(cost) = assets.cost(Money { asset: to, units }, from, rate) else {
+                        continue;
+                    };
+                    let buys = |units| assets.convert(Money { asset: from, units }, to, rate);
+                    // `convert` gives nothing for a result beyond 64 bits, which one whole unit can be.
+                    assert!(buys(cost).map_or(cost == 1, |money| money.units >= units));
+                    assert!(buys(cost - 1).is_none_or(|money| money.units < units));
+                    checked += 1;
+                }
+            }
+        }
+        assert!(checked > 150);
+    }
+}

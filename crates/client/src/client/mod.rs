@@ -6,4 +6,4 @@ mod transport;
 mod trust;
 
 pub use lines::{Answers, LedgerStream};
-pub use transport::{Client, ClientError, ClientOptions};
+pub use transport::{Client, ClientError, ClientOptions, MAX_REPLY_BYTES};

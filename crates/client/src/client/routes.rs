@@ -122,7 +122,18 @@ impl Client {
 
     /// The whole ledger, whose body is checked against its header. Ledger 0 has no body.
     pub async fn ledger(&self, sequence: u64) -> Reply<Ledger> {
-        let ledger: Ledger = self.decode(&self.ledger_bytes(sequence).await?)?;
+        self.whole_ledger(&self.ledger_bytes(sequence).await?)
+    }
+
+    /// The same, or `None` if it has more than `most_bytes`. For a caller that downloads many at once.
+    pub async fn ledger_within(&self, sequence: u64, most_bytes: usize) -> Reply<Option<Ledger>> {
+        let path = format!("/v1/ledgers/{sequence}/raw");
+        let bytes = self.get_within(&path, most_bytes).await?;
+        bytes.map(|bytes| self.whole_ledger(&bytes)).transpose()
+    }
+
+    fn whole_ledger(&self, bytes: &[u8]) -> Reply<Ledger> {
+        let ledger: Ledger = self.decode(bytes)?;
         ledger.check_body().map_err(|error| self.garbled(error))?;
         Ok(ledger)
     }

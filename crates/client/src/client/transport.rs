@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use http_body_util::{BodyExt, Full, Limited};
+use http_body_util::{BodyExt, Full, LengthLimitError, Limited};
 use hyper::body::Incoming;
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
 use hyper::http::uri::{Authority, Scheme};
@@ -23,7 +23,7 @@ use trellis_ledger::trust::FollowError;
 use crate::api::{ApiError, ErrorCode};
 
 /// The largest ledger that a charter can allow, with room for its header and manifest.
-const MAX_REPLY_BYTES: usize = 64 << 20;
+pub const MAX_REPLY_BYTES: usize = 64 << 20;
 /// A connection on which a ping goes unanswered for this long is dropped, so that the next request makes a new one.
 const PING: Duration = Duration::from_secs(15);
 
@@ -205,6 +205,23 @@ impl Client {
         let deadline = self.deadline(wait);
         self.read(self.send(path, None, deadline).await?, deadline)
             .await
+    }
+
+    /// `None` if the reply has more than `most` bytes, of which no more are read.
+    pub(super) async fn get_within(
+        &self,
+        path: &str,
+        most: usize,
+    ) -> Result<Option<Bytes>, ClientError> {
+        let deadline = self.deadline(Duration::ZERO);
+        let body = Limited::new(self.send(path, None, deadline).await?, most);
+        let read = async {
+            match body.collect().await {
+                Err(error) if error.is::<LengthLimitError>() => Ok(None),
+                read => read.map(|parts| Some(parts.to_bytes())),
+            }
+        };
+        self.in_time(deadline, read).await
     }
 
     pub(super) fn deadline(&self, wait: Duration) -> Instant {

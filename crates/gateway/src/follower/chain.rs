@@ -5,27 +5,31 @@
 
 use std::sync::Arc;
 
+use tokio::sync::OwnedSemaphorePermit;
 use trellis_client::api::SealedHeader;
 use trellis_client::{Client, ClientError};
 use trellis_ledger::trust::{self, Restarts, Roster, SealedMap};
 use trellis_ledger::{Hash, Header, Rulebook, Seal};
 
+use super::download::Download;
 use super::error::FollowError;
 use crate::books::{AppliedLedger, Progress, Trust};
 
-/// Bounds on what a node can make the gateway hold without proof.
+/// How many a node can make the gateway hold without proof. Their size is bounded as they are downloaded.
 const MAX_UNPROVEN_LEDGERS: usize = 4_096;
-const MAX_UNPROVEN_PAYMENTS: usize = 500_000;
 
 pub struct Run {
     pub ledgers: Vec<AppliedLedger>,
     /// The map that the last one leaves, if it changed it.
     pub new_trust: Option<Trust>,
+    _shares: Vec<OwnedSemaphorePermit>,
 }
 
 pub struct Chain {
     reader: trust::Follower,
     unproven: Vec<AppliedLedger>,
+    /// What each of those takes of the downloads' budget.
+    shares: Vec<OwnedSemaphorePermit>,
     /// The last ledger, proven or not.
     tip: Progress,
 }
@@ -49,6 +53,7 @@ impl Chain {
         Chain {
             reader,
             unproven: Vec::new(),
+            shares: Vec::new(),
             tip: progress,
         }
     }
@@ -62,21 +67,14 @@ impl Chain {
     }
 
     pub fn has_room(&self) -> bool {
-        let payments: usize = self
-            .unproven
-            .iter()
-            .map(|ledger| ledger.payments.len())
-            .sum();
         let changes_map = self
             .unproven
             .last()
             .is_some_and(|last| self.changes_map(last));
-        !changes_map
-            && self.unproven.len() < MAX_UNPROVEN_LEDGERS
-            && payments < MAX_UNPROVEN_PAYMENTS
+        !changes_map && self.unproven.len() < MAX_UNPROVEN_LEDGERS
     }
 
-    pub fn push(&mut self, ledger: AppliedLedger) -> Result<(), FollowError> {
+    pub fn push(&mut self, Download { ledger, share }: Download) -> Result<(), FollowError> {
         let header = &ledger.header;
         if header.sequence != self.tip.ledger + 1
             || self.tip.hash.is_some_and(|hash| hash != header.parent)
@@ -85,6 +83,7 @@ impl Chain {
         }
         self.tip = Progress::at(header);
         self.unproven.push(ledger);
+        self.shares.push(share);
         Ok(())
     }
 
@@ -111,6 +110,7 @@ impl Chain {
             return Ok(Some(Run {
                 ledgers: self.unproven.drain(..=place).collect(),
                 new_trust,
+                _shares: self.shares.drain(..=place).collect(),
             }));
         }
         Ok(None)

@@ -20,6 +20,8 @@ pub enum FollowError {
         "its ledger {0} is not the one that follows from those before, or not the one in its header"
     )]
     Forged(u64),
+    #[error("its ledger {0} is larger than any charter allows")]
+    TooLarge(u64),
     #[error("it gave no proven list of the assets as of ledger {0} or later")]
     UnprovenAssets(u64),
 }

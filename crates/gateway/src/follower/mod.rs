@@ -9,6 +9,7 @@
 //! follows, and whichever is first posts.
 
 mod chain;
+mod download;
 mod error;
 mod opening;
 
@@ -19,7 +20,6 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures_util::future::select_all;
-use futures_util::{StreamExt, stream};
 use tokio::sync::{Mutex, broadcast, mpsc, watch};
 use tokio::time::{Instant, sleep, timeout};
 use trellis_client::Client;
@@ -27,19 +27,17 @@ use trellis_ledger::trust::{Restarts, Roster};
 use trellis_ledger::{Hash, Header};
 
 use self::chain::{Chain, Run};
+use self::download::{Download, QUIET_TIME, download};
 use self::error::FollowError;
 pub use self::opening::opening;
 use crate::books::{AppliedLedger, Books};
 use crate::metrics::Metrics;
 
-/// A node that shows no new ledger, or no seals, for this long may have hung, so reading from it starts again.
-const QUIET_TIME: Duration = Duration::from_secs(4);
 /// Seals reach a node a little after it has closed a ledger.
 const SEALS_POLL: Duration = Duration::from_millis(10);
 /// How long after a node has shown a ledger the books should have it. It allows for the seals to cross an ocean.
 const HEAD_START: Duration = Duration::from_millis(200);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
-const DOWNLOADS_AT_ONCE: usize = 8;
 const READ_AHEAD_LEDGERS: usize = 32;
 /// A transaction takes no more ledgers once they make this many outputs, so that it stays short and small while catching up.
 const POSTING_OUTPUTS: usize = 4_000;
@@ -195,7 +193,7 @@ impl Follower {
         node: &Client,
         chain: &mut Chain,
         mut rulebook: Hash,
-        downloaded: &mut mpsc::Receiver<Result<AppliedLedger, FollowError>>,
+        downloaded: &mut mpsc::Receiver<Result<Download, FollowError>>,
     ) -> Result<Infallible, FollowError> {
         let mut deadline = Instant::now() + QUIET_TIME;
         loop {
@@ -294,47 +292,4 @@ impl Follower {
         };
         let _ = self.feed.postings.send(posting.into());
     }
-}
-
-/// Sends on the node's ledgers from `first`, in order. Their headers are not proved yet.
-async fn download(
-    node: &Client,
-    network: Hash,
-    first: u64,
-    sender: &mpsc::Sender<Result<AppliedLedger, FollowError>>,
-) -> Result<Infallible, FollowError> {
-    let headers = timeout(QUIET_TIME, node.stream_ledgers(Some(first)))
-        .await
-        .map_err(|_| FollowError::Quiet)??;
-    let headers = stream::unfold(headers, |mut headers| async {
-        let next = timeout(QUIET_TIME, headers.next())
-            .await
-            .map_err(|_| FollowError::Quiet);
-        Some((next.and_then(|info| Ok(info?.header)), headers))
-    });
-    let ledgers = headers.map(|header| async move { with_payments(node, network, header?).await });
-    let mut ledgers = std::pin::pin!(ledgers.buffered(DOWNLOADS_AT_ONCE));
-    while let Some(ledger) = ledgers.next().await {
-        let _ = sender.send(Ok(ledger?)).await;
-    }
-    Err(FollowError::Quiet)
-}
-
-async fn with_payments(
-    node: &Client,
-    network: Hash,
-    header: Header,
-) -> Result<AppliedLedger, FollowError> {
-    if header.confirmed_count == 0 {
-        return Ok(AppliedLedger {
-            header,
-            payments: Vec::new(),
-        });
-    }
-    // The client checks the body against the header that comes with it.
-    let ledger = node.ledger(header.sequence).await?;
-    if ledger.header != header {
-        return Err(FollowError::Forged(header.sequence));
-    }
-    Ok(AppliedLedger::of(ledger, &network))
 }
