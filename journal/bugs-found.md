@@ -135,7 +135,7 @@ bind a node to its value for good. The model check of the lopsided pair found it
 ## Still open
 
 Seed 31102085 at `0df8e56` still fails with the mend above, though its watcher now reaches ledger 1,387 of 3,108 instead of 243. One validator closes 25 ledgers a second, and the link has 400 kbit/s. Live votes, which are of no use
-to a node so far behind, take at least half of that. The rest carries about 12 ledgers of history a second. At 33 a second, a watcher needs about 800 kbit/s to come back. Sending no votes to a peer that is far behind may mend it, and has not been tried.
+to a node so far behind, take at least half of that. The rest carries about 12 ledgers of history a second. At 33 a second, a watcher needs about 800 kbit/s to come back. Sending no votes to a peer that is far behind has [since been built](waste-on-thin-links.md).
 
 In seed 91119265 at `435d607`, the network closes no ledger after the healing: four nodes of five are up and voting, and slot 8 is still being prepared in round 34. It was the one failure in 158,600 fresh seeds there, and has not been looked into.
 
@@ -159,4 +159,5 @@ twelve ledgers ahead. Its seal alone is no quorum, and we have not found why it 
 
 Seed 1972 was of the fourth kind. Nodes that were behind asked for the same large ledger every 2 s, though each copy took several times that, and the copies filled their peers' uplinks for minutes. They now ask
 an eighth as often once their waits have stopped growing (`51c7bf5`). That seed passes, but any change makes a seed another run, and others of its kind still failed with a first form of this mend. Our first form also
-skipped some early requests, and failed two scenarios. A node cannot tell whether an answer is still on its way, so the full cure is probably for the sender to queue no second copy.
+skipped some early requests, and failed two scenarios. A node cannot tell whether an answer is still on its way, so the sender now queues no second copy instead.
+[`waste-on-thin-links.md`](waste-on-thin-links.md) has that, and what became of the seeds of the third and fourth rows.

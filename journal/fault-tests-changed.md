@@ -165,6 +165,7 @@ one lost message held up an upgrade for minutes. It now repeats that every two s
 | `one_that_quickly_sends_a_part_of_what_was_asked_is_not_asked_for_the_rest` | The part is two ledgers, not one. After a single small ledger, the request must stay open. | It is looser for that one case: a peer that sends one ledger and no more now costs a timeout, as a silent one does, and is passed over for it. An honest peer's answer to an open slot looks the same. | A reader who did not write it: looser, as the row says. |
 | Two tests in `a_start_waits_for_a_quorum` | One discards the requests sent so far, before it checks that no more are. In the other, the peers' height is a window past their tips, not 9. | A height that no tip is near is now asked for again, on purpose. The assertions are the same. | A reader who did not write it: looser. Both showed that peers who have given a sure height are not asked again, and that now holds only for near heights. |
 | The oracle on what a node signs | After a turn it reads two of the largest windows of the journal, not one. | A node that closes many ledgers in one turn had signed further back than it looked. It then found that statement at a restart, and took it for a late one. It now sees more. Three seeds of 110,000 failed so, and pass with this change alone. | A reader who did not write it: stricter. It reads more slots, and excuses less. |
+| The simulator's connections | On lanes and history they ignore a message while a copy of it ends more than 32 KiB behind what has arrived. | A real node's links now do so. No limit, workload or seed changed, but runs with hardware take another course. | not yet |
 | `bulk deposits that wait are each credited once…` in `tests/gateway/books.test.js` | It expected 101 `deposit.received`. It now expects 100 of those and one `transfer.received`. | One of the 101 credits is from another customer of the same firm, which is no longer reported as a deposit. Both counts are exact. | not yet |
 | `restored under a running gateway…` in `tests/gateway/restores.test.js` | It waits for `transfer.received` in place of `deposit.received`, and counts credits of every type. | The payment is between two customers. There must still be exactly one credit, told in the same words before and after the restore. | not yet |
 | `…fail on doctored books` in `tests/gateway/faults.test.js` | It doctors entries of kind `transfer_received` in place of `deposit`. | They are the same rows: the campaign funds its customers from another customer. With the old name it changed no row, and failed for that. | not yet |
