@@ -27,7 +27,7 @@ range was fetched twice, so slots now leave history alone while the node is far 
 | One node of four, at 4 Mbit/s, gets 6 MB of stuffed ledgers; three seeds | 155 to 187 s | 66 to 70 s |
 | The same, one node of seven | 255 to 289 s | 129 to 196 s |
 
-These were measured before the last two mends below.
+"Before" has the rule of one request in eight. These runs came before the second mend below, and the rule that slots leave history alone.
 
 ## What went wrong on the way
 
@@ -43,10 +43,10 @@ These were measured before the last two mends below.
 
 **At 400 kbit/s and 33 ledgers a second, a watcher still may not gain in the simulator.** An empty ledger costs 284 bytes as a header and 516 with its body, which is 213 kbit/s at that pace, of about 375 that the link
 can carry. But the simulator passes a whole message through the uplink before it enters the downlink, and a node with one peer has one request open. So everything takes twice as long, as if it needed 427.
-TCP would overlap the two. With a throwaway patch that charged only the uplink, all six seeds recovered, in 2 to 42 s. Without it, two or three still failed. The simulator was left as it is.
+TCP would overlap the two. With a throwaway patch that charged only the uplink, all six seeds recovered, in 2 to 42 s. Without it, 34004035 and 34009145 still fail. The simulator was left as it is.
 
 **Seed 34029714** has processors of 0.029 cores. Five nodes that liars have stranded ask for the same 4 MB again with each run of headers. The simulator charges each reply to the replica's turn, for 0.6 s, where a real
-node serves history on a thread of low priority. It was not mended.
+node serves history on a thread of low priority. That was not mended, though the seed now takes another course and passes, as do 34023704, 34116857 and 1972.
 
 ## Messages under a fault
 
