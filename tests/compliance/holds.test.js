@@ -1,20 +1,254 @@
-// Screening, as docs/compliance.md describes it.
+// Screening, blocks, limits, approvals, refunds and the audit log, as docs/compliance.md describes them, on both kinds of database.
 
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { readFile, writeFile } from "node:fs/promises";
+import { after, before, describe, test } from "node:test";
 
 import { Firm } from "../gateway/firms.js";
-import { Site, startNetwork, startPostgres } from "../gateway/processes.js";
+import { Site, eventually, sqliteFile, startNetwork, startPostgres, trellis } from "../gateway/processes.js";
 
-test("a remittance that the payee's firm refuses is never signed", async (t) => {
-  const site = await Site.open();
-  t.after(() => site.close());
-  const network = await startNetwork(site, { charter: { ledger_ms: 0 } });
-  const firms = await Promise.all(["north", "east"].map(async (name) => new Firm(site, network, name, await startPostgres(site, `${name}-postgres`), { screens: name === "east" })));
-  const [north, east] = firms;
-  await Promise.all(firms.map((firm) => firm.setUp(firms)));
-  await Promise.all([north.addCustomer("ann", {}, { USD: "10" }), east.addCustomer("bea")]);
-  east.receiver.answer = () => 403;
-  const { code, unpaid } = await north.settle("/v1/remittances", { from: "ann", firm: "east", to: "bea", amount: "1", asset: "USD" });
-  assert.deepEqual([code, unpaid], ["declined", true]);
+const RULES = `
+approval_above = { USD = "100" }
+customer_daily_limits = { USD = "500" }
+token_daily_limits = { no-desk = { USD = "30" } }`;
+
+let site, network, plain, desk;
+const firms = {};
+
+/** North and east have all the rules, the desk's firm only screens, and west has no [compliance] section. */
+before(async () => {
+  site = await Site.open();
+  network = await startNetwork(site, { charter: { ledger_ms: 0, max_lifetime_ms: 12_000 } });
+  const options = { gateways: 2, screens: true, compliance: RULES, remittances: 'default_desk = "south"' };
+  firms.PostgreSQL = new Firm(site, network, "north", await startPostgres(site, "north-postgres"), options);
+  firms.SQLite = new Firm(site, network, "east", sqliteFile(site, "east"), options);
+  desk = new Firm(site, network, "south", sqliteFile(site, "south"), { screens: true, remittances: 'desk_customer = "desk"' });
+  plain = new Firm(site, network, "west", sqliteFile(site, "west"), { remittances: 'default_desk = "south"' });
+  const all = [...Object.values(firms), desk, plain];
+  await Promise.all(all.map((firm) => firm.setUp(all)));
+  await Promise.all([plain.addCustomer("bank", {}, { USD: "100000" }), desk.addCustomer("desk", {}, { USD: "100000", KES: "1000000" })]);
+  await Promise.all([desk.call("PUT", "/v1/rates/USD/KES", { rate: "100" }), desk.call("PUT", "/v1/rates/KES/USD", { rate: "0.009" })]);
+});
+after(() => site?.close());
+
+const outcome = (body) => body.status ?? body.code;
+const payment = (from, to, amount) => ({ from, to, amount, asset: "USD" });
+const balance = async (firm, id, asset = "USD") => (await firm.call("GET", `/v1/customers/${id}/balances`)).balances.find((line) => line.asset === asset);
+const control = (firm, id, controls) => firm.call("PUT", `/v1/customers/${id}/controls`, controls);
+
+/** The firm's helpers. Each test has customers of its own, and says in `verdicts` what the screening service answers about them. */
+function using(firm) {
+  const verdicts = {};
+  firm.receiver.screen = ({ type, data }) => verdicts[`${type} ${data.customer}`]?.(data) ?? { verdict: "allow" };
+  const deposit = async (id, amount) => assert.equal(outcome(await plain.settle("/v1/payments", payment("bank", firm.customers.get(id), amount))), "confirmed");
+  return {
+    verdicts,
+    deposit,
+    async open(id, amount, details) {
+      await firm.addCustomer(id, details);
+      await deposit(id, amount);
+      await firm.receiver.expect("review.allowed", ({ proposal }) => proposal.customer === id);
+    },
+    pay: async (request, options) => outcome(await firm.settle(request.firm ? "/v1/remittances" : "/v1/payments", request, options)),
+    once: async (request, key, options) => outcome((await firm.send("POST", request.firm ? "/v1/remittances" : "/v1/payments", request, { key, ...options })).body),
+    held: (id, direction = "out") => firm.receiver.expect("review.held", ({ proposal }) => proposal.customer === id && proposal.direction === direction),
+    decide: async ({ id }, allow, token = firm.tokensWithout.pay) => (await firm.send("PUT", `/v1/reviews/${id}/decision`, { allow, note: "checked" }, { token, gateway: 1 })).body,
+    /** A remittance from a new customer of the firm without rules. */
+    async receive(id, request) {
+      await Promise.all([firm.addCustomer(id), plain.addCustomer(`${firm.name}-${id}`)]);
+      await plain.settle("/v1/payments", payment("bank", `${firm.name}-${id}`, "50"));
+      const sent = await plain.settle("/v1/remittances", { ...payment(`${firm.name}-${id}`, id, "20"), firm: firm.name, ...request });
+      return { sent, entry: await firm.receiver.expect("remittance.received", ({ customer }) => customer === id) };
+    },
+    refund: ({ reference }, request = {}, options = {}) => firm.settle(`/v1/remittances/${reference}/refund`, request, options),
+  };
+}
+
+describe("each kind of database", { concurrency: true }, () => {
+  for (const kind of ["PostgreSQL", "SQLite"]) {
+    describe(`on ${kind}`, { concurrency: false }, () => {
+      let firm, verdicts, deposit, open, pay, once, held, decide, receive, refund;
+      before(() => void ({ verdicts, deposit, open, pay, once, held, decide, receive, refund } = using((firm = firms[kind]))));
+
+      describe("customers that go their own ways", { concurrency: true }, () => {
+        test("a blocked customer's money stays put, and what it is paid meanwhile stays held after the block", async () => {
+          await Promise.all([open("ann", "10"), open("abe", "10")]);
+          await control(firm, "ann", { blocked: true });
+          await deposit("ann", "500");
+          const review = await held("ann", "in");
+          const away = [payment("ann", "abe", "1"), payment("ann", "ann", "1"), payment("ann", plain.customers.get("bank"), "1"), { ...payment("ann", "bank", "1"), firm: "west" }];
+          for (const request of [...away, payment("abe", "ann", "1")]) assert.equal(await pay(request, { gateway: 1 }), "blocked");
+          assert.equal(outcome(await plain.settle("/v1/remittances", { ...payment("bank", "ann", "1"), firm: firm.name })), "declined");
+          await control(firm, "ann", { blocked: false });
+          assert.deepEqual(await balance(firm, "ann"), { asset: "USD", amount: "510.00", held: "0.00", under_review: "500.00" });
+          assert.equal(await pay(payment("ann", "ann", "11")), "insufficient_funds");
+          assert.equal((await decide(review, true)).state, "allowed");
+          assert.equal(await pay(payment("ann", "abe", "11")), "confirmed");
+        });
+
+        test("a payment that is held is made by the gateway once it is allowed, and never if it is refused", async () => {
+          await Promise.all([open("bea", "50"), open("bob", "50")]);
+          for (const id of ["bea", "bob"]) verdicts[`payment.proposed ${id}`] = () => ({ verdict: "hold", reason: "a name on a list" });
+          const [first, second] = [{ ...payment("bea", "bank", "5"), firm: "west" }, payment("bob", "bea", "7")];
+          assert.deepEqual([await once(first, "bea"), await once(second, "bob")], ["held", "held"]);
+          const [toAllow, toRefuse] = [await held("bea"), await held("bob")];
+          assert.match(toAllow.reason, /a name on a list/);
+          // From here on only a person decides.
+          for (const id of ["bea", "bob"]) delete verdicts[`payment.proposed ${id}`];
+          assert.deepEqual([await once(first, "bea", { gateway: 1 }), await once(payment("nobody", "bob", "1"), "bea")], ["held", "key_reused"]);
+          await Promise.all([decide(toAllow, true), decide(toRefuse, false)]);
+          assert.equal((await firm.receiver.expect("payment.confirmed", ({ from }) => from === "bea")).id, toAllow.id);
+          assert.equal((await decide(toRefuse, true)).code, "already_decided");
+          const refused = await firm.settle("/v1/payments", second, { key: "bob" });
+          assert.deepEqual([await once(first, "bea"), refused.code, refused.unpaid], ["confirmed", "declined", true]);
+          assert.deepEqual([await firm.balances("bea"), await firm.balances("bob")], [{ USD: "45.00" }, { USD: "50.00" }]);
+        });
+
+        test("anything but a verdict holds a payment, until the screening service is back", async () => {
+          await open("cal", "50");
+          const nonAnswers = [500, 204, 403, {}, { verdict: "yes" }];
+          for (const [place, answer] of nonAnswers.entries()) {
+            verdicts["payment.proposed cal"] = () => answer;
+            assert.equal(await once(payment("cal", plain.customers.get("bank"), "1"), `cal-${place}`), "held");
+          }
+          assert.deepEqual(await firm.balances("cal"), { USD: "50.00" });
+          delete verdicts["payment.proposed cal"];
+          await eventually("all are paid unasked", async () => (await firm.balances("cal")).USD === "45.00");
+          verdicts["payment.proposed cal"] = () => ({ verdict: "refuse" });
+          assert.equal(await pay(payment("cal", plain.customers.get("bank"), "1")), "declined");
+        });
+
+        test("a credit cannot be spent while the screening service says nothing, even if it came from another customer", async () => {
+          await Promise.all([open("dee", "50"), firm.addCustomer("dan")]);
+          let answer;
+          const asked = new Promise((isAsked) => (verdicts["credit.proposed dan"] = () => new Promise((resolve) => isAsked((answer = resolve)))));
+          await pay(payment("dee", "dan", "9"));
+          await asked;
+          assert.equal((await balance(firm, "dan")).under_review, "9.00");
+          const spending = pay(payment("dan", "dee", "9"));
+          answer({ verdict: "hold" });
+          assert.equal(await spending, "insufficient_funds");
+          const [entry] = (await firm.call("GET", "/v1/customers/dan/history")).entries;
+          assert.equal(entry.review, (await held("dan", "in")).id);
+        });
+
+        test("a large payment needs another token's approval, and goes only to the payee that was approved", async () => {
+          await Promise.all([open("eve", "400"), open("eli", "400"), firm.addCustomer("ed", { phone: "+15550001" }), firm.addCustomer("emma")]);
+          assert.equal(await pay(payment("eve", "ed", "100")), "confirmed");
+          assert.deepEqual([await once(payment("eve", "ed", "100.01"), "eve"), await once(payment("eli", "+15550001", "200"), "eli")], ["held", "held"]);
+          assert.equal((await decide(await held("eve"), true, firm.token)).code, "forbidden");
+          assert.equal((await decide(await held("eve"), true, firm.tokensWithout.review)).code, "forbidden");
+          assert.equal((await decide(await held("eve"), true)).decided_by, "no-pay");
+          assert.equal(await pay(payment("eve", "ed", "100.01"), { key: "eve" }), "confirmed");
+          await firm.call("PUT", "/v1/customers/ed", {});
+          await firm.call("PUT", "/v1/customers/emma", { phone: "+15550001" });
+          await decide(await held("eli"), true);
+          assert.equal(await pay(payment("eli", "+15550001", "200"), { key: "eli" }), "declined");
+        });
+
+        test("daily limits of a customer and of a token hold against many requests at once, at both gateways", async () => {
+          await Promise.all([open("fay", "2000"), open("flo", "100")]);
+          const burst = async (from, amount, token) => {
+            const request = payment(from, plain.customers.get("bank"), amount);
+            const copy = (_, place) => eventually("it is final", async () => (await once(request, `${from}-${place}`, { token, gateway: place % 2 })).match(/confirmed|over_limit/)?.[0]);
+            return (await Promise.all(Array.from({ length: 8 }, copy))).filter((end) => end === "confirmed").length;
+          };
+          assert.deepEqual(await Promise.all([burst("fay", "100"), burst("flo", "10", firm.tokensWithout.desk)]), [5, 3]);
+          assert.equal(await pay({ ...payment("fay", "bank", "1"), firm: "west" }), "over_limit");
+          await control(firm, "fay", { blocked: false, daily_limits: { USD: "501" } });
+          assert.deepEqual([await pay(payment("fay", "flo", "1")), await pay(payment("fay", "flo", "0.01"))], ["confirmed", "over_limit"]);
+        });
+
+        test("a remittance is refunded once, whatever the keys, and both firms are told which it was", async () => {
+          const { sent, entry } = await receive("gus");
+          await deposit("gus", "90");
+          const all = await Promise.all([0, 1, 0, 1].map((gateway) => refund(entry, { reason: "wrong person" }, { gateway })));
+          assert.deepEqual(all.map(outcome).sort(), ["already_refunded", "already_refunded", "already_refunded", "confirmed"]);
+          const paid = all.find(({ status }) => status);
+          assert.deepEqual([paid.kind, paid.refund_of], ["refund", entry.reference]);
+          const back = await plain.receiver.expect("refund.received", ({ refund_of }) => refund_of === sent.id);
+          assert.deepEqual([back.kind, back.customer, back.amount, back.details.reason], ["refund_received", sent.from, "20.00", "wrong person"]);
+          assert.equal((await firm.call("GET", "/v1/customers/gus/history")).entries[0].kind, "refund_sent");
+          assert.equal(outcome(await plain.settle(`/v1/remittances/${back.reference}/refund`, {})), "not_found");
+          const columns = "idempotency_key, request_hash, kind, status, customer, asset, amount, payee, received_asset, received_amount, ledger_payment, created_ms, expires_ms, ledger, refund_of";
+          const twin = `INSERT INTO payments (id, ${columns}) SELECT 'twin', ${columns} FROM payments WHERE id = '${paid.id}'`;
+          await assert.rejects(firm.database.execute(twin), ({ stderr }) => /one_refund_is_sent|payments.refund_of/.test(stderr));
+        });
+
+        test("a remittance that is refused in review can only go back, and a desk can change it back", async () => {
+          verdicts["credit.proposed hal"] = () => ({ verdict: "hold" });
+          const { sent, entry } = await receive("hal", { payee_asset: "KES" });
+          const review = await held("hal", "in");
+          assert.equal(outcome((await firm.send("POST", `/v1/remittances/${entry.reference}/refund`, {}, { key: "hal" })).body), "held");
+          await decide(review, false);
+          assert.equal(await pay({ ...payment("hal", "hal", "1"), asset: "KES" }), "insufficient_funds");
+          assert.equal(outcome(await refund(entry, { payee_asset: "USD" })), "confirmed");
+          const back = await plain.receiver.expect("refund.received", ({ refund_of }) => refund_of === sent.id);
+          assert.deepEqual([back.amount, back.asset], ["18.00", "USD"]);
+          await eventually("it has left", async () => (await balance(firm, "hal", "KES")) === undefined);
+        });
+      });
+
+      test("the audit log has each change and look-up, and shows any that is altered or removed", async () => {
+        const all = (await firm.call("GET", "/v1/audit?limit=1000")).entries;
+        const lines = all.map(({ actor, action, detail }) => `${actor} | ${action} | ${detail}`).join("\n");
+        for (const line of [/gateway \| started .*approval_above/, /token all \| PUT .*ann\/controls .*blocked/, /token no-pay \| PUT .*decision/, /partner west \| looked up a payee .*"gus"/, /token all \| POST \/v1\/payments .*"failed":"blocked"/]) {
+          assert.match(lines, line);
+        }
+        const problems = async () => (await firm.call("GET", "/v1/audit/check")).problems.join();
+        assert.match(await trellis("gateway", "audit", firm.config), /is intact/);
+        assert.match((await firm.call("GET", "/v1/audit?limit=1")).entries[0].detail, /gateway audit/);
+        await firm.database.execute("UPDATE audit SET time_ms = time_ms + 1 WHERE sequence = 5");
+        assert.equal(await problems(), "Entry 5 has been altered.");
+        await assert.rejects(trellis("gateway", "audit", firm.config), { code: 1 });
+        await firm.database.execute("UPDATE audit SET time_ms = time_ms - 1 WHERE sequence = 5");
+        await firm.database.execute("DELETE FROM audit WHERE sequence > (SELECT MAX(sequence) - 3 FROM audit)");
+        assert.match(await problems(), /is gone/);
+        await firm.addCustomer("ivy");
+        await firm.database.execute("DELETE FROM audit WHERE sequence = 7");
+        assert.match(await problems(), /^Entries 7 to 7 are missing.,The log was cut short/);
+      });
+
+      test("restored books neither refund a second time nor make a held payment again", async () => {
+        const [{ entry }] = await Promise.all([receive("joe"), open("jan", "400")]);
+        await deposit("joe", "90");
+        assert.equal(await once(payment("jan", "joe", "150"), "jan"), "held");
+        const review = await held("jan");
+        const putBack = await firm.database.dump();
+        await decide(review, true);
+        assert.deepEqual(await Promise.all([refund(entry).then(outcome), pay(payment("jan", "joe", "150"), { key: "jan" })]), ["confirmed", "confirmed"]);
+        const { ledger } = await firm.call("GET", "/v1/status");
+        await Promise.all(firm.gateways.map((gateway) => gateway.kill()));
+        firm.receiver.mayDiffer = () => true;
+        await putBack();
+        for (const gateway of firm.gateways) gateway.start();
+        await eventually("it has caught up", async () => (await firm.call("GET", "/v1/status")).ledger >= ledger);
+        await firm.resume();
+        // The sender's firm would say `declined`, so this answer is the books' own.
+        assert.equal(outcome(await refund(entry)), "already_refunded");
+        assert.match((await firm.call("GET", `/v1/reviews/${review.id}`)).reason, /restored/);
+        await decide(review, true);
+        assert.deepEqual(await firm.database.query("SELECT id FROM reviews WHERE direction = 'out' AND due_ms IS NOT NULL"), []);
+        assert.deepEqual([await firm.balances("jan"), (await firm.reconcile()).exitCode], [{ USD: "250.00" }, 0]);
+      });
+    });
+  }
+});
+
+test("a desk makes no trade while it is blocked, over its limit, or refused by screening", async () => {
+  const remit = async () => outcome(await plain.settle("/v1/remittances", { ...payment("bank", "gus", "1"), firm: "north", payee_asset: "KES" }));
+  for (const controls of [{ blocked: true }, { blocked: false, daily_limits: { KES: "0" } }]) {
+    await control(desk, "desk", controls);
+    assert.equal(await remit(), "no_quote");
+  }
+  await control(desk, "desk", { blocked: false });
+  desk.receiver.screen = () => ({ verdict: "refuse" });
+  assert.equal(await remit(), "expired");
+});
+
+test("books that have had the rules do not open without them, and a firm without them has no log and takes no block", async () => {
+  await writeFile(`${desk.config}.bare`, (await readFile(desk.config, "utf8")).replace(/\[compliance\][^]*/, ""));
+  await assert.rejects(trellis("gateway", `${desk.config}.bare`), ({ stderr }) => /must keep its \[compliance\]/.test(stderr));
+  assert.equal((await plain.send("PUT", "/v1/customers/bank/controls", { blocked: true })).status, 404);
+  assert.deepEqual(await plain.database.query("SELECT 1 FROM audit UNION SELECT 1 FROM reviews UNION SELECT 1 FROM spending"), []);
 });

@@ -32,7 +32,7 @@ for (const kind of ["SQLite", "PostgreSQL"]) {
       await Promise.all(firms.map((firm) => firm.setUp(firms)));
       await south.addCustomer("desk", {}, { KES: "1000000" });
       await south.call("PUT", "/v1/rates/USD/KES", { rate: "129.25" });
-      east.receiver.answer = ({ type, data }) => (type === "remittance.proposed" && data.details.sender_name === "Mallory" ? 403 : 204);
+      east.receiver.screen = ({ type, data }) => ({ verdict: type === "remittance.proposed" && data.details.sender_name === "Mallory" ? "refuse" : "allow" });
     });
     after(() => site?.close());
 
@@ -197,7 +197,7 @@ for (const kind of ["SQLite", "PostgreSQL"]) {
       ]) {
         assert.equal((await north.settle("/v1/remittances", request)).code, code, JSON.stringify(request));
       }
-      assert.deepEqual((await north.call("GET", "/v1/customers/lou/balances")).balances, [{ asset: "USD", amount: "100000.00", held: "0.00" }]);
+      assert.deepEqual((await north.call("GET", "/v1/customers/lou/balances")).balances, [{ asset: "USD", amount: "100000.00", held: "0.00", under_review: "0.00" }]);
     });
 
     test("a customer without the money ties up none of the desk's, so each such request is refused at once", async () => {

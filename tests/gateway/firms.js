@@ -13,7 +13,7 @@ import { Webhook } from "standardwebhooks";
 import { TRELLIS } from "../devnet.js";
 import { Process, eventually, trellis } from "./processes.js";
 
-export const SCOPES = ["read", "customers", "pay", "desk", "office", "metrics"];
+export const SCOPES = ["read", "customers", "pay", "desk", "office", "review", "metrics"];
 const agent = new Agent({ keepAlive: true, maxFreeSockets: 10_000, timeout: 30_000 });
 
 /** One HTTP request. It rejects only if no reply comes. */
@@ -39,6 +39,8 @@ export class Receiver {
   /** Deliveries with a bad signature, or that differ from an earlier one with the same id. */
   faults = [];
   answer = () => 204;
+  /** The screening service: gives the body of its reply to each question, or a status to fail with. */
+  screen = () => ({ verdict: "allow" });
   /** Whether an event may come again in other words. The first is kept, as by a back end that goes by the id. */
   mayDiffer = () => false;
 
@@ -49,10 +51,14 @@ export class Receiver {
       if (body === undefined) return;
       try {
         const [event, id] = [verifier.verify(body, call.headers), call.headers["webhook-id"]];
+        if (call.url === "/screen") {
+          const answer = await this.screen(event);
+          return void reply.writeHead(typeof answer === "number" ? answer : 200).end(JSON.stringify(answer));
+        }
         const first = this.events.get(id) ?? event;
         if (JSON.stringify(first) !== JSON.stringify(event) && !this.mayDiffer(first, event)) throw new Error(`${id} has changed`);
         reply.statusCode = this.answer(event);
-        if (reply.statusCode < 300 && call.url === "/events") this.events.set(id, first);
+        if (reply.statusCode < 300) this.events.set(id, first);
       } catch (error) {
         this.faults.push(error.message);
         reply.statusCode = 400;
@@ -75,7 +81,7 @@ export class Firm {
   /** Addresses by customer id. */
   customers = new Map();
 
-  /** Options: `gateways` (how many share the database), `nodes` (URLs), `remittances` (more lines of TOML), `screens`,
+  /** Options: `gateways` (how many share the database), `nodes` (URLs), `remittances` and `compliance` (more lines of TOML), `screens`,
    * `webhook` (another receiver), `certifiedBy` (a firm) and `folder`. */
   constructor(site, network, name, database, options = {}) {
     const folder = options.folder ?? name;
@@ -104,7 +110,6 @@ export class Firm {
 [webhook]
 url = "${webhook.url}/events"
 secret = "${webhook.secret}"
-${options.screens ? `screening_url = "${webhook.url}/screen"` : ""}
 
 [remittances]
 listen = "127.0.0.1:${first.port + 1}"
@@ -118,6 +123,8 @@ ${partners.map((firm) => `${firm.name} = ${JSON.stringify(firm.gateways.map(({ p
     this.token = await token("all", SCOPES);
     this.tokensWithout = {};
     for (const scope of SCOPES) this.tokensWithout[scope] = await token(`no-${scope}`, SCOPES.filter((other) => other !== scope));
+    const screening = options.screens ? `screening_url = "${webhook.url}/screen"` : "";
+    if (screening || options.compliance) await appendFile(this.config, `\n[compliance]\n${screening}\n${options.compliance ?? ""}\n`);
     const settings = await readFile(this.config, "utf8");
     for (const { config, port } of this.gateways.slice(1)) {
       await writeFile(config, settings.replace(`listen = "127.0.0.1:${first.port}"`, `listen = "127.0.0.1:${port}"`).replace(`listen = "127.0.0.1:${first.port + 1}"`, `listen = "127.0.0.1:${port + 1}"`));

@@ -13,6 +13,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::{Deserialize, Serialize};
+use serde_json::json;
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 use trellis_gateway::config::{Config, Scope, Token};
@@ -50,7 +51,7 @@ enum Command {
         config: PathBuf,
         /// Who it is for
         name: String,
-        /// Some of: read, customers, pay, desk, office, metrics
+        /// Some of: read, customers, pay, desk, office, review, metrics
         #[arg(required = true)]
         scopes: Vec<Scope>,
     },
@@ -82,6 +83,8 @@ enum Command {
         #[arg(long, value_name = "CODE")]
         seen: Option<String>,
     },
+    /// Check that nothing in the audit log has been changed or removed. Exits with 1 if it has
+    Audit { config: PathBuf },
     /// Move SQLite books into an empty PostgreSQL database. Stop the gateway first
     Move {
         config: PathBuf,
@@ -167,6 +170,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         Some(Command::Resume { config, seen }) => {
             return in_office(&config, async |office| office::resume(office, seen).await);
         }
+        Some(Command::Audit { config }) => return in_office(&config, office::check_audit),
         Some(Command::Move { config, to }) => {
             in_office(&config, async |office| Ok(office.move_books(&to).await?))?;
             println!(
@@ -184,7 +188,30 @@ fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
 
 fn in_office<T>(config: &Path, work: impl AsyncFnOnce(&Office) -> Result<T>) -> Result<T> {
     let config = Config::load(config)?;
-    block_on(async { work(&trellis_gateway::open_office(&config).await?).await })
+    block_on(async {
+        let office = trellis_gateway::open_office(&config).await?;
+        // A database's URL may hold a password.
+        let shown = |word: String| {
+            if word.contains("://") {
+                "URL".into()
+            } else {
+                word
+            }
+        };
+        let command = Vec::from_iter(std::env::args().skip(1).map(shown)).join(" ");
+        office
+            .announce(&operator(), "ran a command", &json!({ "command": command }))
+            .await?;
+        work(&office).await
+    })
+}
+
+/// Who the audit log says is at work. It is the operator's own word, since whoever can run a command has the seed.
+fn operator() -> String {
+    let name = ["SUDO_USER", "USER"]
+        .into_iter()
+        .find_map(|name| std::env::var(name).ok());
+    name.unwrap_or_else(|| "unknown".into())
 }
 
 fn serve(config: &Path, stop_with_stdin: bool) -> Result<()> {
@@ -300,7 +327,7 @@ fn add_token(path: &Path, name: &str, scopes: &[Scope]) -> Result<()> {
 }
 
 async fn import(config: &Config, file: &Path) -> Result<()> {
-    #[derive(Deserialize)]
+    #[derive(Serialize, Deserialize)]
     struct Line {
         id: String,
         phone: Option<String>,
@@ -330,6 +357,13 @@ async fn import(config: &Config, file: &Path) -> Result<()> {
             name: line.name.clone(),
             accepts_remittances: line.accepts_remittances,
         };
+        office
+            .announce(
+                &operator(),
+                "imported customers",
+                &json!({ "customers": part }),
+            )
+            .await?;
         let addresses = office
             .import(
                 part.iter()

@@ -15,6 +15,7 @@ use trellis_ledger::trust::Restarts;
 
 use crate::SetupError;
 use crate::keys::Keys;
+use crate::model::Amounts;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -45,6 +46,7 @@ pub struct Config {
     pub allow_plain_http: bool,
     pub webhook: Option<Webhook>,
     pub remittances: Option<Remittances>,
+    pub compliance: Option<Compliance>,
     #[serde(default, rename = "token", skip_serializing_if = "Vec::is_empty")]
     pub tokens: Vec<Token>,
 }
@@ -62,8 +64,20 @@ pub struct Webhook {
     pub url: String,
     /// `whsec_` and base64, as Standard Webhooks has it.
     pub secret: String,
-    /// Is asked about each incoming remittance before it is paid. 2xx accepts it, and 403 declines it.
+}
+
+/// Even an empty section turns on the audit log, blocks and reviews. Amounts are by asset code.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Compliance {
+    /// Is asked about every payment and every credit, under the webhook's secret.
     pub screening_url: Option<String>,
+    /// A larger payment waits until another token has allowed it.
+    pub approval_above: Amounts,
+    /// For each customer that has no limit of its own.
+    pub customer_daily_limits: Amounts,
+    /// By the token's name.
+    pub token_daily_limits: BTreeMap<String, Amounts>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -128,16 +142,19 @@ pub enum Scope {
     Desk,
     /// See the back office and its reports.
     Office,
+    /// Allow and refuse what is held, and block and limit customers.
+    Review,
     Metrics,
 }
 
 impl Scope {
-    pub const ALL: [Scope; 6] = [
+    pub const ALL: [Scope; 7] = [
         Scope::Read,
         Scope::Customers,
         Scope::Pay,
         Scope::Desk,
         Scope::Office,
+        Scope::Review,
         Scope::Metrics,
     ];
 }
@@ -182,6 +199,7 @@ impl Config {
             allow_plain_http: false,
             webhook: None,
             remittances: None,
+            compliance: None,
             tokens: Vec::new(),
         }
     }
@@ -255,10 +273,23 @@ impl Config {
             .remittances
             .iter()
             .flat_map(|part| part.partners.values().flatten());
+        let compliance = self.compliance.clone().unwrap_or_default();
+        if compliance.screening_url.is_some() && self.webhook.is_none() {
+            return refuse(
+                "`screening_url` needs a [webhook], whose secret signs its calls".into(),
+            );
+        }
+        let is_unknown = |name: &&String| self.tokens.iter().all(|token| token.name != **name);
+        if let Some(name) = compliance.token_daily_limits.keys().find(is_unknown) {
+            return refuse(format!(
+                "`token_daily_limits` names {name}, which is no token"
+            ));
+        }
         let hooks = self
             .webhook
             .iter()
-            .flat_map(|hook| hook.screening_url.iter().chain([&hook.url]));
+            .map(|hook| &hook.url)
+            .chain(&compliance.screening_url);
         for text in partners.chain(hooks) {
             let Ok(url) = reqwest::Url::parse(text) else {
                 return refuse(format!("{text:?} is no URL"));

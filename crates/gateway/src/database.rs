@@ -130,8 +130,8 @@ impl Database {
             let server = PgConnectOptions::from_str(location)?;
             let open = |size, settings| Either::Postgres(pool(server.clone(), size, settings));
             return Ok(Database {
-                // One each for the intake, the follower and deferred deposits.
-                writers: open(3, POSTGRES_SETTINGS),
+                // One each for the intake, the follower, deferred deposits, the audit log and reviews.
+                writers: open(5, POSTGRES_SETTINGS),
                 general: open(GENERAL_CONNECTIONS, POSTGRES_SETTINGS),
                 reports: open(REPORT_CONNECTIONS, POSTGRES_REPORT_SETTINGS),
             });

@@ -44,8 +44,16 @@ pub enum ErrorCode {
     TooFragmented,
     /// The amount, or the change that it would leave, is below the network's least amount for the asset.
     BelowLeastAmount,
-    /// The payee's firm will not take the remittance.
+    /// The payee's firm, the screening service or a reviewer has refused it.
     Declined,
+    /// The payer or the payee is blocked.
+    Blocked,
+    /// It would pass the customer's or the token's daily limit.
+    OverLimit,
+    /// It waits for the screening service or for a reviewer.
+    Held,
+    AlreadyRefunded,
+    AlreadyDecided,
     /// The desk does not make this exchange.
     NoQuote,
     /// The payee would get less than `min_received`.
@@ -71,7 +79,8 @@ impl ErrorCode {
             Forbidden => 403,
             NotFound => 404,
             MethodNotAllowed => 405,
-            KeyReused | PhoneTaken | FundsInUse => 409,
+            KeyReused | PhoneTaken | FundsInUse | Held | AlreadyDecided => 409,
+            Blocked | OverLimit | AlreadyRefunded => 422,
             UnknownCustomer | UnknownFirm | UnknownPayee | InsufficientFunds | TooFragmented
             | BelowLeastAmount | Declined | NoQuote | RateTooLow | QuoteExpired | QuoteUsed => 422,
             PartnerUnavailable | TryLater | Paused => 503,
@@ -88,6 +97,7 @@ impl ErrorCode {
             retry: matches!(
                 self,
                 Self::FundsInUse
+                    | Self::Held
                     | Self::PartnerUnavailable
                     | Self::TryLater
                     | Self::Paused

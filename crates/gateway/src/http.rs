@@ -10,7 +10,7 @@ use axum::http::StatusCode;
 use axum::http::header::{RETRY_AFTER, WWW_AUTHENTICATE};
 use axum::http::request::Parts;
 use axum::response::{AppendHeaders, IntoResponse, Response};
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use serde::de::DeserializeOwned;
 use tower_service::Service;
 use trellis_net::{Connection, Limits, ReadLimit, Sender, Server, holding_until_sent, open_files};
@@ -22,7 +22,7 @@ use crate::error::{ApiError, ErrorCode, SetupError};
 const IDLE_TIME: Duration = Duration::from_secs(75);
 /// For a partner's or a webhook's reply.
 pub const REPLY_TIME: Duration = Duration::from_secs(10);
-const MAX_BODY_BYTES: usize = 64 << 10;
+pub const MAX_BODY_BYTES: usize = 64 << 10;
 /// Room for the longest details, escaped and encrypted. Every connection of the partners' port may hold this much.
 pub const MAX_PARTNER_BODY_BYTES: usize = 32 << 10;
 /// How fast all of one partner's connections are read. It is enough for about 4,000 remittances a second.
@@ -168,6 +168,6 @@ impl IntoResponse for ApiError {
             (WWW_AUTHENTICATE, "Bearer"),
             (WWW_AUTHENTICATE, "Basic realm=\"gateway\""),
         ]));
-        (status, retry, challenge, Json(self)).into_response()
+        (status, retry, challenge, Extension(self.code), Json(self)).into_response()
     }
 }

@@ -12,7 +12,9 @@ use crate::clock::now_ms;
 use crate::error::{ApiError, ErrorCode};
 use crate::follower::Feed;
 use crate::metrics::Metrics;
+use crate::model::Proposal;
 use crate::submitter::Submitter;
+use crate::webhooks::Webhooks;
 
 const MAX_BATCH: usize = 1_024;
 /// Beyond this many waiting orders, new ones are told to try later (load shedding).
@@ -30,6 +32,7 @@ struct Job {
 pub struct Intake {
     jobs: mpsc::Sender<Job>,
     feed: Feed,
+    webhooks: Option<Arc<Webhooks>>,
 }
 
 impl Intake {
@@ -38,6 +41,7 @@ impl Intake {
         books: Arc<Books>,
         feed: Feed,
         submitter: Submitter,
+        webhooks: Option<Arc<Webhooks>>,
         metrics: Arc<Metrics>,
     ) -> (Intake, impl Future<Output = Infallible>) {
         let (jobs, mut queue) = mpsc::channel(MAX_QUEUE);
@@ -48,10 +52,18 @@ impl Intake {
             }
             std::future::pending().await
         };
-        (Intake { jobs, feed }, work)
+        (
+            Intake {
+                jobs,
+                feed,
+                webhooks,
+            },
+            work,
+        )
     }
 
-    /// An order that is blocked is tried again after each ledger, for as long as `patience` lasts.
+    /// An order that is blocked is tried again after each ledger, for as long as `patience` lasts. One that must be
+    /// screened is tried again with the answer, which no transaction waits for.
     pub async fn decide(&self, order: Order, patience: Duration) -> Result<Decision, ApiError> {
         let (order, deadline) = (Arc::new(order), Instant::now() + patience);
         let mut had_to_wait = false;
@@ -59,10 +71,29 @@ impl Intake {
             let mut postings = self.feed.subscribe();
             match self.try_once(order.clone(), had_to_wait).await? {
                 Decision::Blocked if Instant::now() < deadline => had_to_wait = true,
+                Decision::Unscreened(proposal) => {
+                    self.screen(&order, *proposal).await;
+                    continue;
+                }
                 decision => return Ok(decision),
             }
             let _ = timeout_at(deadline.min(Instant::now() + RECHECK), postings.recv()).await;
         }
+    }
+
+    async fn screen(&self, order: &Order, proposal: Proposal) {
+        let claim = order
+            .claim()
+            .expect("only an order with a claim passes the gate");
+        let answer = match &self.webhooks {
+            Some(webhooks) => {
+                webhooks
+                    .screen("payment.proposed", &claim.id, &proposal)
+                    .await
+            }
+            None => None,
+        };
+        claim.origin.note_screening(proposal, answer);
     }
 
     async fn try_once(&self, order: Arc<Order>, had_to_wait: bool) -> Result<Decision, ApiError> {

@@ -17,7 +17,8 @@
 //! | `follower` | Reads ledgers, checks their seals, and posts them to the books |
 //! | `partners` | Asks other firms' gateways, and checks who answers |
 //! | `partner_api` | Answers them, as a payee's firm and as an exchange desk |
-//! | `webhooks` | Delivers events |
+//! | `webhooks` | Delivers events, and asks the screening service |
+//! | `reviewer` | Moves along the payments and credits that are held |
 //! | `office` | Reconciles the books with the ledger, and mends them |
 //! | `books` | Every transaction and query |
 //! | `database` | What differs between PostgreSQL and SQLite |
@@ -40,6 +41,7 @@ mod office;
 mod partner_api;
 mod partners;
 mod payments;
+mod reviewer;
 mod service;
 mod submitter;
 mod webhooks;
@@ -48,7 +50,7 @@ pub use api::openapi;
 pub use books::Alarms;
 pub use error::{ApiError, SetupError};
 pub use keys::Keys;
-pub use model::{Balance, CustomerDetails, Day, Entry, Rate, Reconciliation};
+pub use model::{AuditCheck, Balance, CustomerDetails, Day, Entry, Rate, Reconciliation};
 pub use office::{Coverage, Office};
 pub use partners::Certificate;
 pub use service::{open_office, serve};

@@ -2,6 +2,8 @@
 //!
 //! Amounts are decimal strings such as `"12.50"`, beside their asset's code. Times are milliseconds since 1970.
 
+mod compliance;
+
 use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
@@ -11,6 +13,7 @@ use trellis_client::api::Address;
 use trellis_ledger::Hash;
 use utoipa::ToSchema;
 
+pub use self::compliance::*;
 use crate::error::{ApiError, ErrorCode};
 
 const MAX_ID_BYTES: usize = 64;
@@ -54,6 +57,8 @@ pub struct Balance {
     pub amount: String,
     /// The part that pending payments spend. Their change comes back when they are settled.
     pub held: String,
+    /// The part that cannot be spent, because the credits that brought it wait for a review or were refused.
+    pub under_review: String,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -63,6 +68,8 @@ pub enum EntryKind {
     Payment,
     RemittanceSent,
     RemittanceReceived,
+    RefundSent,
+    RefundReceived,
     /// One side of a trade that this firm's desk made.
     Exchange,
     /// The customer's key signed a payment that these books do not know: someone else has the seed, or the books are from
@@ -92,6 +99,10 @@ pub struct Entry {
     pub firm: Option<String>,
     /// In hexadecimal.
     pub reference: String,
+    /// For a refund received, the id of the remittance that it returns.
+    pub refund_of: Option<String>,
+    /// If this is not null, the credit cannot be spent unless that review has been allowed.
+    pub review: Option<String>,
     /// What the sender's firm said, for a remittance received.
     #[schema(value_type = BTreeMap<String, String>)]
     pub details: Details,
@@ -120,7 +131,7 @@ pub struct PaymentRequest {
     pub reference: Option<String>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct RemittanceRequest {
     /// A customer's id or phone number.
@@ -151,6 +162,8 @@ pub struct RemittanceRequest {
 pub enum PaymentKind {
     Payment,
     Remittance,
+    /// Returns a remittance that was received.
+    Refund,
     /// The desk's side of another firm's remittance.
     Exchange,
 }
@@ -180,6 +193,8 @@ pub struct Payment {
     /// What the payee gets; for an exchange, what the desk gets.
     pub received_amount: String,
     pub received_asset: String,
+    /// For a refund, the reference of the remittance that it returns.
+    pub refund_of: Option<String>,
     /// Its id on the ledger, by which any node gives a receipt.
     pub ledger_payment: Hash,
     /// The ledger that applied it.

@@ -66,10 +66,15 @@ impl Assets {
     }
 
     pub fn parse(&self, amount: &str, code: &str) -> Result<Money, ApiError> {
+        self.check(self.parse_or_zero(amount, code)?)
+    }
+
+    /// For a limit, which may be zero.
+    pub fn parse_or_zero(&self, amount: &str, code: &str) -> Result<Money, ApiError> {
         let asset = self.id(code)?;
         let units = parse_amount(amount, self.decimals(asset))
             .map_err(|error| ErrorCode::BadRequest.because(error))?;
-        self.check(Money { asset, units })
+        Ok(Money { asset, units })
     }
 
     /// For money that a request or a partner names.

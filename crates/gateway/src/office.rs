@@ -15,7 +15,7 @@ use crate::books::{Alarms, AppliedLedger, Books, Holder, RateRow, Rescan};
 use crate::database::Database;
 use crate::error::{ApiError, ErrorCode, SetupError};
 use crate::model::{
-    Balance, CustomerDetails, Day, Difference, Entry, Positions, Rate, Reconciliation,
+    AuditCheck, Balance, CustomerDetails, Day, Difference, Entry, Positions, Rate, Reconciliation,
 };
 use crate::money::{Assets, RATE_DECIMALS};
 
@@ -47,6 +47,23 @@ struct OnLedger {
 impl Office {
     pub(crate) fn new(books: Arc<Books>, nodes: Nodes) -> Office {
         Office { books, nodes }
+    }
+
+    /// Puts what an operator is about to do in the audit log, if there is one.
+    pub async fn announce(
+        &self,
+        user: &str,
+        action: &str,
+        detail: &serde_json::Value,
+    ) -> Result<(), ApiError> {
+        Ok(self
+            .books
+            .audit(&format!("operator {user}"), action, detail)
+            .await?)
+    }
+
+    pub async fn check_audit(&self) -> Result<AuditCheck, ApiError> {
+        self.books.check_audit().await
     }
 
     /// Creates or changes many customers at once, and returns their addresses.

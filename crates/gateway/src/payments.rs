@@ -3,16 +3,20 @@
 //! A request that is malformed is refused before its idempotency key is looked at, and changes nothing. Any other final
 //! answer, a refusal too, is recorded under the key, and every copy of the request gets the same.
 
+mod refunds;
+
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::Serialize;
+use serde::de::DeserializeOwned;
+use serde_json::Value;
 use tokio::sync::broadcast;
 use tokio::time::{Instant, timeout_at};
 use trellis_ledger::{AssetId, Hash, MAX_REFERENCE_BYTES, PublicKey};
 
 use crate::books::{
-    Books, Claim, Decision, Order, Pay, PaymentRow, Recipient, Reservation, Reserve,
+    Books, Claim, Decision, Order, Origin, Pay, PaymentRow, Recipient, Reservation, Reserve,
 };
 use crate::clock::{millis, now_ms};
 use crate::error::{ApiError, ErrorCode};
@@ -66,7 +70,13 @@ impl Payments {
         }
     }
 
-    pub async fn pay(&self, key: &str, request: &PaymentRequest, wait: Duration) -> Reply<Payment> {
+    pub async fn pay(
+        &self,
+        token: &str,
+        key: &str,
+        request: &PaymentRequest,
+        wait: Duration,
+    ) -> Reply<Payment> {
         let (deadline, postings) = (Instant::now() + wait, self.feed.subscribe());
         check_id_or_phone(&request.from)?;
         let recipient = if is_address(&request.to) {
@@ -86,8 +96,7 @@ impl Payments {
             .with_assets(|assets| assets.parse(&request.amount, &request.asset))
             .await?;
         let order = Order::Pay(Pay {
-            claim: self.claim(key, request)?,
-            kind: PaymentKind::Payment,
+            claim: self.claim(token, key, PaymentKind::Payment, request)?,
             from: request.from.clone(),
             price,
             recipient,
@@ -105,12 +114,38 @@ impl Payments {
 
     pub async fn remit(
         &self,
+        token: &str,
         key: &str,
         request: &RemittanceRequest,
         wait: Duration,
     ) -> Reply<Payment> {
         let (deadline, postings) = (Instant::now() + wait, self.feed.subscribe());
-        let claim = self.claim(key, request)?;
+        let claim = self.claim(token, key, PaymentKind::Remittance, request)?;
+        let decision = self.order_remittance(claim, request).await?;
+        self.outcome(payment_of(decision)?, postings, deadline)
+            .await
+    }
+
+    /// Sends the request of a payment that was held, just as its back end could.
+    pub async fn send_again(&self, review: &Review) -> Reply<Payment> {
+        fn read<T: DeserializeOwned>(value: &Value) -> Reply<T> {
+            T::deserialize(value).map_err(|error| ErrorCode::BadRequest.because(error))
+        }
+        let token = review.token.as_deref().unwrap_or_default();
+        let key = review.idempotency_key.as_deref().unwrap_or_default();
+        let (subject, wait) = (&review.proposal.subject, Duration::ZERO);
+        match read(&review.proposal.kind.as_str().into())? {
+            PaymentKind::Remittance => self.remit(token, key, &read(subject)?, wait).await,
+            PaymentKind::Refund => {
+                let reference: String = read(&subject["refund_of"])?;
+                self.refund(token, key, &reference, &read(&subject["request"])?, wait)
+                    .await
+            }
+            _ => self.pay(token, key, &read(subject)?, wait).await,
+        }
+    }
+
+    async fn order_remittance(&self, claim: Claim, request: &RemittanceRequest) -> Reply<Decision> {
         let remittance = self.books.with_assets(|_| self.check(request)).await?;
         let reserve = Order::Reserve(Reserve {
             claim: claim.clone(),
@@ -118,14 +153,12 @@ impl Payments {
             price: remittance.price,
             duration_ms: millis(LEASE_TIME),
         });
-        let decision = match self.intake.decide(reserve, LEASE_TIME / 2).await? {
+        match self.intake.decide(reserve, LEASE_TIME / 2).await? {
             Decision::Reserved(reservation) => {
-                self.pay_reserved(claim, remittance, &reservation).await?
+                self.pay_reserved(claim, remittance, &reservation).await
             }
-            decision => decision,
-        };
-        self.outcome(payment_of(decision)?, postings, deadline)
-            .await
+            decision => Ok(decision),
+        }
     }
 
     pub async fn find(&self, id: &str, wait: Duration) -> Reply<Payment> {
@@ -161,7 +194,13 @@ impl Payments {
         })
     }
 
-    fn claim(&self, key: &str, request: &impl Serialize) -> Reply<Claim> {
+    fn claim(
+        &self,
+        token: &str,
+        key: &str,
+        kind: PaymentKind,
+        request: &impl Serialize,
+    ) -> Reply<Claim> {
         check_text("the header Idempotency-Key", key)?;
         // Without its absent fields, so that adding an optional one to the API changes no old request's hash.
         let mut fields = serde_json::json!(request);
@@ -173,6 +212,7 @@ impl Payments {
             id: self.keys.id("pay", "idempotency key", key.as_bytes()),
             idempotency_key: Some(key.into()),
             request_hash: self.keys.tag("request", fields.to_string().as_bytes()),
+            origin: Origin::new(Some(token), kind, fields),
         })
     }
 
@@ -271,6 +311,10 @@ impl Payments {
             nonce: Hash(rand::random()),
             payer: sender.address,
             payee: request.to.clone(),
+            id: Some(claim.id.clone()),
+            refund_of: claim
+                .refund_of()
+                .and_then(|reference| hex::FromHex::from_hex(reference).ok()),
             received,
             details,
             expires_ms,
@@ -283,7 +327,6 @@ impl Payments {
         };
         Ok(Pay {
             claim: claim.clone(),
-            kind: PaymentKind::Remittance,
             from: sender.id,
             price: remittance.price,
             recipient: Recipient::Address(payee.0),
@@ -361,7 +404,7 @@ fn payment_of(decision: Decision) -> Reply<PaymentRow> {
     match decision {
         Decision::Payment(row) => Ok(*row),
         Decision::Refused(error) => Err(error),
-        Decision::Blocked | Decision::Leased(_) | Decision::Reserved(_) => Err(ErrorCode::FundsInUse.because(
+        _ => Err(ErrorCode::FundsInUse.because(
             "the outputs that it needs are in use by earlier payments; send the same request again",
         )),
     }

@@ -19,9 +19,11 @@ use crate::follower::{Feed, Follower, opening};
 use crate::http::{self, Port};
 use crate::intake::Intake;
 use crate::metrics::Metrics;
+use crate::model::Direction;
 use crate::partner_api::{Allowance, Desk, PartnerServer, Payees};
 use crate::partners::{Certificate, DecryptionKey, Identity, Partners};
 use crate::payments::Payments;
+use crate::reviewer::Reviewer;
 use crate::submitter::Submitter;
 use crate::webhooks::Webhooks;
 use crate::{Keys, Office, SetupError};
@@ -53,10 +55,14 @@ pub async fn serve(config: Config) -> Result<Infallible, SetupError> {
     } = open_patiently(&config).await?;
     let (metrics, feed) = (Arc::new(Metrics::new()), Feed::new(Roster::new(trust.map)));
     let http = http::client(roots_pem.as_deref())?;
+    let screening_url = config
+        .compliance
+        .as_ref()
+        .and_then(|part| part.screening_url.clone());
     let webhooks = config
         .webhook
         .as_ref()
-        .map(|hook| Webhooks::new(hook, http.clone()))
+        .map(|hook| Webhooks::new(hook, screening_url, http.clone()))
         .transpose()?
         .map(Arc::new);
     let remittances = config.remittances.as_ref();
@@ -72,6 +78,7 @@ pub async fn serve(config: Config) -> Result<Infallible, SetupError> {
         books.clone(),
         feed.clone(),
         submitter.clone(),
+        webhooks.clone(),
         metrics.clone(),
     );
 
@@ -102,18 +109,29 @@ pub async fn serve(config: Config) -> Result<Infallible, SetupError> {
         .remittances
         .as_ref()
         .and_then(|part| part.default_desk.clone());
+    let payments = Arc::new(Payments::new(
+        books.clone(),
+        keys,
+        intake,
+        feed.clone(),
+        partners,
+        default_desk,
+    ));
+    if books.has_compliance() {
+        let reviewer = Reviewer {
+            books: books.clone(),
+            payments: payments.clone(),
+            webhooks: webhooks.clone(),
+            feed: feed.clone(),
+        };
+        tasks.spawn(reviewer.clone().run(Direction::In));
+        tasks.spawn(reviewer.run(Direction::Out));
+    }
     let api = Api {
         firm: config.firm.clone(),
         tokens: config.tokens.clone(),
         books: books.clone(),
-        payments: Payments::new(
-            books.clone(),
-            keys,
-            intake,
-            feed.clone(),
-            partners,
-            default_desk,
-        ),
+        payments,
         office: Office::new(books.clone(), Nodes::new(nodes.clone())?),
         probe: Probe::default(),
         metrics: metrics.clone(),
@@ -137,8 +155,15 @@ pub async fn serve(config: Config) -> Result<Infallible, SetupError> {
 }
 
 async fn open_patiently(config: &Config) -> Result<Opened, SetupError> {
+    // Tokens and rules change only with a start, so this is where the audit log learns of them.
+    let settings = serde_json::json!({ "listen": config.listen, "tokens": config.tokens, "compliance": config.compliance });
+    let start = async || {
+        let opened = open(config).await?;
+        opened.books.audit("gateway", "started", &settings).await?;
+        Ok::<_, SetupError>(opened)
+    };
     loop {
-        match open(config).await {
+        match start().await {
             Err(error) if error.may_retry() => tracing::warn!(%error, "cannot open the books yet"),
             opened => return opened,
         }
@@ -164,6 +189,7 @@ async fn open(config: &Config) -> Result<Opened, SetupError> {
         firm: config.firm.clone(),
         keys: keys.clone(),
         has_webhook: config.webhook.is_some(),
+        compliance: config.compliance.clone(),
         started_ms: crate::clock::now_ms(),
         last_ledger_file: config.last_ledger_file.clone(),
     };

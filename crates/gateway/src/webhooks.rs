@@ -16,11 +16,10 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::books::{Books, EventRow};
 use crate::clock::{millis, now_ms, timestamp};
-use crate::error::{ApiError, ErrorCode};
 use crate::follower::Feed;
-use crate::http::REPLY_TIME;
+use crate::http::{MAX_BODY_BYTES, REPLY_TIME};
 use crate::metrics::Metrics;
-use crate::model::Event;
+use crate::model::{Event, Screening};
 use crate::{SetupError, config, database};
 
 const EVENTS_IN_A_ROUND: usize = 512;
@@ -40,7 +39,11 @@ pub struct Webhooks {
 }
 
 impl Webhooks {
-    pub fn new(config: &config::Webhook, http: reqwest::Client) -> Result<Webhooks, SetupError> {
+    pub fn new(
+        config: &config::Webhook,
+        screening_url: Option<String>,
+        http: reqwest::Client,
+    ) -> Result<Webhooks, SetupError> {
         let signer = standardwebhooks::Webhook::new(&config.secret).map_err(|_| {
             SetupError::Config("the webhook's secret must be whsec_ and base64".into())
         })?;
@@ -48,7 +51,7 @@ impl Webhooks {
             http,
             signer,
             url: config.url.clone(),
-            screening_url: config.screening_url.clone(),
+            screening_url,
         })
     }
 
@@ -87,7 +90,7 @@ impl Webhooks {
             .await;
             (
                 event,
-                status.is_ok_and(|status| status.is_some_and(|status| status.is_success())),
+                status.is_ok_and(|status| status.is_some_and(|(status, _)| status.is_success())),
             )
         };
         let (mut taken, mut failed) = (Vec::new(), Vec::new());
@@ -112,27 +115,32 @@ impl Webhooks {
         Ok(taken.len())
     }
 
-    /// Asks the firm whether it takes an incoming remittance. Without an answer, the sender has to try again.
-    pub async fn screen(&self, id: &str, remittance: impl Serialize) -> Result<(), ApiError> {
-        let Some(url) = &self.screening_url else {
-            return Ok(());
-        };
-        let event = Event {
-            kind: "remittance.proposed",
-            timestamp: timestamp(now_ms()),
-            data: remittance,
-        };
-        let body = serde_json::to_string(&event).expect("an event has only strings for keys");
-        match self.post(url, id, body).await {
-            Some(status) if status.is_success() => Ok(()),
-            Some(StatusCode::FORBIDDEN) => {
-                Err(ErrorCode::Declined.because("it does not take this remittance"))
-            }
-            _ => Err(ErrorCode::TryLater.because("it cannot screen remittances now")),
-        }
+    pub fn screens(&self) -> bool {
+        self.screening_url.is_some()
     }
 
-    async fn post(&self, url: &str, id: &str, body: String) -> Option<StatusCode> {
+    /// Asks the firm's screening service. Anything but a verdict, in time and with the status 200, is no answer.
+    pub async fn screen(
+        &self,
+        kind: &'static str,
+        id: &str,
+        data: impl Serialize,
+    ) -> Option<Screening> {
+        let event = Event {
+            kind,
+            timestamp: timestamp(now_ms()),
+            data,
+        };
+        let body = serde_json::to_string(&event).expect("an event has only strings for keys");
+        let reply = self
+            .post(self.screening_url.as_ref()?, &format!("ask_{id}"), body)
+            .await;
+        let reply = reply.filter(|(status, _)| *status == StatusCode::OK);
+        serde_json::from_slice(&reply?.1).ok()
+    }
+
+    /// Returns the reply's status, and the start of its body.
+    async fn post(&self, url: &str, id: &str, body: String) -> Option<(StatusCode, Vec<u8>)> {
         let seconds = (now_ms() / 1_000) as i64;
         let request = self
             .http
@@ -146,7 +154,10 @@ impl Webhooks {
             );
         let mut reply = request.body(body).send().await.ok()?;
         // Read to its end, so that the connection can be used again.
-        while let Ok(Some(_)) = reply.chunk().await {}
-        Some(reply.status())
+        let mut start = Vec::new();
+        while let Ok(Some(chunk)) = reply.chunk().await {
+            start.extend(chunk.iter().take(MAX_BODY_BYTES - start.len()));
+        }
+        Some((reply.status(), start))
     }
 }

@@ -79,6 +79,7 @@ pub fn found(devnet: &Devnet, ports: &[SocketAddr]) -> Result<Vec<DevNode>> {
         };
         let config = Config {
             tokens: vec![Token::new("devnet", TOKEN, &Scope::ALL)],
+            compliance: Some(Default::default()),
             remittances: Some(Remittances {
                 listen: *for_partners,
                 certificate_file: CERTIFICATE.into(),

@@ -43,6 +43,22 @@ docs/gateway.md, and then run this command again with --seen {}",
     Ok(ExitCode::FAILURE)
 }
 
+pub async fn check_audit(office: &Office) -> Result<ExitCode> {
+    let check = office.check_audit().await?;
+    if check.intact {
+        println!(
+            "The audit log is intact. Entries checked: {}",
+            check.entries
+        );
+        return Ok(ExitCode::SUCCESS);
+    }
+    println!(
+        "The audit log is NOT intact.\n{}",
+        check.problems.join("\n")
+    );
+    Ok(ExitCode::FAILURE)
+}
+
 fn read_ids(file: &Path) -> Result<Vec<String>> {
     #[derive(Deserialize)]
     struct Line {

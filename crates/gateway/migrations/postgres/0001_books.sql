@@ -52,7 +52,7 @@ CREATE TABLE payments (
     id TEXT COLLATE "C" PRIMARY KEY,
     idempotency_key TEXT,
     request_hash TEXT NOT NULL,
-    kind TEXT NOT NULL CHECK (kind IN ('payment', 'remittance', 'exchange')),
+    kind TEXT NOT NULL CHECK (kind IN ('payment', 'remittance', 'refund', 'exchange')),
     status TEXT NOT NULL CHECK (status IN ('pending', 'confirmed', 'expired')),
     customer TEXT COLLATE "C" NOT NULL REFERENCES customers INITIALLY DEFERRED,
     asset BIGINT NOT NULL REFERENCES assets INITIALLY DEFERRED,
@@ -161,9 +161,9 @@ CREATE TABLE entries (
     PRIMARY KEY (customer, ledger, place, asset),
     CONSTRAINT only_an_unknown_spend_may_change_nothing CHECK (amount <> 0 OR kind = 'unknown_spend'),
     CONSTRAINT an_entry_fits_its_kind CHECK (CASE
-        WHEN kind IN ('payment', 'remittance_sent', 'exchange') THEN payment IS NOT NULL
+        WHEN kind IN ('payment', 'remittance_sent', 'refund_sent', 'exchange') THEN payment IS NOT NULL
         WHEN kind = 'deposit' THEN amount > 0
-        WHEN kind = 'remittance_received' THEN amount > 0 AND firm IS NOT NULL
+        WHEN kind IN ('remittance_received', 'refund_received') THEN amount > 0 AND firm IS NOT NULL
         WHEN kind = 'unknown_spend' THEN payment IS NULL
         ELSE false END)
 );

@@ -70,9 +70,15 @@ pub async fn get_balances(
 #[into_params(parameter_in = Query)]
 pub struct Page {
     /// The `next` of the page before.
-    cursor: Option<String>,
+    pub cursor: Option<String>,
     /// By default 100; at most 1,000.
     limit: Option<u32>,
+}
+
+impl Page {
+    pub fn limit(&self) -> usize {
+        self.limit.unwrap_or(DEFAULT_PAGE).clamp(1, MAX_PAGE) as usize
+    }
 }
 
 /// What has changed a customer's balances
@@ -88,7 +94,7 @@ pub async fn get_history(
     InQuery(page): InQuery<Page>,
 ) -> Reply<HistoryPage> {
     caller.needs(Scope::Read)?;
-    let limit = page.limit.unwrap_or(DEFAULT_PAGE).clamp(1, MAX_PAGE) as usize;
+    let limit = page.limit();
     Ok(Json(
         api.books
             .history(&find(&api, &name).await?.id, page.cursor.as_deref(), limit)
@@ -96,7 +102,7 @@ pub async fn get_history(
     ))
 }
 
-async fn find(api: &Api, name: &str) -> Result<CustomerRow, ApiError> {
+pub async fn find(api: &Api, name: &str) -> Result<CustomerRow, ApiError> {
     api.books
         .customer(name)
         .await?

@@ -13,12 +13,15 @@ use super::state::Api;
 use crate::config::{Scope, Token};
 use crate::error::{ApiError, ErrorCode};
 
-/// The scopes of the token that came with the request.
-pub struct Caller(Vec<Scope>);
+/// The token that came with the request.
+pub struct Caller {
+    pub name: String,
+    scopes: Vec<Scope>,
+}
 
 impl Caller {
     pub fn needs(&self, scope: Scope) -> Result<(), ApiError> {
-        if self.0.contains(&scope) {
+        if self.scopes.contains(&scope) {
             return Ok(());
         }
         Err(ErrorCode::Forbidden.because(format!(
@@ -36,7 +39,10 @@ impl FromRequestParts<Arc<Api>> for Caller {
                 .because("send `Authorization: Bearer TOKEN` with one of this gateway's tokens")
         };
         token_of(parts, api)
-            .map(|token| Caller(token.scopes.clone()))
+            .map(|token| Caller {
+                name: token.name.clone(),
+                scopes: token.scopes.clone(),
+            })
             .ok_or_else(unknown)
     }
 }

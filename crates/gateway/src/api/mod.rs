@@ -1,6 +1,7 @@
 //! The firm's own API, and the OpenAPI document that is generated from it. Handlers only check the caller's scope and
 //! pass the request on.
 
+mod compliance;
 mod customers;
 mod extract;
 mod office;
@@ -64,6 +65,13 @@ fn documented() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(office::get_reconciliation_csv))
         .routes(routes!(office::get_positions))
         .routes(routes!(office::get_positions_csv))
+        .routes(routes!(compliance::create_refund))
+        .routes(routes!(compliance::list_reviews))
+        .routes(routes!(compliance::get_review))
+        .routes(routes!(compliance::decide_review))
+        .routes(routes!(compliance::get_controls, compliance::put_controls))
+        .routes(routes!(compliance::get_audit))
+        .routes(routes!(compliance::check_audit))
         .routes(routes!(operations::get_status))
         .routes(routes!(operations::get_ready))
         .routes(routes!(operations::get_metrics))
@@ -91,6 +99,10 @@ impl Api {
             .method_not_allowed_fallback(async || {
                 ErrorCode::MethodNotAllowed.because("this route does not take that method")
             })
+            .layer(axum::middleware::from_fn_with_state(
+                api.clone(),
+                compliance::audit_changes,
+            ))
             .layer(axum::middleware::map_response_with_state(
                 api.clone(),
                 count,

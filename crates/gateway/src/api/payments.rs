@@ -23,7 +23,7 @@ pub struct Wait {
 }
 
 impl Wait {
-    fn duration(&self) -> Duration {
+    pub fn duration(&self) -> Duration {
         Duration::from_millis(self.wait_ms.unwrap_or(DEFAULT_WAIT_MS).min(MAX_WAIT_MS))
     }
 }
@@ -43,7 +43,7 @@ pub async fn create_payment(
 ) -> Reply<Payment> {
     caller.needs(Scope::Pay)?;
     api.payments
-        .pay(&key, &request, wait.duration())
+        .pay(&caller.name, &key, &request, wait.duration())
         .await
         .map(Json)
 }
@@ -108,7 +108,7 @@ pub async fn create_remittance(
 ) -> Reply<Payment> {
     caller.needs(Scope::Pay)?;
     api.payments
-        .remit(&key, &request, wait.duration())
+        .remit(&caller.name, &key, &request, wait.duration())
         .await
         .map(Json)
 }

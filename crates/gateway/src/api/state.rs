@@ -17,7 +17,7 @@ pub struct Api {
     pub firm: String,
     pub tokens: Vec<Token>,
     pub books: Arc<Books>,
-    pub payments: Payments,
+    pub payments: Arc<Payments>,
     pub office: Office,
     pub probe: Probe,
     pub metrics: Arc<Metrics>,

@@ -10,6 +10,7 @@
 
 use trellis_ledger::{Domain, Hash};
 
+use super::compliance::reviews::distrust_open_payments;
 pub use super::rows::raise;
 use super::rows::{AlarmRow, Progress};
 use super::{Books, lock_for_posting};
@@ -154,6 +155,7 @@ impl Books {
         let is_seen = read(&mut session).await?.code() == code;
         if is_seen {
             session.execute("DELETE FROM alarms", vec![]).await?;
+            distrust_open_payments(&mut session).await?;
         }
         session.commit().await?;
         Ok(is_seen)

@@ -72,6 +72,16 @@ pub struct Selection {
 }
 
 impl Selection {
+    /// All of `outputs`, if they come to exactly `price`.
+    pub fn exactly(outputs: &[OutputRow], price: Money) -> Option<Selection> {
+        let inputs = outputs.iter().map(|row| row.number).collect();
+        (sum(outputs) == price.units.into()).then_some(Selection {
+            inputs,
+            change: 0,
+            price,
+        })
+    }
+
     /// What the inputs hold.
     pub fn amount(&self) -> u64 {
         self.price.units + self.change
@@ -213,6 +223,9 @@ impl Coins {
 
     /// Puts an output into the choice, because this transaction has ended its hold.
     pub fn restore(&mut self, output: &OutputRow) {
+        if output.review.is_some() {
+            return;
+        }
         self.withdraw(output);
         let free = self.free_beside(output);
         let place = free.partition_point(|row| row.amount >= output.amount);
@@ -250,8 +263,15 @@ async fn largest(
     time_ms: u64,
 ) -> Result<HashMap<Account, Vec<OutputRow>>> {
     let order = session.either("amount DESC", "length(amount) DESC, amount DESC");
+    // A credit that is only being screened is worth waiting for, like the change of a pending payment.
+    let cleared = match time_ms {
+        FOR_EVER => {
+            "(review IS NULL OR (SELECT state FROM reviews WHERE id = review) = 'screening')"
+        }
+        _ => "review IS NULL",
+    };
     let top = format!(
-        "FROM outputs WHERE customer = given.customer AND asset = given.asset AND held_until_ms <= $2
+        "FROM outputs WHERE customer = given.customer AND asset = given.asset AND held_until_ms <= $2 AND {cleared}
          ORDER BY {order} LIMIT {MAX_INPUTS}"
     );
     let sql = session.either(

@@ -12,9 +12,7 @@ use super::rows::{
 };
 use crate::database::{Cell, Param, Result};
 use crate::error::{ApiError, ErrorCode};
-use crate::model::{
-    Balance, CustomerDetails, EntryKind, HistoryPage, check_id, check_id_or_phone, is_phone,
-};
+use crate::model::{Balance, CustomerDetails, HistoryPage, check_id, check_id_or_phone, is_phone};
 
 type Reply<T> = std::result::Result<T, ApiError>;
 
@@ -26,6 +24,8 @@ struct BalanceRow {
     amount: i128,
     #[sqlx(try_from = "Cell")]
     held: i128,
+    #[sqlx(try_from = "Cell")]
+    under_review: i128,
 }
 
 impl Books {
@@ -136,9 +136,10 @@ impl Books {
     pub async fn balances(&self, customer: &str) -> Reply<Vec<Balance>> {
         let mut session = self.database.read().await?;
         let (amount, held) = (session.sum("true"), session.sum("held_by IS NOT NULL"));
+        let under_review = session.sum("review IS NOT NULL");
         let sql = format!(
-            "SELECT asset, {amount} AS amount, {held} AS held FROM outputs JOIN assets USING (asset)
-             WHERE customer = $1 GROUP BY asset, code ORDER BY code"
+            "SELECT asset, {amount} AS amount, {held} AS held, {under_review} AS under_review
+             FROM outputs JOIN assets USING (asset) WHERE customer = $1 GROUP BY asset, code ORDER BY code"
         );
         let rows: Vec<BalanceRow> = session.query(&sql, vec![customer.into()]).await?;
         self.load_names(&mut session, rows.iter().map(|row| row.asset).collect())
@@ -147,6 +148,7 @@ impl Books {
             asset: self.assets.code(row.asset),
             amount: self.assets.format(row.asset, row.amount),
             held: self.assets.format(row.asset, row.held),
+            under_review: self.assets.format(row.asset, row.under_review),
         };
         Ok(rows.into_iter().map(show).collect())
     }
@@ -174,9 +176,7 @@ impl Books {
         self.load_names(&mut session, rows.iter().map(|row| row.asset).collect())
             .await?;
 
-        let received = rows
-            .iter()
-            .filter(|row| row.kind == EntryKind::RemittanceReceived);
+        let received = rows.iter().filter(|row| row.was_announced());
         let references = Vec::from_iter(received.map(|row| &row.reference));
         let announcements: Vec<AnnouncementRow> =
             session.select(ANNOUNCEMENT_REFERENCE, references).await?;

@@ -12,6 +12,7 @@
 mod alarms;
 mod assets;
 mod coins;
+mod compliance;
 mod customers;
 mod inquiries;
 mod mark;
@@ -19,6 +20,7 @@ mod moving;
 mod orders;
 mod posting;
 mod queues;
+mod refunds;
 mod reports;
 mod rows;
 #[cfg(test)]
@@ -34,15 +36,19 @@ use trellis_ledger::trust::TrustMap;
 use trellis_ledger::{Genesis, Hash, PublicKey, Rulebook};
 
 pub use self::alarms::{Alarms, Standing};
+use self::compliance::Policy;
+use self::compliance::audit::AuditLog;
 use self::mark::Mark;
 pub use self::orders::{
-    Claim, Countersign, Decision, DeskLeg, Lease, Order, Pay, Recipient, Reservation, Reserve,
+    Claim, Countersign, Decision, DeskLeg, Lease, Order, Origin, Pay, Recipient, Reservation,
+    Reserve,
 };
 pub use self::posting::{AppliedLedger, Rescan};
 pub use self::rows::{
     AnnouncementRow, CustomerRow, EventRow, Holder, OutboxRow, PaymentRow, Progress, RateRow,
 };
 use crate::SetupError;
+use crate::config::Compliance;
 use crate::database::{Cell, Database, DatabaseError, Result, Session};
 use crate::keys::Keys;
 use crate::money::{AssetName, Assets};
@@ -57,6 +63,8 @@ pub struct Books {
     has_webhook: bool,
     started_ms: u64,
     mark: Mark,
+    policy: Option<Policy>,
+    audit_log: AuditLog,
 }
 
 /// Whose books a gateway expects to find.
@@ -65,6 +73,7 @@ pub struct Owner {
     pub firm: String,
     pub keys: Arc<Keys>,
     pub has_webhook: bool,
+    pub compliance: Option<Compliance>,
     /// It signs nothing until the books have a ledger that closed since.
     pub started_ms: u64,
     pub last_ledger_file: PathBuf,
@@ -132,10 +141,19 @@ impl Books {
             .await?
             .query("SELECT * FROM assets ORDER BY asset", vec![])
             .await?;
+        let assets = Assets::new(assets);
+        let policy = Policy::load(
+            owner.compliance.as_ref(),
+            &assets,
+            &mut database.read().await?,
+        )
+        .await?;
         Ok(Books {
+            policy,
+            audit_log: AuditLog::new(path.with_added_extension("audit")),
             database,
             keys: owner.keys,
-            assets: Assets::new(assets),
+            assets,
             genesis,
             network: owner.network,
             has_webhook: owner.has_webhook,

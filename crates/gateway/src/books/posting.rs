@@ -5,6 +5,7 @@
 //! [`deferred`] by that transaction, and are then credited by another, which also removes them from their queue.
 
 mod deferred;
+mod quarantine;
 mod remittances;
 mod rescan;
 
@@ -15,12 +16,14 @@ use serde::Serialize;
 use trellis_client::api::Address;
 use trellis_ledger::{AssetId, Hash, Header, Ledger, Output, Payment, PublicKey};
 
+use self::quarantine::Quarantine;
+pub use self::quarantine::credit_review;
 pub use self::rescan::Rescan;
 use super::rows::*;
-use super::{Books, Trust, alarms, lock_for_posting, save_trust};
+use super::{Books, Trust, alarms, lock_for_posting, refunds, save_trust};
 use crate::clock::timestamp;
 use crate::database::{Cell, DatabaseError, Result, Session};
-use crate::model::{Day, EntryKind, Event, PaymentKind, PaymentStatus};
+use crate::model::{Day, EntryKind, PaymentKind, PaymentStatus};
 
 /// A header, with the payments that its ledger applied.
 #[derive(Clone)]
@@ -90,6 +93,9 @@ struct Posting<'a> {
     /// The pending payments that held those which it spends, by id.
     pending: HashMap<String, PaymentRow>,
     announcements: HashMap<String, AnnouncementRow>,
+    /// This firm's remittances for which a refund has been received, among those that the announcements would return.
+    refunded: Vec<String>,
+    quarantine: Quarantine,
     entries: Vec<EntryRow>,
     settled: Vec<PaymentRow>,
     events: Vec<EventRow>,
@@ -145,11 +151,18 @@ impl Books {
 }
 
 impl<'a> Posting<'a> {
-    fn new(books: &'a Books, created: Vec<OutputRow>, spent: Vec<OutputRow>) -> Posting<'a> {
+    async fn new(
+        books: &'a Books,
+        session: &mut Session,
+        created: Vec<OutputRow>,
+        spent: Vec<OutputRow>,
+    ) -> Result<Posting<'a>> {
         let by_number =
             |rows: Vec<OutputRow>| rows.into_iter().map(|row| (row.number, row)).collect();
-        Posting {
+        Ok(Posting {
             books,
+            refunded: Vec::new(),
+            quarantine: Quarantine::load(books, session, &created).await?,
             created: by_number(created),
             spent: by_number(spent),
             pending: HashMap::new(),
@@ -159,7 +172,7 @@ impl<'a> Posting<'a> {
             events: Vec::new(),
             alarms: Vec::new(),
             days: BTreeMap::new(),
-        }
+        })
     }
 
     /// Adds the outputs that `payments` give to customers, removes those that they spend, and loads what they refer to.
@@ -189,6 +202,10 @@ impl<'a> Posting<'a> {
         );
         let announcements: Vec<AnnouncementRow> =
             session.select(ANNOUNCEMENT_REFERENCE, references).await?;
+        let returned = announcements
+            .iter()
+            .filter_map(|row| row.refund_of.as_ref());
+        let refunded = refunds::refunded(session, returned.collect()).await?;
         let unpaid = announcements.into_iter().filter(|row| row.ledger.is_none());
         Ok(Posting {
             pending: pending
@@ -196,7 +213,8 @@ impl<'a> Posting<'a> {
                 .map(|row| (row.id.clone(), row))
                 .collect(),
             announcements: unpaid.map(|row| (row.reference.clone(), row)).collect(),
-            ..Posting::new(books, created, spent)
+            refunded,
+            ..Posting::new(books, session, created, spent).await?
         })
     }
 
@@ -228,6 +246,7 @@ impl<'a> Posting<'a> {
                 close_time_ms: applied.close_time_ms,
                 ledger_payment: applied.id,
                 payment: own.map(|row| row.id.clone()),
+                review: None,
                 counterparty: match own {
                     Some(row) => Some(row.payee.clone()),
                     None => payment
@@ -240,6 +259,9 @@ impl<'a> Posting<'a> {
                 reference: hex::encode(payment.reference()),
             };
             self.match_announcement(&mut entry, payment);
+            if !signers.contains(&entry.customer) {
+                self.examine_credit(&mut entry, applied);
+            }
             self.report_entry(&entry);
             self.entries.push(entry);
         }
@@ -316,8 +338,12 @@ impl<'a> Posting<'a> {
         let kind = match entry.kind {
             EntryKind::Deposit => "deposit.received",
             EntryKind::RemittanceReceived => "remittance.received",
+            EntryKind::RefundReceived => "refund.received",
             EntryKind::UnknownSpend => "spend.unknown",
-            EntryKind::Payment | EntryKind::RemittanceSent | EntryKind::Exchange => return,
+            EntryKind::Payment
+            | EntryKind::RemittanceSent
+            | EntryKind::RefundSent
+            | EntryKind::Exchange => return,
         };
         let shown = entry.show(&self.books.assets, self.announcements.get(&entry.reference));
         if entry.kind == EntryKind::UnknownSpend {
@@ -338,21 +364,9 @@ impl<'a> Posting<'a> {
         self.settled.push(row);
     }
 
-    /// An event's id follows from its `subject`, so it stays the same even if the books are rebuilt.
     fn report(&mut self, kind: &'static str, subject: &str, time_ms: u64, data: impl Serialize) {
-        if self.books.has_webhook {
-            let event = Event {
-                kind,
-                timestamp: timestamp(time_ms),
-                data,
-            };
-            self.events.push(EventRow {
-                id: self.books.keys.id("evt", "event", subject.as_bytes()),
-                body: serde_json::to_string(&event).expect("an event has only strings for keys"),
-                attempts: 0,
-                due_ms: time_ms,
-            });
-        }
+        self.events
+            .extend(self.books.event(kind, subject, time_ms, data));
     }
 
     async fn write(mut self, session: &mut Session, last: &Header) -> Result<()> {
@@ -379,6 +393,7 @@ impl<'a> Posting<'a> {
     /// With their events, alarms and totals. A rescan may make an event again that is still waiting.
     async fn write_entries(self, session: &mut Session) -> Result<()> {
         session.insert("entries", &self.entries).await?;
+        self.quarantine.write(self.books, session).await?;
         session
             .upsert("events", &self.events, "ON CONFLICT DO NOTHING")
             .await?;
@@ -429,6 +444,7 @@ fn entry_kind(own: Option<&PaymentRow>, has_signed: bool) -> EntryKind {
     match own.map(|row| row.kind) {
         Some(PaymentKind::Payment) => EntryKind::Payment,
         Some(PaymentKind::Remittance) => EntryKind::RemittanceSent,
+        Some(PaymentKind::Refund) => EntryKind::RefundSent,
         Some(PaymentKind::Exchange) => EntryKind::Exchange,
         None if has_signed => EntryKind::UnknownSpend,
         None => EntryKind::Deposit,

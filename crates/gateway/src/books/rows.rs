@@ -131,6 +131,8 @@ pub struct OutputRow {
     pub held_by: Option<String>,
     #[sqlx(try_from = "Cell")]
     pub held_until_ms: u64,
+    /// While there is one, it is not among the customer's free outputs.
+    pub review: Option<String>,
 }
 
 impl OutputRow {
@@ -142,6 +144,7 @@ impl OutputRow {
             amount: output.amount,
             held_by: None,
             held_until_ms: 0,
+            review: None,
         }
     }
 }
@@ -163,6 +166,7 @@ pub struct PaymentRow {
     pub amount: u64,
     pub payee: String,
     pub firm: Option<String>,
+    pub refund_of: Option<String>,
     #[sqlx(try_from = "Cell")]
     pub received_asset: AssetId,
     #[sqlx(try_from = "Cell")]
@@ -187,6 +191,7 @@ impl PaymentRow {
             from: self.customer.clone(),
             to: self.payee.clone(),
             firm: self.firm.clone(),
+            refund_of: self.refund_of.clone(),
             amount: assets.format(self.asset, self.amount),
             asset: assets.code(self.asset),
             received_amount: assets.format(self.received_asset, self.received_amount),
@@ -228,6 +233,10 @@ pub struct AnnouncementRow {
     pub firm: String,
     #[sqlx(try_from = "Cell")]
     pub payer: Address,
+    /// The id that the payment has at that firm.
+    pub senders_id: Option<String>,
+    /// The id of this firm's remittance that it returns.
+    pub refund_of: Option<String>,
     pub customer: String,
     #[sqlx(try_from = "Cell")]
     pub asset: AssetId,
@@ -262,18 +271,26 @@ pub struct EntryRow {
     #[sqlx(try_from = "Cell")]
     pub ledger_payment: Hash,
     pub payment: Option<String>,
+    pub review: Option<String>,
     pub counterparty: Option<String>,
     pub firm: Option<String>,
     pub reference: String,
 }
 
 impl EntryRow {
+    pub fn was_announced(&self) -> bool {
+        matches!(
+            self.kind,
+            EntryKind::RemittanceReceived | EntryKind::RefundReceived
+        )
+    }
+
     pub fn cursor(&self) -> String {
         format!("{}-{}-{}", self.ledger, self.place, self.asset)
     }
 
     pub fn show(&self, assets: &Assets, announcement: Option<&AnnouncementRow>) -> model::Entry {
-        let announcement = announcement.filter(|_| self.kind == EntryKind::RemittanceReceived);
+        let announcement = announcement.filter(|_| self.was_announced());
         let details =
             announcement.and_then(|row| serde_json::from_str::<Details>(&row.details).ok());
         model::Entry {
@@ -289,6 +306,8 @@ impl EntryRow {
             counterparty: self.counterparty.clone(),
             firm: self.firm.clone(),
             reference: self.reference.clone(),
+            refund_of: announcement.and_then(|row| row.refund_of.clone()),
+            review: self.review.clone(),
             details: details.unwrap_or_default(),
         }
     }

@@ -1,15 +1,18 @@
 //! The part of an exchange desk: quoting a price, and making the trade within the sender's own payment.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use serde_json::json;
 use trellis_ledger::{AssetId, Hash, Payment};
 
-use crate::books::{Books, Claim, Countersign, Decision, DeskLeg, Lease, Order};
+use crate::books::{Books, Claim, Countersign, Decision, DeskLeg, Lease, Order, Origin};
 use crate::clock::{millis, now_ms};
 use crate::error::{ApiError, ErrorCode};
 use crate::intake::Intake;
 use crate::keys::Keys;
+use crate::model::PaymentKind;
 use crate::money::Money;
 use crate::partners::{DeskQuote, LEASE_TIME};
 
@@ -92,9 +95,7 @@ impl Desk {
             Decision::Refused(_) => {
                 Err(ErrorCode::NoQuote.because("it cannot make a trade of that size now"))
             }
-            Decision::Blocked | Decision::Payment(_) | Decision::Reserved(_) => {
-                Err(ErrorCode::FundsInUse.because("its outputs are in use"))
-            }
+            _ => Err(ErrorCode::FundsInUse.because("its outputs are in use")),
         }
     }
 
@@ -114,11 +115,17 @@ impl Desk {
             return Err(ErrorCode::BadRequest
                 .because("the payment outlasts the quote, or its sender has not signed it"));
         }
+        let gets_it = view
+            .outputs()
+            .filter(|output| output.asset == quote.received.asset);
+        let owners = BTreeSet::from_iter(gets_it.map(|output| output.owner.address()));
+        let trade = json!({ "firm": firm, "to": sender.map(|(key, _)| key.address()), "paid_addresses": owners });
         let order = Order::Countersign(Countersign {
             claim: Claim {
                 id: self.payment_id(&quote),
                 idempotency_key: None,
                 request_hash: id,
+                origin: Origin::new(None, PaymentKind::Exchange, trade),
             },
             customer: self.customer.clone(),
             firm: firm.into(),
@@ -128,10 +135,17 @@ impl Desk {
         });
         match self.intake.decide(order, PATIENCE).await? {
             Decision::Payment(_) => Ok(()),
-            Decision::Refused(error) => Err(error),
-            Decision::Blocked | Decision::Leased(_) | Decision::Reserved(_) => {
-                Err(ErrorCode::TryLater.because("it has not seen the inputs"))
+            // Nor are its limits and blocks a partner's business.
+            Decision::Refused(error)
+                if matches!(
+                    error.code,
+                    ErrorCode::Blocked | ErrorCode::OverLimit | ErrorCode::Declined
+                ) =>
+            {
+                Err(ErrorCode::NoQuote.because("it cannot make this trade"))
             }
+            Decision::Refused(error) => Err(error),
+            _ => Err(ErrorCode::TryLater.because("it has not seen the inputs")),
         }
     }
 

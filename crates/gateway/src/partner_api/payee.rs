@@ -10,7 +10,8 @@ use crate::books::{AnnouncementRow, Books, CustomerRow};
 use crate::clock::now_ms;
 use crate::config::Remittances;
 use crate::error::{ApiError, ErrorCode};
-use crate::model::{Payee, check_details};
+use crate::model::{Payee, Verdict, check_details, check_text};
+use crate::money::Money;
 use crate::partners::Announcement;
 use crate::webhooks::Webhooks;
 
@@ -55,32 +56,22 @@ impl Payees {
         if announcement.expires_ms > now_ms() + 2 * self.books.lifetime_ms() {
             return Err(ErrorCode::BadRequest.because("no payment can expire that late"));
         }
-        let customer = self.find(firm, &announcement.payee).await?;
-        if let Some(missing) = self
-            .required_details
+        announcement
+            .id
             .iter()
-            .find(|name| !details.contains_key(*name))
-        {
-            return Err(ErrorCode::Declined.because(format!("it needs the detail {missing}")));
-        }
+            .try_for_each(|id| check_text("an id", id))?;
         let reference = hex::encode(announcement.reference(firm));
-        if let Some(webhooks) = &self.webhooks {
-            let proposal = json!({
-                "firm": firm,
-                "customer": customer.id,
-                "amount": assets.format(received.asset, received.units),
-                "asset": assets.code(received.asset),
-                "reference": reference,
-                "details": details,
-            });
-            webhooks
-                .screen(&format!("ask_{reference}"), proposal)
-                .await?;
-        }
+        let refund_of = announcement.refund_of.map(|_| announcement.payee.clone());
+        let customer = match &refund_of {
+            Some(id) => self.find_sender(firm, id, received).await?,
+            None => self.find_willing(firm, &announcement, &reference).await?,
+        };
         let row = AnnouncementRow {
             reference,
             firm: firm.into(),
             payer: announcement.payer,
+            senders_id: announcement.id.clone(),
+            refund_of,
             customer: customer.id,
             asset: received.asset,
             amount: received.units,
@@ -90,6 +81,67 @@ impl Payees {
         };
         self.books.announce(&row).await?;
         Ok(customer.address)
+    }
+
+    /// The payee of a remittance that this firm takes. Refusing one here spares a refund, but decides nothing else:
+    /// the money is screened again when it arrives, like any credit.
+    async fn find_willing(
+        &self,
+        firm: &str,
+        announcement: &Announcement,
+        reference: &str,
+    ) -> Result<CustomerRow, ApiError> {
+        let (assets, details, received) = (
+            self.books.assets(),
+            &announcement.details,
+            announcement.received,
+        );
+        let customer = self.find(firm, &announcement.payee).await?;
+        if let Some(missing) = self
+            .required_details
+            .iter()
+            .find(|name| !details.contains_key(*name))
+        {
+            return Err(ErrorCode::Declined.because(format!("it needs the detail {missing}")));
+        }
+        let Some(webhooks) = self.webhooks.as_ref().filter(|webhooks| webhooks.screens()) else {
+            return Ok(customer);
+        };
+        let proposal = json!({
+            "firm": firm,
+            "customer": customer.id,
+            "amount": assets.format(received.asset, received.units),
+            "asset": assets.code(received.asset),
+            "reference": reference,
+            "details": details,
+        });
+        let answer = webhooks
+            .screen("remittance.proposed", reference, proposal)
+            .await;
+        match answer.map(|answer| answer.verdict) {
+            Some(Verdict::Allow | Verdict::Hold) => Ok(customer),
+            Some(Verdict::Refuse) => {
+                Err(ErrorCode::Declined.because("it does not take this remittance"))
+            }
+            None => Err(ErrorCode::TryLater.because("it cannot screen remittances now")),
+        }
+    }
+
+    /// The customer who sent the remittance `id`, and so gets its refund.
+    async fn find_sender(
+        &self,
+        firm: &str,
+        id: &str,
+        money: Money,
+    ) -> Result<CustomerRow, ApiError> {
+        self.books.check_ready(now_ms()).await?;
+        let remittance = self.books.returnable_remittance(firm, id, money).await?;
+        let detail = json!({ "refund_of": id, "customer": remittance.customer });
+        self.books
+            .audit(&format!("partner {firm}"), "announced a refund", &detail)
+            .await?;
+        let sender = self.books.customer(&remittance.customer).await?;
+        sender.ok_or_else(|| ErrorCode::UnknownPayee.because("it no longer has that sender"))
     }
 
     async fn find(&self, firm: &str, payee: &str) -> Result<CustomerRow, ApiError> {
@@ -114,9 +166,17 @@ impl Payees {
             return Err(ErrorCode::TryLater
                 .because("this firm has asked about too many payees that it has not paid"));
         }
+        let detail = json!({ "payee": payee, "customer": id });
+        self.books
+            .audit(&format!("partner {firm}"), "looked up a payee", &detail)
+            .await?;
         match customer {
             None => Err(ErrorCode::UnknownPayee.because(format!("it has no customer {payee}"))),
-            Some(customer) if customer.accepts_remittances == 0 => {
+            // A partner is not told which of the two it is.
+            Some(customer)
+                if customer.accepts_remittances == 0
+                    || self.books.controls(&customer.id).await?.blocked =>
+            {
                 Err(ErrorCode::Declined.because(format!("{payee} takes no remittances")))
             }
             Some(customer) => Ok(customer),

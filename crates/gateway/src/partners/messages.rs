@@ -41,8 +41,14 @@ pub struct Announcement {
     pub nonce: Hash,
     /// The sender's address. The desk learns the reference too, and could otherwise pay in the sender's name.
     pub payer: Address,
-    /// An id or a phone number.
+    /// An id or a phone number. For a refund, it is the `id` that the remittance was announced with.
     pub payee: String,
+    /// The payment's id at the sender's firm, by which it can be refunded.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub id: Option<String>,
+    /// The reference of the remittance that it returns.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub refund_of: Option<[u8; 16]>,
     pub received: Money,
     pub details: Details,
     pub expires_ms: u64,
@@ -50,10 +56,15 @@ pub struct Announcement {
 
 impl Announcement {
     /// What the payment carries on the ledger. It tells an onlooker nothing, and no other firm can announce it. It
-    /// covers all the terms, so a remittance cannot pass for another that has been screened.
+    /// covers all the terms, so a remittance cannot pass for another that has been screened. A refund's is followed by
+    /// that of the remittance, so that the ledger itself remembers which have been returned.
     pub fn reference(&self, sender_firm: &str) -> Vec<u8> {
         let terms = serde_json::to_vec(self).expect("an announcement has only strings for keys");
-        REFERENCE.hash_of(&(sender_firm, terms)).0[..16].into()
+        let own = &REFERENCE.hash_of(&(sender_firm, terms)).0[..16];
+        own.iter()
+            .chain(self.refund_of.iter().flatten())
+            .copied()
+            .collect()
     }
 }
 

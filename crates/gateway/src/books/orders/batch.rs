@@ -1,28 +1,33 @@
 //! Deciding a batch of orders in memory, each in the light of those before it.
 
 mod desk;
+mod gate;
+mod refunds;
 
 use std::collections::{BTreeMap, HashMap};
 
 use serde::Serialize;
 use trellis_ledger::{AssetId, Output, Payment, PaymentBuilder, PublicKey, Signature};
 
+use self::gate::{Cleared, Gate, Spend};
 use super::leases::{Leases, must_be_free};
 use super::order::{
     Claim, Countersign, Decision, Lease, Order, Pay, Precedent, Recipient, Reservation, Reserve,
+    key_reused,
 };
 use crate::books::coins::{Account, Coins, Selection, Shortage};
 use crate::books::rows::*;
 use crate::books::{Books, Standing};
 use crate::database::{self, Session};
 use crate::error::{ApiError, ErrorCode};
-use crate::model::{PaymentStatus, is_phone};
+use crate::model::{PaymentStatus, Proposal, is_phone};
 use crate::money::Money;
 
 /// Why an order leads to no payment.
 enum Stop {
     Refused(ApiError),
     Blocked,
+    Unscreened(Box<Proposal>),
 }
 
 impl From<ApiError> for Stop {
@@ -49,6 +54,8 @@ pub struct Batch<'a> {
     /// The unspent outputs of the orders' reservations and leases.
     named: HashMap<u64, OutputRow>,
     leases: Leases,
+    gate: Gate,
+    refunds: HashMap<String, refunds::Remittance>,
     writes: Writes,
 }
 
@@ -84,6 +91,8 @@ impl<'a> Batch<'a> {
             standing,
             now_ms,
             precedents: load_precedents(session, orders).await?,
+            gate: Gate::load(books, session, orders, &customers, now_ms).await?,
+            refunds: refunds::load(session, orders).await?,
             customers,
             coins: Coins::load(session, &wanted, now_ms).await?,
             named: named.into_iter().map(|row| (row.number, row)).collect(),
@@ -106,6 +115,9 @@ impl<'a> Batch<'a> {
         // books, not even a refusal: it would say that a key never paid, which they may have forgotten.
         if let (None, Err(error)) = (precedent, &self.standing.readiness) {
             return Decision::Refused(error.clone());
+        }
+        if order.claim().is_some_and(|claim| self.gate.is_taken(claim)) {
+            return Decision::Refused(key_reused());
         }
         let decided = match (order, precedent) {
             (
@@ -137,6 +149,7 @@ impl<'a> Batch<'a> {
         decided.unwrap_or_else(|stop| match stop {
             Stop::Refused(error) => Decision::Refused(error),
             Stop::Blocked => Decision::Blocked,
+            Stop::Unscreened(proposal) => Decision::Unscreened(proposal),
         })
     }
 
@@ -157,12 +170,23 @@ impl<'a> Batch<'a> {
         session.insert("outbox", &outbox).await?;
         session.insert("refusals", &refusals).await?;
         self.leases.write(session).await?;
+        self.gate.write(self.books, session).await?;
         Ok(outbox)
     }
 
     fn reserve(&mut self, order: &Reserve, had_to_wait: bool) -> Result<Decision, Stop> {
         let sender = self.customer(&order.from)?.clone();
-        let inputs = self.select(&sender.id, order.price)?.inputs;
+        // Partners hear nothing of a remittance that would not be cleared. It passes the gate again to be signed.
+        self.check_refund(&order.claim)?;
+        self.clear(&Spend {
+            claim: &order.claim,
+            customer: &sender.id,
+            price: order.price,
+            payee: None,
+        })?;
+        let inputs = self
+            .select_for(&order.claim, &sender.id, order.price)?
+            .inputs;
         let until_ms = self.now_ms + order.duration_ms;
         self.hold(&inputs, None, until_ms);
         Ok(Decision::Reserved(Box::new(Reservation {
@@ -190,11 +214,20 @@ impl<'a> Batch<'a> {
 
     fn pay(&mut self, order: &Pay, had_to_wait: bool) -> Result<Decision, Stop> {
         let payer = self.customer(&order.from)?.clone();
-        let payee = match order.recipient {
-            Recipient::Address(address) => address,
-            Recipient::Customer => self.customer(&order.payee)?.address.0,
+        let (payee, payees_id) = match order.recipient {
+            Recipient::Address(address) => (address, None),
+            Recipient::Customer => self
+                .customer(&order.payee)
+                .map(|row| (row.address.0, Some(row.id.clone())))?,
         };
-        let selection = self.select(&payer.id, order.price)?;
+        self.check_refund(&order.claim)?;
+        let cleared = self.clear(&Spend {
+            claim: &order.claim,
+            customer: &payer.id,
+            price: order.price,
+            payee: payees_id.as_deref(),
+        })?;
+        let selection = self.select_for(&order.claim, &payer.id, order.price)?;
         let draft = draft(order, payer.address.0, payee, &selection, had_to_wait);
         let malformed = |error| ErrorCode::BadRequest.because(error);
         let ledger_payment = draft.id(&self.books.network).map_err(malformed)?;
@@ -211,13 +244,14 @@ impl<'a> Batch<'a> {
             id: order.claim.id.clone(),
             idempotency_key: order.claim.idempotency_key.clone(),
             request_hash: order.claim.request_hash,
-            kind: order.kind,
+            kind: order.claim.origin.kind,
             status: PaymentStatus::Pending,
             customer: payer.id,
             asset: order.price.asset,
             amount: order.price.units,
             payee: order.payee.clone(),
             firm: order.firm.clone(),
+            refund_of: order.claim.refund_of().map(Into::into),
             received_asset: received.asset,
             received_amount: received.units,
             ledger_payment,
@@ -226,7 +260,7 @@ impl<'a> Batch<'a> {
             ledger: None,
         };
         let quote = order.exchange.as_ref().map(|leg| leg.quote.clone());
-        Ok(self.record(row, signed, &selection.inputs, quote))
+        Ok(self.record(cleared, row, signed, &selection.inputs, quote))
     }
 
     /// A final refusal stands for ever, like a payment.
@@ -251,17 +285,25 @@ impl<'a> Batch<'a> {
         let precedent = Precedent::Refused(row.clone());
         let answer = precedent.answer(claim);
         self.precedents.insert(row.id.clone(), precedent);
+        self.gate.finish(&row.id, Some(error), self.now_ms);
         self.writes.refusals.push(row);
         answer
     }
 
     fn record(
         &mut self,
+        cleared: Cleared,
         row: PaymentRow,
         signed: Payment,
         inputs: &[u64],
         quote: Option<String>,
     ) -> Decision {
+        self.gate.count(cleared, self.now_ms);
+        self.gate.finish(&row.id, None, self.now_ms);
+        if let Some(reference) = &row.refund_of {
+            self.refunds
+                .insert(reference.clone(), refunds::Remittance::Refunded);
+        }
         self.hold(inputs, Some(&row.id), FOR_EVER);
         let (id, created_ms, expires_ms) = (row.id.clone(), row.created_ms, row.expires_ms);
         self.precedents

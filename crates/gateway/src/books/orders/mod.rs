@@ -11,7 +11,8 @@ mod order;
 use self::batch::Batch;
 use self::order::Decided;
 pub use self::order::{
-    Claim, Countersign, Decision, DeskLeg, Lease, Order, Pay, Recipient, Reservation, Reserve,
+    Claim, Countersign, Decision, DeskLeg, Lease, Order, Origin, Pay, Recipient, Reservation,
+    Reserve,
 };
 use super::Books;
 use crate::database::Result;

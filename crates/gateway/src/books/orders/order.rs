@@ -1,13 +1,17 @@
 //! What the books can be asked to sign or set aside, and what they decide.
 
+use std::sync::Arc;
+
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 use trellis_client::api::{Address, Amount};
 use trellis_ledger::{AssetId, Hash, Output, Payment, PublicKey};
 
 use crate::books::coins::{MAX_CHANGE_OUTPUTS, MAX_INPUTS};
 use crate::books::rows::{CustomerRow, OutboxRow, PaymentRow, RefusalRow};
 use crate::error::{ApiError, ErrorCode};
-use crate::model::PaymentKind;
+use crate::model::{PaymentKind, Proposal, Screening};
 use crate::money::Money;
 
 /// An idempotency key, with the request that uses it. The first final decision under a key stands for ever.
@@ -17,6 +21,46 @@ pub struct Claim {
     pub id: String,
     pub idempotency_key: Option<String>,
     pub request_hash: Hash,
+    pub origin: Arc<Origin>,
+}
+
+impl Claim {
+    /// The reference of the remittance that it returns.
+    pub fn refund_of(&self) -> Option<&str> {
+        self.origin.request["refund_of"].as_str()
+    }
+}
+
+/// Who asked for a payment, and in which words. The orders of one request share it.
+#[derive(Debug)]
+pub struct Origin {
+    /// A token's name. A desk's trade has none.
+    pub token: Option<String>,
+    pub kind: PaymentKind,
+    pub request: Value,
+    /// What the screening service was last asked for this request, and its answer if it gave one.
+    screened: Mutex<Option<(Proposal, Option<Screening>)>>,
+}
+
+impl Origin {
+    pub fn new(token: Option<&str>, kind: PaymentKind, request: Value) -> Arc<Origin> {
+        Arc::new(Origin {
+            token: token.map(Into::into),
+            kind,
+            request,
+            screened: Mutex::default(),
+        })
+    }
+
+    pub fn note_screening(&self, proposal: Proposal, answer: Option<Screening>) {
+        *self.screened.lock() = Some((proposal, answer));
+    }
+
+    /// `None` unless the screening service has been asked about exactly this.
+    pub(super) fn screening_of(&self, proposal: &Proposal) -> Option<Option<Screening>> {
+        let (asked, answer) = self.screened.lock().clone()?;
+        (asked == *proposal).then_some(answer)
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -52,7 +96,6 @@ pub struct Reservation {
 #[derive(Clone, Debug)]
 pub struct Pay {
     pub claim: Claim,
-    pub kind: PaymentKind,
     /// A customer's id or phone number.
     pub from: String,
     pub price: Money,
@@ -118,6 +161,8 @@ pub enum Decision {
     Refused(ApiError),
     /// Nothing was decided. The order may succeed once more ledgers have been posted.
     Blocked,
+    /// Nothing was decided. The screening service must be asked this first.
+    Unscreened(Box<Proposal>),
 }
 
 pub struct Decided {
@@ -128,6 +173,16 @@ pub struct Decided {
 }
 
 impl Order {
+    pub fn claim(&self) -> Option<&Claim> {
+        match self {
+            Order::Reserve(Reserve { claim, .. })
+            | Order::Pay(Pay { claim, .. })
+            | Order::Refuse(claim, _)
+            | Order::Countersign(Countersign { claim, .. }) => Some(claim),
+            Order::Lease(_) => None,
+        }
+    }
+
     /// The id of the payment that it is about.
     pub(super) fn payment_id(&self) -> &str {
         match self {
@@ -170,11 +225,18 @@ impl Precedent {
                 Decision::Payment(row.clone())
             }
             Precedent::Refused(row) if row.request_hash == claim.request_hash => {
-                Decision::Refused(ApiError { unpaid: true, ..row.code.because(&row.message) })
+                Decision::Refused(ApiError {
+                    unpaid: true,
+                    ..row.code.because(&row.message)
+                })
             }
-            _ => Decision::Refused(ErrorCode::KeyReused.because(
-                "that idempotency key was used for a different request, which may have paid; send that one to find out",
-            )),
+            _ => Decision::Refused(key_reused()),
         }
     }
+}
+
+pub fn key_reused() -> ApiError {
+    ErrorCode::KeyReused.because(
+        "that idempotency key was used for a different request, which may have paid; send that one to find out",
+    )
 }

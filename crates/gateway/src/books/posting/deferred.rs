@@ -133,7 +133,7 @@ impl Books {
         self.load_names(session, created.iter().map(|row| row.asset).collect())
             .await?;
         session.insert("outputs", &created).await?;
-        let mut posting = Posting::new(self, created, Vec::new());
+        let mut posting = Posting::new(self, session, created, Vec::new()).await?;
         for row in &rows {
             posting.enter(&row.applied, Vec::new());
         }

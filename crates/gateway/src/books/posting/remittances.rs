@@ -22,10 +22,19 @@ impl Posting<'_> {
             && announced.asset == entry.asset
             && i128::from(announced.amount) == entry.amount
             && entry.close_time_ms <= announced.expires_ms;
-        if is_as_announced && announced.ledger.is_none() {
+        // A partner can announce two refunds of one remittance, and pay both. The second is a deposit.
+        let is_second_refund = announced
+            .refund_of
+            .as_ref()
+            .is_some_and(|id| self.refunded.contains(id));
+        if is_as_announced && announced.ledger.is_none() && !is_second_refund {
             announced.ledger = Some(entry.ledger);
-            (entry.kind, entry.firm) =
-                (EntryKind::RemittanceReceived, Some(announced.firm.clone()));
+            self.refunded.extend(announced.refund_of.clone());
+            entry.firm = Some(announced.firm.clone());
+            entry.kind = match announced.refund_of {
+                Some(_) => EntryKind::RefundReceived,
+                None => EntryKind::RemittanceReceived,
+            };
         }
     }
 

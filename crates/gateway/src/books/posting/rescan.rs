@@ -148,7 +148,13 @@ impl Books {
         }
         self.reload_assets(&mut session).await?;
         let rows = |found: &HashMap<u64, OutputRow>| found.values().cloned().collect();
-        let mut posting = Posting::new(self, rows(&rescan.missed), rows(&rescan.spent));
+        let mut posting = Posting::new(
+            self,
+            &mut session,
+            rows(&rescan.missed),
+            rows(&rescan.spent),
+        )
+        .await?;
         for applied in &rescan.payments {
             // If the books knew the customer by then, they entered the change of a missed output without the output.
             let inputs = applied

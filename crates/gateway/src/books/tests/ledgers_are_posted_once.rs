@@ -88,6 +88,8 @@ async fn another_spend_of_a_held_input_is_reported_and_confirms_nothing() {
 async fn only_the_announced_amount_is_a_remittance_and_only_once() {
     let mut fixture = Fixture::new().await;
     let announcement = AnnouncementRow {
+        senders_id: None,
+        refund_of: None,
         reference: "07".into(),
         firm: "east".into(),
         payer: trellis_client::api::Address(stranger().public()),

@@ -62,6 +62,7 @@ fn claim(key: &str) -> Claim {
         id: key.into(),
         idempotency_key: Some(key.into()),
         request_hash: Hash::default(),
+        origin: Origin::new(Some("back-end"), PaymentKind::Payment, Default::default()),
     }
 }
 
@@ -69,7 +70,6 @@ fn claim(key: &str) -> Claim {
 fn pay(key: &str, units: u64) -> Pay {
     Pay {
         claim: claim(key),
-        kind: PaymentKind::Payment,
         from: "ann".into(),
         price: Money { asset: USD, units },
         recipient: Recipient::Address(stranger().public()),
@@ -105,6 +105,8 @@ fn announcement(customer: &str, money: Money) -> AnnouncementRow {
     AnnouncementRow {
         reference: hex::encode(b"reference"),
         firm: "east".into(),
+        senders_id: None,
+        refund_of: None,
         payer: trellis_client::api::Address(stranger().public()),
         customer: customer.into(),
         asset: money.asset,
@@ -148,6 +150,7 @@ impl Fixture {
             firm: "north".into(),
             keys,
             has_webhook: true,
+            compliance: None,
             started_ms: 0,
             last_ledger_file: folder.path().join("last-ledger"),
         };

@@ -161,6 +161,8 @@ async fn a_credit_from_anyone_but_the_announced_payer_is_a_deposit() {
 fn a_remittance_cannot_take_the_reference_of_one_that_passed_screening() {
     let reference = |sender_name: &str, units| {
         let announcement = crate::partners::Announcement {
+            id: None,
+            refund_of: None,
             nonce: Hash::default(),
             payer: Address(stranger().public()),
             payee: "ann".into(),

@@ -5,6 +5,7 @@ impl Fixture {
     /// Opens the books in `file` as a gateway does that starts at `started_ms`.
     async fn reopen(&mut self, file: &str, started_ms: u64) {
         let owner = Owner {
+            compliance: None,
             network: self.books.network,
             firm: "north".into(),
             keys: self.books.keys.clone(),
@@ -59,6 +60,8 @@ async fn a_credit_keeps_its_webhook_id_in_books_restored_from_before_its_announc
         let mut fixture = Fixture::new().await;
         if knows_announcement {
             let announced = AnnouncementRow {
+                senders_id: None,
+                refund_of: None,
                 reference: hex::encode(b"reference"),
                 firm: "east".into(),
                 payer: trellis_client::api::Address(stranger().public()),

@@ -8,6 +8,7 @@
 use trellis_client::api::Amount;
 use trellis_ledger::{JOINT_FORMAT, Output, Payment};
 
+use super::gate::Spend;
 use super::{Batch, Stop};
 use crate::books::coins::{Account, MAX_CHANGE_OUTPUTS};
 use crate::books::orders::leases::{LeaseRow, must_be_free};
@@ -25,6 +26,7 @@ impl Batch<'_> {
             return Ok(Decision::Leased(leg));
         }
         let address = self.customer(&order.customer)?.address;
+        self.foresee_trade(&order.customer, order.gives)?;
         self.check_share(&order.customer, &order.firm, order.gives)?;
         let selection = self.select(&order.customer, order.gives)?;
         // Not only when a trade has had to wait, for a desk whose money is in one output cannot share it.
@@ -80,6 +82,12 @@ impl Batch<'_> {
         if lease.until_ms <= self.now_ms {
             self.check_share(&desk.id, &order.firm, order.gives)?;
         }
+        let cleared = self.clear(&Spend {
+            claim: &order.claim,
+            customer: &desk.id,
+            price: order.gives,
+            payee: None,
+        })?;
         for number in &leg.inputs {
             self.coins.withdraw(&self.named[number]);
         }
@@ -107,6 +115,7 @@ impl Batch<'_> {
             amount: order.gives.units,
             payee: payment.signers().next().unwrap_or_default().address(),
             firm: Some(order.firm.clone()),
+            refund_of: None,
             received_asset: order.gets.asset,
             received_amount: order.gets.units,
             ledger_payment,
@@ -115,6 +124,7 @@ impl Batch<'_> {
             ledger: None,
         };
         Ok(self.record(
+            cleared,
             row,
             signed.map_err(|error| ErrorCode::BadRequest.because(error))?,
             &leg.inputs,

@@ -1,0 +1,218 @@
+//! Reviews, blocks and limits, refunds, and the audit log.
+
+use axum::Json;
+use axum::body::{Body, to_bytes};
+use axum::extract::Request;
+use axum::middleware::Next;
+use axum::response::Response;
+use serde::Deserialize;
+use serde_json::{Value, json};
+use utoipa::IntoParams;
+
+use super::customers::{Page, find};
+use super::extract::{Caller, IdempotencyKey, InPath, InQuery, token_of};
+use super::payments::Wait;
+use super::state::{Reply, Shared};
+use crate::clock::now_ms;
+use crate::config::Scope;
+use crate::error::{ApiError, ErrorCode};
+use crate::http::{InBody, MAX_BODY_BYTES, REPLY_TIME};
+use crate::model::{
+    AuditCheck, AuditPage, Controls, Payment, RefundRequest, Review, ReviewDecision, ReviewPage,
+    ReviewState,
+};
+
+/// Stands before every route, so that none can change anything unrecorded. A request is logged before it is carried
+/// out, and once more if it fails.
+pub async fn audit_changes(
+    api: Shared,
+    request: Request,
+    next: Next,
+) -> Result<Response, ApiError> {
+    let (parts, body) = request.into_parts();
+    let may_change = api.books.has_compliance() && !parts.method.is_safe();
+    let Some(token) = may_change.then(|| token_of(&parts, &api)).flatten() else {
+        return Ok(next.run(Request::from_parts(parts, body)).await);
+    };
+    let body = tokio::time::timeout(REPLY_TIME, to_bytes(body, MAX_BODY_BYTES)).await;
+    let body = body
+        .map_err(|_| ErrorCode::TryLater.because("the request's body took too long to arrive"))?;
+    let body = body.map_err(|error| ErrorCode::BadRequest.because(error))?;
+    let (actor, action) = (
+        format!("token {}", token.name),
+        format!("{} {}", parts.method, parts.uri),
+    );
+    let key = parts
+        .headers
+        .get("idempotency-key")
+        .and_then(|key| key.to_str().ok().map(String::from));
+    let detail = |name: &str, value: Value| {
+        let fields = key
+            .iter()
+            .map(|key| ("idempotency_key", json!(key)))
+            .chain([(name, value)]);
+        Value::from_iter(fields)
+    };
+    api.books
+        .audit(
+            &actor,
+            &action,
+            &detail("body", json!(String::from_utf8_lossy(&body))),
+        )
+        .await?;
+    let response = next.run(Request::from_parts(parts, Body::from(body))).await;
+    if let Some(code) = response.extensions().get::<ErrorCode>() {
+        // The answer stands even if this cannot be written now, and the entry then goes with the next.
+        let _ = api
+            .books
+            .audit(&actor, &action, &detail("failed", json!(code)))
+            .await;
+    }
+    Ok(response)
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct InState {
+    /// By default `held`, which is the queue for people.
+    #[param(inline)]
+    state: Option<ReviewState>,
+}
+
+impl InState {
+    pub fn state(&self) -> ReviewState {
+        self.state.unwrap_or(ReviewState::Held)
+    }
+}
+
+/// Payments and credits that wait for a decision, or have had one
+///
+/// Scope: `read`.
+#[utoipa::path(get, path = "/v1/reviews", tag = "compliance", params(InState, Page),
+    responses((status = 200, description = "Those in one state", body = ReviewPage)))]
+pub async fn list_reviews(
+    api: Shared,
+    caller: Caller,
+    InQuery(chosen): InQuery<InState>,
+    InQuery(page): InQuery<Page>,
+) -> Reply<ReviewPage> {
+    caller.needs(Scope::Read)?;
+    api.books
+        .reviews(chosen.state(), page.cursor.as_deref(), page.limit())
+        .await
+        .map(Json)
+}
+
+/// A review
+///
+/// Scope: `read`.
+#[utoipa::path(get, path = "/v1/reviews/{id}", tag = "compliance", params(("id" = String, Path)),
+    responses((status = 200, description = "The review", body = Review)))]
+pub async fn get_review(api: Shared, caller: Caller, InPath(id): InPath<String>) -> Reply<Review> {
+    caller.needs(Scope::Read)?;
+    api.books.review(&id).await.map(Json)
+}
+
+/// Allow or refuse a payment or a credit that waits
+///
+/// The gateway then makes the payment, or lets the credit be spent. The token that asked for a payment cannot allow it.
+/// Scope: `review`.
+#[utoipa::path(put, path = "/v1/reviews/{id}/decision", tag = "compliance", request_body = ReviewDecision,
+    params(("id" = String, Path)), responses((status = 200, description = "The review", body = Review)))]
+pub async fn decide_review(
+    api: Shared,
+    caller: Caller,
+    InPath(id): InPath<String>,
+    InBody(decision): InBody<ReviewDecision>,
+) -> Reply<Review> {
+    caller.needs(Scope::Review)?;
+    api.books
+        .decide_review(&id, &caller.name, decision, now_ms())
+        .await
+        .map(Json)
+}
+
+/// Whether a customer is blocked, and its own limits
+///
+/// Scope: `read`.
+#[utoipa::path(get, path = "/v1/customers/{customer}/controls", tag = "compliance",
+    params(("customer" = String, Path, description = "An id or a phone number")),
+    responses((status = 200, description = "The controls", body = Controls)))]
+pub async fn get_controls(
+    api: Shared,
+    caller: Caller,
+    InPath(name): InPath<String>,
+) -> Reply<Controls> {
+    caller.needs(Scope::Read)?;
+    Ok(Json(
+        api.books.controls(&find(&api, &name).await?.id).await?,
+    ))
+}
+
+/// Block a customer, end a block, or set a customer's limits
+///
+/// Once a block has been answered, no gateway signs anything more for the customer. Scope: `review`.
+#[utoipa::path(put, path = "/v1/customers/{customer}/controls", tag = "compliance", request_body = Controls,
+    params(("customer" = String, Path, description = "An id or a phone number")),
+    responses((status = 200, description = "The controls", body = Controls)))]
+pub async fn put_controls(
+    api: Shared,
+    caller: Caller,
+    InPath(name): InPath<String>,
+    InBody(controls): InBody<Controls>,
+) -> Reply<Controls> {
+    caller.needs(Scope::Review)?;
+    api.books
+        .set_controls(&find(&api, &name).await?.id, &controls, now_ms())
+        .await?;
+    Ok(Json(controls))
+}
+
+/// Return a remittance that a customer has received
+///
+/// Each can be returned once, whichever keys are used. Scope: `pay`.
+#[utoipa::path(post, path = "/v1/remittances/{reference}/refund", tag = "remittances", request_body = RefundRequest,
+    params(("reference" = String, Path, description = "The `reference` of the entry that credited it"),
+           ("Idempotency-Key" = String, Header, description = "New for each payment, and kept for ever"), Wait),
+    responses((status = 200, description = "The payment, as it stands", body = Payment)))]
+pub async fn create_refund(
+    api: Shared,
+    caller: Caller,
+    InPath(reference): InPath<String>,
+    IdempotencyKey(key): IdempotencyKey,
+    InQuery(wait): InQuery<Wait>,
+    InBody(request): InBody<RefundRequest>,
+) -> Reply<Payment> {
+    caller.needs(Scope::Pay)?;
+    api.payments
+        .refund(&caller.name, &key, &reference, &request, wait.duration())
+        .await
+        .map(Json)
+}
+
+/// The audit log
+///
+/// Scope: `office`.
+#[utoipa::path(get, path = "/v1/audit", tag = "compliance", params(Page),
+    responses((status = 200, description = "Newest first", body = AuditPage)))]
+pub async fn get_audit(
+    api: Shared,
+    caller: Caller,
+    InQuery(page): InQuery<Page>,
+) -> Reply<AuditPage> {
+    caller.needs(Scope::Office)?;
+    api.books
+        .audit_page(page.cursor.as_deref(), page.limit())
+        .await
+        .map(Json)
+}
+
+/// Check that nothing in the audit log has been changed or removed
+///
+/// It reads the whole log. Scope: `office`.
+#[utoipa::path(get, path = "/v1/audit/check", tag = "compliance",
+    responses((status = 200, description = "What was found", body = AuditCheck)))]
+pub async fn check_audit(api: Shared, caller: Caller) -> Reply<AuditCheck> {
+    caller.needs(Scope::Office)?;
+    api.books.check_audit().await.map(Json)
+}

@@ -1,0 +1,221 @@
+//! The audit log, which is a hash chain.
+//!
+//! Each entry's hash covers the entry and the hash before it, under a key from the seed. So whoever can write to the
+//! database cannot change, insert or remove an entry unnoticed. A chain cannot show that its end has been cut off, so the
+//! newest hash is also kept outside the database, in the *anchor* file. A gateway that misses the anchored entry writes
+//! that into the log before it goes on.
+
+use std::fs::File;
+use std::io::{self, Read, Write};
+use std::path::PathBuf;
+
+use parking_lot::Mutex;
+use serde_json::{Value, json};
+use trellis_ledger::Hash;
+
+use crate::books::Books;
+use crate::clock::now_ms;
+use crate::database::{Result, Session};
+use crate::error::{ApiError, ErrorCode};
+use crate::model::{AuditCheck, AuditEntry, AuditPage};
+
+const GATEWAY: &str = "gateway";
+const CUT_SHORT: &str = "found the log cut short";
+const ENTRIES_AT_ONCE: u64 = 2_000;
+const MAX_PROBLEMS: usize = 1_000;
+
+pub struct AuditLog {
+    anchor: PathBuf,
+    /// Entries that have no place in the chain yet. All that wait share the next transaction (group commit).
+    waiting: Mutex<Vec<AuditEntry>>,
+    turn: tokio::sync::Mutex<()>,
+}
+
+/// An entry that has been committed, by its sequence number and hash.
+type Anchor = (u64, Hash);
+
+impl AuditLog {
+    pub fn new(anchor: PathBuf) -> AuditLog {
+        AuditLog {
+            anchor,
+            waiting: Mutex::default(),
+            turn: Default::default(),
+        }
+    }
+
+    /// Other processes may use the same file.
+    fn open_anchor(&self) -> io::Result<File> {
+        let file = File::options()
+            .read(true)
+            .write(true)
+            .create(true)
+            .truncate(false)
+            .open(&self.anchor)?;
+        file.lock().map(|()| file)
+    }
+
+    fn anchor(&self) -> Option<Anchor> {
+        let mut text = String::new();
+        self.open_anchor().ok()?.read_to_string(&mut text).ok()?;
+        serde_json::from_str(&text).ok()
+    }
+
+    fn set_anchor(&self, (sequence, hash): Anchor) {
+        // The width is fixed, so that one write replaces all of it.
+        let text = format!("[{sequence:20}, \"{hash}\"]\n");
+        if let Err(error) = self
+            .open_anchor()
+            .and_then(|mut file| file.write_all(text.as_bytes()))
+        {
+            tracing::warn!(%error, "cannot write the audit log's anchor, so a loss of its end may go unnoticed");
+        }
+    }
+}
+
+fn unchained(actor: &str, action: &str, detail: &Value) -> AuditEntry {
+    AuditEntry {
+        sequence: 0,
+        time_ms: now_ms(),
+        actor: actor.into(),
+        action: action.into(),
+        detail: detail.to_string(),
+        hash: Hash::default(),
+    }
+}
+
+impl Books {
+    /// Returns once the entry is committed. Call it before doing what it tells of, so that nothing is done unrecorded.
+    pub async fn audit(&self, actor: &str, action: &str, detail: &Value) -> Result<()> {
+        if !self.has_compliance() {
+            return Ok(());
+        }
+        let log = &self.audit_log;
+        log.waiting.lock().push(unchained(actor, action, detail));
+        let _turn = log.turn.lock().await;
+        // They stay in the queue until they are committed, so a caller that fails or is dropped loses nobody's entry.
+        let entries = log.waiting.lock().clone();
+        let count = entries.len();
+        if count > 0 {
+            self.append(entries).await?;
+            log.waiting.lock().drain(..count);
+        }
+        Ok(())
+    }
+
+    async fn append(&self, mut entries: Vec<AuditEntry>) -> Result<()> {
+        let anchor = self.audit_log.anchor();
+        let mut session = self.database.transaction().await?;
+        let lock = session.either("SELECT 1 FROM pg_advisory_xact_lock(5526093)", "SELECT 1");
+        session.execute(lock, vec![]).await?;
+        let sql = "SELECT * FROM audit ORDER BY sequence DESC LIMIT 1";
+        let last: Option<AuditEntry> = session.first(sql, vec![]).await?;
+        let mut head = last.map_or(Anchor::default(), |entry| (entry.sequence, entry.hash));
+        if let Some(anchor) = anchor
+            && anchor != head
+            && !has(&mut session, anchor).await?
+        {
+            tracing::error!(entry = anchor.0, "the audit log has lost entries");
+            entries.insert(
+                0,
+                unchained(GATEWAY, CUT_SHORT, &json!({ "lost_entry": anchor.0 })),
+            );
+        }
+        for entry in &mut entries {
+            entry.sequence = head.0 + 1;
+            entry.hash = self.chain(&head.1, entry);
+            head = (entry.sequence, entry.hash);
+        }
+        session.insert("audit", &entries).await?;
+        session.commit().await?;
+        self.audit_log.set_anchor(head);
+        Ok(())
+    }
+
+    fn chain(&self, before: &Hash, entry: &AuditEntry) -> Hash {
+        let covered = json!([
+            before,
+            entry.sequence,
+            entry.time_ms,
+            entry.actor,
+            entry.action,
+            entry.detail
+        ]);
+        self.keys.tag("audit", covered.to_string().as_bytes())
+    }
+
+    /// Newest first, from the entry before `cursor`.
+    pub async fn audit_page(
+        &self,
+        cursor: Option<&str>,
+        limit: usize,
+    ) -> std::result::Result<AuditPage, ApiError> {
+        self.needs_compliance()?;
+        let before = cursor
+            .map_or(Some(i64::MAX), |text| text.parse().ok())
+            .and_then(|number| u64::try_from(number).ok());
+        let before = before.ok_or_else(|| {
+            ErrorCode::BadRequest.because("that is no cursor; pass one that a page gave")
+        })?;
+        let sql = "SELECT * FROM audit WHERE sequence < $1 ORDER BY sequence DESC LIMIT $2";
+        let mut session = self.database.read().await?;
+        let mut entries: Vec<AuditEntry> = session
+            .query(sql, vec![before.into(), (limit as u64 + 1).into()])
+            .await?;
+        let next = (entries.len() > limit).then(|| entries[limit - 1].sequence.to_string());
+        entries.truncate(limit);
+        Ok(AuditPage { entries, next })
+    }
+
+    /// Reads the whole log.
+    pub async fn check_audit(&self) -> std::result::Result<AuditCheck, ApiError> {
+        self.needs_compliance()?;
+        let anchor = self.audit_log.anchor();
+        let mut session = self.database.snapshot().await?;
+        let (mut head, mut count, mut problems) = (Anchor::default(), 0, Vec::new());
+        if let Some(anchor) = anchor
+            && !has(&mut session, anchor).await?
+        {
+            problems.push(format!(
+                "Entry {}, which this gateway saw committed, is gone.",
+                anchor.0
+            ));
+        }
+        let sql = "SELECT * FROM audit WHERE sequence > $1 ORDER BY sequence LIMIT $2";
+        loop {
+            let entries: Vec<AuditEntry> = session
+                .query(sql, vec![head.0.into(), ENTRIES_AT_ONCE.into()])
+                .await?;
+            if entries.is_empty() {
+                return Ok(AuditCheck {
+                    intact: problems.is_empty(),
+                    entries: count,
+                    problems,
+                });
+            }
+            for entry in entries {
+                let sequence = entry.sequence;
+                if sequence != head.0 + 1 {
+                    problems.push(format!(
+                        "Entries {} to {} are missing.",
+                        head.0 + 1,
+                        sequence - 1
+                    ));
+                } else if entry.hash != self.chain(&head.1, &entry) {
+                    problems.push(format!("Entry {sequence} has been altered."));
+                } else if (&*entry.actor, &*entry.action) == (GATEWAY, CUT_SHORT) {
+                    problems.push(format!(
+                        "The log was cut short before entry {sequence}, as by a restore."
+                    ));
+                }
+                (head, count) = ((sequence, entry.hash), count + 1);
+            }
+            problems.truncate(MAX_PROBLEMS);
+        }
+    }
+}
+
+async fn has(session: &mut Session, (sequence, hash): Anchor) -> Result<bool> {
+    let sql = "SELECT 1 FROM audit WHERE sequence = $1 AND hash = $2";
+    let found = session.first::<()>(sql, vec![sequence.into(), hash.to_string().as_str().into()]);
+    Ok(found.await?.is_some())
+}

@@ -1,0 +1,93 @@
+//! Blocks, and limits that are a customer's own.
+
+use std::collections::HashMap;
+
+use serde::Serialize;
+use serde_json::json;
+
+use super::read_limits;
+use crate::books::Books;
+use crate::database::{Cell, Key, Result, Session};
+use crate::error::ApiError;
+use crate::model::Controls;
+
+const CONTROLS_CUSTOMER: Key = Key {
+    table: "controls",
+    column: "customer",
+};
+
+#[derive(Serialize, sqlx::FromRow)]
+struct ControlsRow {
+    customer: String,
+    #[sqlx(try_from = "Cell")]
+    blocked: u8,
+    daily_limits: String,
+}
+
+/// Leaves out the customers that have none.
+pub async fn load(
+    session: &mut Session,
+    customers: Vec<&String>,
+) -> Result<HashMap<String, Controls>> {
+    let rows: Vec<ControlsRow> = session.select(CONTROLS_CUSTOMER, customers).await?;
+    let read = |row: ControlsRow| {
+        let daily_limits = serde_json::from_str(&row.daily_limits)?;
+        Ok((
+            row.customer,
+            Controls {
+                blocked: row.blocked != 0,
+                daily_limits,
+            },
+        ))
+    };
+    rows.into_iter().map(read).collect()
+}
+
+impl Books {
+    pub async fn controls(&self, customer: &String) -> Result<Controls> {
+        if !self.has_compliance() {
+            return Ok(Controls::default());
+        }
+        let mut found = load(&mut self.database.read().await?, vec![customer]).await?;
+        Ok(found.remove(customer).unwrap_or_default())
+    }
+
+    pub async fn set_controls(
+        &self,
+        customer: &str,
+        controls: &Controls,
+        now_ms: u64,
+    ) -> std::result::Result<(), ApiError> {
+        self.needs_compliance()?;
+        self.with_assets(|assets| read_limits(&controls.daily_limits, assets))
+            .await?;
+        let row = ControlsRow {
+            customer: customer.into(),
+            blocked: controls.blocked.into(),
+            daily_limits: json!(controls.daily_limits).to_string(),
+        };
+        let mut session = self.begin_decision(now_ms).await?;
+        let replace = "ON CONFLICT (customer) DO UPDATE SET blocked = excluded.blocked, daily_limits = excluded.daily_limits";
+        session.upsert("controls", &[row], replace).await?;
+        // After a restore, this is the firm's only record of the blocks that the books have lost.
+        let data = json!({ "customer": customer, "blocked": controls.blocked, "daily_limits": controls.daily_limits });
+        let event = self.event(
+            "controls.changed",
+            &format!("{now_ms} {data}"),
+            now_ms,
+            &data,
+        );
+        session
+            .upsert("events", event.as_slice(), "ON CONFLICT DO NOTHING")
+            .await?;
+        Ok(session.commit().await?)
+    }
+
+    /// A transaction during which nothing is signed.
+    pub(super) async fn begin_decision(&self, now_ms: u64) -> Result<Session> {
+        let mut session = self.database.transaction().await?;
+        self.check_not_moved(&mut session).await?;
+        self.lock_for_signing(&mut session, now_ms).await?;
+        Ok(session)
+    }
+}

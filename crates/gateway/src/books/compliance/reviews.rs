@@ -1,0 +1,326 @@
+//! Payments and credits that wait for the screening service or for a person.
+//!
+//! ```text
+//! screening ──> held ──> allowed or refused
+//!     └──────────────────────┘
+//! ```
+//!
+//! A payment's review holds no signature and no money. It only answers the gate when the request comes again. A credit's
+//! review is named by the credit's outputs, which no payment can choose until it is allowed.
+
+use serde::Serialize;
+use serde_json::json;
+use trellis_ledger::Hash;
+
+use crate::books::Books;
+use crate::database::{self, Cell, Key, Session, read_as};
+use crate::error::{ApiError, ErrorCode};
+use crate::model::{
+    Direction, Proposal, Review, ReviewDecision, ReviewPage, ReviewState, Screening, Verdict,
+    check_text,
+};
+
+pub const REVIEW_ID: Key = Key {
+    table: "reviews",
+    column: "id",
+};
+pub const OUTPUT_REVIEW: Key = Key {
+    table: "outputs",
+    column: "review",
+};
+pub const UNSCREENED: &str = "The screening service has not answered.";
+/// Work that fails is tried again after a quarter of the review's age, within these bounds.
+const PAUSE_MS: (u64, u64) = (1_000, 60_000);
+
+type Reply<T> = Result<T, ApiError>;
+
+read_as!(text: Direction, ReviewState);
+
+#[derive(Clone, Debug, Serialize, sqlx::FromRow)]
+pub struct ReviewRow {
+    pub id: String,
+    #[sqlx(try_from = "Cell")]
+    pub direction: Direction,
+    #[sqlx(try_from = "Cell")]
+    pub state: ReviewState,
+    pub reason: String,
+    /// In JSON.
+    pub proposal: String,
+    pub token: Option<String>,
+    pub idempotency_key: Option<String>,
+    #[sqlx(try_from = "Cell")]
+    pub request_hash: Option<Hash>,
+    #[sqlx(try_from = "Cell")]
+    pub resends: u8,
+    #[sqlx(try_from = "Cell")]
+    pub opened_ms: u64,
+    #[sqlx(try_from = "Cell")]
+    pub due_ms: Option<u64>,
+    pub decided_by: Option<String>,
+    #[sqlx(try_from = "Cell")]
+    pub decided_ms: Option<u64>,
+    pub note: Option<String>,
+}
+
+impl ReviewRow {
+    /// It waits for the screening service.
+    pub fn open(id: String, proposal: &Proposal, now_ms: u64) -> ReviewRow {
+        ReviewRow {
+            id,
+            direction: proposal.direction,
+            state: ReviewState::Screening,
+            reason: UNSCREENED.into(),
+            proposal: json!(proposal).to_string(),
+            token: None,
+            idempotency_key: None,
+            request_hash: None,
+            resends: (proposal.direction == Direction::Out).into(),
+            opened_ms: now_ms,
+            due_ms: Some(now_ms),
+            decided_by: None,
+            decided_ms: None,
+            note: None,
+        }
+    }
+
+    pub fn is_open(&self) -> bool {
+        matches!(self.state, ReviewState::Screening | ReviewState::Held)
+    }
+
+    /// It waits for a person.
+    pub fn hold(&mut self, reason: String) {
+        (self.state, self.reason, self.due_ms) = (ReviewState::Held, reason, None);
+    }
+
+    pub fn decide(&mut self, allow: bool, by: Option<&str>, note: Option<String>, now_ms: u64) {
+        self.state = if allow {
+            ReviewState::Allowed
+        } else {
+            ReviewState::Refused
+        };
+        (self.decided_by, self.decided_ms, self.note) = (by.map(Into::into), Some(now_ms), note);
+        // A payment's request goes to the gate once more, to be paid or to be refused for good.
+        self.due_ms = (self.resends != 0).then_some(now_ms);
+    }
+
+    pub fn show(&self) -> database::Result<Review> {
+        Ok(Review {
+            id: self.id.clone(),
+            state: self.state,
+            reason: self.reason.clone(),
+            proposal: serde_json::from_str(&self.proposal)?,
+            token: self.token.clone(),
+            idempotency_key: self.idempotency_key.clone(),
+            opened_ms: self.opened_ms,
+            decided_by: self.decided_by.clone(),
+            decided_ms: self.decided_ms,
+            note: self.note.clone(),
+        })
+    }
+}
+
+impl Screening {
+    /// Cut short and cleaned, so that it can be stored.
+    pub fn explain(&self) -> String {
+        let verb = match self.verdict {
+            Verdict::Allow => "allowed",
+            Verdict::Hold => "held",
+            Verdict::Refuse => "refused",
+        };
+        let reason = self
+            .reason
+            .as_ref()
+            .map_or(".".into(), |reason| format!(": {reason}"));
+        ErrorCode::Held
+            .because(format!("The screening service {verb} it{reason}"))
+            .message
+    }
+}
+
+impl Books {
+    /// Writes reviews whose state has changed, with all that follows from the new state.
+    pub(in crate::books) async fn save_reviews(
+        &self,
+        session: &mut Session,
+        rows: &[&ReviewRow],
+    ) -> database::Result<()> {
+        let update = "ON CONFLICT (id) DO UPDATE SET state = excluded.state, reason = excluded.reason, due_ms = excluded.due_ms,
+            decided_by = excluded.decided_by, decided_ms = excluded.decided_ms, note = excluded.note";
+        session.upsert("reviews", rows, update).await?;
+        let (mut events, mut released) = (Vec::new(), Vec::new());
+        for row in rows {
+            let kind = match (row.state, row.direction) {
+                // The credit's own event has said that it waits.
+                (ReviewState::Screening, Direction::In) => continue,
+                (ReviewState::Screening, Direction::Out) => "review.screening",
+                (ReviewState::Held, _) => "review.held",
+                (ReviewState::Allowed, _) => "review.allowed",
+                (ReviewState::Refused, _) => "review.refused",
+            };
+            if (row.state, row.direction) == (ReviewState::Allowed, Direction::In) {
+                released.push(json!({ "review": row.id }));
+            }
+            let (review, time_ms) = (row.show()?, row.decided_ms.unwrap_or(row.opened_ms));
+            events.extend(self.event(kind, &json!(review).to_string(), time_ms, review));
+        }
+        let release =
+            "UPDATE outputs SET review = NULL FROM given WHERE outputs.review = given.review";
+        session.execute_given("outputs", &released, release).await?;
+        session
+            .upsert("events", &events, "ON CONFLICT DO NOTHING")
+            .await
+    }
+
+    pub async fn review(&self, id: &str) -> Reply<Review> {
+        Ok(find(&mut self.database.read().await?, id).await?.show()?)
+    }
+
+    /// From the one after the review whose id is `cursor`.
+    pub async fn reviews(
+        &self,
+        state: ReviewState,
+        cursor: Option<&str>,
+        limit: usize,
+    ) -> Reply<ReviewPage> {
+        let mut session = self.database.read().await?;
+        let (after, order) = match state {
+            ReviewState::Screening | ReviewState::Held => (">", "ASC"),
+            ReviewState::Allowed | ReviewState::Refused => ("<", "DESC"),
+        };
+        let mut params = vec![
+            json!(state).as_str().unwrap_or_default().into(),
+            (limit as u64 + 1).into(),
+        ];
+        let mut from = String::new();
+        if let Some(id) = cursor {
+            params.extend([find(&mut session, id).await?.opened_ms.into(), id.into()]);
+            from = format!("AND (opened_ms, id) {after} ($3, $4)");
+        }
+        let sql = format!(
+            "SELECT * FROM reviews WHERE state = $1 {from} ORDER BY opened_ms {order}, id {order} LIMIT $2"
+        );
+        let rows: Vec<ReviewRow> = session.query(&sql, params).await?;
+        let shown = rows.iter().take(limit).map(ReviewRow::show);
+        Ok(ReviewPage {
+            reviews: shown.collect::<database::Result<_>>()?,
+            next: (rows.len() > limit).then(|| rows[limit - 1].id.clone()),
+        })
+    }
+
+    /// A person's decision. It is final, except that a credit which was refused can still be allowed.
+    pub async fn decide_review(
+        &self,
+        id: &str,
+        token: &str,
+        decision: ReviewDecision,
+        now_ms: u64,
+    ) -> Reply<Review> {
+        let ReviewDecision { allow, note } = decision;
+        note.iter()
+            .try_for_each(|note| check_text("a note", note))?;
+        let mut session = self.begin_decision(now_ms).await?;
+        let mut row = find(&mut session, id).await?;
+        match (row.state, row.direction, allow) {
+            (ReviewState::Allowed, _, true) | (ReviewState::Refused, _, false) => {
+                return Ok(row.show()?);
+            }
+            (ReviewState::Allowed, _, false) | (ReviewState::Refused, Direction::Out, true) => {
+                return Err(
+                    ErrorCode::AlreadyDecided.because("that review has been decided the other way")
+                );
+            }
+            _ if allow && row.token.as_deref() == Some(token) => {
+                return Err(ErrorCode::Forbidden.because(
+                    "a payment must be allowed by another token than the one that asked for it",
+                ));
+            }
+            _ => row.decide(allow, Some(token), note, now_ms),
+        }
+        self.save_reviews(&mut session, &[&row]).await?;
+        session.commit().await?;
+        Ok(row.show()?)
+    }
+
+    /// Takes reviews that the gateway has work to do on. They fall due again at `until_ms`, in case it dies with them.
+    pub async fn lease_reviews(
+        &self,
+        direction: Direction,
+        now_ms: u64,
+        until_ms: u64,
+        limit: usize,
+    ) -> database::Result<Vec<Review>> {
+        let mut session = self.database.write().await?;
+        let sql = format!(
+            "WITH due AS MATERIALIZED (SELECT id FROM reviews WHERE direction = $4 AND due_ms <= $1 ORDER BY due_ms LIMIT $3 {})
+             UPDATE reviews SET due_ms = $2 WHERE id {} RETURNING *",
+            session.either("FOR UPDATE SKIP LOCKED", ""),
+            session.either("= ANY (ARRAY (SELECT id FROM due))", "IN (SELECT id FROM due)")
+        );
+        let direction = json!(direction).as_str().unwrap_or_default().into();
+        let params = vec![
+            now_ms.into(),
+            until_ms.into(),
+            (limit as u64).into(),
+            direction,
+        ];
+        let rows: Vec<ReviewRow> = session.query(&sql, params).await?;
+        rows.iter().map(ReviewRow::show).collect()
+    }
+
+    /// Ends a lease. A credit comes with what the screening service said of it, if it answered. Whatever work is left
+    /// falls due again after a pause.
+    pub async fn finish_reviews(
+        &self,
+        leased: &[(String, Option<Screening>)],
+        now_ms: u64,
+    ) -> database::Result<()> {
+        let mut session = self.begin_decision(now_ms).await?;
+        let ids = leased.iter().map(|(id, _)| id).collect();
+        let mut rows: Vec<ReviewRow> = session
+            .query_by("SELECT *", REVIEW_ID, ids, "AND due_ms IS NOT NULL")
+            .await?;
+        let (mut screened, mut postponed) = (Vec::new(), Vec::new());
+        for row in &mut rows {
+            let Some((_, Some(answer))) = leased.iter().find(|(id, _)| *id == row.id) else {
+                let pause_ms =
+                    (now_ms.saturating_sub(row.opened_ms) / 4).clamp(PAUSE_MS.0, PAUSE_MS.1);
+                postponed.push(json!({ "id": row.id, "due_ms": now_ms + pause_ms }));
+                continue;
+            };
+            match answer.verdict {
+                Verdict::Hold => row.hold(answer.explain()),
+                verdict => row.decide(
+                    verdict == Verdict::Allow,
+                    None,
+                    Some(answer.explain()),
+                    now_ms,
+                ),
+            }
+            screened.push(&*row);
+        }
+        self.save_reviews(&mut session, &screened).await?;
+        let postpone =
+            "UPDATE reviews SET due_ms = given.due_ms FROM given WHERE reviews.id = given.id";
+        session
+            .execute_given("reviews", &postponed, postpone)
+            .await?;
+        session.commit().await
+    }
+}
+
+/// Restored books cannot know what became of the payments that were under review: each may have been paid, or refused.
+/// So each needs a person again, and is then paid only if the back end sends it again.
+pub async fn distrust_open_payments(session: &mut Session) -> database::Result<()> {
+    let sql = "UPDATE reviews SET state = 'held', resends = 0, due_ms = NULL, decided_by = NULL, decided_ms = NULL, note = NULL, reason = $1
+        WHERE direction = 'out' AND (state = 'held' OR (state <> 'refused' AND due_ms IS NOT NULL))";
+    let reason = "The books were restored, so it may have been paid or refused already. If allowed, it is paid only when it is sent again.";
+    session.execute(sql, vec![reason.into()]).await
+}
+
+async fn find(session: &mut Session, id: &str) -> Reply<ReviewRow> {
+    check_text("an id", id)?;
+    let row = session
+        .first("SELECT * FROM reviews WHERE id = $1", vec![id.into()])
+        .await?;
+    row.ok_or_else(|| ErrorCode::NotFound.because("there is no review with that id"))
+}

@@ -1,0 +1,103 @@
+//! The quarantine: the one place where money that reaches a customer is held.
+//!
+//! Nobody can refuse a payment on the ledger, so a credit is always entered, and the books go on matching the ledger.
+//! But the transaction that enters it also marks its outputs with a review, and no payment chooses a marked output. So
+//! there is no moment at which money that has not been screened can be spent.
+
+use std::collections::HashSet;
+
+use serde_json::{Value, json};
+
+use super::{Applied, Posting};
+use crate::books::Books;
+use crate::books::compliance::controls;
+use crate::books::compliance::reviews::ReviewRow;
+use crate::books::rows::{EntryRow, OutputRow};
+use crate::database::{Result, Session};
+use crate::model::{Direction, EntryKind, Proposal};
+
+/// The id of a credit's review. `credit` is a remittance's reference, or else says where in the ledger the credit is.
+pub fn credit_review(credit: &str) -> String {
+    format!("in_{credit}")
+}
+
+#[derive(Default)]
+pub(super) struct Quarantine {
+    blocked: HashSet<String>,
+    reviews: Vec<ReviewRow>,
+    marks: Vec<Value>,
+}
+
+impl Quarantine {
+    pub async fn load(
+        books: &Books,
+        session: &mut Session,
+        created: &[OutputRow],
+    ) -> Result<Quarantine> {
+        let mut quarantine = Quarantine::default();
+        if books.policy.is_some() {
+            let found =
+                controls::load(session, created.iter().map(|row| &row.customer).collect()).await?;
+            let blocked = found.into_iter().filter(|(_, controls)| controls.blocked);
+            quarantine
+                .blocked
+                .extend(blocked.map(|(customer, _)| customer));
+        }
+        Ok(quarantine)
+    }
+
+    /// The outputs must have been inserted.
+    pub async fn write(&self, books: &Books, session: &mut Session) -> Result<()> {
+        let mark = "UPDATE outputs SET review = given.review FROM given WHERE outputs.number = given.number";
+        session.execute_given("outputs", &self.marks, mark).await?;
+        books
+            .save_reviews(session, &Vec::from_iter(&self.reviews))
+            .await
+    }
+}
+
+impl Posting<'_> {
+    /// For an entry of a customer that did not sign the payment.
+    pub(super) fn examine_credit(&mut self, entry: &mut EntryRow, applied: &Applied) {
+        let is_blocked = self.quarantine.blocked.contains(&entry.customer);
+        if !is_blocked
+            && !self
+                .books
+                .policy
+                .as_ref()
+                .is_some_and(|policy| policy.screens)
+        {
+            return;
+        }
+        let id = match entry.kind {
+            EntryKind::RemittanceReceived => credit_review(&entry.reference),
+            _ => credit_review(&format!("{}-{}", entry.cursor(), entry.customer)),
+        };
+        entry.review = Some(id.clone());
+        let outputs = applied
+            .outputs()
+            .filter_map(|number| self.created.get(&number));
+        let outputs =
+            outputs.filter(|row| row.customer == entry.customer && row.asset == entry.asset);
+        self.quarantine
+            .marks
+            .extend(outputs.map(|row| json!({ "number": row.number, "review": id })));
+
+        let shown = entry.show(&self.books.assets, self.announcements.get(&entry.reference));
+        let proposal = Proposal {
+            direction: Direction::In,
+            kind: json!(shown.kind).as_str().unwrap_or_default().into(),
+            subject: json!(shown),
+            customer: shown.customer,
+            amount: shown.amount,
+            asset: shown.asset,
+            counterparty: shown.counterparty,
+            firm: shown.firm,
+        };
+        let mut review = ReviewRow::open(id, &proposal, entry.close_time_ms);
+        if is_blocked {
+            review.hold("The customer was blocked when it arrived.".into());
+        }
+        self.quarantine.reviews.push(review);
+    }
+}

@@ -1,0 +1,159 @@
+//! Reviews, controls, refunds and the audit log, as the API has them.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use trellis_ledger::Hash;
+use utoipa::ToSchema;
+
+/// Amounts by their asset's code.
+pub type Amounts = BTreeMap<String, String>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Direction {
+    /// A credit to a customer.
+    In,
+    /// A payment from a customer.
+    Out,
+}
+
+/// A movement of a customer's money, as the screening service and a reviewer see it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Proposal {
+    pub direction: Direction,
+    /// The kind of the payment, or of the credit's entry.
+    pub kind: String,
+    /// The customer's id.
+    pub customer: String,
+    pub amount: String,
+    pub asset: String,
+    /// The other side: a customer's id, a payee at `firm`, or an address.
+    pub counterparty: Option<String>,
+    pub firm: Option<String>,
+    /// The whole request of a payment, or the whole `Entry` of a credit.
+    #[schema(value_type = Object)]
+    pub subject: serde_json::Value,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Verdict {
+    Allow,
+    Hold,
+    Refuse,
+}
+
+/// What the screening service answers.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Screening {
+    pub verdict: Verdict,
+    pub reason: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ReviewState {
+    /// The screening service has not answered yet, and is asked until it does.
+    Screening,
+    /// It waits for a person.
+    Held,
+    Allowed,
+    Refused,
+}
+
+/// A payment that is not signed, or a credit that cannot be spent, unless this is allowed.
+#[derive(Clone, Debug, Serialize, ToSchema)]
+pub struct Review {
+    /// For a payment, this is also the id that it will have.
+    pub id: String,
+    pub state: ReviewState,
+    /// Why it had to wait.
+    pub reason: String,
+    pub proposal: Proposal,
+    /// The name of the token that asked for the payment. That token cannot allow it.
+    pub token: Option<String>,
+    pub idempotency_key: Option<String>,
+    pub opened_ms: u64,
+    /// A token's name. Null if it is open, or if the screening service or a rule decided it.
+    pub decided_by: Option<String>,
+    pub decided_ms: Option<u64>,
+    pub note: Option<String>,
+}
+
+#[derive(Debug, Serialize, ToSchema)]
+pub struct ReviewPage {
+    /// Those that are open come oldest first, and the others newest first.
+    pub reviews: Vec<Review>,
+    /// The `cursor` of the next page, if there is one.
+    pub next: Option<String>,
+}
+
+#[derive(Debug, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ReviewDecision {
+    /// False refuses it.
+    pub allow: bool,
+    /// Why, for the record.
+    pub note: Option<String>,
+}
+
+/// What the firm has laid down for one customer.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Controls {
+    /// A blocked customer pays nothing, and whatever reaches its address is held.
+    pub blocked: bool,
+    /// The most that it may pay in a day (UTC), by asset. For the assets named, this replaces the configured limit.
+    #[serde(default)]
+    #[schema(value_type = BTreeMap<String, String>)]
+    pub daily_limits: Amounts,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RefundRequest {
+    /// For the sender's firm.
+    pub reason: Option<String>,
+    /// The asset that the sender paid, to have a desk change the money back at today's price. By default the sender gets
+    /// exactly what the payee got.
+    pub payee_asset: Option<String>,
+    /// The firm that makes the exchange, if not the configured one.
+    pub desk: Option<String>,
+    /// Refuse to pay if the sender would get less.
+    pub min_received: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, ToSchema, sqlx::FromRow)]
+pub struct AuditEntry {
+    /// Counts from 1, with no gaps.
+    #[sqlx(try_from = "crate::database::Cell")]
+    pub sequence: u64,
+    #[sqlx(try_from = "crate::database::Cell")]
+    pub time_ms: u64,
+    /// `token NAME`, `operator USER`, `partner FIRM` or `gateway`.
+    pub actor: String,
+    pub action: String,
+    /// The text of a JSON object.
+    pub detail: String,
+    /// Covers this entry and all before it.
+    #[sqlx(try_from = "crate::database::Cell")]
+    pub hash: Hash,
+}
+
+#[derive(Debug, Serialize, ToSchema)]
+pub struct AuditPage {
+    /// Newest first.
+    pub entries: Vec<AuditEntry>,
+    /// The `cursor` of the next page, if there is one.
+    pub next: Option<String>,
+}
+
+#[derive(Debug, Serialize, ToSchema)]
+pub struct AuditCheck {
+    /// Whether there are no problems.
+    pub intact: bool,
+    pub entries: u64,
+    /// At most 1,000.
+    pub problems: Vec<String>,
+}
