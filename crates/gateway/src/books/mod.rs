@@ -11,6 +11,7 @@
 
 mod alarms;
 mod assets;
+mod audit_log;
 mod coins;
 mod compliance;
 mod customers;
@@ -18,6 +19,7 @@ mod inquiries;
 mod mark;
 mod moving;
 mod orders;
+mod policy;
 mod posting;
 mod queues;
 mod refunds;
@@ -36,13 +38,13 @@ use trellis_ledger::trust::TrustMap;
 use trellis_ledger::{Genesis, Hash, PublicKey, Rulebook};
 
 pub use self::alarms::{Alarms, Standing};
-use self::compliance::Policy;
-use self::compliance::audit::AuditLog;
+use self::audit_log::AuditLog;
 use self::mark::Mark;
 pub use self::orders::{
     Claim, Countersign, Decision, DeskLeg, Lease, Order, Origin, Pay, Recipient, Reservation,
     Reserve,
 };
+use self::policy::Policy;
 pub use self::posting::{AppliedLedger, Rescan};
 pub use self::rows::{
     AnnouncementRow, CustomerRow, EventRow, Holder, OutboxRow, PaymentRow, Progress, RateRow,

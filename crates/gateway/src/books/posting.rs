@@ -17,7 +17,6 @@ use trellis_client::api::Address;
 use trellis_ledger::{AssetId, Hash, Header, Ledger, Output, Payment, PublicKey};
 
 use self::quarantine::Quarantine;
-pub use self::quarantine::credit_review;
 pub use self::rescan::Rescan;
 use super::rows::*;
 use super::{Books, Trust, alarms, lock_for_posting, refunds, save_trust};
@@ -260,7 +259,12 @@ impl<'a> Posting<'a> {
             };
             self.match_announcement(&mut entry, payment);
             if !signers.contains(&entry.customer) {
-                self.examine_credit(&mut entry, applied);
+                let outputs = applied
+                    .outputs()
+                    .filter_map(|number| self.created.get(&number));
+                let announcement = self.announcements.get(&entry.reference);
+                self.quarantine
+                    .examine(self.books, &mut entry, outputs, announcement);
             }
             self.report_entry(&entry);
             self.entries.push(entry);

@@ -5,15 +5,11 @@
 //! newest hash is also kept outside the database, in the *anchor* file. A gateway that misses the anchored entry writes
 //! that into the log before it goes on.
 
-use std::fs::File;
-use std::io::{self, Read, Write};
-use std::path::PathBuf;
-
-use parking_lot::Mutex;
 use serde_json::{Value, json};
 use trellis_ledger::Hash;
 
 use crate::books::Books;
+use crate::books::audit_log::Anchor;
 use crate::clock::now_ms;
 use crate::database::{Result, Session};
 use crate::error::{ApiError, ErrorCode};
@@ -23,54 +19,6 @@ const GATEWAY: &str = "gateway";
 const CUT_SHORT: &str = "found the log cut short";
 const ENTRIES_AT_ONCE: u64 = 2_000;
 const MAX_PROBLEMS: usize = 1_000;
-
-pub struct AuditLog {
-    anchor: PathBuf,
-    /// Entries that have no place in the chain yet. All that wait share the next transaction (group commit).
-    waiting: Mutex<Vec<AuditEntry>>,
-    turn: tokio::sync::Mutex<()>,
-}
-
-/// An entry that has been committed, by its sequence number and hash.
-type Anchor = (u64, Hash);
-
-impl AuditLog {
-    pub fn new(anchor: PathBuf) -> AuditLog {
-        AuditLog {
-            anchor,
-            waiting: Mutex::default(),
-            turn: Default::default(),
-        }
-    }
-
-    /// Other processes may use the same file.
-    fn open_anchor(&self) -> io::Result<File> {
-        let file = File::options()
-            .read(true)
-            .write(true)
-            .create(true)
-            .truncate(false)
-            .open(&self.anchor)?;
-        file.lock().map(|()| file)
-    }
-
-    fn anchor(&self) -> Option<Anchor> {
-        let mut text = String::new();
-        self.open_anchor().ok()?.read_to_string(&mut text).ok()?;
-        serde_json::from_str(&text).ok()
-    }
-
-    fn set_anchor(&self, (sequence, hash): Anchor) {
-        // The width is fixed, so that one write replaces all of it.
-        let text = format!("[{sequence:20}, \"{hash}\"]\n");
-        if let Err(error) = self
-            .open_anchor()
-            .and_then(|mut file| file.write_all(text.as_bytes()))
-        {
-            tracing::warn!(%error, "cannot write the audit log's anchor, so a loss of its end may go unnoticed");
-        }
-    }
-}
 
 fn unchained(actor: &str, action: &str, detail: &Value) -> AuditEntry {
     AuditEntry {

@@ -5,8 +5,8 @@ use std::collections::HashMap;
 use serde::Serialize;
 use serde_json::json;
 
-use super::read_limits;
 use crate::books::Books;
+use crate::books::policy::read_limits;
 use crate::database::{Cell, Key, Result, Session};
 use crate::error::ApiError;
 use crate::model::Controls;

@@ -36,6 +36,11 @@ type Reply<T> = Result<T, ApiError>;
 
 read_as!(text: Direction, ReviewState);
 
+/// The id of a credit's review. `credit` is a remittance's reference, or else says where in the ledger the credit is.
+pub fn credit_review(credit: &str) -> String {
+    format!("in_{credit}")
+}
+
 #[derive(Clone, Debug, Serialize, sqlx::FromRow)]
 pub struct ReviewRow {
     pub id: String,

@@ -1,40 +1,26 @@
 //! Deciding a batch of orders in memory, each in the light of those before it.
 
 mod desk;
-mod gate;
-mod refunds;
 
 use std::collections::{BTreeMap, HashMap};
 
 use serde::Serialize;
 use trellis_ledger::{AssetId, Output, Payment, PaymentBuilder, PublicKey, Signature};
 
-use self::gate::{Cleared, Gate, Spend};
+use super::gate::{Cleared, Gate, Spend};
 use super::leases::{Leases, must_be_free};
 use super::order::{
     Claim, Countersign, Decision, Lease, Order, Pay, Precedent, Recipient, Reservation, Reserve,
-    key_reused,
+    Stop, key_reused,
 };
+use super::refunds::Refunds;
 use crate::books::coins::{Account, Coins, Selection, Shortage};
 use crate::books::rows::*;
 use crate::books::{Books, Standing};
 use crate::database::{self, Session};
 use crate::error::{ApiError, ErrorCode};
-use crate::model::{PaymentStatus, Proposal, is_phone};
+use crate::model::{PaymentStatus, is_phone};
 use crate::money::Money;
-
-/// Why an order leads to no payment.
-enum Stop {
-    Refused(ApiError),
-    Blocked,
-    Unscreened(Box<Proposal>),
-}
-
-impl From<ApiError> for Stop {
-    fn from(error: ApiError) -> Stop {
-        Stop::Refused(error)
-    }
-}
 
 #[derive(Serialize)]
 struct Hold {
@@ -54,8 +40,8 @@ pub struct Batch<'a> {
     /// The unspent outputs of the orders' reservations and leases.
     named: HashMap<u64, OutputRow>,
     leases: Leases,
-    gate: Gate,
-    refunds: HashMap<String, refunds::Remittance>,
+    gate: Gate<'a>,
+    refunds: Refunds,
     writes: Writes,
 }
 
@@ -92,7 +78,7 @@ impl<'a> Batch<'a> {
             now_ms,
             precedents: load_precedents(session, orders).await?,
             gate: Gate::load(books, session, orders, &customers, now_ms).await?,
-            refunds: refunds::load(session, orders).await?,
+            refunds: Refunds::load(session, orders).await?,
             customers,
             coins: Coins::load(session, &wanted, now_ms).await?,
             named: named.into_iter().map(|row| (row.number, row)).collect(),
@@ -170,15 +156,15 @@ impl<'a> Batch<'a> {
         session.insert("outbox", &outbox).await?;
         session.insert("refusals", &refusals).await?;
         self.leases.write(session).await?;
-        self.gate.write(self.books, session).await?;
+        self.gate.write(session).await?;
         Ok(outbox)
     }
 
     fn reserve(&mut self, order: &Reserve, had_to_wait: bool) -> Result<Decision, Stop> {
         let sender = self.customer(&order.from)?.clone();
         // Partners hear nothing of a remittance that would not be cleared. It passes the gate again to be signed.
-        self.check_refund(&order.claim)?;
-        self.clear(&Spend {
+        self.refunds.check(&order.claim)?;
+        self.gate.clear(&Spend {
             claim: &order.claim,
             customer: &sender.id,
             price: order.price,
@@ -220,8 +206,8 @@ impl<'a> Batch<'a> {
                 .customer(&order.payee)
                 .map(|row| (row.address.0, Some(row.id.clone())))?,
         };
-        self.check_refund(&order.claim)?;
-        let cleared = self.clear(&Spend {
+        self.refunds.check(&order.claim)?;
+        let cleared = self.gate.clear(&Spend {
             claim: &order.claim,
             customer: &payer.id,
             price: order.price,
@@ -285,7 +271,7 @@ impl<'a> Batch<'a> {
         let precedent = Precedent::Refused(row.clone());
         let answer = precedent.answer(claim);
         self.precedents.insert(row.id.clone(), precedent);
-        self.gate.finish(&row.id, Some(error), self.now_ms);
+        self.gate.finish(&row.id, Some(error));
         self.writes.refusals.push(row);
         answer
     }
@@ -298,12 +284,9 @@ impl<'a> Batch<'a> {
         inputs: &[u64],
         quote: Option<String>,
     ) -> Decision {
-        self.gate.count(cleared, self.now_ms);
-        self.gate.finish(&row.id, None, self.now_ms);
-        if let Some(reference) = &row.refund_of {
-            self.refunds
-                .insert(reference.clone(), refunds::Remittance::Refunded);
-        }
+        self.gate.count(cleared);
+        self.gate.finish(&row.id, None);
+        self.refunds.note(&row);
         self.hold(inputs, Some(&row.id), FOR_EVER);
         let (id, created_ms, expires_ms) = (row.id.clone(), row.created_ms, row.expires_ms);
         self.precedents
@@ -335,6 +318,31 @@ impl<'a> Batch<'a> {
     fn customer(&self, name: &str) -> Result<&CustomerRow, ApiError> {
         let unknown = || ErrorCode::UnknownCustomer.because(format!("there is no customer {name}"));
         self.customers.get(name).ok_or_else(unknown)
+    }
+
+    /// The outputs that pay for `claim`. A remittance that was refused goes back in its own.
+    fn select_for(
+        &mut self,
+        claim: &Claim,
+        customer: &str,
+        price: Money,
+    ) -> Result<Selection, Stop> {
+        let Some(outputs) = self.refunds.refused_outputs(claim) else {
+            return self.select(customer, price);
+        };
+        let is_free = |row: &OutputRow| {
+            let hold = self.writes.holds.get(&row.number);
+            hold.map_or(row.held_until_ms, |hold| hold.held_until_ms) <= self.now_ms
+        };
+        if !outputs.iter().all(is_free) {
+            return Err(Stop::Blocked);
+        }
+        let spent = || {
+            ErrorCode::InsufficientFunds
+                .because("the money of that remittance has been spent")
+                .into()
+        };
+        Selection::exactly(outputs, price).ok_or_else(spent)
     }
 
     fn select(&mut self, customer: &str, price: Money) -> Result<Selection, Stop> {

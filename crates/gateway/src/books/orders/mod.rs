@@ -5,8 +5,10 @@
 //! been committed together.
 
 mod batch;
+mod gate;
 mod leases;
 mod order;
+mod refunds;
 
 use self::batch::Batch;
 use self::order::Decided;

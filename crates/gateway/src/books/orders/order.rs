@@ -165,6 +165,19 @@ pub enum Decision {
     Unscreened(Box<Proposal>),
 }
 
+/// Why an order leads to no payment.
+pub enum Stop {
+    Refused(ApiError),
+    Blocked,
+    Unscreened(Box<Proposal>),
+}
+
+impl From<ApiError> for Stop {
+    fn from(error: ApiError) -> Stop {
+        Stop::Refused(error)
+    }
+}
+
 pub struct Decided {
     /// One for each order.
     pub decisions: Vec<Decision>,

@@ -8,18 +8,12 @@ use std::collections::HashSet;
 
 use serde_json::{Value, json};
 
-use super::{Applied, Posting};
 use crate::books::Books;
 use crate::books::compliance::controls;
-use crate::books::compliance::reviews::ReviewRow;
-use crate::books::rows::{EntryRow, OutputRow};
+use crate::books::compliance::reviews::{ReviewRow, credit_review};
+use crate::books::rows::{AnnouncementRow, EntryRow, OutputRow};
 use crate::database::{Result, Session};
 use crate::model::{Direction, EntryKind, Proposal};
-
-/// The id of a credit's review. `credit` is a remittance's reference, or else says where in the ledger the credit is.
-pub fn credit_review(credit: &str) -> String {
-    format!("in_{credit}")
-}
 
 #[derive(Default)]
 pub(super) struct Quarantine {
@@ -54,19 +48,17 @@ impl Quarantine {
             .save_reviews(session, &Vec::from_iter(&self.reviews))
             .await
     }
-}
 
-impl Posting<'_> {
-    /// For an entry of a customer that did not sign the payment.
-    pub(super) fn examine_credit(&mut self, entry: &mut EntryRow, applied: &Applied) {
-        let is_blocked = self.quarantine.blocked.contains(&entry.customer);
-        if !is_blocked
-            && !self
-                .books
-                .policy
-                .as_ref()
-                .is_some_and(|policy| policy.screens)
-        {
+    /// For an entry of a customer that did not sign the payment. `outputs` are those that the payment gave to customers.
+    pub fn examine<'a>(
+        &mut self,
+        books: &Books,
+        entry: &mut EntryRow,
+        outputs: impl Iterator<Item = &'a OutputRow>,
+        announcement: Option<&AnnouncementRow>,
+    ) {
+        let is_blocked = self.blocked.contains(&entry.customer);
+        if !is_blocked && !books.policy.as_ref().is_some_and(|policy| policy.screens) {
             return;
         }
         let id = match entry.kind {
@@ -74,16 +66,12 @@ impl Posting<'_> {
             _ => credit_review(&format!("{}-{}", entry.cursor(), entry.customer)),
         };
         entry.review = Some(id.clone());
-        let outputs = applied
-            .outputs()
-            .filter_map(|number| self.created.get(&number));
         let outputs =
             outputs.filter(|row| row.customer == entry.customer && row.asset == entry.asset);
-        self.quarantine
-            .marks
+        self.marks
             .extend(outputs.map(|row| json!({ "number": row.number, "review": id })));
 
-        let shown = entry.show(&self.books.assets, self.announcements.get(&entry.reference));
+        let shown = entry.show(&books.assets, announcement);
         let proposal = Proposal {
             direction: Direction::In,
             kind: json!(shown.kind).as_str().unwrap_or_default().into(),
@@ -98,6 +86,6 @@ impl Posting<'_> {
         if is_blocked {
             review.hold("The customer was blocked when it arrived.".into());
         }
-        self.quarantine.reviews.push(review);
+        self.reviews.push(review);
     }
 }

@@ -8,11 +8,11 @@
 use trellis_client::api::Amount;
 use trellis_ledger::{JOINT_FORMAT, Output, Payment};
 
-use super::gate::Spend;
-use super::{Batch, Stop};
+use super::Batch;
 use crate::books::coins::{Account, MAX_CHANGE_OUTPUTS};
+use crate::books::orders::gate::Spend;
 use crate::books::orders::leases::{LeaseRow, must_be_free};
-use crate::books::orders::order::{Countersign, Decision, DeskLeg, Lease};
+use crate::books::orders::order::{Countersign, Decision, DeskLeg, Lease, Stop};
 use crate::books::rows::{FOR_EVER, PaymentRow};
 use crate::error::{ApiError, ErrorCode};
 use crate::model::{PaymentKind, PaymentStatus};
@@ -26,7 +26,7 @@ impl Batch<'_> {
             return Ok(Decision::Leased(leg));
         }
         let address = self.customer(&order.customer)?.address;
-        self.foresee_trade(&order.customer, order.gives)?;
+        self.gate.foresee_trade(&order.customer, order.gives)?;
         self.check_share(&order.customer, &order.firm, order.gives)?;
         let selection = self.select(&order.customer, order.gives)?;
         // Not only when a trade has had to wait, for a desk whose money is in one output cannot share it.
@@ -82,7 +82,7 @@ impl Batch<'_> {
         if lease.until_ms <= self.now_ms {
             self.check_share(&desk.id, &order.firm, order.gives)?;
         }
-        let cleared = self.clear(&Spend {
+        let cleared = self.gate.clear(&Spend {
             claim: &order.claim,
             customer: &desk.id,
             price: order.gives,

@@ -1,6 +1,6 @@
 //! The gate: the one place where a customer's money is cleared to leave.
 //!
-//! A signed payment cannot be recorded without a [`Cleared`], and only [`Batch::clear`] makes one. So payments,
+//! A signed payment cannot be recorded without a [`Cleared`], and only [`Gate::clear`] makes one. So payments,
 //! remittances, refunds and the desk's trades all meet the same checks, in this order: an open review, blocks, daily
 //! limits, screening, and the second approver. It runs in the transaction that signs, so none of those can change meanwhile.
 
@@ -10,11 +10,11 @@ use serde::Serialize;
 use serde_json::json;
 use trellis_ledger::AssetId;
 
-use super::{Batch, Stop};
+use super::order::{Claim, Order, Stop};
 use crate::books::Books;
+use crate::books::compliance::controls;
 use crate::books::compliance::reviews::{REVIEW_ID, ReviewRow};
-use crate::books::compliance::{Policy, controls};
-use crate::books::orders::order::{Claim, Order};
+use crate::books::policy::Policy;
 use crate::books::rows::CustomerRow;
 use crate::database::{self, Cell, Key, Session};
 use crate::error::{ApiError, ErrorCode};
@@ -27,7 +27,7 @@ const SPENDER: Key = Key {
 };
 
 /// Money that is to leave a customer.
-pub(super) struct Spend<'a> {
+pub struct Spend<'a> {
     pub claim: &'a Claim,
     pub customer: &'a str,
     pub price: Money,
@@ -36,7 +36,7 @@ pub(super) struct Spend<'a> {
 }
 
 /// Proof that a spend may be signed.
-pub(super) struct Cleared {
+pub struct Cleared {
     /// Whose daily limits it counts toward.
     spenders: Vec<String>,
     price: Money,
@@ -54,8 +54,9 @@ struct SpendingRow {
 }
 
 /// What the gate knows about one batch. Without a policy it is empty, and costs no query.
-#[derive(Default)]
-pub(super) struct Gate {
+pub struct Gate<'a> {
+    books: &'a Books,
+    now_ms: u64,
     reviews: HashMap<String, ReviewRow>,
     controls: HashMap<String, Controls>,
     /// Only today's.
@@ -74,16 +75,26 @@ fn token_spender(name: &String) -> String {
     format!("token {name}")
 }
 
-impl Gate {
+impl<'a> Gate<'a> {
     pub async fn load(
-        books: &Books,
+        books: &'a Books,
         session: &mut Session,
         orders: &[&Order],
         customers: &HashMap<String, CustomerRow>,
         now_ms: u64,
-    ) -> database::Result<Gate> {
+    ) -> database::Result<Gate<'a>> {
+        let empty = Gate {
+            books,
+            now_ms,
+            reviews: HashMap::new(),
+            controls: HashMap::new(),
+            spending: HashMap::new(),
+            changed_reviews: BTreeSet::new(),
+            changed_spending: BTreeSet::new(),
+            finished: BTreeSet::new(),
+        };
         if books.policy.is_none() {
-            return Ok(Gate::default());
+            return Ok(empty);
         }
         let ids = orders.iter().map(|order| order.payment_id()).collect();
         let reviews: Vec<ReviewRow> = session.select(REVIEW_ID, ids).await?;
@@ -111,7 +122,7 @@ impl Gate {
                 .into_iter()
                 .map(|row| (row.id.clone(), row))
                 .collect(),
-            ..Gate::default()
+            ..empty
         })
     }
 
@@ -123,13 +134,13 @@ impl Gate {
     }
 
     /// Counts a payment that has been signed.
-    pub fn count(&mut self, Cleared { spenders, price }: Cleared, now_ms: u64) {
+    pub fn count(&mut self, Cleared { spenders, price }: Cleared) {
         for spender in spenders {
             let key = (spender.clone(), price.asset);
             let new = SpendingRow {
                 spender,
                 asset: price.asset,
-                day: Day::of(now_ms),
+                day: Day::of(self.now_ms),
                 amount: 0,
             };
             let row = self.spending.entry(key.clone()).or_insert(new);
@@ -139,7 +150,7 @@ impl Gate {
     }
 
     /// The key `id` has its final answer, so its review needs nothing more.
-    pub fn finish(&mut self, id: &str, refusal: Option<&ApiError>, now_ms: u64) {
+    pub fn finish(&mut self, id: &str, refusal: Option<&ApiError>) {
         let Some(row) = self.reviews.get_mut(id) else {
             return;
         };
@@ -148,16 +159,16 @@ impl Gate {
                 refusal.is_none(),
                 None,
                 refusal.map(ApiError::to_string),
-                now_ms,
+                self.now_ms,
             );
             self.changed_reviews.insert(id.into());
         }
         self.finished.insert(id.into());
     }
 
-    pub async fn write(self, books: &Books, session: &mut Session) -> database::Result<()> {
+    pub async fn write(self, session: &mut Session) -> database::Result<()> {
         let reviews = Vec::from_iter(self.changed_reviews.iter().map(|id| &self.reviews[id]));
-        books.save_reviews(session, &reviews).await?;
+        self.books.save_reviews(session, &reviews).await?;
         let finished = Vec::from_iter(self.finished.iter().map(|id| json!({ "id": id })));
         let finish = "UPDATE reviews SET due_ms = NULL FROM given WHERE reviews.id = given.id";
         session.execute_given("reviews", &finished, finish).await?;
@@ -165,10 +176,8 @@ impl Gate {
         let replace = "ON CONFLICT (spender, asset) DO UPDATE SET day = excluded.day, amount = excluded.amount";
         session.upsert("spending", &spending, replace).await
     }
-}
 
-impl Batch<'_> {
-    pub(super) fn clear(&mut self, spend: &Spend) -> Result<Cleared, Stop> {
+    pub fn clear(&mut self, spend: &Spend) -> Result<Cleared, Stop> {
         let Spend {
             claim,
             customer,
@@ -182,7 +191,7 @@ impl Batch<'_> {
         let Some(policy) = &self.books.policy else {
             return Ok(cleared);
         };
-        let (proposal, review) = (self.propose(spend), self.gate.reviews.get(&claim.id));
+        let (proposal, review) = (self.propose(spend), self.reviews.get(&claim.id));
         if let Some(row) = review {
             check_review(row, &proposal)?;
         }
@@ -234,7 +243,7 @@ impl Batch<'_> {
 
     /// Whether the gate would stop the desk's trade whoever the sender is. It clears nothing, but lets the desk say no
     /// before a sender has signed, whose money would then wait for the payment to expire.
-    pub(super) fn foresee_trade(&self, desk: &str, gives: Money) -> Result<(), ApiError> {
+    pub fn foresee_trade(&self, desk: &str, gives: Money) -> Result<(), ApiError> {
         let Some(policy) = &self.books.policy else {
             return Ok(());
         };
@@ -260,7 +269,7 @@ impl Batch<'_> {
     }
 
     fn check_not_blocked(&self, customer: &str) -> Result<(), ApiError> {
-        match self.gate.controls.get(customer) {
+        match self.controls.get(customer) {
             Some(controls) if controls.blocked => {
                 Err(ErrorCode::Blocked.because(format!("{customer} is blocked")))
             }
@@ -274,7 +283,7 @@ impl Batch<'_> {
         customer: &str,
         price: Money,
     ) -> Result<(), ApiError> {
-        let (assets, controls) = (&self.books.assets, self.gate.controls.get(customer));
+        let (assets, controls) = (&self.books.assets, self.controls.get(customer));
         let code = assets.code(price.asset);
         let limit = match controls.and_then(|controls| controls.daily_limits.get(&code)) {
             Some(own) => Some(assets.parse_or_zero(own, &code)?.units),
@@ -290,7 +299,7 @@ impl Batch<'_> {
         price: Money,
     ) -> Result<(), ApiError> {
         let key = (spender, price.asset);
-        let spent = self.gate.spending.get(&key).map_or(0, |row| row.amount);
+        let spent = self.spending.get(&key).map_or(0, |row| row.amount);
         match limit.map(|limit| limit.saturating_sub(spent)) {
             Some(left) if price.units > left => Err(ErrorCode::OverLimit.because(format!(
                 "the {} may pay only {} more today",
@@ -328,8 +337,8 @@ impl Batch<'_> {
                 .because("it cannot make this trade now")
                 .into();
         }
-        if reason.is_some() || !self.gate.reviews.contains_key(&claim.id) {
-            self.gate.changed_reviews.insert(claim.id.clone());
+        if reason.is_some() || !self.reviews.contains_key(&claim.id) {
+            self.changed_reviews.insert(claim.id.clone());
         }
         let open = || ReviewRow {
             token: claim.origin.token.clone(),
@@ -337,11 +346,7 @@ impl Batch<'_> {
             request_hash: Some(claim.request_hash),
             ..ReviewRow::open(claim.id.clone(), proposal, self.now_ms)
         };
-        let row = self
-            .gate
-            .reviews
-            .entry(claim.id.clone())
-            .or_insert_with(open);
+        let row = self.reviews.entry(claim.id.clone()).or_insert_with(open);
         if let Some(reason) = reason {
             row.hold(reason);
         }

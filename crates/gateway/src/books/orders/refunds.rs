@@ -1,0 +1,77 @@
+//! That a remittance is returned at most once, and from which outputs.
+//!
+//! The index `one_refund_is_sent` would refuse a second refund anyway, but it would fail the whole batch.
+
+use std::collections::HashMap;
+
+use super::order::{Claim, Order};
+use crate::books::compliance::reviews::{OUTPUT_REVIEW, REVIEW_ID, ReviewRow, credit_review};
+use crate::books::rows::{OutputRow, PaymentRow};
+use crate::database::{self, Session};
+use crate::error::{ApiError, ErrorCode};
+use crate::model::ReviewState;
+
+/// A remittance that an order of this batch would return.
+enum Remittance {
+    Refunded,
+    UnderReview,
+    /// These outputs, which nothing else may spend, are the ones that go back.
+    Refused(Vec<OutputRow>),
+    Credited,
+}
+
+/// A refund's reference ends with the remittance's. So books that were restored, and have forgotten the refund, find it
+/// again among the spends that they did not make.
+const REFUNDED: &str = "SELECT 1 FROM payments WHERE refund_of = $1 AND status <> 'expired'
+    UNION ALL SELECT 1 FROM announcements JOIN entries ON entries.customer = announcements.customer AND entries.ledger >= announcements.ledger
+    WHERE announcements.reference = $1 AND entries.kind = 'unknown_spend' AND substr(entries.reference, 33) = $1";
+
+/// By their references.
+pub struct Refunds(HashMap<String, Remittance>);
+
+impl Refunds {
+    pub async fn load(session: &mut Session, orders: &[&Order]) -> database::Result<Refunds> {
+        let mut found = HashMap::new();
+        for reference in orders.iter().filter_map(|order| order.claim()?.refund_of()) {
+            let id = credit_review(reference);
+            let review: Option<ReviewRow> = session.select(REVIEW_ID, vec![&id]).await?.pop();
+            let refund = session
+                .first::<()>(REFUNDED, vec![reference.into()])
+                .await?;
+            let remittance = match review.map(|row| row.state) {
+                _ if refund.is_some() => Remittance::Refunded,
+                None | Some(ReviewState::Allowed) => Remittance::Credited,
+                Some(ReviewState::Screening | ReviewState::Held) => Remittance::UnderReview,
+                Some(ReviewState::Refused) => {
+                    Remittance::Refused(session.select(OUTPUT_REVIEW, vec![&id]).await?)
+                }
+            };
+            found.insert(reference.into(), remittance);
+        }
+        Ok(Refunds(found))
+    }
+
+    pub fn check(&self, claim: &Claim) -> Result<(), ApiError> {
+        match claim.refund_of().map(|reference| &self.0[reference]) {
+            Some(Remittance::Refunded) => Err(ErrorCode::AlreadyRefunded
+                .because("that remittance has been refunded, or is being")),
+            Some(Remittance::UnderReview) => Err(ErrorCode::Held
+                .because("that remittance is under review; allow or refuse it first")),
+            _ => Ok(()),
+        }
+    }
+
+    pub fn refused_outputs(&self, claim: &Claim) -> Option<&[OutputRow]> {
+        match &self.0[claim.refund_of()?] {
+            Remittance::Refused(outputs) => Some(outputs),
+            _ => None,
+        }
+    }
+
+    /// Takes note of a payment that has been signed.
+    pub fn note(&mut self, payment: &PaymentRow) {
+        let returned = payment.refund_of.clone();
+        self.0
+            .extend(returned.map(|reference| (reference, Remittance::Refunded)));
+    }
+}
