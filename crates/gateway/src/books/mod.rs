@@ -23,8 +23,11 @@ mod policy;
 mod posting;
 mod queues;
 mod refunds;
+mod replay;
 mod reports;
 mod rows;
+mod search;
+mod statement;
 #[cfg(test)]
 mod tests;
 
@@ -46,9 +49,13 @@ pub use self::orders::{
 };
 use self::policy::Policy;
 pub use self::posting::{AppliedLedger, Rescan};
+pub use self::replay::{ReplayRequest, Replayed, WebhookPage};
 pub use self::rows::{
-    AnnouncementRow, CustomerRow, EventRow, Holder, OutboxRow, PaymentRow, Progress, RateRow,
+    AnnouncementRow, CustomerRow, EventRow, Holder, OutboxRow, Particulars, PaymentRow, Progress,
+    RateRow,
 };
+pub use self::search::{PaymentFilter, PaymentPage};
+pub use self::statement::{Line, Period, Statement};
 use crate::SetupError;
 use crate::config::Compliance;
 use crate::database::{Cell, Database, DatabaseError, Result, Session};

@@ -95,6 +95,8 @@ struct Posting<'a> {
     /// This firm's remittances for which a refund has been received, among those that the announcements would return.
     refunded: Vec<String>,
     quarantine: Quarantine,
+    /// For a rescan, which sees only some of a payment's outputs: the customers who signed.
+    other_signers: HashMap<PublicKey, String>,
     entries: Vec<EntryRow>,
     settled: Vec<PaymentRow>,
     events: Vec<EventRow>,
@@ -166,6 +168,7 @@ impl<'a> Posting<'a> {
             spent: by_number(spent),
             pending: HashMap::new(),
             announcements: HashMap::new(),
+            other_signers: HashMap::new(),
             entries: Vec::new(),
             settled: Vec::new(),
             events: Vec::new(),
@@ -257,6 +260,9 @@ impl<'a> Posting<'a> {
                 firm: own.and_then(|row| row.firm.clone()),
                 reference: hex::encode(payment.reference()),
             };
+            if let (EntryKind::Deposit, Some(payer)) = (kind, self.payer(applied, &signers)) {
+                (entry.kind, entry.counterparty) = (EntryKind::TransferReceived, Some(payer));
+            }
             self.match_announcement(&mut entry, payment);
             if !signers.contains(&entry.customer) {
                 let outputs = applied
@@ -280,6 +286,14 @@ impl<'a> Posting<'a> {
             .map(|(number, _)| self.created.get(&number));
         let rows = spent.chain(returned).flatten();
         rows.map(|row| row.customer.clone()).collect()
+    }
+
+    /// The customer who alone signed the payment. It goes by the ledger and not by the books' own payments, so that
+    /// restored books report a transfer in the same words.
+    fn payer(&self, applied: &Applied, signers: &BTreeSet<String>) -> Option<String> {
+        let mut keys = applied.payment.view().signers();
+        let key = keys.next().filter(|_| keys.next().is_none())?;
+        signers.first().or(self.other_signers.get(&key)).cloned()
     }
 
     /// Settles the pending payments that this is. There are two if this firm is both the sender's and the desk.
@@ -341,6 +355,7 @@ impl<'a> Posting<'a> {
     fn report_entry(&mut self, entry: &EntryRow) {
         let kind = match entry.kind {
             EntryKind::Deposit => "deposit.received",
+            EntryKind::TransferReceived => "transfer.received",
             EntryKind::RemittanceReceived => "remittance.received",
             EntryKind::RefundReceived => "refund.received",
             EntryKind::UnknownSpend => "spend.unknown",

@@ -3,16 +3,16 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use serde_json::json;
-use trellis_client::api::Address;
+use serde_json::{Value, json};
 
-use crate::books::{AnnouncementRow, Books, CustomerRow};
+use crate::books::{AnnouncementRow, Books, CustomerRow, Particulars};
 use crate::clock::now_ms;
 use crate::config::Remittances;
 use crate::error::{ApiError, ErrorCode};
+use crate::ivms101::{Ivms101, Person};
 use crate::model::{Payee, Verdict, check_details, check_text};
 use crate::money::Money;
-use crate::partners::Announcement;
+use crate::partners::{Acceptance, Announcement};
 use crate::webhooks::Webhooks;
 
 pub struct Payees {
@@ -49,10 +49,15 @@ impl Payees {
         &self,
         firm: &str,
         announcement: Announcement,
-    ) -> Result<Address, ApiError> {
+    ) -> Result<Acceptance, ApiError> {
         let (assets, details) = (self.books.assets(), &announcement.details);
         let received = assets.check(announcement.received)?;
         check_details(details)?;
+        let (originator, named) = (&announcement.originator, &announcement.beneficiary);
+        originator
+            .iter()
+            .try_for_each(Person::check_as_originator)?;
+        named.iter().try_for_each(Person::check)?;
         if announcement.expires_ms > now_ms() + 2 * self.books.lifetime_ms() {
             return Err(ErrorCode::BadRequest.because("no payment can expire that late"));
         }
@@ -64,8 +69,31 @@ impl Payees {
         let refund_of = announcement.refund_of.map(|_| announcement.payee.clone());
         let customer = match &refund_of {
             Some(id) => self.find_sender(firm, id, received).await?,
-            None => self.find_willing(firm, &announcement, &reference).await?,
+            None => self.find(firm, &announcement.payee).await?,
         };
+        let known = Person::of_customer(&customer.id, customer.name.as_deref());
+        let known = known.filter(|_| named.is_none());
+        let particulars = Particulars {
+            details: details.clone(),
+            ivms101: Some(Ivms101::new(
+                (originator.clone(), announcement.payer),
+                (named.clone().or(known.clone()), customer.address),
+            )),
+            fee: None,
+        };
+        if refund_of.is_none() {
+            let proposal = json!({
+                "firm": firm,
+                "customer": customer.id,
+                "amount": assets.format(received.asset, received.units),
+                "asset": assets.code(received.asset),
+                "reference": reference,
+                "details": details,
+                "ivms101": particulars.ivms101,
+            });
+            self.check_welcome(&announcement, &reference, proposal)
+                .await?;
+        }
         let row = AnnouncementRow {
             reference,
             firm: firm.into(),
@@ -75,51 +103,40 @@ impl Payees {
             customer: customer.id,
             asset: received.asset,
             amount: received.units,
-            details: json!(details).to_string(),
+            particulars: particulars.encode(),
             expires_ms: announcement.expires_ms,
             ledger: None,
         };
         self.books.announce(&row).await?;
-        Ok(customer.address)
+        Ok(Acceptance {
+            address: customer.address,
+            beneficiary: known,
+        })
     }
 
-    /// The payee of a remittance that this firm takes. Refusing one here spares a refund, but decides nothing else:
-    /// the money is screened again when it arrives, like any credit.
-    async fn find_willing(
+    /// Refusing a remittance here spares a refund, but decides nothing else: the money is screened again when it
+    /// arrives, like any credit.
+    async fn check_welcome(
         &self,
-        firm: &str,
         announcement: &Announcement,
         reference: &str,
-    ) -> Result<CustomerRow, ApiError> {
-        let (assets, details, received) = (
-            self.books.assets(),
-            &announcement.details,
-            announcement.received,
-        );
-        let customer = self.find(firm, &announcement.payee).await?;
+        proposal: Value,
+    ) -> Result<(), ApiError> {
         if let Some(missing) = self
             .required_details
             .iter()
-            .find(|name| !details.contains_key(*name))
+            .find(|name| !has_detail(announcement, name))
         {
             return Err(ErrorCode::Declined.because(format!("it needs the detail {missing}")));
         }
         let Some(webhooks) = self.webhooks.as_ref().filter(|webhooks| webhooks.screens()) else {
-            return Ok(customer);
+            return Ok(());
         };
-        let proposal = json!({
-            "firm": firm,
-            "customer": customer.id,
-            "amount": assets.format(received.asset, received.units),
-            "asset": assets.code(received.asset),
-            "reference": reference,
-            "details": details,
-        });
         let answer = webhooks
             .screen("remittance.proposed", reference, proposal)
             .await;
         match answer.map(|answer| answer.verdict) {
-            Some(Verdict::Allow | Verdict::Hold) => Ok(customer),
+            Some(Verdict::Allow | Verdict::Hold) => Ok(()),
             Some(Verdict::Refuse) => {
                 Err(ErrorCode::Declined.because("it does not take this remittance"))
             }
@@ -182,4 +199,15 @@ impl Payees {
             Some(customer) => Ok(customer),
         }
     }
+}
+
+/// `name` is one of the configuration's `required_details`.
+fn has_detail(announcement: &Announcement, name: &str) -> bool {
+    let (party, element) = name.split_once('.').unwrap_or((name, "name"));
+    let person = match party {
+        "originator" => &announcement.originator,
+        "beneficiary" => &announcement.beneficiary,
+        _ => return announcement.details.contains_key(name),
+    };
+    person.as_ref().is_some_and(|person| person.has(element))
 }

@@ -122,6 +122,7 @@ impl Batch<'_> {
             created_ms: self.now_ms,
             expires_ms: payment.expiry_ms(),
             ledger: None,
+            particulars: None,
         };
         Ok(self.record(
             cleared,
