@@ -1,5 +1,7 @@
 //! Finding the remittance that a refund returns, at either firm.
 
+use std::collections::HashMap;
+
 use super::Books;
 use super::rows::{AnnouncementRow, PaymentRow};
 use crate::database::{Key, Result, Session};
@@ -7,7 +9,8 @@ use crate::error::{ApiError, ErrorCode};
 use crate::model::{PaymentKind, PaymentStatus, check_text};
 use crate::money::Money;
 
-const REFUND_OF: Key = Key {
+const REFUND_SENT: Key = Key { table: "payments", column: "refund_of" };
+const REFUND_RECEIVED: Key = Key {
     table: "announcements",
     column: "refund_of",
 };
@@ -15,6 +18,13 @@ const REFUND_OF: Key = Key {
 type Reply<T> = std::result::Result<T, ApiError>;
 
 impl Books {
+    /// How far the refunds of those of these received remittances have come that have one.
+    pub async fn refunds_sent(&self, references: Vec<&String>) -> Result<HashMap<String, PaymentStatus>> {
+        let mut session = self.database.read().await?;
+        let rows: Vec<PaymentRow> = session.query_by("SELECT *", REFUND_SENT, references, "AND status <> 'expired'").await?;
+        Ok(rows.into_iter().filter_map(|row| Some((row.refund_of?, row.status))).collect())
+    }
+
     /// The remittance that a customer has received under that reference.
     pub async fn received_remittance(&self, reference: &str) -> Reply<AnnouncementRow> {
         check_text("a reference", reference)?;

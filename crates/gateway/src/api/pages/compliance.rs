@@ -1,0 +1,289 @@
+//! The pages on which staff decide reviews, block and limit customers, refund remittances, and read the audit log.
+
+use std::sync::Arc;
+
+use axum::extract::rejection::FormRejection;
+use axum::http::Uri;
+use axum::response::{IntoResponse, Redirect, Response};
+use axum::routing::{get, post};
+use axum::{Form, Router};
+use maud::{Markup, html};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+use super::layout::{count, filled, grouped, older, problem, show, table, time};
+use crate::api::compliance::InState;
+use crate::api::customers::{Page, find};
+use crate::api::extract::{Caller, InPath};
+use crate::api::state::{Api, Shared};
+use crate::clock::now_ms;
+use crate::config::Scope;
+use crate::error::{ApiError, ErrorCode};
+use crate::http::REPLY_TIME;
+use crate::model::{Amounts, Controls, Direction, Entry, EntryKind, PaymentStatus, RefundRequest, Review, ReviewDecision, ReviewState};
+
+const ROWS: usize = 50;
+
+type Reply<T = Response> = Result<T, ApiError>;
+type Fields<T> = Result<Form<T>, FormRejection>;
+
+pub fn routes() -> Router<Arc<Api>> {
+    Router::new()
+        .route("/office/reviews", get(reviews))
+        .route("/office/reviews/{id}", post(decide))
+        .route("/office/customers", get(customers))
+        .route("/office/customers/{customer}/controls", post(control))
+        .route("/office/remittances/{reference}/refund", post(refund))
+        .route("/office/audit", get(audit))
+}
+
+async fn reviews(api: Shared, caller: Caller, uri: Uri) -> Reply {
+    caller.needs(Scope::Office)?;
+    let (state, Page { cursor, .. }) = (filled::<InState>(&uri)?.state(), filled(&uri)?);
+    let found = api.books.reviews(state, cursor.as_deref(), ROWS).await?;
+    let states = [
+        (ReviewState::Held, "Waiting for a person"),
+        (ReviewState::Screening, "Waiting for screening"),
+        (ReviewState::Allowed, "Allowed"),
+        (ReviewState::Refused, "Refused"),
+    ];
+    let body = html! {
+        nav aria-label="States" { @for (other, text) in states {
+            a href={ "?state=" (word(other)) } aria-current=[(other == state).then_some("true")] { (text) }
+        } }
+        @if found.reviews.is_empty() { p.verdict { "There are none." } }
+        @for review in &found.reviews { (review_card(review, &caller.name)) }
+        @if let Some(next) = found.next { p { a href={ "?state=" (word(state)) "&cursor=" (next) } { "More" } } }
+    };
+    show(&api, "reviews", body, None).await
+}
+
+fn review_card(review: &Review, viewer: &str) -> Markup {
+    let (proposal, is_own) = (&review.proposal, review.token.as_deref() == Some(viewer));
+    let is_credit = proposal.direction == Direction::In;
+    let may_refuse = matches!(review.state, ReviewState::Held | ReviewState::Screening);
+    let may_allow = may_refuse || is_credit && review.state == ReviewState::Refused;
+    html! {
+        article.verdict {
+            h2 {
+                (grouped(&proposal.amount)) " " (proposal.asset) @if is_credit { " to " } @else { " from " }
+                a href={ "/office/customers?customer=" (proposal.customer) } { (proposal.customer) }
+            }
+            p { strong { (review.reason) } }
+            p {
+                "A " (proposal.kind.replace('_', " "))
+                @if let Some(other) = &proposal.counterparty { @if is_credit { " from " } @else { " to " } (other) }
+                @if let Some(firm) = &proposal.firm { " at " (firm) }
+                @if let Some(token) = &review.token { ", asked for by " (token) }
+                ", " (time(review.opened_ms)) " UTC."
+            }
+            @if let Some(decided_ms) = review.decided_ms {
+                p {
+                    "It was " (word(review.state)) @if let Some(token) = &review.decided_by { " by " (token) }
+                    ", " (time(decided_ms)) " UTC. " (review.note.as_deref().unwrap_or_default())
+                }
+            }
+            details { summary { "All that is known of it" } pre { (format!("{:#}", proposal.subject)) } }
+            @if may_allow {
+                form.fields method="post" action={ "/office/reviews/" (review.id) } {
+                    label { "Note" input name="note" maxlength="200" required; }
+                    @if !is_own { button name="allow" value="true" { "Allow" } }
+                    @if may_refuse { button name="allow" value="false" { "Refuse" } }
+                    @if is_own { span { "You asked for it, so someone else must allow it." } }
+                }
+            }
+        }
+    }
+}
+
+async fn decide(api: Shared, caller: Caller, InPath(id): InPath<String>, form: Fields<ReviewDecision>) -> Reply {
+    let work = async {
+        caller.needs(Scope::Review)?;
+        api.books.decide_review(&id, &caller.name, read(form)?, now_ms()).await?;
+        Ok("/office/reviews".into())
+    };
+    carry_out(&api, &caller, "reviews", work).await
+}
+
+#[derive(Deserialize)]
+struct Chosen {
+    customer: Option<String>,
+}
+
+async fn customers(api: Shared, caller: Caller, uri: Uri) -> Reply {
+    caller.needs(Scope::Office)?;
+    let Chosen { customer } = filled(&uri)?;
+    let found = match &customer {
+        Some(name) => customer_body(&api, name, &uri).await,
+        None => Ok(html! { p { "Find a customer to block or limit it, or to refund a remittance that it has received." } }),
+    };
+    let body = html! {
+        form.fields {
+            label { "Customer's id or phone" input name="customer" value=[&customer] required; }
+            button { "Show" }
+        }
+        @match &found { Ok(body) => (body), Err(error) => (problem(error)) }
+    };
+    show(&api, "customers", body, found.err()).await
+}
+
+async fn customer_body(api: &Api, name: &str, uri: &Uri) -> Reply<Markup> {
+    let (customer, Page { cursor, .. }) = (find(api, name).await?, filled(uri)?);
+    let (controls, balances) = (api.books.controls(&customer.id).await?, api.books.balances(&customer.id).await?);
+    let history = api.books.history(&customer.id, cursor.as_deref(), ROWS).await?;
+    let references = history.entries.iter().map(|entry| &entry.reference);
+    let refunds = api.books.refunds_sent(references.collect()).await?;
+    let limits = Vec::from_iter(controls.daily_limits.iter().map(|(asset, amount)| format!("{amount} {asset}")));
+    Ok(html! {
+        p.verdict.bad[controls.blocked] role="status" {
+            strong { (customer.name.as_ref().unwrap_or(&customer.id)) @if controls.blocked { " is blocked." } @else { " is not blocked." } }
+            @for line in &balances {
+                " It has " (grouped(&line.amount)) " " (line.asset) ", of which " (grouped(&line.under_review)) " is under review."
+            }
+        }
+        @if api.books.has_compliance() {
+            form.fields method="post" action={ "/office/customers/" (customer.id) "/controls" } {
+                label { "Payments" select name="blocked" {
+                    option value="false" { "allowed" }
+                    option value="true" selected[controls.blocked] { "blocked" }
+                } }
+                label { "Its own daily limits" input name="daily_limits" placeholder="500 USD, 60000 KES" value=(limits.join(", ")); }
+                button { "Save" }
+            }
+        }
+        (table("History, newest first", 5, &["Time (UTC)", "What", "Other side", "Amount", "Refund"], html! {
+            @for entry in &history.entries { (entry_row(entry, refunds.get(&entry.reference))) }
+        }))
+        (older(uri, history.next.as_deref()))
+    })
+}
+
+fn entry_row(entry: &Entry, refund: Option<&PaymentStatus>) -> Markup {
+    html! {
+        tr {
+            th scope="row" { (time(entry.close_time_ms)) }
+            td { (word(entry.kind).replace('_', " ")) }
+            td { span.clipped { (entry.firm.as_deref().or(entry.counterparty.as_deref()).unwrap_or_default()) } }
+            td { (grouped(&entry.amount)) " " (entry.asset) }
+            td { @match (entry.kind, refund) {
+                (EntryKind::RemittanceReceived, Some(PaymentStatus::Confirmed)) => "refunded",
+                (EntryKind::RemittanceReceived, Some(_)) => "being refunded",
+                (EntryKind::RemittanceReceived, None) => form method="post" action={ "/office/remittances/" (entry.reference) "/refund" } {
+                    input type="hidden" name="key" value={ "office-" (hex::encode(rand::random::<[u8; 16]>())) };
+                    input name="reason" aria-label="Reason for the refund" placeholder="Reason" size="12" maxlength="200" required;
+                    button { "Refund" }
+                },
+                _ => {}
+            } }
+        }
+    }
+}
+
+#[derive(Deserialize)]
+struct ControlFields {
+    blocked: bool,
+    /// Such as `500 USD, 60000 KES`.
+    daily_limits: String,
+}
+
+async fn control(api: Shared, caller: Caller, InPath(name): InPath<String>, form: Fields<ControlFields>) -> Reply {
+    let read_limit = |text: &str| match Vec::from_iter(text.split_whitespace())[..] {
+        [amount, asset] => Ok((asset.into(), amount.into())),
+        _ => Err(ErrorCode::BadRequest.because("limits are written like 500 USD, 60000 KES")),
+    };
+    let work = async {
+        caller.needs(Scope::Review)?;
+        let (ControlFields { blocked, daily_limits }, id) = (read(form)?, find(&api, &name).await?.id);
+        let limits = daily_limits.split(',').filter(|text| !text.trim().is_empty());
+        let daily_limits = limits.map(read_limit).collect::<Reply<Amounts>>()?;
+        api.books.set_controls(&id, &Controls { blocked, daily_limits }, now_ms()).await?;
+        Ok(format!("/office/customers?customer={id}"))
+    };
+    carry_out(&api, &caller, "customers", work).await
+}
+
+#[derive(Deserialize)]
+struct RefundFields {
+    key: String,
+    reason: String,
+}
+
+async fn refund(api: Shared, caller: Caller, InPath(reference): InPath<String>, form: Fields<RefundFields>) -> Reply {
+    let work = async {
+        caller.needs(Scope::Pay)?;
+        let RefundFields { key, reason } = read(form)?;
+        let request = RefundRequest { reason: Some(reason), ..RefundRequest::default() };
+        let payment = api.payments.refund(&caller.name, &key, &reference, &request, REPLY_TIME).await?;
+        Ok(format!("/office/customers?customer={}", payment.from))
+    };
+    carry_out(&api, &caller, "customers", work).await
+}
+
+#[derive(Deserialize)]
+struct AuditView {
+    #[serde(default)]
+    check: bool,
+}
+
+async fn audit(api: Shared, caller: Caller, uri: Uri) -> Reply {
+    caller.needs(Scope::Office)?;
+    let (AuditView { check }, Page { cursor, .. }) = (filled(&uri)?, filled(&uri)?);
+    let found = match api.books.audit_page(cursor.as_deref(), ROWS).await {
+        Ok(found) => found,
+        Err(error) => return show(&api, "audit", problem(&error), Some(error)).await,
+    };
+    let check = if check { Some(api.books.check_audit().await?) } else { None };
+    let body = html! {
+        form { button name="check" value="true" { "Check the whole log" } }
+        @if let Some(check) = check {
+            p.verdict.good[check.intact].bad[!check.intact] role="status" {
+                strong { @if check.intact { "The log is intact." } @else { "The log is not intact." } }
+                " " (count(check.entries, "record")) " checked. " (check.problems.join(" "))
+            }
+        }
+        (table("Newest first", 4, &["Number", "Time (UTC)", "Who", "What"], html! {
+            @for entry in &found.entries {
+                tr {
+                    th scope="row" { (entry.sequence) } td { (time(entry.time_ms)) } td { (entry.actor) }
+                    td.wraps { (entry.action) br; code { (readable(&entry.detail)) } }
+                }
+            }
+        }))
+        (older(&Uri::default(), found.next.as_deref()))
+    };
+    show(&api, "audit", body, None).await
+}
+
+/// An entry's detail as `name: value`, with no escapes in a request's body.
+fn readable(detail: &str) -> String {
+    let fields: serde_json::Map<_, _> = serde_json::from_str(detail).unwrap_or_default();
+    let line = |(name, value): (&String, &serde_json::Value)| match value.as_str() {
+        Some(text) => format!("{name}: {text}"),
+        None => format!("{name}: {value}"),
+    };
+    Vec::from_iter(fields.iter().map(line)).join("; ")
+}
+
+/// Does a form's `work`, and redirects to the page that it names, so that reloading does nothing twice.
+async fn carry_out(api: &Api, caller: &Caller, page: &str, work: impl Future<Output = Reply<String>>) -> Reply {
+    caller.needs(Scope::Office)?;
+    match work.await {
+        Ok(next) => Ok(Redirect::to(&next).into_response()),
+        Err(error) => {
+            let (code, body) = (error.code, match error.code {
+                ErrorCode::Held => html! { p.verdict role="status" { "Nothing is paid yet, because of a " a href="/office/reviews" { "review" } ": " (error.message) "." } },
+                _ => problem(&error),
+            });
+            Ok((axum::Extension(code), show(api, page, body, Some(error)).await?).into_response())
+        }
+    }
+}
+
+fn read<T>(form: Fields<T>) -> Reply<T> {
+    form.map(|Form(fields)| fields).map_err(|error| ErrorCode::BadRequest.because(error.body_text()))
+}
+
+/// A variant's name in the API.
+fn word(variant: impl Serialize) -> String {
+    json!(variant).as_str().unwrap_or_default().into()
+}

@@ -1,0 +1,77 @@
+// The back office's pages for reviews, blocks, refunds and the audit log, in headless Chromium.
+
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+
+import { SCREENS, isFitForAll, launchBrowser, openOffice, rows } from "../gateway/browser.js";
+import { Firm, http } from "../gateway/firms.js";
+import { Site, eventually, sqliteFile, startNetwork, startPostgres } from "../gateway/processes.js";
+
+let site, browser, north, east;
+
+before(async () => {
+  site = await Site.open();
+  const network = await startNetwork(site, { charter: { ledger_ms: 0 } });
+  north = new Firm(site, network, "north", sqliteFile(site, "north"));
+  east = new Firm(site, network, "east", await startPostgres(site, "east-postgres"), { screens: true, compliance: 'approval_above = { USD = "1000" }' });
+  [browser] = await Promise.all([launchBrowser(site), north.setUp([east]), east.setUp([north])]);
+  await north.addCustomer("maria", { name: "Maria Lopez" }, { USD: "100000" });
+  east.receiver.screen = ({ data }) => (data.amount === "75.00" ? { verdict: "hold", reason: "the sender's name is close to <b>one on a list</b>." } : { verdict: "allow" });
+});
+after(() => site?.close());
+
+for (const screen of Object.keys(SCREENS)) {
+  test(`on a ${screen}, staff decide reviews, approve a refund, block a customer and check the audit log`, async (t) => {
+    const [id, url] = [`wanjiru-${screen}`, east.gateways[0].url];
+    await east.addCustomer(id, { name: "Wanjiru Kamau" });
+    for (const amount of ["75", "2500"]) await north.settle("/v1/remittances", { from: "maria", firm: "east", to: id, amount, asset: "USD" });
+    await east.receiver.expect("review.allowed", ({ proposal }) => proposal.customer === id);
+    await east.receiver.expect("review.held", ({ proposal }) => proposal.customer === id);
+    const [clerk, officer] = await Promise.all([east.token, east.tokensWithout.pay].map((token) => openOffice(t, browser, `${url}/office/customers`, token, SCREENS[screen])));
+    const press = (page, name, within = page) => Promise.all([page.waitForEvent("load"), within.getByRole(name === "Reviews" || name === "Audit log" ? "link" : "button", { name, exact: true }).click()]);
+
+    await clerk.getByLabel("Customer's id or phone").fill(id);
+    await press(clerk, "Show");
+    assert.match(await clerk.getByRole("status").innerText(), /is not blocked. It has 2,575.00 USD, of which 75.00 is under review/);
+    await isFitForAll(clerk, "office-customer");
+    const large = clerk.getByRole("row", { name: "2,500.00 USD" });
+    await large.getByLabel("Reason").fill("sent twice");
+    await press(clerk, "Refund", large);
+    assert.match(await clerk.getByRole("status").innerText(), /Nothing is paid yet/);
+    await press(clerk, "Reviews");
+    assert.equal(await clerk.getByRole("article").last().getByRole("button", { name: "Allow" }).count(), 0);
+
+    await press(officer, "Reviews");
+    assert.match((await officer.getByRole("article").allInnerTexts()).join(), /75.00 USD to[^]*<b>one on a list<\/b>[^]*2,500.00 USD from[^]*needs a second approver/);
+    await isFitForAll(officer, "office-reviews");
+    for (const verdict of ["Refuse", "Allow"]) {
+      const card = officer.getByRole("article").first();
+      await card.getByLabel("Note").fill("spoke to the customer");
+      await press(officer, verdict, card);
+    }
+    assert.equal(await officer.getByRole("article").count(), 0);
+    await north.receiver.expect("refund.received", ({ ivms101 }) => JSON.stringify(ivms101).includes(id));
+
+    await eventually("it shows", async () => (await officer.goto(`${url}/office/customers?customer=${id}`), (await rows(officer)).join().includes("2,500.00 USD refunded")));
+    await officer.getByLabel("Payments").selectOption("blocked");
+    await officer.getByLabel("daily limits").fill("300 USD");
+    await press(officer, "Save");
+    assert.match(await officer.getByRole("status").innerText(), /is blocked/);
+    assert.deepEqual(await east.call("GET", `/v1/customers/${id}/controls`), { blocked: true, daily_limits: { USD: "300" } });
+
+    await press(officer, "Audit log");
+    await press(officer, "Check the whole log");
+    assert.match(await officer.getByRole("status").innerText(), /The log is intact/);
+    assert.match((await rows(officer))[0], /token no-pay POST .*controls body: blocked=true/);
+    await isFitForAll(officer, "office-audit");
+  });
+}
+
+test("a form counts only from the gateway's own pages, and only with the scope that the API needs", async () => {
+  const post = (token, from) => {
+    const headers = { authorization: `Basic ${btoa(`any:${token}`)}`, "sec-fetch-site": from, "content-type": "application/x-www-form-urlencoded" };
+    return http(`${east.gateways[0].url}/office/customers/wanjiru-phone/controls`, { method: "POST", headers, body: "blocked=false&daily_limits=" });
+  };
+  const replies = [await post(east.token, "cross-site"), await post(east.tokensWithout.review, "same-origin"), await post(east.token, "same-origin")];
+  assert.deepEqual(replies.map(({ status }) => status), [401, 403, 303]);
+});
