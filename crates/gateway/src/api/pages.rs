@@ -1,26 +1,26 @@
 //! The back office's pages. They are plain HTML, with no script.
 
+mod compliance;
+mod layout;
 mod records;
 
 use std::sync::Arc;
 
 use axum::Router;
-use axum::http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE};
-use axum::response::{Html, IntoResponse, Redirect, Response};
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{Redirect, Response};
 use axum::routing::get;
-use maud::{DOCTYPE, Markup, html};
+use maud::{Markup, html};
 use serde::Deserialize;
 
+use self::layout::{count, number, page, table};
 use super::extract::{Caller, InQuery};
 use super::operations;
 use super::state::{Api, Shared};
-use crate::clock::timestamp;
 use crate::config::Scope;
 use crate::error::ApiError;
-use crate::model::{Day, Difference, Positions, Reconciliation, Status};
+use crate::model::{Day, Difference, Positions, Reconciliation};
 use crate::office::Coverage;
-
-const POLICY: &str = "default-src 'none'; style-src 'self'; img-src data:; form-action 'self'; frame-ancestors 'none'";
 
 pub fn routes() -> Router<Arc<Api>> {
     Router::new()
@@ -28,6 +28,7 @@ pub fn routes() -> Router<Arc<Api>> {
         .route("/office/reconciliation", get(reconciliation))
         .route("/office/positions", get(positions))
         .merge(records::routes())
+        .merge(compliance::routes())
         .route(
             "/office/style.css",
             get(async || ([(CONTENT_TYPE, "text/css")], include_str!("style.css"))),
@@ -129,98 +130,4 @@ fn positions_body(report: &Positions) -> Markup {
             }))
         }
     }
-}
-
-/// A page that reports on one `day` gets a form for choosing another.
-fn page(status: &Status, name: &str, day: Option<Day>, body: Markup) -> Response {
-    let pages = [
-        ("reconciliation", "Reconciliation"),
-        ("positions", "Net positions"),
-        ("payments", "Payments"),
-        ("statements", "Statements"),
-        ("webhooks", "Webhooks"),
-    ];
-    let title = pages
-        .iter()
-        .find(|page| page.0 == name)
-        .map_or(name, |page| page.1);
-    let page = html! {
-        (DOCTYPE)
-        html lang="en" {
-            head {
-                meta charset="utf-8";
-                meta name="viewport" content="width=device-width, initial-scale=1";
-                title { (title) " of " (status.firm) @if let Some(day) = day { ", " (day) } }
-                link rel="stylesheet" href="/office/style.css";
-                link rel="icon" href="data:,";
-            }
-            body {
-                header {
-                    strong { (status.firm) " back office" }
-                    nav { @for (path, text) in pages {
-                        a href={ "/office/" (path) @if let Some(day) = day { "?day=" (day) } } aria-current=[(path == name).then_some("page")] { (text) }
-                    } }
-                }
-                main {
-                    h1 { (title) }
-                    @if let Some(day) = day {
-                        form {
-                            label { "Day (UTC) " input type="date" name="day" value=(day) required; }
-                            button { "Show" }
-                            a href={ "/v1/days/" (day) "/" (name) ".csv" } { "Download as CSV" }
-                        }
-                    }
-                    (body)
-                }
-                footer {
-                    "The books are at ledger " (grouped(&status.ledger.to_string())) ", which closed at " (timestamp(status.close_time_ms / 1_000 * 1_000)) ". "
-                    "Pending: " (count(status.pending_payments, "payment")) " and " (count(status.pending_webhooks, "webhook")) "."
-                }
-            }
-        }
-    };
-    (
-        [
-            (CONTENT_SECURITY_POLICY, POLICY),
-            (CACHE_CONTROL, "no-store"),
-        ],
-        Html(page.into_string()),
-    )
-        .into_response()
-}
-
-/// The first `text_columns` hold text, and the rest numbers. On a narrow screen it scrolls by itself.
-fn table(caption: &str, text_columns: usize, heads: &[&str], rows: Markup) -> Markup {
-    html! {
-        h2 { (caption) }
-        div.scrolls role="region" aria-label=(caption) tabindex="0" {
-            table {
-                thead { tr { @for (place, head) in heads.iter().enumerate() { th.number[place >= text_columns] scope="col" { (head) } } } }
-                tbody { (rows) }
-            }
-        }
-    }
-}
-
-fn number(amount: &str) -> Markup {
-    html! { td.number { (grouped(amount)) } }
-}
-
-fn count(number: u64, noun: &str) -> String {
-    format!(
-        "{} {noun}{}",
-        grouped(&number.to_string()),
-        if number == 1 { "" } else { "s" }
-    )
-}
-
-/// `-1234.50` becomes `-1,234.50`.
-fn grouped(amount: &str) -> String {
-    let (mut text, first_digit) = (amount.to_owned(), usize::from(amount.starts_with('-')));
-    let mut place = amount.find('.').unwrap_or(amount.len());
-    while place > first_digit + 3 {
-        place -= 3;
-        text.insert(place, ',');
-    }
-    text
 }

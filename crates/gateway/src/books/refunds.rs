@@ -9,7 +9,10 @@ use crate::error::{ApiError, ErrorCode};
 use crate::model::{PaymentKind, PaymentStatus, check_text};
 use crate::money::Money;
 
-const REFUND_SENT: Key = Key { table: "payments", column: "refund_of" };
+const REFUND_SENT: Key = Key {
+    table: "payments",
+    column: "refund_of",
+};
 const REFUND_RECEIVED: Key = Key {
     table: "announcements",
     column: "refund_of",
@@ -19,10 +22,23 @@ type Reply<T> = std::result::Result<T, ApiError>;
 
 impl Books {
     /// How far the refunds of those of these received remittances have come that have one.
-    pub async fn refunds_sent(&self, references: Vec<&String>) -> Result<HashMap<String, PaymentStatus>> {
+    pub async fn refunds_sent(
+        &self,
+        references: Vec<&String>,
+    ) -> Result<HashMap<String, PaymentStatus>> {
         let mut session = self.database.read().await?;
-        let rows: Vec<PaymentRow> = session.query_by("SELECT *", REFUND_SENT, references, "AND status <> 'expired'").await?;
-        Ok(rows.into_iter().filter_map(|row| Some((row.refund_of?, row.status))).collect())
+        let rows: Vec<PaymentRow> = session
+            .query_by(
+                "SELECT *",
+                REFUND_SENT,
+                references,
+                "AND status <> 'expired'",
+            )
+            .await?;
+        Ok(rows
+            .into_iter()
+            .filter_map(|row| Some((row.refund_of?, row.status)))
+            .collect())
     }
 
     /// The remittance that a customer has received under that reference.
@@ -86,7 +102,7 @@ pub(super) async fn refunded(
     let rows: Vec<(String,)> = session
         .query_by(
             "SELECT refund_of",
-            REFUND_OF,
+            REFUND_RECEIVED,
             remittances,
             "AND ledger IS NOT NULL",
         )

@@ -20,7 +20,10 @@ use crate::clock::now_ms;
 use crate::config::Scope;
 use crate::error::{ApiError, ErrorCode};
 use crate::http::REPLY_TIME;
-use crate::model::{Amounts, Controls, Direction, Entry, EntryKind, PaymentStatus, RefundRequest, Review, ReviewDecision, ReviewState};
+use crate::model::{
+    Amounts, Controls, Direction, Entry, EntryKind, PaymentStatus, RefundRequest, Review,
+    ReviewDecision, ReviewState,
+};
 
 const ROWS: usize = 50;
 
@@ -96,10 +99,17 @@ fn review_card(review: &Review, viewer: &str) -> Markup {
     }
 }
 
-async fn decide(api: Shared, caller: Caller, InPath(id): InPath<String>, form: Fields<ReviewDecision>) -> Reply {
+async fn decide(
+    api: Shared,
+    caller: Caller,
+    InPath(id): InPath<String>,
+    form: Fields<ReviewDecision>,
+) -> Reply {
     let work = async {
         caller.needs(Scope::Review)?;
-        api.books.decide_review(&id, &caller.name, read(form)?, now_ms()).await?;
+        api.books
+            .decide_review(&id, &caller.name, read(form)?, now_ms())
+            .await?;
         Ok("/office/reviews".into())
     };
     carry_out(&api, &caller, "reviews", work).await
@@ -115,7 +125,9 @@ async fn customers(api: Shared, caller: Caller, uri: Uri) -> Reply {
     let Chosen { customer } = filled(&uri)?;
     let found = match &customer {
         Some(name) => customer_body(&api, name, &uri).await,
-        None => Ok(html! { p { "Find a customer to block or limit it, or to refund a remittance that it has received." } }),
+        None => Ok(
+            html! { p { "Find a customer to block or limit it, or to refund a remittance that it has received." } },
+        ),
     };
     let body = html! {
         form.fields {
@@ -129,11 +141,22 @@ async fn customers(api: Shared, caller: Caller, uri: Uri) -> Reply {
 
 async fn customer_body(api: &Api, name: &str, uri: &Uri) -> Reply<Markup> {
     let (customer, Page { cursor, .. }) = (find(api, name).await?, filled(uri)?);
-    let (controls, balances) = (api.books.controls(&customer.id).await?, api.books.balances(&customer.id).await?);
-    let history = api.books.history(&customer.id, cursor.as_deref(), ROWS).await?;
+    let (controls, balances) = (
+        api.books.controls(&customer.id).await?,
+        api.books.balances(&customer.id).await?,
+    );
+    let history = api
+        .books
+        .history(&customer.id, cursor.as_deref(), ROWS)
+        .await?;
     let references = history.entries.iter().map(|entry| &entry.reference);
     let refunds = api.books.refunds_sent(references.collect()).await?;
-    let limits = Vec::from_iter(controls.daily_limits.iter().map(|(asset, amount)| format!("{amount} {asset}")));
+    let limits = Vec::from_iter(
+        controls
+            .daily_limits
+            .iter()
+            .map(|(asset, amount)| format!("{amount} {asset}")),
+    );
     Ok(html! {
         p.verdict.bad[controls.blocked] role="status" {
             strong { (customer.name.as_ref().unwrap_or(&customer.id)) @if controls.blocked { " is blocked." } @else { " is not blocked." } }
@@ -186,17 +209,39 @@ struct ControlFields {
     daily_limits: String,
 }
 
-async fn control(api: Shared, caller: Caller, InPath(name): InPath<String>, form: Fields<ControlFields>) -> Reply {
+async fn control(
+    api: Shared,
+    caller: Caller,
+    InPath(name): InPath<String>,
+    form: Fields<ControlFields>,
+) -> Reply {
     let read_limit = |text: &str| match Vec::from_iter(text.split_whitespace())[..] {
         [amount, asset] => Ok((asset.into(), amount.into())),
         _ => Err(ErrorCode::BadRequest.because("limits are written like 500 USD, 60000 KES")),
     };
     let work = async {
         caller.needs(Scope::Review)?;
-        let (ControlFields { blocked, daily_limits }, id) = (read(form)?, find(&api, &name).await?.id);
-        let limits = daily_limits.split(',').filter(|text| !text.trim().is_empty());
+        let (
+            ControlFields {
+                blocked,
+                daily_limits,
+            },
+            id,
+        ) = (read(form)?, find(&api, &name).await?.id);
+        let limits = daily_limits
+            .split(',')
+            .filter(|text| !text.trim().is_empty());
         let daily_limits = limits.map(read_limit).collect::<Reply<Amounts>>()?;
-        api.books.set_controls(&id, &Controls { blocked, daily_limits }, now_ms()).await?;
+        api.books
+            .set_controls(
+                &id,
+                &Controls {
+                    blocked,
+                    daily_limits,
+                },
+                now_ms(),
+            )
+            .await?;
         Ok(format!("/office/customers?customer={id}"))
     };
     carry_out(&api, &caller, "customers", work).await
@@ -208,12 +253,23 @@ struct RefundFields {
     reason: String,
 }
 
-async fn refund(api: Shared, caller: Caller, InPath(reference): InPath<String>, form: Fields<RefundFields>) -> Reply {
+async fn refund(
+    api: Shared,
+    caller: Caller,
+    InPath(reference): InPath<String>,
+    form: Fields<RefundFields>,
+) -> Reply {
     let work = async {
         caller.needs(Scope::Pay)?;
         let RefundFields { key, reason } = read(form)?;
-        let request = RefundRequest { reason: Some(reason), ..RefundRequest::default() };
-        let payment = api.payments.refund(&caller.name, &key, &reference, &request, REPLY_TIME).await?;
+        let request = RefundRequest {
+            reason: Some(reason),
+            ..RefundRequest::default()
+        };
+        let payment = api
+            .payments
+            .refund(&caller.name, &key, &reference, &request, REPLY_TIME)
+            .await?;
         Ok(format!("/office/customers?customer={}", payment.from))
     };
     carry_out(&api, &caller, "customers", work).await
@@ -232,7 +288,11 @@ async fn audit(api: Shared, caller: Caller, uri: Uri) -> Reply {
         Ok(found) => found,
         Err(error) => return show(&api, "audit", problem(&error), Some(error)).await,
     };
-    let check = if check { Some(api.books.check_audit().await?) } else { None };
+    let check = if check {
+        Some(api.books.check_audit().await?)
+    } else {
+        None
+    };
     let body = html! {
         form { button name="check" value="true" { "Check the whole log" } }
         @if let Some(check) = check {
@@ -265,22 +325,37 @@ fn readable(detail: &str) -> String {
 }
 
 /// Does a form's `work`, and redirects to the page that it names, so that reloading does nothing twice.
-async fn carry_out(api: &Api, caller: &Caller, page: &str, work: impl Future<Output = Reply<String>>) -> Reply {
+async fn carry_out(
+    api: &Api,
+    caller: &Caller,
+    page: &str,
+    work: impl Future<Output = Reply<String>>,
+) -> Reply {
     caller.needs(Scope::Office)?;
     match work.await {
         Ok(next) => Ok(Redirect::to(&next).into_response()),
         Err(error) => {
-            let (code, body) = (error.code, match error.code {
-                ErrorCode::Held => html! { p.verdict role="status" { "Nothing is paid yet, because of a " a href="/office/reviews" { "review" } ": " (error.message) "." } },
-                _ => problem(&error),
-            });
-            Ok((axum::Extension(code), show(api, page, body, Some(error)).await?).into_response())
+            let (code, body) = (
+                error.code,
+                match error.code {
+                    ErrorCode::Held => {
+                        html! { p.verdict role="status" { "Nothing is paid yet, because of a " a href="/office/reviews" { "review" } ": " (error.message) "." } }
+                    }
+                    _ => problem(&error),
+                },
+            );
+            Ok((
+                axum::Extension(code),
+                show(api, page, body, Some(error)).await?,
+            )
+                .into_response())
         }
     }
 }
 
 fn read<T>(form: Fields<T>) -> Reply<T> {
-    form.map(|Form(fields)| fields).map_err(|error| ErrorCode::BadRequest.because(error.body_text()))
+    form.map(|Form(fields)| fields)
+        .map_err(|error| ErrorCode::BadRequest.because(error.body_text()))
 }
 
 /// A variant's name in the API.

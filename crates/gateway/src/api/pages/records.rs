@@ -3,24 +3,21 @@
 use std::sync::Arc;
 
 use axum::Router;
-use axum::extract::Query;
-use axum::http::{StatusCode, Uri};
+use axum::http::Uri;
 use axum::response::{IntoResponse, Redirect, Response};
 use axum::routing::{get, post};
 use maud::{Markup, html};
 use serde::Deserialize;
-use serde::de::DeserializeOwned;
 
-use super::{count, grouped, page, table};
+use super::layout::{count, filled, grouped, older, problem, show, table, time};
 use crate::api::customers::Page;
 use crate::api::extract::{Caller, InQuery};
-use crate::api::operations::status;
 use crate::api::records::statement_file;
 use crate::api::state::{Api, Shared};
 use crate::books::{PaymentFilter, ReplayRequest};
-use crate::clock::{now_ms, timestamp};
+use crate::clock::now_ms;
 use crate::config::Scope;
-use crate::error::{ApiError, ErrorCode};
+use crate::error::ApiError;
 use crate::model::{Day, Payment};
 
 const ROWS: usize = 50;
@@ -175,43 +172,4 @@ async fn replay(api: Shared, caller: Caller, InQuery(request): InQuery<ReplayReq
     caller.needs(Scope::Office)?;
     let number = api.books.replay(&request, now_ms()).await?.count;
     Ok(Redirect::to(&format!("/office/webhooks?replayed={number}")).into_response())
-}
-
-async fn show(api: &Api, name: &str, body: Markup, error: Option<ApiError>) -> Reply {
-    let code = error.and_then(|error| StatusCode::from_u16(error.code.http_status()).ok());
-    let page = page(&status(api).await?, name, None, body);
-    Ok((code.unwrap_or_default(), page).into_response())
-}
-
-fn problem(error: &ApiError) -> Markup {
-    html! { p.verdict.bad role="alert" { strong { "That did not work: " } (error.message) "." } }
-}
-
-/// A link to the next page of the search in `uri`.
-fn older(uri: &Uri, next: Option<&str>) -> Markup {
-    let kept = filled_fields(uri).filter(|field| !field.starts_with("cursor="));
-    html! { @if let Some(next) = next { p { a href={ "?" @for field in kept { (field) "&" } "cursor=" (next) } { "Older" } } } }
-}
-
-/// A browser also sends the fields of a form that were left empty.
-fn filled_fields(uri: &Uri) -> impl Iterator<Item = &str> {
-    let fields = uri.query().unwrap_or_default().split('&');
-    fields.filter(|field| !field.is_empty() && !field.ends_with('='))
-}
-
-fn filled<T: DeserializeOwned>(uri: &Uri) -> Result<T, ApiError> {
-    let query = format!("/?{}", Vec::from_iter(filled_fields(uri)).join("&"));
-    let uri = query
-        .parse()
-        .map_err(|error| ErrorCode::BadRequest.because(error))?;
-    let Query(fields) = Query::try_from_uri(&uri)
-        .map_err(|error| ErrorCode::BadRequest.because(error.body_text()))?;
-    Ok(fields)
-}
-
-/// Such as `2027-01-31 09:30:05`.
-fn time(time_ms: u64) -> String {
-    timestamp(time_ms / 1_000 * 1_000)
-        .replace('T', " ")
-        .replace('Z', "")
 }
