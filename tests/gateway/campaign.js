@@ -2,6 +2,8 @@
 // databases are restored from backups. It records all that clients send and hear, and check.js holds that record against the ledger.
 //
 //   node gateway/campaign.js --remittances 100000 --per-second 300 --customers 3000 --seed 1 --restores 3
+//
+// With `--holds 1`, in place of restores, some remittances are also held for review, and some are refunded.
 
 import assert from "node:assert/strict";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -9,6 +11,7 @@ import { parseArgs } from "node:util";
 
 import { RATES, check, gatherEvidence, summarize } from "./check.js";
 import { Firm } from "./firms.js";
+import { drawHolds, startStaff } from "./holds.js";
 import { LIES, LyingNode } from "./lying_node.js";
 import { CHEATS, LyingPartner } from "./lying_partner.js";
 import { restore } from "./restore.js";
@@ -32,8 +35,8 @@ function seeded(seed) {
 const phoneOf = (firm, number) => `+${firm.name.length}${firm.name.charCodeAt(0)}${String(number).padStart(7, "0")}`;
 
 /** Three firms with two gateways each. With `sqlite`, one firm's share a file instead of a server. Each firm's first
- * node can be made to lie, and each deals with a fourth firm that always does. */
-export async function setUp(site, { customers, sqlite, ledgerMs, lifetimeMs }) {
+ * node can be made to lie, and each deals with a fourth firm that always does. With `holds`, all but the desk's screen their payments. */
+export async function setUp(site, { customers, sqlite, holds, ledgerMs, lifetimeMs }) {
   const network = await startNetwork(site, { charter: { ledger_ms: ledgerMs, max_lifetime_ms: lifetimeMs } });
   const partner = new LyingPartner();
   await partner.setUp(site, network);
@@ -43,7 +46,7 @@ export async function setUp(site, { customers, sqlite, ledgerMs, lifetimeMs }) {
     const ownFirst = network.nodes.toSorted((left, right) => (right.firm === name) - (left.firm === name));
     const liar = await LyingNode.before(site, ownFirst[0]);
     const nodes = [liar.url, ...ownFirst.map(({ api }) => api)];
-    return Object.assign(new Firm(site, network, name, database, { gateways: 2, remittances, nodes }), { liar });
+    return Object.assign(new Firm(site, network, name, database, { gateways: 2, remittances, nodes, screens: holds && name !== DESK }), { liar });
   };
   const firms = await Promise.all(["north", "east", DESK].map(firm));
   await Promise.all(firms.map((firm) => firm.setUp([...firms, partner]).then(() => openAccounts(firm, customers))));
@@ -179,9 +182,11 @@ async function injectRestores(world, count, random, campaign) {
 }
 
 /** Faults go on for as long as remittances are being started. */
-export async function runCampaign(world, { remittances: count, perSecond, customers, seed, restores: restoreCount = 0 }) {
+export async function runCampaign(world, { remittances: count, perSecond, customers, seed, holds, restores: restoreCount = 0 }) {
   const [random, faults, lies, underWay, down] = [seeded(seed), {}, {}, new Set(), new Set()];
   const planned = Array.from({ length: count }, (_, number) => plan(number, world.firms, customers, random));
+  if (holds) drawHolds(planned, world.firms, seeded(seed + 4));
+  const staffIsDone = holds && startStaff(world, planned);
   let [isOver, began] = [false, Date.now()];
   const remittances = [];
   const send = (remittance) => {
@@ -201,6 +206,7 @@ export async function runCampaign(world, { remittances: count, perSecond, custom
   isOver = true;
   const [restores] = await Promise.all([restoring, chaos, lying]);
   await Promise.all(underWay);
+  if (holds) await staffIsDone();
   const seconds = (Date.now() - began) / 1_000;
   const latest = async () => (await (await fetch(`${world.network.nodes[0].api}/v1/ledgers/latest`)).json()).header;
   const header = await eventually("the first node is in sync", latest);
@@ -214,9 +220,9 @@ export async function runCampaign(world, { remittances: count, perSecond, custom
 }
 
 if (process.argv[1] === new URL(import.meta.url).pathname) {
-  const defaults = { remittances: "100000", "per-second": "300", customers: "3000", seed: "1", restores: "0", "ledger-ms": "0" };
+  const defaults = { remittances: "100000", "per-second": "300", customers: "3000", seed: "1", restores: "0", holds: "0", "ledger-ms": "0" };
   const { values } = parseArgs({ options: Object.fromEntries(Object.entries(defaults).map(([name, value]) => [name, { type: "string", default: value }])) });
-  const sizes = { remittances: +values.remittances, perSecond: +values["per-second"], customers: +values.customers, seed: +values.seed, restores: +values.restores, ledgerMs: +values["ledger-ms"] };
+  const sizes = { remittances: +values.remittances, perSecond: +values["per-second"], customers: +values.customers, seed: +values.seed, restores: +values.restores, holds: +values.holds > 0, ledgerMs: +values["ledger-ms"] };
   const site = await Site.open();
   try {
     const world = await setUp(site, sizes);

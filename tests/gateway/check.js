@@ -3,6 +3,8 @@
 
 import { isDeepStrictEqual } from "node:util";
 
+import { checkHoldsAndRefunds, isRefund, summarizeHolds } from "./holds.js";
+
 export const RATES = { "USD/KES": "129.25", "KES/USD": "0.0077" };
 /** In the order of the devnet's genesis. Both have two decimals. */
 const ASSETS = ["USD", "KES"];
@@ -30,7 +32,7 @@ async function readLedger(url) {
         for (const [list, sign] of [[created, 1], [spent, -1]]) {
           for (const { owner, asset, amount } of list) add(nets, `${owner} ${ASSETS[asset]}`, sign * Number(amount));
         }
-        payments.push({ id, ledger, signer: signers[0], reference, nets });
+        payments.push({ id, ledger, signer: signers[0], reference, nets, inputs, outputs: created });
       }
     }
   }
@@ -63,9 +65,10 @@ export function check(evidence) {
   const require = (holds, rule, about) => void (holds || violations.push(`${rule}: ${about}`));
   checkThefts(evidence, require);
   const paid = checkRemittances(evidence, require);
+  const refunded = checkHoldsAndRefunds(evidence, paid, require);
   for (const name of Object.keys(evidence.firms)) {
     checkWebhooks(evidence, name, paid, require);
-    checkBooks(evidence, name, paid, require);
+    checkBooks(evidence, name, paid, refunded, require);
   }
   return violations;
 }
@@ -91,7 +94,7 @@ function checkRemittances({ remittances, ledger, firms }, require) {
   const desk = Object.values(firms).map(({ customers }) => customers.get("desk")).find(Boolean);
   const senders = new Set(Object.values(firms).flatMap(({ customers }) => [...customers].filter(([id]) => id !== "treasury").map(([, address]) => address)));
   const [byDebit, paid] = [new Map(), new Map()];
-  for (const payment of ledger.filter(({ signer }) => senders.has(signer))) {
+  for (const payment of ledger.filter((payment) => senders.has(payment.signer) && !isRefund(payment))) {
     const debits = ASSETS.map((asset) => `${payment.signer} ${asset}`).filter((account) => payment.nets.get(account) < 0);
     append(byDebit, debits.map((account) => `${account} ${-payment.nets.get(account)}`).join(), payment);
   }
@@ -129,7 +132,7 @@ function checkWebhooks({ remittances, restores, ledger, firms }, name, paid, req
   const { events, faults, customers } = firms[name];
   for (const fault of faults) require(false, "bad webhook", fault);
   const [arrived, applied] = [new Map(), new Map(ledger.map(({ id, nets }) => [id, nets]))];
-  for (const { type, data } of events) {
+  for (const { type, data } of events.filter(({ type }) => !type.startsWith("review."))) {
     append(arrived, `${type} ${data.kind} ${data.ledger_payment}`, data);
     if (type.endsWith(".received")) {
       append(arrived, `credit ${data.customer} ${data.ledger_payment}`, data);
@@ -162,7 +165,7 @@ function checkWebhooks({ remittances, restores, ledger, firms }, name, paid, req
   }
 }
 
-function checkBooks({ ledger, unspent, restores, firms }, name, paid, require) {
+function checkBooks({ ledger, unspent, restores, firms }, name, paid, refunded, require) {
   const { customers, books } = firms[name];
   const compare = (rule, found, expected) => {
     for (const key of new Set([...found.keys(), ...expected.keys()])) {
@@ -196,6 +199,10 @@ function checkBooks({ ledger, unspent, restores, firms }, name, paid, require) {
     if (request.firm === name && counts(payee)) add(positions, `${sender} ${request.payee_asset}`, received);
     if (customers.has("desk") && counts("desk") && request.asset !== request.payee_asset) add(add(positions, `${sender} ${request.asset}`, price), `${sender} ${request.payee_asset}`, -received);
   }
+  for (const { sender, request } of refunded.keys()) {
+    if (sender === name) add(positions, `${request.firm} ${request.payee_asset}`, receivedFor(request));
+    if (request.firm === name) add(positions, `${sender} ${request.payee_asset}`, -receivedFor(request));
+  }
   compare("position differs", total(books.positions, ({ firm, asset }) => `${firm} ${asset}`, "net"), positions);
   const { exitCode, customers_checked, differences } = books.reconciliation;
   require(exitCode === 0 && customers_checked === customers.size, "reconciliation fails", `${name} ${JSON.stringify(differences[0])}`);
@@ -208,5 +215,5 @@ export function summarize({ remittances, faults, lies, restores, seconds }) {
     add(outcomes, answer?.status ?? answer?.code ?? "none", 1);
     for (const body of heard.filter((body) => !isFinal(body))) add(retries, body.status ?? body.code, 1);
   }
-  return { remittances: remittances.length, seconds, faults, lies, restores, outcomes: Object.fromEntries(outcomes), retries: Object.fromEntries(retries) };
+  return { remittances: remittances.length, seconds, faults, lies, restores, holds: summarizeHolds(remittances), outcomes: Object.fromEntries(outcomes), retries: Object.fromEntries(retries) };
 }

@@ -1,13 +1,14 @@
-// A small campaign of random kills and lies, and proof that its check can fail.
+// A small campaign of random kills, lies, holds and refunds, and proof that its check can fail.
 
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 
 import { runCampaign, setUp } from "./campaign.js";
 import { check, gatherEvidence, readBooks, summarize } from "./check.js";
+import { isRefund } from "./holds.js";
 import { Site } from "./processes.js";
 
-const SIZES = { remittances: 1_200, perSecond: 40, customers: 100, seed: 1, sqlite: true };
+const SIZES = { remittances: 1_200, perSecond: 40, customers: 100, seed: 1, sqlite: true, holds: true };
 
 let site, world, record, evidence;
 
@@ -25,12 +26,18 @@ test("under random kills and lies each remittance is paid once or not at all, ea
   t.diagnostic(JSON.stringify(summarize(record)));
   assert.equal(Object.keys(record.faults).length, 5, "each kind of fault happened");
   assert.equal(Object.keys(record.lies).length, 9, "each kind of lie was told");
+  assert.ok(Object.values(summarize(record).holds).every((count) => count > 0), "each kind of hold and refund happened");
   assert.deepEqual(check(evidence).slice(0, 20), []);
 });
 
 test("the check fails on a doctored record", () => {
   const confirmed = ({ remittances }) => remittances.find(({ heard }) => heard.at(-1).status === "confirmed");
   const paymentOf = (copy) => copy.ledger.find(({ id }) => id === confirmed(copy).heard.at(-1).ledger_payment);
+  const holdOf = ({ remittances }, direction, allow) => remittances.find(({ holds, heard }) => holds?.[direction]?.allow === allow && heard.at(-1).status === "confirmed");
+  const spendCredit = (copy, allow) => {
+    const [{ outputs }] = copy.ledger.filter(({ id }) => id === holdOf(copy, "in", allow).heard.at(-1).ledger_payment);
+    copy.ledger.push({ ...paymentOf(copy), ledger: allow ? 1 : Infinity, inputs: [outputs[0].number] });
+  };
   const drop = (items, test) => items.splice(items.findIndex(test), 1);
   const doctors = {
     "paid more than once": (copy) => copy.ledger.push({ ...paymentOf(copy), id: "another" }),
@@ -44,6 +51,12 @@ test("the check fails on a doctored record", () => {
     "outputs differ": (copy) => copy.firms.north.books.outputs[0].number++,
     "details on the ledger": (copy) => (paymentOf(copy).reference = Buffer.from("Customer 1 of ea").toString("hex")),
     "webhook missing, wrong or under two ids": (copy) => drop(copy.firms.north.events, ({ type }) => type === "remittance.received"),
+    "paid while held": (copy) => (holdOf(copy, "out", true).holds.out.after = Infinity),
+    "spent while held": (copy) => spendCredit(copy, true),
+    "spent though refused": (copy) => spendCredit(copy, false),
+    "refunded more than once": (copy) => copy.ledger.push({ ...copy.ledger.find(isRefund), id: "another" }),
+    "refunded but never asked for": (copy) => copy.remittances.forEach((remittance) => (remittance.wantsRefund = false)),
+    "refund not linked at both firms": (copy) => (copy.firms.north.events.find(({ type }) => type === "refund.received").data.refund_of = null),
     "false credit": (copy) => (copy.firms.north.events.find(({ type }) => type === "deposit.received").data.amount = "0.01"),
     "false webhook": (copy) => (copy.firms.east.events.find(({ type }) => type === "payment.confirmed").type = "payment.expired"),
   };

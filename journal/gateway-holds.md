@@ -1,0 +1,41 @@
+# Holds, refunds and the audit log: one gate and one quarantine
+
+**The problem.** We tried the gateway as a licensed firm would. A customer with `accepts_remittances: false` was paid $500 at its address, and paid it out again.
+The only check sat on one route, the announcement of a remittance, and money has five ways out and four ways in.
+
+The options below were weighed by argument. Only the chosen ones were built.
+
+## Where payments are checked
+
+| Option | Against it |
+| --- | --- |
+| In each route, before it makes an order | Every new route must remember. A phone number or a block can change between the check and the signature, and two gateways can both take the last of a limit |
+| Ask the screening service inside the signing transaction | One slow answer would stop all payments of the firm, since they share that lock |
+| Write every payment as a review first, and let a worker screen it | Three writing transactions for a payment that is allowed at once |
+| **A gate in the signing transaction, which can answer "ask this first"** | A screened payment passes the gate twice |
+
+The gate returns the exact question, the intake asks it outside any transaction, and the answer counts only for the same question. The function that records a signed payment takes a value that only the gate can make.
+
+A held payment keeps its request and nothing else. Signed bytes would expire within a minute, and so would a partner's acceptance and a quote. When the review is decided, the gateway sends the request again under its
+idempotency key, so the old promise that a key pays once covers this too. That promise fails after a restore, when the gateway's own resending would pay a forgotten key. So `resume` takes that right away from every payment under review.
+
+## Where credits are checked
+
+Nobody can refuse a payment on the ledger. Delaying the entry would make the books differ from the ledger for as long as a review takes, and a suspense account would need a second payment. So the entry is made as always, and the same transaction marks
+its outputs. An announced remittance is screened twice, before it is paid and on arrival. Trusting the first answer would have been a second way in.
+
+The screening service used to answer by its status: 2xx allowed. A proxy's welcome page, or a webhook receiver at the wrong URL, would then have allowed everything. Now only an explicit verdict does.
+
+## Refunds
+
+A refund is a remittance, so it has the gate, the desk and the travel rule's record without new code. Three things keep it single. The payee's firm has a unique index. The sender's firm has another, and declines a second announcement.
+And since a restore loses the first, and the second firm is the one that would gain, the refund's reference on the ledger ends with the remittance's.
+
+A partner can still announce two refunds and pay both. An index alone would then stop the sender's follower for good, so posting enters the second as a deposit.
+
+## The audit log
+
+Writing each entry in the transaction that makes the change would record outcomes exactly, but every such transaction would have to remember to, and to take the chain's lock. We log requests before they are carried out instead, in one layer before all routes.
+The price is one more commit before each change, which requests that arrive together share. An entry says that a change was asked for, and a second one says if it failed; a gateway that dies in between leaves only the first.
+
+A plain hash chain can be rewritten by whoever can write to the table, so ours is keyed from the seed. No chain shows that its end is missing, so the newest hash is also kept in a file.
