@@ -39,3 +39,10 @@ Writing each entry in the transaction that makes the change would record outcome
 The price is one more commit before each change, which requests that arrive together share. An entry says that a change was asked for, and a second one says if it failed; a gateway that dies in between leaves only the first.
 
 A plain hash chain can be rewritten by whoever can write to the table, so ours is keyed from the seed. No chain shows that its end is missing, so the newest hash is also kept in a file.
+
+## What the tests found
+
+The fault test refunds with two keys at once. In its first run, one of 82 pairs had a loser that was not told `already_refunded`. A request can pass the gate, fall behind, and announce its refund only after the other has been paid,
+so that the partner declines it. A refusal that is being recorded now looks at the books again.
+
+The quarantine first passed over every customer that had signed the payment. But a customer can remit to itself through a desk, and so buy money that nobody has screened. Now every entry that raises a balance is examined, except the price of the firm's own desk.

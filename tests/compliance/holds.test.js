@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { readFile, writeFile } from "node:fs/promises";
 import { after, before, describe, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { Firm } from "../gateway/firms.js";
 import { Site, eventually, sqliteFile, startNetwork, startPostgres, trellis } from "../gateway/processes.js";
@@ -132,6 +133,13 @@ describe("each kind of database", { concurrency: true }, () => {
           assert.equal(entry.review, (await held("dan", "in")).id);
         });
 
+        test("what a customer buys from a desk for itself is a credit like any other", async () => {
+          await open("don", "5");
+          verdicts["credit.proposed don"] = () => ({ verdict: "hold" });
+          assert.equal(await pay({ ...payment("don", "don", "2"), firm: firm.name, payee_asset: "KES" }), "confirmed");
+          assert.equal((await balance(firm, "don", "KES")).under_review, "200.00");
+        });
+
         test("a large payment needs another token's approval, and goes only to the payee that was approved", async () => {
           await Promise.all([open("eve", "400"), open("eli", "400"), firm.addCustomer("ed", { phone: "+15550001" }), firm.addCustomer("emma")]);
           assert.equal(await pay(payment("eve", "ed", "100")), "confirmed");
@@ -235,15 +243,25 @@ describe("each kind of database", { concurrency: true }, () => {
   }
 });
 
-test("a desk makes no trade while it is blocked, over its limit, or refused by screening", async () => {
-  const remit = async () => outcome(await plain.settle("/v1/remittances", { ...payment("bank", "gus", "1"), firm: "north", payee_asset: "KES" }));
-  for (const controls of [{ blocked: true }, { blocked: false, daily_limits: { KES: "0" } }]) {
-    await control(desk, "desk", controls);
-    assert.equal(await remit(), "no_quote");
-  }
-  await control(desk, "desk", { blocked: false });
-  desk.receiver.screen = () => ({ verdict: "refuse" });
-  assert.equal(await remit(), "expired");
+describe("what has to wait", { concurrency: true }, () => {
+  test("a desk makes no trade while it is blocked, over its limit, or refused by screening", async () => {
+    const remit = async () => outcome(await plain.settle("/v1/remittances", { ...payment("bank", "gus", "1"), firm: "north", payee_asset: "KES" }));
+    for (const controls of [{ blocked: true }, { blocked: false, daily_limits: { KES: "0" } }]) {
+      await control(desk, "desk", controls);
+      assert.equal(await remit(), "no_quote");
+    }
+    await control(desk, "desk", { blocked: false });
+    desk.receiver.screen = () => ({ verdict: "refuse" });
+    assert.equal(await remit(), "expired");
+  });
+
+  test("a screening service that is too slow allows nothing, whatever it says in the end", async () => {
+    const { verdicts, open, once } = using(firms.PostgreSQL);
+    await open("kim", "5");
+    verdicts["payment.proposed kim"] = () => sleep(10_500, { verdict: "allow" }, { ref: false });
+    assert.equal(await once(payment("kim", plain.customers.get("bank"), "1"), "kim"), "held");
+    assert.deepEqual(await firms.PostgreSQL.balances("kim"), { USD: "5.00" });
+  });
 });
 
 test("books that have had the rules do not open without them, and a firm without them has no log and takes no block", async () => {

@@ -16,7 +16,7 @@ before(async () => {
   east = new Firm(site, network, "east", await startPostgres(site, "east-postgres"), { screens: true, compliance: 'approval_above = { USD = "1000" }' });
   [browser] = await Promise.all([launchBrowser(site), north.setUp([east]), east.setUp([north])]);
   await north.addCustomer("maria", { name: "Maria Lopez" }, { USD: "100000" });
-  east.receiver.screen = ({ data }) => (data.amount === "75.00" ? { verdict: "hold", reason: "the sender's name is close to <b>one on a list</b>." } : { verdict: "allow" });
+  east.receiver.screen = ({ data }) => (data.amount === "75.00" ? { verdict: "hold", reason: data.customer.endsWith("phone") ? "<b>markup</b> about a list." : "the sender's name is close to one on a list." } : { verdict: "allow" });
 });
 after(() => site?.close());
 
@@ -42,11 +42,12 @@ for (const screen of Object.keys(SCREENS)) {
     assert.equal(await clerk.getByRole("article").last().getByRole("button", { name: "Allow" }).count(), 0);
 
     await press(officer, "Reviews");
-    assert.match((await officer.getByRole("article").allInnerTexts()).join(), /75.00 USD to[^]*<b>one on a list<\/b>[^]*2,500.00 USD from[^]*needs a second approver/);
+    assert.match((await officer.getByRole("article").allInnerTexts()).join(), /75.00 USD to[^]*(<b>markup<\/b> about|one on) a list[^]*2,500.00 USD from[^]*needs a second approver/);
     await isFitForAll(officer, "office-reviews");
     for (const verdict of ["Refuse", "Allow"]) {
       const card = officer.getByRole("article").first();
       await card.getByLabel("Note").fill("spoke to the customer");
+      await card.getByLabel("Note").press("Enter");
       await press(officer, verdict, card);
     }
     assert.equal(await officer.getByRole("article").count(), 0);

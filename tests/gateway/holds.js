@@ -89,7 +89,7 @@ export function checkHoldsAndRefunds({ ledger, firms }, paid, require) {
     if (!wantsRefund) continue;
     for (const found of [refund, ...others]) refunds.delete(found);
     require(others.length === 0, "refunded more than once", key);
-    require(answers.length === 2 && answers.some(({ status }) => status) && answers.every(({ status, code }) => status || code === "already_refunded"), "refund refused wrongly", `${key} ${JSON.stringify(answers)}`);
+    require(answers.length === 2 && answers.some(({ status }) => status) && answers.every(({ status, code }) => status || code === "already_refunded"), "refund refused wrongly", `${key} ${answers.map(({ status, code }) => status ?? code)}`);
     const confirmed = answers.filter(({ status }) => status === "confirmed").map(({ ledger_payment }) => ledger_payment);
     require(isDeepStrictEqual(confirmed, refund ? [refund.id] : []), "refund told wrongly", key);
     if (!refund) continue;

@@ -6,6 +6,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use serde_json::json;
 use tokio::task::JoinSet;
 use trellis_client::wallet::Nodes;
 use trellis_client::{Client, ClientOptions};
@@ -13,7 +14,7 @@ use trellis_ledger::trust::Roster;
 
 use crate::api::{Api, Probe};
 use crate::books::{Books, Owner, Trust};
-use crate::config::{Config, Remittances, read_file};
+use crate::config::{Config, Remittances, Token, read_file};
 use crate::database::Database;
 use crate::follower::{Feed, Follower, opening};
 use crate::http::{self, Port};
@@ -156,7 +157,18 @@ pub async fn serve(config: Config) -> Result<Infallible, SetupError> {
 
 async fn open_patiently(config: &Config) -> Result<Opened, SetupError> {
     // Tokens and rules change only with a start, so this is where the audit log learns of them.
-    let settings = serde_json::json!({ "listen": config.listen, "tokens": config.tokens, "compliance": config.compliance });
+    let token =
+        |token: &Token| json!([token.name, hex::encode(&token.sha256.0[..4]), token.scopes]);
+    let tokens = Vec::from_iter(config.tokens.iter().map(token));
+    let mut settings =
+        json!({ "listen": config.listen, "tokens": tokens, "rules": config.compliance });
+    // The rest of a URL may hold a password.
+    let url = settings["rules"]["screening_url"]
+        .as_str()
+        .and_then(|url| reqwest::Url::parse(url).ok());
+    if let Some(url) = url {
+        settings["rules"]["screening_url"] = url.origin().ascii_serialization().into();
+    }
     let start = async || {
         let opened = open(config).await?;
         opened.books.audit("gateway", "started", &settings).await?;

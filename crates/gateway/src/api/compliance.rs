@@ -62,7 +62,7 @@ pub async fn audit_changes(
         .await?;
     let response = next.run(Request::from_parts(parts, Body::from(body))).await;
     if let Some(code) = response.extensions().get::<ErrorCode>() {
-        // The answer stands even if this cannot be written now, and the entry then goes with the next.
+        // The answer stands even if this cannot be written.
         let _ = api
             .books
             .audit(&actor, &action, &detail("failed", json!(code)))

@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io::{self, Read, Write};
 use std::path::PathBuf;
+use std::sync::Weak;
 
 use parking_lot::Mutex;
 use trellis_ledger::Hash;
@@ -12,7 +13,8 @@ use crate::model::AuditEntry;
 pub struct AuditLog {
     anchor: PathBuf,
     /// Entries that have no place in the chain yet. All that wait share the next transaction (group commit).
-    pub waiting: Mutex<Vec<AuditEntry>>,
+    /// One whose caller has given up is left out.
+    pub waiting: Mutex<Vec<Weak<AuditEntry>>>,
     pub turn: tokio::sync::Mutex<()>,
 }
 

@@ -264,7 +264,8 @@ impl<'a> Posting<'a> {
                 (entry.kind, entry.counterparty) = (EntryKind::TransferReceived, Some(payer));
             }
             self.match_announcement(&mut entry, payment);
-            if !signers.contains(&entry.customer) {
+            // The price of a desk's trade has passed the gate with that trade.
+            if amount > 0 && kind != EntryKind::Exchange {
                 let outputs = applied
                     .outputs()
                     .filter_map(|number| self.created.get(&number));

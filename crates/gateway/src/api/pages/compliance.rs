@@ -77,18 +77,20 @@ fn review_card(review: &Review, viewer: &str) -> Markup {
                 "A " (proposal.kind.replace('_', " "))
                 @if let Some(other) = &proposal.counterparty { @if is_credit { " from " } @else { " to " } (other) }
                 @if let Some(firm) = &proposal.firm { " at " (firm) }
-                @if let Some(token) = &review.token { ", asked for by " (token) }
-                ", " (time(review.opened_ms)) " UTC."
+                @if let Some(token) = &review.token { ", asked for by the token " (token) }
+                "." br; "It began to wait at " (time(review.opened_ms)) " UTC."
             }
             @if let Some(decided_ms) = review.decided_ms {
                 p {
                     "It was " (word(review.state)) @if let Some(token) = &review.decided_by { " by " (token) }
-                    ", " (time(decided_ms)) " UTC. " (review.note.as_deref().unwrap_or_default())
+                    " at " (time(decided_ms)) " UTC. " (review.note.as_deref().unwrap_or_default())
                 }
             }
             details { summary { "All that is known of it" } pre { (format!("{:#}", proposal.subject)) } }
             @if may_allow {
                 form.fields method="post" action={ "/office/reviews/" (review.id) } {
+                    // Otherwise the Enter key would press Allow.
+                    button disabled hidden {}
                     label { "Note" input name="note" maxlength="200" required; }
                     @if !is_own { button name="allow" value="true" { "Allow" } }
                     @if may_refuse { button name="allow" value="false" { "Refuse" } }

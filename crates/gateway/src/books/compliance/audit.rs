@@ -5,6 +5,8 @@
 //! newest hash is also kept outside the database, in the *anchor* file. A gateway that misses the anchored entry writes
 //! that into the log before it goes on.
 
+use std::sync::{Arc, Weak};
+
 use serde_json::{Value, json};
 use trellis_ledger::Hash;
 
@@ -38,14 +40,20 @@ impl Books {
             return Ok(());
         }
         let log = &self.audit_log;
-        log.waiting.lock().push(unchained(actor, action, detail));
+        let own = Arc::new(unchained(actor, action, detail));
+        log.waiting.lock().push(Arc::downgrade(&own));
         let _turn = log.turn.lock().await;
         // They stay in the queue until they are committed, so a caller that fails or is dropped loses nobody's entry.
-        let entries = log.waiting.lock().clone();
-        let count = entries.len();
-        if count > 0 {
-            self.append(entries).await?;
-            log.waiting.lock().drain(..count);
+        log.waiting.lock().retain(|entry| entry.strong_count() > 0);
+        let waiting = log.waiting.lock().clone();
+        if waiting
+            .iter()
+            .any(|entry| entry.as_ptr() == Arc::as_ptr(&own))
+        {
+            let entries = waiting.iter().filter_map(Weak::upgrade);
+            self.append(entries.map(Arc::unwrap_or_clone).collect())
+                .await?;
+            log.waiting.lock().drain(..waiting.len());
         }
         Ok(())
     }

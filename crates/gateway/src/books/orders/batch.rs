@@ -120,7 +120,11 @@ impl<'a> Batch<'a> {
                 let decided = self.pay(pay, had_to_wait);
                 self.remember(&pay.claim, decided)
             }
-            (Order::Refuse(claim, error), None) => Ok(self.refuse(claim, error)),
+            (Order::Refuse(claim, error), None) => {
+                // If another refund was paid meanwhile, that is why the partner declined this one.
+                let cause = self.refunds.check(claim).err().filter(|cause| !cause.retry);
+                Ok(self.refuse(claim, cause.as_ref().unwrap_or(error)))
+            }
             (Order::Lease(lease), None) => self.lease(lease),
             (Order::Countersign(order), None) => self.countersign(order),
             (Order::Countersign(order), Some(Precedent::Paid(row)))

@@ -49,7 +49,8 @@ impl Quarantine {
             .await
     }
 
-    /// For an entry of a customer that did not sign the payment. `outputs` are those that the payment gave to customers.
+    /// For an entry that raises a balance, even if the customer signed for it, as in a remittance to itself through a desk.
+    /// `outputs` are those that the payment gave to customers.
     pub fn examine<'a>(
         &mut self,
         books: &Books,
