@@ -104,11 +104,8 @@ An entry tells of the code as it was then. [The book](../docs/introduction.md) t
 | [gateway-books](gateway-books.md) | Keep the books in SQL, in large batches under one lock for signing and one for posting, so that two gateways need no leader |
 | [gateway-restores](gateway-restores.md) | Have the database check amounts and references, and stop paying at any sign that the books were restored |
 | [gateway-remittances](gateway-remittances.md) | A remittance is one payment, which the sender signs first and the desk signs last and submits, so that a dead sender cannot tie up the desk |
-<<<<<<< HEAD
 | [gateway-holds](gateway-holds.md) | Check every payment at one gate in the transaction that signs it, and every credit in the transaction that enters it, so that no route can go around a hold |
-=======
 | [gateway-formats](gateway-formats.md) | Write IVMS101 and camt.053 here and check them with others' validators, since the libraries round amounts. Keep webhooks that were taken, for replays |
->>>>>>> formats
 | [gateway-partners-shares](gateway-partners-shares.md) | Give each partner a bounded share of the gateway, and let the desk sign only for inputs and change that it chose |
 | [gateway-strangers-and-slow-nodes](gateway-strangers-and-slow-nodes.md) | Share the node's hardened HTTP server, and take each ledger from whichever node proves it first |
 | [gateway-measurements](gateway-measurements.md) | No decision: what one gateway carries, and 100,000 remittances under random kills |

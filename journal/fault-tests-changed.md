@@ -168,11 +168,8 @@ one lost message held up an upgrade for minutes. It now repeats that every two s
 | `bulk deposits that wait are each credited once…` in `tests/gateway/books.test.js` | It expected 101 `deposit.received`. It now expects 100 of those and one `transfer.received`. | One of the 101 credits is from another customer of the same firm, which is no longer reported as a deposit. Both counts are exact. | not yet |
 | `restored under a running gateway…` in `tests/gateway/restores.test.js` | It waits for `transfer.received` in place of `deposit.received`, and counts credits of every type. | The payment is between two customers. There must still be exactly one credit, told in the same words before and after the restore. | not yet |
 | `…fail on doctored books` in `tests/gateway/faults.test.js` | It doctors entries of kind `transfer_received` in place of `deposit`. | They are the same rows: the campaign funds its customers from another customer. With the old name it changed no row, and failed for that. | not yet |
-<<<<<<< HEAD
 | The gateway's `faults.test.js` | Two of the three firms screen, and their screening is down while their webhooks are. From a random stream of its own, some remittances are held as they leave or arrive, and some are refunded by two keys at once. Refunds and `review.…` webhooks are taken out of the checks on remittances, and have their own. | The remittances, faults and lies are drawn as before, and every old rule and limit stands. About 2% more remittances must now fail, as `declined`. The campaign with restores is unchanged, and still has no firm that screens. | not yet |
-=======
 | The gateway tests' HTTP client, in `tests/gateway/firms.js` | It drops an idle connection after 5 s, not 30 s. | `bulk deposits…` failed once with `socket hang up`, about 10 s after the same connections to a node were last used, which is when a node closes them. That cause is inferred from the times. No request's limit has changed, and none is retried. | not yet |
->>>>>>> formats
 
 A second reader checked the tests that the first put back to a strict form. `p99_back_s`, the shortage, `a_watchers_payments_are_not_lost_…` and the outside check's `cut-off` are as strict or stricter.
 `a_watcher_goes_back_…` is still looser. The flood's twin allows 30,000 messages beyond the calm ones, where the first form, which remains, allows 30,000 in all.

@@ -13,14 +13,9 @@ import { Webhook } from "standardwebhooks";
 import { TRELLIS } from "../devnet.js";
 import { Process, eventually, trellis } from "./processes.js";
 
-<<<<<<< HEAD
 export const SCOPES = ["read", "customers", "pay", "desk", "office", "review", "metrics"];
-const agent = new Agent({ keepAlive: true, maxFreeSockets: 10_000, timeout: 30_000 });
-=======
-export const SCOPES = ["read", "customers", "pay", "desk", "office", "metrics"];
 // A node closes a connection that has been idle for 10 s, and a request that is sent just then is lost.
 const agent = new Agent({ keepAlive: true, maxFreeSockets: 10_000, timeout: 5_000 });
->>>>>>> formats
 
 /** One HTTP request. It rejects only if no reply comes. */
 export function http(url, { method = "GET", headers = {}, body, timeoutMs = 70_000 } = {}) {
