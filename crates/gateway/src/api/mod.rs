@@ -2,13 +2,16 @@
 //! pass the request on.
 
 mod compliance;
+mod compliance_pages;
 mod customers;
 mod extract;
+mod layout;
 mod office;
 mod operations;
 mod pages;
 mod payments;
 mod probe;
+mod record_pages;
 mod records;
 mod state;
 
@@ -97,6 +100,8 @@ impl Api {
                 get(async || ([(CONTENT_TYPE, "application/json")], DOCUMENT.as_str())),
             )
             .merge(pages::routes())
+            .merge(compliance_pages::routes())
+            .merge(record_pages::routes())
             .fallback(async || {
                 ErrorCode::NotFound.because("there is no such route; /openapi.json lists them")
             })

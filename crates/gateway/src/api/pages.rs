@@ -1,9 +1,5 @@
 //! The back office's pages. They are plain HTML, with no script.
 
-mod compliance;
-mod layout;
-mod records;
-
 use std::sync::Arc;
 
 use axum::Router;
@@ -13,8 +9,8 @@ use axum::routing::get;
 use maud::{Markup, html};
 use serde::Deserialize;
 
-use self::layout::{count, number, page, table};
 use super::extract::{Caller, InQuery};
+use super::layout::{count, number, page, table};
 use super::operations;
 use super::state::{Api, Shared};
 use crate::config::Scope;
@@ -27,8 +23,6 @@ pub fn routes() -> Router<Arc<Api>> {
         .route("/", get(async || Redirect::to("/office/reconciliation")))
         .route("/office/reconciliation", get(reconciliation))
         .route("/office/positions", get(positions))
-        .merge(records::routes())
-        .merge(compliance::routes())
         .route(
             "/office/style.css",
             get(async || ([(CONTENT_TYPE, "text/css")], include_str!("style.css"))),

@@ -9,11 +9,11 @@ use axum::routing::{get, post};
 use maud::{Markup, html};
 use serde::Deserialize;
 
+use super::customers::Page;
+use super::extract::{Caller, InQuery};
 use super::layout::{count, filled, grouped, older, problem, show, table, time};
-use crate::api::customers::Page;
-use crate::api::extract::{Caller, InQuery};
-use crate::api::records::statement_file;
-use crate::api::state::{Api, Shared};
+use super::records::statement_file;
+use super::state::{Api, Shared};
 use crate::books::{PaymentFilter, ReplayRequest};
 use crate::clock::now_ms;
 use crate::config::Scope;

@@ -11,11 +11,11 @@ use maud::{Markup, html};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
+use super::compliance::InState;
+use super::customers::{Page, find};
+use super::extract::{Caller, InPath};
 use super::layout::{count, filled, grouped, older, problem, show, table, time};
-use crate::api::compliance::InState;
-use crate::api::customers::{Page, find};
-use crate::api::extract::{Caller, InPath};
-use crate::api::state::{Api, Shared};
+use super::state::{Api, Shared};
 use crate::clock::now_ms;
 use crate::config::Scope;
 use crate::error::{ApiError, ErrorCode};

@@ -7,8 +7,8 @@ use axum::response::{Html, IntoResponse, Response};
 use maud::{DOCTYPE, Markup, html};
 use serde::de::DeserializeOwned;
 
-use crate::api::operations::status;
-use crate::api::state::Api;
+use super::operations::status;
+use super::state::Api;
 use crate::clock::timestamp;
 use crate::error::{ApiError, ErrorCode};
 use crate::model::{Day, Status};
