@@ -100,9 +100,9 @@ for (const kind of ["SQLite", "PostgreSQL"]) {
 
     test("every documented route needs a token with the scope that it names", async () => {
       const { paths } = await north.call("GET", "/openapi.json");
-      const bodies = { put_customer: {}, create_payment: usd("a", "b", "1"), create_remittance: toKes("a", "b", "1"), create_quote: { amount: "1", asset: "USD", payee_asset: "KES" }, put_rate: { rate: "1" } };
+      const bodies = { put_customer: {}, create_payment: usd("a", "b", "1"), create_remittance: toKes("a", "b", "1"), create_quote: { amount: "1", asset: "USD", payee_asset: "KES" }, put_rate: { rate: "1" }, create_refund: {}, decide_review: { allow: true }, put_controls: { blocked: true } };
       const routes = Object.entries(paths).flatMap(([path, methods]) => Object.entries(methods).map(([method, operation]) => ({ path, method, ...operation })));
-      const pages = ["/office/positions", "/office/reconciliation"].map((path) => ({ path, method: "get", description: "Scope: `office`" }));
+      const pages = ["positions", "reconciliation", "reviews", "customers", "audit"].map((name) => ({ path: `/office/${name}`, method: "get", description: "Scope: `office`" }));
       for (const { path, method, operationId, description } of [...routes.filter(({ path }) => path !== "/ready"), ...pages]) {
         const send = (token) => north.send(method.toUpperCase(), path.replace(/\{\w+\}/g, "2027-01-01"), bodies[operationId], { key: "k", token });
         await refuses(send(null), 401, "unauthorized");
