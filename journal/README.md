@@ -41,6 +41,7 @@ An entry tells of the code as it was then. [The book](../docs/introduction.md) t
 | [one-rule-for-overload](one-rule-for-overload.md) | Replace five triggers by one rule: when the queueing delay stays above 1 s, admit only the rate that holds it at 0.7 s |
 | [lane-window](lane-window.md) | Give each lane a window on what it has in flight, beside admission control, for links that are too thin |
 | [late-batches](late-batches.md) | Lengthen timeouts by the batches' measured delay, so that a late batch is not taken for a lost one |
+| [waste-on-thin-links](waste-on-thin-links.md) | Queue no second copy of an answer, and send no live messages to a node that is far behind |
 
 ## Payments and wallets
 
@@ -106,6 +107,7 @@ An entry tells of the code as it was then. [The book](../docs/introduction.md) t
 | [gateway-books](gateway-books.md) | Keep the books in SQL, in large batches under one lock for signing and one for posting, so that two gateways need no leader |
 | [gateway-restores](gateway-restores.md) | Have the database check amounts and references, and stop paying at any sign that the books were restored |
 | [gateway-remittances](gateway-remittances.md) | A remittance is one payment, which the sender signs first and the desk signs last and submits, so that a dead sender cannot tie up the desk |
+| [gateway-holds](gateway-holds.md) | Check every payment at one gate in the transaction that signs it, and every credit in the transaction that enters it, so that no route can go around a hold |
 | [gateway-formats](gateway-formats.md) | Write IVMS101 and camt.053 here and check them with others' validators, since the libraries round amounts. Keep webhooks that were taken, for replays |
 | [gateway-partners-shares](gateway-partners-shares.md) | Give each partner a bounded share of the gateway, and let the desk sign only for inputs and change that it chose |
 | [gateway-strangers-and-slow-nodes](gateway-strangers-and-slow-nodes.md) | Share the node's hardened HTTP server, and take each ledger from whichever node proves it first |

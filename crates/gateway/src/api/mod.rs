@@ -1,8 +1,11 @@
 //! The firm's own API, and the OpenAPI document that is generated from it. Handlers only check the caller's scope and
 //! pass the request on.
 
+mod compliance;
+mod compliance_pages;
 mod customers;
 mod extract;
+mod layout;
 mod office;
 mod operations;
 mod pages;
@@ -69,6 +72,13 @@ fn documented() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(office::get_reconciliation_csv))
         .routes(routes!(office::get_positions))
         .routes(routes!(office::get_positions_csv))
+        .routes(routes!(compliance::create_refund))
+        .routes(routes!(compliance::list_reviews))
+        .routes(routes!(compliance::get_review))
+        .routes(routes!(compliance::decide_review))
+        .routes(routes!(compliance::get_controls, compliance::put_controls))
+        .routes(routes!(compliance::get_audit))
+        .routes(routes!(compliance::check_audit))
         .routes(routes!(operations::get_status))
         .routes(routes!(operations::get_ready))
         .routes(routes!(operations::get_metrics))
@@ -90,6 +100,7 @@ impl Api {
                 get(async || ([(CONTENT_TYPE, "application/json")], DOCUMENT.as_str())),
             )
             .merge(pages::routes())
+            .merge(compliance_pages::routes())
             .merge(record_pages::routes())
             .fallback(async || {
                 ErrorCode::NotFound.because("there is no such route; /openapi.json lists them")
@@ -97,6 +108,10 @@ impl Api {
             .method_not_allowed_fallback(async || {
                 ErrorCode::MethodNotAllowed.because("this route does not take that method")
             })
+            .layer(axum::middleware::from_fn_with_state(
+                api.clone(),
+                compliance::audit_changes,
+            ))
             .layer(axum::middleware::map_response_with_state(
                 api.clone(),
                 count,

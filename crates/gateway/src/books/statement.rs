@@ -88,7 +88,7 @@ impl Books {
 
         let sent = rows
             .iter()
-            .filter(|row| row.kind == EntryKind::RemittanceSent);
+            .filter(|row| matches!(row.kind, EntryKind::RemittanceSent | EntryKind::RefundSent));
         let sent: Vec<PaymentRow> = session
             .select(PAYMENT_ID, sent.map(|row| &row.payment).collect())
             .await?;
