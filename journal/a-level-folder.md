@@ -26,8 +26,7 @@ thread also no longer notices a fork from a peer's header in a pruned volume, ju
 | A quorum's signatures on the snapshot | Nodes would have to gather them all the time, and a restore would have to follow the trust map first |
 | **The node's own signature** | Chosen. The node trusted that snapshot when it was on its own disk. It signs the list of volumes too, so a restore reads no old header |
 
-The price is that a node with a new key, or with only another firm's archive, still replays from the genesis. A restore passes over a snapshot of the last few minutes, because a start reads those
-ledgers and must not need the archive.
+The price is that a node with a new key, or with only another firm's archive, still replays from the genesis.
 
 ## A snapshot's cost
 
@@ -82,9 +81,51 @@ A reader who had written none of this found four faults. Each has a test that fa
 - **A restore point could count ledgers as archived** that had filled a gap while its snapshot was being copied.
 - **A new archive never got the ledgers of a pruned volume whose files had yet to go.** The node put the headers there from those files, and took that for a mend. It now needs the ledgers.
 
-One case was seen by reading, and left. Ledgers that were fetched again for a pruned volume leave the log unarchived if that volume has become a gap meanwhile. The node is then asking its peers for them anew.
+Two more were seen by reading, and tests then showed both.
+
+- **A ledger that was fetched again for a pruned volume left the log unarchived** if that volume had become a gap meanwhile. It could have been the last copy. Any ledger that no catalog covers is now copied before it goes.
+- **A restore that stopped just after its snapshot left a folder that could not start without the archive.** Passing over recent snapshots had only made that rare. The restore now copies the ledgers that a start reads
+  before the snapshot counts, and so may take the newest.
+
+## The outputs of the genesis
+
+They took 2.8 GB for good, beside the later outputs that replace them. They cannot simply be compacted, since a node that joins checks each chunk against the genesis, spent outputs included. So they go only into an archive, and only
+when the log cannot free enough, because indexes then need the archive to answer for the genesis' addresses. Reading those answers from the packed file would avoid that, but a damaged entry would look like a spent one, and give a wrong balance.
+
+## The indexes again
+
+At a tenth of the size and 20,000 payments a second, tables with a budget of 205 MB reached 806, beside a copy of 200. We first suspected tables that were merged and not yet removed. The files showed otherwise: the feed was behind, and went on
+adding ledgers for as long as a fold took, all of which was then thrown away. It now stops at an eighth over the limit. That brought the peak of both together from about 990 MB to 533, at 15,000 a second.
+
+What owners hold came to about 70 bytes a wallet, which is more than the indexes' share. Tables that may grow by a quarter between folds then peak at three times that, and with an eighth at 2.4 to 2.6 times. The price is about twice as many folds.
+Letting the feed catch up before the next fold would waste less, but on a long history each fold would then leave the tables larger than the last.
+
+## What raised the p99 during a snapshot
+
+A snapshot still reads every unspent output, for the reasons above: 61 million take 6 to 7 s of a background thread. But that was not what clients felt. The p99 rose only at the *end* of a snapshot, and not of the first, whose
+predecessor was a hard link. An old network's state is 133 MB. In a trial, five writers of that much held up another file's sync for 70 to 185 ms, and five removals for 57 to 148 ms, on a file system that discards freed blocks.
+With a sync after each megabyte, and a megabyte freed at a time, the worst sync mostly took 7 to 19 ms.
+
+| `measure_growth.py 1 OUT --only snapshots`, three runs on a quiet machine | p99 during snapshots, over that between them |
+| --- | --- |
+| Before | 1.07, 1.19 and 1.41 |
+| After | **1.04, 1.02 and 1.04**, at about 82 ms |
+
+The five nodes shared one disk and ten cores. Machines with two cores each were not tried.
+
+## An old network's memory
+
+Of the 271 MB after a start, 115 were spare copies of the lists, which the allocator kept. Lists are now shared as they are decoded. **The goal of being within 25% of a new network is still missed**, at full size on a quiet machine:
+
+| | disk | memory after a start | memory at 6,000 a second | time to vote |
+| --- | --- | --- | --- | --- |
+| New | 2,834 MB | 22 MB | 28 to 34 MB | 1.6 and 1.7 s, and once 9.7 |
+| A year old | 3,363 MB | 157 MB | 176 MB | 2.2 to 2.3 s |
+
+No encoding can meet it: saying which 61 million of 99 billion numbers are unspent takes at least 12 bits each, or 92 MB. The lists would have to stay on the disk, at one more read for each input, on the replica's thread.
+These runs have a gap where a real network would have a year's pruned volumes, which add 2 MB.
 
 ## Left
 
-The outputs of the genesis are kept however many are spent. The lanes of retired keys and the history of the trust map still grow. A restore downloads one object at a time, which will be slow from S3. A node that joins by a snapshot fetches the
-skipped ledgers from peers even if it shares an archive that has them. An old network's spent bits take about 250 MB of memory, where a new one's take almost none.
+The lanes of retired keys and the history of the trust map still grow. A restore downloads one object at a time, which will be slow from S3. A node that joins by a snapshot fetches the
+skipped ledgers from peers even if it shares an archive that has them. It also fetches all of the genesis, however much is spent. Segments of the log and of outputs are still removed all at once.
