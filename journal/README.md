@@ -62,6 +62,7 @@ An entry tells of the code as it was then. [The book](../docs/introduction.md) t
 | [binding-motions](binding-motions.md) | A motion names the firms' last decision, so that a signed copy that was kept back cannot undo a later vote |
 | [changing-the-rules](changing-the-rules.md) | Change the charter, the assets and the protocol's version by the same mechanism as the trust map |
 | [freezing](freezing.md) | Let an issuer freeze an owner by an order inside a payment, and never call a frozen payment rejected |
+| [changing-a-gateways-seed](changing-a-gateways-seed.md) | Give each customer a new address at once, and sweep old outputs in the transaction that signs |
 | [wrapped-keys](wrapped-keys.md) | Have a hardware token unwrap a node's key or a gateway's seed once, at the start |
 | [one-protocol](one-protocol.md) | Keep only the newest of three versions of the protocol, and test the settings that ship |
 | [membership-under-faults](membership-under-faults.md) | Nodes keep asking for the seals on a ledger that changes the map, and keep a retired key's link for five seconds so that its seal gets out |

@@ -5,8 +5,8 @@ import { readFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 
-import { http } from "../gateway/firms.js";
-import { Site, eventually, startNetwork, trellis } from "../gateway/processes.js";
+import { Firm, http } from "../gateway/firms.js";
+import { Site, eventually, startNetwork, startPostgres, trellis } from "../gateway/processes.js";
 
 let site, network;
 
@@ -54,4 +54,37 @@ test("a frozen owner's payment waits, also at a node that has restarted, and the
   await wallet("send", thaw);
   await eventually("the payment is confirmed", async () => (await send(nodes[1])).status === "confirmed");
   await trellis("audit", nodes[0].api, "--network", network.hash, "--scratch", site.folder);
+});
+
+test("a gateway freezes as an issuer, and the owner's gateway shows it, refuses to pay, and still matches the ledger", async () => {
+  const firms = await Promise.all(["north", "east"].map(async (name) => new Firm(site, network, name, await startPostgres(site, `${name}-postgres`))));
+  const [north, east] = firms;
+  await Promise.all(firms.map((firm) => firm.setUp(firms)));
+  await Promise.all([north.addCustomer("issuer", {}, { KES: "1" }), north.addCustomer("ann", {}, { KES: "10" }), east.addCustomer("bea", {}, { KES: "10", USD: "10" })]);
+  const bea = east.customers.get("bea");
+  const order = (owner, frozen, asset = "KES") => north.settle("/v1/freezes", { asset, owner, frozen });
+  const remit = (asset) => east.settle("/v1/remittances", { from: "bea", firm: "north", to: "ann", amount: "1", asset });
+  assert.equal((await order(bea, true)).code, "not_issuer");
+  await north.makeIssuer("issuer", "KES");
+  assert.equal((await order(bea, true, "USD")).code, "not_issuer");
+  assert.equal((await order("issuer", true)).code, "bad_request");
+
+  const { status, kind, ledger_payment } = await order(bea, true);
+  assert.deepEqual([status, kind], ["confirmed", "freeze"]);
+  assert.equal((await east.receiver.expect("address.frozen", ({ customer }) => customer === "bea")).ledger_payment, ledger_payment);
+  const { balances } = await east.call("GET", "/v1/customers/bea/balances");
+  assert.deepEqual(balances.map(({ asset, frozen }) => [asset, frozen]), [["KES", true], ["USD", undefined]]);
+  const { code, unpaid } = await remit("KES");
+  assert.deepEqual([code, unpaid, (await remit("USD")).status], ["frozen", true, "confirmed"]);
+
+  // The issuer's key stays under the old seed, and an order about a customer covers all of its addresses.
+  await north.changeSeed();
+  assert.equal((await order("ann", true)).status, "confirmed");
+  await eventually("a node lists them", async () => (await network.wallet("frozen", "KES")).owners.length === 3);
+  assert.equal((await north.settle("/v1/payments", { from: "ann", to: bea, amount: "1", asset: "KES" })).code, "frozen");
+
+  await order(bea, false);
+  await east.receiver.expect("address.thawed", ({ customer }) => customer === "bea");
+  assert.equal((await remit("KES")).status, "confirmed");
+  for (const firm of firms) assert.equal((await firm.reconcile()).exitCode, 0);
 });

@@ -5,8 +5,8 @@ import { mkdir, readFile, rename, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 
-import { http } from "../gateway/firms.js";
-import { Site, eventually, run, startNetwork, trellis } from "../gateway/processes.js";
+import { Firm, http } from "../gateway/firms.js";
+import { Site, eventually, run, startNetwork, startPostgres, trellis } from "../gateway/processes.js";
 
 const WRAPPING = "pkcs11:token=vault;object=wrapping";
 
@@ -52,4 +52,45 @@ test("validators start from wrapped keys, and go on closing ledgers once the tok
   const damaged = (await readFile(file, "utf8")).replace(/.\n$/, (last) => (last[0] === "0" ? "1" : "0"));
   await writeFile(`${file}.damaged`, damaged, { mode: 0o600 });
   await assert.rejects(trellis("key", "show", `${file}.damaged`), /did not wrap this secret/);
+});
+
+test("a firm moves its customers to a wrapped seed while they pay, and an old address is still credited and swept", async () => {
+  const firms = await Promise.all(["north", "east"].map(async (name) => new Firm(site, network, name, await startPostgres(site, `${name}-postgres`), { gateways: 2 })));
+  const [north, east] = firms;
+  await Promise.all(firms.map((firm) => firm.setUp(firms)));
+  const [old] = await Promise.all([north.addCustomer("ann", {}, { USD: "100" }), north.addCustomer("idle", {}, { KES: "7" }), east.addCustomer("bea", {}, { USD: "5" })]);
+  const remit = (key) => north.settle("/v1/remittances", { from: "ann", firm: "east", to: "bea", amount: "0.01", asset: "USD" }, { key });
+  const first = await remit("first");
+
+  let [isChanged, cents] = [false, 1];
+  const paying = (async () => {
+    for (; !isChanged; cents++) assert.equal((await remit()).status, "confirmed");
+  })();
+  const printed = await north.changeSeed("--wrapped-by", WRAPPING);
+  for (const gateway of [0, 1]) await eventually("it has read the seed", async () => (await north.call("GET", "/v1/status", undefined, { gateway })).seed === 1);
+  isChanged = true;
+  await paying;
+  assert.notEqual((await north.call("GET", "/v1/customers/ann")).address, old);
+  assert.deepEqual(await remit("first"), first, "a key from before the change gets its answer");
+
+  await withoutToken(async () => {
+    await north.deposit(old, "3", "KES");
+    await north.receiver.expect("deposit.received", ({ customer, amount }) => customer === "ann" && amount === "3.00");
+    await eventually("all is swept", async () => (await north.call("GET", "/v1/status")).outputs_under_old_seeds === 0);
+    await eventually("the old address is empty", async () => (await network.wallet("balance", old)).balances.length === 0);
+  });
+  assert.deepEqual(await north.balances("ann"), { KES: "3.00", USD: ((10_000 - cents) / 100).toFixed(2) });
+
+  const [, key] = printed.match(/--gateway-key (\w+)/);
+  const whose = ["--network", network.hash, "--firm", "north", "--key", join(network.dir, "admin/north.key")];
+  const certificate = join(north.dir, "certificate.json");
+  await trellis("gateway", "certify", ...whose, "--gateway-key", key, "--out", certificate);
+  await wrap(join(north.dir, "seed.key"));
+  for (const gateway of north.gateways) await gateway.kill().then(() => gateway.start());
+  await north.ready();
+  assert.equal((await remit()).status, "confirmed");
+  assert.equal((await east.settle("/v1/remittances", { from: "bea", firm: "north", to: "ann", amount: "1", asset: "USD" })).status, "confirmed");
+  await east.receiver.expect("remittance.received", () => true);
+  assert.ok(![...east.receiver.events.values()].some(({ type, data }) => type === "deposit.received" && data.amount === "0.01"));
+  for (const firm of firms) assert.equal((await firm.reconcile()).exitCode, 0);
 });

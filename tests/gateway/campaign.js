@@ -4,6 +4,7 @@
 //   node gateway/campaign.js --remittances 100000 --per-second 300 --customers 3000 --seed 1 --restores 3
 //
 // With `--holds 1`, in place of restores, some remittances are also held for review, and some are refunded.
+// With `--freezes 1`, also in place of restores, an issuer freezes and thaws customers, and each firm changes its seed.
 
 import assert from "node:assert/strict";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -11,6 +12,7 @@ import { parseArgs } from "node:util";
 
 import { RATES, check, gatherEvidence, summarize } from "./check.js";
 import { Firm } from "./firms.js";
+import { injectFreezes, injectSeeds, prepareFreezes } from "./freezes.js";
 import { drawHolds, startStaff } from "./holds.js";
 import { LIES, LyingNode } from "./lying_node.js";
 import { CHEATS, LyingPartner } from "./lying_partner.js";
@@ -36,7 +38,7 @@ const phoneOf = (firm, number) => `+${firm.name.length}${firm.name.charCodeAt(0)
 
 /** Three firms with two gateways each. With `sqlite`, one firm's share a file instead of a server. Each firm's first
  * node can be made to lie, and each deals with a fourth firm that always does. With `holds`, all but the desk's screen their payments. */
-export async function setUp(site, { customers, sqlite, holds, ledgerMs, lifetimeMs }) {
+export async function setUp(site, { customers, sqlite, holds, freezes, ledgerMs, lifetimeMs }) {
   const network = await startNetwork(site, { charter: { ledger_ms: ledgerMs, max_lifetime_ms: lifetimeMs } });
   const partner = new LyingPartner();
   await partner.setUp(site, network);
@@ -53,6 +55,7 @@ export async function setUp(site, { customers, sqlite, holds, ledgerMs, lifetime
   const desk = firms.at(-1);
   await desk.addCustomer("desk", {}, { USD: "1000000000", KES: "100000000000" });
   for (const [pair, rate] of Object.entries(RATES)) await desk.call("PUT", `/v1/rates/${pair}`, { rate });
+  if (freezes) await prepareFreezes(firms);
   return { network, firms, partner };
 }
 
@@ -158,7 +161,7 @@ async function injectLies({ firms, partner }, customers, random, isOver, start, 
     const [planned, units] = [plan(0, firms, customers, random), partner.senders.size + 1];
     if (planned.mustFail || units >= 1_000) return;
     const request = { ...planned.request, amount: (units / 100).toFixed(2), asset: "USD", payee_asset: "KES", desk: partner.name };
-    partner.senders.set(units, firms.find(({ name }) => name === planned.sender).customers.get(request.from));
+    partner.senders.set(units, () => firms.find(({ name }) => name === planned.sender).customers.get(request.from));
     start({ ...planned, key: `trap${units}`, request, isTrap: true });
   };
   const kinds = [...Object.keys(LIES).map(mislead), ...Object.keys(CHEATS).map(cheat), trap, trap];
@@ -182,7 +185,7 @@ async function injectRestores(world, count, random, campaign) {
 }
 
 /** Faults go on for as long as remittances are being started. */
-export async function runCampaign(world, { remittances: count, perSecond, customers, seed, holds, restores: restoreCount = 0 }) {
+export async function runCampaign(world, { remittances: count, perSecond, customers, seed, holds, freezes, restores: restoreCount = 0 }) {
   const [random, faults, lies, underWay, down] = [seeded(seed), {}, {}, new Set(), new Set()];
   const planned = Array.from({ length: count }, (_, number) => plan(number, world.firms, customers, random));
   if (holds) drawHolds(planned, world.firms, seeded(seed + 4));
@@ -198,16 +201,20 @@ export async function runCampaign(world, { remittances: count, perSecond, custom
   const chaos = injectFaults(world, seeded(seed + 1), () => isOver, faults, down);
   const lying = injectLies(world, customers, seeded(seed + 2), () => isOver, start, lies);
   const restoring = injectRestores(world, restoreCount, seeded(seed + 3), { remittances, send, down });
+  const freezing = freezes ? injectFreezes(world.firms, seeded(seed + 5), () => isOver) : [];
+  const reseeding = freezes && injectSeeds(world.firms, seeded(seed + 6), (1_000 * count) / perSecond);
   for (const [number, remittance] of planned.entries()) {
     // A back end has only so many workers.
     while (Date.now() < began + (1_000 * number) / perSecond || underWay.size >= 10 * perSecond) await sleep(5);
     start(remittance);
   }
   isOver = true;
-  const [restores] = await Promise.all([restoring, chaos, lying]);
+  const [restores, tries] = await Promise.all([restoring, freezing, reseeding, chaos, lying]);
   await Promise.all(underWay);
   if (holds) await staffIsDone();
   const seconds = (Date.now() - began) / 1_000;
+  const unswept = "SELECT number FROM outputs WHERE seed < (SELECT MAX(seed) FROM seeds) AND review IS NULL";
+  for (const { name, database } of world.firms) await eventually(`${name} has swept its old addresses`, async () => (await database.query(unswept)).length === 0);
   const latest = async () => (await (await fetch(`${world.network.nodes[0].api}/v1/ledgers/latest`)).json()).header;
   const header = await eventually("the first node is in sync", latest);
   for (const firm of world.firms) {
@@ -216,13 +223,13 @@ export async function runCampaign(world, { remittances: count, perSecond, custom
     await eventually(`${firm.name} has nothing pending`, async () => isDone(await firm.call("GET", "/v1/status")), 300_000);
   }
   for (const { kind } of world.partner.thefts) lies[`partner: ${kind}`] = (lies[`partner: ${kind}`] ?? 0) + 1;
-  return { remittances, faults, lies, restores, seconds };
+  return { remittances, tries, faults, lies, restores, seconds };
 }
 
 if (process.argv[1] === new URL(import.meta.url).pathname) {
-  const defaults = { remittances: "100000", "per-second": "300", customers: "3000", seed: "1", restores: "0", holds: "0", "ledger-ms": "0" };
+  const defaults = { remittances: "100000", "per-second": "300", customers: "3000", seed: "1", restores: "0", holds: "0", freezes: "0", "ledger-ms": "0" };
   const { values } = parseArgs({ options: Object.fromEntries(Object.entries(defaults).map(([name, value]) => [name, { type: "string", default: value }])) });
-  const sizes = { remittances: +values.remittances, perSecond: +values["per-second"], customers: +values.customers, seed: +values.seed, restores: +values.restores, holds: +values.holds > 0, ledgerMs: +values["ledger-ms"] };
+  const sizes = { remittances: +values.remittances, perSecond: +values["per-second"], customers: +values.customers, seed: +values.seed, restores: +values.restores, holds: +values.holds > 0, freezes: +values.freezes > 0, ledgerMs: +values["ledger-ms"] };
   const site = await Site.open();
   try {
     const world = await setUp(site, sizes);

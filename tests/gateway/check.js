@@ -3,6 +3,7 @@
 
 import { isDeepStrictEqual } from "node:util";
 
+import { SUSPECT, checkFreezesAndSeeds } from "./freezes.js";
 import { checkHoldsAndRefunds, isRefund, summarizeHolds } from "./holds.js";
 
 export const RATES = { "USD/KES": "129.25", "KES/USD": "0.0077" };
@@ -16,14 +17,17 @@ const add = (totals, key, units) => totals.set(key, (totals.get(key) ?? 0) + uni
 const append = (lists, key, item) => lists.get(key)?.push(item) ?? lists.set(key, [item]);
 export const isFinal = (body) => !body.retry && body.status !== "pending";
 
-/** Every applied payment, with what it did to each address's balance of each asset, and the outputs that they left unspent. */
-async function readLedger(url) {
+/** Every applied payment, with what it did to each address's balance of each asset, and the outputs that they left unspent.
+ * `renamed` gives the present address for each old one of a customer. */
+async function readLedger(url, renamed) {
+  const present = (address) => renamed.get(address) ?? address;
   const get = async (path) => (await fetch(url + path)).json();
   const [outputs, payments, tip] = [new Map(), [], (await get("/v1/ledgers/latest")).header.sequence];
   for (let ledger = 1; ledger <= tip; ledger++) {
     for (let from = 0, page; from !== null; from = page.next) {
       page = await get(`/v1/ledgers/${ledger}/payments?from=${from}&limit=1000`);
-      for (const { id, inputs, outputs: created, signers, reference } of page.payments) {
+      for (const { id, inputs, outputs: made, signers, reference, freezes = [] } of page.payments) {
+        const created = made.map(({ owner, ...rest }) => ({ ...rest, owner: present(owner), real: owner, isAtOldAddress: renamed.has(owner) }));
         const nets = new Map();
         for (const output of created) outputs.set(output.number, output);
         // An input from the genesis is no customer's.
@@ -32,7 +36,10 @@ async function readLedger(url) {
         for (const [list, sign] of [[created, 1], [spent, -1]]) {
           for (const { owner, asset, amount } of list) add(nets, `${owner} ${ASSETS[asset]}`, sign * Number(amount));
         }
-        payments.push({ id, ledger, signer: signers[0], reference, nets, inputs, outputs: created });
+        const spenders = spent.map(({ real, asset }) => `${real} ${asset}`);
+        // A sweep, or an issuer's order, whose balances all stay as they were.
+        const isKept = (signers.length === 2 || freezes.length > 0) && [...nets.values()].every((units) => units === 0);
+        payments.push({ id, ledger, signer: present(signers[0]), spenders, freezes, isKept, reference, nets, inputs, outputs: created });
       }
     }
   }
@@ -44,19 +51,23 @@ export async function readBooks(firm) {
   return {
     balances: await query("SELECT customer, asset, amount, held FROM balances"),
     history: await query("SELECT customer, asset, amount, ledger, ledger_payment, firm FROM history"),
-    outputs: await query("SELECT number, customer, asset, amount FROM outputs"),
+    outputs: await query("SELECT number, customer, asset, amount, review FROM outputs"),
     positions: await query("SELECT firm, asset, SUM(net) AS net FROM net_positions GROUP BY firm, asset"),
     reconciliation: await firm.reconcile(),
   };
 }
 
-export async function gatherEvidence({ network, firms, partner }, { remittances, restores }) {
+export async function gatherEvidence({ network, firms, partner }, { remittances, tries, restores }) {
+  const renamed = new Map();
+  for (const { database, customers } of firms) {
+    for (const { id, address } of await database.query("SELECT id, address FROM addresses")) if (address !== customers.get(id)) renamed.set(address, customers.get(id));
+  }
   const ofFirm = async (firm) => {
     const { events, faults } = firm.receiver;
     return [firm.name, { customers: firm.customers, events: [...events.values()], faults, books: await readBooks(firm) }];
   };
   const liar = { address: partner.address, thefts: partner.thefts };
-  return { remittances, restores, liar, ...(await readLedger(network.nodes[0].api)), firms: Object.fromEntries(await Promise.all(firms.map(ofFirm))) };
+  return { remittances, tries, restores, liar, ...(await readLedger(network.nodes[0].api, renamed)), firms: Object.fromEntries(await Promise.all(firms.map(ofFirm))) };
 }
 
 /** Returns a line for each broken promise. */
@@ -64,6 +75,7 @@ export function check(evidence) {
   const violations = [];
   const require = (holds, rule, about) => void (holds || violations.push(`${rule}: ${about}`));
   checkThefts(evidence, require);
+  checkFreezesAndSeeds(evidence, require);
   const paid = checkRemittances(evidence, require);
   const refunded = checkHoldsAndRefunds(evidence, paid, require);
   for (const name of Object.keys(evidence.firms)) {
@@ -92,9 +104,9 @@ function receivedFor({ amount, asset, payee_asset }) {
 /** Returns the ledger's payment for each remittance that has one. */
 function checkRemittances({ remittances, ledger, firms }, require) {
   const desk = Object.values(firms).map(({ customers }) => customers.get("desk")).find(Boolean);
-  const senders = new Set(Object.values(firms).flatMap(({ customers }) => [...customers].filter(([id]) => id !== "treasury").map(([, address]) => address)));
+  const senders = new Set(Object.values(firms).flatMap(({ customers }) => [...customers].filter(([id]) => id !== "treasury" && id !== SUSPECT).map(([, address]) => address)));
   const [byDebit, paid] = [new Map(), new Map()];
-  for (const payment of ledger.filter((payment) => senders.has(payment.signer) && !isRefund(payment))) {
+  for (const payment of ledger.filter((payment) => senders.has(payment.signer) && !payment.isKept && !isRefund(payment))) {
     const debits = ASSETS.map((asset) => `${payment.signer} ${asset}`).filter((account) => payment.nets.get(account) < 0);
     append(byDebit, debits.map((account) => `${account} ${-payment.nets.get(account)}`).join(), payment);
   }
@@ -208,12 +220,12 @@ function checkBooks({ ledger, unspent, restores, firms }, name, paid, refunded, 
   require(exitCode === 0 && customers_checked === customers.size, "reconciliation fails", `${name} ${JSON.stringify(differences[0])}`);
 }
 
-export function summarize({ remittances, faults, lies, restores, seconds }) {
+export function summarize({ remittances, tries, faults, lies, restores, seconds }) {
   const [outcomes, retries] = [new Map(), new Map()];
   for (const { heard } of remittances) {
     const answer = heard.find(isFinal);
     add(outcomes, answer?.status ?? answer?.code ?? "none", 1);
     for (const body of heard.filter((body) => !isFinal(body))) add(retries, body.status ?? body.code, 1);
   }
-  return { remittances: remittances.length, seconds, faults, lies, restores, holds: summarizeHolds(remittances), outcomes: Object.fromEntries(outcomes), retries: Object.fromEntries(retries) };
+  return { remittances: remittances.length, seconds, faults, lies, restores, suspects: tries.map(({ answer }) => answer.status ?? answer.code).join(" "), holds: summarizeHolds(remittances), outcomes: Object.fromEntries(outcomes), retries: Object.fromEntries(retries) };
 }

@@ -1,4 +1,4 @@
-// A small campaign of random kills, lies, holds and refunds, and proof that its check can fail.
+// A small campaign of random kills, lies, holds, refunds, freezes and changes of seed, and proof that its check can fail.
 
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
@@ -8,7 +8,7 @@ import { check, gatherEvidence, readBooks, summarize } from "./check.js";
 import { isRefund } from "./holds.js";
 import { Site } from "./processes.js";
 
-const SIZES = { remittances: 1_200, perSecond: 40, customers: 100, seed: 1, sqlite: true, holds: true };
+const SIZES = { remittances: 1_200, perSecond: 40, customers: 100, seed: 1, sqlite: true, holds: true, freezes: true };
 
 let site, world, record, evidence;
 
@@ -27,6 +27,7 @@ test("under random kills and lies each remittance is paid once or not at all, ea
   assert.equal(Object.keys(record.faults).length, 5, "each kind of fault happened");
   assert.equal(Object.keys(record.lies).length, 9, "each kind of lie was told");
   assert.ok(Object.values(summarize(record).holds).every((count) => count > 0), "each kind of hold and refund happened");
+  assert.ok(record.tries.some(({ isFrozen }) => isFrozen) && evidence.ledger.filter(({ isKept }) => isKept).length > 300, "freezes and sweeps happened");
   assert.deepEqual(check(evidence).slice(0, 20), []);
 });
 
@@ -51,6 +52,15 @@ test("the check fails on a doctored record", () => {
     "outputs differ": (copy) => copy.firms.north.books.outputs[0].number++,
     "details on the ledger": (copy) => (paymentOf(copy).reference = Buffer.from("Customer 1 of ea").toString("hex")),
     "webhook missing, wrong or under two ids": (copy) => drop(copy.firms.north.events, ({ type }) => type === "remittance.received"),
+    "spent while frozen": (copy) => {
+      const place = copy.ledger.findIndex(({ freezes }) => freezes[0]?.frozen);
+      const [{ owner, asset }] = copy.ledger[place].freezes;
+      copy.ledger[place + 1].spenders.push(`${owner} ${asset}`);
+    },
+    "refused as frozen wrongly, or not refused": (copy) => (copy.tries.find(({ isFrozen }) => isFrozen).answer = { status: "expired" }),
+    "a suspect's answer is not the ledger's": (copy) => (copy.tries.find(({ answer }) => answer.status === "confirmed").answer.status = "expired"),
+    "a suspect paid unasked": (copy) => drop(copy.tries, ({ answer }) => answer.status === "confirmed"),
+    "not swept": (copy) => copy.unspent.forEach((output) => (output.isAtOldAddress = true)),
     "paid while held": (copy) => (holdOf(copy, "out", true).holds.out.after = Infinity),
     "spent while held": (copy) => spendCredit(copy, true),
     "spent though refused": (copy) => spendCredit(copy, false),

@@ -2,7 +2,7 @@
 
 import { randomBytes } from "node:crypto";
 import { once } from "node:events";
-import { appendFile, readFile, writeFile } from "node:fs/promises";
+import { appendFile, readFile, rename, writeFile } from "node:fs/promises";
 import { Agent, createServer, request } from "node:http";
 import { join } from "node:path";
 import { text } from "node:stream/consumers";
@@ -13,7 +13,7 @@ import { Webhook } from "standardwebhooks";
 import { TRELLIS } from "../devnet.js";
 import { Process, eventually, trellis } from "./processes.js";
 
-export const SCOPES = ["read", "customers", "pay", "desk", "office", "review", "metrics"];
+export const SCOPES = ["read", "customers", "pay", "desk", "office", "review", "issuer", "metrics"];
 // A node closes a connection that has been idle for 10 s, and a request that is sent just then is lost.
 const agent = new Agent({ keepAlive: true, maxFreeSockets: 10_000, timeout: 5_000 });
 
@@ -81,6 +81,7 @@ export class Firm {
   receiver = new Receiver();
   /** Addresses by customer id. */
   customers = new Map();
+  #seed = 0;
 
   /** Options: `gateways` (how many share the database), `nodes` (URLs), `remittances` and `compliance` (more lines of TOML), `screens`,
    * `webhook` (another receiver), `certifiedBy` (a firm) and `folder`. */
@@ -187,6 +188,28 @@ ${partners.map((firm) => `${firm.name} = ${JSON.stringify(firm.gateways.map(({ p
   async balances(id) {
     const { balances } = await this.call("GET", `/v1/customers/${id}/balances`);
     return Object.fromEntries(balances.map(({ asset, amount }) => [asset, amount]));
+  }
+
+  /** Moves all customers to a new seed, whatever is killed meanwhile, and returns what `rotate` prints. */
+  async changeSeed(...options) {
+    const [made, file] = [join(this.dir, "next.key"), join(this.dir, `seed.key.${++this.#seed}`)];
+    await trellis("key", "new", made, ...options);
+    await rename(made, file);
+    const printed = await eventually(`${this.name} has changed its seed`, () => trellis("gateway", "rotate", this.config));
+    const rows = await eventually(`${this.name} shows its addresses`, () => this.database.query(`SELECT id, address FROM addresses WHERE seed = ${this.#seed}`));
+    for (const { id, address } of rows) this.customers.set(id, address);
+    return printed;
+  }
+
+  /** Lets the customer freeze the asset, beside the devnet's mint. */
+  async makeIssuer(customer, code) {
+    const { dir, nodes, wallet } = this.network;
+    const [motion, mint] = [join(this.dir, "motion.json"), (await wallet("list")).find(({ name }) => name === "mint").address];
+    await trellis("trust", "plan", "--node", nodes[0].api, "--firm", "north", "--set-issuer", code, "--issuer", `1 of (${mint}, ${this.customers.get(customer)})`, "--out", motion);
+    await trellis("gateway", "sign-motion", this.config, customer, motion);
+    for (const key of ["admin/north.key", "wallet/keys/mint.json"]) await trellis("trust", "sign", motion, "--key", join(dir, key));
+    await trellis("trust", "propose", "--node", nodes[0].api, "--edit", motion);
+    await eventually(`${this.name} knows the issuer`, async () => (await this.database.query(`SELECT freezers FROM assets WHERE code = '${code}'`))[0].freezers.includes(" "));
   }
 
   /** Looks at the alarms, of which there must be some, and clears them. */

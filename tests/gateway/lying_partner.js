@@ -51,7 +51,7 @@ export class LyingPartner {
   name = "west";
   /** Each theft that it has tried: its kind, and the id of the payment that would commit it. */
   thefts = [];
-  /** As a desk, it is told who is behind each price, which a real one would have to guess. */
+  /** As a desk, it can ask for the present address behind each price, which a real one would have to guess. */
   senders = new Map();
   #secret = randomBytes(32);
   #key = Buffer.from(ed25519.getPublicKey(this.#secret));
@@ -107,7 +107,7 @@ export class LyingPartner {
     }
     if (lease) {
       const { price, received } = decodeQuote(lease.quote);
-      const [loot] = await this.#outputs(this.senders.get(price.units), KES);
+      const [loot] = await this.#outputs(this.senders.get(price.units)(), KES);
       return seal({ quote: lease.quote, received, address: this.address, inputs: [loot.number], change: [`${BigInt(loot.amount) - 1n}`] });
     }
     const signed = Buffer.from(settle.payment, "base64").subarray(0, -64);

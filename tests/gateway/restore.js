@@ -29,7 +29,8 @@ export async function restore(firm, random, { remittances, send, down }) {
   await eventually(`${name} answers`, () => firm.call("GET", "/v1/status"));
   const newcomer = `after-${after}`;
   await firm.addCustomer(newcomer, {}, { KES: "1000" });
-  await sleep(1_000 + 2_000 * random());
+  // The backup knows neither the new seed nor the sweeps.
+  await Promise.all([firm.changeSeed(), sleep(1_000 + 2_000 * random())]);
 
   await Promise.all(gateways.map((gateway) => gateway.kill()));
   const [restoredMs, doubtful] = [Date.now(), [...open, ...remittances.slice(startedBefore).filter(({ sender }) => sender === name)]];

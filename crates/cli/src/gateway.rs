@@ -51,7 +51,7 @@ enum Command {
         config: PathBuf,
         /// Who it is for
         name: String,
-        /// Some of: read, customers, pay, desk, office, review, metrics
+        /// Some of: read, customers, pay, desk, office, review, issuer, metrics
         #[arg(required = true)]
         scopes: Vec<Scope>,
     },
@@ -85,6 +85,15 @@ enum Command {
     },
     /// Check that nothing in the audit log has been changed or removed. Exits with 1 if it has
     Audit { config: PathBuf },
+    /// Add a customer's signature to a motion that makes its address an asset's issuer
+    SignMotion {
+        config: PathBuf,
+        customer: String,
+        /// The file that `trellis trust plan --out` wrote
+        motion: PathBuf,
+    },
+    /// Move all customers to the next seed, which must be beside `seed_file` at every gateway. No gateway need stop
+    Rotate { config: PathBuf },
     /// Move SQLite books into an empty PostgreSQL database. Stop the gateway first
     Move {
         config: PathBuf,
@@ -171,6 +180,23 @@ pub fn run(args: Args) -> Result<ExitCode> {
             return in_office(&config, async |office| office::resume(office, seen).await);
         }
         Some(Command::Audit { config }) => return in_office(&config, office::check_audit),
+        Some(Command::SignMotion {
+            config,
+            customer,
+            motion,
+        }) => {
+            let unsigned = files::read_json(&motion, "a motion")?;
+            let sign =
+                async |office: &Office| Ok(office.accept_as_issuer(&customer, unsigned).await?);
+            files::write_json(&motion, &in_office(&config, sign)?)?;
+        }
+        Some(Command::Rotate { config }) => {
+            let (seed, key) = in_office(&config, async |office| Ok(office.rotate().await?))?;
+            println!(
+                "Every customer has its address under seed {seed}, and running gateways sweep the money there.
+To deal with partners under that seed too, run `trellis gateway certify` with --gateway-key {key}"
+            );
+        }
         Some(Command::Move { config, to }) => {
             in_office(&config, async |office| Ok(office.move_books(&to).await?))?;
             println!(

@@ -4,7 +4,6 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::num::NonZeroU32;
-use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
@@ -14,7 +13,6 @@ use trellis_ledger::Hash;
 use trellis_ledger::trust::Restarts;
 
 use crate::SetupError;
-use crate::keys::Keys;
 use crate::model::Amounts;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -31,7 +29,7 @@ pub struct Config {
     pub node_token: Option<String>,
     /// Certificates (PEM) to trust instead of the system's, for nodes, partners and webhooks.
     pub ca_file: Option<PathBuf>,
-    /// Holds 64 hexadecimal digits, from which all keys come.
+    /// The first seed, as `trellis key new` writes it. Later ones have `.1`, `.2` and so on added to its name.
     pub seed_file: PathBuf,
     /// A `postgres://` URL, or the path of an SQLite file.
     pub database: String,
@@ -145,17 +143,20 @@ pub enum Scope {
     Office,
     /// Allow and refuse what is held, and block and limit customers.
     Review,
+    /// Freeze and thaw, as an asset's issuer.
+    Issuer,
     Metrics,
 }
 
 impl Scope {
-    pub const ALL: [Scope; 7] = [
+    pub const ALL: [Scope; 8] = [
         Scope::Read,
         Scope::Customers,
         Scope::Pay,
         Scope::Desk,
         Scope::Office,
         Scope::Review,
+        Scope::Issuer,
         Scope::Metrics,
     ];
 }
@@ -214,21 +215,6 @@ impl Config {
             .map_err(|error| SetupError::Config(error.to_string()))?;
         config.check()?;
         Ok(config)
-    }
-
-    pub fn keys(&self) -> Result<Keys, SetupError> {
-        let path = &self.seed_file;
-        let metadata = std::fs::metadata(path).map_err(|error| SetupError::file(path, error))?;
-        if metadata.permissions().mode() & 0o077 != 0 {
-            return Err(SetupError::file(
-                path,
-                "other users can reach it; run `chmod 600` on it",
-            ));
-        }
-        let mut seed = [0; 32];
-        hex::decode_to_slice(read_file(path)?.trim_ascii(), &mut seed)
-            .map_err(|_| SetupError::file(path, "a seed is 64 hexadecimal digits"))?;
-        Ok(Keys::from_seed(&seed))
     }
 
     fn resolve_paths(&mut self, folder: &Path) {

@@ -52,6 +52,10 @@ pub enum ErrorCode {
     OverLimit,
     /// It waits for the screening service or for a reviewer.
     Held,
+    /// The asset's issuer has frozen the payer.
+    Frozen,
+    /// The gateway has no key that can freeze the asset.
+    NotIssuer,
     AlreadyRefunded,
     AlreadyDecided,
     /// The desk does not make this exchange.
@@ -80,7 +84,7 @@ impl ErrorCode {
             NotFound => 404,
             MethodNotAllowed => 405,
             KeyReused | PhoneTaken | FundsInUse | Held | AlreadyDecided => 409,
-            Blocked | OverLimit | AlreadyRefunded => 422,
+            Frozen | NotIssuer | Blocked | OverLimit | AlreadyRefunded => 422,
             UnknownCustomer | UnknownFirm | UnknownPayee | InsufficientFunds | TooFragmented
             | BelowLeastAmount | Declined | NoQuote | RateTooLow | QuoteExpired | QuoteUsed => 422,
             PartnerUnavailable | TryLater | Paused => 503,
@@ -132,6 +136,8 @@ pub enum SetupError {
     Database(#[from] DatabaseError),
     #[error(transparent)]
     Node(#[from] trellis_client::ClientError),
+    #[error(transparent)]
+    Seed(#[from] trellis_keys::key_file::KeyFileError),
     #[error(transparent)]
     Bind(#[from] trellis_net::BindError),
 }

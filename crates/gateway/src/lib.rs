@@ -21,6 +21,7 @@
 //! | `camt053` | Writes a customer's statement as an ISO 20022 message |
 //! | `webhooks` | Delivers events, and asks the screening service |
 //! | `reviewer` | Moves along the payments and credits that are held |
+//! | `sweeper` | After a change of seed, has the money at old addresses moved to the new ones |
 //! | `office` | Reconciles the books with the ledger, and mends them |
 //! | `books` | Every transaction and query |
 //! | `database` | What differs between PostgreSQL and SQLite |
@@ -46,8 +47,10 @@ mod partner_api;
 mod partners;
 mod payments;
 mod reviewer;
+mod seeds;
 mod service;
 mod submitter;
+mod sweeper;
 mod webhooks;
 
 pub use api::openapi;

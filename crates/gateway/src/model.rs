@@ -60,6 +60,10 @@ pub struct Balance {
     pub held: String,
     /// The part that cannot be spent, because the credits that brought it wait for a review or were refused.
     pub under_review: String,
+    /// Present only while the asset's issuer has frozen the customer, who then can spend none of it.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    #[schema(required = false)]
+    pub frozen: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -176,6 +180,31 @@ pub enum PaymentKind {
     Refund,
     /// The desk's side of another firm's remittance.
     Exchange,
+    /// Moves a customer's money from an old seed's address to its present one.
+    Sweep,
+    /// An issuer's order about the owner in `to`. Its amount goes back to the issuer.
+    Freeze,
+    Thaw,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct FreezeRequest {
+    pub asset: String,
+    /// Any address, or a customer's id or phone number.
+    pub owner: String,
+    /// `false` thaws.
+    pub frozen: bool,
+}
+
+/// The data of `address.frozen` and `address.thawed`.
+#[derive(Debug, Serialize)]
+pub struct FreezeEvent {
+    pub customer: String,
+    pub address: Address,
+    pub asset: String,
+    pub ledger: u64,
+    pub ledger_payment: Hash,
 }
 
 /// `confirmed` and `expired` are final, and seals have proved both. An expired payment moved no money.
@@ -299,6 +328,10 @@ pub struct Status {
     /// Bulk deposits in those ledgers that are yet to be credited.
     pub pending_deposits: u64,
     pub pending_webhooks: u64,
+    /// The newest seed that this gateway has read. The first is 0.
+    pub seed: u32,
+    /// Those that are yet to be swept. Any that are frozen or under review stay where they are.
+    pub outputs_under_old_seeds: u64,
 }
 
 /// The body of a webhook.

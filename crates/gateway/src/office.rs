@@ -3,13 +3,14 @@
 //! Three records must agree to the unit: the entries, the outputs that the follower saw ledgers create and spend, and
 //! what a node's own index says that each customer holds.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use trellis_client::wallet::{Nodes, parse_amount};
 use trellis_client::{Client, ClientError};
-use trellis_ledger::{AssetId, PublicKey};
+use trellis_ledger::trust::{Change, SignedEdit};
+use trellis_ledger::{Amendment, AssetId, AssetRules, PublicKey};
 
 use crate::books::{Alarms, AppliedLedger, Books, Holder, RateRow, Rescan};
 use crate::database::Database;
@@ -195,6 +196,47 @@ impl Office {
         }
     }
 
+    /// Has the customer's present key approve a motion that makes it one of an asset's issuer's keys, and nothing else.
+    pub async fn accept_as_issuer(
+        &self,
+        customer: &str,
+        motion: SignedEdit,
+    ) -> Result<SignedEdit, ApiError> {
+        let unknown =
+            || ErrorCode::UnknownCustomer.because(format!("there is no customer {customer}"));
+        let row = self.books.customer(customer).await?.ok_or_else(unknown)?;
+        let is_named = match &motion.edit.change {
+            Change::Amend(
+                Amendment::AddAsset(AssetRules { issuer, .. })
+                | Amendment::SetIssuer { issuer, .. },
+            ) => issuer.keys.contains(&row.address.0),
+            _ => false,
+        };
+        match self.books.seeds().key(row.seed, &row.id) {
+            Some(key) if is_named && motion.edit.network == self.books.network() => {
+                Ok(motion.signed_by(&key))
+            }
+            _ => Err(ErrorCode::BadRequest.because(format!(
+                "the motion does not make {} an issuer in this network",
+                row.address
+            ))),
+        }
+    }
+
+    /// Moves all customers to the newest seed that has a file. Returns its number, and the gateway key that it gives.
+    pub async fn rotate(&self) -> Result<(u32, PublicKey), SetupError> {
+        self.books.adopt_seeds().await?;
+        let (seeds, newest) = (self.books.seeds().all(), self.books.seeds().newest());
+        if newest == 0 {
+            let next = self.books.seeds().file(1);
+            return Err(SetupError::file(
+                &next,
+                "there is no such file; put the new seed there",
+            ));
+        }
+        Ok((newest, seeds[newest as usize].identity().public()))
+    }
+
     /// From an SQLite file to the PostgreSQL database at `url`.
     pub async fn move_books(&self, url: &str) -> Result<(), SetupError> {
         self.books.move_to(&Database::new(url)?).await
@@ -244,9 +286,11 @@ impl Office {
     }
 
     async fn compare(&self, holder: Holder, ledger: u64) -> Result<Vec<Difference>, ApiError> {
+        let mut owners = BTreeSet::from_iter(self.books.seeds().addresses(&holder.id));
+        owners.insert(holder.address.0);
         let found = self
             .nodes
-            .ask(|node| on_ledger(node, holder.address.0, ledger))
+            .ask(|node| all_on_ledger(node, &owners, ledger))
             .await;
         let found = found.map_err(|error| {
             ErrorCode::TryLater.because(format!("no node gave a balance: {error}"))
@@ -269,6 +313,27 @@ impl Office {
         }
         Ok(differences)
     }
+}
+
+/// The same for all of a customer's addresses together.
+async fn all_on_ledger(
+    node: Client,
+    owners: &BTreeSet<PublicKey>,
+    ledger: u64,
+) -> Result<OnLedger, ClientError> {
+    let mut total = OnLedger {
+        ledger,
+        balances: BTreeMap::new(),
+    };
+    for owner in owners {
+        // A node never goes backward, so only the first can give an earlier ledger.
+        let found = on_ledger(node.clone(), *owner, total.ledger).await?;
+        total.ledger = found.ledger;
+        for (asset, amount) in found.balances {
+            *total.balances.entry(asset).or_default() += amount;
+        }
+    }
+    Ok(total)
 }
 
 /// The balances after `ledger`, or after the node's last if that is earlier. A node that is further on has its later

@@ -3,6 +3,7 @@
 //! A request that is malformed is refused before its idempotency key is looked at, and changes nothing. Any other final
 //! answer, a refusal too, is recorded under the key, and every copy of the request gets the same.
 
+mod freezes;
 mod refunds;
 
 use std::sync::Arc;

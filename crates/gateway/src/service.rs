@@ -25,7 +25,9 @@ use crate::partner_api::{Allowance, Desk, PartnerServer, Payees};
 use crate::partners::{Certificate, DecryptionKey, Identity, Partners};
 use crate::payments::Payments;
 use crate::reviewer::Reviewer;
+use crate::seeds::read_seed;
 use crate::submitter::Submitter;
+use crate::sweeper::Sweeper;
 use crate::webhooks::Webhooks;
 use crate::{Keys, Office, SetupError};
 
@@ -68,10 +70,10 @@ pub async fn serve(config: Config) -> Result<Infallible, SetupError> {
         .map(Arc::new);
     let remittances = config.remittances.as_ref();
     let identity = remittances
-        .map(|part| identity(&config, part, &keys, &feed))
+        .map(|part| identity(&config, part, &books, &feed))
         .transpose()?;
     let remittances = remittances.zip(identity);
-    let partners = remittances.clone().map(|(part, identity)| {
+    let partners = remittances.clone().map(|(part, (identity, _))| {
         Arc::new(Partners::new(identity, &part.partners, http, feed.clone()))
     });
     let submitter = Submitter::new(nodes.clone(), partners.clone());
@@ -84,7 +86,8 @@ pub async fn serve(config: Config) -> Result<Infallible, SetupError> {
     );
 
     let mut tasks = JoinSet::new();
-    if let Some((part, identity)) = remittances {
+    tasks.spawn(Sweeper::new(books.clone(), intake.clone()).run());
+    if let Some((part, (identity, keys))) = remittances {
         let desk = |customer| {
             Desk::new(
                 &config.firm,
@@ -171,6 +174,7 @@ async fn open_patiently(config: &Config) -> Result<Opened, SetupError> {
     }
     let start = async || {
         let opened = open(config).await?;
+        opened.books.adopt_seeds().await?;
         opened.books.audit("gateway", "started", &settings).await?;
         Ok::<_, SetupError>(opened)
     };
@@ -184,7 +188,7 @@ async fn open_patiently(config: &Config) -> Result<Opened, SetupError> {
 }
 
 async fn open(config: &Config) -> Result<Opened, SetupError> {
-    let keys = Arc::new(config.keys()?);
+    let keys = read_seed(&config.seed_file).await?;
     let roots_pem = config.ca_file.as_deref().map(read_file).transpose()?;
     let options = ClientOptions {
         token: config.node_token.clone(),
@@ -200,6 +204,7 @@ async fn open(config: &Config) -> Result<Opened, SetupError> {
         network: config.network,
         firm: config.firm.clone(),
         keys: keys.clone(),
+        seed_file: config.seed_file.clone(),
         has_webhook: config.webhook.is_some(),
         compliance: config.compliance.clone(),
         started_ms: crate::clock::now_ms(),
@@ -221,26 +226,30 @@ async fn open(config: &Config) -> Result<Opened, SetupError> {
     })
 }
 
+/// The gateway deals with partners under the seed that its certificate is for, whose keys this also returns.
 fn identity(
     config: &Config,
     part: &Remittances,
-    keys: &Keys,
+    books: &Books,
     feed: &Feed,
-) -> Result<Arc<Identity>, SetupError> {
+) -> Result<(Arc<Identity>, Arc<Keys>), SetupError> {
     let path = &part.certificate_file;
     let certificate: Certificate =
         serde_json::from_slice(&read_file(path)?).map_err(|error| SetupError::file(path, error))?;
-    if certificate.firm != config.firm || certificate.gateway_key != keys.identity().public() {
+    let mut seeds = books.seeds().all().into_iter();
+    let keys = seeds.find(|keys| keys.identity().public() == certificate.gateway_key);
+    let Some(keys) = keys.filter(|_| certificate.firm == config.firm) else {
         return Err(SetupError::file(
             path,
             "it is for another firm or another seed; see `trellis gateway certify`",
         ));
-    }
+    };
     // Only a warning: payments need no certificate, and the books may be behind a change of the admin key.
     if let Err(why) =
         certificate.check(&config.network, feed.roster().map(), crate::clock::now_ms())
     {
         tracing::warn!(%why, "partners will refuse this gateway");
     }
-    Ok(Identity::new(config.network, keys.identity().clone(), certificate).into())
+    let identity = Identity::new(config.network, keys.identity().clone(), certificate);
+    Ok((identity.into(), keys))
 }

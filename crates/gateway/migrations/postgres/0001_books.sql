@@ -52,7 +52,7 @@ CREATE TABLE payments (
     id TEXT COLLATE "C" PRIMARY KEY,
     idempotency_key TEXT,
     request_hash TEXT NOT NULL,
-    kind TEXT NOT NULL CHECK (kind IN ('payment', 'remittance', 'refund', 'exchange')),
+    kind TEXT NOT NULL CHECK (kind IN ('payment', 'remittance', 'refund', 'exchange', 'sweep', 'freeze', 'thaw')),
     status TEXT NOT NULL CHECK (status IN ('pending', 'confirmed', 'expired')),
     customer TEXT COLLATE "C" NOT NULL REFERENCES customers INITIALLY DEFERRED,
     asset BIGINT NOT NULL REFERENCES assets INITIALLY DEFERRED,
@@ -68,7 +68,7 @@ CREATE TABLE payments (
     -- A remittance's parties, details and fee, in JSON.
     particulars TEXT,
     CONSTRAINT only_a_confirmed_payment_has_a_ledger CHECK ((status = 'confirmed') = (ledger IS NOT NULL)),
-    CONSTRAINT only_a_trade_lacks_a_key CHECK ((kind = 'exchange') = (idempotency_key IS NULL))
+    CONSTRAINT only_a_trade_or_a_sweep_lacks_a_key CHECK ((kind IN ('exchange', 'sweep')) = (idempotency_key IS NULL))
 );
 CREATE INDEX payments_by_time ON payments (created_ms, id);
 CREATE INDEX payments_by_customer ON payments (customer, created_ms);

@@ -66,6 +66,7 @@ fn documented() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(records::get_statement))
         .routes(routes!(records::list_webhooks))
         .routes(routes!(records::replay_webhooks))
+        .routes(routes!(payments::create_freeze))
         .routes(routes!(operations::get_rates))
         .routes(routes!(operations::put_rate))
         .routes(routes!(office::get_reconciliation))

@@ -80,6 +80,8 @@ pub async fn status(api: &Api) -> Result<Status, ApiError> {
         pending_payments: backlog.payments,
         pending_deposits: backlog.deposits,
         pending_webhooks: backlog.webhooks,
+        seed: api.books.seeds().newest(),
+        outputs_under_old_seeds: backlog.unswept,
     })
 }
 

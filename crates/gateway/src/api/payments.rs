@@ -10,7 +10,9 @@ use super::extract::{Caller, IdempotencyKey, InPath, InQuery};
 use super::state::{Reply, Shared};
 use crate::config::Scope;
 use crate::http::InBody;
-use crate::model::{Payee, Payment, PaymentRequest, Quote, QuoteRequest, RemittanceRequest};
+use crate::model::{
+    FreezeRequest, Payee, Payment, PaymentRequest, Quote, QuoteRequest, RemittanceRequest,
+};
 
 const DEFAULT_WAIT_MS: u64 = 10_000;
 const MAX_WAIT_MS: u64 = 60_000;
@@ -109,6 +111,26 @@ pub async fn create_remittance(
     caller.needs(Scope::Pay)?;
     api.payments
         .remit(&caller.name, &key, &request, wait.duration())
+        .await
+        .map(Json)
+}
+
+/// As an asset's issuer, freeze an owner's outputs of it, or thaw them
+///
+/// The order is a payment on the ledger, and its key works as for any other. Scope: `issuer`.
+#[utoipa::path(post, path = "/v1/freezes", tag = "payments", request_body = FreezeRequest,
+    params(("Idempotency-Key" = String, Header, description = "New for each order, and kept for ever"), Wait),
+    responses((status = 200, description = "The payment, as it stands", body = Payment)))]
+pub async fn create_freeze(
+    api: Shared,
+    caller: Caller,
+    IdempotencyKey(key): IdempotencyKey,
+    InQuery(wait): InQuery<Wait>,
+    InBody(request): InBody<FreezeRequest>,
+) -> Reply<Payment> {
+    caller.needs(Scope::Issuer)?;
+    api.payments
+        .freeze(&caller.name, &key, &request, wait.duration())
         .await
         .map(Json)
 }

@@ -1,12 +1,13 @@
 //! Coin selection: which of a customer's outputs a payment spends, and how its change is cut.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 
-use serde::Serialize;
 use trellis_ledger::{AssetId, Output, PublicKey};
 
-use super::rows::{FOR_EVER, OutputRow};
+use super::freezes::frozen_among;
+pub use super::rows::Account;
+use super::rows::{CustomerRow, FOR_EVER, OutputRow};
 use crate::database::{Cell, Result, Session};
 use crate::error::{ApiError, ErrorCode};
 use crate::money::{Assets, Money};
@@ -16,24 +17,12 @@ pub const MAX_INPUTS: usize = 127;
 /// The most outputs that change is cut into.
 pub const MAX_CHANGE_OUTPUTS: u64 = 8;
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize)]
-pub struct Account {
-    pub customer: String,
-    pub asset: AssetId,
-}
-
-impl Account {
-    pub fn new(customer: &str, asset: AssetId) -> Account {
-        let customer = customer.into();
-        Account { customer, asset }
-    }
-}
-
 /// Why no outputs were chosen.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Shortage {
     /// There may be enough once pending payments are settled.
     Held,
+    Frozen,
     Insufficient,
     Fragmented,
     /// The payment or its change would be below this least amount, so no ledger would apply it.
@@ -50,6 +39,9 @@ impl Shortage {
         );
         match self {
             Shortage::Held => None,
+            Shortage::Frozen => Some(ErrorCode::Frozen.because(format!(
+                "the issuer of {} has frozen {customer}", assets.code(price.asset)
+            ))),
             Shortage::Insufficient => Some(
                 ErrorCode::InsufficientFunds.because(format!("{customer} has less than {money}")),
             ),
@@ -67,16 +59,22 @@ impl Shortage {
 
 pub struct Selection {
     pub inputs: Vec<u64>,
+    /// The one that the inputs' owner comes from.
+    pub seed: u32,
     change: u64,
     price: Money,
 }
 
 impl Selection {
-    /// All of `outputs`, if they come to exactly `price`.
+    /// All of `outputs`, if they come to exactly `price` and have one owner.
     pub fn exactly(outputs: &[OutputRow], price: Money) -> Option<Selection> {
         let inputs = outputs.iter().map(|row| row.number).collect();
-        (sum(outputs) == price.units.into()).then_some(Selection {
+        let seed = outputs.first()?.seed;
+        let is_exact =
+            sum(outputs) == price.units.into() && outputs.iter().all(|row| row.seed == seed);
+        is_exact.then_some(Selection {
             inputs,
+            seed,
             change: 0,
             price,
         })
@@ -114,14 +112,18 @@ pub struct Coins {
     plenty_of: HashMap<Account, u64>,
     /// The least that a new output may hold, for the assets that have such a rule.
     least: HashMap<AssetId, u64>,
+    frozen: HashSet<Account>,
+    /// The seeds of the customers who are past the first.
+    seeds: HashMap<String, u32>,
 }
 
 #[derive(sqlx::FromRow)]
-struct LeastRow {
+struct AssetRow {
     #[sqlx(try_from = "Cell")]
     asset: AssetId,
     #[sqlx(try_from = "Cell")]
     least_amount: u64,
+    has_frozen: bool,
 }
 
 impl Coins {
@@ -129,15 +131,21 @@ impl Coins {
     pub async fn load(
         session: &mut Session,
         wanted: &HashMap<Account, u128>,
+        customers: &HashMap<String, CustomerRow>,
         now_ms: u64,
     ) -> Result<Coins> {
         let free = largest(session, wanted.keys().collect(), now_ms).await?;
-        let rows: Vec<LeastRow> = session
-            .query(
-                "SELECT asset, least_amount FROM assets WHERE least_amount > 0",
-                vec![],
-            )
-            .await?;
+        let sql = "SELECT * FROM (SELECT asset, least_amount, EXISTS (SELECT 1 FROM frozen WHERE asset = assets.asset) AS has_frozen
+            FROM assets) AS rules WHERE least_amount > 0 OR has_frozen";
+        let rows: Vec<AssetRow> = session.query(sql, vec![]).await?;
+        let may_be_frozen = |it: &&Account| {
+            rows.iter()
+                .any(|row| row.asset == it.asset && row.has_frozen)
+        };
+        let suspects = wanted.keys().filter(may_be_frozen).collect();
+        let frozen = frozen_among(session, suspects).await?;
+        let moved = customers.values().filter(|row| row.seed > 0);
+        let seeds = moved.map(|row| (row.id.clone(), row.seed)).collect();
         let least = HashMap::from_iter(rows.into_iter().map(|row| (row.asset, row.least_amount)));
         let is_short = |(account, total): &(&Account, &u128)| {
             let change = least.get(&account.asset).copied().unwrap_or(0);
@@ -158,7 +166,48 @@ impl Coins {
             all,
             plenty_of,
             least,
+            frozen,
+            seeds,
         })
+    }
+
+    /// The least that a new output may hold.
+    pub fn least(&self, asset: AssetId) -> u64 {
+        self.least.get(&asset).copied().unwrap_or(0)
+    }
+
+    pub fn is_frozen(&self, account: &Account) -> bool {
+        self.frozen.contains(account)
+    }
+
+    /// Whether it is at an old address of its customer. Only a sweep spends those.
+    pub fn is_left_behind(&self, row: &OutputRow) -> bool {
+        self.seeds
+            .get(&row.customer)
+            .is_some_and(|seed| row.seed < *seed)
+    }
+
+    /// Takes those out of the choice.
+    pub fn take_left_behind(&mut self) -> Vec<OutputRow> {
+        let free = self.free.values().flatten();
+        let rows = Vec::from_iter(free.filter(|row| self.is_left_behind(row)).cloned());
+        rows.iter().for_each(|row| self.withdraw(row));
+        rows
+    }
+
+    /// Adds the account's smallest free outputs to `rows` until they come to the least amount, and returns their total.
+    /// `None` if they cannot be spent.
+    pub fn make_up(&mut self, account: &Account, rows: &mut Vec<OutputRow>) -> Option<u64> {
+        self.check_free(
+            account,
+            u128::from(self.least(account.asset)).saturating_sub(sum(rows)),
+            0,
+        )
+        .ok()?;
+        while sum(rows) < self.least(account.asset).into() {
+            rows.push(self.free.get_mut(account)?.pop()?);
+        }
+        Some(sum(rows) as u64)
     }
 
     /// Whether so many free outputs could each pay `price` that cutting up another would only make crumbs.
@@ -174,6 +223,9 @@ impl Coins {
         units: u128,
         beside: u128,
     ) -> std::result::Result<(), Shortage> {
+        if self.is_frozen(account) {
+            return Err(Shortage::Frozen);
+        }
         if self.free.get(account).map_or(0, |rows| sum(rows)) >= units + beside {
             return Ok(());
         }
@@ -192,7 +244,7 @@ impl Coins {
         price: Money,
     ) -> std::result::Result<Selection, Shortage> {
         let account = Account::new(customer, price.asset);
-        let least = self.least.get(&price.asset).copied().unwrap_or(0);
+        let least = self.least(price.asset);
         if price.units < least {
             return Err(Shortage::BelowLeast(least));
         }
@@ -210,6 +262,7 @@ impl Coins {
         let change = (sum(&rows) - u128::from(price.units)) as u64;
         Ok(Selection {
             inputs: rows.iter().map(|row| row.number).collect(),
+            seed: rows[0].seed,
             change,
             price,
         })
@@ -223,7 +276,7 @@ impl Coins {
 
     /// Puts an output into the choice, because this transaction has ended its hold.
     pub fn restore(&mut self, output: &OutputRow) {
-        if output.review.is_some() {
+        if output.review.is_some() || self.is_left_behind(output) {
             return;
         }
         self.withdraw(output);

@@ -6,8 +6,9 @@ use trellis_client::api::Address;
 use trellis_ledger::AssetId;
 
 use super::Books;
+use super::freezes::frozen_among;
 use super::rows::{
-    ANNOUNCEMENT_REFERENCE, AnnouncementRow, CUSTOMER_ID, CustomerRow, EntryRow, Holder,
+    ANNOUNCEMENT_REFERENCE, Account, AnnouncementRow, CUSTOMER_ID, CustomerRow, EntryRow, Holder,
     PaymentRow, RateRow,
 };
 use crate::database::{Cell, Param, Result, Session};
@@ -71,12 +72,15 @@ impl Books {
         update: &str,
     ) -> Reply<Vec<CustomerRow>> {
         let (mut rows, mut is_stated) = (Vec::new(), Vec::new());
+        let seeds = self.seeds.all();
+        let (seed, keys) = (seeds.len() as u32 - 1, &seeds[seeds.len() - 1]);
         for (id, details) in customers {
             check_id(&id)?;
             details.check()?;
             is_stated.push(details.accepts_remittances.is_some());
             rows.push(CustomerRow {
-                address: Address(self.keys.customer(&id).public()),
+                address: Address(keys.customer(&id).public()),
+                seed,
                 id,
                 phone: details.phone,
                 name: details.name,
@@ -103,6 +107,18 @@ impl Books {
             }
             written?;
         }
+        if seed > 0 {
+            // One that exists may not have been moved yet.
+            let found: Vec<Holder> = session
+                .select(CUSTOMER_ID, rows.iter().map(|row| &row.id).collect())
+                .await?;
+            let found =
+                HashMap::<_, _>::from_iter(found.iter().map(|it| (&it.id, (it.address, it.seed))));
+            for row in &mut rows {
+                (row.address, row.seed) = found[&row.id];
+            }
+            self.add_former_addresses(&mut session, &rows).await?;
+        }
         session.commit().await?;
         Ok(rows)
     }
@@ -127,6 +143,7 @@ impl Books {
         let holder = |id: &String| Holder {
             id: id.clone(),
             address: Address(self.keys.customer(id).public()),
+            seed: 0,
         };
         Ok(ids
             .iter()
@@ -146,7 +163,10 @@ impl Books {
         let rows: Vec<BalanceRow> = session.query(&sql, vec![customer.into()]).await?;
         self.load_names(&mut session, rows.iter().map(|row| row.asset).collect())
             .await?;
+        let accounts = Vec::from_iter(rows.iter().map(|row| Account::new(customer, row.asset)));
+        let frozen = frozen_among(&mut session, accounts.iter().collect()).await?;
         let show = |row: BalanceRow| Balance {
+            frozen: frozen.contains(&Account::new(customer, row.asset)),
             asset: self.assets.code(row.asset),
             amount: self.assets.format(row.asset, row.amount),
             held: self.assets.format(row.asset, row.held),

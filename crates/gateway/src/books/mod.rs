@@ -15,6 +15,7 @@ mod audit_log;
 mod coins;
 mod compliance;
 mod customers;
+mod freezes;
 mod inquiries;
 mod mark;
 mod moving;
@@ -25,6 +26,7 @@ mod queues;
 mod refunds;
 mod replay;
 mod reports;
+mod rotation;
 mod rows;
 mod search;
 mod statement;
@@ -38,14 +40,14 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 use trellis_ledger::trust::TrustMap;
-use trellis_ledger::{Genesis, Hash, PublicKey, Rulebook};
+use trellis_ledger::{AssetRules, Genesis, Hash, PublicKey, Rulebook};
 
 pub use self::alarms::{Alarms, Standing};
 use self::audit_log::AuditLog;
 use self::mark::Mark;
 pub use self::orders::{
-    Claim, Countersign, Decision, DeskLeg, Lease, Order, Origin, Pay, Recipient, Reservation,
-    Reserve,
+    Claim, Countersign, Decision, DeskLeg, Freezing, Lease, Order, Origin, Pay, Recipient,
+    Reservation, Reserve, Sweep,
 };
 use self::policy::Policy;
 pub use self::posting::{AppliedLedger, Rescan};
@@ -61,10 +63,13 @@ use crate::config::Compliance;
 use crate::database::{Cell, Database, DatabaseError, Result, Session};
 use crate::keys::Keys;
 use crate::money::{AssetName, Assets};
+use crate::seeds::Seeds;
 
 pub struct Books {
     database: Database,
+    /// The first seed's. Ids come from them, and so never change.
     keys: Arc<Keys>,
+    seeds: Seeds,
     genesis: Genesis,
     network: Hash,
     assets: Assets,
@@ -81,6 +86,7 @@ pub struct Owner {
     pub network: Hash,
     pub firm: String,
     pub keys: Arc<Keys>,
+    pub seed_file: PathBuf,
     pub has_webhook: bool,
     pub compliance: Option<Compliance>,
     /// It signs nothing until the books have a ledger that closed since.
@@ -157,7 +163,8 @@ impl Books {
             &mut database.read().await?,
         )
         .await?;
-        Ok(Books {
+        let books = Books {
+            seeds: Seeds::new(owner.seed_file, owner.keys.clone()),
             policy,
             audit_log: AuditLog::new(path.with_added_extension("audit")),
             database,
@@ -168,7 +175,13 @@ impl Books {
             has_webhook: owner.has_webhook,
             started_ms: owner.started_ms,
             mark,
-        })
+        };
+        books.read_seeds().await?;
+        Ok(books)
+    }
+
+    pub fn seeds(&self) -> &Seeds {
+        &self.seeds
     }
 
     pub fn network(&self) -> Hash {
@@ -281,18 +294,30 @@ struct AssetRow {
     #[serde(flatten)]
     name: AssetName,
     least_amount: u64,
+    freezers: String,
     as_of: u64,
+}
+
+/// The addresses that can freeze the asset by themselves.
+fn freezers(rules: &AssetRules) -> String {
+    let keys = rules
+        .issuer
+        .keys
+        .iter()
+        .filter(|_| rules.freezable && rules.issuer.need == 1);
+    Vec::from_iter(keys.map(PublicKey::address)).join(" ")
 }
 
 async fn save_assets(session: &mut Session, rulebook: &Rulebook, as_of: u64) -> Result<()> {
     let to_row = |name: AssetName| AssetRow {
         least_amount: rulebook.junk.min_amount(name.asset),
+        freezers: freezers(&rulebook.assets[usize::from(name.asset)]),
         name,
         as_of,
     };
     let rows = Vec::from_iter(AssetName::all_of(rulebook).into_iter().map(to_row));
     // A gateway that is behind must not undo what another has learned.
-    let update = "ON CONFLICT (asset) DO UPDATE SET least_amount = excluded.least_amount, as_of = excluded.as_of
+    let update = "ON CONFLICT (asset) DO UPDATE SET least_amount = excluded.least_amount, freezers = excluded.freezers, as_of = excluded.as_of
         WHERE excluded.as_of > assets.as_of";
     session.upsert("assets", &rows, update).await
 }

@@ -5,6 +5,7 @@
 //! [`deferred`] by that transaction, and are then credited by another, which also removes them from their queue.
 
 mod deferred;
+mod freezes;
 mod quarantine;
 mod remittances;
 mod rescan;
@@ -96,7 +97,7 @@ struct Posting<'a> {
     refunded: Vec<String>,
     quarantine: Quarantine,
     /// For a rescan, which sees only some of a payment's outputs: the customers who signed.
-    other_signers: HashMap<PublicKey, String>,
+    other_signers: HashMap<PublicKey, Holder>,
     entries: Vec<EntryRow>,
     settled: Vec<PaymentRow>,
     events: Vec<EventRow>,
@@ -133,6 +134,7 @@ impl Books {
             )));
         }
         let mut payments = Vec::from_iter(run.iter().flat_map(|ledger| &ledger.payments));
+        self.post_freezes(&mut session, &payments).await?;
         let mut created = customers_outputs(&mut session, &payments).await?;
         self.defer(&mut session, &mut payments, &mut created)
             .await?;
@@ -294,7 +296,8 @@ impl<'a> Posting<'a> {
     fn payer(&self, applied: &Applied, signers: &BTreeSet<String>) -> Option<String> {
         let mut keys = applied.payment.view().signers();
         let key = keys.next().filter(|_| keys.next().is_none())?;
-        signers.first().or(self.other_signers.get(&key)).cloned()
+        let other = self.other_signers.get(&key).map(|holder| &holder.id);
+        signers.first().or(other).cloned()
     }
 
     /// Settles the pending payments that this is. There are two if this firm is both the sender's and the desk.
@@ -380,7 +383,9 @@ impl<'a> Posting<'a> {
 
     fn settle(&mut self, row: PaymentRow, event: &'static str, time_ms: u64) {
         let subject = format!("{event} {} {}", row.id, row.ledger_payment);
-        self.report(event, &subject, time_ms, row.show(&self.books.assets));
+        if row.kind != PaymentKind::Sweep {
+            self.report(event, &subject, time_ms, row.show(&self.books.assets));
+        }
         self.settled.push(row);
     }
 
@@ -462,7 +467,10 @@ impl<'a> Posting<'a> {
 /// What a signer gets is its change or a trade's price, and so no deposit.
 fn entry_kind(own: Option<&PaymentRow>, has_signed: bool) -> EntryKind {
     match own.map(|row| row.kind) {
-        Some(PaymentKind::Payment) => EntryKind::Payment,
+        // All but the first leave every balance as it was, and so make no entry.
+        Some(
+            PaymentKind::Payment | PaymentKind::Sweep | PaymentKind::Freeze | PaymentKind::Thaw,
+        ) => EntryKind::Payment,
         Some(PaymentKind::Remittance) => EntryKind::RemittanceSent,
         Some(PaymentKind::Refund) => EntryKind::RefundSent,
         Some(PaymentKind::Exchange) => EntryKind::Exchange,
@@ -480,8 +488,8 @@ async fn customers_outputs(session: &mut Session, payments: &[&Applied]) -> Resu
     let owners = outputs.iter().map(|(_, output)| output.owner);
     let holders = holders_of(session, owners.collect()).await?;
     let to_row = |(number, output): (u64, Output)| {
-        let customer = holders.get(&output.owner)?.clone();
-        Some(OutputRow::free(number, customer, output))
+        let Holder { id, seed, .. } = holders.get(&output.owner)?.clone();
+        Some(OutputRow::free(number, (id, seed), output))
     };
     Ok(outputs.into_iter().filter_map(to_row).collect())
 }
@@ -490,12 +498,10 @@ async fn customers_outputs(session: &mut Session, payments: &[&Applied]) -> Resu
 async fn holders_of(
     session: &mut Session,
     keys: BTreeSet<PublicKey>,
-) -> Result<HashMap<PublicKey, String>> {
+) -> Result<HashMap<PublicKey, Holder>> {
     let addresses = Vec::from_iter(keys.into_iter().map(Address));
-    let holders: Vec<Holder> = session
-        .query_by("SELECT id, address", CUSTOMER_ADDRESS, addresses, "")
-        .await?;
-    let by_key = |row: Holder| (row.address.0, row.id);
+    let holders: Vec<Holder> = session.select(ADDRESS, addresses).await?;
+    let by_key = |row: Holder| (row.address.0, row);
     Ok(holders.into_iter().map(by_key).collect())
 }
 

@@ -14,6 +14,8 @@ pub struct Backlog {
     pub webhooks: u64,
     #[sqlx(try_from = "Cell")]
     pub alarms: u64,
+    #[sqlx(try_from = "Cell")]
+    pub unswept: u64,
 }
 
 impl Books {
@@ -78,7 +80,8 @@ impl Books {
 
     pub async fn backlog(&self) -> Result<Backlog> {
         let sql = "SELECT (SELECT COUNT(*) FROM outbox) AS payments, (SELECT COUNT(*) FROM events) AS webhooks,
-            (SELECT COUNT(*) FROM deferred) AS deposits, (SELECT COUNT(*) FROM alarms) AS alarms";
+            (SELECT COUNT(*) FROM deferred) AS deposits, (SELECT COUNT(*) FROM alarms) AS alarms,
+            (SELECT COUNT(*) FROM outputs WHERE seed < (SELECT MAX(seed) FROM seeds)) AS unswept";
         self.database.read().await?.one(sql, vec![]).await
     }
 }

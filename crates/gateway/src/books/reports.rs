@@ -166,7 +166,7 @@ impl Books {
             |_| "AND id IN (SELECT customer FROM entries WHERE day = $3)",
         );
         let sql = format!(
-            "SELECT id, address FROM customers WHERE id > $1 {active} ORDER BY id LIMIT $2"
+            "SELECT id, address, seed FROM customers WHERE id > $1 {active} ORDER BY id LIMIT $2"
         );
         self.database.snapshot().await?.query(&sql, params).await
     }

@@ -18,8 +18,9 @@ pub const CUSTOMER_PHONE: Key = Key {
     table: "customers",
     column: "phone",
 };
-pub const CUSTOMER_ADDRESS: Key = Key {
-    table: "customers",
+/// Present and former ones.
+pub const ADDRESS: Key = Key {
+    table: "addresses",
     column: "address",
 };
 pub const OUTPUT_NUMBER: Key = Key {
@@ -98,14 +99,33 @@ pub struct CustomerRow {
     pub name: Option<String>,
     #[sqlx(try_from = "Cell")]
     pub accepts_remittances: u8,
+    /// The one that its address comes from.
+    #[sqlx(try_from = "Cell")]
+    pub seed: u32,
 }
 
-/// A customer, without the details.
-#[derive(sqlx::FromRow)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, sqlx::FromRow)]
+pub struct Account {
+    pub customer: String,
+    #[sqlx(try_from = "Cell")]
+    pub asset: AssetId,
+}
+
+impl Account {
+    pub fn new(customer: &str, asset: AssetId) -> Account {
+        let customer = customer.into();
+        Account { customer, asset }
+    }
+}
+
+/// A customer, and its address under one seed.
+#[derive(Clone, Debug, Serialize, sqlx::FromRow)]
 pub struct Holder {
     pub id: String,
     #[sqlx(try_from = "Cell")]
     pub address: Address,
+    #[sqlx(try_from = "Cell")]
+    pub seed: u32,
 }
 
 impl From<CustomerRow> for model::Customer {
@@ -134,10 +154,13 @@ pub struct OutputRow {
     pub held_until_ms: u64,
     /// While there is one, it is not among the customer's free outputs.
     pub review: Option<String>,
+    /// The one that its owner's key comes from.
+    #[sqlx(try_from = "Cell")]
+    pub seed: u32,
 }
 
 impl OutputRow {
-    pub fn free(number: u64, customer: String, output: Output) -> OutputRow {
+    pub fn free(number: u64, (customer, seed): (String, u32), output: Output) -> OutputRow {
         OutputRow {
             number,
             customer,
@@ -146,6 +169,7 @@ impl OutputRow {
             held_by: None,
             held_until_ms: 0,
             review: None,
+            seed,
         }
     }
 }

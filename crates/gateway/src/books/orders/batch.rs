@@ -1,17 +1,19 @@
 //! Deciding a batch of orders in memory, each in the light of those before it.
 
 mod desk;
+mod keeping;
 
 use std::collections::{BTreeMap, HashMap};
 
 use serde::Serialize;
-use trellis_ledger::{AssetId, Output, Payment, PaymentBuilder, PublicKey, Signature};
+use trellis_client::api::Address;
+use trellis_ledger::{AssetId, Output, Payment, PaymentBuilder, PublicKey, SecretKey, Signature};
 
 use super::gate::{Cleared, Gate, Spend};
 use super::leases::{Leases, must_be_free};
 use super::order::{
-    Claim, Countersign, Decision, Lease, Order, Pay, Precedent, Recipient, Reservation, Reserve,
-    Stop, key_reused,
+    Claim, Countersign, Decision, Freezing, Lease, Order, Pay, Precedent, Recipient, Reservation,
+    Reserve, Stop, Sweep, key_reused,
 };
 use super::refunds::Refunds;
 use crate::books::coins::{Account, Coins, Selection, Shortage};
@@ -79,8 +81,8 @@ impl<'a> Batch<'a> {
             precedents: load_precedents(session, orders).await?,
             gate: Gate::load(books, session, orders, &customers, now_ms).await?,
             refunds: Refunds::load(session, orders).await?,
+            coins: Coins::load(session, &wanted, &customers, now_ms).await?,
             customers,
-            coins: Coins::load(session, &wanted, now_ms).await?,
             named: named.into_iter().map(|row| (row.number, row)).collect(),
             leases,
             writes: Writes::default(),
@@ -109,6 +111,7 @@ impl<'a> Batch<'a> {
             (
                 Order::Reserve(Reserve { claim, .. })
                 | Order::Pay(Pay { claim, .. })
+                | Order::Freeze(Freezing { claim, .. })
                 | Order::Refuse(claim, _),
                 Some(precedent),
             ) => Ok(precedent.answer(claim)),
@@ -120,6 +123,11 @@ impl<'a> Batch<'a> {
                 let decided = self.pay(pay, had_to_wait);
                 self.remember(&pay.claim, decided)
             }
+            (Order::Freeze(order), None) => {
+                let decided = self.freeze(order);
+                self.remember(&order.claim, decided)
+            }
+            (Order::Sweep(_), _) => Err(Stop::Blocked),
             (Order::Refuse(claim, error), None) => {
                 // If another refund was paid meanwhile, that is why the partner declined this one.
                 let cause = self.refunds.check(claim).err().filter(|cause| !cause.retry);
@@ -165,7 +173,7 @@ impl<'a> Batch<'a> {
     }
 
     fn reserve(&mut self, order: &Reserve, had_to_wait: bool) -> Result<Decision, Stop> {
-        let sender = self.customer(&order.from)?.clone();
+        let mut sender = self.customer(&order.from)?.clone();
         // Partners hear nothing of a remittance that would not be cleared. It passes the gate again to be signed.
         self.refunds.check(&order.claim)?;
         self.gate.clear(&Spend {
@@ -174,9 +182,12 @@ impl<'a> Batch<'a> {
             price: order.price,
             payee: None,
         })?;
-        let inputs = self
-            .select_for(&order.claim, &sender.id, order.price)?
-            .inputs;
+        let Selection { inputs, seed, .. } =
+            self.select_for(&order.claim, &sender.id, order.price)?;
+        // Only a refused remittance goes back from an old address, and the payee's firm must be told that one.
+        if seed != sender.seed {
+            (sender.address, sender.seed) = (Address(self.key(seed, &sender.id)?.public()), seed);
+        }
         let until_ms = self.now_ms + order.duration_ms;
         self.hold(&inputs, None, until_ms);
         Ok(Decision::Reserved(Box::new(Reservation {
@@ -218,10 +229,15 @@ impl<'a> Batch<'a> {
             payee: payees_id.as_deref(),
         })?;
         let selection = self.select_for(&order.claim, &payer.id, order.price)?;
-        let draft = draft(order, payer.address.0, payee, &selection, had_to_wait);
+        if (order.reservation.as_ref()).is_some_and(|it| it.sender.seed != selection.seed) {
+            let why = "the sender has a new address since the payee's firm was told; send the same request again";
+            return Err(ErrorCode::TryLater.because(why).into());
+        }
+        let key = self.key(selection.seed, &payer.id)?;
+        let draft = draft(order, key.public(), payee, &selection, had_to_wait);
         let malformed = |error| ErrorCode::BadRequest.because(error);
         let ledger_payment = draft.id(&self.books.network).map_err(malformed)?;
-        let mut signatures = vec![self.books.keys.customer(&payer.id).sign(&ledger_payment)];
+        let mut signatures = vec![key.sign(&ledger_payment)];
         // The desk fills in its own.
         signatures.extend(order.exchange.as_ref().map(|_| Signature([0; 64])));
         let signed = draft.with_signatures(&signatures).map_err(malformed)?;
@@ -325,6 +341,11 @@ impl<'a> Batch<'a> {
         self.customers.get(name).ok_or_else(unknown)
     }
 
+    /// An order waits for a seed that this gateway has not read yet.
+    fn key(&self, seed: u32, customer: &str) -> Result<SecretKey, Stop> {
+        self.books.seeds.key(seed, customer).ok_or(Stop::Blocked)
+    }
+
     /// The outputs that pay for `claim`. A remittance that was refused goes back in its own.
     fn select_for(
         &mut self,
@@ -335,6 +356,9 @@ impl<'a> Batch<'a> {
         let Some(outputs) = self.refunds.refused_outputs(claim) else {
             return self.select(customer, price);
         };
+        if self.coins.is_frozen(&Account::new(customer, price.asset)) {
+            return Err(self.stop_for(&Shortage::Frozen, customer, price));
+        }
         let is_free = |row: &OutputRow| {
             let hold = self.writes.holds.get(&row.number);
             hold.map_or(row.held_until_ms, |hold| hold.held_until_ms) <= self.now_ms
@@ -412,6 +436,8 @@ fn spending(order: &Order) -> Option<(&str, AssetId, u128)> {
         | Order::Countersign(Countersign {
             customer, gives, ..
         }) => Some((customer, gives.asset, must_be_free(*gives))),
+        Order::Freeze(order) => Some((&order.issuer.id, order.asset, 1)),
+        Order::Sweep(sweep) => Some((&sweep.customer, sweep.asset, 0)),
         Order::Refuse(..) => None,
     }
 }
@@ -422,6 +448,7 @@ fn reserved_inputs(order: &Order) -> &[u64] {
             reservation: Some(reservation),
             ..
         }) => &reservation.inputs,
+        Order::Sweep(sweep) => std::slice::from_ref(&sweep.output),
         _ => &[],
     }
 }
@@ -440,7 +467,9 @@ async fn load_customers(
         Order::Reserve(Reserve { from: customer, .. })
         | Order::Pay(Pay { from: customer, .. })
         | Order::Lease(Lease { customer, .. })
+        | Order::Sweep(Sweep { customer, .. })
         | Order::Countersign(Countersign { customer, .. }) => vec![customer],
+        Order::Freeze(order) => vec![&order.issuer.id],
         Order::Refuse(..) => vec![],
     });
     let (phones, ids): (Vec<&String>, Vec<&String>) = names.partition(|name| is_phone(name));

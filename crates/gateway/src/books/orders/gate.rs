@@ -42,6 +42,14 @@ pub struct Cleared {
     price: Money,
 }
 
+impl Cleared {
+    /// For a sweep, whose money stays with its customer.
+    pub fn to_keep(price: Money) -> Cleared {
+        let spenders = Vec::new();
+        Cleared { spenders, price }
+    }
+}
+
 #[derive(Serialize, sqlx::FromRow)]
 struct SpendingRow {
     spender: String,

@@ -13,8 +13,8 @@ mod refunds;
 use self::batch::Batch;
 use self::order::Decided;
 pub use self::order::{
-    Claim, Countersign, Decision, DeskLeg, Lease, Order, Origin, Pay, Recipient, Reservation,
-    Reserve,
+    Claim, Countersign, Decision, DeskLeg, Freezing, Lease, Order, Origin, Pay, Recipient,
+    Reservation, Reserve, Sweep,
 };
 use super::Books;
 use crate::database::Result;
@@ -27,6 +27,7 @@ impl Books {
         let standing = self.lock_for_signing(&mut session, now_ms).await?;
         let all = Vec::from_iter(orders.iter().map(|(order, _)| *order));
         let mut batch = Batch::load(self, &mut session, &all, standing, now_ms).await?;
+        batch.sweep();
         let decisions = orders
             .iter()
             .map(|(order, had_to_wait)| batch.decide(order, *had_to_wait))

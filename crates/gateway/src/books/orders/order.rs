@@ -6,10 +6,10 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use trellis_client::api::{Address, Amount};
-use trellis_ledger::{AssetId, Hash, Output, Payment, PublicKey};
+use trellis_ledger::{AssetId, Freeze, Hash, Output, Payment, PublicKey};
 
 use crate::books::coins::{MAX_CHANGE_OUTPUTS, MAX_INPUTS};
-use crate::books::rows::{CustomerRow, OutboxRow, PaymentRow, RefusalRow};
+use crate::books::rows::{CustomerRow, Holder, OutboxRow, PaymentRow, RefusalRow};
 use crate::error::{ApiError, ErrorCode};
 use crate::model::{PaymentKind, Proposal, Screening};
 use crate::money::Money;
@@ -71,6 +71,27 @@ pub enum Order {
     Refuse(Claim, ApiError),
     Lease(Lease),
     Countersign(Countersign),
+    Freeze(Freezing),
+    Sweep(Sweep),
+}
+
+/// An issuer's order about all the addresses of one owner.
+#[derive(Clone, Debug)]
+pub struct Freezing {
+    pub claim: Claim,
+    pub issuer: Holder,
+    pub asset: AssetId,
+    /// As the request named it.
+    pub owner: String,
+    pub freezes: Vec<Freeze>,
+}
+
+/// Brings up an output at an old address, so that the transaction sweeps it. Its decision is always `Blocked`.
+#[derive(Clone, Debug)]
+pub struct Sweep {
+    pub customer: String,
+    pub asset: AssetId,
+    pub output: u64,
 }
 
 /// Sets a sender's outputs aside before any partner hears of the remittance. Otherwise one cent would be enough to start
@@ -193,19 +214,17 @@ impl Order {
             Order::Reserve(Reserve { claim, .. })
             | Order::Pay(Pay { claim, .. })
             | Order::Refuse(claim, _)
+            | Order::Freeze(Freezing { claim, .. })
             | Order::Countersign(Countersign { claim, .. }) => Some(claim),
-            Order::Lease(_) => None,
+            Order::Lease(_) | Order::Sweep(_) => None,
         }
     }
 
     /// The id of the payment that it is about.
     pub(super) fn payment_id(&self) -> &str {
         match self {
-            Order::Reserve(Reserve { claim, .. })
-            | Order::Pay(Pay { claim, .. })
-            | Order::Refuse(claim, _)
-            | Order::Countersign(Countersign { claim, .. }) => &claim.id,
             Order::Lease(lease) => &lease.payment,
+            _ => self.claim().map_or("", |claim| &claim.id),
         }
     }
 }

@@ -27,7 +27,7 @@ struct DeferredRow {
     applied: Applied,
     #[sqlx(try_from = "Cell")]
     end_output: u64,
-    /// Whose each output was when its ledger was posted, in JSON. A customer who is imported later may have spent its own
+    /// Whose each output was, and under which seed, when its ledger was posted, in JSON. A customer who is imported later may have spent its own
     /// by then, so that is left to a rescan.
     customers: String,
 }
@@ -87,7 +87,10 @@ impl Books {
         bulk.retain(|it| !it.payment.view().signers().any(|key| is_customer(&key)));
         let to_row = |applied: &&Applied| {
             let mut rows = rows_of(applied).iter().peekable();
-            let whose = |number| Some(&rows.next_if(|row| row.number == number)?.customer);
+            let whose = |number| {
+                rows.next_if(|row| row.number == number)
+                    .map(|row| (&row.customer, row.seed))
+            };
             DeferredRow {
                 applied: (*applied).clone(),
                 end_output: applied.outputs().end,
@@ -120,7 +123,7 @@ impl Books {
         }
         let mut created = Vec::new();
         for row in &rows {
-            let customers: Vec<Option<String>> = serde_json::from_str(&row.customers)?;
+            let customers: Vec<Option<(String, u32)>> = serde_json::from_str(&row.customers)?;
             let outputs = (row.applied.outputs()).zip(row.applied.payment.view().outputs());
             created.extend(
                 outputs

@@ -15,10 +15,10 @@ impl Posting<'_> {
         let Some(announced) = self.announcements.get_mut(&entry.reference) else {
             return;
         };
-        let (mut signers, keys) = (payment.signers(), &self.books.keys);
+        let (mut signers, seeds) = (payment.signers(), &self.books.seeds);
         let is_as_announced = announced.customer == entry.customer
             && signers.next() == Some(announced.payer.0)
-            && signers.all(|signer| signer != keys.customer(&entry.customer).public())
+            && signers.all(|signer| !seeds.addresses(&entry.customer).contains(&signer))
             && announced.asset == entry.asset
             && i128::from(announced.amount) == entry.amount
             && entry.close_time_ms <= announced.expires_ms;

@@ -12,7 +12,7 @@ use serde::Serialize;
 use trellis_ledger::{Hash, PublicKey};
 
 use super::{Applied, AppliedLedger, Movement, Posting, customers_outputs, holders_of};
-use crate::books::rows::{EntryRow, OutputRow};
+use crate::books::rows::{EntryRow, Holder, OutputRow};
 use crate::books::{Books, lock_for_posting};
 use crate::database::{DatabaseError, Result, Session};
 use crate::model::Entry;
@@ -52,11 +52,12 @@ impl Rescan {
         self.ledger
     }
 
-    /// `outputs` are the customers' outputs in the payment's ledger, and `entered` says whom the books have entries for.
+    /// `outputs` are the customers' outputs in the payment's ledger, `signers` their keys that signed in it, and `entered` says whom the books have entries for.
     fn examine(
         &mut self,
         applied: Applied,
         outputs: &HashMap<u64, OutputRow>,
+        signers: &HashMap<PublicKey, Holder>,
         entered: &HashSet<EntryKey>,
     ) {
         let payment = applied.payment.view();
@@ -65,15 +66,18 @@ impl Rescan {
                 .inputs()
                 .filter_map(|number| self.missed.get(&number).cloned()),
         );
-        let is_signer = |owner: PublicKey| payment.signers().any(|signer| signer == owner);
+        let is_signer = |customer: &str| {
+            let mut holders = payment.signers().filter_map(|key| signers.get(&key));
+            holders.any(|holder| holder.id == customer)
+        };
         let mut is_of_interest = !spent.is_empty();
-        for (number, output) in (applied.first_output..).zip(payment.outputs()) {
+        for number in applied.outputs() {
             let Some(row) = outputs.get(&number) else {
                 continue;
             };
             // A payment that the books made from a customer to itself leaves no entry, though they saw it.
-            let is_own =
-                is_signer(output.owner) && spent.iter().all(|input| input.customer != row.customer);
+            let is_own = is_signer(&row.customer)
+                && spent.iter().all(|input| input.customer != row.customer);
             if !is_own && !entered.contains(&EntryKey::of(row, &applied)) {
                 self.missed.insert(number, row.clone());
                 is_of_interest = true;
@@ -131,8 +135,10 @@ impl Books {
             },
         );
         let entered = HashSet::from_iter(entered);
+        let signers = payments.iter().flat_map(|it| it.payment.view().signers());
+        let signers = holders_of(&mut session, signers.collect()).await?;
         for applied in payments {
-            rescan.examine(applied, &outputs, &entered);
+            rescan.examine(applied, &outputs, &signers, &entered);
         }
         Ok(())
     }

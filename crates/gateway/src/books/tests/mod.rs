@@ -3,10 +3,12 @@
 
 mod amounts_are_exact;
 mod bulk_deposits_wait;
+mod holds_have_no_way_around;
 mod ledgers_are_posted_once;
 mod partners_cannot_cheat;
 mod people_are_protected;
 mod restored_books_do_no_harm;
+mod seeds_change_and_freezes_hold;
 mod signatures_give_nothing_away;
 mod the_desk_is_shared;
 
@@ -151,6 +153,7 @@ impl Fixture {
             network: genesis.hash(),
             firm: "north".into(),
             keys,
+            seed_file: folder.path().join("seed.key"),
             has_webhook: true,
             compliance: None,
             started_ms: 0,

@@ -9,6 +9,7 @@ impl Fixture {
             network: self.books.network,
             firm: "north".into(),
             keys: self.books.keys.clone(),
+            seed_file: self.path("seed.key").into(),
             has_webhook: true,
             started_ms,
             last_ledger_file: self.path("last-ledger").into(),

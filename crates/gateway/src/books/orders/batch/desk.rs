@@ -88,6 +88,8 @@ impl Batch<'_> {
             price: order.gives,
             payee: None,
         })?;
+        // The lease may be from before a change of seed.
+        let key = self.key(self.named[&leg.inputs[0]].seed, &desk.id)?;
         for number in &leg.inputs {
             self.coins.withdraw(&self.named[number]);
         }
@@ -100,7 +102,7 @@ impl Batch<'_> {
         );
 
         let ledger_payment = payment.id(&self.books.network);
-        let signature = self.books.keys.customer(&desk.id).sign(&ledger_payment);
+        let signature = key.sign(&ledger_payment);
         // `check_leg` has found the desk to be the last signer.
         let unsigned = &payment.bytes()[..payment.bytes().len() - signature.0.len()];
         let signed = Payment::parse([unsigned, &signature.0].concat());

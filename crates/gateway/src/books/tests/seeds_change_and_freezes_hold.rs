@@ -1,0 +1,147 @@
+//! A change of seed loses no money, and is no way around a freeze.
+
+use trellis_keys::key_file;
+use trellis_ledger::Freeze;
+
+use super::*;
+
+impl Fixture {
+    /// Returns ann's new address.
+    async fn change_seed(&self) -> PublicKey {
+        let next = self.books.seeds.file(self.books.seeds.newest() + 1);
+        key_file::write(&next, &key_file::generate()).unwrap();
+        self.books.adopt_seeds().await.unwrap();
+        self.books.customer("ann").await.unwrap().unwrap().address.0
+    }
+
+    async fn post_signed(&mut self) -> Payment {
+        let signed = self.signed.take().unwrap();
+        self.post(self.tip.close_time_ms + 1, std::slice::from_ref(&signed))
+            .await;
+        signed
+    }
+
+    async fn freeze(&mut self, owner: PublicKey, frozen: bool) {
+        let freezes = vec![Freeze {
+            asset: USD,
+            owner,
+            frozen,
+        }];
+        let draft = PaymentBuilder {
+            inputs: vec![0],
+            freezes,
+            ..Default::default()
+        };
+        let order = draft.sign(&self.books.network, &[&stranger()]).unwrap();
+        self.post(self.tip.close_time_ms + 1, &[order]).await;
+    }
+
+    /// Has ann try to pay, which must first sweep her money.
+    async fn sweep(&mut self, key: &str) -> Payment {
+        let decision = self.decide(Order::Pay(pay(key, 1))).await;
+        assert!(matches!(decision, Decision::Blocked), "{decision:?}");
+        self.post_signed().await
+    }
+}
+
+#[tokio::test]
+async fn money_at_an_old_address_is_credited_and_swept_before_it_is_spent() {
+    let mut fixture = Fixture::new().await;
+    fixture.deposit("ann", USD, &[5]).await;
+    let new = fixture.change_seed().await;
+    fixture.deposit("ann", USD, &[7]).await;
+    let sweep = fixture.sweep("rent").await;
+    assert!(sweep.view().outputs().eq([output(new, USD, 12)]));
+    fixture.decide(Order::Pay(pay("rent", 1))).await;
+    assert!(fixture.post_signed().await.view().signers().eq([new]));
+    assert_eq!(
+        fixture.history("ann").await,
+        ["Deposit 5", "Deposit 7", "Payment -1"]
+    );
+    assert!(fixture.books.alarms().await.unwrap().0.is_empty());
+}
+
+#[tokio::test]
+async fn a_customer_that_is_frozen_at_an_old_address_can_spend_from_none() {
+    let mut fixture = Fixture::new().await;
+    let old = fixture.address("ann");
+    fixture.deposit("ann", USD, &[5]).await;
+    fixture.freeze(old, true).await;
+    let new = fixture.change_seed().await;
+    fixture
+        .post(10, &[fixture.payment(&[0], &[output(new, USD, 9)], &[])])
+        .await;
+    assert_eq!(
+        refusal(fixture.decide(Order::Pay(pay("first", 1))).await),
+        ErrorCode::Frozen
+    );
+    assert!(fixture.signed.is_none(), "nor is it swept");
+    assert!(fixture.books.balances("ann").await.unwrap()[0].frozen);
+    fixture.freeze(old, false).await;
+    assert!(matches!(
+        fixture.decide(Order::Pay(pay("second", 1))).await,
+        Decision::Payment(_)
+    ));
+}
+
+#[tokio::test]
+async fn a_trade_that_was_leased_before_the_change_is_signed_by_the_old_key() {
+    let mut fixture = Fixture::new().await;
+    fixture.deposit("desk", KES, &[500, 500, 500]).await;
+    let leg = fixture.lease("desk", "east", "quote", GIVES).await.unwrap();
+    fixture.change_seed().await;
+    // The desk's other outputs are swept in the same transaction, and before this.
+    fixture.countersign("desk", "quote", &trade(&leg)).await;
+    let signed = fixture.signed.take().unwrap();
+    assert!(
+        signed.view().lists_signer(&leg.address.0)
+            && signed.view().lists_signer(&stranger().public())
+    );
+    assert!(
+        signed
+            .view()
+            .is_signed(&signed.view().id(&fixture.books.network))
+    );
+}
+
+#[tokio::test]
+async fn a_rescan_takes_no_payment_between_a_customers_own_addresses_for_a_missed_deposit() {
+    let mut fixture = Fixture::new().await;
+    fixture.deposit("ann", USD, &[5]).await;
+    fixture.change_seed().await;
+    fixture.sweep("back").await;
+    let recipient = Recipient::Address(fixture.address("ann"));
+    fixture
+        .decide(Order::Pay(Pay {
+            recipient,
+            ..pay("back", 5)
+        }))
+        .await;
+    let (mut rescan, signed) = (
+        Rescan::after(fixture.tip.sequence),
+        fixture.signed.take().unwrap(),
+    );
+    let ledger = fixture.close(10, &[signed]);
+    fixture
+        .books
+        .post(std::slice::from_ref(&ledger), None)
+        .await
+        .unwrap();
+    fixture.books.rescan(&mut rescan, ledger).await.unwrap();
+    assert!(
+        fixture
+            .books
+            .finish_rescan(&rescan)
+            .await
+            .unwrap()
+            .unwrap()
+            .is_empty()
+    );
+}
+
+#[tokio::test]
+async fn an_earlier_seed_is_not_adopted_again() {
+    let fixture = Fixture::new().await;
+    key_file::write(&fixture.books.seeds.file(1), &SecretKey::from_seed([7; 32])).unwrap();
+    assert!(fixture.books.adopt_seeds().await.is_err());
+}
