@@ -270,3 +270,21 @@ test("books that have had the rules do not open without them, and a firm without
   assert.equal((await plain.send("PUT", "/v1/customers/bank/controls", { blocked: true })).status, 404);
   assert.deepEqual(await plain.database.query("SELECT 1 FROM audit UNION SELECT 1 FROM reviews UNION SELECT 1 FROM spending"), []);
 });
+
+test("blocks, held credits, refunds and the audit log move from SQLite to PostgreSQL with the books", async () => {
+  const [firm, target] = [firms.SQLite, await startPostgres(site, "east-postgres")];
+  await control(firm, "abe", { blocked: true });
+  const { entries } = await firm.call("GET", "/v1/customers/gus/history");
+  const { problems } = await firm.call("GET", "/v1/audit/check");
+  await Promise.all(firm.gateways.map((gateway) => gateway.kill()));
+  await trellis("gateway", "move", firm.config, target.location);
+  for (const gateway of firm.gateways) {
+    await writeFile(gateway.config, (await readFile(gateway.config, "utf8")).replace(/^database = .*/m, `database = "${target.location}"`));
+    gateway.start();
+  }
+  const { pay, refund } = using(firm);
+  // A gateway pays once it has seen a ledger close, and an idle network closes few.
+  await eventually("it is ready", async () => (await plain.settle("/v1/payments", payment("bank", "bank", "1")), firm.call("GET", "/ready")));
+  assert.deepEqual([await pay(payment("abe", "ann", "1")), await pay(payment("dan", "dee", "9")), outcome(await refund(entries.at(-1)))], ["blocked", "insufficient_funds", "already_refunded"]);
+  assert.deepEqual((await firm.call("GET", "/v1/audit/check")).problems, problems);
+});

@@ -1,0 +1,127 @@
+//! The ways in that `tests/compliance` does not take, and what only a hostile partner would do with refunds.
+
+use super::*;
+use crate::model::Controls;
+
+impl Fixture {
+    async fn with_rules(screens: bool) -> Fixture {
+        let mut fixture = Fixture::new().await;
+        fixture.books.policy = Some(Policy {
+            screens,
+            approval_above: Default::default(),
+            customer_limits: Default::default(),
+            token_limits: Default::default(),
+        });
+        fixture
+    }
+
+    /// The customer's only balance, and the part of it that is under review.
+    async fn held_back(&self, customer: &str) -> [String; 2] {
+        let balance = self.books.balances(customer).await.unwrap().remove(0);
+        [balance.amount, balance.under_review]
+    }
+}
+
+#[tokio::test]
+async fn bulk_deposits_that_were_set_aside_are_held_too() {
+    let mut fixture = Fixture::with_rules(true).await;
+    let dust = vec![output(fixture.address("ann"), USD, 1); 250];
+    let payments = Vec::from_iter((0..10).map(|input| fixture.payment(&[input], &dust, &[])));
+    fixture.post(1, &payments).await;
+    assert_eq!(fixture.held_back("ann").await, ["500", "500"]);
+    fixture.books.credit_deferred(1).await.unwrap();
+    assert_eq!(fixture.held_back("ann").await, ["2500", "2500"]);
+}
+
+#[tokio::test]
+async fn what_a_rescan_finds_is_held_too() {
+    let mut fixture = Fixture::with_rules(true).await;
+    let deposit = fixture.payment(&[0], &[output(fixture.address("late"), USD, 30)], &[]);
+    let (ledger, books) = (fixture.close(1, &[deposit]), &fixture.books);
+    books
+        .post(std::slice::from_ref(&ledger), None)
+        .await
+        .unwrap();
+    let late = vec![("late".into(), CustomerDetails::default())];
+    books.put_customers(late).await.unwrap();
+    let mut rescan = Rescan::after(0);
+    books.rescan(&mut rescan, ledger).await.unwrap();
+    books.finish_rescan(&rescan).await.unwrap();
+    assert_eq!(fixture.held_back("late").await, ["30", "30"]);
+}
+
+#[tokio::test]
+async fn a_block_stops_a_remittance_that_is_being_agreed_with_partners() {
+    let mut fixture = Fixture::with_rules(false).await;
+    fixture.deposit("ann", USD, &[10]).await;
+    let mut order = pay("key", 4);
+    let reserve = Reserve {
+        claim: order.claim.clone(),
+        from: "ann".into(),
+        price: order.price,
+        duration_ms: LEASE_MS,
+    };
+    let Decision::Reserved(reservation) = fixture.decide(Order::Reserve(reserve)).await else {
+        panic!("not reserved");
+    };
+    let block = Controls {
+        blocked: true,
+        ..Controls::default()
+    };
+    fixture.books.set_controls("ann", &block, 1).await.unwrap();
+    order.reservation = Some(reservation);
+    assert_eq!(
+        refusal(fixture.decide(Order::Pay(order)).await),
+        ErrorCode::Blocked
+    );
+}
+
+#[tokio::test]
+async fn a_second_refund_that_a_partner_pays_anyway_is_a_deposit() {
+    for ledgers in [1, 2] {
+        let mut fixture = Fixture::new().await;
+        fixture.deposit("ann", USD, &[4]).await;
+        let origin = Origin::new(None, PaymentKind::Remittance, Default::default());
+        let order = Pay {
+            claim: Claim {
+                origin,
+                ..claim("sent")
+            },
+            firm: Some("east".into()),
+            ..pay("sent", 4)
+        };
+        let money = order.price;
+        fixture.decide(Order::Pay(order)).await;
+        fixture.post(2, fixture.signed.clone().as_slice()).await;
+
+        let may_return = async |books: &Books, firm, units| {
+            let found = books.returnable_remittance(firm, "sent", Money { units, ..money });
+            found.await.is_ok()
+        };
+        assert!(!may_return(&fixture.books, "west", 4).await);
+        assert!(!may_return(&fixture.books, "east", 3).await);
+        let mut refunds = Vec::new();
+        for reference in [b"one", b"two"] {
+            assert!(may_return(&fixture.books, "east", 4).await);
+            let announced = AnnouncementRow {
+                reference: hex::encode(reference),
+                refund_of: Some("sent".into()),
+                ..announcement("ann", money)
+            };
+            fixture.books.announce(&announced).await.unwrap();
+            refunds.push(fixture.payment(
+                &[0],
+                &[output(fixture.address("ann"), USD, 4)],
+                reference,
+            ));
+        }
+        for part in refunds.chunks(2 / ledgers) {
+            fixture.post(3, part).await;
+        }
+        assert_eq!(
+            fixture.history("ann").await[2..],
+            ["RefundReceived 4", "Deposit 4"]
+        );
+        assert!(!may_return(&fixture.books, "east", 4).await);
+    }
+}
