@@ -46,3 +46,13 @@ The fault test refunds with two keys at once. In its first run, one of 82 pairs 
 so that the partner declines it. A refusal that is being recorded now looks at the books again.
 
 The quarantine first passed over every customer that had signed the payment. But a customer can remit to itself through a desk, and so buy money that nobody has screened. Now every entry that raises a balance is examined, except the price of the firm's own desk.
+
+After both mends, a longer campaign (`node gateway/campaign.js --remittances 5000 --per-second 50 --customers 200 --seed 2 --holds 1`) met 67 faults, 515 reviews and 346 refunds, and broke no promise.
+We then planted three bugs in one build: payments could choose marked outputs, the gate let a held payment through, and restored books did not look for a forgotten refund. Six scenarios failed on each database, and so did the fault test.
+
+## What is left
+
+- What the rules cost a firm that turns them on has not been measured. A change waits for one more commit, and a screened payment for one more pass through the gate.
+- Reviews are worked on in rounds of 128, and a round ends with its slowest question. So one question that gets no answer can keep other credits waiting for ten seconds.
+- A restore loses the blocks that were set since the backup. The operator must set them again, from the webhooks.
+- The campaign with restores has no firm that screens. Only one scripted scenario restores books with reviews and refunds.
