@@ -17,3 +17,8 @@ is already the decision.
 
 **A trap in the rescan.** It took a payment for the books' own if the output's owner had signed. A payment from a customer's new address to its old one
 leaves no entry and fails that test, so it would have been credited again. The rescan now asks whether any of that customer's keys signed.
+
+**One trial,** on a machine that was busy with other work, so its times are no benchmark. Two gateways on PostgreSQL had 100,000 customers, 5,000 of them with
+money, and 30 clients paid without a pause. All customers were moved in 18 s, and all money was swept after 30 s. Each of 9,761 payments was confirmed, the
+slowest in 392 ms against 207 ms before the change, and the books matched the ledger. What the index on outputs costs a gateway that never changes its seed has not
+been measured.

@@ -21,3 +21,6 @@ redeems. So its inputs are read again only if such an owner is frozen in such an
 
 **A trap in the shared byte.** JSON that says 130 decimals would have had the hash of a freezable asset with 2, so a lying node could have
 moved a wallet's decimal point under valid seals. Decimals are now capped at 127 as they are encoded, and the SDK refuses more.
+
+**Runs without freezes are unchanged.** Seeds 0 to 23 of the simulator have the same digest as before. Drawn runs therefore draw no freezes; one named scenario
+does. The lab's checker does not know them either, since its load has none.
