@@ -154,8 +154,16 @@ oracle's own mistake. Both are mended in `13aff14`. At that commit, 14 of 192,00
 | 34023704, 34116857, 34029714 | A liar stuffs thin links, or small processors, with the largest batches |
 | 34174837 | Two adaptive liars of seven, with ledgers closing slowly |
 
-In 34072512, two of three firms are needed, and one is dead. The node that is behind has accepted in later slots, but in slot 6 it has only requested a round. The survivor closed that slot with the dead node, and is
-twelve ledgers ahead. Its seal alone is no quorum, and we have not found why it sends no certificate that would do instead.
+**The two halts had one cause: a node held a ledger, but no longer its proof.** In 34072512 the survivor decided and closed slot 6 in one turn, and its disk filled after the ledger was written and before the
+vote journal was. In 34046909 it heard no seals for 24 ledgers, and the journal had dropped the certificate that the other node needed. Our guess, the rule on seals, was wrong for both. We could have synced the journal
+before each ledger, and searched harder for old seals, which is a rule for each. Instead the commit certificate is now part of the ledger's record in the log, at about 2 KB a ledger on `meridian.toml`.
+That also removes an assumption from the argument for progress.
+
+The guess was right for 34058089. A watcher held a commit certificate and the seals of four honest firms, but those were no quorum without a liar that had left. The rule asked for a quorum's seals only to keep out
+a restart's survivors, and a certificate of the old quorums does that as well. In 34066941 a node needed an override but never asked for one: its wait began anew whenever it fell four ledgers behind, and they closed every 30 ms.
+
+In 34174837 the liars were simply down. Two restarted nodes counted each firm that they had never measured as 0 ms away, so their timeouts were far too short, and they left each round before the others' votes came.
+Only firms that answer now count. In a scenario of the same shape, five ledgers took 96 s before and take 14.5 s.
 
 Seed 1972 was of the fourth kind. Nodes that were behind asked for the same large ledger every 2 s, though each copy took several times that, and the copies filled their peers' uplinks for minutes. They now ask
 an eighth as often once their waits have stopped growing (`51c7bf5`). That seed passes, but any change makes a seed another run, and others of its kind still failed with a first form of this mend. Our first form also

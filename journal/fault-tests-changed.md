@@ -165,6 +165,7 @@ one lost message held up an upgrade for minutes. It now repeats that every two s
 | `one_that_quickly_sends_a_part_of_what_was_asked_is_not_asked_for_the_rest` | The part is two ledgers, not one. After a single small ledger, the request must stay open. | It is looser for that one case: a peer that sends one ledger and no more now costs a timeout, as a silent one does, and is passed over for it. An honest peer's answer to an open slot looks the same. | A reader who did not write it: looser, as the row says. |
 | Two tests in `a_start_waits_for_a_quorum` | One discards the requests sent so far, before it checks that no more are. In the other, the peers' height is a window past their tips, not 9. | A height that no tip is near is now asked for again, on purpose. The assertions are the same. | A reader who did not write it: looser. Both showed that peers who have given a sure height are not asked again, and that now holds only for near heights. |
 | The oracle on what a node signs | After a turn it reads two of the largest windows of the journal, not one. | A node that closes many ledgers in one turn had signed further back than it looked. It then found that statement at a restart, and took it for a late one. It now sees more. Three seeds of 110,000 failed so, and pass with this change alone. | A reader who did not write it: stricter. It reads more slots, and excuses less. |
+| `a_seal_stands_for_its_signers_quorum_only_…` | Without a commit certificate it still takes a quorum's seals. With one, it takes those of more firms than the margin, as it did before `35d5276`. | The rule changed, since it stranded a watcher in seed 34058089. | not yet |
 
 A second reader checked the tests that the first put back to a strict form. `p99_back_s`, the shortage, `a_watchers_payments_are_not_lost_…` and the outside check's `cut-off` are as strict or stricter.
 `a_watcher_goes_back_…` is still looser. The flood's twin allows 30,000 messages beyond the calm ones, where the first form, which remains, allows 30,000 in all.

@@ -146,7 +146,9 @@ fn write_history(cheat: Cheat) -> TempDir {
         };
         let Ok((mut ledger, applied)) = state.close(proposal, batches, &checked, read);
         ledger.header.confirmed_count += u32::from(now(Cheat::Header));
-        store.append_ledger(&ledger, &applied, &state).unwrap();
+        store
+            .append_ledger(&ledger, None, &applied, &state)
+            .unwrap();
         if !cheat.stops_seals() || sequence < CHEAT_AT {
             store
                 .append_seals(

@@ -3,7 +3,7 @@
 use trellis_ledger::snapshot::Manifest;
 use trellis_ledger::{Applied, Batch, Ledger, Output, Proposal, Seal, State};
 
-use crate::{Missing, Storage, StorageError};
+use crate::{Certificate, Missing, Storage, StorageError};
 
 #[derive(Clone, Copy)]
 pub(crate) struct DiskState {
@@ -56,11 +56,12 @@ impl<'a> Disk<'a> {
     pub fn append_ledger(
         &mut self,
         ledger: &Ledger,
+        certificate: Option<&Certificate>,
         applied: &Applied,
         state: &State,
     ) -> Result<(), StorageError> {
         self.require_sync();
-        self.changing_outputs(|storage| storage.append_ledger(ledger, applied, state))
+        self.changing_outputs(|storage| storage.append_ledger(ledger, certificate, applied, state))
     }
 
     pub fn append_seals(&mut self, sequence: u64, seals: &[Seal]) -> Result<(), StorageError> {

@@ -108,3 +108,4 @@ pub use status::{
     CatchUpStatus, Counters, SlotStatus, SnapshotProgress, Stage, Status, WrongClock,
 };
 pub use storage::{History, LOOSE_BATCH_WINDOWS, Missing, Recovered, Storage, StorageError};
+pub use trellis_scp::Certificate;

@@ -11,7 +11,7 @@ use trellis_ledger::{
     Applied, Batch, Genesis, Hash, Header, Ledger, MapChanges, Output, Proposal, Seal, State,
 };
 
-use crate::{Journal, JournalEntry};
+use crate::{Certificate, Journal, JournalEntry};
 
 /// A batch that is in no ledger must come back from a restart until this many more windows of ledgers have been appended.
 pub const LOOSE_BATCH_WINDOWS: u64 = 8;
@@ -43,10 +43,12 @@ pub trait Storage: Send {
     fn keep_proposal(&mut self, proposal: &Proposal) -> Result<(), StorageError>;
 
     /// Appends the next ledger, with those of its batches that were not kept before, and the outputs that it created.
-    /// `state` is the state that it leaves, for checkpoints and compaction.
+    /// `state` is the state that it leaves, for checkpoints and compaction. Its slot's commit `certificate` must be
+    /// durable whenever the ledger is, since we say no more in that slot, and a peer may be unable to close it otherwise.
     fn append_ledger(
         &mut self,
         ledger: &Ledger,
+        certificate: Option<&Certificate>,
         applied: &Applied,
         state: &State,
     ) -> Result<(), StorageError>;
@@ -135,6 +137,11 @@ pub trait History: Send + Sync {
     }
 
     fn ledger(&self, sequence: u64) -> Result<Option<Ledger>, StorageError>;
+
+    /// The commit certificate that was appended with a ledger. It is not kept in archives.
+    fn certificate(&self, _sequence: u64) -> Result<Option<Certificate>, StorageError> {
+        Ok(None)
+    }
 
     /// A ledger above the tip, which a damaged one before it cut off. It is as good as any, and may be the last copy.
     fn stranded_ledger(&self, sequence: u64) -> Result<Option<Ledger>, StorageError>;

@@ -101,6 +101,10 @@ pub struct Progress {
 }
 
 impl Progress {
+    pub fn is_committed(&self) -> bool {
+        self.is_committed
+    }
+
     /// Whether a certificate for `claim` would take the node further.
     pub fn lacks(&self, claim: Claim) -> bool {
         match claim {

@@ -143,7 +143,7 @@ fn live(mut store: Store, state: &State, ledgers: &[Ledger], start: Instant) -> 
             } else if tick == VOTES * VOTE_GAP {
                 timed(&mut waits.close, || {
                     store
-                        .append_ledger(open, &applied, state)
+                        .append_ledger(open, None, &applied, state)
                         .and_then(|()| store.sync_log())
                 });
             }

@@ -88,7 +88,7 @@ pub fn restore(
         let applied = state
             .replay(&ledger)
             .map_err(|_| RestoreError::Broken(sequence))?;
-        store.append_ledger(&ledger, &applied, state)?;
+        store.append_ledger(&ledger, None, &applied, state)?;
         store.append_seals(sequence, &history.seals(sequence)?)?;
         if sequence.is_multiple_of(SYNC_LEDGERS) || sequence == proved {
             store.sync_log()?;

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use parking_lot::Mutex;
 use trellis_ledger::snapshot::{Part, Schedule, Snapshot};
 use trellis_ledger::{Genesis, Header, Ledger, MapChanges, Output, Seal, State};
-use trellis_replica::{History, StorageError};
+use trellis_replica::{Certificate, History, StorageError};
 
 use crate::archive::{Archive, BundleCache, Entry, Volume, VolumeCache, unreachable};
 use crate::catalog::Catalog;
@@ -273,6 +273,10 @@ impl History for SharedStore {
             self.queue.add(Task::Survey(sequence));
         }
         Ok(ledger)
+    }
+
+    fn certificate(&self, sequence: u64) -> Result<Option<Certificate>, StorageError> {
+        (self.entry(sequence)?).map_or(Ok(None), |entry| self.reader.certificate(&entry))
     }
 
     fn stranded_ledger(&self, sequence: u64) -> Result<Option<Ledger>, StorageError> {

@@ -75,7 +75,7 @@ fn give_watcher_ledgers_without_seals(it: &Consortium) {
             let ledger = client.ledger(sequence).await.unwrap();
             let applied = recovered.state.replay(&ledger).unwrap();
             store
-                .append_ledger(&ledger, &applied, &recovered.state)
+                .append_ledger(&ledger, None, &applied, &recovered.state)
                 .unwrap();
         }
     });

@@ -194,7 +194,7 @@ impl<'a> Authors<'a> {
             "ledger {sequence} of the history passed a payment over"
         );
         let seal = |key| Seal::sign(&state.network(), key, &ledger.header);
-        store.append_ledger(&ledger, &applied, state)?;
+        store.append_ledger(&ledger, None, &applied, state)?;
         store.append_seals(
             sequence,
             &self.validators.iter().map(seal).collect::<Vec<_>>(),

@@ -22,7 +22,7 @@ use self::clock::LedgerClock;
 use self::confirmations::RecentConfirmations;
 use self::limits::{LAST_BYTES, MARGIN_WINDOWS};
 use crate::disk::Disk;
-use crate::{Answer, History, MapHistory, Now, StorageError, TryLater};
+use crate::{Answer, Certificate, History, MapHistory, Now, StorageError, TryLater};
 
 pub use confirmations::is_read_at_start;
 pub(crate) use limits::{LAST_WINDOWS, SHORTEST_LEDGER_MS};
@@ -105,11 +105,12 @@ impl Chain {
         &mut self,
         disk: &mut Disk,
         ledger: Ledger,
+        certificate: Option<&Certificate>,
         applied: Applied,
         proposed_ms: Option<u64>,
         now: Now,
     ) -> Result<Arc<Ledger>, StorageError> {
-        disk.append_ledger(&ledger, &applied, &self.state)?;
+        disk.append_ledger(&ledger, certificate, &applied, &self.state)?;
         self.tip_roster = self.membership.roster.clone();
         // An amendment can change the margin, and decides whether an installed restart counts.
         let is_amended = self.rulebook != ledger.header.rulebook;

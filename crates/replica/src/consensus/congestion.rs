@@ -28,7 +28,7 @@ pub(super) struct Congestion {
     /// Their median, and their median distance from that.
     latency_ms: u64,
     spread_ms: u64,
-    /// The median round trip to the voting firms. Each counts once, or one with many validators could set it.
+    /// The median round trip to the voting firms that answer. Each counts once, or one with many validators could set it.
     round_trip_ms: u64,
     /// A running mean of how late our ticks are.
     lateness_us: u64,
@@ -73,9 +73,12 @@ impl Congestion {
     pub fn measure_links(&mut self, view: &View) {
         let (roster, voters) = (view.roster(), view.membership.federation.voters());
         let firms = (0..roster.map().firms.len()).map(|firm| roster.nodes_of(firm) & voters);
-        let measured = |node| view.peers.round_trip_ms(&view.key_of(node));
-        let nearest = |firm: NodeSet| firm.iter().filter_map(measured).min().unwrap_or(0);
-        self.round_trip_ms = median(firms.filter(|it| !it.is_empty()).map(nearest));
+        let measured = |node| match view.key_of(node) {
+            key if key == view.key => Some(0),
+            key => view.peers.round_trip_ms(&key),
+        };
+        let nearest = |firm: NodeSet| firm.iter().filter_map(measured).min();
+        self.round_trip_ms = median(firms.filter_map(nearest));
         if self.samples_ms.is_empty() && self.round_trip_ms > 0 {
             self.latency_ms = 2 * self.round_trip_ms;
         }

@@ -12,8 +12,8 @@ use trellis_scp::Progress;
 
 use super::Consensus;
 use super::limits::{HEARD_WINDOWS, LOCKSTEP_REMINDER_MS, RELAYS_ASKED};
-use crate::Message;
 use crate::context::{Cause, Context, Cost, OVERDUE_MS, SUBSCRIPTION_MS, View};
+use crate::{Halt, Message};
 
 /// Only the slot after the tip is ever overdue. A reminder about it is answered for a whole window of slots.
 #[derive(Default)]
@@ -185,24 +185,36 @@ impl Consensus {
         relays
     }
 
-    /// Sends a peer the certificates that we hold and it lacks, in the slots from `first` on. Our journal still has those
-    /// of slots that we have lately closed.
+    /// Sends a peer the certificates that we hold and it lacks, in the slots from `first` on. Those of the slots that we have
+    /// closed are in our log.
     pub fn serve_certificates(
         &self,
         cx: &mut Context,
         to: PublicKey,
         first: u64,
         progress: &[Progress],
-    ) {
-        for (slot, theirs) in cx.window_from(first).zip(progress) {
-            let closed = || self.journal.vote_in(slot).map(|vote| vote.saved.clone());
-            let saved = self.find(slot).map(|open| open.scp.saved()).or_else(closed);
-            for certificate in saved.unwrap_or_default().certificates {
+    ) -> Result<(), Halt> {
+        let slots = cx.window_from(first).zip(progress);
+        for (slot, theirs) in slots.filter(|(_, theirs)| !theirs.is_committed()) {
+            let remembered = || self.journal.vote_in(slot).map(|vote| vote.saved.clone());
+            let saved = self
+                .find(slot)
+                .map(|open| open.scp.saved())
+                .or_else(remembered);
+            let mut held = saved.unwrap_or_default().certificates;
+            if slot <= cx.tip()
+                && cx.charge(&to, Cost::SIGNATURE, Cause::Sender)
+                && let Some(committed) = cx.chain.history().certificate(slot)?
+            {
+                held = vec![committed];
+            }
+            for certificate in held {
                 if certificate.claim().is_some_and(|claim| theirs.lacks(claim)) {
                     cx.send(to, Message::Certificate { slot, certificate });
                 }
             }
         }
+        Ok(())
     }
 
     /// Sends a peer what we hold from `authors` in the window from slot `first`, but for our own statements.

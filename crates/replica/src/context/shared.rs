@@ -15,7 +15,9 @@ use crate::chain::Chain;
 use crate::disk::{Disk, DiskState};
 use crate::peers::Peers;
 use crate::rng::SeededRng;
-use crate::{Config, Counters, Effect, Halt, JournalEntry, Now, Storage, StorageError};
+use crate::{
+    Certificate, Config, Counters, Effect, Halt, JournalEntry, Now, Storage, StorageError,
+};
 
 pub(crate) struct Shared {
     now: Now,
@@ -158,6 +160,7 @@ impl Shared {
     pub fn append(
         &mut self,
         ledger: Ledger,
+        certificate: Option<&Certificate>,
         applied: Applied,
         proposed_ms: Option<u64>,
     ) -> Result<Arc<Ledger>, StorageError> {
@@ -167,9 +170,9 @@ impl Shared {
         }
         self.counters.payments_confirmed += applied.confirmations.len() as u64;
         let disk = &mut Disk::new(&mut *self.storage, &mut self.disk_state);
-        let ledger = self
-            .chain
-            .append(disk, ledger, applied, proposed_ms, self.now)?;
+        let ledger =
+            self.chain
+                .append(disk, ledger, certificate, applied, proposed_ms, self.now)?;
         if self.chain.has_just_changed_map() {
             self.peers.renumber(&self.chain.membership().roster);
         }

@@ -109,11 +109,10 @@ impl Recovery {
             self.handshake.reconsider();
             return Some(JournalEntry::Fence(sequence - 1));
         }
-        let is_unfenced = journal.has_amnesia()
-            && !view.is_behind_by(FAR_WINDOWS)
-            && self.handshake.lacks_only_us(view);
-        let since_ms = self.unfenced_since_ms.unwrap_or(view.now.steady_ms);
-        self.unfenced_since_ms = is_unfenced.then_some(since_ms);
+        let is_unfenced = journal.has_amnesia() && self.handshake.lacks_only_us(view);
+        // The time counts from when we first came level. Where ledgers are quick, a follower is often a few behind.
+        let level_ms = (!view.is_behind_by(FAR_WINDOWS)).then_some(view.now.steady_ms);
+        self.unfenced_since_ms = self.unfenced_since_ms.or(level_ms).filter(|_| is_unfenced);
         if self.is_waited_for(view, journal, slot) {
             self.advise_operator(view, self.slot_to_override(view, journal, slot));
         }

@@ -90,7 +90,7 @@ impl Replica {
                 progress,
                 silent,
             } => {
-                consensus.serve_certificates(cx, from, slot, &progress);
+                consensus.serve_certificates(cx, from, slot, &progress)?;
                 consensus.serve_statements(cx, from, slot, &silent);
             }
             Message::Waiting { slot, unheard } => self.on_waiting(from, slot, &unheard)?,

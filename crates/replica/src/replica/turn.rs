@@ -295,7 +295,9 @@ impl Replica {
         applied: Applied,
         proposed_ms: Option<u64>,
     ) -> Result<(), Halt> {
-        let ledger = self.shared.append(ledger, applied, proposed_ms)?;
+        let slot = self.consensus.scp_of(ledger.header.sequence);
+        let certificate = slot.and_then(|it| it.commit_certificate());
+        let ledger = (self.shared).append(ledger, certificate, applied, proposed_ms)?;
         if let Err(outdated) = check_protocol(self.state(), self.shared.view().config) {
             self.sync()?;
             return Err(outdated);

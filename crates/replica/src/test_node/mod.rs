@@ -272,6 +272,6 @@ impl TestNode {
                 .peers_mut()
                 .reached(&key(peer), ledger.header.sequence);
         }
-        self.shared.append(ledger, applied, None).unwrap()
+        self.shared.append(ledger, None, applied, None).unwrap()
     }
 }

@@ -9,7 +9,7 @@ use trellis_ledger::{
     Applied, Batch, Genesis, Header, Ledger, MapChanges, Output, Proposal, Seal, State,
 };
 
-use crate::{History, JournalEntry, Missing, Storage, StorageError};
+use crate::{Certificate, History, JournalEntry, Missing, Storage, StorageError};
 
 type Stored<T> = Result<T, StorageError>;
 
@@ -63,7 +63,13 @@ impl Storage for MemoryStore {
         Ok(())
     }
 
-    fn append_ledger(&mut self, ledger: &Ledger, applied: &Applied, state: &State) -> Stored<()> {
+    fn append_ledger(
+        &mut self,
+        ledger: &Ledger,
+        _: Option<&Certificate>,
+        applied: &Applied,
+        state: &State,
+    ) -> Stored<()> {
         self.with(|it| {
             it.outputs
                 .extend(applied.created.as_chunks().0.iter().map(Output::from_bytes));

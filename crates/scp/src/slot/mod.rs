@@ -234,6 +234,10 @@ impl Slot {
         self.accepted
     }
 
+    pub fn commit_certificate(&self) -> Option<&Certificate> {
+        self.certificates.committed.as_ref()
+    }
+
     pub fn externalized(&self) -> Option<Value> {
         self.accepted.filter(|_| self.is_externalized)
     }

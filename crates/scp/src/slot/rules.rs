@@ -162,16 +162,21 @@ impl Slot {
         true
     }
 
-    /// Rule 4. Whoever has sealed the value needs no slice of its own. But it may be lying, or go by a restart that we
-    /// were never given, so we go by seals only once they hold a quorum.
+    /// Rule 4. Whoever has sealed the value needs no slice of its own. But it may be lying, so the sealers must include an
+    /// honest node. And it may go by a restart that we were never given, so a quorum must have sealed or committed the value.
     fn externalize(&mut self) -> bool {
         let Some(value) = self.accepted else {
             return false;
         };
         let (federation, sealers) = (&self.config.federation, self.sealers(value));
-        let settled = match federation.holds_a_quorum(&sealers) {
-            true => sealers,
-            false => NodeSet::EMPTY,
+        let are_believed = match self.certificates.committed_value() == Some(value) {
+            true => federation.includes_an_honest_node(&sealers),
+            false => federation.holds_a_quorum(&sealers),
+        };
+        let settled = if are_believed {
+            sealers
+        } else {
+            NodeSet::EMPTY
         };
         self.is_externalized =
             federation.is_quorum_of(self.config.node, &self.acceptors(value), &settled);

@@ -202,14 +202,21 @@ fn a_quorums_seals_convince_a_node_that_they_do_not_block() {
 }
 
 #[test]
-fn a_seal_stands_for_its_signers_quorum_only_among_a_quorums_seals() {
+fn a_seal_stands_for_its_signers_quorum_only_if_a_quorum_has_sealed_or_committed() {
     let mut sets = vec![needs(4, 1..6); 6];
     sets[0] = needs(1, 1..2);
-    let mut node = Bench::in_federation(federation(sets, 1));
-    node.show(certificate(&[1, 2, 3, 4], commit(1, X)));
-    node.see_seals(&[1, 2, 3], X);
+    let mut node = Bench::in_federation(federation(sets.clone(), 1));
+    assert_eq!(node.see_seals(&[1, 2, 3], X), [Accept(X)]);
     assert_eq!(node.slot.externalized(), None);
     node.see_seals(&[4], X);
+    assert_eq!(node.slot.externalized(), Some(X));
+
+    // The certificate shows that no restart decided it. The sealers must still be more than may lie.
+    let mut node = Bench::in_federation(federation(sets, 1));
+    node.show(certificate(&[1, 2, 3, 4], commit(1, X)));
+    node.see_seals(&[1], X);
+    assert_eq!(node.slot.externalized(), None);
+    node.see_seals(&[2], X);
     assert_eq!(node.slot.externalized(), Some(X));
 }
 

@@ -4,7 +4,7 @@ use trellis_replica::Message;
 use trellis_sim::network::test_key;
 use trellis_sim::{Aftermath, Broken, Fault, Graph, Plan, World};
 
-use crate::stage::{crash, never_resting, play};
+use crate::stage::{Scene, crash, never_resting, play, spaced};
 
 fn plan() -> Plan {
     never_resting(Plan {
@@ -58,6 +58,24 @@ fn a_node_that_missed_the_end_of_a_slow_spell_leads_again() {
         let key = test_key("f3-1").public();
         let is_its = |it: &Message| matches!(it, Message::Proposal(it) if it.value.proposer == key);
         assert!(world.overhear().iter().any(is_its), "it proposed nothing");
+        Ok(())
+    });
+}
+
+/// All five that are left are needed, and two of them are neighbours. If those two took the dead for near as well, they
+/// would leave each round before the others' votes could arrive.
+#[test]
+fn the_dead_do_not_count_as_near_when_a_restarted_node_sets_its_timeouts() {
+    let mut plan = Plan::calm(0, Graph::flat(5, 7));
+    (plan.graph.one_way_ms.iter_mut()).for_each(|from| from.fill(400));
+    (plan.graph.one_way_ms[2][3], plan.graph.one_way_ms[3][2]) = (1, 1);
+    play(spaced(plan, 300), |world| {
+        world.begin(crash([0, 1], Aftermath::Synced));
+        world.restart([2, 3], Aftermath::Synced);
+        let began_ms = world.now_ms();
+        world.close_ledgers(5)?;
+        let took_ms = world.now_ms() - began_ms;
+        assert!(took_ms < 25_000, "{took_ms} ms");
         Ok(())
     });
 }

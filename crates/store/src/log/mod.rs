@@ -11,6 +11,7 @@ mod writer;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use trellis_ledger::{Header, Proposal, Results, Seal};
+use trellis_replica::Certificate;
 
 pub(crate) use index::Index;
 pub(crate) use reader::Reader;
@@ -47,6 +48,7 @@ pub(crate) struct LedgerRecord {
     pub proposal: Proposal,
     pub results: Results,
     pub batches: Vec<Place>,
+    pub certificate: Option<Certificate>,
 }
 
 /// The header is a second copy. It is what a replacement for a damaged ledger is checked against.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use borsh::BorshDeserialize;
 use trellis_ledger::{Batch, Ledger, Seal};
-use trellis_replica::StorageError;
+use trellis_replica::{Certificate, StorageError};
 
 use super::{Kind, LedgerEntry, LedgerRecord, Place, SealsRecord, frame};
 use crate::Name;
@@ -37,6 +37,11 @@ impl Reader {
             results: record.results,
         };
         Ok((ledger.header == entry.header && ledger.check_body().is_ok()).then_some(ledger))
+    }
+
+    pub fn certificate(&self, entry: &LedgerEntry) -> Result<Option<Certificate>, StorageError> {
+        let record = self.record::<LedgerRecord>(Kind::Ledger, entry.place)?;
+        Ok(record.and_then(|record| record.certificate))
     }
 
     /// Each signer's last seal, as far back as the chain can be read.

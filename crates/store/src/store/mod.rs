@@ -11,7 +11,8 @@ use trellis_ledger::{
     Applied, Batch, Hash, Header, Ledger, MapChanges, Output, Proposal, Seal, State,
 };
 use trellis_replica::{
-    History, Journal, JournalEntry, LOOSE_BATCH_WINDOWS, Missing, Storage, StorageError,
+    Certificate, History, Journal, JournalEntry, LOOSE_BATCH_WINDOWS, Missing, Storage,
+    StorageError,
 };
 
 use crate::Name;
@@ -97,7 +98,11 @@ impl Store {
             && !self.shared.queue.is_checkpointing()
     }
 
-    fn write_ledger(&mut self, ledger: &Ledger) -> Result<(), StorageError> {
+    fn write_ledger(
+        &mut self,
+        ledger: &Ledger,
+        certificate: Option<&Certificate>,
+    ) -> Result<(), StorageError> {
         let mut batches = Vec::with_capacity(ledger.batches.len());
         for batch in &ledger.batches {
             batches.push(match self.loose.remove(&batch.hash()) {
@@ -117,6 +122,7 @@ impl Store {
             proposal,
             results,
             batches,
+            certificate: certificate.cloned(),
         };
         let place = self.log.append(Kind::Ledger, &record)?;
         self.unsynced.ledgers.push(LedgerEntry {
@@ -166,6 +172,7 @@ impl Storage for Store {
     fn append_ledger(
         &mut self,
         ledger: &Ledger,
+        certificate: Option<&Certificate>,
         applied: &Applied,
         state: &State,
     ) -> Result<(), StorageError> {
@@ -180,7 +187,7 @@ impl Storage for Store {
             .stranded_ledger(sequence)?
             .is_none_or(|held| held.header != ledger.header)
         {
-            self.write_ledger(ledger)?;
+            self.write_ledger(ledger, certificate)?;
         }
         for span in self.shared.queue.take_replaced() {
             self.created.close(span);
@@ -297,7 +304,7 @@ impl Storage for Store {
     }
 
     fn mend_ledger(&mut self, ledger: &Ledger) -> Result<(), StorageError> {
-        self.write_ledger(ledger)?;
+        self.write_ledger(ledger, None)?;
         self.sync_log()?;
         self.shared
             .damage

@@ -112,7 +112,7 @@ impl Store {
     pub(super) fn write_skipped(&mut self, ledgers: &[Ledger]) -> Result<(), StorageError> {
         ledgers
             .iter()
-            .try_for_each(|ledger| self.write_ledger(ledger))?;
+            .try_for_each(|ledger| self.write_ledger(ledger, None))?;
         self.sync_log()?;
         for ledger in ledgers {
             self.shared.gaps.lock().fill(&ledger.header);

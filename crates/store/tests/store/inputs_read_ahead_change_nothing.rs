@@ -158,7 +158,7 @@ fn an_output_is_marked_only_once_the_ledger_that_made_it_is_synced() {
     let payment = [pay(&chain, &key(), &[chain.outputs.len() as u64 - 1], 0)];
     let step = chain.step(2);
     node.store
-        .append_ledger(&step.ledger, &step.applied, &step.state)
+        .append_ledger(&step.ledger, None, &step.applied, &step.state)
         .unwrap();
     assert_eq!(marks(&chain, &node, &payment), [false]);
     node.store.sync_log().unwrap();

@@ -72,7 +72,7 @@ impl<'a> Node<'a> {
         let sequence = self.tip() + 1;
         let step = self.chain.step(sequence);
         self.store
-            .append_ledger(&step.ledger, &step.applied, &step.state)?;
+            .append_ledger(&step.ledger, None, &step.applied, &step.state)?;
         step.seals
             .chunks(1)
             .try_for_each(|seal| self.store.append_seals(sequence, seal))?;

@@ -169,7 +169,7 @@ fn an_archive_cannot_prove_one_chain_and_then_have_another_restored() {
     for step in &forged.steps {
         (forger
             .store
-            .append_ledger(&step.ledger, &step.applied, &step.state))
+            .append_ledger(&step.ledger, None, &step.applied, &step.state))
         .unwrap();
     }
     forger.store.sync_log().unwrap();

@@ -1,0 +1,61 @@
+//! Two of three firms make a quorum. Two close ledgers while the third is cut off, and then one of them leaves for good.
+//!
+//! The survivor's seal alone convinces nobody, so the third firm needs each slot's commit certificate. The survivor must
+//! still have it, however long ago the slot was, and whenever it lost power.
+
+use trellis_scp::Kind;
+use trellis_sim::{Aftermath, Broken, Fault, FaultId, Graph, Plan, Topic, World};
+
+use crate::stage::{Scene, apart, never_resting, nodes, play};
+
+fn two_of_three() -> Plan {
+    let mut plan = Plan::calm(0, Graph::flat(2, 3));
+    (plan.charter.safety_margin, plan.charter.liveness_margin) = (0, 1);
+    plan.payment_gap_ms = None;
+    plan
+}
+
+fn deaf(machine: usize, to: Topic) -> Fault {
+    let machines = vec![machine];
+    Fault::Deaf { machines, to }
+}
+
+fn first_firm_leaves(world: &mut World, faults: &[FaultId]) -> Result<(), Broken> {
+    world.begin(Fault::Depart(0));
+    faults.iter().for_each(|fault| world.end(*fault));
+    assert!(world.demand_progress(nodes([1, 2]))?);
+    Ok(())
+}
+
+#[test]
+fn a_laggard_gets_the_certificates_of_slots_that_have_left_the_vote_journal() {
+    play(never_resting(two_of_three()), |world| {
+        let faults = [apart(2, [0, 1], true), deaf(1, Topic::Seals)].map(|it| world.begin(it));
+        world.close_ledgers(100)?;
+        first_firm_leaves(world, &faults)
+    });
+}
+
+/// The survivor reads the last vote to commit together with the acceptance, so one turn both decides and closes.
+#[test]
+fn no_power_cut_leaves_a_node_with_a_ledger_but_without_its_certificate() {
+    for fuse in 0..8 {
+        play(two_of_three(), |world| {
+            let slot = world.await_slot_led_by(|leaders| leaders[0] == 0)?;
+            world.rest_before(slot)?;
+            let faults = [apart(2, [0, 1], true), deaf(1, Topic::Seals)].map(|it| world.begin(it));
+            world.wait_for("its vote", |it| it.said(1, slot, Kind::Commit).is_some())?;
+            let pause = world.begin(Fault::Pause(1));
+            world.run_for(100)?;
+            assert!(world.said(0, slot, Kind::Accept).is_some());
+            let power_cut = world.begin(Fault::Crash {
+                machines: vec![1],
+                fuse: Some(fuse),
+                disk: Aftermath::Synced,
+            });
+            world.end(pause);
+            world.wait_for("the power cut", |it| it.replica(1).is_none())?;
+            first_firm_leaves(world, &[faults[0], faults[1], power_cut])
+        });
+    }
+}
