@@ -26,6 +26,7 @@ use trellis_client::Client;
 pub use arrivals::arrivals;
 pub use client::GIVE_UP_AFTER;
 pub use entry::EntryShares;
+pub use line::Habits;
 pub use mix::Mix;
 pub use order::{Mint, Order, Signed};
 pub use spender::{Spender, Void};
@@ -67,14 +68,6 @@ pub struct Load {
     pub habits: Habits,
     /// Whether nodes run on the cores that it does.
     pub shares_cores: bool,
-}
-
-/// What clients do beyond the retry rules of `workloads/README.md`.
-#[derive(Clone, Copy)]
-pub struct Habits {
-    pub marks_retries: bool,
-    /// They follow the shipped wallet's policy instead of those rules.
-    pub hedges: bool,
 }
 
 impl Load {
