@@ -165,6 +165,9 @@ a restart's survivors, and a certificate of the old quorums does that as well. I
 In 34174837 the liars were simply down. Two restarted nodes counted each firm that they had never measured as 0 ms away, so their timeouts were far too short, and they left each round before the others' votes came.
 Only firms that answer now count. In a scenario of the same shape, five ledgers took 96 s before and take 14.5 s.
 
+The longer record changed the course of every simulated run, and eight scenarios failed. One showed a real weakness. With one broken link among three firms, neither end heard a quorum vote under the other's lead,
+so each waited two seconds for a relay, and lost its turns: in all of 16 seeds somebody was passed over. A node now asks for relays as soon as the voters that it is linked to hold no quorum without it, and nobody is.
+
 Seed 1972 was of the fourth kind. Nodes that were behind asked for the same large ledger every 2 s, though each copy took several times that, and the copies filled their peers' uplinks for minutes. They now ask
 an eighth as often once their waits have stopped growing (`51c7bf5`). That seed passes, but any change makes a seed another run, and others of its kind still failed with a first form of this mend. Our first form also
 skipped some early requests, and failed two scenarios. A node cannot tell whether an answer is still on its way, so the full cure is probably for the sender to queue no second copy.

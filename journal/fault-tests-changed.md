@@ -166,6 +166,12 @@ one lost message held up an upgrade for minutes. It now repeats that every two s
 | Two tests in `a_start_waits_for_a_quorum` | One discards the requests sent so far, before it checks that no more are. In the other, the peers' height is a window past their tips, not 9. | A height that no tip is near is now asked for again, on purpose. The assertions are the same. | A reader who did not write it: looser. Both showed that peers who have given a sure height are not asked again, and that now holds only for near heights. |
 | The oracle on what a node signs | After a turn it reads two of the largest windows of the journal, not one. | A node that closes many ledgers in one turn had signed further back than it looked. It then found that statement at a restart, and took it for a late one. It now sees more. Three seeds of 110,000 failed so, and pass with this change alone. | A reader who did not write it: stricter. It reads more slots, and excuses less. |
 | `a_seal_stands_for_its_signers_quorum_only_…` | Without a commit certificate it still takes a quorum's seals. With one, it takes those of more firms than the margin, as it did before `35d5276`. | The rule changed, since it stranded a watcher in seed 34058089. | not yet |
+| `a_node_takes_no_ledger_that_only_the_survivors_…` | The node may also take the ledgers that the old quorums had committed before the restart. The survivors must be seen to decide more. | The same change of rule. Those values were not the survivors' decision. | not yet |
+| `no_override_is_advised_that_could_replace_a_confirmed_ledger` | The wiped nodes must reach the last ledger on which the intact node has a quorum's seals, and that must be within a window of its tip. It was the ledger before its tip. | Where slots overlap, a blackout can leave several ledgers without seals, and nothing can prove those. | not yet |
+| `a_watchers_payments_are_not_lost_…` | Its second payment is drawn again if it spends an input of the first. | It did so, and one of the two was rightly rejected. | not yet |
+| `a_lane_that_is_kept_from_the_leader_alone_…` | The lying firm's other validators get the batch too. | It was kept from them as well, so a slot that listed it was slow. That frames an honest leader in another way, which remains, and is now in `SECURITY.md`. | not yet |
+| `a_dead_leader_holds_up_the_window_…` | The network never rests. | The drawn payments paused for 195 ms, and the rest that followed was counted as a gap. | not yet |
+| `a_node_skips_ahead_with_its_disk_or_without_…` | It checks that the snapshot skipped all but 20 of the ledgers that the node had missed. It counted those that the node fetched after the snapshot. | That count included ledgers that closed later, 30 ms apart. | not yet |
 
 A second reader checked the tests that the first put back to a strict form. `p99_back_s`, the shortage, `a_watchers_payments_are_not_lost_…` and the outside check's `cut-off` are as strict or stricter.
 `a_watcher_goes_back_…` is still looser. The flood's twin allows 30,000 messages beyond the calm ones, where the first form, which remains, allows 30,000 in all.

@@ -78,14 +78,18 @@ impl Consensus {
     }
 
     /// When to ask for relays though no slot is overdue: before those that we use lapse, or because our links alone could
-    /// not carry the next payment.
+    /// not carry the next slot.
     fn relay_renewal_ms(&self, view: &View) -> Option<u64> {
         let (me, last_ms) = (view.membership.me?, self.reminders.last_ms);
         if self.needs_relays(view) {
             return Some(last_ms + SUBSCRIPTION_MS - OVERDUE_MS);
         }
-        let has_a_slice = (view.roster().fbas()).satisfies(me, &view.peers.linked().with(me));
-        (!has_a_slice).then(|| last_ms + self.overdue_ms(view))
+        let (linked, federation) = (view.peers.linked(), &view.membership.federation);
+        let has_a_slice = (view.roster().fbas()).satisfies(me, &linked.with(me));
+        // We cannot vote under a leader that we do not hear, so its slots take the votes of a quorum without us.
+        let hears_every_slot =
+            federation.voters().is_subset(&linked.with(me)) || federation.holds_a_quorum(&linked);
+        (!has_a_slice || !hears_every_slot).then(|| last_ms + self.overdue_ms(view))
     }
 
     /// A network that is slow is not asked to repeat itself, which would make it slower.

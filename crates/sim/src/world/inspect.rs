@@ -43,6 +43,13 @@ impl World {
             .collect()
     }
 
+    /// How many seals on a ledger the machine has in its log.
+    pub fn seals_at(&self, machine: usize, sequence: u64) -> usize {
+        let process = self.machines[machine].process.as_ref();
+        let seals = process.and_then(|it| it.history.seals(sequence).ok());
+        seals.map_or(0, |seals| seals.len())
+    }
+
     pub fn machine_count(&self) -> usize {
         self.machines.len()
     }

@@ -3,7 +3,7 @@
 use trellis_ledger::trust::NamedQuorumSet;
 use trellis_sim::{Aftermath, Broken, Fault, Graph, Plan, Topic, World};
 
-use crate::stage::{Scene, crash, play, play_at_both_paces};
+use crate::stage::{Scene, WINDOW, crash, play, play_at_both_paces};
 
 const SEEDS: std::ops::Range<u64> = 0..6;
 
@@ -132,8 +132,10 @@ fn no_override_is_advised_that_could_replace_a_confirmed_ledger() {
             blackout(world, seed, |world| world.restart(0..4, Aftermath::Empty))?;
             world.run_for(30_000)?;
             let kept = world.tip_of(4).unwrap();
+            let provable = (0..=kept).rfind(|it| world.seals_at(4, *it) >= 4).unwrap();
+            assert!(provable + WINDOW >= kept);
             for machine in 0..4 {
-                assert!(world.tip_of(machine).unwrap() + 1 >= kept);
+                assert!(world.tip_of(machine).unwrap() >= provable);
                 assert!(advice(world, machine).is_none_or(|slot| slot > kept));
             }
             Ok(())

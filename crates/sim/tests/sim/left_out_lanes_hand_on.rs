@@ -53,6 +53,10 @@ fn send_bad_signature(world: &mut World, number: u64) {
 /// Submits a fresh payment, and gives the node time for one turn and no ledger.
 fn pay(world: &mut World, machine: usize) -> Result<Payment, Broken> {
     let payment = world.sound_payment();
+    submit(world, machine, payment)
+}
+
+fn submit(world: &mut World, machine: usize, payment: Payment) -> Result<Payment, Broken> {
     world.submit(machine, payment.clone());
     world.run_for(10)?;
     // Now and then the turn before it has so many files to sync that it is still going on.
@@ -143,7 +147,13 @@ fn a_watchers_payments_are_not_lost_in_a_lane_that_has_yet_to_learn_that_it_is_b
         // The watcher pays at once, since the lane might learn in the time that a confirmation takes.
         let (before, own) = (batches_cut(world), pay(world, MENDED)?);
         let height = world.height();
-        assert_confirms_promptly(world, WATCHER)?;
+        let is_no_rival = |it: &Payment| {
+            let mut inputs = it.view().inputs();
+            inputs.all(|input| own.view().inputs().all(|spent| spent != input))
+        };
+        let other = std::iter::repeat_with(|| world.sound_payment()).find(is_no_rival);
+        let other = submit(world, WATCHER, other.unwrap())?;
+        assert_confirmed_soon_after(world, WATCHER, &other, height)?;
         assert_eq!(batches_cut(world), before, "the lane had learned already");
         assert_confirmed_soon_after(world, MENDED, &own, height)
     });

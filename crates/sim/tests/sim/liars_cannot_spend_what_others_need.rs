@@ -226,11 +226,8 @@ fn a_lane_that_is_kept_from_the_leader_alone_does_not_get_that_leader_passed_ove
     play(plan(), |world| {
         for number in 0..8 {
             let leader = next_leader(world)?;
-            let others: Vec<usize> = HONEST
-                .into_iter()
-                .filter(|machine| *machine != leader)
-                .collect();
             let liar = LIARS[number % 3];
+            let others = Vec::from_iter((0..8).filter(|it| ![leader, liar].contains(it)));
             world.forge(
                 liar,
                 &others,

@@ -7,7 +7,7 @@ use trellis_scp::Path;
 use trellis_sim::{Aftermath, Broken, Fault, Graph, Plan, World};
 
 use crate::overlapping_slots_take_each_batch::{liars_proposal, liars_slot, with_a_liar};
-use crate::stage::{Scene, TWO_SEEDS, WINDOW, overlapping, play};
+use crate::stage::{Scene, TWO_SEEDS, WINDOW, never_resting, overlapping, play};
 
 /// The time that each of the next `count` ledgers comes after the one before.
 fn gaps_ms(world: &mut World, count: u64) -> Result<Vec<u64>, Broken> {
@@ -34,7 +34,8 @@ fn nodes_that_start_together_pass_over_nobody() {
 #[test]
 fn a_dead_leader_holds_up_the_window_for_about_one_timeout_and_is_then_passed_over() {
     for seed in 0..4 {
-        let plan = overlapping(Plan::calm(seed, Graph::flat(3, 4)));
+        // A lull in the payments would let the network rest, and that is a gap too.
+        let plan = never_resting(overlapping(Plan::calm(seed, Graph::flat(3, 4))));
         let timeout_ms = 400;
         play(plan, |world| {
             world.close_ledgers(3 * WINDOW)?;

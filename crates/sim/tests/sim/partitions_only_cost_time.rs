@@ -192,3 +192,17 @@ fn a_lane_reaches_a_leader_that_it_has_no_link_with_though_no_slot_is_overdue() 
         Ok(())
     });
 }
+
+/// Neither end of the link hears the other lead, or a quorum vote for that. Without a relay, each would wait for those slots to be
+/// overdue, and fall so far behind that it missed its own turns.
+#[test]
+fn one_broken_link_among_three_firms_costs_nobody_its_turns() {
+    for seed in 0..16 {
+        play(Plan::calm(seed, Graph::flat(2, 3)), |world| {
+            world.begin(apart(1, [2], true));
+            world.close_ledgers(50)?;
+            (0..3).for_each(|machine| assert_eq!(world.status(machine).unwrap().passed_over, []));
+            Ok(())
+        });
+    }
+}

@@ -43,9 +43,12 @@ fn a_node_skips_ahead_with_its_disk_or_without_and_then_fetches_what_it_skipped(
     for disk in [Aftermath::Synced, Aftermath::Empty] {
         play(with_snapshots(Plan::calm(0, Graph::flat(3, 4))), |world| {
             stay_away(world, disk)?;
+            let missed_up_to = world.height();
+            world.wait_for("a gap", |world| !world.gaps(LAGGARD).is_empty())?;
+            let skipped = world.gaps(LAGGARD).pop().unwrap();
+            let count = skipped.clone().filter(|it| *it <= missed_up_to).count() as u64;
+            assert!(count + 20 > FAR, "it skipped only {skipped:?}");
             await_snapshot(world, LAGGARD)?;
-            let replayed = world.status(LAGGARD).unwrap().counters.ledgers_fetched;
-            assert!(replayed < 20, "it replayed {replayed} ledgers");
             world.heal()
         });
     }
