@@ -1,7 +1,7 @@
 //! What a wallet is asked to do, and what came of it.
 
 use serde::{Deserialize, Serialize};
-use trellis_ledger::{AssetId, Hash, MAX_REFERENCE_BYTES, Output, Rejection, SupplyChange};
+use trellis_ledger::{AssetId, Freeze, Hash, MAX_REFERENCE_BYTES, Output, Rejection, SupplyChange};
 
 use super::WalletError;
 use crate::api::{Address, PaymentStatus};
@@ -9,16 +9,20 @@ use crate::api::{Address, PaymentStatus};
 /// A payment counts its inputs, and its outputs, in one byte.
 pub(super) const MAX_PARTS: usize = u8::MAX as usize;
 
+/// What a wallet is to pay. It chooses the inputs and the change itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Order {
+    /// The one asset that the order moves.
     pub asset: AssetId,
     /// Each with an amount in the asset's smallest unit. All are paid, or none.
     pub payees: Vec<(Address, u64)>,
+    /// Where the money comes from.
     pub source: Source,
     /// Anyone who reads the ledger can see it.
     pub reference: Vec<u8>,
 }
 
+/// Where an order's money comes from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Source {
@@ -28,9 +32,17 @@ pub enum Source {
     Issue,
     /// As `Balance`, and this much more leaves the wallet and ceases to exist.
     Redeem(u64),
+    /// Nobody is paid. The wallet is the asset's issuer, and freezes the owner's outputs of it or thaws them.
+    Freeze {
+        /// Whose outputs it is about.
+        owner: Address,
+        /// `false` thaws.
+        frozen: bool,
+    },
 }
 
 impl Order {
+    /// Pays `amount`, in the asset's smallest unit, from the wallet.
     pub fn pay(payee: Address, asset: AssetId, amount: u64) -> Order {
         Order {
             asset,
@@ -40,6 +52,7 @@ impl Order {
         }
     }
 
+    /// Pays `amount` of new money. Only the asset's issuer can.
     pub fn issue(payee: Address, asset: AssetId, amount: u64) -> Order {
         Order {
             source: Source::Issue,
@@ -47,6 +60,7 @@ impl Order {
         }
     }
 
+    /// Destroys `amount` of the wallet's money. Only the asset's issuer can.
     pub fn redeem(asset: AssetId, amount: u64) -> Order {
         Order {
             asset,
@@ -54,6 +68,27 @@ impl Order {
             source: Source::Redeem(amount),
             reference: Vec::new(),
         }
+    }
+
+    /// With `frozen: false` it thaws.
+    pub fn freeze(owner: Address, asset: AssetId, frozen: bool) -> Order {
+        Order {
+            asset,
+            payees: Vec::new(),
+            source: Source::Freeze { owner, frozen },
+            reference: Vec::new(),
+        }
+    }
+
+    pub(super) fn freezes(&self) -> Option<Freeze> {
+        let Source::Freeze { owner, frozen } = self.source else {
+            return None;
+        };
+        Some(Freeze {
+            asset: self.asset,
+            owner: owner.0,
+            frozen,
+        })
     }
 
     /// What it takes from the wallet and does to the supply, if it can be a payment at all.
@@ -69,9 +104,9 @@ impl Order {
             .map(|(_, amount)| *amount)
             .chain(redeemed)
             .collect();
-        if amounts.is_empty() || amounts.contains(&0) {
+        if amounts.is_empty() != self.freezes().is_some() || amounts.contains(&0) {
             return Err(WalletError::Order(
-                "every amount must be above zero, and there must be one",
+                "every amount must be above zero, and there must be one unless it is a freeze",
             ));
         } else if self.payees.len() >= MAX_PARTS {
             return Err(WalletError::Order(
@@ -94,7 +129,7 @@ impl Order {
             })
         };
         Ok(match self.source {
-            Source::Balance => (total, None),
+            Source::Balance | Source::Freeze { .. } => (total, None),
             Source::Issue => (0, change(total, 0)),
             Source::Redeem(amount) => (total, change(0, amount)),
         })
@@ -109,9 +144,12 @@ impl Order {
     }
 }
 
+/// The payment that an order became, and its final answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct Paid {
+    /// The payment's id, which does not depend on its signatures.
     pub id: Hash,
+    /// Whether it was confirmed.
     #[serde(flatten)]
     pub outcome: Outcome,
 }
@@ -121,9 +159,17 @@ pub struct Paid {
 #[serde(tag = "status", rename_all = "snake_case")]
 pub enum Outcome {
     /// The payees' outputs are numbered on from `first_output`, in the order's order.
-    Confirmed { ledger: u64, first_output: u64 },
+    Confirmed {
+        /// The sequence of that ledger.
+        ledger: u64,
+        /// The number of the payment's first output.
+        first_output: u64,
+    },
     /// It was never applied, and never will be.
-    Rejected { rejection: Rejection },
+    Rejected {
+        /// The rule that it breaks.
+        rejection: Rejection,
+    },
     /// It was never applied, and never will be.
     Expired,
 }

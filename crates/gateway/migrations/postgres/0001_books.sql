@@ -65,9 +65,13 @@ CREATE TABLE payments (
     created_ms BIGINT NOT NULL CHECK (created_ms >= 0),
     expires_ms BIGINT NOT NULL CHECK (expires_ms >= 0),
     ledger BIGINT CHECK (ledger > 0),
+    -- A remittance's parties, details and fee, in JSON.
+    particulars TEXT,
     CONSTRAINT only_a_confirmed_payment_has_a_ledger CHECK ((status = 'confirmed') = (ledger IS NOT NULL)),
     CONSTRAINT only_a_trade_lacks_a_key CHECK ((kind = 'exchange') = (idempotency_key IS NULL))
 );
+CREATE INDEX payments_by_time ON payments (created_ms, id);
+CREATE INDEX payments_by_customer ON payments (customer, created_ms);
 CREATE TABLE refusals (id TEXT COLLATE "C" PRIMARY KEY, request_hash TEXT NOT NULL, code TEXT NOT NULL, message TEXT NOT NULL);
 
 -- The signed bytes of each pending payment. With a quote, they still lack the signature of that quote's desk.
@@ -125,7 +129,7 @@ CREATE TABLE announcements (
     customer TEXT COLLATE "C" NOT NULL REFERENCES customers,
     asset BIGINT NOT NULL REFERENCES assets,
     amount NUMERIC(20) NOT NULL CHECK (amount BETWEEN 1 AND 18446744073709551615),
-    details TEXT NOT NULL,
+    particulars TEXT NOT NULL,
     expires_ms BIGINT NOT NULL CHECK (expires_ms >= 0),
     ledger BIGINT CHECK (ledger > 0)
 );
@@ -162,7 +166,7 @@ CREATE TABLE entries (
     CONSTRAINT only_an_unknown_spend_may_change_nothing CHECK (amount <> 0 OR kind = 'unknown_spend'),
     CONSTRAINT an_entry_fits_its_kind CHECK (CASE
         WHEN kind IN ('payment', 'remittance_sent', 'exchange') THEN payment IS NOT NULL
-        WHEN kind = 'deposit' THEN amount > 0
+        WHEN kind IN ('deposit', 'transfer_received') THEN amount > 0
         WHEN kind = 'remittance_received' THEN amount > 0 AND firm IS NOT NULL
         WHEN kind = 'unknown_spend' THEN payment IS NULL
         ELSE false END)
@@ -186,11 +190,17 @@ CREATE TABLE events (
 );
 CREATE INDEX events_by_due ON events (due_ms);
 
+-- Webhooks that have been taken lately, which can be replayed.
+CREATE TABLE taken_events (id TEXT COLLATE "C" PRIMARY KEY, body TEXT NOT NULL, taken_ms BIGINT NOT NULL CHECK (taken_ms >= 0));
+CREATE INDEX taken_events_by_time ON taken_events (taken_ms, id);
+
 -- In billionths of a whole unit sold, for each whole unit bought.
 CREATE TABLE rates (
     buys BIGINT NOT NULL REFERENCES assets,
     sells BIGINT NOT NULL REFERENCES assets,
     rate BIGINT NOT NULL CHECK (rate >= 0),
+    -- Of the asset bought. It is taken from each trade before the rate applies.
+    fee BIGINT NOT NULL CHECK (fee >= 0),
     PRIMARY KEY (buys, sells),
     CONSTRAINT a_rate_is_between_two_assets CHECK (buys <> sells)
 );
