@@ -12,7 +12,6 @@ use trellis_scp::Progress;
 
 use super::Consensus;
 use super::limits::{HEARD_WINDOWS, LOCKSTEP_REMINDER_MS, RELAYS_ASKED};
-use crate::Message;
 use crate::chain::LAST_WINDOWS;
 use crate::context::{Cause, Context, Cost, OVERDUE_MS, SUBSCRIPTION_MS, View};
 use crate::{Halt, Message};
