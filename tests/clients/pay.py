@@ -10,10 +10,11 @@ from nacl.signing import SigningKey
 import gateway_client
 import node_client
 from gateway_client.api.customers import get_statement
+from gateway_client.api.compliance import check_audit, list_reviews, put_controls
 from gateway_client.api.payments import create_payment, list_payments
 from gateway_client.api.remittances import create_quote, create_remittance
 from gateway_client.api.webhooks import replay_webhooks
-from gateway_client.models import ApiError, ErrorCode, PaymentRequest, PaymentStatus, Person, QuoteRequest, RemittanceRequest, ReplayRequest
+from gateway_client.models import ApiError, Controls, ErrorCode, PaymentRequest, PaymentStatus, Person, QuoteRequest, RemittanceRequest, ReplayRequest
 from node_client.api.addresses import output, outputs
 from node_client.api.ledgers import latest_ledger
 from node_client.api.payments import submit
@@ -31,6 +32,10 @@ def pay(amount):
 
 refused = pay("1000000")
 assert isinstance(refused, ApiError) and refused.code == ErrorCode.INSUFFICIENT_FUNDS, refused
+put_controls.sync("maria", client=gateway, body=Controls(blocked=True))
+assert pay("1").code == ErrorCode.BLOCKED
+put_controls.sync("maria", client=gateway, body=Controls(blocked=False))
+assert list_reviews.sync(client=gateway).reviews == [] and check_audit.sync(client=gateway).intact
 assert pay("3.50").status == PaymentStatus.CONFIRMED
 
 quote = create_quote.sync(client=gateway, body=QuoteRequest(received_amount="500", asset="USD", payee_asset="KES"))

@@ -20,6 +20,11 @@ const pay = (amount: string) =>
     body: { from: "maria", to: address, amount, asset: "USD" },
   });
 assert.equal((await pay("1000000")).error?.code, "insufficient_funds");
+const block = (blocked: boolean) => gateway.PUT("/v1/customers/{customer}/controls", { params: { path: { customer: "maria" } }, body: { blocked } });
+await block(true);
+assert.equal((await pay("1")).error?.code, "blocked");
+await block(false);
+assert.deepEqual((await gateway.GET("/v1/reviews", { params: { query: { state: "held" } } })).data?.reviews, []);
 assert.equal((await pay("3.50")).data?.status, "confirmed");
 
 const { data: found } = await gateway.GET("/v1/payments", { params: { query: { search: "typescript-3.50", status: "confirmed" } } });

@@ -19,7 +19,8 @@
 //! | `partner_api` | Answers them, as a payee's firm and as an exchange desk |
 //! | `ivms101` | Describes a remittance's sender and payee, in the travel rule's standard form |
 //! | `camt053` | Writes a customer's statement as an ISO 20022 message |
-//! | `webhooks` | Delivers events |
+//! | `webhooks` | Delivers events, and asks the screening service |
+//! | `reviewer` | Moves along the payments and credits that are held |
 //! | `office` | Reconciles the books with the ledger, and mends them |
 //! | `books` | Every transaction and query |
 //! | `database` | What differs between PostgreSQL and SQLite |
@@ -44,6 +45,7 @@ mod office;
 mod partner_api;
 mod partners;
 mod payments;
+mod reviewer;
 mod service;
 mod submitter;
 mod webhooks;
@@ -52,7 +54,7 @@ pub use api::openapi;
 pub use books::Alarms;
 pub use error::{ApiError, SetupError};
 pub use keys::Keys;
-pub use model::{Balance, CustomerDetails, Day, Entry, Rate, Reconciliation};
+pub use model::{AuditCheck, Balance, CustomerDetails, Day, Entry, Rate, Reconciliation};
 pub use office::{Coverage, Office};
 pub use partners::Certificate;
 pub use service::{open_office, serve};

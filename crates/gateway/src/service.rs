@@ -6,6 +6,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use serde_json::json;
 use tokio::task::JoinSet;
 use trellis_client::wallet::Nodes;
 use trellis_client::{Client, ClientOptions};
@@ -13,15 +14,17 @@ use trellis_ledger::trust::Roster;
 
 use crate::api::{Api, Probe};
 use crate::books::{Books, Owner, Trust};
-use crate::config::{Config, Remittances, read_file};
+use crate::config::{Config, Remittances, Token, read_file};
 use crate::database::Database;
 use crate::follower::{Feed, Follower, opening};
 use crate::http::{self, Port};
 use crate::intake::Intake;
 use crate::metrics::Metrics;
+use crate::model::Direction;
 use crate::partner_api::{Allowance, Desk, PartnerServer, Payees};
 use crate::partners::{Certificate, DecryptionKey, Identity, Partners};
 use crate::payments::Payments;
+use crate::reviewer::Reviewer;
 use crate::submitter::Submitter;
 use crate::webhooks::Webhooks;
 use crate::{Keys, Office, SetupError};
@@ -53,10 +56,14 @@ pub async fn serve(config: Config) -> Result<Infallible, SetupError> {
     } = open_patiently(&config).await?;
     let (metrics, feed) = (Arc::new(Metrics::new()), Feed::new(Roster::new(trust.map)));
     let http = http::client(roots_pem.as_deref())?;
+    let screening_url = config
+        .compliance
+        .as_ref()
+        .and_then(|part| part.screening_url.clone());
     let webhooks = config
         .webhook
         .as_ref()
-        .map(|hook| Webhooks::new(hook, http.clone()))
+        .map(|hook| Webhooks::new(hook, screening_url, http.clone()))
         .transpose()?
         .map(Arc::new);
     let remittances = config.remittances.as_ref();
@@ -72,6 +79,7 @@ pub async fn serve(config: Config) -> Result<Infallible, SetupError> {
         books.clone(),
         feed.clone(),
         submitter.clone(),
+        webhooks.clone(),
         metrics.clone(),
     );
 
@@ -102,18 +110,29 @@ pub async fn serve(config: Config) -> Result<Infallible, SetupError> {
         .remittances
         .as_ref()
         .and_then(|part| part.default_desk.clone());
+    let payments = Arc::new(Payments::new(
+        books.clone(),
+        keys,
+        intake,
+        feed.clone(),
+        partners,
+        default_desk,
+    ));
+    if books.has_compliance() {
+        let reviewer = Reviewer {
+            books: books.clone(),
+            payments: payments.clone(),
+            webhooks: webhooks.clone(),
+            feed: feed.clone(),
+        };
+        tasks.spawn(reviewer.clone().run(Direction::In));
+        tasks.spawn(reviewer.run(Direction::Out));
+    }
     let api = Api {
         firm: config.firm.clone(),
         tokens: config.tokens.clone(),
         books: books.clone(),
-        payments: Payments::new(
-            books.clone(),
-            keys,
-            intake,
-            feed.clone(),
-            partners,
-            default_desk,
-        ),
+        payments,
         office: Office::new(books.clone(), Nodes::new(nodes.clone())?),
         probe: Probe::default(),
         metrics: metrics.clone(),
@@ -137,8 +156,26 @@ pub async fn serve(config: Config) -> Result<Infallible, SetupError> {
 }
 
 async fn open_patiently(config: &Config) -> Result<Opened, SetupError> {
+    // Tokens and rules change only with a start, so this is where the audit log learns of them.
+    let token =
+        |token: &Token| json!([token.name, hex::encode(&token.sha256.0[..4]), token.scopes]);
+    let tokens = Vec::from_iter(config.tokens.iter().map(token));
+    let mut settings =
+        json!({ "listen": config.listen, "tokens": tokens, "rules": config.compliance });
+    // The rest of a URL may hold a password.
+    let url = settings["rules"]["screening_url"]
+        .as_str()
+        .and_then(|url| reqwest::Url::parse(url).ok());
+    if let Some(url) = url {
+        settings["rules"]["screening_url"] = url.origin().ascii_serialization().into();
+    }
+    let start = async || {
+        let opened = open(config).await?;
+        opened.books.audit("gateway", "started", &settings).await?;
+        Ok::<_, SetupError>(opened)
+    };
     loop {
-        match open(config).await {
+        match start().await {
             Err(error) if error.may_retry() => tracing::warn!(%error, "cannot open the books yet"),
             opened => return opened,
         }
@@ -164,6 +201,7 @@ async fn open(config: &Config) -> Result<Opened, SetupError> {
         firm: config.firm.clone(),
         keys: keys.clone(),
         has_webhook: config.webhook.is_some(),
+        compliance: config.compliance.clone(),
         started_ms: crate::clock::now_ms(),
         last_ledger_file: config.last_ledger_file.clone(),
     };

@@ -7,10 +7,13 @@ use std::collections::{BTreeMap, HashMap};
 use serde::Serialize;
 use trellis_ledger::{AssetId, Output, Payment, PaymentBuilder, PublicKey, Signature};
 
+use super::gate::{Cleared, Gate, Spend};
 use super::leases::{Leases, must_be_free};
 use super::order::{
     Claim, Countersign, Decision, Lease, Order, Pay, Precedent, Recipient, Reservation, Reserve,
+    Stop, key_reused,
 };
+use super::refunds::Refunds;
 use crate::books::coins::{Account, Coins, Selection, Shortage};
 use crate::books::rows::*;
 use crate::books::{Books, Standing};
@@ -18,18 +21,6 @@ use crate::database::{self, Session};
 use crate::error::{ApiError, ErrorCode};
 use crate::model::{PaymentStatus, is_phone};
 use crate::money::Money;
-
-/// Why an order leads to no payment.
-enum Stop {
-    Refused(ApiError),
-    Blocked,
-}
-
-impl From<ApiError> for Stop {
-    fn from(error: ApiError) -> Stop {
-        Stop::Refused(error)
-    }
-}
 
 #[derive(Serialize)]
 struct Hold {
@@ -49,6 +40,8 @@ pub struct Batch<'a> {
     /// The unspent outputs of the orders' reservations and leases.
     named: HashMap<u64, OutputRow>,
     leases: Leases,
+    gate: Gate<'a>,
+    refunds: Refunds,
     writes: Writes,
 }
 
@@ -84,6 +77,8 @@ impl<'a> Batch<'a> {
             standing,
             now_ms,
             precedents: load_precedents(session, orders).await?,
+            gate: Gate::load(books, session, orders, &customers, now_ms).await?,
+            refunds: Refunds::load(session, orders).await?,
             customers,
             coins: Coins::load(session, &wanted, now_ms).await?,
             named: named.into_iter().map(|row| (row.number, row)).collect(),
@@ -107,6 +102,9 @@ impl<'a> Batch<'a> {
         if let (None, Err(error)) = (precedent, &self.standing.readiness) {
             return Decision::Refused(error.clone());
         }
+        if order.claim().is_some_and(|claim| self.gate.is_taken(claim)) {
+            return Decision::Refused(key_reused());
+        }
         let decided = match (order, precedent) {
             (
                 Order::Reserve(Reserve { claim, .. })
@@ -122,7 +120,11 @@ impl<'a> Batch<'a> {
                 let decided = self.pay(pay, had_to_wait);
                 self.remember(&pay.claim, decided)
             }
-            (Order::Refuse(claim, error), None) => Ok(self.refuse(claim, error)),
+            (Order::Refuse(claim, error), None) => {
+                // If another refund was paid meanwhile, that is why the partner declined this one.
+                let cause = self.refunds.check(claim).err().filter(|cause| !cause.retry);
+                Ok(self.refuse(claim, cause.as_ref().unwrap_or(error)))
+            }
             (Order::Lease(lease), None) => self.lease(lease),
             (Order::Countersign(order), None) => self.countersign(order),
             (Order::Countersign(order), Some(Precedent::Paid(row)))
@@ -137,6 +139,7 @@ impl<'a> Batch<'a> {
         decided.unwrap_or_else(|stop| match stop {
             Stop::Refused(error) => Decision::Refused(error),
             Stop::Blocked => Decision::Blocked,
+            Stop::Unscreened(proposal) => Decision::Unscreened(proposal),
         })
     }
 
@@ -157,12 +160,23 @@ impl<'a> Batch<'a> {
         session.insert("outbox", &outbox).await?;
         session.insert("refusals", &refusals).await?;
         self.leases.write(session).await?;
+        self.gate.write(session).await?;
         Ok(outbox)
     }
 
     fn reserve(&mut self, order: &Reserve, had_to_wait: bool) -> Result<Decision, Stop> {
         let sender = self.customer(&order.from)?.clone();
-        let inputs = self.select(&sender.id, order.price)?.inputs;
+        // Partners hear nothing of a remittance that would not be cleared. It passes the gate again to be signed.
+        self.refunds.check(&order.claim)?;
+        self.gate.clear(&Spend {
+            claim: &order.claim,
+            customer: &sender.id,
+            price: order.price,
+            payee: None,
+        })?;
+        let inputs = self
+            .select_for(&order.claim, &sender.id, order.price)?
+            .inputs;
         let until_ms = self.now_ms + order.duration_ms;
         self.hold(&inputs, None, until_ms);
         Ok(Decision::Reserved(Box::new(Reservation {
@@ -190,11 +204,20 @@ impl<'a> Batch<'a> {
 
     fn pay(&mut self, order: &Pay, had_to_wait: bool) -> Result<Decision, Stop> {
         let payer = self.customer(&order.from)?.clone();
-        let payee = match order.recipient {
-            Recipient::Address(address) => address,
-            Recipient::Customer => self.customer(&order.payee)?.address.0,
+        let (payee, payees_id) = match order.recipient {
+            Recipient::Address(address) => (address, None),
+            Recipient::Customer => self
+                .customer(&order.payee)
+                .map(|row| (row.address.0, Some(row.id.clone())))?,
         };
-        let selection = self.select(&payer.id, order.price)?;
+        self.refunds.check(&order.claim)?;
+        let cleared = self.gate.clear(&Spend {
+            claim: &order.claim,
+            customer: &payer.id,
+            price: order.price,
+            payee: payees_id.as_deref(),
+        })?;
+        let selection = self.select_for(&order.claim, &payer.id, order.price)?;
         let draft = draft(order, payer.address.0, payee, &selection, had_to_wait);
         let malformed = |error| ErrorCode::BadRequest.because(error);
         let ledger_payment = draft.id(&self.books.network).map_err(malformed)?;
@@ -211,13 +234,14 @@ impl<'a> Batch<'a> {
             id: order.claim.id.clone(),
             idempotency_key: order.claim.idempotency_key.clone(),
             request_hash: order.claim.request_hash,
-            kind: order.kind,
+            kind: order.claim.origin.kind,
             status: PaymentStatus::Pending,
             customer: payer.id,
             asset: order.price.asset,
             amount: order.price.units,
             payee: order.payee.clone(),
             firm: order.firm.clone(),
+            refund_of: order.claim.refund_of().map(Into::into),
             received_asset: received.asset,
             received_amount: received.units,
             ledger_payment,
@@ -227,7 +251,7 @@ impl<'a> Batch<'a> {
             particulars: order.particulars.clone(),
         };
         let quote = order.exchange.as_ref().map(|leg| leg.quote.clone());
-        Ok(self.record(row, signed, &selection.inputs, quote))
+        Ok(self.record(cleared, row, signed, &selection.inputs, quote))
     }
 
     /// A final refusal stands for ever, like a payment.
@@ -252,17 +276,22 @@ impl<'a> Batch<'a> {
         let precedent = Precedent::Refused(row.clone());
         let answer = precedent.answer(claim);
         self.precedents.insert(row.id.clone(), precedent);
+        self.gate.finish(&row.id, Some(error));
         self.writes.refusals.push(row);
         answer
     }
 
     fn record(
         &mut self,
+        cleared: Cleared,
         row: PaymentRow,
         signed: Payment,
         inputs: &[u64],
         quote: Option<String>,
     ) -> Decision {
+        self.gate.count(cleared);
+        self.gate.finish(&row.id, None);
+        self.refunds.note(&row);
         self.hold(inputs, Some(&row.id), FOR_EVER);
         let (id, created_ms, expires_ms) = (row.id.clone(), row.created_ms, row.expires_ms);
         self.precedents
@@ -294,6 +323,31 @@ impl<'a> Batch<'a> {
     fn customer(&self, name: &str) -> Result<&CustomerRow, ApiError> {
         let unknown = || ErrorCode::UnknownCustomer.because(format!("there is no customer {name}"));
         self.customers.get(name).ok_or_else(unknown)
+    }
+
+    /// The outputs that pay for `claim`. A remittance that was refused goes back in its own.
+    fn select_for(
+        &mut self,
+        claim: &Claim,
+        customer: &str,
+        price: Money,
+    ) -> Result<Selection, Stop> {
+        let Some(outputs) = self.refunds.refused_outputs(claim) else {
+            return self.select(customer, price);
+        };
+        let is_free = |row: &OutputRow| {
+            let hold = self.writes.holds.get(&row.number);
+            hold.map_or(row.held_until_ms, |hold| hold.held_until_ms) <= self.now_ms
+        };
+        if !outputs.iter().all(is_free) {
+            return Err(Stop::Blocked);
+        }
+        let spent = || {
+            ErrorCode::InsufficientFunds
+                .because("the money of that remittance has been spent")
+                .into()
+        };
+        Selection::exactly(outputs, price).ok_or_else(spent)
     }
 
     fn select(&mut self, customer: &str, price: Money) -> Result<Selection, Stop> {

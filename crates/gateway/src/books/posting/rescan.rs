@@ -148,7 +148,13 @@ impl Books {
         }
         self.reload_assets(&mut session).await?;
         let rows = |found: &HashMap<u64, OutputRow>| found.values().cloned().collect();
-        let mut posting = Posting::new(self, rows(&rescan.missed), rows(&rescan.spent));
+        let mut posting = Posting::new(
+            self,
+            &mut session,
+            rows(&rescan.missed),
+            rows(&rescan.spent),
+        )
+        .await?;
         let signers = rescan
             .payments
             .iter()
