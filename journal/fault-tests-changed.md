@@ -172,6 +172,7 @@ one lost message held up an upgrade for minutes. It now repeats that every two s
 | `a_lane_that_is_kept_from_the_leader_alone_…` | The lying firm's other validators get the batch too. | It was kept from them as well, so a slot that listed it was slow. That frames an honest leader in another way, which remains, and is now in `SECURITY.md`. | not yet |
 | `a_dead_leader_holds_up_the_window_…` | The network never rests. | The drawn payments paused for 195 ms, and the rest that followed was counted as a gap. | not yet |
 | `a_node_skips_ahead_with_its_disk_or_without_…` | It checks that the snapshot skipped all but 20 of the ledgers that the node had missed. It counted those that the node fetched after the snapshot. | That count included ledgers that closed later, 30 ms apart. | not yet |
+| The simulator's connections | On lanes and history they ignore a message while a copy of it ends more than 32 KiB behind what has arrived. | A real node's links now do so. No limit, workload or seed changed, but runs with hardware take another course. | not yet |
 | `bulk deposits that wait are each credited once…` in `tests/gateway/books.test.js` | It expected 101 `deposit.received`. It now expects 100 of those and one `transfer.received`. | One of the 101 credits is from another customer of the same firm, which is no longer reported as a deposit. Both counts are exact. | not yet |
 | `restored under a running gateway…` in `tests/gateway/restores.test.js` | It waits for `transfer.received` in place of `deposit.received`, and counts credits of every type. | The payment is between two customers. There must still be exactly one credit, told in the same words before and after the restore. | not yet |
 | `…fail on doctored books` in `tests/gateway/faults.test.js` | It doctors entries of kind `transfer_received` in place of `deposit`. | They are the same rows: the campaign funds its customers from another customer. With the old name it changed no row, and failed for that. | not yet |
