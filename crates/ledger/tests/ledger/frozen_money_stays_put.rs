@@ -275,3 +275,18 @@ fn no_number_of_decimals_passes_for_the_flag() {
     forged.assets[0].decimals += 128;
     assert_ne!(honest.hash(), forged.hash());
 }
+
+#[test]
+fn a_joint_address_is_frozen_though_none_of_its_keys_is() {
+    let mut scene = Scene::new(World::new());
+    let joint = treasury().joint_address();
+    scene.close(&[scene.freeze(joint, true)]);
+    let draft = PaymentBuilder {
+        key_sets: vec![treasury()],
+        ..scene.hand_over(joint, scene.gold, "desk")
+    };
+    let input = draft.inputs[0];
+    let payment = scene.world.sign(draft, &["alice", "bob"]);
+    assert_eq!(scene.judge(&payment), Err(Rejection::Frozen { input }));
+    assert_eq!(scene.judge(&scene.pay("alice", scene.gold, "desk")), Ok(()));
+}
