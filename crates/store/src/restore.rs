@@ -88,7 +88,7 @@ pub fn restore(
         let applied = state
             .replay(&ledger)
             .map_err(|_| RestoreError::Broken(sequence))?;
-        store.append_ledger(&ledger, &applied, state)?;
+        store.append_ledger(&ledger, None, &applied, state)?;
         store.append_seals(sequence, &history.seals(sequence)?)?;
         if sequence.is_multiple_of(SYNC_LEDGERS) || sequence == proved {
             store.sync_log()?;
@@ -181,7 +181,7 @@ fn copy_recent_ledgers(
         let Some(ledger) = ledger.filter(|it| it.header.hash() == hash) else {
             break;
         };
-        store.write_ledger(&ledger)?;
+        store.write_ledger(&ledger, None)?;
         store.append_seals(sequence, &history.seals_on(&ledger.header)?)?;
         if !is_read_at_start(history, sequence, last.sequence)? {
             break;

@@ -12,9 +12,9 @@ use trellis_scp::Progress;
 
 use super::Consensus;
 use super::limits::{HEARD_WINDOWS, LOCKSTEP_REMINDER_MS, RELAYS_ASKED};
-use crate::Message;
 use crate::chain::LAST_WINDOWS;
 use crate::context::{Cause, Context, Cost, OVERDUE_MS, SUBSCRIPTION_MS, View};
+use crate::{Halt, Message};
 
 /// Only the slot after the tip is ever overdue. A reminder about it is answered for a whole window of slots.
 #[derive(Default)]
@@ -63,9 +63,15 @@ impl Reminders {
     }
 }
 
-fn is_linked_to_a_slice(view: &View) -> bool {
-    let (fbas, linked) = (view.roster().fbas(), view.peers.linked());
-    (view.membership.me).is_some_and(|me| fbas.satisfies(me, &linked.with(me)))
+/// Whether we can close any slot without a relay. We cannot vote under a leader that we do not hear, so its slots take the
+/// votes of a quorum without us.
+fn has_enough_links(view: &View) -> bool {
+    let (federation, linked) = (&view.membership.federation, view.peers.linked());
+    view.membership.me.is_some_and(|me| {
+        view.roster().fbas().satisfies(me, &linked.with(me))
+            && (federation.voters().is_subset(&linked.with(me))
+                || federation.holds_a_quorum(&linked))
+    })
 }
 
 impl Consensus {
@@ -117,13 +123,13 @@ impl Consensus {
     }
 
     /// When to ask for relays though no slot is overdue: before those that we use lapse, or because our links alone could
-    /// not carry the next payment.
+    /// not carry the next slot.
     fn relay_renewal_ms(&self, view: &View) -> Option<u64> {
         let last_ms = self.reminders.last_ms;
         if self.needs_relays(view) {
             return Some(last_ms + SUBSCRIPTION_MS - OVERDUE_MS);
         }
-        (!is_linked_to_a_slice(view)).then(|| last_ms + self.overdue_ms(view))
+        (!has_enough_links(view)).then(|| last_ms + self.overdue_ms(view))
     }
 
     /// A network that is slow is not asked to repeat itself, which would make it slower.
@@ -211,7 +217,7 @@ impl Consensus {
         // is silent only once it has ignored a reminder.
         let is_starting = cx.now.steady_ms < self.reminders.starting_until_ms;
         let quiet = match reminders {
-            _ if is_starting && is_linked_to_a_slice(cx) => cx.roster().validators(),
+            _ if is_starting && has_enough_links(cx) => cx.roster().validators(),
             1 if !self.reminders.has_missed(slot) => {
                 cx.peers.at_least(slot.saturating_sub(cx.windows(2))) - cx.membership.trusted()
             }
@@ -229,24 +235,36 @@ impl Consensus {
         relays
     }
 
-    /// Sends a peer the certificates that we hold and it lacks, in the slots from `first` on. Our journal still has those
-    /// of slots that we have lately closed.
+    /// Sends a peer the certificates that we hold and it lacks, in the slots from `first` on. Those of the slots that we have
+    /// closed are in our log.
     pub fn serve_certificates(
         &self,
         cx: &mut Context,
         to: PublicKey,
         first: u64,
         progress: &[Progress],
-    ) {
-        for (slot, theirs) in cx.window_from(first).zip(progress) {
-            let closed = || self.journal.vote_in(slot).map(|vote| vote.saved.clone());
-            let saved = self.find(slot).map(|open| open.scp.saved()).or_else(closed);
-            for certificate in saved.unwrap_or_default().certificates {
+    ) -> Result<(), Halt> {
+        let slots = cx.window_from(first).zip(progress);
+        for (slot, theirs) in slots.filter(|(_, theirs)| !theirs.is_committed()) {
+            let remembered = || self.journal.vote_in(slot).map(|vote| vote.saved.clone());
+            let saved = self
+                .find(slot)
+                .map(|open| open.scp.saved())
+                .or_else(remembered);
+            let mut held = saved.unwrap_or_default().certificates;
+            if slot <= cx.tip()
+                && cx.charge(&to, Cost::SIGNATURE, Cause::Sender)
+                && let Some(committed) = cx.chain.history().certificate(slot)?
+            {
+                held = vec![committed];
+            }
+            for certificate in held {
                 if certificate.claim().is_some_and(|claim| theirs.lacks(claim)) {
                     cx.send(to, Message::Certificate { slot, certificate });
                 }
             }
         }
+        Ok(())
     }
 
     /// Sends a peer what we hold from `authors` in the window from slot `first`, but for our own statements.

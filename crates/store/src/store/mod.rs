@@ -11,7 +11,8 @@ use trellis_ledger::{
     Applied, Batch, Hash, Header, Ledger, MapChanges, Output, Proposal, Seal, State,
 };
 use trellis_replica::{
-    History, Journal, JournalEntry, LOOSE_BATCH_WINDOWS, Missing, Storage, StorageError,
+    Certificate, History, Journal, JournalEntry, LOOSE_BATCH_WINDOWS, Missing, Storage,
+    StorageError,
 };
 
 use crate::Name;
@@ -113,7 +114,11 @@ impl Store {
         Ok(())
     }
 
-    pub(crate) fn write_ledger(&mut self, ledger: &Ledger) -> Result<(), StorageError> {
+    pub(crate) fn write_ledger(
+        &mut self,
+        ledger: &Ledger,
+        certificate: Option<&Certificate>,
+    ) -> Result<(), StorageError> {
         let mut batches = Vec::with_capacity(ledger.batches.len());
         for batch in &ledger.batches {
             batches.push(match self.loose.remove(&batch.hash()) {
@@ -133,6 +138,7 @@ impl Store {
             proposal,
             results,
             batches,
+            certificate: certificate.cloned(),
         };
         let place = self.log.append(Kind::Ledger, &record)?;
         self.unsynced.ledgers.push(LedgerEntry {
@@ -182,6 +188,7 @@ impl Storage for Store {
     fn append_ledger(
         &mut self,
         ledger: &Ledger,
+        certificate: Option<&Certificate>,
         applied: &Applied,
         state: &State,
     ) -> Result<(), StorageError> {
@@ -196,7 +203,7 @@ impl Storage for Store {
             .stranded_ledger(sequence)?
             .is_none_or(|held| held.header != ledger.header)
         {
-            self.write_ledger(ledger)?;
+            self.write_ledger(ledger, certificate)?;
         }
         self.close_replaced_files()?;
         self.created
@@ -313,7 +320,7 @@ impl Storage for Store {
     }
 
     fn mend_ledger(&mut self, ledger: &Ledger) -> Result<(), StorageError> {
-        self.write_ledger(ledger)?;
+        self.write_ledger(ledger, None)?;
         self.sync_log()?;
         self.shared
             .damage
