@@ -83,3 +83,32 @@ moment in the rest of the network gets every healthy node shunned, and leaves th
 
 The shipped wallet is not drawn in, since it tries its nodes in turn and stays with the one that answered. The lab's clients keep the rules of the format unless told to hedge. Under
 those rules the bar is met only if no payment elsewhere takes 1.5 s when the region goes. That this is what happened on 137 nodes fits their figures, but was not traced there.
+
+## The floor, and getting near it
+
+On 137 machines `peak-cuts.toml` gave a p99 of 3.2, 2.5 and 2.1 s, against an aim of 1.5. The workloads' clients never avoid a node that refuses, and wait 0.25 s, 0.5 s, 1 s and so on between tries. We drew 200,000
+payments by those rules alone: a cut of 13 s in a phase of 20, 40 ms for a refusal, and 0.52 to 0.8 s for a confirmation.
+
+| p99 and p99.9, if nodes find the cut | at once | after 0.6 s | after 1.3 s | after 0.6 s, and then close their clients' connections |
+| --- | --- | --- | --- | --- |
+| Europe, with 18% of the traffic | 1.54, 2.65 | 1.59, 2.67 | 1.99, 3.05 | 0.80, 1.84 |
+| The busiest firm, with 23% | 1.61, 4.55 | 1.84, 4.59 | 2.42, 4.57 | 1.06, 1.85 |
+
+**So no detector can meet the aim while nodes answer "try later".** Closing connections would, since those clients then shun the node for 10 s, and ZooKeeper does it. It was not built. It tells a client less, ends its reads too, makes a false alarm
+cost 10 s, and gains the shipped wallet nothing.
+
+Two things stood between the nodes and that floor.
+
+- **A node forgot that it was cut off.** The logs of that run show it. Six seconds into the cut, those who were cut off with it relayed statements that they had heard before, and an open slot closed. The node took that for a way around, and took payments for
+  four more seconds. That was Europe's 3.2 s, and the p99.9 of 5.6 s in `peak-rebuilds.toml`. Relayed statements now end a cut only once more than a window of ledgers has closed.
+- **It waited for a probe, and then for a long poll.** But overlapping slots are a heartbeat. A node now polls when most trusted peers have missed two beats, and gives up after one round trip and a margin if it still hears nothing at all from them. Silence alone is not enough,
+  since a slot that is held up silences everyone. A node that hears but is not heard takes as long as before, since a late answer is all that it has to go by, and an overload makes those too.
+
+| p99 and p99.9 in the simulator, one seed | before | after |
+| --- | --- | --- |
+| `--cut europe` | 1.91, 3.23 | 1.63, 2.74 |
+| `--cut m01` | 2.21, 4.44 | 1.76, 4.46 |
+| `--cut m02,m05,m12 --one-way` | 1.84, 2.84 | 1.84, 3.08 |
+
+That is the `congestion` example on `meridian.toml`, with `--rate 1500 --load-from-s 8 --fault-from-s 10 --fault-for-s 13 --until-s 28`. On `small.toml`, a near form of the change raised no more alarms than before when calm, in an overload, and in four shortages of processors or bandwidth.
+With `--hedging-clients`, real processes on `small.toml` at 1,200 a second had a p99 of 1.03, 1.08 and 0.88 s even before the change, in one run on a busy machine.

@@ -188,3 +188,9 @@ A second reader checked the tests that the first put back to a strict form. `p99
 | --- | --- | --- | --- |
 | The gateway's `faults.test.js` | An issuer freezes and thaws three added customers, and each firm changes its seed. The check reads a customer's old address as its present one, and does not count a payment that changes no balance as a remittance if it has two signers or carries a freeze. The lying desk now asks for a sender's present address. In the first run it had the old one, found nothing to steal there, and never answered, so one remittance waited for ever. | The remittances, faults and lies are drawn as before, and must get the same answers. Five rules are new, each with a doctored record. | not yet |
 | The gateway's `faults_and_restores.test.js` | Each firm changes its seed between the backup and the restore. | No rule was taken away. The restored books must now also find the new addresses and the sweeps. | not yet |
+
+## Finding a cut sooner
+
+| Test | What changed | Why it is as strict | Checked by |
+| --- | --- | --- | --- |
+| `a_node_serves_again_as_soon_as_its_peers_answer` | Its last three payments no longer spend an input of the payment that the node still holds from the cut, as in the test of a firm that is cut off. | One drew that input by chance, and the node rightly said `input_pending`. The times are the same, and all three must still be confirmed without being put off. | not yet |

@@ -36,3 +36,22 @@ We first wrote that a liar gains nothing by handoffs that its own lane did not g
 - They also used up the packer's firm's allowance of new outputs, and its own clients got `too_much_growth`. Other firms now get only the first half of that bucket.
 - A packer that lost a handoff was forgiven after six windows, and a loss takes two to notice, or 1.5 s. So a few nearby validators that dropped handoffs could pass a payment round until it
   expired. A failure now counts until the payments that may have met it are settled, and against all of another firm's validators. Such a firm still gets a new try every six windows.
+
+## Under a flood
+
+On 137 machines the flood of `peak-liars.toml` had a p99 of 2.4 s and a p99.9 of 5.3 s. The report and the nodes' traces showed three causes.
+
+- **Handoffs were lost for 3.6 to 5 s.** One firm's lanes were still left out from the phase before, and it had a p99 of 5.3 s. Its logs do not name the packers, but nothing kept it from choosing flooders. A validator now takes a handoff for lost after one window and a ledger, and not two windows.
+- **When the flood ended, the flooders lost their own clients' payments** in the same way, and that was the p99.9. A scenario shows how: colleagues whose lanes are all left out pass a payment round. A validator now prefers other firms' packers.
+- **Slots were slow for the first 7 s,** and the median stayed 0.2 s up. A node drops what a flooder forwards, since that peer's rate limit is spent, and yet authors went on choosing flooders as forwarders.
+
+A peer whose own messages overrun its limit now gets no duties for 4 s: it does not forward, is not asked as a neighbour, is the last choice of packer, and counts as absent when it should lead. Only the peer itself can bring that about. A liar that keeps within
+its limit is not caught by this. In the simulator, with four top firms flooding `meridian.toml`, the median during the flood fell from 0.94 to 0.81 s, and the p99 of a second from about 1.2 to 1.06 s. The first two seconds stayed at 1.4 s, where real machines had 2.7 s, so that part is **not shown to be mended**.
+
+Our first simulations of this collapsed altogether. The example had left the safety margin at 0, so each liar's made-up vote counted as an honest one, and was fetched. It now takes the network file's charter.
+
+## Lossy firms are still slow
+
+A handoff is now repeated twice, as one in 25 lost its repeat too. We simulated the worst draw for `small.toml`, in which the busiest firm and three others of its seven top firms lose a fifth of their messages
+(`congestion --rate 1500 --retry-ms 1500 --lossy m01,m03,m04,m06`). Over 16 seeds the median p99 was 2.8 s without these changes to handoffs and 2.6 s with them, and single seeds ran from 2.0 to 6.9 s. **That is no clear gain.** Every quorum there needs lossy firms, and slots take up to 2.5 s.
+With six seeds each, never leaving out a late lane gave a mean of 2.3 s, and reminders after three steps and not 2 s gave 2.2 s, beside 2.5 s. Both are within the noise, and neither was kept.

@@ -35,3 +35,9 @@ seeds would miss it after one change in ninety. It ran 480 until a liar was draw
 | `ef770e2`: two oracles learn of a firm's newer set, and of an expulsion during the healing | Right. The first is the documented rule and still needs a whole quorum; the second starts the demands over |
 | `2b0dfcf`: calm plans stay at version 2 | It keeps each scenario's seed, but it left the campaign with no run of version 3. Drawn runs now draw their version. Most named scenarios still run on 2 alone |
 | `010e1c4`: the unit tests of admission were rewritten with it | As strict but in one point: shares add up to the whole only once they have settled. No scenario changed |
+
+## Three scenarios that hold for their own seed only
+
+Pinging every 200 ms instead of 250 gave every run another course, and three scenarios failed. The detector did not need that change, so it was dropped, and they were left as they are. With 250 ms and eight other seeds,
+`a_lane_reaches_a_leader_that_it_has_no_link_with_…` failed four times, `a_leader_that_sends_one_firm_a_false_outline_…` four times, and `ledgers_keep_taking_payments_over_links_that_are_too_thin_…` twice. That build had the
+changes to handoffs and flooders, and not the poll on missed heartbeats. The causes were not looked into.

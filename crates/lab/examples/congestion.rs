@@ -69,6 +69,9 @@ struct Args {
     /// A fault that kills these firms or regions.
     #[arg(long, value_delimiter = ',')]
     kill: Vec<String>,
+    /// A fault that loses a fifth of what these firms or regions send.
+    #[arg(long, value_delimiter = ',')]
+    lossy: Vec<String>,
     /// These firms flood from start to end, so the calm to compare with is another run's.
     #[arg(long, value_delimiter = ',')]
     flood: Vec<String>,
@@ -97,8 +100,10 @@ struct Args {
 impl Args {
     fn until_s(&self) -> u64 {
         let is_shortage = self.starve.or(self.throttle).is_some();
-        let is_calm =
-            !is_shortage && self.rush.is_none() && self.cut.is_empty() && self.kill.is_empty();
+        let is_aimed = [&self.cut, &self.kill, &self.lossy]
+            .iter()
+            .any(|it| !it.is_empty());
+        let is_calm = !is_shortage && self.rush.is_none() && !is_aimed;
         self.until_s.unwrap_or(match is_calm {
             true => self.load_from_s + 15,
             false => self.fault_from_s + self.fault_for_s + 20,
@@ -121,7 +126,7 @@ impl Args {
         let mut plan = Plan::calm(self.seed, Graph::of_network(network)?);
         plan.charter = trellis_ledger::Charter {
             ledger_ms: self.ledger_ms,
-            ..Default::default()
+            ..network.file.charter.clone()
         };
         if let Some(bytes) = self.ceiling {
             (plan.charter.max_ledger_bytes, plan.charter.max_firm_bytes) = (bytes, bytes);
@@ -168,7 +173,13 @@ impl Args {
             pairs: pairs.filter(is_lost).collect(),
             noticed: false,
         });
-        starve.into_iter().chain(throttle).chain(cut).chain(kill)
+        let loss = (!self.lossy.is_empty()).then(|| Fault::Lag {
+            machines: nodes_of(network, &self.lossy),
+            most_delay_ms: 1,
+            loss_percent: 20,
+            repeat_percent: 0,
+        });
+        [starve, throttle, cut, kill, loss].into_iter().flatten()
     }
 }
 

@@ -36,6 +36,8 @@ struct Peer {
     /// The newest version of the protocol that it says it can run, or 0 until it has said.
     newest_protocol: u16,
     heard_ms: u64,
+    /// Until when it counts as flooding us.
+    floods_until_ms: u64,
     /// The last two, newest first.
     samples: [Option<Sample>; 2],
     /// The least of all samples on this link, which shows its length however busy either end is now.
@@ -63,6 +65,7 @@ impl Peers {
             moved_ms: now.steady_ms,
             newest_protocol: 0,
             heard_ms: now.steady_ms,
+            floods_until_ms: 0,
             samples: [None; 2],
             least_one_way_ms: u64::MAX,
             region: None,
@@ -96,6 +99,21 @@ impl Peers {
         if let Some(peer) = self.by_key.get_mut(key) {
             peer.heard_ms = now.steady_ms;
         }
+    }
+
+    pub fn floods(&mut self, key: &PublicKey, until_ms: u64) {
+        if let Some(peer) = self.by_key.get_mut(key) {
+            peer.floods_until_ms = until_ms;
+        }
+    }
+
+    /// Those who have lately gone over their rate limit. Others probably drop their messages too, so they get no duties.
+    pub fn flooding(&self, now: Now) -> NodeSet {
+        self.those(|peer| peer.floods_until_ms > now.steady_ms)
+    }
+
+    pub fn is_flooding(&self, now: Now, key: &PublicKey) -> bool {
+        (self.by_key.get(key)).is_some_and(|peer| peer.floods_until_ms > now.steady_ms)
     }
 
     pub fn reached(&mut self, key: &PublicKey, sequence: u64) {

@@ -140,7 +140,7 @@ impl Fetch {
 /// milliseconds away, long before any vote says who has it. These are two validators there that are unlikely to have
 /// lost it with us.
 fn neighbours(view: &View) -> NodeSet {
-    let fit = view.present() & view.recently_heard();
+    let fit = view.fit();
     let mut nearest: Vec<NodeId> = (fit - view.membership.colleagues).iter().collect();
     nearest.sort_by_cached_key(|node| view.peers.one_way_ms(&view.key_of(*node)));
     let is_ours = |region: &NodeSet| nearest.first().is_some_and(|node| region.contains(*node));

@@ -92,8 +92,7 @@ impl Spreading {
         let mut spread = Vec::new();
         if let Some(own) = own {
             let direct = leaders | self.asking(cx) | cx.membership.only_me();
-            let fit =
-                (cx.present() & cx.recently_heard() & cx.peers.willing_to_forward()) - distrusted;
+            let fit = (cx.fit() & cx.peers.willing_to_forward()) - distrusted;
             let draw = draw_for(cx, own, batch);
             for group in groups(cx, own) {
                 if let Some(forwarder) = choose_forwarder(cx, group & fit, draw)

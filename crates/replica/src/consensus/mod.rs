@@ -255,7 +255,7 @@ impl Consensus {
         self.slot(slot).may_sign
     }
 
-    /// Those of `voters` that seem to be down, frozen, cut off from us or far behind.
+    /// Those of `voters` that seem to be down, frozen, cut off from us, far behind or flooding.
     fn absent(&self, view: &View, voters: NodeSet) -> NodeSet {
         let level = view.tip().saturating_sub(view.windows(2));
         let is_absent = |node: &_| {
@@ -263,6 +263,7 @@ impl Consensus {
             let is_well = view.peers.has_reached(key, level)
                 && view.peers.was_heard_since(key, self.heard_since_ms);
             !is_well && !self.reminders.is_relayed(view, key)
+                || view.peers.is_flooding(view.now, key)
         };
         let others = voters - view.membership.only_me();
         others.iter().filter(is_absent).collect()

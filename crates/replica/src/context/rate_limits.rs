@@ -1,5 +1,7 @@
 //! A token bucket for each linked peer, so that none can make us spend more than a few percent of a core on it.
 
+use std::collections::BTreeSet;
+
 use hashbrown::HashMap;
 use trellis_ledger::PublicKey;
 
@@ -93,20 +95,24 @@ impl Cost {
 }
 
 #[derive(Default)]
-pub(super) struct RateLimits(HashMap<PublicKey, TokenBucket>);
+pub(super) struct RateLimits {
+    buckets: HashMap<PublicKey, TokenBucket>,
+    /// Peers whose own messages have gone over their limit since this was last taken. Nobody else can put a peer here.
+    pub overrun: BTreeSet<PublicKey>,
+}
 
 impl RateLimits {
     pub fn link_up(&mut self, now: Now, peer: PublicKey) {
-        self.0.entry(peer).or_insert(TokenBucket::full(now));
+        self.buckets.entry(peer).or_insert(TokenBucket::full(now));
     }
 
     pub fn link_down(&mut self, peer: &PublicKey) {
-        self.0.remove(peer);
+        self.buckets.remove(peer);
     }
 
     /// A key with no link, such as our own, is not limited.
     pub fn charge(&mut self, now: Now, peer: &PublicKey, Cost(tokens): Cost, cause: Cause) -> bool {
-        let Some(bucket) = self.0.get_mut(peer) else {
+        let Some(bucket) = self.buckets.get_mut(peer) else {
             return true;
         };
         let reserve = match cause {
@@ -114,6 +120,10 @@ impl RateLimits {
             Cause::ThirdParty => RESERVED_TOKENS,
         };
         bucket.refill(now, TOKENS_PER_SECOND, TOKEN_BURST_MS);
-        bucket.take(tokens, reserve)
+        let is_allowed = bucket.take(tokens, reserve);
+        if !is_allowed && matches!(cause, Cause::Sender) {
+            self.overrun.insert(*peer);
+        }
+        is_allowed
     }
 }

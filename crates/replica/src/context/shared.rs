@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use trellis_ledger::{Applied, Batch, Checked, Ledger, Proposal, PublicKey, State, Summary};
 
-use super::limits::IDLE_MS;
+use super::limits::{IDLE_MS, TOKEN_BURST_MS};
 use super::piggyback::Piggyback;
 use super::rate_limits::RateLimits;
 use super::subscriptions::RelaySubscriptions;
@@ -191,6 +191,9 @@ impl Shared {
     pub fn begin_turn(&mut self, now: Now) {
         self.now = now;
         self.outbox.wake_ms = now.steady_ms + IDLE_MS;
+        for peer in std::mem::take(&mut self.outbox.rate_limits.overrun) {
+            self.peers.floods(&peer, now.steady_ms + TOKEN_BURST_MS);
+        }
     }
 
     pub fn deadline(&self) -> u64 {

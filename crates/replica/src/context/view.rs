@@ -124,6 +124,11 @@ impl<'a> View<'a> {
             .heard_since(self.now.steady_ms.saturating_sub(UNHEARD_MS))
     }
 
+    /// The validators that can be relied on to pass a batch on.
+    pub fn fit(&self) -> NodeSet {
+        (self.present() & self.recently_heard()) - self.peers.flooding(self.now)
+    }
+
     /// Whether a blocking set is this many windows ahead. Liars alone cannot make it so.
     pub fn is_behind_by(&self, windows: u64) -> bool {
         let ahead = self.peers.at_least(self.tip() + self.windows(windows));

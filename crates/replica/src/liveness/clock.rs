@@ -11,6 +11,8 @@ pub(super) struct ListeningClock {
     listened_ms: u64,
     /// By the steady clock.
     read_at_ms: u64,
+    /// When it last dropped some time, by the steady clock.
+    pub resumed_ms: u64,
 }
 
 impl ListeningClock {
@@ -18,6 +20,9 @@ impl ListeningClock {
         let gap_ms = now.steady_ms.saturating_sub(self.read_at_ms);
         self.listened_ms += gap_ms.min(MAX_GAP_MS);
         self.read_at_ms += gap_ms;
+        if gap_ms > MAX_GAP_MS {
+            self.resumed_ms = now.steady_ms;
+        }
         self.listened_ms
     }
 }

@@ -7,17 +7,15 @@ pub(super) const PING_INTERVAL_MS: u64 = 250;
 /// A peer that owes an answer is not probed for this long, or one silent region would keep everyone polling.
 pub(super) const PROBE_BACKOFF_MS: u64 = 10_000;
 /// No gap between two turns counts for more than this. In a longer one we were not listening.
-pub(super) const MAX_GAP_MS: u64 = 400;
+pub(super) const MAX_GAP_MS: u64 = 300;
 /// The round trip until one has been measured.
 pub(super) const INITIAL_ROUND_TRIP_MS: u64 = 400;
 /// The mean round trip counts up to this, so that however slow answers have been, a cut is found in three seconds.
 pub(super) const MAX_MEAN_ROUND_TRIP_MS: u64 = 600;
 /// A later answer was held up by a cut, and says nothing of the usual round trip.
 pub(super) const MAX_ROUND_TRIP_MS: u64 = 3_000;
-/// A probe gets this long, and one and a half round trips.
-pub(super) const PROBE_TIMEOUT_MS: u64 = 150;
-/// A poll gets this long, and two round trips.
-pub(super) const POLL_TIMEOUT_MS: u64 = 300;
+/// An answer to a ping may take this much longer than the round trip.
+pub(super) const ANSWER_MARGIN_MS: u64 = 150;
 /// What we sent before we were cut off is in a ledger this soon, if ever.
 pub(super) const IN_FLIGHT_WINDOWS: u64 = 2;
 /// Peers that answer but leave a slot open for this long are of no use to a client either.
@@ -28,9 +26,8 @@ pub(super) const MAX_STALLED_MS: u64 = 5 * STALLED_MS;
 // A node that is not held up loses none of its time.
 const _: () = assert!(PING_INTERVAL_MS < MAX_GAP_MS);
 const _: () = assert!(INITIAL_ROUND_TRIP_MS <= MAX_MEAN_ROUND_TRIP_MS);
-// A false alarm makes clients send everything twice, so a poll gets more time than a probe.
-const _: () = assert!(PROBE_TIMEOUT_MS < POLL_TIMEOUT_MS);
+// However quick the links, a poll outlasts one late turn of our own.
+const _: () = assert!(MAX_GAP_MS < PING_INTERVAL_MS + ANSWER_MARGIN_MS);
 // The three seconds: a wait for the next probe, its timeout, and the poll's.
-const _: () = assert!(
-    PING_INTERVAL_MS + PROBE_TIMEOUT_MS + POLL_TIMEOUT_MS + MAX_MEAN_ROUND_TRIP_MS * 7 / 2 <= 3_000
-);
+const _: () =
+    assert!(PING_INTERVAL_MS + 3 * ANSWER_MARGIN_MS + MAX_MEAN_ROUND_TRIP_MS * 7 / 2 <= 3_000);

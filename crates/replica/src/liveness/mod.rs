@@ -1,4 +1,4 @@
-//! The failure detector: finding out within about a second that no payment gets from here into a ledger, so that waiting
+//! The failure detector: finding out within a second that no payment gets from here into a ledger, so that waiting
 //! clients can go elsewhere.
 //!
 //! It is Raft's *check quorum*. A *poll* pings every peer that we trust, and fails unless a slice answers. Only a failed
@@ -7,6 +7,9 @@
 //! Polling all the time would cost too many messages. So, as in SWIM, a node that owes answers *probes* one peer after
 //! another, and polls when one is silent. It also probes while a slot is overdue, and polls until a slice answers directly
 //! again. An overdue slot alone is no reason to poll, since full links make slots overdue at every node at once.
+//!
+//! While slots overlap, each brings a message from every trusted validator, which is a heartbeat. So a node also polls
+//! once most of them have missed two, and that poll is a short one.
 
 mod clock;
 mod limits;
@@ -20,9 +23,8 @@ use trellis_quorum::{NodeId, NodeSet};
 
 use self::clock::ListeningClock;
 use self::limits::{
-    IN_FLIGHT_WINDOWS, INITIAL_ROUND_TRIP_MS, MAX_GAP_MS, MAX_MEAN_ROUND_TRIP_MS,
-    MAX_ROUND_TRIP_MS, MAX_STALLED_MS, PING_INTERVAL_MS, POLL_TIMEOUT_MS, PROBE_BACKOFF_MS,
-    PROBE_TIMEOUT_MS, STALLED_MS,
+    ANSWER_MARGIN_MS, IN_FLIGHT_WINDOWS, INITIAL_ROUND_TRIP_MS, MAX_MEAN_ROUND_TRIP_MS,
+    MAX_ROUND_TRIP_MS, MAX_STALLED_MS, PING_INTERVAL_MS, PROBE_BACKOFF_MS, STALLED_MS,
 };
 use crate::Now;
 use crate::context::{Context, OVERDUE_MS, View};
@@ -33,6 +35,8 @@ pub(crate) struct Signs {
     pub has_clients: bool,
     /// When the proposal of the slot after the tip was due.
     pub due_ms: u64,
+    /// The time from one slot to the next.
+    pub interval_ms: u64,
     pub heard_through_relays: NodeSet,
 }
 
@@ -59,6 +63,8 @@ enum Reach {
 
 struct Poll {
     began_ms: u64,
+    /// The same by the steady clock.
+    began_steady_ms: u64,
     answered: Vec<PublicKey>,
 }
 
@@ -161,8 +167,13 @@ impl Liveness {
         self.awaited_ms = awaited_ms;
         let overdue_ms = cx.now.steady_ms.saturating_sub(awaited_ms);
         let events = self.conclude_poll(cx, now_ms, overdue_ms, signs.heard_through_relays);
+        // Nobody need speak before a slot is due.
+        let since_ms = cx.now.steady_ms.saturating_sub(2 * signs.interval_ms);
+        let has_missed_beats =
+            signs.has_clients && signs.due_ms <= since_ms && are_most_unheard(cx, since_ms);
         // No probe goes to a peer that we have no link with.
-        let is_suspicious = blocks(cx, others(cx) - cx.peers.linked())
+        let is_suspicious = has_missed_beats
+            || blocks(cx, others(cx) - cx.peers.linked())
             || matches!(self.reach, Reach::CutOff { .. } | Reach::Relayed)
             || self.reach == Reach::Direct && cx.is_due(awaited_ms + self.patience_ms(cx.now))
             || self
@@ -172,6 +183,7 @@ impl Liveness {
         if begins_poll {
             self.poll = Some(Poll {
                 began_ms: now_ms,
+                began_steady_ms: cx.now.steady_ms,
                 answered: Vec::new(),
             });
         }
@@ -195,7 +207,9 @@ impl Liveness {
         };
         let silent = others(cx) - ids(cx, &poll.answered);
         let is_cut_off = blocks(cx, silent);
-        let is_relayed = !blocks(cx, silent - heard_through_relays)
+        // Those who are cut off with us relay what they had heard, and that may close the slots that were open.
+        let is_hearsay = matches!(self.reach, Reach::CutOff { since_tip } if cx.tip() <= since_tip + cx.window());
+        let is_relayed = !is_hearsay && !blocks(cx, silent - heard_through_relays)
             || self.reach == Reach::Relayed && overdue_ms < OVERDUE_MS;
         let reach = match self.reach {
             Reach::CutOff { .. } if is_cut_off && !is_relayed => self.reach,
@@ -210,7 +224,8 @@ impl Liveness {
         let has_healed = matches!(self.reach, Reach::CutOff { .. }) && reach != self.reach;
         // Nor may an answered poll run on, since it would not notice a new cut.
         let ends_early = has_healed || !is_cut_off;
-        if !ends_early && !is_due(cx, now_ms, poll.began_ms + self.poll_timeout_ms(cx, silent)) {
+        let deadline_ms = poll.began_ms + self.timeout_ms(cx, poll, silent);
+        if !ends_early && !is_due(cx, now_ms, deadline_ms) {
             return Vec::new();
         }
         let was_stalled = self.is_stalled();
@@ -279,25 +294,37 @@ impl Liveness {
             .values()
             .filter(|sent_ms| **sent_ms >= self.polled_ms)
             .min()?;
-        Some(sent_ms + PROBE_TIMEOUT_MS + self.round_trip_ms() * 3 / 2)
+        Some(sent_ms + ANSWER_MARGIN_MS + self.round_trip_ms() * 3 / 2)
     }
 
-    /// Where most are silent, the fault is probably ours, and another node can help. Where fewer block us, they probably
-    /// block everyone, or are only slow. Then they get twice the time.
-    fn poll_timeout_ms(&self, view: &View, silent: NodeSet) -> u64 {
-        let strangers = strangers(view);
-        let most_are_silent = 3 * (silent & strangers).len() > 2 * strangers.len();
+    /// Where most are silent, the fault is probably ours, and another node can help. If they send us other things, or we
+    /// were held up, their answers may be in a queue, so they get twice the time. Where fewer block us, they probably
+    /// block everyone, or are only slow, and get twice that again.
+    fn timeout_ms(&self, view: &View, poll: &Poll, silent: NodeSet) -> u64 {
         // On the slowest links, not even the nearest of them could answer in the usual time.
         let nearest_ms = silent
             .iter()
             .filter_map(|node| view.peers.round_trip_ms(&view.key_of(node)))
             .min()
             .map_or(0, |ms| ms.min(MAX_ROUND_TRIP_MS));
-        let timeout_ms = POLL_TIMEOUT_MS + nearest_ms.max(2 * self.round_trip_ms());
-        // However quick the links, it must outlast one late turn of our own, and the pings that follow that.
-        let timeout_ms = timeout_ms.max(MAX_GAP_MS + PING_INTERVAL_MS + PROBE_TIMEOUT_MS);
-        timeout_ms * if most_are_silent { 1 } else { 2 }
+        let round_trip_ms = self.round_trip_ms().max(nearest_ms).max(PING_INTERVAL_MS);
+        let has_listened = self.clock.resumed_ms <= poll.began_steady_ms;
+        let answers = match are_most(view, silent) {
+            true if has_listened && are_most_unheard(view, poll.began_steady_ms) => 1,
+            true => 2,
+            false => 4,
+        };
+        answers * (round_trip_ms + ANSWER_MARGIN_MS)
     }
+}
+
+/// Whether `nodes` are over two thirds of the trusted peers of other firms.
+fn are_most(view: &View, nodes: NodeSet) -> bool {
+    3 * (nodes & strangers(view)).len() > 2 * strangers(view).len()
+}
+
+fn are_most_unheard(view: &View, since_ms: u64) -> bool {
+    are_most(view, strangers(view) - view.peers.heard_since(since_ms))
 }
 
 /// [`Context::is_due`] by the listening clock.

@@ -11,6 +11,7 @@ struct Detector {
     turn_ms: u64,
     /// When the open slot was due. With `None`, none is ever late.
     due_ms: Option<u64>,
+    relayed: NodeSet,
 }
 
 impl Detector {
@@ -20,6 +21,7 @@ impl Detector {
             liveness: Liveness::default(),
             turn_ms: 10,
             due_ms: None,
+            relayed: NodeSet::EMPTY,
         }
     }
 
@@ -30,7 +32,8 @@ impl Detector {
             let signs = Signs {
                 has_clients: true,
                 due_ms: self.due_ms.unwrap_or(self.node.view().now.steady_ms),
-                heard_through_relays: NodeSet::EMPTY,
+                interval_ms: 130,
+                heard_through_relays: self.relayed,
             };
             events.extend(self.liveness.step(&mut self.node.cx(), signs));
             self.node.wait(self.turn_ms);
@@ -121,4 +124,17 @@ fn a_cut_that_follows_an_answered_poll_is_found_within_three_seconds() {
         detector.run(300, &PEERS);
         assert_eq!(detector.run(3_000, &[]), 1, "after {first_cut_ms} ms");
     }
+}
+
+/// Those who are cut off with us pass on what they had heard before, and that can close a slot that was open.
+#[test]
+fn old_news_through_a_relay_does_not_end_a_cut() {
+    let mut detector = Detector::new();
+    detector.run(5_000, &PEERS);
+    assert_eq!(detector.run(3_000, &[]), 1);
+    detector.relayed = detector.node.view().membership.trusted();
+    let ledger = detector.node.close(Vec::new());
+    detector.liveness.on_ledger(&detector.node.view(), &ledger);
+    detector.run(1_000, &[]);
+    assert!(detector.liveness.is_stalled());
 }

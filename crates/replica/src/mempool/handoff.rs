@@ -27,6 +27,13 @@ pub(super) struct Packers {
 }
 
 impl Packers {
+    /// The other validators that keep up, and whose lanes leaders list.
+    fn candidates(&self, view: &View) -> impl Iterator<Item = PublicKey> {
+        let others = (view.present() - view.membership.only_me()).iter();
+        let keys = others.map(|node| view.key_of(node));
+        keys.filter(|key| !self.passed_over.contains(key))
+    }
+
     /// A failure counts for as long as a payment that may have met it is pending, or a few packers could pass that one
     /// round for good. The `oldest_ms` of those is when we took it on. Another firm's validators all answer for one.
     pub fn back_off(&mut self, view: &View, failed: BTreeSet<PublicKey>, oldest_ms: Option<u64>) {
@@ -51,21 +58,19 @@ impl Mempool {
         view.membership.is_validator() && !self.packers.passed_over.contains(&view.key)
     }
 
-    /// The validator that gets our next handoff. Those of our own firm take turns at it, and failing those, the nearest.
+    /// The validator that gets our next handoff. The nearest take turns at it. A watcher prefers its own firm's. A
+    /// validator prefers any others, since its colleagues' lanes are likely to be left out for the same reason as its own.
     pub(super) fn packer(&self, view: &View) -> Option<PublicKey> {
-        let (packers, others) = (&self.packers, view.present() - view.membership.only_me());
+        let packers = &self.packers;
         let rank = |key: PublicKey| {
             let class = (
+                view.peers.is_flooding(view.now, &key),
                 packers.backoff.get(&key),
-                !view.membership.is_colleague(&key),
+                view.membership.is_colleague(&key) == view.membership.is_validator(),
             );
             (class, view.peers.one_way_ms(&key), key)
         };
-        let keys = others.iter().map(|node| view.key_of(node));
-        let mut ranked = Vec::from_iter(
-            keys.filter(|it| !packers.passed_over.contains(it))
-                .map(rank),
-        );
+        let mut ranked = Vec::from_iter(packers.candidates(view).map(rank));
         ranked.sort_unstable();
         let (best, _, _) = *ranked.first()?;
         ranked.retain(|(class, _, _)| *class == best);
@@ -76,8 +81,7 @@ impl Mempool {
 
     /// Whether we have no lane, and nobody to hand payments to.
     pub fn lacks_packer(&self, view: &View) -> bool {
-        let mut others = (view.present() - view.membership.only_me()).iter();
-        !self.has_lane(view) && others.all(|it| self.packers.passed_over.contains(&view.key_of(it)))
+        !self.has_lane(view) && self.packers.candidates(view).next().is_none()
     }
 
     /// Sends all queued payments to the packer.
@@ -98,18 +102,19 @@ impl Mempool {
         }
     }
 
-    /// Sends each packer once more what should have been confirmed by now. A packer that has the payments ignores them.
+    /// Sends each packer again what should have been confirmed by now, and once more an interval later, since a link that
+    /// lost one message may lose the next. A packer that has the payments ignores them.
     pub(super) fn repeat_handoffs(&mut self, cx: &mut Context, pace: Pace) {
         let due_ms = (cx.now.steady_ms).saturating_sub(pace.latency_ms + 2 * pace.interval_ms);
         let since_ms = self.packers.repeated_up_to_ms;
         self.packers.repeated_up_to_ms = due_ms.max(since_ms);
-        if self.has_lane(cx) {
+        if self.has_lane(cx) || due_ms <= since_ms {
             return;
         }
         let (mut late, mut bytes) = (BTreeMap::<_, Vec<_>>::new(), 0);
         for (_, entry) in self.pending.iter() {
             if let Location::HandedTo(packer) = entry.location
-                && (since_ms..due_ms).contains(&entry.moved_ms)
+                && (since_ms.saturating_sub(pace.interval_ms)..due_ms).contains(&entry.moved_ms)
             {
                 bytes += entry.payment.bytes().len();
                 late.entry(packer).or_default().push(entry.payment.clone());

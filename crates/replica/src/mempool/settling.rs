@@ -72,17 +72,17 @@ impl Mempool {
         is_crowded: bool,
     ) -> (Settlement, Vec<Doubtful>, Backlog) {
         let (is_stale, has_lane) = (view.state.stale_numbers(&view.key), self.has_lane(view));
-        let patience = if is_crowded {
-            LOST_CROWDED_WINDOWS
-        } else {
-            LOST_WINDOWS
-        };
         let (mut answers, mut doubtful, mut batch_lost) = (Vec::new(), Vec::new(), false);
         let mut backlog = Backlog::default();
         for (id, entry) in self.pending.iter() {
             let waited = view.tip().saturating_sub(entry.moved_at);
-            let is_lost =
-                waited >= view.windows(patience) && view.now.steady_ms >= entry.moved_ms + LOST_MS;
+            let patience = match entry.location {
+                _ if is_crowded => view.windows(LOST_CROWDED_WINDOWS),
+                // A stand-in for our own lane is given up once a slot that opened after the handoff has left it out.
+                Location::HandedTo(_) if view.membership.is_validator() => view.window() + 1,
+                _ => view.windows(LOST_WINDOWS),
+            };
+            let is_lost = waited >= patience && view.now.steady_ms >= entry.moved_ms + LOST_MS;
             let needs_packing = match entry.location {
                 Location::Queue => false,
                 Location::Batch(number) => is_stale(number) || is_lost || !has_lane,

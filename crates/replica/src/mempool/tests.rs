@@ -1,9 +1,10 @@
 use std::collections::BTreeSet;
 
-use trellis_ledger::{Amendment, Batch, Hash, JunkRules, Rejection, Signature};
+use trellis_ledger::{Amendment, Batch, Hash, JunkRules, PublicKey, Rejection, Signature};
 
 use super::Mempool;
 use super::limits::{LOST_MS, LOST_WINDOWS};
+use crate::context::{Cause, Cost};
 use crate::progress::Pace;
 use crate::test_node::{ME, PEERS, TestNode, WINDOW, key};
 use crate::{Answer, Effect, TryLater};
@@ -153,4 +154,48 @@ fn another_firm_cannot_fill_our_lane_with_payments_that_are_wide_and_cheap_to_ch
         bytes += taken.len() * wide.bytes().len();
     }
     assert!((1 << 18..1 << 20).contains(&bytes), "{bytes}");
+}
+
+impl WithPending {
+    fn without_lane() -> WithPending {
+        let mut it = WithPending::new();
+        it.mempool.avoid_lanes([key(ME)].into());
+        it
+    }
+
+    /// Hands off what is queued, and then lets one slot pass. Returns who was sent the payment meanwhile.
+    fn packers_in_one_slot(&mut self) -> Vec<PublicKey> {
+        self.mempool.hand_off(&mut self.node.cx(), false);
+        self.node.wait(PACE.interval_ms);
+        let ledger = self.node.close(Vec::new());
+        (self.mempool.on_ledger(&mut self.node.cx(), &ledger, PACE)).unwrap();
+        let sent = self.node.sent().into_iter();
+        sent.flat_map(|sent| sent.to).collect()
+    }
+}
+
+#[test]
+fn a_handoff_is_repeated_twice_before_it_goes_elsewhere() {
+    let mut it = WithPending::without_lane();
+    let slots = 0..2_000 / PACE.interval_ms;
+    let packers = Vec::from_iter(slots.flat_map(|_| it.packers_in_one_slot()));
+    assert_eq!(packers[..3], [packers[0]; 3]);
+    assert_ne!(packers[3], packers[0]);
+}
+
+#[test]
+fn a_peer_that_floods_gets_no_handoff_and_no_batch_to_forward_but_no_third_party_can_make_it_seem_to()
+ {
+    let mut it = WithPending::without_lane();
+    let packer = it.mempool.packer(&it.node.view()).unwrap();
+    for (cause, has_duties) in [(Cause::ThirdParty, true), (Cause::Sender, false)] {
+        while it.node.cx().charge(&packer, Cost::SIGNATURE, cause) {}
+        it.node.wait(1);
+        let view = it.node.view();
+        assert_eq!(it.mempool.packer(&view) == Some(packer), has_duties);
+        assert_eq!(
+            view.fit().contains(view.roster().id(&packer).unwrap()),
+            has_duties
+        );
+    }
 }

@@ -369,6 +369,7 @@ impl Replica {
         let signs = Signs {
             has_clients: self.mempool.pending_count() > 0,
             due_ms: self.slot_progress().due_ms,
+            interval_ms: self.consensus.interval_ms(),
             // A copy of what we hear directly anyway does not show that its author hears us.
             heard_through_relays: self.consensus.heard_through_relays(view) - view.recently_heard(),
         };

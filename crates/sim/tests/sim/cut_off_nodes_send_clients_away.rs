@@ -7,7 +7,7 @@ use trellis_ledger::trust::NamedQuorumSet;
 use trellis_replica::{Answer, TryLater};
 use trellis_sim::{Broken, Fault, Graph, Plan, Topic, World};
 
-use crate::stage::{Scene, apart, never_resting, play};
+use crate::stage::{Scene, WINDOW, apart, far_apart, never_resting, play};
 
 const FIRM: [usize; 3] = [0, 1, 2];
 const OTHERS: [usize; 6] = [3, 4, 5, 6, 7, 8];
@@ -180,7 +180,7 @@ fn a_node_serves_again_as_soon_as_its_peers_answer() {
         assert_eq!(world.last_answer(0, &waiting), STALLED);
         world.end(cut);
         world.run_for(4 * STEP_MS)?;
-        assert_serves(world, 0)
+        assert_serves_beside(world, 0, &[waiting])
     });
 }
 
@@ -316,4 +316,19 @@ fn a_node_whose_every_slot_is_slow_lets_its_clients_wait() {
         }
         Ok(())
     });
+}
+
+#[test]
+fn a_node_that_stops_hearing_overlapping_slots_says_so_within_two_thirds_of_a_second() {
+    for machine in [0, 2] {
+        play(far_apart(never_resting(plan())), |world| {
+            world.close_ledgers(2 * WINDOW)?;
+            assert_serves(world, machine)?;
+            world.begin(Fault::partition(&FIRM, world.machine_count(), false));
+            let waiting = pay(world, machine);
+            world.run_for(666)?;
+            assert_eq!(world.last_answer(machine, &waiting), STALLED);
+            Ok(())
+        });
+    }
 }

@@ -285,3 +285,19 @@ fn a_nearby_firm_that_drops_handoffs_gets_one_try_however_many_validators_it_has
         Ok(())
     });
 }
+
+/// The links within a firm are good, so its validators need not know that the others' lanes are left out too.
+#[test]
+fn validators_whose_lanes_are_all_left_out_do_not_pass_a_payment_round() {
+    let mut plan = far_apart(plan());
+    (0..WATCHER).for_each(|from| plan.graph.one_way_ms[from][..WATCHER].fill(1));
+    play(plan, |world| {
+        world.close_ledgers(2 * WINDOW)?;
+        for peer in ONE_FIRM.into_iter().chain([ANOTHER_FIRM]) {
+            world.forge(peer, &[0, 1, 2], Message::LeavingOut);
+        }
+        world.run_for(50)?;
+        world.close_ledgers(1)?;
+        assert_confirms_promptly(world, MENDED)
+    });
+}
