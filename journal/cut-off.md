@@ -112,3 +112,9 @@ Two things stood between the nodes and that floor.
 
 That is the `congestion` example on `meridian.toml`, with `--rate 1500 --load-from-s 8 --fault-from-s 10 --fault-for-s 13 --until-s 28`. On `small.toml`, a near form of the change raised no more alarms than before when calm, in an overload, and in four shortages of processors or bandwidth.
 With `--hedging-clients`, real processes on `small.toml` at 1,200 a second had a p99 of 1.03, 1.08 and 0.88 s even before the change, in one run on a busy machine.
+
+A later reader found two faults in this work, each with a test.
+
+- **A watcher on an idle network stayed stalled although relays carried it.** A window of ledgers takes 96 s there, and a watcher has no lane with which to hurry them. A ledger whose close time is after the cut now ends the doubt too.
+- **One lying leader could have honest nodes taken for flooders.** It listed 4,500 empty batches and gave them to a few voters, whose answers to the rest then used up their rate limits. In the next 6 s a mean of 30 honest leaders' rounds were skipped, over 48 runs
+  on six firms. Fetching now stops short of a peer's last tokens, and the mean is 4. Those seem to come from honest leaders that go on to list the batches, which is the framing that `SECURITY.md` admits. A manifest's ceilings count bytes, so it may list more small batches than a pool would take unasked.

@@ -165,15 +165,15 @@ one lost message held up an upgrade for minutes. It now repeats that every two s
 | `one_that_quickly_sends_a_part_of_what_was_asked_is_not_asked_for_the_rest` | The part is two ledgers, not one. After a single small ledger, the request must stay open. | It is looser for that one case: a peer that sends one ledger and no more now costs a timeout, as a silent one does, and is passed over for it. An honest peer's answer to an open slot looks the same. | A reader who did not write it: looser, as the row says. |
 | Two tests in `a_start_waits_for_a_quorum` | One discards the requests sent so far, before it checks that no more are. In the other, the peers' height is a window past their tips, not 9. | A height that no tip is near is now asked for again, on purpose. The assertions are the same. | A reader who did not write it: looser. Both showed that peers who have given a sure height are not asked again, and that now holds only for near heights. |
 | The oracle on what a node signs | After a turn it reads two of the largest windows of the journal, not one. | A node that closes many ledgers in one turn had signed further back than it looked. It then found that statement at a restart, and took it for a late one. It now sees more. Three seeds of 110,000 failed so, and pass with this change alone. | A reader who did not write it: stricter. It reads more slots, and excuses less. |
-| `restores_start_from_a_snapshot` | `archive_of` removes the restore point of ledger 100, and one test expects its second restore to start from ledger 200, not 180. | A restore no longer passes over a recent snapshot, since it copies the ledgers that a start reads. The other tests restore from the same snapshots as before, and `wherever_a_restore_stops_…` checks at every write that no start needs the archive. | not yet |
-| `a_seal_stands_for_its_signers_quorum_only_…` | Without a commit certificate it still takes a quorum's seals. With one, it takes those of more firms than the margin, as it did before `35d5276`. | The rule changed, since it stranded a watcher in seed 34058089. | not yet |
-| `a_node_takes_no_ledger_that_only_the_survivors_…` | The node may also take the ledgers that the old quorums had committed before the restart. The survivors must be seen to decide more. | The same change of rule. Those values were not the survivors' decision. | not yet |
-| `no_override_is_advised_that_could_replace_a_confirmed_ledger` | The wiped nodes must reach the last ledger on which the intact node has a quorum's seals, and that must be within a window of its tip. It was the ledger before its tip. | Where slots overlap, a blackout can leave several ledgers without seals, and nothing can prove those. | not yet |
-| `a_watchers_payments_are_not_lost_…` | Its second payment is drawn again if it spends an input of the first. | It did so, and one of the two was rightly rejected. | not yet |
-| `a_lane_that_is_kept_from_the_leader_alone_…` | The lying firm's other validators get the batch too. | It was kept from them as well, so a slot that listed it was slow. That frames an honest leader in another way, which remains, and is now in `SECURITY.md`. | not yet |
-| `a_dead_leader_holds_up_the_window_…` | The network never rests. | The drawn payments paused for 195 ms, and the rest that followed was counted as a gap. | not yet |
-| `a_node_skips_ahead_with_its_disk_or_without_…` | It checks that the snapshot skipped all but 20 of the ledgers that the node had missed. It counted those that the node fetched after the snapshot. | That count included ledgers that closed later, 30 ms apart. | not yet |
-| The simulator's connections | On lanes and history they ignore a message while a copy of it ends more than 32 KiB behind what has arrived. | A real node's links now do so. No limit, workload or seed changed, but runs with hardware take another course. | not yet |
+| `restores_start_from_a_snapshot` | `archive_of` removes the restore point of ledger 100, and one test expects its second restore to start from ledger 200, not 180. | A restore no longer passes over a recent snapshot, since it copies the ledgers that a start reads. The other tests restore from the same snapshots as before, and `wherever_a_restore_stops_…` checks at every write that no start needs the archive. | A reader who did not write it: as strict. Both expectations are exact, and the other tests start from the same snapshot as before. |
+| `a_seal_stands_for_its_signers_quorum_only_…` | Without a commit certificate it still takes a quorum's seals. With one, it takes those of more firms than the margin, as it did before `35d5276`. | The rule changed, since it stranded a watcher in seed 34058089. | A reader who did not write it: looser, as the rule is, and soundly so. A sealer that lies counts as needing no slice in `no_fork.py` too. One that is honest has closed the ledger, and the certificate shows that a quorum which this node knows chose the value. Both thresholds are tested from both sides. |
+| `a_node_takes_no_ledger_that_only_the_survivors_…` | The node may also take the ledgers that the old quorums had committed before the restart. The survivors must be seen to decide more. | The same change of rule. Those values were not the survivors' decision. | A reader who did not write it: looser by just the ledgers that the rule now allows, which are counted before the restart is installed. No restart that is proved can decide them otherwise. The new control is stricter. `docs/safety.md` still made the old claim, and was corrected. |
+| `no_override_is_advised_that_could_replace_a_confirmed_ledger` | The wiped nodes must reach the last ledger on which the intact node has a quorum's seals, and that must be within a window of its tip. It was the ledger before its tip. | Where slots overlap, a blackout can leave several ledgers without seals, and nothing can prove those. | A reader who did not write it: looser, since it let twelve ledgers lack their seals where the old let one. It now lets three at the shipped pace, where two were seen, and is also played one slot at a time with the old limit. The check of the advice never changed. |
+| `a_watchers_payments_are_not_lost_…` | Its second payment is drawn again if it spends an input of the first. | It did so, and one of the two was rightly rejected. | A reader who did not write it: as strict. Its deadline now counts from a little earlier. |
+| `a_lane_that_is_kept_from_the_leader_alone_…` | The lying firm's other validators get the batch too. | It was kept from them as well, so a slot that listed it was slow. That frames an honest leader in another way, which remains, and is now in `SECURITY.md`. | A reader who did not write it: looser. The old form was a fair attack by one firm, and it still fails: the honest leader of a later slot is passed over. That is a known defect and not a mended one. |
+| `a_dead_leader_holds_up_the_window_…` | The network never rests. | The drawn payments paused for 195 ms, and the rest that followed was counted as a gap. | A reader who did not write it: looser, since it left the shipped rests untested. They are back, with the same limits, and one more payment for each ledger fills the lulls. |
+| `a_node_skips_ahead_with_its_disk_or_without_…` | It checks that the snapshot skipped all but 20 of the ledgers that the node had missed. It counted those that the node fetched after the snapshot. | That count included ledgers that closed later, 30 ms apart. | A reader who did not write it: looser, since a node could have replayed the skipped ledgers too before it voted. The old limit of 20 is back beside the new check, and leaves out only the ledgers that closed after the node returned. |
+| The simulator's connections | On lanes and history they ignore a message while a copy of it ends more than 32 KiB behind what has arrived. | A real node's links now do so. No limit, workload or seed changed, but runs with hardware take another course. | A reader who did not write it: a little looser than a real link. A real outbox forgets a frame once the socket has taken it, so it does not see what is on the wire or in a router. The model does, and so spares a long link the copies that are asked for in that time. It was left so. |
 | `bulk deposits that wait are each credited once…` in `tests/gateway/books.test.js` | It expected 101 `deposit.received`. It now expects 100 of those and one `transfer.received`. | One of the 101 credits is from another customer of the same firm, which is no longer reported as a deposit. Both counts are exact. | not yet |
 | `restored under a running gateway…` in `tests/gateway/restores.test.js` | It waits for `transfer.received` in place of `deposit.received`, and counts credits of every type. | The payment is between two customers. There must still be exactly one credit, told in the same words before and after the restore. | not yet |
 | `…fail on doctored books` in `tests/gateway/faults.test.js` | It doctors entries of kind `transfer_received` in place of `deposit`. | They are the same rows: the campaign funds its customers from another customer. With the old name it changed no row, and failed for that. | not yet |
@@ -194,4 +194,5 @@ A second reader checked the tests that the first put back to a strict form. `p99
 
 | Test | What changed | Why it is as strict | Checked by |
 | --- | --- | --- | --- |
-| `a_node_serves_again_as_soon_as_its_peers_answer` | Its last three payments no longer spend an input of the payment that the node still holds from the cut, as in the test of a firm that is cut off. | One drew that input by chance, and the node rightly said `input_pending`. The times are the same, and all three must still be confirmed without being put off. | not yet |
+| `a_node_serves_again_as_soon_as_its_peers_answer` | Its last three payments no longer spend an input of the payment that the node still holds from the cut, as in the test of a firm that is cut off. | One drew that input by chance, and the node rightly said `input_pending`. The times are the same, and all three must still be confirmed without being put off. | A reader who did not write it: as strict. Only a payment that had to be refused is no longer drawn. |
+| `a_dead_leader_holds_up_the_window_…`, `a_node_skips_ahead_with_its_disk_or_without_…` and `no_override_is_advised_that_could_replace_a_confirmed_ledger` | Their reader tightened them, as their rows above say. | The first has its rests again and more payments. The others only gained assertions and runs. | not yet |

@@ -198,7 +198,7 @@ impl Availability {
                 .pool
                 .get(hash)
                 .or_else(|| closed.find(|it| it.hash() == *hash))
-                && cx.charge(&to, Cost::of_sending(batch.size()), Cause::Sender)
+                && cx.charge(&to, Cost::of_sending(batch.size()), Cause::Fetch)
             {
                 cx.send(to, Message::Batch(batch.clone()));
             }

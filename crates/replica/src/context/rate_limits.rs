@@ -22,6 +22,9 @@ pub(crate) enum Cause {
     /// Another node or a client may have. Such work cannot use the sender's last tokens. Otherwise a liar could empty
     /// the bucket that one honest node has with another, whose batches and proposals would then be dropped.
     ThirdParty,
+    /// It asks for part of a body, or answers our request for one. A lying leader can list thousands of batches, so this
+    /// cannot use the very last tokens either. But slots wait for it, so it may go on where a third party's work stops.
+    Fetch,
 }
 
 impl Cost {
@@ -117,6 +120,7 @@ impl RateLimits {
         };
         let reserve = match cause {
             Cause::Sender => 0,
+            Cause::Fetch => RESERVED_TOKENS / 2,
             Cause::ThirdParty => RESERVED_TOKENS,
         };
         bucket.refill(now, TOKENS_PER_SECOND, TOKEN_BURST_MS);

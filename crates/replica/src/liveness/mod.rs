@@ -56,7 +56,7 @@ enum Reach {
     /// No slice answers, but our payments get through. Were we to refuse, so might every node of a sparse network.
     Relayed,
     /// Stalled, as no slice answers.
-    CutOff { since_tip: u64 },
+    CutOff { since_tip: u64, since_wall_ms: u64 },
     /// Stalled until the next ledger, although a slice answers.
     Stuck,
 }
@@ -139,7 +139,7 @@ impl Liveness {
         if self.reach == Reach::Stuck {
             self.reach = Reach::Direct;
         }
-        let Reach::CutOff { since_tip } = self.reach else {
+        let Reach::CutOff { since_tip, .. } = self.reach else {
             return;
         };
         let our_lanes = if view.membership.is_validator() {
@@ -207,14 +207,17 @@ impl Liveness {
         };
         let silent = others(cx) - ids(cx, &poll.answered);
         let is_cut_off = blocks(cx, silent);
-        // Those who are cut off with us relay what they had heard, and that may close the slots that were open.
-        let is_hearsay = matches!(self.reach, Reach::CutOff { since_tip } if cx.tip() <= since_tip + cx.window());
+        // Those who are cut off with us relay what they had heard, and that may close the slots that were open. An idle
+        // network takes minutes to get past those, but its next close time shows that the ledger is a later one.
+        let is_hearsay = matches!(self.reach, Reach::CutOff { since_tip, since_wall_ms }
+            if cx.tip() <= since_tip + cx.window() && cx.state.tip().close_time_ms <= since_wall_ms);
         let is_relayed = !is_hearsay && !blocks(cx, silent - heard_through_relays)
             || self.reach == Reach::Relayed && overdue_ms < OVERDUE_MS;
         let reach = match self.reach {
             Reach::CutOff { .. } if is_cut_off && !is_relayed => self.reach,
             _ if is_cut_off && !is_relayed => Reach::CutOff {
                 since_tip: cx.tip(),
+                since_wall_ms: cx.now.wall_ms,
             },
             _ if overdue_ms >= self.patience_ms(cx.now) => Reach::Stuck,
             _ if is_cut_off => Reach::Relayed,

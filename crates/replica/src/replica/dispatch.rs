@@ -170,11 +170,10 @@ impl Replica {
             Message::RecoveryResponse(response) => {
                 response.responder != *from || response.requester != self.shared.key()
             }
-            Message::Proposal(Proposal { value, .. }) => {
-                value.proposer != *from && !self.availability.has_asked_for(message)
-            }
-            Message::Batch(batch) => {
-                batch.lane() != *from && !self.availability.has_asked_for(message)
+            Message::Proposal(Proposal { value, .. }) => value.proposer != *from,
+            Message::Batch(batch) => batch.lane() != *from,
+            Message::WantProposal(_) | Message::WantBatches(_) | Message::WantOutlined(_) => {
+                return Cause::Fetch;
             }
             Message::Forwarded(_)
             | Message::WantSeals(_)
@@ -183,10 +182,10 @@ impl Replica {
             Message::Waiting { slot, .. } => self.shared.peers().has_reached(from, *slot),
             _ => false,
         };
-        if is_for_others {
-            Cause::ThirdParty
-        } else {
-            Cause::Sender
+        match is_for_others {
+            true if self.availability.has_asked_for(message) => Cause::Fetch,
+            true => Cause::ThirdParty,
+            false => Cause::Sender,
         }
     }
 

@@ -324,6 +324,12 @@ impl Replica {
         self.shared.counters()
     }
 
+    /// The peers that have lately gone over their rate limit.
+    pub fn flooding(&self) -> trellis_quorum::NodeSet {
+        let view = self.shared.view();
+        view.peers.flooding(view.now)
+    }
+
     /// SCP's state in a slot that is open, for a simulated liar to watch.
     pub fn slot(&self, sequence: u64) -> Option<&trellis_scp::Slot> {
         self.consensus.scp_of(sequence)

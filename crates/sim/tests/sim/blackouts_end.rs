@@ -3,7 +3,7 @@
 use trellis_ledger::trust::NamedQuorumSet;
 use trellis_sim::{Aftermath, Broken, Fault, Graph, Plan, Topic, World};
 
-use crate::stage::{Scene, WINDOW, crash, play, play_at_both_paces};
+use crate::stage::{Scene, crash, play, play_at_both_paces, spaced};
 
 const SEEDS: std::ops::Range<u64> = 0..6;
 
@@ -127,13 +127,23 @@ fn the_slot_after_the_intact_nodes_last_ledger_is_a_good_override_too() {
 /// A whole quorum has lost its disks, so it could decide the newest ledger anew without the one node that still has it.
 #[test]
 fn no_override_is_advised_that_could_replace_a_confirmed_ledger() {
-    for seed in SEEDS {
-        play(five_firms(seed, [1; 5]), |world| {
+    for (seed, unsealed) in SEEDS.flat_map(|seed| [(seed, 3), (seed, 1)]) {
+        let plan = five_firms(seed, [1; 5]);
+        // Slots that overlap close together, so several may lack their seals.
+        let plan = if unsealed == 1 {
+            spaced(plan, 500)
+        } else {
+            plan
+        };
+        play(plan, |world| {
             blackout(world, seed, |world| world.restart(0..4, Aftermath::Empty))?;
             world.run_for(30_000)?;
             let kept = world.tip_of(4).unwrap();
             let provable = (0..=kept).rfind(|it| world.seals_at(4, *it) >= 4).unwrap();
-            assert!(provable + WINDOW >= kept);
+            assert!(
+                provable + unsealed >= kept,
+                "{provable} of {kept} have seals"
+            );
             for machine in 0..4 {
                 assert!(world.tip_of(machine).unwrap() >= provable);
                 assert!(advice(world, machine).is_none_or(|slot| slot > kept));

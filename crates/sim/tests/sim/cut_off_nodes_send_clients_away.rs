@@ -332,3 +332,14 @@ fn a_node_that_stops_hearing_overlapping_slots_says_so_within_two_thirds_of_a_se
         });
     }
 }
+
+/// The network is idle, and a watcher has no lane with which to keep it closing ledgers.
+#[test]
+fn a_watcher_that_gets_through_only_by_relays_takes_payments_again() {
+    play(plan(), |world| {
+        world.begin(apart(2, OTHERS, false));
+        let first = pay(world, 2);
+        world.run_for(24_000)?;
+        assert_serves_beside(world, 2, &[first])
+    });
+}

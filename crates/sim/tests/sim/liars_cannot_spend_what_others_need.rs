@@ -12,7 +12,7 @@ use trellis_sim::liars::Lie;
 use trellis_sim::network::test_key;
 use trellis_sim::{Broken, Graph, Plan, World};
 
-use crate::stage::{Scene, WINDOW, never_resting, play, spaced, with_liars};
+use crate::stage::{Scene, WINDOW, never_resting, nodes, play, spaced, with_liars};
 
 const HONEST: [usize; 5] = [0, 1, 2, 3, 4];
 const LIARS: [usize; 3] = [5, 6, 7];
@@ -479,4 +479,30 @@ fn the_statements_of_retired_keys_do_not_pile_up_in_the_vote_journal() {
         );
         Ok(())
     });
+}
+
+/// Those who lack the batches ask those who have them, so honest nodes send each other thousands of messages.
+#[test]
+fn a_leader_that_lists_thousands_of_batches_gets_no_honest_node_taken_for_a_flooder() {
+    for holders in 1..=4 {
+        play(plan(), |world| {
+            let leader = until_a_liar_leads(world)?;
+            let batches = Vec::from_iter((0..4_500).map(|it| junk(world, leader, it, 0)));
+            propose(world, leader, &batches);
+            world.run_for(20)?;
+            for (liar, third) in LIARS.into_iter().zip(batches.chunks(1_500)) {
+                for batch in third {
+                    world.forge(liar, &HONEST[..holders], Message::Batch(batch.clone()));
+                }
+            }
+            for _ in 0..40 {
+                world.run_for(100)?;
+                for machine in HONEST {
+                    let framed = world.replica(machine).unwrap().flooding() & nodes(0..5);
+                    assert!(framed.is_empty(), "{framed:?}, with {holders} holders");
+                }
+            }
+            Ok(())
+        });
+    }
 }

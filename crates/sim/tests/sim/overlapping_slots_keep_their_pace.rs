@@ -7,11 +7,14 @@ use trellis_scp::Path;
 use trellis_sim::{Aftermath, Broken, Fault, Graph, Plan, World};
 
 use crate::overlapping_slots_take_each_batch::{liars_proposal, liars_slot, with_a_liar};
-use crate::stage::{Scene, TWO_SEEDS, WINDOW, never_resting, overlapping, play};
+use crate::stage::{Scene, TWO_SEEDS, WINDOW, overlapping, play};
 
-/// The time that each of the next `count` ledgers comes after the one before.
-fn gaps_ms(world: &mut World, count: u64) -> Result<Vec<u64>, Broken> {
+/// The time that each of the next `count` ledgers comes after the one before. The drawn payments have lulls, in which
+/// the network would rest, so `payer` gets one more for each ledger.
+fn gaps_ms(world: &mut World, payer: usize, count: u64) -> Result<Vec<u64>, Broken> {
     let gap_ms = |_| {
+        let payment = world.sound_payment();
+        world.submit(payer, payment);
         let began_ms = world.now_ms();
         world.close_ledgers(1).map(|()| world.now_ms() - began_ms)
     };
@@ -34,18 +37,20 @@ fn nodes_that_start_together_pass_over_nobody() {
 #[test]
 fn a_dead_leader_holds_up_the_window_for_about_one_timeout_and_is_then_passed_over() {
     for seed in 0..4 {
-        // A lull in the payments would let the network rest, and that is a gap too.
-        let plan = never_resting(overlapping(Plan::calm(seed, Graph::flat(3, 4))));
+        let (plan, payer) = (
+            overlapping(Plan::calm(seed, Graph::flat(3, 4))),
+            (seed as usize + 1) % 4,
+        );
         let timeout_ms = 400;
         play(plan, |world| {
             world.close_ledgers(3 * WINDOW)?;
             world.begin(Fault::Pause(seed as usize));
-            let at_first = gaps_ms(world, 3 * WINDOW)?;
+            let at_first = gaps_ms(world, payer, 3 * WINDOW)?;
             assert!(
                 at_first.iter().all(|gap_ms| *gap_ms < 2 * timeout_ms),
                 "{at_first:?}"
             );
-            let later = gaps_ms(world, 10 * WINDOW)?;
+            let later = gaps_ms(world, payer, 10 * WINDOW)?;
             assert!(
                 later.iter().all(|gap_ms| *gap_ms < timeout_ms / 2),
                 "{later:?}"

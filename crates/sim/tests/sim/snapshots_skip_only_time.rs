@@ -49,6 +49,10 @@ fn a_node_skips_ahead_with_its_disk_or_without_and_then_fetches_what_it_skipped(
             let count = skipped.clone().filter(|it| *it <= missed_up_to).count() as u64;
             assert!(count + 20 > FAR, "it skipped only {skipped:?}");
             await_snapshot(world, LAGGARD)?;
+            // Whatever else it fetched had closed since it came back.
+            let replayed = world.status(LAGGARD).unwrap().counters.ledgers_fetched;
+            let newer = world.tip_of(LAGGARD).unwrap().saturating_sub(missed_up_to);
+            assert!(replayed < 20 + newer, "it replayed {replayed} ledgers");
             world.heal()
         });
     }
