@@ -33,6 +33,7 @@ range was fetched twice, so slots now leave history alone while the node is far 
 
 - At first a node that had declined never got level at all, even at 1,200 kbit/s. It had missed the votes of the slots just ahead of it, waited two seconds for each window of them, and so fell behind again. It now asks for them at once.
 - It also declined from everyone. Laggards that need each other then lost each other's votes and relays, and in 7 seeds of 12 were over 100 ledgers behind, where none had been over 50. An existing scenario caught that.
+- At first no slot at all asked for history while the node was far behind. Seed 35100053 then left a node for good with a slot that it had externalized, but that no seals proved. The oldest slot asks again, for its own ledger alone.
 - Asking for missing batches in a drawn order, and staying longer with one peer for history, made no clear difference. Both were dropped.
 - Counting any short reply as a slot's would let a peer that sends only a part hold a download until its timeout, which a test forbids.
 - Of 313 drawn runs with a stuffer on thin links, two failed with no mend, and none with the old rule or the new. So drawn runs cannot tell the two apart, and the scenario can.

@@ -298,8 +298,9 @@ impl Availability {
                     message,
                 });
             }
-            // Further behind, catching up asks for the same ledgers, and could not tell its answers from ours.
-            if (is_past || is_oldest) && !cx.is_behind_by(LAST_WINDOWS) {
+            // Far behind, catching up may ask for the same ledgers, and can tell our answers from its own only if they hold one.
+            let is_near = !cx.is_behind_by(LAST_WINDOWS);
+            if is_oldest || is_past && is_near {
                 // The slots that wait behind the oldest come in the same reply. At one ledger a round trip, a node that
                 // gets no batches would never keep up.
                 let attempts = fetch.attempts;
@@ -307,7 +308,7 @@ impl Availability {
                     .slots
                     .values()
                     .skip(1)
-                    .take_while(|it| is_oldest && it.is_lacking());
+                    .take_while(|it| is_oldest && is_near && it.is_lacking());
                 ask_history(cx, slot, 1 + behind.count() as u32, attempts);
             }
         } else if !is_past

@@ -5,7 +5,7 @@ use super::Availability;
 use super::limits::{DRAINED_MS, LATE_MS, MAX_FETCH_WAIT_MS};
 use crate::bodies::{BodyEvent, Want};
 use crate::test_node::{ALL_FIVE, PEERS, TestNode, WINDOW, key, network_file, secret};
-use crate::{Message, Outline};
+use crate::{HistoryRequest, Message, Outline};
 
 /// Availability at the genesis.
 struct Holder {
@@ -305,4 +305,17 @@ fn no_author_can_have_more_copies_made_than_a_group_needs() {
         (sent.to.len(), sent.message),
         (2, Message::Forwarded(vec![batch]))
     );
+}
+
+/// Catching up downloads only what seals prove. A slot can be decided without that, and peers hold its body only in their logs.
+#[test]
+fn a_node_that_is_far_behind_still_asks_history_for_the_body_of_its_oldest_slot() {
+    let mut it = Holder::new();
+    PEERS.iter().for_each(|peer| it.node.reach(peer, 1_000));
+    for _ in 0..5 {
+        it.node.wait(MAX_FETCH_WAIT_MS);
+        it.want(Hash([1; 32]));
+    }
+    let request = Message::HistoryRequest(HistoryRequest::Ledgers { from: 1, count: 1 });
+    assert!(it.node.sent().iter().any(|sent| sent.message == request));
 }
