@@ -97,7 +97,7 @@ when the log cannot free enough, because indexes then need the archive to answer
 At a tenth of the size and 20,000 payments a second, tables with a budget of 205 MB reached 806, beside a copy of 200. We first suspected tables that were merged and not yet removed. The files showed otherwise: the feed was behind, and went on
 adding ledgers for as long as a fold took, all of which was then thrown away. It now stops at an eighth over the limit. That brought the peak of both together from about 990 MB to 533, at 15,000 a second.
 
-What owners hold came to about 70 bytes a wallet, which is more than the indexes' share. Tables that may grow by a quarter between folds then peak at three times that, and with an eighth at 2.4 to 2.6 times. The price is about twice as many folds.
+What owners hold came to about 75 bytes a wallet, which is more than the indexes' share. Tables that may grow by a quarter between folds then peak at three times that, and with an eighth at 2.4 to 2.6 times. The price is about twice as many folds.
 Letting the feed catch up before the next fold would waste less, but on a long history each fold would then leave the tables larger than the last.
 
 ## What raised the p99 during a snapshot
@@ -124,6 +124,23 @@ Of the 271 MB after a start, 115 were spare copies of the lists, which the alloc
 
 No encoding can meet it: saying which 61 million of 99 billion numbers are unspent takes at least 12 bits each, or 92 MB. The lists would have to stay on the disk, at one more read for each input, on the replica's thread.
 These runs have a gap where a real network would have a year's pruned volumes, which add 2 MB.
+
+## The long run again
+
+`measure_growth.py SCALE OUT --only level`, on six cores of a machine at a load of 50 to 100, so no time here is a figure. The budget is 1 GiB for what does not shrink with the wallets, and 9 GiB times the scale. Neither run broke a promise,
+and after each the audit passed and the first payment's receipt verified.
+
+| | budget | most disk: validators; watcher | a validator's memory in the last two quarters | voting again from the archive |
+| --- | --- | --- | --- | --- |
+| A twentieth: 10 million payments at 14,000 a second | 1,557 MB | 1,402; 1,400 MB | 127 to 148, and 136 to 155 MB | 7 s |
+| A tenth at 15,000 a second, which **collapsed** after 14 million | 2,041 MB | 1,865; 1,859 MB | 164 to 174, and 164 to 187 MB | 12 s |
+
+![Disk, memory and p99 at a twentieth of the size](../docs/images/level-twentieth.png)
+
+The collapse began just as the trial of large writes above began on the same disk, which was also 97% full. The load then ran 29 s late and the run went void. That looks like [the standstill](aging.md#the-standstill), but we have not shown it.
+
+Neither run was short enough of room to pack the genesis. An earlier one, which we stopped, was: its watcher's 268 MB became 38. In a small run where every node had packed it, a validator lost its disk and caught up through the others. **The full size has not been run.** By these figures a watcher would peak at 5.4 GB of indexes, 3.7 of outputs and about
+1 of the rest, which leaves little of 10 GiB. It would also warn that its budget is tight.
 
 ## Left
 
