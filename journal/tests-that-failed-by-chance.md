@@ -8,6 +8,7 @@ a fault of a node. Each was traced to its cause before anything was changed.
 | `a_stranger_cannot_pile_up_replies_by_never_reading_them` | 5 of 300 | Ports were chosen by listening on them. A process that another test was starting kept a copy of the listener, which took the first connection and reset it | Ports are bound without listening: 0 of 300 |
 | The API's fuzzer | 2 seeds of 24 | It took 413, for more than 4,096 payments, for an acceptance | It has this API's own list of refusals: 0 of 32. Its seed is fixed, and `OPENAPI_SEED` sets another |
 | `a_minority_stalls_while_the_rest_go_on` | 1 of 3, in one series | A ledger was agreed 20 ms before the cut. One firm of the minority passed its seals to the other 2.3 s later, which the test took for progress | It asks when the newest ledger served was *proposed*, as promise 5 does |
+| `many_pages_of_dust_can_be_spent_to_the_last_unit` | once, at a load average of 85 | It was shown the balance from before its payment. It pays through one node and reads at once from another, which may lag. That cause is inferred, since the run kept no logs | It waits until the reply reflects the confirming ledger, and then demands the same balance |
 | `drawn_runs_keep_every_promise_and_reach_every_rare_path` | about every other change of the protocol, by its rate | It wanted nine runs in ten to show progress, and 1,784 of 2,000 do | See below |
 
 Lowering that last floor to four fifths stopped the flips, but would have let the share of idle runs double unseen. Of the 216 runs that

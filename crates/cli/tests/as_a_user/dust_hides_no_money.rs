@@ -80,9 +80,14 @@ async fn many_pages_of_dust_can_be_spent_to_the_last_unit() {
     let wallet = open(&user, &ports, 2, "dusted").await.unwrap();
     let all = to(3, 20 * u64::from(PER_PAYMENT));
     let paid = wallet.pay("all", &all).await.unwrap();
-    assert!(
-        matches!(paid.outcome, Outcome::Confirmed { .. }),
-        "{paid:?}"
-    );
-    assert_eq!(user.balance(&key(2).public().address()), "nothing");
+    let Outcome::Confirmed { ledger, .. } = paid.outcome else {
+        panic!("{paid:?}")
+    };
+    // The command asks the watcher, which may lag behind the node that confirmed.
+    let address = key(2).public().address();
+    eventually("the watcher has that ledger", || {
+        let reply = user.ok(&format!("wallet balance {address} --json")).json();
+        reply["as_of"].as_u64().unwrap() >= ledger
+    });
+    assert_eq!(user.balance(&address), "nothing");
 }
