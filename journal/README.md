@@ -126,6 +126,7 @@ An entry tells of the code as it was then. [The book](../docs/introduction.md) t
 | [peak-faults-on-the-small-network](peak-faults-on-the-small-network.md) | Warn of any turn over 750 ms, after a run failed and the logs could not show whether the disk was the cause |
 | [tests-that-failed-by-chance](tests-that-failed-by-chance.md) | Trace each flaky test to its cause before changing it. This is the list |
 | [fault-tests-changed](fault-tests-changed.md) | A fault test may be replaced only by one as strict, and someone else must check that. This is the list |
+| [time-of-the-tests](time-of-the-tests.md) | Run the tests that wait for real processes side by side, and those that compute alone |
 | [the-book](the-book.md) | Make the documents a book whose links, diagrams and tutorial are checked by tests |
 
 ## Superseded
