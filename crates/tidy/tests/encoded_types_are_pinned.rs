@@ -10,12 +10,12 @@ use std::path::Path;
 
 use quote::ToTokens;
 use syn::visit::{self, Visit};
-use syn::{Attribute, ExprCall, Fields, ItemEnum, ItemStruct};
+use syn::{Attribute, ExprCall, Fields, ItemEnum, ItemImpl, ItemStruct};
 
 /// The crates whose bytes go to peers and to disk.
 const CRATES: [&str; 5] = ["scp", "ledger", "replica", "store", "node"];
 
-/// One line for each struct, variant and domain. Which file has it does not matter.
+/// One line for each struct, variant, hand-written encoder and domain. Which file has it does not matter.
 #[derive(Default)]
 struct Declarations(BTreeSet<String>);
 
@@ -44,6 +44,14 @@ impl Visit<'_> for Declarations {
                 (self.0).insert(format!("{} {tag:02} {name}({fields})\n", item.ident));
             }
         }
+    }
+
+    fn visit_item_impl(&mut self, item: &ItemImpl) {
+        if matches!(&item.trait_, Some((_, name, _)) if text(name).ends_with("BorshSerialize")) {
+            let body = String::from_iter(item.items.iter().map(text));
+            (self.0).insert(format!("{} by hand: {body}\n", text(&item.self_ty)));
+        }
+        visit::visit_item_impl(self, item);
     }
 
     fn visit_expr_call(&mut self, call: &ExprCall) {
