@@ -36,7 +36,7 @@ shipped wallets hedge instead. Where the workload's clients try elsewhere after 
 **At 100,000 a second** the machine that we looked at was 86% busy with its five nodes, and two fifths of that was the kernel. No higher rate was tried, so where it breaks is not known.
 
 **At 400 validators** links were still timing out and being opened a minute after the start, and round after round failed. Each machine's tunnel had about five times the packets that nearly
-fill it at 130, and we think that is the cause. We did not show it. Nothing in a node sheds the traffic of failing slots, which goes to everyone. The [simulator](../docs/scaling.md) closes ledgers at that size.
+fill it at 130, and we think that is the cause. We did not show it. Nothing in a node sheds the traffic of failing slots, which goes to everyone. The [simulator](earlier-scaling.md) closes ledgers at that size.
 
 **The worse runs.** With 1,500-byte packets p99 was 1.20 s before busy lanes cut their batches small, and 1.02 s after, so **on an ordinary network the second is missed by a little**. An earlier `peak-tails.toml`
 missed two phases, at 2.04 and 1.16 s. Its cut-off phase has a cliff: if healthy nodes take over 1.5 s even once, the workload's clients shun them for 10 s, and p99 is 5 to 13 s.
@@ -176,7 +176,7 @@ With a ledger each second the machines are. This is `ramp.toml` with `--ledger-m
 
 What breaks is the two cores of the busiest firms' nodes. The median validator needed 10.7 µs a payment, which is one core at 96,000. The busiest needed 16 to 17 µs, besides
 the tunnel, and uploaded up to 1.2 Gbit/s. They fell behind, fetched ledgers instead of agreeing on them, and sent clients elsewhere. Every payment was confirmed in the end.
-Memory reached 845 MB, since a node remembers recent ids. [`scaling.md`](../docs/scaling.md) has 14 to 1,000 validators.
+Memory reached 845 MB, since a node remembers recent ids. [`earlier-scaling.md`](earlier-scaling.md) has 14 to 1,000 validators.
 
 ## Harder conditions
 
