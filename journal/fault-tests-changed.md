@@ -165,6 +165,7 @@ one lost message held up an upgrade for minutes. It now repeats that every two s
 | `one_that_quickly_sends_a_part_of_what_was_asked_is_not_asked_for_the_rest` | The part is two ledgers, not one. After a single small ledger, the request must stay open. | It is looser for that one case: a peer that sends one ledger and no more now costs a timeout, as a silent one does, and is passed over for it. An honest peer's answer to an open slot looks the same. | A reader who did not write it: looser, as the row says. |
 | Two tests in `a_start_waits_for_a_quorum` | One discards the requests sent so far, before it checks that no more are. In the other, the peers' height is a window past their tips, not 9. | A height that no tip is near is now asked for again, on purpose. The assertions are the same. | A reader who did not write it: looser. Both showed that peers who have given a sure height are not asked again, and that now holds only for near heights. |
 | The oracle on what a node signs | After a turn it reads two of the largest windows of the journal, not one. | A node that closes many ledgers in one turn had signed further back than it looked. It then found that statement at a restart, and took it for a late one. It now sees more. Three seeds of 110,000 failed so, and pass with this change alone. | A reader who did not write it: stricter. It reads more slots, and excuses less. |
+| `restores_start_from_a_snapshot` | `archive_of` removes the restore point of ledger 100, and one test expects its second restore to start from ledger 200, not 180. | A restore no longer passes over a recent snapshot, since it copies the ledgers that a start reads. The other tests restore from the same snapshots as before, and `wherever_a_restore_stops_…` checks at every write that no start needs the archive. | not yet |
 | `a_seal_stands_for_its_signers_quorum_only_…` | Without a commit certificate it still takes a quorum's seals. With one, it takes those of more firms than the margin, as it did before `35d5276`. | The rule changed, since it stranded a watcher in seed 34058089. | not yet |
 | `a_node_takes_no_ledger_that_only_the_survivors_…` | The node may also take the ledgers that the old quorums had committed before the restart. The survivors must be seen to decide more. | The same change of rule. Those values were not the survivors' decision. | not yet |
 | `no_override_is_advised_that_could_replace_a_confirmed_ledger` | The wiped nodes must reach the last ledger on which the intact node has a quorum's seals, and that must be within a window of its tip. It was the ledger before its tip. | Where slots overlap, a blackout can leave several ledgers without seals, and nothing can prove those. | not yet |
@@ -188,3 +189,9 @@ A second reader checked the tests that the first put back to a strict form. `p99
 | --- | --- | --- | --- |
 | The gateway's `faults.test.js` | An issuer freezes and thaws three added customers, and each firm changes its seed. The check reads a customer's old address as its present one, and does not count a payment that changes no balance as a remittance if it has two signers or carries a freeze. The lying desk now asks for a sender's present address. In the first run it had the old one, found nothing to steal there, and never answered, so one remittance waited for ever. | The remittances, faults and lies are drawn as before, and must get the same answers. Five rules are new, each with a doctored record. | not yet |
 | The gateway's `faults_and_restores.test.js` | Each firm changes its seed between the backup and the restore. | No rule was taken away. The restored books must now also find the new addresses and the sweeps. | not yet |
+
+## Finding a cut sooner
+
+| Test | What changed | Why it is as strict | Checked by |
+| --- | --- | --- | --- |
+| `a_node_serves_again_as_soon_as_its_peers_answer` | Its last three payments no longer spend an input of the payment that the node still holds from the cut, as in the test of a firm that is cut off. | One drew that input by chance, and the node rightly said `input_pending`. The times are the same, and all three must still be confirmed without being put off. | not yet |
