@@ -51,12 +51,15 @@ node serves history on a thread of low priority. That was not mended, though the
 ## Messages under a fault
 
 The aim is that no node is sent more than twice its calm messages in any 5 s. When validators of `meridian.toml` are killed, nothing grows. It grows when they come back. A restarted node got level in half a second, before
-its most distant links were up, and asked for those peers to be relayed, both ways, for 20 s. That was 400 to 800 relayed statements a second at that node, each with a signature to check. For its first two seconds a node now asks for no relays,
+its most distant links were up, and asked for those peers to be relayed, both ways, for 20 s. That was over 400 relayed statements a second at the busiest node, each with a signature to check. For its first two seconds a node now asks for no relays,
 if its links already satisfy its quorum set.
+
+That ended those relays, but did not lower the worst node's worst 5 s: 1.57 times before and 1.76 after when the busiest firm restarts, and 1.45 and 1.42 for a region, on one seed. After a region's restart a node still gets about 3,900
+relayed statements within 3 s. We think that they are its own, which every peer shows it in the handshake, but have not traced them.
 
     congestion networks/meridian.toml --rate 300 --packet-bytes 60000 --kill east-africa --fault-from-s 12 --fault-for-s 15 --until-s 37
 
-The lab counts messages as a node *reads* them. So one that was frozen for 6 s reads 11 s of messages in its next five, and shows 2.2 times though nobody sent more.
+The lab counts messages as a node *reads* them. So one that was frozen for 6 s should read 11 s of messages in its next five, and show 2.2 times though nobody sent more. That may be much of the 2.3 to 3.5 times of real runs. It was not checked.
 
 With `--flood m02,m05,m08,m11` the median node was sent 4,500 to 5,300 messages a second, against 2,100 when calm. With a throwaway patch that left out the flooders' own, it was 900 to 1,900. So honest nodes do not
 multiply a flood, except in their answers to the flooders. The flood itself is bounded only by the 2,000 messages a second that a node reads from one peer.
