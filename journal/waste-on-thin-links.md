@@ -33,6 +33,7 @@ range was fetched twice, so slots now leave history alone while the node is far 
 
 - At first a node that had declined never got level at all, even at 1,200 kbit/s. It had missed the votes of the slots just ahead of it, waited two seconds for each window of them, and so fell behind again. It now asks for them at once.
 - It also declined from everyone. Laggards that need each other then lost each other's votes and relays, and in 7 seeds of 12 were over 100 ledgers behind, where none had been over 50. An existing scenario caught that.
+- At first no slot at all asked for history while the node was far behind. Seed 35100053 then left a node for good with a slot that it had externalized, but that no seals proved. The oldest slot asks again, for its own ledger alone.
 - Asking for missing batches in a drawn order, and staying longer with one peer for history, made no clear difference. Both were dropped.
 - Counting any short reply as a slot's would let a peer that sends only a part hold a download until its timeout, which a test forbids.
 - Of 313 drawn runs with a stuffer on thin links, two failed with no mend, and none with the old rule or the new. So drawn runs cannot tell the two apart, and the scenario can.
@@ -51,12 +52,15 @@ node serves history on a thread of low priority. That was not mended, though the
 ## Messages under a fault
 
 The aim is that no node is sent more than twice its calm messages in any 5 s. When validators of `meridian.toml` are killed, nothing grows. It grows when they come back. A restarted node got level in half a second, before
-its most distant links were up, and asked for those peers to be relayed, both ways, for 20 s. That was 400 to 800 relayed statements a second at that node, each with a signature to check. For its first two seconds a node now asks for no relays,
+its most distant links were up, and asked for those peers to be relayed, both ways, for 20 s. That was over 400 relayed statements a second at the busiest node, each with a signature to check. For its first two seconds a node now asks for no relays,
 if its links already satisfy its quorum set.
+
+That ended those relays, but did not lower the worst node's worst 5 s: 1.57 times before and 1.76 after when the busiest firm restarts, and 1.45 and 1.42 for a region, on one seed. After a region's restart a node still gets about 3,900
+relayed statements within 3 s. We think that they are its own, which every peer shows it in the handshake, but have not traced them.
 
     congestion networks/meridian.toml --rate 300 --packet-bytes 60000 --kill east-africa --fault-from-s 12 --fault-for-s 15 --until-s 37
 
-The lab counts messages as a node *reads* them. So one that was frozen for 6 s reads 11 s of messages in its next five, and shows 2.2 times though nobody sent more.
+The lab counts messages as a node *reads* them. So one that was frozen for 6 s should read 11 s of messages in its next five, and show 2.2 times though nobody sent more. That may be much of the 2.3 to 3.5 times of real runs. It was not checked.
 
 With `--flood m02,m05,m08,m11` the median node was sent 4,500 to 5,300 messages a second, against 2,100 when calm. With a throwaway patch that left out the flooders' own, it was 900 to 1,900. So honest nodes do not
 multiply a flood, except in their answers to the flooders. The flood itself is bounded only by the 2,000 messages a second that a node reads from one peer.
