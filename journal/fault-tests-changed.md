@@ -174,11 +174,11 @@ one lost message held up an upgrade for minutes. It now repeats that every two s
 | `a_dead_leader_holds_up_the_window_…` | The network never rests. | The drawn payments paused for 195 ms, and the rest that followed was counted as a gap. | not yet |
 | `a_node_skips_ahead_with_its_disk_or_without_…` | It checks that the snapshot skipped all but 20 of the ledgers that the node had missed. It counted those that the node fetched after the snapshot. | That count included ledgers that closed later, 30 ms apart. | not yet |
 | The simulator's connections | On lanes and history they ignore a message while a copy of it ends more than 32 KiB behind what has arrived. | A real node's links now do so. No limit, workload or seed changed, but runs with hardware take another course. | not yet |
-| `bulk deposits that wait are each credited once…` in `tests/gateway/books.test.js` | It expected 101 `deposit.received`. It now expects 100 of those and one `transfer.received`. | One of the 101 credits is from another customer of the same firm, which is no longer reported as a deposit. Both counts are exact. | not yet |
-| `restored under a running gateway…` in `tests/gateway/restores.test.js` | It waits for `transfer.received` in place of `deposit.received`, and counts credits of every type. | The payment is between two customers. There must still be exactly one credit, told in the same words before and after the restore. | not yet |
-| `…fail on doctored books` in `tests/gateway/faults.test.js` | It doctors entries of kind `transfer_received` in place of `deposit`. | They are the same rows: the campaign funds its customers from another customer. With the old name it changed no row, and failed for that. | not yet |
-| The gateway's `faults.test.js` | Two of the three firms screen, and their screening is down while their webhooks are. From a random stream of its own, some remittances are held as they leave or arrive, and some are refunded by two keys at once. Refunds and `review.…` webhooks are taken out of the checks on remittances, and have their own. | The remittances, faults and lies are drawn as before, and every old rule and limit stands. About 2% more remittances must now fail, as `declined`. The campaign with restores is unchanged, and still has no firm that screens. | not yet |
-| The gateway tests' HTTP client, in `tests/gateway/firms.js` | It drops an idle connection after 5 s, not 30 s. | `bulk deposits…` failed once with `socket hang up`, about 10 s after the same connections to a node were last used, which is when a node closes them. That cause is inferred from the times. No request's limit has changed, and none is retried. | not yet |
+| `bulk deposits that wait are each credited once…` in `tests/gateway/books.test.js` | It expected 101 `deposit.received`. It now expects 100 of those and one `transfer.received`. | One of the 101 credits is from another customer of the same firm, which is no longer reported as a deposit. Both counts are exact. | A reader who did not write it: stricter. The total is the same, and each kind now has its own exact count. |
+| `restored under a running gateway…` in `tests/gateway/restores.test.js` | It waits for `transfer.received` in place of `deposit.received`, and counts credits of every type. | The payment is between two customers. There must still be exactly one credit, told in the same words before and after the restore. | A reader who did not write it: stricter. A second credit of any type now fails it, and one that is told in other words still does. |
+| `…fail on doctored books` in `tests/gateway/faults.test.js` | It doctors entries of kind `transfer_received` in place of `deposit`. | They are the same rows: the campaign funds its customers from another customer. With the old name it changed no row, and failed for that. | A reader who did not write it: as strict. It doctors the same rows, and cannot pass if it changes none. |
+| The gateway's `faults.test.js` | Two of the three firms screen, and their screening is down while their webhooks are. From a random stream of its own, some remittances are held as they leave or arrive, and some are refunded by two keys at once. Refunds and `review.…` webhooks are taken out of the checks on remittances, and have their own. | The remittances, faults and lies are drawn as before, and every old rule and limit stands. About 2% more remittances must now fail, as `declined`. The campaign with restores is unchanged, and still has no firm that screens. | A reader who did not write it: as strict, but for one line. Every payment that is taken for a refund must match a remittance that asked for one. The receiver had begun to take events at any path, and again takes only those at `/events`. |
+| The gateway tests' HTTP client, in `tests/gateway/firms.js` | It drops an idle connection after 5 s, not 30 s. | `bulk deposits…` failed once with `socket hang up`, about 10 s after the same connections to a node were last used, which is when a node closes them. That cause is inferred from the times. No request's limit has changed, and none is retried. | A reader who did not write it: as strict. The agent's timeout ends only idle connections, and each request keeps its own limit. No promise is about how long a connection stays open. The cause of the failure is still only inferred. |
 
 A second reader checked the tests that the first put back to a strict form. `p99_back_s`, the shortage, `a_watchers_payments_are_not_lost_…` and the outside check's `cut-off` are as strict or stricter.
 `a_watcher_goes_back_…` is still looser. The flood's twin allows 30,000 messages beyond the calm ones, where the first form, which remains, allows 30,000 in all.
@@ -187,8 +187,9 @@ A second reader checked the tests that the first put back to a strict form. `p99
 
 | Test | What changed | Why it is as strict | Checked by |
 | --- | --- | --- | --- |
-| The gateway's `faults.test.js` | An issuer freezes and thaws three added customers, and each firm changes its seed. The check reads a customer's old address as its present one, and does not count a payment that changes no balance as a remittance if it has two signers or carries a freeze. The lying desk now asks for a sender's present address. In the first run it had the old one, found nothing to steal there, and never answered, so one remittance waited for ever. | The remittances, faults and lies are drawn as before, and must get the same answers. Five rules are new, each with a doctored record. | not yet |
-| The gateway's `faults_and_restores.test.js` | Each firm changes its seed between the backup and the restore. | No rule was taken away. The restored books must now also find the new addresses and the sweeps. | not yet |
+| The gateway's `faults.test.js` | An issuer freezes and thaws three added customers, and each firm changes its seed. The check reads a customer's old address as its present one, and does not count a payment that changes no balance as a remittance if it has two signers or carries a freeze. The lying desk now asks for a sender's present address. In the first run it had the old one, found nothing to steal there, and never answered, so one remittance waited for ever. | The remittances, faults and lies are drawn as before, and must get the same answers. Five rules are new, each with a doctored record. | A reader who did not write it: it was looser. Any payment with two signers or a freeze that changed no balance was excused, and nothing checked whom a suspect paid. Now only a sweep from a customer's old address to its new one, or an order of the issuer, is excused, and all else that a suspect signs must pay the treasury. With that it is as strict. |
+| The gateway's `faults_and_restores.test.js` | Each firm changes its seed between the backup and the restore. | No rule was taken away. The restored books must now also find the new addresses and the sweeps. | A reader who did not write it: as strict. No rule or excuse has changed. Every restore under load now has a change of seed, so one without is left to `restores.test.js`. |
+| The gateway's `check.js`, `freezes.js` and receiver | The three tightenings that the rows above name, with one more doctored record. | Each only narrows what passes. No limit, workload or seed has changed. | not yet |
 
 ## Finding a cut sooner
 

@@ -50,9 +50,26 @@ The quarantine first passed over every customer that had signed the payment. But
 After both mends, a longer campaign (`node gateway/campaign.js --remittances 5000 --per-second 50 --customers 200 --seed 2 --holds 1`) met 67 faults, 515 reviews and 346 refunds, and broke no promise.
 We then planted three bugs in one build: payments could choose marked outputs, the gate let a held payment through, and restored books did not look for a forgotten refund. Six scenarios failed on each database, and so did the fault test.
 
+## What an attack found
+
+Someone who had not written any of this read it for ways around each promise, and wrote a test for each that failed before its mend.
+
+| Who | What they could do | The mend |
+| --- | --- | --- |
+| A partner | Pay any amount to the desk's old address within a trade. The whole entry passed for the price, and was not screened | Only exactly the agreed price is passed over |
+| A partner | Complete a trade that was leased before the desk was frozen at an old address. Freezes were checked where outputs are chosen, and a lease has chosen already | They are checked beside the gate, for every spend |
+| A partner | Announce refunds of guessed ids, and leave no entry in the audit log | The entry is written first |
+| Whoever can write to the database | Add a review, whose request the gateway would then send and pay, with no token | A review is worked on only if its keyed id and hash fit its request |
+| The same | Remove one gateway's last entries, let its twin write over them, and show the first its anchor for one moment. Both anchors were then in a sound chain | A gateway follows the chain from its anchor before it adds to it |
+| The same | Add an entry numbered 0, which the pages showed and the check never read | The check counts all rows |
+| Whoever can add a file | Have a gateway that starts move all money to a new seed, with no entry | Adopting a seed is logged, with its key |
+| Another site | Make a clerk's browser look up payees at partners, which uses up the firm's allowance there | From another site, a password only opens a page |
+
+It also found that a payer who was named by phone number was not swept first, and so waited for its turn among all customers. It found no way to be refunded twice, and none around the ledger's own rule on freezes.
+
 ## What is left
 
 - What the rules cost a firm that turns them on has not been measured. A change waits for one more commit, and a screened payment for one more pass through the gate.
 - Reviews are worked on in rounds of 128, and a round ends with its slowest question. So one question that gets no answer can keep other credits waiting for ten seconds.
-- A restore loses the blocks that were set since the backup. The operator must set them again, from the webhooks.
+- A restore loses the blocks that were set since the backup. The operator must set them again, from the webhooks. Credits that such a block had held are then free.
 - The campaign with restores has no firm that screens. Only one scripted scenario restores books with reviews and refunds.

@@ -183,6 +183,15 @@ describe("each kind of database", { concurrency: true }, () => {
           await assert.rejects(firm.database.execute(twin), ({ stderr }) => /one_refund_is_sent|payments.refund_of/.test(stderr));
         });
 
+        test("a partner's announcement of a refund is logged even if it is declined", async () => {
+          await Promise.all([open("guy", "5"), plain.addCustomer(`${firm.name}-gil`)]);
+          const sent = await firm.settle("/v1/remittances", { ...payment("guy", `${firm.name}-gil`, "5"), firm: "west" });
+          const { reference } = await plain.receiver.expect("remittance.received", ({ ledger_payment }) => ledger_payment === sent.ledger_payment);
+          await plain.database.execute(`UPDATE announcements SET senders_id = 'pay_guessed' WHERE reference = '${reference}'`);
+          assert.equal(outcome(await plain.settle(`/v1/remittances/${reference}/refund`, {})), "declined");
+          assert.deepEqual(await firm.database.query("SELECT actor FROM audit WHERE detail LIKE '%pay_guessed%'"), [{ actor: "partner west" }]);
+        });
+
         test("a remittance that is refused in review can only go back, and a desk can change it back", async () => {
           verdicts["credit.proposed hal"] = () => ({ verdict: "hold" });
           const { sent, entry } = await receive("hal", { payee_asset: "KES" });

@@ -76,3 +76,9 @@ test("a form counts only from the gateway's own pages, and only with the scope t
   const replies = [await post(east.token, "cross-site"), await post(east.tokensWithout.review, "same-origin"), await post(east.token, "same-origin")];
   assert.deepEqual(replies.map(({ status }) => status), [401, 403, 303]);
 });
+
+test("another site can link to a page, but cannot make a clerk's browser ask partners about payees", async () => {
+  const get = (path, from) => http(east.gateways[0].url + path, { headers: { authorization: `Basic ${btoa(`any:${east.token}`)}`, "sec-fetch-site": from } });
+  const replies = [...["cross-site", "same-site", "same-origin"].map((from) => get("/v1/firms/north/payees/maria", from)), get("/office/reviews", "cross-site")];
+  assert.deepEqual((await Promise.all(replies)).map(({ status }) => status), [401, 401, 200, 200]);
+});

@@ -19,7 +19,7 @@ export const isFinal = (body) => !body.retry && body.status !== "pending";
 
 /** Every applied payment, with what it did to each address's balance of each asset, and the outputs that they left unspent.
  * `renamed` gives the present address for each old one of a customer. */
-async function readLedger(url, renamed) {
+async function readLedger(url, renamed, issuer) {
   const present = (address) => renamed.get(address) ?? address;
   const get = async (path) => (await fetch(url + path)).json();
   const [outputs, payments, tip] = [new Map(), [], (await get("/v1/ledgers/latest")).header.sequence];
@@ -37,8 +37,10 @@ async function readLedger(url, renamed) {
           for (const { owner, asset, amount } of list) add(nets, `${owner} ${ASSETS[asset]}`, sign * Number(amount));
         }
         const spenders = spent.map(({ real, asset }) => `${real} ${asset}`);
-        // A sweep, or an issuer's order, whose balances all stay as they were.
-        const isKept = (signers.length === 2 || freezes.length > 0) && [...nets.values()].every((units) => units === 0);
+        // A sweep from a customer's old address to its new one, or an issuer's order, whose balances all stay as they were.
+        const isSweep = signers.length === 2 && renamed.get(signers[0]) === signers[1] && !reference && made.every(({ owner }) => owner === signers[1]);
+        const isOrder = freezes.length > 0 && signers.every((signer) => present(signer) === issuer);
+        const isKept = (isSweep || isOrder) && [...nets.values()].every((units) => units === 0);
         payments.push({ id, ledger, signer: present(signers[0]), spenders, freezes, isKept, reference, nets, inputs, outputs: created });
       }
     }
@@ -67,7 +69,7 @@ export async function gatherEvidence({ network, firms, partner }, { remittances,
     return [firm.name, { customers: firm.customers, events: [...events.values()], faults, books: await readBooks(firm) }];
   };
   const liar = { address: partner.address, thefts: partner.thefts };
-  return { remittances, tries, restores, liar, ...(await readLedger(network.nodes[0].api, renamed)), firms: Object.fromEntries(await Promise.all(firms.map(ofFirm))) };
+  return { remittances, tries, restores, liar, ...(await readLedger(network.nodes[0].api, renamed, firms[0].customers.get("issuer"))), firms: Object.fromEntries(await Promise.all(firms.map(ofFirm))) };
 }
 
 /** Returns a line for each broken promise. */

@@ -60,6 +60,10 @@ test("the check fails on a doctored record", () => {
     "refused as frozen wrongly, or not refused": (copy) => (copy.tries.find(({ isFrozen }) => isFrozen).answer = { status: "expired" }),
     "a suspect's answer is not the ledger's": (copy) => (copy.tries.find(({ answer }) => answer.status === "confirmed").answer.status = "expired"),
     "a suspect paid unasked": (copy) => drop(copy.tries, ({ answer }) => answer.status === "confirmed"),
+    "a suspect paid someone else": (copy) => {
+      const { firm, answer } = copy.tries.find(({ answer }) => answer.status === "confirmed");
+      copy.ledger.find(({ id }) => id === answer.ledger_payment).nets.delete(`${copy.firms[firm].customers.get("treasury")} KES`);
+    },
     "not swept": (copy) => copy.unspent.forEach((output) => (output.isAtOldAddress = true)),
     "paid while held": (copy) => (holdOf(copy, "out", true).holds.out.after = Infinity),
     "spent while held": (copy) => spendCredit(copy, true),

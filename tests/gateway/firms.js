@@ -59,7 +59,7 @@ export class Receiver {
         const first = this.events.get(id) ?? event;
         if (JSON.stringify(first) !== JSON.stringify(event) && !this.mayDiffer(first, event)) throw new Error(`${id} has changed`);
         reply.statusCode = this.answer(event);
-        if (reply.statusCode < 300) this.events.set(id, first);
+        if (reply.statusCode < 300 && call.url === "/events") this.events.set(id, first);
       } catch (error) {
         this.faults.push(error.message);
         reply.statusCode = 400;

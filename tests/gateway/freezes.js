@@ -58,8 +58,10 @@ export function checkFreezesAndSeeds({ tries, ledger, unspent, firms }, require)
     require(isRight, "refused as frozen wrongly, or not refused", `${firm} ${units} ${answer.code}`);
   }
   for (const name of Object.keys(firms)) {
-    const debits = ledger.filter((payment) => debitOf(payment, name) > 0).length;
-    require(debits === tries.filter(({ firm, answer }) => firm === name && answer.status === "confirmed").length, "a suspect paid unasked", name);
+    const [suspect, treasury] = [SUSPECT, "treasury"].map((id) => firms[name].customers.get(id));
+    const signed = ledger.filter(({ signer, isKept }) => signer === suspect && !isKept);
+    for (const payment of signed) require(payment.nets.get(`${treasury} KES`) === debitOf(payment, name), "a suspect paid someone else", payment.id);
+    require(signed.length === tries.filter(({ firm, answer }) => firm === name && answer.status === "confirmed").length, "a suspect paid unasked", name);
   }
   const underReview = new Set(Object.values(firms).flatMap(({ books }) => books.outputs.filter(({ review }) => review).map(({ number }) => number)));
   for (const { number, isAtOldAddress } of unspent) require(!isAtOldAddress || underReview.has(number), "not swept", number);

@@ -78,6 +78,12 @@ impl Keys {
         TAG.hash_of(&(self.tag_secret, purpose, message))
     }
 
+    /// The id of the payment under an idempotency key, and the hash of its request.
+    pub(crate) fn identify(&self, key: &str, request: &serde_json::Value) -> (String, Hash) {
+        let id = self.id("pay", "idempotency key", key.as_bytes());
+        (id, self.tag("request", request.to_string().as_bytes()))
+    }
+
     /// An id such as `pay_0123…` that follows from `subject`, and does not give it away.
     pub(crate) fn id(&self, prefix: &str, purpose: &str, subject: &[u8]) -> String {
         format!(

@@ -223,12 +223,8 @@ impl Payments {
             .as_object_mut()
             .into_iter()
             .for_each(|fields| fields.retain(|_, value| !value.is_null()));
-        Ok(Claim {
-            id: self.keys.id("pay", "idempotency key", key.as_bytes()),
-            idempotency_key: Some(key.into()),
-            request_hash: self.keys.tag("request", fields.to_string().as_bytes()),
-            origin: Origin::new(Some(token), kind, fields),
-        })
+        let origin = Origin::new(Some(token), kind, fields);
+        Ok(Claim::new(&self.keys, key, origin))
     }
 
     fn check<'a>(&self, request: &'a RemittanceRequest) -> Reply<Remittance<'a>> {

@@ -53,8 +53,8 @@ pub fn token_of<'a>(parts: &Parts, api: &'a Api) -> Option<&'a Token> {
     api.tokens.iter().find(|token| token.sha256 == digest)
 }
 
-/// A browser sends a password along with requests that other sites cause, so it counts only for reading, and
-/// for the forms of the gateway's own pages. No page can forge the header by which a browser says that.
+/// A browser sends a password along with requests that other sites cause, so for those it counts only for opening a page.
+/// Otherwise it counts for reading, and for the pages' forms. No page can forge the header that says who caused a request.
 fn presented_token(parts: &Parts) -> Option<String> {
     let (scheme, credentials) = parts
         .headers
@@ -62,10 +62,16 @@ fn presented_token(parts: &Parts) -> Option<String> {
         .to_str()
         .ok()?
         .split_once(' ')?;
-    let site = parts.headers.get("sec-fetch-site");
-    let is_own_form =
-        parts.uri.path().starts_with("/office/") && site.is_some_and(|site| site == "same-origin");
-    if scheme.eq_ignore_ascii_case("basic") && (parts.method == Method::GET || is_own_form) {
+    let (is_page, is_read) = (
+        parts.uri.path().starts_with("/office/"),
+        parts.method == Method::GET,
+    );
+    let takes_password = match parts.headers.get("sec-fetch-site").map(|it| it.as_bytes()) {
+        Some(b"same-origin") => is_page || is_read,
+        None | Some(b"none") => is_read,
+        Some(_) => is_page && is_read,
+    };
+    if scheme.eq_ignore_ascii_case("basic") && takes_password {
         let pair = String::from_utf8(BASE64_STANDARD.decode(credentials).ok()?).ok()?;
         return Some(pair.split_once(':')?.1.into());
     }

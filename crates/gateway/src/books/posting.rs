@@ -265,9 +265,10 @@ impl<'a> Posting<'a> {
             if let (EntryKind::Deposit, Some(payer)) = (kind, self.payer(applied, &signers)) {
                 (entry.kind, entry.counterparty) = (EntryKind::TransferReceived, Some(payer));
             }
+            // The price of a desk's trade has passed the gate with that trade. Anything that came beside it has not.
+            let price = own.map(|row| (row.kind, row.received_asset, row.received_amount.into()));
             self.match_announcement(&mut entry, payment);
-            // The price of a desk's trade has passed the gate with that trade.
-            if amount > 0 && kind != EntryKind::Exchange {
+            if amount > 0 && price != Some((PaymentKind::Exchange, asset, amount)) {
                 let outputs = applied
                     .outputs()
                     .filter_map(|number| self.created.get(&number));

@@ -62,7 +62,6 @@ impl Books {
         id: &str,
         money: Money,
     ) -> Reply<PaymentRow> {
-        check_text("an id", id)?;
         let is_theirs = |row: &PaymentRow| {
             row.kind == PaymentKind::Remittance && row.firm.as_deref() == Some(firm)
         };

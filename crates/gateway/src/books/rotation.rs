@@ -73,6 +73,8 @@ impl Books {
                     "it holds an earlier seed; make a new one",
                 ));
             }
+            let detail = serde_json::json!({ "seed": seed, "gateway_key": gateway_key });
+            self.audit("gateway", "adopted a seed", &detail).await?;
             let mut session = self.begin_change().await?;
             session
                 .upsert(

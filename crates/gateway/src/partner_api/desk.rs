@@ -148,11 +148,14 @@ impl Desk {
         });
         match self.intake.decide(order, PATIENCE).await? {
             Decision::Payment(_) => Ok(()),
-            // Nor are its limits and blocks a partner's business.
+            // Nor are its limits, blocks and freezes a partner's business.
             Decision::Refused(error)
                 if matches!(
                     error.code,
-                    ErrorCode::Blocked | ErrorCode::OverLimit | ErrorCode::Declined
+                    ErrorCode::Blocked
+                        | ErrorCode::Frozen
+                        | ErrorCode::OverLimit
+                        | ErrorCode::Declined
                 ) =>
             {
                 Err(ErrorCode::NoQuote.because("it cannot make this trade"))

@@ -152,11 +152,12 @@ impl Payees {
         money: Money,
     ) -> Result<CustomerRow, ApiError> {
         self.books.check_ready(now_ms()).await?;
-        let remittance = self.books.returnable_remittance(firm, id, money).await?;
-        let detail = json!({ "refund_of": id, "customer": remittance.customer });
+        check_text("an id", id)?;
+        let detail = json!({ "refund_of": id });
         self.books
             .audit(&format!("partner {firm}"), "announced a refund", &detail)
             .await?;
+        let remittance = self.books.returnable_remittance(firm, id, money).await?;
         let sender = self.books.customer(&remittance.customer).await?;
         sender.ok_or_else(|| ErrorCode::UnknownPayee.because("it no longer has that sender"))
     }

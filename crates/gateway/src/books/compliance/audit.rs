@@ -2,8 +2,8 @@
 //!
 //! Each entry's hash covers the entry and the hash before it, under a key from the seed. So whoever can write to the
 //! database cannot change, insert or remove an entry unnoticed. A chain cannot show that its end has been cut off, so the
-//! newest hash is also kept outside the database, in the *anchor* file. A gateway that misses the anchored entry writes
-//! that into the log before it goes on.
+//! newest hash is also kept outside the database, in the *anchor* file. A gateway adds to the log only after it has followed
+//! the chain from its anchor to the end. If it cannot, it first writes that into the log.
 
 use std::sync::{Arc, Weak};
 
@@ -59,23 +59,29 @@ impl Books {
     }
 
     async fn append(&self, mut entries: Vec<AuditEntry>) -> Result<()> {
-        let anchor = self.audit_log.anchor();
-        let mut session = self.database.transaction().await?;
-        let lock = session.either("SELECT 1 FROM pg_advisory_xact_lock(5526093)", "SELECT 1");
-        session.execute(lock, vec![]).await?;
-        let sql = "SELECT * FROM audit ORDER BY sequence DESC LIMIT 1";
-        let last: Option<AuditEntry> = session.first(sql, vec![]).await?;
-        let mut head = last.map_or(Anchor::default(), |entry| (entry.sequence, entry.hash));
-        if let Some(anchor) = anchor
-            && anchor != head
-            && !has(&mut session, anchor).await?
-        {
-            tracing::error!(entry = anchor.0, "the audit log has lost entries");
-            entries.insert(
-                0,
-                unchained(GATEWAY, CUT_SHORT, &json!({ "lost_entry": anchor.0 })),
-            );
-        }
+        let mut known = self.audit_log.anchor();
+        // The lock is given up after each page, since a gateway that was idle may have many to follow.
+        let (mut session, mut head) = loop {
+            let mut session = self.database.transaction().await?;
+            let lock = session.either("SELECT 1 FROM pg_advisory_xact_lock(5526093)", "SELECT 1");
+            session.execute(lock, vec![]).await?;
+            let sql = "SELECT * FROM audit ORDER BY sequence DESC LIMIT 1";
+            let last: Option<AuditEntry> = session.first(sql, vec![]).await?;
+            let head = last.map_or(Anchor::default(), |entry| (entry.sequence, entry.hash));
+            let Some(anchor) = known.filter(|anchor| *anchor != head) else {
+                break (session, head);
+            };
+            known = self.follow(anchor, &page_after(&mut session, anchor.0).await?);
+            if known.is_none() {
+                tracing::error!(entry = anchor.0, "the audit log has lost entries");
+                let lost = json!({ "lost_entry": anchor.0 });
+                entries.insert(0, unchained(GATEWAY, CUT_SHORT, &lost));
+            }
+            if known.is_none_or(|reached| reached == head) {
+                break (session, head);
+            }
+            session.commit().await?;
+        };
         for entry in &mut entries {
             entry.sequence = head.0 + 1;
             entry.hash = self.chain(&head.1, entry);
@@ -85,6 +91,15 @@ impl Books {
         session.commit().await?;
         self.audit_log.set_anchor(head);
         Ok(())
+    }
+
+    /// The last of `entries`, if there are any and they are an unbroken chain from `anchor`.
+    fn follow(&self, anchor: Anchor, entries: &[AuditEntry]) -> Option<Anchor> {
+        let link = |(_, before): Anchor, entry: &AuditEntry| {
+            (entry.hash == self.chain(&before, entry)).then_some((entry.sequence, entry.hash))
+        };
+        let reached = entries.iter().try_fold(anchor, link);
+        reached.filter(|_| !entries.is_empty())
     }
 
     fn chain(&self, before: &Hash, entry: &AuditEntry) -> Hash {
@@ -136,12 +151,14 @@ impl Books {
                 anchor.0
             ));
         }
-        let sql = "SELECT * FROM audit WHERE sequence > $1 ORDER BY sequence LIMIT $2";
+        let (rows,): (i64,) = session.one("SELECT COUNT(*) FROM audit", vec![]).await?;
         loop {
-            let entries: Vec<AuditEntry> = session
-                .query(sql, vec![head.0.into(), ENTRIES_AT_ONCE.into()])
-                .await?;
+            let entries = page_after(&mut session, head.0).await?;
             if entries.is_empty() {
+                if rows.unsigned_abs() != count {
+                    problems.insert(0, "Entries have been added outside the chain.".into());
+                    problems.truncate(MAX_PROBLEMS);
+                }
                 return Ok(AuditCheck {
                     intact: problems.is_empty(),
                     entries: count,
@@ -168,6 +185,12 @@ impl Books {
             problems.truncate(MAX_PROBLEMS);
         }
     }
+}
+
+async fn page_after(session: &mut Session, sequence: u64) -> Result<Vec<AuditEntry>> {
+    let sql = "SELECT * FROM audit WHERE sequence > $1 ORDER BY sequence LIMIT $2";
+    let params = vec![sequence.into(), ENTRIES_AT_ONCE.into()];
+    session.query(sql, params).await
 }
 
 async fn has(session: &mut Session, (sequence, hash): Anchor) -> Result<bool> {

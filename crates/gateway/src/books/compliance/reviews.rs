@@ -269,7 +269,24 @@ impl Books {
             direction,
         ];
         let rows: Vec<ReviewRow> = session.query(&sql, params).await?;
-        rows.iter().map(ReviewRow::show).collect()
+        let mut reviews = Vec::new();
+        for row in rows {
+            let review = row.show()?;
+            if row.direction == Direction::In || self.was_asked_for(&row, &review.proposal) {
+                reviews.push(review);
+            } else {
+                tracing::error!(review = row.id, "no token made this request");
+            }
+        }
+        Ok(reviews)
+    }
+
+    /// The gateway sends a payment's request again with no token. So whoever can write to the database must not be able
+    /// to make one up.
+    fn was_asked_for(&self, row: &ReviewRow, proposal: &Proposal) -> bool {
+        let key = row.idempotency_key.as_deref().unwrap_or_default();
+        let (id, request_hash) = self.keys.identify(key, &proposal.subject);
+        id == row.id && Some(request_hash) == row.request_hash
     }
 
     /// Ends a lease. A credit comes with what the screening service said of it, if it answered. Whatever work is left

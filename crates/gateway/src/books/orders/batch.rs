@@ -176,7 +176,7 @@ impl<'a> Batch<'a> {
         let mut sender = self.customer(&order.from)?.clone();
         // Partners hear nothing of a remittance that would not be cleared. It passes the gate again to be signed.
         self.refunds.check(&order.claim)?;
-        self.gate.clear(&Spend {
+        self.clear(&Spend {
             claim: &order.claim,
             customer: &sender.id,
             price: order.price,
@@ -222,7 +222,7 @@ impl<'a> Batch<'a> {
                 .map(|row| (row.address.0, Some(row.id.clone())))?,
         };
         self.refunds.check(&order.claim)?;
-        let cleared = self.gate.clear(&Spend {
+        let cleared = self.clear(&Spend {
             claim: &order.claim,
             customer: &payer.id,
             price: order.price,
@@ -268,6 +268,15 @@ impl<'a> Batch<'a> {
         };
         let quote = order.exchange.as_ref().map(|leg| leg.quote.clone());
         Ok(self.record(cleared, row, signed, &selection.inputs, quote))
+    }
+
+    /// Whichever outputs it would take, a spend must pass the gate, and its customer must not be frozen.
+    fn clear(&mut self, spend: &Spend) -> Result<Cleared, Stop> {
+        let (cleared, customer, price) = (self.gate.clear(spend)?, spend.customer, spend.price);
+        if self.coins.is_frozen(&Account::new(customer, price.asset)) {
+            return Err(self.stop_for(&Shortage::Frozen, customer, price));
+        }
+        Ok(cleared)
     }
 
     /// A final refusal stands for ever, like a payment.
@@ -356,9 +365,6 @@ impl<'a> Batch<'a> {
         let Some(outputs) = self.refunds.refused_outputs(claim) else {
             return self.select(customer, price);
         };
-        if self.coins.is_frozen(&Account::new(customer, price.asset)) {
-            return Err(self.stop_for(&Shortage::Frozen, customer, price));
-        }
         let is_free = |row: &OutputRow| {
             let hold = self.writes.holds.get(&row.number);
             hold.map_or(row.held_until_ms, |hold| hold.held_until_ms) <= self.now_ms
@@ -475,14 +481,12 @@ async fn load_customers(
     let (phones, ids): (Vec<&String>, Vec<&String>) = names.partition(|name| is_phone(name));
     let by_id: Vec<CustomerRow> = session.select(CUSTOMER_ID, ids).await?;
     let by_phone: Vec<CustomerRow> = session.select(CUSTOMER_PHONE, phones).await?;
-    let by_id = by_id.into_iter().map(|row| (row.id.clone(), row));
-    Ok(by_id
-        .chain(
-            by_phone
-                .into_iter()
-                .filter_map(|row| Some((row.phone.clone()?, row))),
-        )
-        .collect())
+    let mut customers = HashMap::from_iter(by_id.into_iter().map(|row| (row.id.clone(), row)));
+    for row in by_phone {
+        customers.extend(row.phone.clone().map(|phone| (phone, row.clone())));
+        customers.insert(row.id.clone(), row);
+    }
+    Ok(customers)
 }
 
 async fn load_precedents(

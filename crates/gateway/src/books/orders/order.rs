@@ -11,6 +11,7 @@ use trellis_ledger::{AssetId, Freeze, Hash, Output, Payment, PublicKey};
 use crate::books::coins::{MAX_CHANGE_OUTPUTS, MAX_INPUTS};
 use crate::books::rows::{CustomerRow, Holder, OutboxRow, PaymentRow, RefusalRow};
 use crate::error::{ApiError, ErrorCode};
+use crate::keys::Keys;
 use crate::model::{PaymentKind, Proposal, Screening};
 use crate::money::Money;
 
@@ -25,6 +26,17 @@ pub struct Claim {
 }
 
 impl Claim {
+    /// For a token's request.
+    pub fn new(keys: &Keys, key: &str, origin: Arc<Origin>) -> Claim {
+        let (id, request_hash) = keys.identify(key, &origin.request);
+        Claim {
+            id,
+            idempotency_key: Some(key.into()),
+            request_hash,
+            origin,
+        }
+    }
+
     /// The reference of the remittance that it returns.
     pub fn refund_of(&self) -> Option<&str> {
         self.origin.request["refund_of"].as_str()

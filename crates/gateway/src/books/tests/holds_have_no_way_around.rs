@@ -1,10 +1,11 @@
 //! The ways in that `tests/compliance` does not take, and what only a hostile partner would do with refunds.
 
 use super::*;
-use crate::model::Controls;
+use crate::books::compliance::reviews::ReviewRow;
+use crate::model::{Controls, Direction, Proposal};
 
 impl Fixture {
-    async fn with_rules(screens: bool) -> Fixture {
+    pub(super) async fn with_rules(screens: bool) -> Fixture {
         let mut fixture = Fixture::new().await;
         fixture.books.policy = Some(Policy {
             screens,
@@ -124,4 +125,57 @@ async fn a_second_refund_that_a_partner_pays_anyway_is_a_deposit() {
         );
         assert!(!may_return(&fixture.books, "east", 4).await);
     }
+}
+
+#[tokio::test]
+async fn what_a_partner_slips_to_the_desk_beside_the_price_is_held() {
+    let mut fixture = Fixture::new().await;
+    let old = fixture.address("desk");
+    fixture.change_seed().await;
+    let new = fixture.books.customer("desk").await.unwrap().unwrap();
+    let funds = fixture.payment(&[0], &[output(new.address.0, KES, 500)], &[]);
+    fixture.post(1, &[funds]).await;
+    let leg = fixture.lease("desk", "east", "quote", GIVES).await.unwrap();
+    let mut draft = trade(&leg);
+    draft.outputs.push(output(old, USD, 9_000));
+    fixture.countersign("desk", "quote", &draft).await;
+
+    fixture.books.policy = Fixture::with_rules(true).await.books.policy;
+    fixture.post(2, fixture.signed.clone().as_slice()).await;
+    let dollars = fixture.books.balances("desk").await.unwrap().remove(1);
+    assert_eq!([dollars.amount, dollars.under_review], ["9001", "9001"]);
+}
+
+#[tokio::test]
+async fn the_gateway_sends_again_only_what_a_token_has_asked_for() {
+    let mut fixture = Fixture::with_rules(true).await;
+    let request = serde_json::json!({ "from": "ann", "to": "desk", "amount": "4", "asset": "USD" });
+    let origin = Origin::new(Some("back-end"), PaymentKind::Payment, request);
+    let claim = Claim::new(&fixture.books.keys, "rent", origin);
+    let order = Order::Pay(Pay {
+        claim: claim.clone(),
+        ..pay("rent", 4)
+    });
+    let Decision::Unscreened(asked) = fixture.decide(order.clone()).await else {
+        panic!("not screened");
+    };
+    claim.origin.note_screening((*asked).clone(), None);
+    assert_eq!(refusal(fixture.decide(order).await), ErrorCode::Held);
+
+    // Someone who can write to the database, but has no token, adds a request of their own.
+    let subject =
+        serde_json::json!({ "from": "ann", "to": "thief", "amount": "4", "asset": "USD" });
+    let forged = ReviewRow {
+        idempotency_key: Some("theft".into()),
+        request_hash: Some(claim.request_hash),
+        ..ReviewRow::open("forged".into(), &Proposal { subject, ..*asked }, 0)
+    };
+    let mut session = fixture.books.database.write().await.unwrap();
+    session.insert("reviews", &[forged]).await.unwrap();
+    drop(session);
+    let due = fixture.books.lease_reviews(Direction::Out, 1, 2, 10).await;
+    assert_eq!(
+        Vec::from_iter(due.unwrap().into_iter().map(|review| review.id)),
+        [claim.id]
+    );
 }

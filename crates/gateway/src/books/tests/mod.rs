@@ -10,6 +10,7 @@ mod people_are_protected;
 mod restored_books_do_no_harm;
 mod seeds_change_and_freezes_hold;
 mod signatures_give_nothing_away;
+mod the_audit_log_tells_all;
 mod the_desk_is_shared;
 
 use std::sync::Arc;
@@ -287,6 +288,7 @@ impl Fixture {
         let order = Countersign {
             claim: Claim {
                 request_hash: id,
+                origin: Origin::new(None, PaymentKind::Exchange, Default::default()),
                 ..claim(quote)
             },
             customer: desk.into(),

@@ -7,7 +7,7 @@ use super::*;
 
 impl Fixture {
     /// Returns ann's new address.
-    async fn change_seed(&self) -> PublicKey {
+    pub(super) async fn change_seed(&self) -> PublicKey {
         let next = self.books.seeds.file(self.books.seeds.newest() + 1);
         key_file::write(&next, &key_file::generate()).unwrap();
         self.books.adopt_seeds().await.unwrap();
@@ -21,9 +21,9 @@ impl Fixture {
         signed
     }
 
-    async fn freeze(&mut self, owner: PublicKey, frozen: bool) {
+    async fn freeze(&mut self, owner: PublicKey, asset: AssetId, frozen: bool) {
         let freezes = vec![Freeze {
-            asset: USD,
+            asset,
             owner,
             frozen,
         }];
@@ -66,7 +66,7 @@ async fn a_customer_that_is_frozen_at_an_old_address_can_spend_from_none() {
     let mut fixture = Fixture::new().await;
     let old = fixture.address("ann");
     fixture.deposit("ann", USD, &[5]).await;
-    fixture.freeze(old, true).await;
+    fixture.freeze(old, USD, true).await;
     let new = fixture.change_seed().await;
     fixture
         .post(10, &[fixture.payment(&[0], &[output(new, USD, 9)], &[])])
@@ -77,7 +77,7 @@ async fn a_customer_that_is_frozen_at_an_old_address_can_spend_from_none() {
     );
     assert!(fixture.signed.is_none(), "nor is it swept");
     assert!(fixture.books.balances("ann").await.unwrap()[0].frozen);
-    fixture.freeze(old, false).await;
+    fixture.freeze(old, USD, false).await;
     assert!(matches!(
         fixture.decide(Order::Pay(pay("second", 1))).await,
         Decision::Payment(_)
@@ -144,4 +144,39 @@ async fn an_earlier_seed_is_not_adopted_again() {
     let fixture = Fixture::new().await;
     key_file::write(&fixture.books.seeds.file(1), &SecretKey::from_seed([7; 32])).unwrap();
     assert!(fixture.books.adopt_seeds().await.is_err());
+}
+
+#[tokio::test]
+async fn a_payer_that_is_named_by_its_phone_number_is_swept_first_too() {
+    let mut fixture = Fixture::new().await;
+    let details = CustomerDetails {
+        phone: Some("+15550001".into()),
+        ..Default::default()
+    };
+    let ann = vec![("ann".into(), details)];
+    fixture.books.put_customers(ann).await.unwrap();
+    fixture.deposit("ann", USD, &[5]).await;
+    let new = fixture.change_seed().await;
+    let order = Pay {
+        from: "+15550001".into(),
+        ..pay("rent", 1)
+    };
+    fixture.decide(Order::Pay(order)).await;
+    let sweep = fixture.signed.expect("a sweep");
+    assert!(sweep.view().outputs().eq([output(new, USD, 5)]));
+}
+
+#[tokio::test]
+async fn a_desk_that_is_frozen_signs_no_trade_that_it_leased_before() {
+    let mut fixture = Fixture::new().await;
+    let old = fixture.address("desk");
+    fixture.change_seed().await;
+    let new = fixture.books.customer("desk").await.unwrap().unwrap();
+    let funds = fixture.payment(&[0], &[output(new.address.0, KES, 500)], &[]);
+    fixture.post(1, &[funds]).await;
+    let leg = fixture.lease("desk", "east", "quote", GIVES).await.unwrap();
+    // The ledger would take the trade, which spends from the new address.
+    fixture.freeze(old, KES, true).await;
+    let decision = fixture.countersign("desk", "quote", &trade(&leg)).await;
+    assert_eq!(refusal(decision), ErrorCode::Frozen);
 }

@@ -82,7 +82,7 @@ impl Batch<'_> {
         if lease.until_ms <= self.now_ms {
             self.check_share(&desk.id, &order.firm, order.gives)?;
         }
-        let cleared = self.gate.clear(&Spend {
+        let cleared = self.clear(&Spend {
             claim: &order.claim,
             customer: &desk.id,
             price: order.gives,

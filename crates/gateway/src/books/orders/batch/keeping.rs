@@ -77,7 +77,7 @@ impl Batch<'_> {
             asset,
             units: self.coins.least(asset).max(1),
         };
-        let cleared = self.gate.clear(&Spend {
+        let cleared = self.clear(&Spend {
             claim,
             customer,
             price,
