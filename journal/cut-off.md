@@ -115,6 +115,6 @@ With `--hedging-clients`, real processes on `small.toml` at 1,200 a second had a
 
 A later reader found two faults in this work, each with a test.
 
-- **A watcher on an idle network stayed stalled although relays carried it.** A window of ledgers takes 96 s there, and a watcher has no lane with which to hurry them. A ledger whose close time is after the cut now ends the doubt too.
+- **A watcher on an idle network stayed stalled although relays carried it.** A window of ledgers takes 96 s there, and a watcher has no lane with which to hurry them. A ledger whose close time is after the cut now ends the doubt too, if the node has no payment left waiting.
 - **One lying leader could have honest nodes taken for flooders.** It listed 4,500 empty batches and gave them to a few voters, whose answers to the rest then used up their rate limits. In the next 6 s a mean of 30 honest leaders' rounds were skipped, over 48 runs
   on six firms. Fetching now stops short of a peer's last tokens, and the mean is 4. Those seem to come from honest leaders that go on to list the batches, which is the framing that `SECURITY.md` admits. A manifest's ceilings count bytes, so it may list more small batches than a pool would take unasked.

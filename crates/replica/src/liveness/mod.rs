@@ -166,7 +166,7 @@ impl Liveness {
         let awaited_ms = signs.due_ms.max(self.closed_ms);
         self.awaited_ms = awaited_ms;
         let overdue_ms = cx.now.steady_ms.saturating_sub(awaited_ms);
-        let events = self.conclude_poll(cx, now_ms, overdue_ms, signs.heard_through_relays);
+        let events = self.conclude_poll(cx, now_ms, overdue_ms, &signs);
         // Nobody need speak before a slot is due.
         let since_ms = cx.now.steady_ms.saturating_sub(2 * signs.interval_ms);
         let has_missed_beats =
@@ -200,7 +200,7 @@ impl Liveness {
         cx: &mut Context,
         now_ms: u64,
         overdue_ms: u64,
-        heard_through_relays: NodeSet,
+        signs: &Signs,
     ) -> Vec<Stall> {
         let Some(poll) = &self.poll else {
             return Vec::new();
@@ -208,10 +208,11 @@ impl Liveness {
         let silent = others(cx) - ids(cx, &poll.answered);
         let is_cut_off = blocks(cx, silent);
         // Those who are cut off with us relay what they had heard, and that may close the slots that were open. An idle
-        // network takes minutes to get past those, but its next close time shows that the ledger is a later one.
+        // network takes minutes to get past those, so it is enough that a later ledger has closed and no payment waits here.
         let is_hearsay = matches!(self.reach, Reach::CutOff { since_tip, since_wall_ms }
-            if cx.tip() <= since_tip + cx.window() && cx.state.tip().close_time_ms <= since_wall_ms);
-        let is_relayed = !is_hearsay && !blocks(cx, silent - heard_through_relays)
+            if cx.tip() <= since_tip + cx.window()
+                && (signs.has_clients || cx.state.tip().close_time_ms <= since_wall_ms));
+        let is_relayed = !is_hearsay && !blocks(cx, silent - signs.heard_through_relays)
             || self.reach == Reach::Relayed && overdue_ms < OVERDUE_MS;
         let reach = match self.reach {
             Reach::CutOff { .. } if is_cut_off && !is_relayed => self.reach,
