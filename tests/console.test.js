@@ -184,6 +184,20 @@ for (const screen of Object.keys(SCREENS)) {
   });
 }
 
+test("a freezable asset, a freeze and a frozen owner are each shown as that", async (t) => {
+  const { address } = await devnet.wallet("new", "suspect");
+  for (const asset of ["USD", "KES"]) await devnet.wallet("issue", "mint", address, "250", asset);
+  const { id } = await devnet.wallet("freeze", "mint", address, "KES");
+  for (const screen of Object.keys(SCREENS)) {
+    for (const [name, hash, text] of [["freezable", "#/", "KES (freezable)"], ["freeze", `#/payment/${id}`, "froze KES of"], ["frozen", `#/address/${address}`, "KES frozen"]]) {
+      const page = await open(t, hash, { screen });
+      await shows(page, text);
+      assert.equal(await page.getByText(/USD (frozen|\(freezable)/).count(), 0);
+      await isFitForAll(page, name);
+    }
+  }
+});
+
 test("it follows its node through a stop, and asks for a token where one is needed", async (t) => {
   const { name, api } = devnet.nodes.at(-1);
   const page = await open(t, "", { url: api });

@@ -2,7 +2,7 @@
 
 import { get, network, request } from "../api.js";
 import { h } from "../dom.js";
-import { actions, asOf, card, code, columns, count, decimal, go, heading, ledgerLink, moment, money, note } from "../parts.js";
+import { actions, asOf, badge, card, code, columns, count, decimal, go, heading, ledgerLink, moment, money, note } from "../parts.js";
 import { paymentLink, reference, save, table } from "../parts.js";
 
 const PAGE = 25;
@@ -22,7 +22,7 @@ export async function show({ status, id, query }) {
     key: (balance) => balance.asset,
     empty: "It holds nothing.",
     columns: [
-      ["Asset", (balance) => assets[balance.asset].code],
+      ["Asset", (balance) => [assets[balance.asset].code, " ", balance.frozen && badge("bad", "frozen")]],
       ["Outputs", (balance) => count(balance.outputs), "number"],
       ["Balance", (balance) => decimal(balance.amount, assets[balance.asset]), "number"],
     ],
@@ -42,9 +42,10 @@ export async function show({ status, id, query }) {
     query.cursor && go(`#/address/${id}`, "Newest"),
     history.more && go(`#/address/${id}?cursor=${history.entries.at(-1).cursor}`, "Older"),
   );
+  const frozen = held.balances.some((balance) => balance.frozen) && note("It cannot spend what is frozen until that asset's issuer thaws it.");
   return [
     heading("Address", h("p", {}, code(id))),
-    columns(card("Balances", balances, asOf(held.as_of)), card("Statement", statementForm())),
+    columns(card("Balances", balances, frozen, asOf(held.as_of)), card("Statement", statementForm())),
     card("History", entries, pages),
   ];
 }
