@@ -67,9 +67,33 @@ Someone who had not written any of this read it for ways around each promise, an
 
 It also found that a payer who was named by phone number was not swept first, and so waited for its turn among all customers. It found no way to be refunded twice, and none around the ledger's own rule on freezes.
 
+## What a second attack found
+
+| Who | What they could do | The mend |
+| --- | --- | --- |
+| A partner, or a customer who had remitted to itself | Have a refused remittance refunded to its own payee, which got it back unmarked | The whole price must leave the payer |
+| A partner | Within a trade, pay the desk's old address in the asset that the desk gives. That only lessened a debit, and was not screened | The same rule |
+| A partner | Use up a remittance's one refund with a cent, by naming the sender's asset | The sender's firm wants 90% of what was paid |
+| A restore | Lose a block, and with it the hold on the credits that it had stopped | Credits that are found again are held, and `resume` asks for `--controls-set` |
+| A clerk | Undo a colleague's block, by saving a page that was opened before it | The form carries the controls that it showed |
+
+The first two have one cause: the quarantine looks at entries, and an entry is a net change. We weighed three mends.
+
+| Option | Against it |
+| --- | --- |
+| A check for each, which we wrote first | The next kind of payment would need a third |
+| Quarantine the difference between an entry and what the gate cleared | A credit of no amount has no entry to name its review. And a person's refusal would become a new question, which the screening service might allow |
+| **Sign nothing in which a partner names an address, unless the payer's balance falls by the whole price** | A customer cannot remit to itself in one asset, which did nothing anyway |
+
+The rule needs no query, and derives no key while a firm has one seed. The 90% is a judgement and not a measurement. It must leave room for two margins and a change of price, and a refund that misses it can still be made in the payee's asset.
+
+We switched off the rule, the bound, the hold on credits found again and the form's check in one build. Each of their seven tests then failed, and for the reason that it names.
+
 ## What is left
 
 - What the rules cost a firm that turns them on has not been measured. A change waits for one more commit, and a screened payment for one more pass through the gate.
 - Reviews are worked on in rounds of 128, and a round ends with its slowest question. So one question that gets no answer can keep other credits waiting for ten seconds.
-- A restore loses the blocks that were set since the backup. The operator must set them again, from the webhooks. Credits that such a block had held are then free.
+- A restore loses the blocks that were set since the backup. The operator must set them again, from the webhooks, and nothing checks that.
+- Credits are held after a restore only while an alarm stands. Those that are entered before a late alarm, and those that were being screened in the backup, are only screened again.
+- After a restore every credit since the backup needs a decision, and the back office makes them one at a time. An alarm with no restore, as for a stolen seed, holds credits too.
 - The campaign with restores has no firm that screens. Only one scripted scenario restores books with reviews and refunds.

@@ -204,6 +204,36 @@ describe("each kind of database", { concurrency: true }, () => {
           assert.deepEqual([back.amount, back.asset], ["18.00", "USD"]);
           await eventually("it has left", async () => (await balance(firm, "hal", "KES")) === undefined);
         });
+
+        test("a refused remittance is not freed by a partner that has it refunded to the payee's own address", async () => {
+          verdicts["credit.proposed hob"] = () => ({ verdict: "refuse" });
+          const { sent, entry } = await receive("hob");
+          await firm.receiver.expect("review.refused", ({ proposal }) => proposal.customer === "hob");
+          await plain.database.execute(`UPDATE customers SET address = '${firm.customers.get("hob")}' WHERE id = '${sent.from}'`);
+          const answer = outcome(await refund(entry));
+          await plain.database.execute(`UPDATE customers SET address = '${plain.customers.get(sent.from)}' WHERE id = '${sent.from}'`);
+          assert.deepEqual([answer, (await balance(firm, "hob")).under_review], ["declined", "20.00"]);
+          assert.equal(outcome(await refund(entry)), "confirmed");
+        });
+
+        test("a customer cannot free what it bought from a desk by refunding it to itself", async () => {
+          await open("hux", "5");
+          verdicts["credit.proposed hux"] = () => ({ verdict: "refuse" });
+          await pay({ ...payment("hux", "hux", "2"), firm: firm.name, payee_asset: "KES" });
+          const { proposal } = await firm.receiver.expect("review.refused", ({ proposal }) => proposal.customer === "hux");
+          assert.deepEqual([outcome(await refund(proposal.subject)), (await balance(firm, "hux", "KES")).under_review], ["declined", "200.00"]);
+        });
+
+        test("a partner cannot use up the one refund with a cent", async () => {
+          await Promise.all([open("ian", "20"), plain.addCustomer(`${firm.name}-ida`)]);
+          const sent = await firm.settle("/v1/remittances", { ...payment("ian", `${firm.name}-ida`, "20"), firm: "west", payee_asset: "KES" });
+          const { reference } = await plain.receiver.expect("remittance.received", ({ ledger_payment }) => ledger_payment === sent.ledger_payment);
+          const giveBack = async (units) => {
+            await plain.database.execute(`UPDATE announcements SET amount = '${units}' WHERE reference = '${reference}'`);
+            return outcome(await plain.settle(`/v1/remittances/${reference}/refund`, { payee_asset: "USD" }));
+          };
+          assert.deepEqual([await giveBack(200), await giveBack(200_000)], ["declined", "confirmed"]);
+        });
       });
 
       test("the audit log has each change and look-up, and shows any that is altered or removed", async () => {
@@ -226,21 +256,28 @@ describe("each kind of database", { concurrency: true }, () => {
         assert.match(await problems(), /^Entries 7 to 7 are missing.,The log was cut short/);
       });
 
-      test("restored books neither refund a second time nor make a held payment again", async () => {
-        const [{ entry }] = await Promise.all([receive("joe"), open("jan", "400")]);
+      test("restored books neither refund a second time, nor make a held payment again, nor free what a lost block had held", async () => {
+        const [{ entry }] = await Promise.all([receive("joe"), open("jan", "400"), firm.addCustomer("jay")]);
         await deposit("joe", "90");
         assert.equal(await once(payment("jan", "joe", "150"), "jan"), "held");
         const review = await held("jan");
         const putBack = await firm.database.dump();
+        await control(firm, "jay", { blocked: true });
+        await deposit("jay", "70");
+        await held("jay", "in");
         await decide(review, true);
         assert.deepEqual(await Promise.all([refund(entry).then(outcome), pay(payment("jan", "joe", "150"), { key: "jan" })]), ["confirmed", "confirmed"]);
         const { ledger } = await firm.call("GET", "/v1/status");
         await Promise.all(firm.gateways.map((gateway) => gateway.kill()));
         firm.receiver.mayDiffer = () => true;
         await putBack();
+        await assert.rejects(trellis("gateway", "resume", firm.config, "--seen", "any", "--controls-set"), ({ stderr }) => /not caught up/.test(stderr));
         for (const gateway of firm.gateways) gateway.start();
         await eventually("it has caught up", async () => (await firm.call("GET", "/v1/status")).ledger >= ledger);
-        await firm.resume();
+        assert.deepEqual(await firm.database.query(`SELECT state FROM reviews WHERE proposal LIKE '%"jay"%'`), [{ state: "held" }]);
+        await assert.rejects(firm.resume(), ({ stderr }) => /--controls-set/.test(stderr));
+        await firm.resume("--controls-set");
+        assert.equal(await pay(payment("jay", "joe", "1")), "insufficient_funds");
         // The sender's firm would say `declined`, so this answer is the books' own.
         assert.equal(outcome(await refund(entry)), "already_refunded");
         assert.match((await firm.call("GET", `/v1/reviews/${review.id}`)).reason, /restored/);

@@ -7,11 +7,11 @@ import { SCREENS, isFitForAll, launchBrowser, openOffice, rows } from "../gatewa
 import { Firm, http } from "../gateway/firms.js";
 import { Site, eventually, sqliteFile, startNetwork, startPostgres } from "../gateway/processes.js";
 
-let site, browser, north, east;
+let site, network, browser, north, east;
 
 before(async () => {
   site = await Site.open();
-  const network = await startNetwork(site, { charter: { ledger_ms: 0 } });
+  network = await startNetwork(site, { charter: { ledger_ms: 0 } });
   north = new Firm(site, network, "north", sqliteFile(site, "north"));
   east = new Firm(site, network, "east", await startPostgres(site, "east-postgres"), { screens: true, compliance: 'approval_above = { USD = "1000" }' });
   [browser] = await Promise.all([launchBrowser(site), north.setUp([east]), east.setUp([north])]);
@@ -53,7 +53,7 @@ for (const screen of Object.keys(SCREENS)) {
     assert.equal(await officer.getByRole("article").count(), 0);
     await north.receiver.expect("refund.received", ({ ivms101 }) => JSON.stringify(ivms101).includes(id));
 
-    await eventually("it shows", async () => (await officer.goto(`${url}/office/customers?customer=${id}`), (await rows(officer)).join().includes("2,500.00 USD refunded")));
+    await eventually("it shows", async () => (await officer.goto(`${url}/office/customers?customer=${id}`), (await rows(officer)).join().includes("2,500.00 USD remittance received north refunded")));
     await officer.getByLabel("Payments").selectOption("blocked");
     await officer.getByLabel("daily limits").fill("300 USD");
     await press(officer, "Save");
@@ -68,10 +68,33 @@ for (const screen of Object.keys(SCREENS)) {
   });
 }
 
+test("a form that was opened before a colleague's block does not undo it", async (t) => {
+  await east.addCustomer("otieno");
+  const clerk = await openOffice(t, browser, `${east.gateways[0].url}/office/customers?customer=otieno`, east.token, Object.values(SCREENS)[0]);
+  await east.call("PUT", "/v1/customers/otieno/controls", { blocked: true });
+  await clerk.getByLabel("daily limits").fill("300 USD");
+  await Promise.all([clerk.waitForEvent("load"), clerk.getByRole("button", { name: "Save" }).click()]);
+  assert.deepEqual(await east.call("GET", "/v1/customers/otieno/controls"), { blocked: true, daily_limits: {} });
+  assert.match(await clerk.locator("body").innerText(), /someone has changed/i);
+  await isFitForAll(clerk, "office-stale-form");
+});
+
+test("a customer's page says which of its assets an issuer has frozen", async (t) => {
+  await east.addCustomer("kamau", { name: "Kamau Njoroge" }, { KES: "5000", USD: "40" });
+  await network.wallet("freeze", "mint", east.customers.get("kamau"), "KES");
+  await east.receiver.expect("address.frozen", ({ customer }) => customer === "kamau");
+  for (const screen of Object.values(SCREENS)) {
+    const clerk = await openOffice(t, browser, `${east.gateways[0].url}/office/customers?customer=kamau`, east.token, screen);
+    assert.deepEqual((await clerk.locator("main").innerText()).match(/frozen its \w+/g), ["frozen its KES"]);
+    await isFitForAll(clerk, "office-frozen");
+  }
+});
+
 test("a form counts only from the gateway's own pages, and only with the scope that the API needs", async () => {
+  const shown = JSON.stringify(await east.call("GET", "/v1/customers/wanjiru-phone/controls"));
   const post = (token, from) => {
     const headers = { authorization: `Basic ${btoa(`any:${token}`)}`, "sec-fetch-site": from, "content-type": "application/x-www-form-urlencoded" };
-    return http(`${east.gateways[0].url}/office/customers/wanjiru-phone/controls`, { method: "POST", headers, body: "blocked=false&daily_limits=" });
+    return http(`${east.gateways[0].url}/office/customers/wanjiru-phone/controls`, { method: "POST", headers, body: `blocked=false&daily_limits=&${new URLSearchParams({ shown })}` });
   };
   const replies = [await post(east.token, "cross-site"), await post(east.tokensWithout.review, "same-origin"), await post(east.token, "same-origin")];
   assert.deepEqual(replies.map(({ status }) => status), [401, 403, 303]);

@@ -213,9 +213,9 @@ ${partners.map((firm) => `${firm.name} = ${JSON.stringify(firm.gateways.map(({ p
   }
 
   /** Looks at the alarms, of which there must be some, and clears them. */
-  async resume() {
+  async resume(...options) {
     const { stdout } = await trellis("gateway", "resume", this.config).catch((error) => error);
-    await trellis("gateway", "resume", this.config, "--seen", stdout.match(/--seen (\w+)/)[1]);
+    await trellis("gateway", "resume", this.config, "--seen", stdout.match(/--seen (\w+)/)[1], ...options);
   }
 
   /** What `trellis gateway reconcile` reports, with its exit code. */

@@ -82,6 +82,9 @@ enum Command {
         /// The code that this command printed with the alarms
         #[arg(long, value_name = "CODE")]
         seen: Option<String>,
+        /// Say that every block and limit since the backup has been set again. A firm with compliance rules must
+        #[arg(long, requires = "seen")]
+        controls_set: bool,
     },
     /// Check that nothing in the audit log has been changed or removed. Exits with 1 if it has
     Audit { config: PathBuf },
@@ -176,8 +179,14 @@ pub fn run(args: Args) -> Result<ExitCode> {
         Some(Command::Rescan { config, after }) => {
             in_office(&config, async |office| office::rescan(office, after).await)?
         }
-        Some(Command::Resume { config, seen }) => {
-            return in_office(&config, async |office| office::resume(office, seen).await);
+        Some(Command::Resume {
+            config,
+            seen,
+            controls_set,
+        }) => {
+            return in_office(&config, async |office| {
+                office::resume(office, seen, controls_set).await
+            });
         }
         Some(Command::Audit { config }) => return in_office(&config, office::check_audit),
         Some(Command::SignMotion {

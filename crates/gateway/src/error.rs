@@ -132,6 +132,13 @@ pub enum SetupError {
     Config(String),
     #[error("this database holds the books of another {0}; check the configuration")]
     OtherBooks(&'static str),
+    #[error("the books have not caught up with the ledger; let a gateway run first")]
+    NotCaughtUp,
+    #[error(
+        "these books may have lost blocks and limits; set again each that `controls.changed` has reported since the \
+         backup, and then add --controls-set"
+    )]
+    ControlsNotSet,
     #[error(transparent)]
     Database(#[from] DatabaseError),
     #[error(transparent)]

@@ -166,8 +166,19 @@ impl Office {
         Ok(self.books.alarms().await?)
     }
 
-    /// Lets the books pay again, and says so, if `code` stands for all the alarms that there are.
-    pub async fn resume(&self, code: &str) -> Result<bool, SetupError> {
+    /// Lets the books pay again, and says so, if `code` stands for all the alarms that there are. A firm that has
+    /// compliance rules must also say that it has set again the blocks and limits which the books may have lost.
+    pub async fn resume(&self, code: &str, controls_set: bool) -> Result<bool, SetupError> {
+        if self.books.has_compliance() {
+            // Only the credits that are entered while an alarm stands are held for a person.
+            if !self.books.have_caught_up().await? {
+                return Err(SetupError::NotCaughtUp);
+            } else if !controls_set {
+                return Err(SetupError::ControlsNotSet);
+            }
+            let ledger = self.books.progress().await?.ledger;
+            self.books.credit_deferred(ledger).await?;
+        }
         Ok(self.books.clear_alarms(code).await?)
     }
 

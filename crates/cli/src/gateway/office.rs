@@ -19,9 +19,9 @@ pub async fn rescan(office: &Office, after: u64) -> Result<()> {
     Ok(())
 }
 
-pub async fn resume(office: &Office, seen: Option<String>) -> Result<ExitCode> {
+pub async fn resume(office: &Office, seen: Option<String>, controls_set: bool) -> Result<ExitCode> {
     if let Some(code) = seen {
-        if office.resume(&code).await? {
+        if office.resume(&code, controls_set).await? {
             println!("The alarms are cleared, and the books pay again.");
             return Ok(ExitCode::SUCCESS);
         }

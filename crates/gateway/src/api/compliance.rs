@@ -163,7 +163,7 @@ pub async fn put_controls(
 ) -> Reply<Controls> {
     caller.needs(Scope::Review)?;
     api.books
-        .set_controls(&find(&api, &name).await?.id, &controls, now_ms())
+        .set_controls(&find(&api, &name).await?.id, &controls, None, now_ms())
         .await?;
     Ok(Json(controls))
 }

@@ -166,6 +166,9 @@ async fn customer_body(api: &Api, name: &str, uri: &Uri) -> Reply<Markup> {
                 " It has " (grouped(&line.amount)) " " (line.asset) ", of which " (grouped(&line.under_review)) " is under review."
             }
         }
+        @for line in balances.iter().filter(|line| line.frozen) {
+            p.verdict.bad { strong { "The issuer has frozen its " (line.asset) "." } " It can spend none of that until the issuer thaws it." }
+        }
         @if api.books.has_compliance() {
             form.fields method="post" action={ "/office/customers/" (customer.id) "/controls" } {
                 label { "Payments" select name="blocked" {
@@ -173,10 +176,11 @@ async fn customer_body(api: &Api, name: &str, uri: &Uri) -> Reply<Markup> {
                     option value="true" selected[controls.blocked] { "blocked" }
                 } }
                 label { "Its own daily limits" input name="daily_limits" placeholder="500 USD, 60000 KES" value=(limits.join(", ")); }
+                input type="hidden" name="shown" value=(json!(controls).to_string());
                 button { "Save" }
             }
         }
-        (table("History, newest first", 5, &["Time (UTC)", "What", "Other side", "Amount", "Refund"], html! {
+        (table("History, newest first", 5, &["Time (UTC)", "Amount", "What", "Other side", "Refund"], html! {
             @for entry in &history.entries { (entry_row(entry, refunds.get(&entry.reference))) }
         }))
         (older(uri, history.next.as_deref()))
@@ -187,9 +191,9 @@ fn entry_row(entry: &Entry, refund: Option<&PaymentStatus>) -> Markup {
     html! {
         tr {
             th scope="row" { (time(entry.close_time_ms)) }
+            td { (grouped(&entry.amount)) " " (entry.asset) }
             td { (word(entry.kind).replace('_', " ")) }
             td { span.clipped { (entry.firm.as_deref().or(entry.counterparty.as_deref()).unwrap_or_default()) } }
-            td { (grouped(&entry.amount)) " " (entry.asset) }
             td { @match (entry.kind, refund) {
                 (EntryKind::RemittanceReceived, Some(PaymentStatus::Confirmed)) => "refunded",
                 (EntryKind::RemittanceReceived, Some(_)) => "being refunded",
@@ -209,6 +213,8 @@ struct ControlFields {
     blocked: bool,
     /// Such as `500 USD, 60000 KES`.
     daily_limits: String,
+    /// The controls that the page showed, in JSON.
+    shown: String,
 }
 
 async fn control(
@@ -227,9 +233,12 @@ async fn control(
             ControlFields {
                 blocked,
                 daily_limits,
+                shown,
             },
             id,
         ) = (read(form)?, find(&api, &name).await?.id);
+        let shown =
+            serde_json::from_str(&shown).map_err(|error| ErrorCode::BadRequest.because(error))?;
         let limits = daily_limits
             .split(',')
             .filter(|text| !text.trim().is_empty());
@@ -241,6 +250,7 @@ async fn control(
                     blocked,
                     daily_limits,
                 },
+                Some(&shown),
                 now_ms(),
             )
             .await?;

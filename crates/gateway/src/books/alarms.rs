@@ -148,6 +148,12 @@ impl Books {
         read(&mut self.database.read().await?).await
     }
 
+    /// Whether the books have come as far as this gateway has ever seen them.
+    pub async fn have_caught_up(&self) -> Result<bool> {
+        let seen = self.mark.ledger();
+        Ok(self.progress().await?.ledger >= seen)
+    }
+
     /// Clears the alarms if `code` stands for them. Otherwise there are others by now, and it returns false.
     pub async fn clear_alarms(&self, code: &str) -> Result<bool> {
         let mut session = self.database.transaction().await?;

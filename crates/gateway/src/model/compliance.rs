@@ -99,7 +99,7 @@ pub struct ReviewDecision {
 }
 
 /// What the firm has laid down for one customer.
-#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Controls {
     /// A blocked customer pays nothing, and whatever reaches its address is held.

@@ -8,7 +8,7 @@ use serde_json::json;
 use crate::books::Books;
 use crate::books::policy::read_limits;
 use crate::database::{Cell, Key, Result, Session};
-use crate::error::ApiError;
+use crate::error::{ApiError, ErrorCode};
 use crate::model::Controls;
 
 const CONTROLS_CUSTOMER: Key = Key {
@@ -52,10 +52,12 @@ impl Books {
         Ok(found.remove(customer).unwrap_or_default())
     }
 
+    /// If the change was made from a page that had `shown` some controls, those must still be the customer's.
     pub async fn set_controls(
         &self,
         customer: &str,
         controls: &Controls,
+        shown: Option<&Controls>,
         now_ms: u64,
     ) -> std::result::Result<(), ApiError> {
         self.needs_compliance()?;
@@ -67,6 +69,14 @@ impl Books {
             daily_limits: json!(controls.daily_limits).to_string(),
         };
         let mut session = self.begin_decision(now_ms).await?;
+        if let Some(shown) = shown {
+            let mut found = load(&mut session, vec![&row.customer]).await?;
+            if found.remove(customer).unwrap_or_default() != *shown {
+                return Err(ErrorCode::AlreadyDecided.because(
+                    "someone has changed this customer's controls since the page was opened, so nothing was saved; open it again",
+                ));
+            }
+        }
         let replace = "ON CONFLICT (customer) DO UPDATE SET blocked = excluded.blocked, daily_limits = excluded.daily_limits";
         session.upsert("controls", &[row], replace).await?;
         // After a restore, this is the firm's only record of the blocks that the books have lost.

@@ -21,7 +21,7 @@ use crate::books::rows::*;
 use crate::books::{Books, Standing};
 use crate::database::{self, Session};
 use crate::error::{ApiError, ErrorCode};
-use crate::model::{PaymentStatus, is_phone};
+use crate::model::{PaymentKind, PaymentStatus, is_phone};
 use crate::money::Money;
 
 #[derive(Serialize)]
@@ -235,6 +235,11 @@ impl<'a> Batch<'a> {
         }
         let key = self.key(selection.seed, &payer.id)?;
         let draft = draft(order, key.public(), payee, &selection, had_to_wait);
+        // In a plain payment the firm names the payee, so a customer may pay itself, as it does to merge its outputs.
+        if order.claim.origin.kind != PaymentKind::Payment {
+            let outputs = draft.outputs.iter().copied();
+            self.check_price_leaves(&payer, order.price, selection.amount(), outputs)?;
+        }
         let malformed = |error| ErrorCode::BadRequest.because(error);
         let ledger_payment = draft.id(&self.books.network).map_err(malformed)?;
         let mut signatures = vec![key.sign(&ledger_payment)];
@@ -277,6 +282,28 @@ impl<'a> Batch<'a> {
             return Err(self.stop_for(&Shortage::Frozen, customer, price));
         }
         Ok(cleared)
+    }
+
+    /// A payment in which a partner names an address must lower the payer's balance by the whole price. What came back
+    /// to one of the payer's addresses would raise no balance, and so pass no quarantine. `spent` is the sum of its inputs.
+    fn check_price_leaves(
+        &self,
+        payer: &CustomerRow,
+        price: Money,
+        spent: u64,
+        outputs: impl Iterator<Item = Output>,
+    ) -> Result<(), ApiError> {
+        let others = (0..).zip(self.books.seeds.all());
+        let others = others.filter(|(seed, _)| *seed != payer.seed);
+        let others = others.map(|(_, keys)| keys.customer(&payer.id).public());
+        let own = Vec::from_iter(others.chain([payer.address.0]));
+        let kept = outputs.filter(|it| it.asset == price.asset && own.contains(&it.owner));
+        let kept: u128 = kept.map(|it| u128::from(it.amount)).sum();
+        if kept + u128::from(price.units) > u128::from(spent) {
+            let why = "some of the money would come back to the customer who pays it";
+            return Err(ErrorCode::Declined.because(why));
+        }
+        Ok(())
     }
 
     /// A final refusal stands for ever, like a payment.

@@ -15,9 +15,14 @@ use crate::books::rows::{AnnouncementRow, EntryRow, OutputRow};
 use crate::database::{Result, Session};
 use crate::model::{Direction, EntryKind, Proposal};
 
+const FOUND_AGAIN: &str =
+    "The books may have been restored, so it may have been held or refused before.";
+
 #[derive(Default)]
 pub(super) struct Quarantine {
     blocked: HashSet<String>,
+    /// Restored books cannot know which of the credits that they find again a block or a person had stopped.
+    finds_again: bool,
     reviews: Vec<ReviewRow>,
     marks: Vec<Value>,
 }
@@ -29,7 +34,9 @@ impl Quarantine {
         created: &[OutputRow],
     ) -> Result<Quarantine> {
         let mut quarantine = Quarantine::default();
-        if books.policy.is_some() {
+        if books.policy.is_some() && !created.is_empty() {
+            let alarm = session.first::<()>("SELECT 1 FROM alarms LIMIT 1", vec![]);
+            quarantine.finds_again = alarm.await?.is_some();
             let found =
                 controls::load(session, created.iter().map(|row| &row.customer).collect()).await?;
             let blocked = found.into_iter().filter(|(_, controls)| controls.blocked);
@@ -38,6 +45,11 @@ impl Quarantine {
                 .extend(blocked.map(|(customer, _)| customer));
         }
         Ok(quarantine)
+    }
+
+    /// For a rescan, which finds credits again even if there is no alarm.
+    pub fn distrust_all(&mut self, books: &Books) {
+        self.finds_again = books.policy.is_some();
     }
 
     /// The outputs must have been inserted.
@@ -58,8 +70,12 @@ impl Quarantine {
         outputs: impl Iterator<Item = &'a OutputRow>,
         announcement: Option<&AnnouncementRow>,
     ) {
-        let is_blocked = self.blocked.contains(&entry.customer);
-        if !is_blocked && !books.policy.as_ref().is_some_and(|policy| policy.screens) {
+        let reason = if self.blocked.contains(&entry.customer) {
+            Some("The customer was blocked when it arrived.")
+        } else {
+            self.finds_again.then_some(FOUND_AGAIN)
+        };
+        if reason.is_none() && !books.policy.as_ref().is_some_and(|policy| policy.screens) {
             return;
         }
         let id = match entry.kind {
@@ -84,8 +100,8 @@ impl Quarantine {
             firm: shown.firm,
         };
         let mut review = ReviewRow::open(id, &proposal, entry.close_time_ms);
-        if is_blocked {
-            review.hold("The customer was blocked when it arrived.".into());
+        if let Some(reason) = reason {
+            review.hold(reason.into());
         }
         self.reviews.push(review);
     }

@@ -161,6 +161,7 @@ impl Books {
             rows(&rescan.spent),
         )
         .await?;
+        posting.quarantine.distrust_all(self);
         let signers = rescan
             .payments
             .iter()

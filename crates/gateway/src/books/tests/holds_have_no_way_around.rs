@@ -35,8 +35,8 @@ async fn bulk_deposits_that_were_set_aside_are_held_too() {
 }
 
 #[tokio::test]
-async fn what_a_rescan_finds_is_held_too() {
-    let mut fixture = Fixture::with_rules(true).await;
+async fn what_a_rescan_finds_is_held_even_at_a_firm_that_does_not_screen() {
+    let mut fixture = Fixture::with_rules(false).await;
     let deposit = fixture.payment(&[0], &[output(fixture.address("late"), USD, 30)], &[]);
     let (ledger, books) = (fixture.close(1, &[deposit]), &fixture.books);
     books
@@ -69,7 +69,11 @@ async fn a_block_stops_a_remittance_that_is_being_agreed_with_partners() {
         blocked: true,
         ..Controls::default()
     };
-    fixture.books.set_controls("ann", &block, 1).await.unwrap();
+    fixture
+        .books
+        .set_controls("ann", &block, None, 1)
+        .await
+        .unwrap();
     order.reservation = Some(reservation);
     assert_eq!(
         refusal(fixture.decide(Order::Pay(order)).await),
@@ -144,6 +148,23 @@ async fn what_a_partner_slips_to_the_desk_beside_the_price_is_held() {
     fixture.post(2, fixture.signed.clone().as_slice()).await;
     let dollars = fixture.books.balances("desk").await.unwrap().remove(1);
     assert_eq!([dollars.amount, dollars.under_review], ["9001", "9001"]);
+}
+
+#[tokio::test]
+async fn a_partner_cannot_hide_a_credit_to_the_desk_within_what_the_desk_gives() {
+    let mut fixture = Fixture::new().await;
+    let old = fixture.address("desk");
+    fixture.change_seed().await;
+    let new = fixture.books.customer("desk").await.unwrap().unwrap();
+    let funds = fixture.payment(&[0], &[output(new.address.0, KES, 500)], &[]);
+    fixture.post(1, &[funds]).await;
+    let leg = fixture.lease("desk", "east", "quote", GIVES).await.unwrap();
+    let mut draft = trade(&leg);
+    draft.outputs.push(output(old, KES, GIVES.units - 1));
+    let decision = fixture.countersign("desk", "quote", &draft).await;
+    assert_eq!(refusal(decision), ErrorCode::Declined);
+    let honest = fixture.countersign("desk", "quote", &trade(&leg)).await;
+    assert!(matches!(honest, Decision::Payment(_)));
 }
 
 #[tokio::test]

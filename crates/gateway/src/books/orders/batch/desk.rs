@@ -61,6 +61,7 @@ impl Batch<'_> {
         let unleased = || ErrorCode::BadRequest.because("that quote has no lease");
         let (lease, leg) = self.leases.get(&order.claim.id).ok_or_else(unleased)?;
         check_leg(order, &leg)?;
+        self.check_price_leaves(&desk, order.gives, lease.amount, payment.outputs())?;
         // No ledger could take the payment yet, and it would hold the desk's outputs until its expiry.
         if payment
             .inputs()
