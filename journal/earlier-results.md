@@ -261,4 +261,4 @@ target/release/trellis-lab run --network networks/meridian.toml --workload workl
 That writes about 16 GB, and removes it after a pass. On separate machines, follow [`lab.md`](../docs/lab.md#separate-machines), and give `plan` one of
 `--workload workloads/peak.toml` (alone, or with `--time 0.1` and `--rate 3` or `--ledger-ms 0`), `peak-faults.toml`, `peak-liars.toml`, `ramp.toml --ledger-ms 1000` or
 `peak-outside.toml`. In the last, we cut the power of four top-tier validators for 30 s, then cut East Africa's nodes off for 45 s, and then cut the
-power of all. `scripts/plot_run.py` draws the picture above.
+power of all.

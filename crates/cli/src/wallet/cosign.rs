@@ -13,6 +13,7 @@ use trellis_ledger::{FREEZE_FORMAT, Hash, Payment};
 
 use super::home::Money;
 use super::pay::describe;
+use super::reply::readable;
 use super::{Connection, Home, Reply};
 use crate::files;
 use crate::signer::Signer;
@@ -180,7 +181,7 @@ impl Draft {
         if !payment.reference().is_empty() {
             text += &format!(
                 "\nreference: {}",
-                String::from_utf8_lossy(payment.reference()).escape_debug()
+                readable(payment.reference()).escape_debug()
             );
         }
         let opens_ms = payment

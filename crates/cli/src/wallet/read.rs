@@ -10,6 +10,7 @@ use trellis_client::wallet::Nodes;
 use trellis_client::{Client, ClientError};
 
 use super::home::Money;
+use super::reply::readable;
 use super::{Home, Reply};
 use crate::status::STALL_MS;
 
@@ -158,7 +159,7 @@ pub async fn history(home: &Home, args: &HistoryArgs) -> Result<Reply> {
             .iter()
             .map(|movement| Money::new(&connection.rulebook, movement.asset, movement.net()));
         let changes = changes.collect::<Vec<_>>();
-        let reference = String::from_utf8_lossy(&hex::decode(reference)?).into_owned();
+        let reference = readable(&hex::decode(reference)?);
         let id = payment.map_or("genesis".into(), |id| id.to_string());
         // A stranger chose the reference, so its control characters must not reach the terminal.
         text.extend(changes.iter().map(|money| {

@@ -8,6 +8,7 @@ use trellis_client::wallet::{Proof, Verifier};
 use trellis_ledger::{Hash, Rulebook};
 
 use super::home::Money;
+use super::reply::readable;
 use super::{Home, Reply};
 use crate::files;
 use crate::founding::GenesisFile;
@@ -98,7 +99,7 @@ fn judge(proof: &Proof, rulebook: &Rulebook, verifier: &mut Verifier) -> Result<
     let (payment, ledger) = (proof.receipt.payment.view(), proof.receipt.header.sequence);
     let (id, reference) = (
         payment.id(&verifier.newest().network),
-        String::from_utf8_lossy(payment.reference()),
+        readable(payment.reference()),
     );
     let mut text = format!(
         "valid: payment {id} is in ledger {ledger}, sealed by those whom {firm} relies on in the trust map of ledger {map_after}"

@@ -19,3 +19,8 @@ impl Reply {
         })
     }
 }
+
+/// A payment's reference, which may be any bytes: as it is if it is text, and otherwise in hex.
+pub fn readable(reference: &[u8]) -> String {
+    str::from_utf8(reference).map_or_else(|_| hex::encode(reference), str::to_owned)
+}
