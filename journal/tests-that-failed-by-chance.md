@@ -42,3 +42,13 @@ seeds would miss it after one change in ninety. It ran 480 until a liar was draw
 Pinging every 200 ms instead of 250 gave every run another course, and three scenarios failed. The detector did not need that change, so it was dropped, and they were left as they are. With 250 ms and eight other seeds,
 `a_lane_reaches_a_leader_that_it_has_no_link_with_…` failed four times, `a_leader_that_sends_one_firm_a_false_outline_…` four times, and `ledgers_keep_taking_payments_over_links_that_are_too_thin_…` twice. That build had the
 changes to handoffs and flooders, and not the poll on missed heartbeats. The causes were not looked into.
+
+## On a machine at a load of 80
+
+One run of all the tests beside other work failed four. Two were defects that a user could meet.
+
+| Test | Cause | Now |
+| --- | --- | --- |
+| `a_payer_that_is_killed_at_any_moment_…` | The kill fell while the wallet's database was first being made. What was left could be neither opened nor made again, so the wallet never paid | The database is made aside, and moved into place |
+| `a firm moves its customers to a wrapped seed…` | Probably two gateways that logged in to SoftHSM at once: the log was not kept. Three programs that do so in a loop failed 20 times in 450 | Looking for the token again still failed 4 times in 3,000, at the login itself. Programs now take turns, and none of 8,000 failed |
+| `with_empty_disks_…` and `with_old_disks_…` | Ledgers came at two a second. So the two firms that had lost their disks were probably still behind their fence when two more went down, 7 s later, and the network waited until those were back. No promise broke | Unchanged, and they can fail so again |

@@ -54,6 +54,16 @@ test("validators start from wrapped keys, and go on closing ledgers once the tok
   await assert.rejects(trellis("key", "show", `${file}.damaged`), /did not wrap this secret/);
 });
 
+test("programs that log in to one token at the same time all find it", async () => {
+  const file = join(site.folder, "shared.key");
+  await trellis("key", "new", file);
+  await wrap(file);
+  const showOften = async () => {
+    for (let times = 0; times < 50; times++) await trellis("key", "show", file);
+  };
+  await Promise.all([showOften(), showOften(), showOften()]);
+});
+
 test("a firm moves its customers to a wrapped seed while they pay, and an old address is still credited and swept", async () => {
   const firms = await Promise.all(["north", "east"].map(async (name) => new Firm(site, network, name, await startPostgres(site, `${name}-postgres`), { gateways: 2 })));
   const [north, east] = firms;

@@ -2,6 +2,8 @@
 //!
 //! A key is named by the few parts of an RFC 7512 URI that it takes: `pkcs11:token=LABEL;object=LABEL?module-path=FILE`.
 
+use std::fs::File;
+
 use cryptoki::context::{CInitializeArgs, CInitializeFlags, Pkcs11};
 use cryptoki::mechanism::Mechanism;
 use cryptoki::mechanism::aead::GcmParams;
@@ -106,6 +108,12 @@ impl TokenKey {
             token,
             object,
         } = Uri::parse(uri)?;
+        let typed = || rpassword::prompt_password(format!("PIN of {token}: "));
+        let pin = std::env::var(PIN_VARIABLE).or_else(|_| typed());
+        let pin = pin.map_err(|_| TokenError::NoPin)?;
+        // SoftHSM rewrites a token's file at each login, and another program that reads it just then finds no token, or
+        // one without a PIN. So the programs of one machine take turns, by a lock on the library.
+        let _turn = File::open(&module).ok().filter(|file| file.lock().is_ok());
         let library = Pkcs11::new(&module).map_err(|error| TokenError::Module(module, error))?;
         library.initialize(CInitializeArgs::new(CInitializeFlags::OS_LOCKING_OK))?;
         let module = Module(library);
@@ -118,9 +126,6 @@ impl TokenKey {
         let slot = module.0.get_slots_with_token()?.into_iter().find(has_label);
         let slot = slot.ok_or_else(|| TokenError::Absent(token.clone()))?;
         let session = module.0.open_rw_session(slot)?;
-        let typed = || rpassword::prompt_password(format!("PIN of {token}: "));
-        let pin = std::env::var(PIN_VARIABLE).or_else(|_| typed());
-        let pin = pin.map_err(|_| TokenError::NoPin)?;
         let login = session.login(UserType::User, Some(&pin.into()));
         login.map_err(|error| TokenError::Login(token, error))?;
         Ok(TokenKey {

@@ -1,5 +1,6 @@
 //! Every payment that the wallet has signed, by its idempotency key. Nothing is sent before it is synced here.
 
+use std::fs::{self, File};
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -12,6 +13,11 @@ use super::purse::Coin;
 use super::{Order, Outcome, WalletError};
 
 const VERSION: u8 = 1;
+/// Within the wallet's folder.
+const DATABASE: &str = "journal";
+const ABOUT: &str = "about";
+const RECORDS: &str = "records";
+const OPEN: &str = "open";
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Record {
@@ -31,23 +37,47 @@ pub(super) struct Journal {
     synced: Mutex<u64>,
 }
 
+fn open_database(path: &Path) -> fjall::Result<Database> {
+    Database::builder(path).worker_threads(1).open()
+}
+
+/// A database that was killed while it was being made could never be opened. So it is made aside, and moved into place.
+fn create(folder: &Path, path: &Path) -> fjall::Result<()> {
+    fs::create_dir_all(folder)?;
+    let aside = tempfile::tempdir_in(folder)?;
+    let database = open_database(aside.path())?;
+    for name in [ABOUT, RECORDS, OPEN] {
+        database.keyspace(name, KeyspaceCreateOptions::default)?;
+    }
+    database.persist(PersistMode::SyncAll)?;
+    drop(database);
+    // Another process may have got there first.
+    if let Err(error) = fs::rename(aside.path(), path)
+        && !path.exists()
+    {
+        return Err(error.into());
+    }
+    Ok(File::open(folder)?.sync_all()?)
+}
+
 impl Journal {
     pub fn open(folder: &Path, network: Hash, owner: PublicKey) -> Result<Journal, WalletError> {
-        let database = Database::builder(folder)
-            .worker_threads(1)
-            .open()
-            .map_err(|error| match error {
-                fjall::Error::Locked => WalletError::InUse(folder.into()),
-                error => error.into(),
-            })?;
+        let path = folder.join(DATABASE);
+        if !path.try_exists().map_err(fjall::Error::Io)? {
+            create(folder, &path)?;
+        }
+        let database = open_database(&path).map_err(|error| match error {
+            fjall::Error::Locked => WalletError::InUse(folder.into()),
+            error => error.into(),
+        })?;
         let keyspace = |name| database.keyspace(name, KeyspaceCreateOptions::default);
-        let (about, identity) = (keyspace("about")?, encode(&(VERSION, network, owner)));
+        let (about, identity) = (keyspace(ABOUT)?, encode(&(VERSION, network, owner)));
         match about.get("identity")? {
             None => about.insert("identity", identity)?,
             Some(found) if *found == *identity => {}
             Some(_) => return Err(WalletError::ForeignJournal(folder.into())),
         }
-        let (records, open) = (keyspace("records")?, keyspace("open")?);
+        let (records, open) = (keyspace(RECORDS)?, keyspace(OPEN)?);
         // A process that died before its sync left records that can be read, but would not outlast a power cut.
         database.persist(PersistMode::SyncAll)?;
         Ok(Journal {
