@@ -89,6 +89,29 @@ The rule needs no query, and derives no key while a firm has one seed. The 90% i
 
 We switched off the rule, the bound, the hold on credits found again and the form's check in one build. Each of their seven tests then failed, and for the reason that it names.
 
+## What a third attack found
+
+It brought six tests for five findings. Each failed before its mend, for the reason that it names.
+
+| Who | What they could do | The mend |
+| --- | --- | --- |
+| A blocked customer | Be paid during the block, and have the money entered after it, unheld. The books only had to be behind, or the customer could fill the queue of bulk deposits | A block remembers when it ended, and a credit goes by the time of its ledger |
+| A clerk | Allow a refused remittance that had already gone back. A back end pays cash on `review.allowed`, so the payee and the sender would both have had it | A refused credit can be allowed only while its outputs are there, and no refund holds them |
+| A partner | Announce any sum as the refund of a small remittance through a desk. That skipped the required details, `remittance.proposed` and `accepts_remittances` | The bound of 10% holds in both directions |
+| A partner | Announce the price of a trade as a remittance to the desk, and have it refunded, if a gateway that lacked the new seed posted that ledger | The test goes by the payment's outputs, and derives no key |
+| A partner | Have a refused remittance refunded to its own payee, through a gateway that lacked two seeds and so did not know the address between them | A gateway signs nothing for a customer whose present seed it lacks, as the guide already said |
+
+For the first we could instead have refused to end a block while the books are behind. That needs no column, but books count as ready up to 30 seconds late, and the queue would have needed a rule of its own.
+The chosen mend compares a gateway's clock with a ledger's, so a credit that comes just at the end of a block can fall on either side by as much as they differ.
+
+These were tried by reading the code, and gave no failing test:
+
+- **The ledger's freeze.** A joint address, a second asset in the same payment, a redemption, a payment that was checked before the freeze, and a freeze earlier in the same ledger all meet the same rule. A frozen owner's payment is not rejected for good.
+- **A freeze at a gateway.** A sweep, a refund, an earlier lease and a change of seed all stop at it.
+- **A second refund by the payee's firm,** with other keys, in one batch, at two gateways, after an expiry, or after a restore.
+- **Held outputs** in a sweep, a reservation, a lease or a lying desk's list of inputs.
+- **Scopes.** Every route and form that changes anything asks for its own. No token can allow its own payment, or put another request under an allowed key.
+
 ## What is left
 
 - What the rules cost a firm that turns them on has not been measured. A change waits for one more commit, and a screened payment for one more pass through the gate.
@@ -96,4 +119,5 @@ We switched off the rule, the bound, the hold on credits found again and the for
 - A restore loses the blocks that were set since the backup. The operator must set them again, from the webhooks, and nothing checks that.
 - Credits are held after a restore only while an alarm stands. Those that are entered before a late alarm, and those that were being screened in the backup, are only screened again.
 - After a restore every credit since the backup needs a decision, and the back office makes them one at a time. An alarm with no restore, as for a stolen seed, holds credits too.
+- Restored books of a sender's firm forget a refund that they had received, and would report a second one that a partner pays. They could look for its reference, but anyone can put that on a cent, and so block the real refund.
 - The campaign with restores has no firm that screens. Only one scripted scenario restores books with reviews and refunds.

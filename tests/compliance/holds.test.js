@@ -203,6 +203,7 @@ describe("each kind of database", { concurrency: true }, () => {
           const back = await plain.receiver.expect("refund.received", ({ refund_of }) => refund_of === sent.id);
           assert.deepEqual([back.amount, back.asset], ["18.00", "USD"]);
           await eventually("it has left", async () => (await balance(firm, "hal", "KES")) === undefined);
+          assert.equal((await decide(review, true)).code, "already_refunded");
         });
 
         test("a refused remittance is not freed by a partner that has it refunded to the payee's own address", async () => {

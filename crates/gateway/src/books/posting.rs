@@ -267,7 +267,7 @@ impl<'a> Posting<'a> {
             }
             // The price of a desk's trade has passed the gate with that trade. Anything that came beside it has not.
             let price = own.map(|row| (row.kind, row.received_asset, row.received_amount.into()));
-            self.match_announcement(&mut entry, payment);
+            self.match_announcement(&mut entry, applied);
             if amount > 0 && price != Some((PaymentKind::Exchange, asset, amount)) {
                 let outputs = applied
                     .outputs()

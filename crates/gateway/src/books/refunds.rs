@@ -18,9 +18,9 @@ const REFUND_RECEIVED: Key = Key {
     column: "refund_of",
 };
 
-/// A desk's margins and a change of price may cost a refund this much of what the sender paid. The partner chooses the
-/// desk, and may be the desk, so only the sender's firm can set a bound. What the payee got can always be returned instead.
-const MOST_LOST_PERCENT: u128 = 10;
+/// A desk's margins and a change of price may make a refund differ this much from what the sender paid. The partner chooses
+/// the desk, and may be the desk, so only the sender's firm can set a bound. What the payee got can always be returned instead.
+const LEEWAY_PERCENT: u128 = 10;
 
 type Reply<T> = std::result::Result<T, ApiError>;
 
@@ -80,12 +80,12 @@ impl Books {
         let fits = if money.asset == row.received_asset {
             money.units == row.received_amount
         } else {
-            let lost = u128::from(row.amount.saturating_sub(money.units));
-            money.asset == row.asset && 100 * lost <= MOST_LOST_PERCENT * u128::from(row.amount)
+            let gap = u128::from(row.amount.abs_diff(money.units));
+            money.asset == row.asset && 100 * gap <= LEEWAY_PERCENT * u128::from(row.amount)
         };
         if !fits {
             declined(
-                "a refund is what the payee got, or that changed back into nearly all that the sender paid",
+                "a refund is what the payee got, or that changed back into about what the sender paid",
             )
         } else if !refunded(&mut self.database.read().await?, vec![&row.id])
             .await?

@@ -43,6 +43,22 @@ pub async fn load(
     rows.into_iter().map(read).collect()
 }
 
+/// For those who are or have been blocked, the last time at which they were. It is `u64::MAX` while a block lasts.
+pub async fn blocked_until_ms(
+    session: &mut Session,
+    customers: Vec<&String>,
+) -> Result<HashMap<String, u64>> {
+    let columns = "SELECT customer, blocked, blocked_until_ms";
+    let rows: Vec<(String, i64, Option<i64>)> = session
+        .query_by(columns, CONTROLS_CUSTOMER, customers, "")
+        .await?;
+    let read = |(customer, blocked, until_ms): (String, i64, Option<i64>)| match blocked {
+        0 => Some((customer, until_ms?.unsigned_abs())),
+        _ => Some((customer, u64::MAX)),
+    };
+    Ok(rows.into_iter().filter_map(read).collect())
+}
+
 impl Books {
     pub async fn controls(&self, customer: &String) -> Result<Controls> {
         if !self.has_compliance() {
@@ -77,6 +93,10 @@ impl Books {
                 ));
             }
         }
+        let note = "UPDATE controls SET blocked_until_ms = $2 WHERE customer = $1 AND blocked = 1";
+        session
+            .execute(note, vec![customer.into(), now_ms.into()])
+            .await?;
         let replace = "ON CONFLICT (customer) DO UPDATE SET blocked = excluded.blocked, daily_limits = excluded.daily_limits";
         session.upsert("controls", &[row], replace).await?;
         // After a restore, this is the firm's only record of the blocks that the books have lost.

@@ -212,7 +212,7 @@ impl Books {
         })
     }
 
-    /// A person's decision. It is final, except that a credit which was refused can still be allowed.
+    /// A person's decision. It is final, except that a credit which was refused can be allowed until it is refunded.
     pub async fn decide_review(
         &self,
         id: &str,
@@ -233,6 +233,10 @@ impl Books {
                 return Err(
                     ErrorCode::AlreadyDecided.because("that review has been decided the other way")
                 );
+            }
+            (ReviewState::Refused, Direction::In, true) if !is_there(&mut session, id).await? => {
+                return Err(ErrorCode::AlreadyRefunded
+                    .because("that money has gone back to its sender, or is on its way"));
             }
             _ if allow && row.token.as_deref() == Some(token) => {
                 return Err(ErrorCode::Forbidden.because(
@@ -337,6 +341,13 @@ pub async fn distrust_open_payments(session: &mut Session) -> database::Result<(
         WHERE direction = 'out' AND (state = 'held' OR (state <> 'refused' AND due_ms IS NOT NULL))";
     let reason = "The books were restored, so it may have been paid or refused already. If allowed, it is paid only when it is sent again.";
     session.execute(sql, vec![reason.into()]).await
+}
+
+/// Whether the customer still has the money of a credit that was refused, and no refund of it has been signed.
+async fn is_there(session: &mut Session, review: &str) -> database::Result<bool> {
+    let sql = "SELECT 1 FROM outputs WHERE review = $1 AND held_by IS NULL LIMIT 1";
+    let found = session.first::<()>(sql, vec![review.into()]).await?;
+    Ok(found.is_some())
 }
 
 async fn find(session: &mut Session, id: &str) -> Reply<ReviewRow> {

@@ -377,9 +377,14 @@ impl<'a> Batch<'a> {
         self.customers.get(name).ok_or_else(unknown)
     }
 
-    /// An order waits for a seed that this gateway has not read yet.
+    /// An order waits until this gateway has read its customer's present seed, even to spend from an earlier one. Until
+    /// then it cannot tell which addresses are the customer's own.
     fn key(&self, seed: u32, customer: &str) -> Result<SecretKey, Stop> {
-        self.books.seeds.key(seed, customer).ok_or(Stop::Blocked)
+        let seeds = &self.books.seeds;
+        if self.customer(customer)?.seed > seeds.newest() {
+            return Err(Stop::Blocked);
+        }
+        seeds.key(seed, customer).ok_or(Stop::Blocked)
     }
 
     /// The outputs that pay for `claim`. A remittance that was refused goes back in its own.

@@ -4,7 +4,7 @@
 //! But the transaction that enters it also marks its outputs with a review, and no payment chooses a marked output. So
 //! there is no moment at which money that has not been screened can be spent.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 
 use serde_json::{Value, json};
 
@@ -20,7 +20,8 @@ const FOUND_AGAIN: &str =
 
 #[derive(Default)]
 pub(super) struct Quarantine {
-    blocked: HashSet<String>,
+    /// A block goes by the time of a credit's ledger, since the books may enter the credit after the block has ended.
+    blocked_until_ms: HashMap<String, u64>,
     /// Restored books cannot know which of the credits that they find again a block or a person had stopped.
     finds_again: bool,
     reviews: Vec<ReviewRow>,
@@ -37,12 +38,8 @@ impl Quarantine {
         if books.policy.is_some() && !created.is_empty() {
             let alarm = session.first::<()>("SELECT 1 FROM alarms LIMIT 1", vec![]);
             quarantine.finds_again = alarm.await?.is_some();
-            let found =
-                controls::load(session, created.iter().map(|row| &row.customer).collect()).await?;
-            let blocked = found.into_iter().filter(|(_, controls)| controls.blocked);
-            quarantine
-                .blocked
-                .extend(blocked.map(|(customer, _)| customer));
+            let customers = created.iter().map(|row| &row.customer).collect();
+            quarantine.blocked_until_ms = controls::blocked_until_ms(session, customers).await?;
         }
         Ok(quarantine)
     }
@@ -70,7 +67,8 @@ impl Quarantine {
         outputs: impl Iterator<Item = &'a OutputRow>,
         announcement: Option<&AnnouncementRow>,
     ) {
-        let reason = if self.blocked.contains(&entry.customer) {
+        let until_ms = self.blocked_until_ms.get(&entry.customer);
+        let reason = if until_ms.is_some_and(|until_ms| entry.close_time_ms <= *until_ms) {
             Some("The customer was blocked when it arrived.")
         } else {
             self.finds_again.then_some(FOUND_AGAIN)

@@ -1,8 +1,8 @@
 //! What ledgers do to the things that were agreed with partners: announcements and leases.
 
-use trellis_ledger::{Header, PaymentView};
+use trellis_ledger::Header;
 
-use super::Posting;
+use super::{Applied, Posting};
 use crate::books::inquiries;
 use crate::books::rows::{EntryRow, LEASE_ID};
 use crate::database::{Result, Session};
@@ -11,14 +11,20 @@ use crate::model::{EntryKind, PaymentKind};
 impl Posting<'_> {
     /// A credit is a remittance only if it is exactly what was announced, from the announced payer, and only once. A
     /// payee that signed beside the payer gave something in return, so what it got is the price of a trade.
-    pub(super) fn match_announcement(&mut self, entry: &mut EntryRow, payment: PaymentView) {
+    pub(super) fn match_announcement(&mut self, entry: &mut EntryRow, applied: &Applied) {
         let Some(announced) = self.announcements.get_mut(&entry.reference) else {
             return;
         };
-        let (mut signers, seeds) = (payment.signers(), &self.books.seeds);
+        let payment = applied.payment.view();
+        // By the outputs and not by the payee's keys, since this gateway may lack the newest seed.
+        let is_price = (applied.outputs().zip(payment.outputs())).any(|(number, output)| {
+            let row = self.created.get(&number);
+            row.is_some_and(|row| row.customer == entry.customer)
+                && payment.signers().skip(1).any(|key| key == output.owner)
+        });
         let is_as_announced = announced.customer == entry.customer
-            && signers.next() == Some(announced.payer.0)
-            && signers.all(|signer| !seeds.addresses(&entry.customer).contains(&signer))
+            && payment.signers().next() == Some(announced.payer.0)
+            && !is_price
             && announced.asset == entry.asset
             && i128::from(announced.amount) == entry.amount
             && entry.close_time_ms <= announced.expires_ms;

@@ -1,8 +1,8 @@
 //! The ways in that `tests/compliance` does not take, and what only a hostile partner would do with refunds.
 
 use super::*;
-use crate::books::compliance::reviews::ReviewRow;
-use crate::model::{Controls, Direction, Proposal};
+use crate::books::compliance::reviews::{ReviewRow, credit_review};
+use crate::model::{Controls, Direction, Proposal, ReviewDecision};
 
 impl Fixture {
     pub(super) async fn with_rules(screens: bool) -> Fixture {
@@ -20,6 +20,54 @@ impl Fixture {
     async fn held_back(&self, customer: &str) -> [String; 2] {
         let balance = self.books.balances(customer).await.unwrap().remove(0);
         [balance.amount, balance.under_review]
+    }
+
+    async fn set_block(&self, customer: &str, blocked: bool, now_ms: u64) {
+        let controls = Controls {
+            blocked,
+            ..Controls::default()
+        };
+        let set = self.books.set_controls(customer, &controls, None, now_ms);
+        set.await.unwrap();
+    }
+
+    /// Ann gets a remittance of `GETS`, and a person refuses it. Returns the order that would refund it to `payer`.
+    pub(super) async fn refuse_a_remittance(&mut self, payer: PublicKey) -> Order {
+        let announced = announcement("ann", GETS);
+        self.books.announce(&announced).await.unwrap();
+        let paid = [output(self.address("ann"), GETS.asset, GETS.units)];
+        self.post(1, &[self.payment(&[0], &paid, b"reference")])
+            .await;
+        self.decide_remittance(false).await.unwrap();
+        let request = serde_json::json!({ "refund_of": announced.reference });
+        let origin = Origin::new(None, PaymentKind::Refund, request);
+        Order::Pay(Pay {
+            claim: Claim {
+                origin,
+                ..claim("refund")
+            },
+            firm: Some("east".into()),
+            recipient: Recipient::Address(payer),
+            ..pay("refund", GETS.units)
+        })
+    }
+
+    async fn decide_remittance(&self, allow: bool) -> std::result::Result<(), ErrorCode> {
+        let id = credit_review(&hex::encode(b"reference"));
+        let decision = ReviewDecision { allow, note: None };
+        let decided = self.books.decide_review(&id, "clerk", decision, 1).await;
+        decided.map(drop).map_err(|error| error.code)
+    }
+
+    /// The screening service allows it, so only the books can stop it.
+    pub(super) async fn decide_screened(&mut self, order: Order) -> Decision {
+        let Decision::Unscreened(asked) = self.decide(order.clone()).await else {
+            panic!("not screened");
+        };
+        let allowed = serde_json::from_str(r#"{ "verdict": "allow" }"#).unwrap();
+        let origin = &order.claim().unwrap().origin;
+        origin.note_screening(*asked, Some(allowed));
+        self.decide(order).await
     }
 }
 
@@ -65,15 +113,7 @@ async fn a_block_stops_a_remittance_that_is_being_agreed_with_partners() {
     let Decision::Reserved(reservation) = fixture.decide(Order::Reserve(reserve)).await else {
         panic!("not reserved");
     };
-    let block = Controls {
-        blocked: true,
-        ..Controls::default()
-    };
-    fixture
-        .books
-        .set_controls("ann", &block, None, 1)
-        .await
-        .unwrap();
+    fixture.set_block("ann", true, 1).await;
     order.reservation = Some(reservation);
     assert_eq!(
         refusal(fixture.decide(Order::Pay(order)).await),
@@ -199,4 +239,81 @@ async fn the_gateway_sends_again_only_what_a_token_has_asked_for() {
         Vec::from_iter(due.unwrap().into_iter().map(|review| review.id)),
         [claim.id]
     );
+}
+
+#[tokio::test]
+async fn what_arrived_during_a_block_is_held_even_if_the_books_see_it_after_the_block() {
+    let mut fixture = Fixture::with_rules(false).await;
+    let deposit = |units| fixture.payment(&[0], &[output(fixture.address("ann"), USD, units)], &[]);
+    let (during, after) = (deposit(500), deposit(7));
+    fixture.set_block("ann", true, 10).await;
+    fixture.set_block("ann", false, 30).await;
+    // A later change of limits is not the end of a block.
+    fixture.set_block("ann", false, 50).await;
+    fixture.post(20, &[during]).await;
+    fixture.post(40, &[after]).await;
+    assert_eq!(fixture.held_back("ann").await, ["507", "500"]);
+}
+
+#[tokio::test]
+async fn a_blocked_customer_cannot_outwait_its_block_in_the_queue_of_bulk_deposits() {
+    let mut fixture = Fixture::with_rules(false).await;
+    fixture.set_block("ann", true, 10).await;
+    let dust = vec![output(fixture.address("ann"), USD, 1); 250];
+    let payments = Vec::from_iter((0..10).map(|input| fixture.payment(&[input], &dust, &[])));
+    fixture.post(20, &payments).await;
+    fixture.set_block("ann", false, 30).await;
+    fixture.books.credit_deferred(1).await.unwrap();
+    assert_eq!(fixture.held_back("ann").await, ["2500", "2500"]);
+}
+
+/// A back end pays out cash on `review.allowed`, so the payee and the sender would both have the money.
+#[tokio::test]
+async fn a_refused_remittance_can_be_allowed_only_while_it_has_not_gone_back() {
+    for (is_confirmed, at_last) in [(true, Err(ErrorCode::AlreadyRefunded)), (false, Ok(()))] {
+        let mut fixture = Fixture::with_rules(true).await;
+        let refund = fixture.refuse_a_remittance(stranger().public()).await;
+        fixture.decide_screened(refund).await;
+        let signed = fixture.signed.clone().expect("a refund");
+        let while_pending = fixture.decide_remittance(true).await;
+        assert_eq!(while_pending, Err(ErrorCode::AlreadyRefunded));
+        match is_confirmed {
+            true => fixture.post(2, &[signed]).await,
+            false => fixture.post(EXPIRY_MS + 1, &[]).await,
+        }
+        assert_eq!(fixture.decide_remittance(true).await, at_last);
+    }
+}
+
+/// A refund needs no details, is not screened beforehand, and reaches a customer who takes no remittances.
+#[tokio::test]
+async fn a_partner_cannot_pass_a_large_remittance_off_as_the_refund_of_a_small_one() {
+    let mut fixture = Fixture::new().await;
+    fixture.deposit("ann", USD, &[100]).await;
+    let origin = Origin::new(None, PaymentKind::Remittance, Default::default());
+    let leg = DeskLeg {
+        quote: "quote".into(),
+        received: GIVES,
+        address: trellis_client::api::Address(stranger().public()),
+        inputs: vec![1],
+        change: Vec::new(),
+    };
+    let order = Pay {
+        claim: Claim {
+            origin,
+            ..claim("sent")
+        },
+        firm: Some("east".into()),
+        exchange: Some(leg),
+        ..pay("sent", 100)
+    };
+    fixture.decide(Order::Pay(order)).await;
+    fixture.post(2, fixture.signed.clone().as_slice()).await;
+    let mut taken = Vec::new();
+    for units in [89, 90, 110, 111, 1_000_000] {
+        let money = Money { asset: USD, units };
+        let found = fixture.books.returnable_remittance("east", "sent", money);
+        taken.extend(found.await.map(|_| units));
+    }
+    assert_eq!(taken, [90, 110]);
 }

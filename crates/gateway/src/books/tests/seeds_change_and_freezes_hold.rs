@@ -14,6 +14,11 @@ impl Fixture {
         self.books.customer("ann").await.unwrap().unwrap().address.0
     }
 
+    /// From now on it is a twin on the same database, which lacks the files of the later seeds.
+    fn forget_later_seeds(&mut self) {
+        self.books.seeds = Seeds::new(self.folder.path().join("twin.key"), self.books.keys.clone());
+    }
+
     async fn post_signed(&mut self) -> Payment {
         let signed = self.signed.take().unwrap();
         self.post(self.tip.close_time_ms + 1, std::slice::from_ref(&signed))
@@ -179,4 +184,37 @@ async fn a_desk_that_is_frozen_signs_no_trade_that_it_leased_before() {
     fixture.freeze(old, KES, true).await;
     let decision = fixture.countersign("desk", "quote", &trade(&leg)).await;
     assert_eq!(refusal(decision), ErrorCode::Frozen);
+}
+
+/// The partner would keep what it bought, and could have the price refunded too.
+#[tokio::test]
+async fn a_gateway_that_lacks_the_new_seed_takes_no_trades_price_for_a_remittance() {
+    let mut fixture = Fixture::new().await;
+    fixture.change_seed().await;
+    let new = fixture.books.customer("desk").await.unwrap().unwrap();
+    let funds = fixture.payment(&[0], &[output(new.address.0, KES, 500)], &[]);
+    fixture.post(1, &[funds]).await;
+    let announced = announcement("desk", GETS);
+    fixture.books.announce(&announced).await.unwrap();
+    let leg = fixture.lease("desk", "east", "quote", GIVES).await.unwrap();
+    let draft = PaymentBuilder {
+        reference: b"reference".into(),
+        ..trade(&leg)
+    };
+    fixture.countersign("desk", "quote", &draft).await;
+    fixture.forget_later_seeds();
+    fixture.post_signed().await;
+    let refundable = fixture.books.received_remittance(&announced.reference);
+    assert!(refundable.await.is_err());
+}
+
+#[tokio::test]
+async fn a_gateway_that_lacks_new_seeds_refunds_nothing_to_the_payees_own_address() {
+    let mut fixture = Fixture::with_rules(true).await;
+    let between = fixture.change_seed().await;
+    fixture.change_seed().await;
+    let refund = fixture.refuse_a_remittance(between).await;
+    fixture.forget_later_seeds();
+    let decision = fixture.decide_screened(refund).await;
+    assert!(matches!(decision, Decision::Blocked), "{decision:?}");
 }
