@@ -190,7 +190,7 @@ A second reader checked the tests that the first put back to a strict form. `p99
 | The gateway's `faults.test.js` | An issuer freezes and thaws three added customers, and each firm changes its seed. The check reads a customer's old address as its present one, and does not count a payment that changes no balance as a remittance if it has two signers or carries a freeze. The lying desk now asks for a sender's present address. In the first run it had the old one, found nothing to steal there, and never answered, so one remittance waited for ever. | The remittances, faults and lies are drawn as before, and must get the same answers. Five rules are new, each with a doctored record. | A reader who did not write it: it was looser. Any payment with two signers or a freeze that changed no balance was excused, and nothing checked whom a suspect paid. Now only a sweep from a customer's old address to its new one, or an order of the issuer, is excused, and all else that a suspect signs must pay the treasury. With that it is as strict. |
 | The gateway's `faults_and_restores.test.js` | Each firm changes its seed between the backup and the restore. | No rule was taken away. The restored books must now also find the new addresses and the sweeps. | A reader who did not write it: as strict. No rule or excuse has changed. Every restore under load now has a change of seed, so one without is left to `restores.test.js`. |
 | The gateway's `check.js`, `freezes.js` and receiver | The three tightenings that the rows above name, with one more doctored record. | Each only narrows what passes. No limit, workload or seed has changed. | A reader who did not write it: stricter, but for one case. Whatever is excused now was excused before, and the receiver takes fewer events. The one case: a debit of a suspect in a payment that somebody else signed first is no longer counted as paid unasked. Only a desk signs second for a debit, and no suspect is one. The new rule is seen to fail on a doctored record. The narrower excuse is not, since it is worked out before a record can be doctored. |
-| `restored books neither refund a second time, …` in `tests/compliance/holds.test.js` | A block and a credit that it holds now follow the backup. The test resumes with `--controls-set`. | Every old assertion stands. `resume` must first be refused twice, and the credit must be held again. | not yet |
+| `restored books neither refund a second time, …` in `tests/compliance/holds.test.js` | A block and a credit that it holds now follow the backup. The test resumes with `--controls-set`. | Every old assertion stands. `resume` must first be refused twice, and the credit must be held again. | A reader who did not write it: stricter. No old assertion, limit or time changed, and the added customer takes no part in the old payments. Each refusal must give its own reason. The first `resume` now opens the books before any gateway, and so raises the first alarm, by the code that a gateway's start uses. That a start alone raises it is left to `restores.test.js`. |
 
 ## Finding a cut sooner
 
