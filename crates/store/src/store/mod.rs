@@ -19,7 +19,7 @@ use crate::Name;
 use crate::checkpoint::{Checkpoint, Due};
 use crate::journal::VoteJournal;
 use crate::log::{Kind, LedgerEntry, LedgerRecord, Place, Position, SealsRecord, Writer};
-use crate::outputs::{Created, First, Recreated, chunk_place, numbers_of};
+use crate::outputs::{Created, First, Recreated, chunk_place, chunks_of, numbers_of};
 use crate::shared_store::SharedStore;
 use crate::snapshots::Staging;
 use crate::task_queue::{Replaced, Task};
@@ -313,10 +313,19 @@ impl Storage for Store {
     fn mend_chunk(&mut self, index: u64, outputs: &[u8]) -> Result<(), StorageError> {
         self.close_replaced_files()?;
         self.first.write_chunk(index, outputs)?;
-        let unwritten = self.first.unwritten_chunks(chunk_place(index).file);
-        self.shared.damage.lock().chunks.extend(unwritten);
+        let file = chunk_place(index).file;
+        let unwritten = Vec::from_iter(self.first.unwritten_chunks(file));
+        self.shared.damage.lock().chunks.extend(&unwritten);
         self.shared.damage.lock().chunks.remove(&index);
-        self.no_longer_want(Name::WantedChunk(index))
+        // A start forgets a file that was only begun, so a chunk stays wanted until its file is whole.
+        if unwritten.is_empty() {
+            for chunk in chunks_of(file, self.shared.genesis.chunks.len() as u64) {
+                if !self.shared.damage.lock().chunks.contains(&chunk) {
+                    self.no_longer_want(Name::WantedChunk(chunk))?;
+                }
+            }
+        }
+        Ok(())
     }
 
     fn mend_ledger(&mut self, ledger: &Ledger) -> Result<(), StorageError> {

@@ -130,3 +130,20 @@ fn damage_to_the_packed_file_gives_no_wrong_output_and_is_mended_by_peers() {
     assert_eq!(node.mend(), [Missing::Chunk(0)]);
     node.assert_whole();
 }
+
+#[test]
+fn a_node_does_not_go_on_until_the_whole_of_a_damaged_packed_file_is_back() {
+    let chain = Chain::with_pace(GENESIS_CHUNK_OUTPUTS + 1, 740, 60_000);
+    let archive = Arc::default();
+    let mut image = packed(&chain, 730, &archive).image();
+    image.get_mut(PACKED).unwrap()[60] ^= 1;
+    let mut node = open(&chain, &Tape::of(image), &archive);
+    assert!(node.store.output(SAVED).is_err());
+    let chunks = (chain.first_outputs).chunks(GENESIS_CHUNK_OUTPUTS as usize * OUTPUT_BYTES);
+    for (index, chunk) in (0..).zip(chunks) {
+        assert!(!node.store.has_all_outputs());
+        node.store.mend_chunk(index, chunk).unwrap();
+    }
+    assert!(node.store.has_all_outputs());
+    node.assert_whole();
+}
