@@ -112,12 +112,41 @@ These were tried by reading the code, and gave no failing test:
 - **Held outputs** in a sweep, a reservation, a lease or a lying desk's list of inputs.
 - **Scopes.** Every route and form that changes anything asks for its own. No token can allow its own payment, or put another request under an allowed key.
 
+## What a fourth attack found
+
+It began with the last two rounds of mends, and with two things about restores that the third attack had left. It brought five tests, each of which failed before its mend.
+All of them need a restore to do harm.
+
+| Who | What they could do | The mend |
+| --- | --- | --- |
+| A clerk | Allow a credit that was held in the backup, and had been refused and refunded since. Both sides would have had the money | No credit is allowed whose outputs are gone and whose refund is in the books or on the ledger |
+| The same | Do that before the books had read as far as the refund | Books that are not ready allow no credit |
+| The screening service | Allow a credit that was `screening` in the backup, and that a person had refused since | The same rule, and `resume` hands those credits to a person |
+| A partner | Announce a second refund to a sender's firm whose restored books had the first as a deposit | A credit counts as the refund if its reference ends with the remittance's and its amount would have been accepted |
+| A partner | End a refund's reference with anything, so that the ledger would not remember it | The sender's firm checks that it is the remittance's |
+
+The plainer rule for the first, that a credit is allowed only while its outputs are there, fails on a busy day. Most credits that are found again were allowed and spent long ago, and each could then only be refused.
+
+We had not looked for a forgotten refund at the sender's firm, because anyone can put its reference on a cent and so block the real one. Asking for the amount too makes that cost a whole refund, paid to the sender.
+A sender can still pay itself so from outside, and thereby give up its own refund. Asking for the payee's address as well would stop that, but would miss a refund after the payee's firm has changed its seed.
+
+`resume` changed reviews without the lock for signing, against the rule of its module. It takes that lock now. No test showed the race.
+
+These were tried by reading the code, and gave no failing test:
+
+- **The end of a block,** with books that are behind, two blocks in a row, and bulk deposits that still wait at `resume`.
+- **A price that comes back.** A lying desk that names the payer's own key as its own is declined. A refund through a desk to the payee's own address arrives in another asset, and meets the quarantine like any deposit.
+- **Races between two gateways.** A late answer of the screening service cannot undo a person's decision. A credit that is allowed while its refund is being agreed is refunded from free money. A limit holds across midnight on two clocks.
+- **A second refund by the payee's firm,** after a restore in which the first was pending, expired or unknown.
+- **A sweep** of held or frozen outputs, also those of a lease or a reservation that has lapsed.
+- **Scopes.** Sending a colleague's held request again changes neither who may approve it nor whose limit it counts toward.
+
 ## What is left
 
 - What the rules cost a firm that turns them on has not been measured. A change waits for one more commit, and a screened payment for one more pass through the gate.
 - Reviews are worked on in rounds of 128, and a round ends with its slowest question. So one question that gets no answer can keep other credits waiting for ten seconds.
 - A restore loses the blocks that were set since the backup. The operator must set them again, from the webhooks, and nothing checks that.
-- Credits are held after a restore only while an alarm stands. Those that are entered before a late alarm, and those that were being screened in the backup, are only screened again.
+- Credits are held after a restore only while an alarm stands. Those that are entered before a late alarm are only screened again.
 - After a restore every credit since the backup needs a decision, and the back office makes them one at a time. An alarm with no restore, as for a stolen seed, holds credits too.
-- Restored books of a sender's firm forget a refund that they had received, and would report a second one that a partner pays. They could look for its reference, but anyone can put that on a cent, and so block the real refund.
-- The campaign with restores has no firm that screens. Only one scripted scenario restores books with reviews and refunds.
+- A credit that was refused in the backup and allowed since is refused again, and can be refunded. The ledger shows no decision, so only the webhooks can tell.
+- The campaign with restores has no firm that screens. Only two scripted scenarios restore books with reviews and refunds.

@@ -286,6 +286,32 @@ describe("each kind of database", { concurrency: true }, () => {
         assert.deepEqual(await firm.database.query("SELECT id FROM reviews WHERE direction = 'out' AND due_ms IS NOT NULL"), []);
         assert.deepEqual([await firm.balances("jan"), (await firm.reconcile()).exitCode], [{ USD: "250.00" }, 0]);
       });
+
+      test("restored books neither allow a credit that has gone back since, nor take a second refund", async () => {
+        verdicts["credit.proposed kay"] = () => ({ verdict: "hold" });
+        const payee = `${firm.name}-kip`;
+        const [{ entry }] = await Promise.all([receive("kay"), open("kit", "5"), plain.addCustomer(payee, {}, { USD: "5" })]);
+        const review = await held("kay", "in");
+        const sent = await firm.settle("/v1/remittances", { ...payment("kit", payee, "5"), firm: "west" });
+        const { reference } = await plain.receiver.expect("remittance.received", ({ ledger_payment }) => ledger_payment === sent.ledger_payment);
+        const giveBack = async () => outcome(await plain.settle(`/v1/remittances/${reference}/refund`, {}));
+        const putBack = await firm.database.dump();
+        await decide(review, false);
+        assert.deepEqual([await giveBack(), outcome(await refund(entry))], ["confirmed", "confirmed"]);
+        const { ledger } = await firm.call("GET", "/v1/status");
+        await Promise.all(firm.gateways.map((gateway) => gateway.kill()));
+        await putBack();
+        for (const gateway of firm.gateways) gateway.start();
+        await eventually("it has caught up", async () => (await firm.call("GET", "/v1/status")).ledger >= ledger);
+        const allow = async () => (await decide(review, true)).code;
+        assert.equal(await eventually("it answers", allow), "paused");
+        await firm.resume("--controls-set");
+        // The partner strikes its refund from its own books, and so announces another.
+        await plain.database.execute(`UPDATE payments SET refund_of = id WHERE refund_of = '${reference}'`);
+        assert.equal(await giveBack(), "declined");
+        await eventually("it is ready", () => firm.call("GET", "/ready", undefined, { gateway: 1 }));
+        assert.equal(await allow(), "already_refunded");
+      });
     });
   }
 });

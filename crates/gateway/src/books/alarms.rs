@@ -10,10 +10,10 @@
 
 use trellis_ledger::{Domain, Hash};
 
-use super::compliance::reviews::distrust_open_payments;
 pub use super::rows::raise;
 use super::rows::{AlarmRow, Progress};
 use super::{Books, lock_for_posting};
+use crate::clock::now_ms;
 use crate::database::{Cell, Result, Session};
 use crate::error::{ApiError, ErrorCode};
 
@@ -158,10 +158,11 @@ impl Books {
     pub async fn clear_alarms(&self, code: &str) -> Result<bool> {
         let mut session = self.database.transaction().await?;
         lock_for_posting(&mut session).await?;
+        self.lock_for_signing(&mut session, now_ms()).await?;
         let is_seen = read(&mut session).await?.code() == code;
         if is_seen {
             session.execute("DELETE FROM alarms", vec![]).await?;
-            distrust_open_payments(&mut session).await?;
+            self.distrust_open_reviews(&mut session).await?;
         }
         session.commit().await?;
         Ok(is_seen)

@@ -3,10 +3,10 @@
 use std::collections::HashMap;
 
 use super::Books;
-use super::rows::{AnnouncementRow, PaymentRow};
+use super::rows::{AnnouncementRow, EntryRow, PaymentRow};
 use crate::database::{Key, Result, Session};
 use crate::error::{ApiError, ErrorCode};
-use crate::model::{PaymentKind, PaymentStatus, check_text};
+use crate::model::{EntryKind, PaymentKind, PaymentStatus, check_text};
 use crate::money::Money;
 
 const REFUND_SENT: Key = Key {
@@ -58,12 +58,13 @@ impl Books {
         Ok(row)
     }
 
-    /// The remittance `id` that was sent to `firm`, if that firm may return it with `money`. That must be what the payee
-    /// got, unless a desk has changed it back.
+    /// The remittance `id` that was sent to `firm` under `reference`, if that firm may return it with `money`. That must
+    /// be what the payee got, unless a desk has changed it back.
     pub async fn returnable_remittance(
         &self,
         firm: &str,
         id: &str,
+        reference: &[u8],
         money: Money,
     ) -> Reply<PaymentRow> {
         let is_theirs = |row: &PaymentRow| {
@@ -77,25 +78,73 @@ impl Books {
             }
             _ => return declined("it has no record of sending that remittance"),
         };
-        let fits = if money.asset == row.received_asset {
-            money.units == row.received_amount
-        } else {
-            let gap = u128::from(row.amount.abs_diff(money.units));
-            money.asset == row.asset && 100 * gap <= LEEWAY_PERCENT * u128::from(row.amount)
-        };
-        if !fits {
-            declined(
+        let (mut session, reference) = (self.database.read().await?, hex::encode(reference));
+        let ledger = row.ledger.unwrap_or_default();
+        let sql = "SELECT 1 FROM entries WHERE customer = $1 AND ledger = $2 AND payment = $3 AND reference = $4";
+        let (customer, text) = (row.customer.as_str(), reference.as_str());
+        let params = vec![customer.into(), ledger.into(), id.into(), text.into()];
+        if session.first::<()>(sql, params).await?.is_none() {
+            return declined("that remittance has another reference");
+        } else if !fits(&row, money) {
+            return declined(
                 "a refund is what the payee got, or that changed back into about what the sender paid",
-            )
-        } else if !refunded(&mut self.database.read().await?, vec![&row.id])
-            .await?
-            .is_empty()
-        {
-            declined("that remittance has been refunded")
-        } else {
-            Ok(row)
+            );
         }
+        // Restored books enter a refund as a deposit. Anyone can copy its reference, so the money must fit too.
+        let is_refund = |entry: &EntryRow| {
+            let asset = entry.asset;
+            u64::try_from(entry.amount).is_ok_and(|units| fits(&row, Money { asset, units }))
+        };
+        let returns = entries_returning(&mut session, customer, ledger, text).await?;
+        if returns.iter().any(is_refund) || !refunded(&mut session, vec![&row.id]).await?.is_empty()
+        {
+            return declined("that remittance has been refunded");
+        }
+        Ok(row)
     }
+}
+
+/// Whether `money` may be the refund of a remittance that this firm sent.
+fn fits(remittance: &PaymentRow, money: Money) -> bool {
+    if money.asset == remittance.received_asset {
+        return money.units == remittance.received_amount;
+    }
+    let gap = u128::from(remittance.amount.abs_diff(money.units));
+    money.asset == remittance.asset && 100 * gap <= LEEWAY_PERCENT * u128::from(remittance.amount)
+}
+
+/// A refund's reference ends with the remittance's. These are the customer's entries since the remittance's `ledger`
+/// whose reference does, by which restored books find a refund that they have forgotten.
+async fn entries_returning(
+    session: &mut Session,
+    customer: &str,
+    ledger: u64,
+    reference: &str,
+) -> Result<Vec<EntryRow>> {
+    let sql = "SELECT * FROM entries WHERE customer = $1 AND ledger >= $2 AND length(reference) > 32 AND substr(reference, 33) = $3";
+    let params = vec![customer.into(), ledger.into(), reference.into()];
+    session.query(sql, params).await
+}
+
+/// Whether the credit that a customer got in `ledger` under `reference` has a refund, which may still be pending.
+pub(super) async fn is_sent_back(
+    session: &mut Session,
+    customer: &str,
+    ledger: u64,
+    reference: &str,
+) -> Result<bool> {
+    let sql = "SELECT 1 FROM payments WHERE refund_of = $1 AND status <> 'expired'";
+    if session
+        .first::<()>(sql, vec![reference.into()])
+        .await?
+        .is_some()
+    {
+        return Ok(true);
+    }
+    let returns = entries_returning(session, customer, ledger, reference).await?;
+    Ok(returns
+        .iter()
+        .any(|entry| entry.kind == EntryKind::UnknownSpend))
 }
 
 /// Those of this firm's `remittances` for which a refund has been received.

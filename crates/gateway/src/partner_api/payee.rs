@@ -67,9 +67,10 @@ impl Payees {
             .try_for_each(|id| check_text("an id", id))?;
         let reference = hex::encode(announcement.reference(firm));
         let refund_of = announcement.refund_of.map(|_| announcement.payee.clone());
-        let customer = match &refund_of {
-            Some(id) => self.find_sender(firm, id, received).await?,
-            None => self.find(firm, &announcement.payee).await?,
+        let payee = &announcement.payee;
+        let customer = match &announcement.refund_of {
+            Some(returned) => self.find_sender(firm, payee, returned, received).await?,
+            None => self.find(firm, payee).await?,
         };
         let known = Person::of_customer(&customer.id, customer.name.as_deref());
         let known = known.filter(|_| named.is_none());
@@ -149,6 +150,7 @@ impl Payees {
         &self,
         firm: &str,
         id: &str,
+        reference: &[u8],
         money: Money,
     ) -> Result<CustomerRow, ApiError> {
         self.books.check_ready(now_ms()).await?;
@@ -157,7 +159,10 @@ impl Payees {
         self.books
             .audit(&format!("partner {firm}"), "announced a refund", &detail)
             .await?;
-        let remittance = self.books.returnable_remittance(firm, id, money).await?;
+        let remittance = self
+            .books
+            .returnable_remittance(firm, id, reference, money)
+            .await?;
         let sender = self.books.customer(&remittance.customer).await?;
         sender.ok_or_else(|| ErrorCode::UnknownPayee.because("it no longer has that sender"))
     }

@@ -5,8 +5,8 @@ use std::collections::HashMap;
 use serde::Serialize;
 use serde_json::json;
 
-use crate::books::Books;
 use crate::books::policy::read_limits;
+use crate::books::{Books, Standing};
 use crate::database::{Cell, Key, Result, Session};
 use crate::error::{ApiError, ErrorCode};
 use crate::model::Controls;
@@ -84,7 +84,7 @@ impl Books {
             blocked: controls.blocked.into(),
             daily_limits: json!(controls.daily_limits).to_string(),
         };
-        let mut session = self.begin_decision(now_ms).await?;
+        let (mut session, _) = self.begin_decision(now_ms).await?;
         if let Some(shown) = shown {
             let mut found = load(&mut session, vec![&row.customer]).await?;
             if found.remove(customer).unwrap_or_default() != *shown {
@@ -114,10 +114,10 @@ impl Books {
     }
 
     /// A transaction during which nothing is signed.
-    pub(super) async fn begin_decision(&self, now_ms: u64) -> Result<Session> {
+    pub(super) async fn begin_decision(&self, now_ms: u64) -> Result<(Session, Standing)> {
         let mut session = self.database.transaction().await?;
         self.check_not_moved(&mut session).await?;
-        self.lock_for_signing(&mut session, now_ms).await?;
-        Ok(session)
+        let standing = self.lock_for_signing(&mut session, now_ms).await?;
+        Ok((session, standing))
     }
 }

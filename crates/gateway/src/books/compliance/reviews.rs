@@ -8,11 +8,12 @@
 //! A payment's review holds no signature and no money. It only answers the gate when the request comes again. A credit's
 //! review is named by the credit's outputs, which no payment can choose until it is allowed.
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use serde_json::json;
 use trellis_ledger::Hash;
 
 use crate::books::Books;
+use crate::books::refunds::is_sent_back;
 use crate::database::{self, Cell, Key, Session, read_as};
 use crate::error::{ApiError, ErrorCode};
 use crate::model::{
@@ -29,6 +30,8 @@ pub const OUTPUT_REVIEW: Key = Key {
     column: "review",
 };
 pub const UNSCREENED: &str = "The screening service has not answered.";
+pub const FOUND_AGAIN: &str =
+    "The books may have been restored, so it may have been held or refused before.";
 /// Work that fails is tried again after a quarter of the review's age, within these bounds.
 const PAUSE_MS: (u64, u64) = (1_000, 60_000);
 
@@ -213,6 +216,7 @@ impl Books {
     }
 
     /// A person's decision. It is final, except that a credit which was refused can be allowed until it is refunded.
+    /// Books that are not ready allow no credit, since they may not have seen its refund yet.
     pub async fn decide_review(
         &self,
         id: &str,
@@ -223,7 +227,7 @@ impl Books {
         let ReviewDecision { allow, note } = decision;
         note.iter()
             .try_for_each(|note| check_text("a note", note))?;
-        let mut session = self.begin_decision(now_ms).await?;
+        let (mut session, standing) = self.begin_decision(now_ms).await?;
         let mut row = find(&mut session, id).await?;
         match (row.state, row.direction, allow) {
             (ReviewState::Allowed, _, true) | (ReviewState::Refused, _, false) => {
@@ -234,17 +238,21 @@ impl Books {
                     ErrorCode::AlreadyDecided.because("that review has been decided the other way")
                 );
             }
-            (ReviewState::Refused, Direction::In, true) if !is_there(&mut session, id).await? => {
-                return Err(ErrorCode::AlreadyRefunded
-                    .because("that money has gone back to its sender, or is on its way"));
+            (_, Direction::In, true) => {
+                standing.readiness?;
+                if has_gone_back(&mut session, &row).await? {
+                    return Err(ErrorCode::AlreadyRefunded
+                        .because("that money has gone back to its sender, or is on its way"));
+                }
             }
             _ if allow && row.token.as_deref() == Some(token) => {
                 return Err(ErrorCode::Forbidden.because(
                     "a payment must be allowed by another token than the one that asked for it",
                 ));
             }
-            _ => row.decide(allow, Some(token), note, now_ms),
+            _ => {}
         }
+        row.decide(allow, Some(token), note, now_ms);
         self.save_reviews(&mut session, &[&row]).await?;
         session.commit().await?;
         Ok(row.show()?)
@@ -294,20 +302,21 @@ impl Books {
     }
 
     /// Ends a lease. A credit comes with what the screening service said of it, if it answered. Whatever work is left
-    /// falls due again after a pause.
+    /// falls due again after a pause. Books that are not ready take no answer, since they may be a backup.
     pub async fn finish_reviews(
         &self,
         leased: &[(String, Option<Screening>)],
         now_ms: u64,
     ) -> database::Result<()> {
-        let mut session = self.begin_decision(now_ms).await?;
+        let (mut session, standing) = self.begin_decision(now_ms).await?;
         let ids = leased.iter().map(|(id, _)| id).collect();
         let mut rows: Vec<ReviewRow> = session
             .query_by("SELECT *", REVIEW_ID, ids, "AND due_ms IS NOT NULL")
             .await?;
         let (mut screened, mut postponed) = (Vec::new(), Vec::new());
         for row in &mut rows {
-            let Some((_, Some(answer))) = leased.iter().find(|(id, _)| *id == row.id) else {
+            let found = leased.iter().find(|(id, _)| *id == row.id);
+            let (Some((_, Some(answer))), Ok(())) = (found, &standing.readiness) else {
                 let pause_ms =
                     (now_ms.saturating_sub(row.opened_ms) / 4).clamp(PAUSE_MS.0, PAUSE_MS.1);
                 postponed.push(json!({ "id": row.id, "due_ms": now_ms + pause_ms }));
@@ -332,22 +341,45 @@ impl Books {
             .await?;
         session.commit().await
     }
+
+    /// Restored books cannot know what became of the reviews that were open, so each needs a person again. A payment
+    /// may even have been made, and so is paid only if the back end sends it again. The caller holds the lock for signing.
+    pub(in crate::books) async fn distrust_open_reviews(
+        &self,
+        session: &mut Session,
+    ) -> database::Result<()> {
+        let sql = "UPDATE reviews SET state = 'held', resends = 0, due_ms = NULL, decided_by = NULL, decided_ms = NULL, note = NULL, reason = $1
+            WHERE direction = 'out' AND (state = 'held' OR (state <> 'refused' AND due_ms IS NOT NULL))";
+        let reason = "The books were restored, so it may have been paid or refused already. If allowed, it is paid only when it is sent again.";
+        session.execute(sql, vec![reason.into()]).await?;
+        let sql = "SELECT * FROM reviews WHERE state = 'screening'";
+        let mut credits: Vec<ReviewRow> = session.query(sql, vec![]).await?;
+        for row in &mut credits {
+            row.hold(FOUND_AGAIN.into());
+        }
+        self.save_reviews(session, &Vec::from_iter(&credits)).await
+    }
 }
 
-/// Restored books cannot know what became of the payments that were under review: each may have been paid, or refused.
-/// So each needs a person again, and is then paid only if the back end sends it again.
-pub async fn distrust_open_payments(session: &mut Session) -> database::Result<()> {
-    let sql = "UPDATE reviews SET state = 'held', resends = 0, due_ms = NULL, decided_by = NULL, decided_ms = NULL, note = NULL, reason = $1
-        WHERE direction = 'out' AND (state = 'held' OR (state <> 'refused' AND due_ms IS NOT NULL))";
-    let reason = "The books were restored, so it may have been paid or refused already. If allowed, it is paid only when it is sent again.";
-    session.execute(sql, vec![reason.into()]).await
-}
-
-/// Whether the customer still has the money of a credit that was refused, and no refund of it has been signed.
-async fn is_there(session: &mut Session, review: &str) -> database::Result<bool> {
+/// Whether a refund has taken the outputs of a credit. Restored books may hold a credit that was allowed since, and
+/// then spent, or refunded with other money. That one can be allowed again.
+async fn has_gone_back(session: &mut Session, credit: &ReviewRow) -> database::Result<bool> {
+    #[derive(Deserialize)]
+    struct Entry {
+        customer: String,
+        ledger: u64,
+        reference: String,
+    }
     let sql = "SELECT 1 FROM outputs WHERE review = $1 AND held_by IS NULL LIMIT 1";
-    let found = session.first::<()>(sql, vec![review.into()]).await?;
-    Ok(found.is_some())
+    if session
+        .first::<()>(sql, vec![credit.id.as_str().into()])
+        .await?
+        .is_some()
+    {
+        return Ok(false);
+    }
+    let entry: Entry = serde_json::from_value(credit.show()?.proposal.subject)?;
+    is_sent_back(session, &entry.customer, entry.ledger, &entry.reference).await
 }
 
 async fn find(session: &mut Session, id: &str) -> Reply<ReviewRow> {

@@ -6,7 +6,8 @@ use std::collections::HashMap;
 
 use super::order::{Claim, Order};
 use crate::books::compliance::reviews::{OUTPUT_REVIEW, REVIEW_ID, ReviewRow, credit_review};
-use crate::books::rows::{OutputRow, PaymentRow};
+use crate::books::refunds::is_sent_back;
+use crate::books::rows::{ANNOUNCEMENT_REFERENCE, AnnouncementRow, OutputRow, PaymentRow};
 use crate::database::{self, Session};
 use crate::error::{ApiError, ErrorCode};
 use crate::model::ReviewState;
@@ -20,12 +21,6 @@ enum Remittance {
     Credited,
 }
 
-/// A refund's reference ends with the remittance's. So books that were restored, and have forgotten the refund, find it
-/// again among the spends that they did not make.
-const REFUNDED: &str = "SELECT 1 FROM payments WHERE refund_of = $1 AND status <> 'expired'
-    UNION ALL SELECT 1 FROM announcements JOIN entries ON entries.customer = announcements.customer AND entries.ledger >= announcements.ledger
-    WHERE announcements.reference = $1 AND entries.kind = 'unknown_spend' AND substr(entries.reference, 33) = $1";
-
 /// By their references.
 pub struct Refunds(HashMap<String, Remittance>);
 
@@ -35,11 +30,16 @@ impl Refunds {
         for reference in orders.iter().filter_map(|order| order.claim()?.refund_of()) {
             let id = credit_review(reference);
             let review: Option<ReviewRow> = session.select(REVIEW_ID, vec![&id]).await?.pop();
-            let refund = session
-                .first::<()>(REFUNDED, vec![reference.into()])
-                .await?;
+            let received: Option<AnnouncementRow> = session
+                .select(ANNOUNCEMENT_REFERENCE, vec![reference])
+                .await?
+                .pop();
+            let is_refunded = match received.and_then(|row| Some((row.customer, row.ledger?))) {
+                Some((payee, ledger)) => is_sent_back(session, &payee, ledger, reference).await?,
+                None => false,
+            };
             let remittance = match review.map(|row| row.state) {
-                _ if refund.is_some() => Remittance::Refunded,
+                _ if is_refunded => Remittance::Refunded,
                 None | Some(ReviewState::Allowed) => Remittance::Credited,
                 Some(ReviewState::Screening | ReviewState::Held) => Remittance::UnderReview,
                 Some(ReviewState::Refused) => {

@@ -10,13 +10,10 @@ use serde_json::{Value, json};
 
 use crate::books::Books;
 use crate::books::compliance::controls;
-use crate::books::compliance::reviews::{ReviewRow, credit_review};
+use crate::books::compliance::reviews::{FOUND_AGAIN, ReviewRow, credit_review};
 use crate::books::rows::{AnnouncementRow, EntryRow, OutputRow};
 use crate::database::{Result, Session};
 use crate::model::{Direction, EntryKind, Proposal};
-
-const FOUND_AGAIN: &str =
-    "The books may have been restored, so it may have been held or refused before.";
 
 #[derive(Default)]
 pub(super) struct Quarantine {

@@ -4,6 +4,11 @@ use super::*;
 use crate::books::compliance::reviews::{ReviewRow, credit_review};
 use crate::model::{Controls, Direction, Proposal, ReviewDecision};
 
+/// For the refund of a remittance whose reference is `b"reference"`.
+pub(super) fn refunds_reference() -> Vec<u8> {
+    [&[7; 16][..], b"reference"].concat()
+}
+
 impl Fixture {
     pub(super) async fn with_rules(screens: bool) -> Fixture {
         let mut fixture = Fixture::new().await;
@@ -17,7 +22,7 @@ impl Fixture {
     }
 
     /// The customer's only balance, and the part of it that is under review.
-    async fn held_back(&self, customer: &str) -> [String; 2] {
+    pub(super) async fn held_back(&self, customer: &str) -> [String; 2] {
         let balance = self.books.balances(customer).await.unwrap().remove(0);
         [balance.amount, balance.under_review]
     }
@@ -31,15 +36,20 @@ impl Fixture {
         set.await.unwrap();
     }
 
-    /// Ann gets a remittance of `GETS`, and a person refuses it. Returns the order that would refund it to `payer`.
-    pub(super) async fn refuse_a_remittance(&mut self, payer: PublicKey) -> Order {
+    /// Ann gets a remittance of `GETS`.
+    pub(super) async fn receive_a_remittance(&mut self) {
         let announced = announcement("ann", GETS);
         self.books.announce(&announced).await.unwrap();
         let paid = [output(self.address("ann"), GETS.asset, GETS.units)];
         self.post(1, &[self.payment(&[0], &paid, b"reference")])
             .await;
+    }
+
+    /// A person refuses that remittance. Returns the order that would refund it to `payer`.
+    pub(super) async fn refuse_a_remittance(&mut self, payer: PublicKey) -> Order {
+        self.receive_a_remittance().await;
         self.decide_remittance(false).await.unwrap();
-        let request = serde_json::json!({ "refund_of": announced.reference });
+        let request = serde_json::json!({ "refund_of": hex::encode(b"reference") });
         let origin = Origin::new(None, PaymentKind::Refund, request);
         Order::Pay(Pay {
             claim: Claim {
@@ -48,15 +58,44 @@ impl Fixture {
             },
             firm: Some("east".into()),
             recipient: Recipient::Address(payer),
+            reference: refunds_reference(),
             ..pay("refund", GETS.units)
         })
     }
 
-    async fn decide_remittance(&self, allow: bool) -> std::result::Result<(), ErrorCode> {
+    pub(super) async fn decide_remittance(
+        &self,
+        allow: bool,
+    ) -> std::result::Result<(), ErrorCode> {
         let id = credit_review(&hex::encode(b"reference"));
         let decision = ReviewDecision { allow, note: None };
         let decided = self.books.decide_review(&id, "clerk", decision, 1).await;
         decided.map(drop).map_err(|error| error.code)
+    }
+
+    /// Ann remits `units` of USD to east under the key `sent`, and it is confirmed.
+    pub(super) async fn send_a_remittance(&mut self, units: u64, exchange: Option<DeskLeg>) {
+        self.deposit("ann", USD, &[units]).await;
+        let origin = Origin::new(None, PaymentKind::Remittance, Default::default());
+        let order = Pay {
+            claim: Claim {
+                origin,
+                ..claim("sent")
+            },
+            firm: Some("east".into()),
+            reference: b"reference".into(),
+            exchange,
+            ..pay("sent", units)
+        };
+        self.decide(Order::Pay(order)).await;
+        self.post(2, self.signed.clone().as_slice()).await;
+    }
+
+    /// Whether `firm` may return that remittance with `units` of USD.
+    pub(super) async fn may_return(&self, firm: &str, units: u64) -> bool {
+        let money = Money { asset: USD, units };
+        let found = (self.books).returnable_remittance(firm, "sent", b"reference", money);
+        found.await.is_ok()
     }
 
     /// The screening service allows it, so only the books can stop it.
@@ -125,33 +164,16 @@ async fn a_block_stops_a_remittance_that_is_being_agreed_with_partners() {
 async fn a_second_refund_that_a_partner_pays_anyway_is_a_deposit() {
     for ledgers in [1, 2] {
         let mut fixture = Fixture::new().await;
-        fixture.deposit("ann", USD, &[4]).await;
-        let origin = Origin::new(None, PaymentKind::Remittance, Default::default());
-        let order = Pay {
-            claim: Claim {
-                origin,
-                ..claim("sent")
-            },
-            firm: Some("east".into()),
-            ..pay("sent", 4)
-        };
-        let money = order.price;
-        fixture.decide(Order::Pay(order)).await;
-        fixture.post(2, fixture.signed.clone().as_slice()).await;
-
-        let may_return = async |books: &Books, firm, units| {
-            let found = books.returnable_remittance(firm, "sent", Money { units, ..money });
-            found.await.is_ok()
-        };
-        assert!(!may_return(&fixture.books, "west", 4).await);
-        assert!(!may_return(&fixture.books, "east", 3).await);
+        fixture.send_a_remittance(4, None).await;
+        assert!(!fixture.may_return("west", 4).await);
+        assert!(!fixture.may_return("east", 3).await);
         let mut refunds = Vec::new();
         for reference in [b"one", b"two"] {
-            assert!(may_return(&fixture.books, "east", 4).await);
+            assert!(fixture.may_return("east", 4).await);
             let announced = AnnouncementRow {
                 reference: hex::encode(reference),
                 refund_of: Some("sent".into()),
-                ..announcement("ann", money)
+                ..announcement("ann", Money { units: 4, ..GETS })
             };
             fixture.books.announce(&announced).await.unwrap();
             refunds.push(fixture.payment(
@@ -167,7 +189,7 @@ async fn a_second_refund_that_a_partner_pays_anyway_is_a_deposit() {
             fixture.history("ann").await[2..],
             ["RefundReceived 4", "Deposit 4"]
         );
-        assert!(!may_return(&fixture.books, "east", 4).await);
+        assert!(!fixture.may_return("east", 4).await);
     }
 }
 
@@ -289,8 +311,6 @@ async fn a_refused_remittance_can_be_allowed_only_while_it_has_not_gone_back() {
 #[tokio::test]
 async fn a_partner_cannot_pass_a_large_remittance_off_as_the_refund_of_a_small_one() {
     let mut fixture = Fixture::new().await;
-    fixture.deposit("ann", USD, &[100]).await;
-    let origin = Origin::new(None, PaymentKind::Remittance, Default::default());
     let leg = DeskLeg {
         quote: "quote".into(),
         received: GIVES,
@@ -298,22 +318,10 @@ async fn a_partner_cannot_pass_a_large_remittance_off_as_the_refund_of_a_small_o
         inputs: vec![1],
         change: Vec::new(),
     };
-    let order = Pay {
-        claim: Claim {
-            origin,
-            ..claim("sent")
-        },
-        firm: Some("east".into()),
-        exchange: Some(leg),
-        ..pay("sent", 100)
-    };
-    fixture.decide(Order::Pay(order)).await;
-    fixture.post(2, fixture.signed.clone().as_slice()).await;
+    fixture.send_a_remittance(100, Some(leg)).await;
     let mut taken = Vec::new();
     for units in [89, 90, 110, 111, 1_000_000] {
-        let money = Money { asset: USD, units };
-        let found = fixture.books.returnable_remittance("east", "sent", money);
-        taken.extend(found.await.map(|_| units));
+        taken.extend(fixture.may_return("east", units).await.then_some(units));
     }
     assert_eq!(taken, [90, 110]);
 }

@@ -1,0 +1,109 @@
+//! What restored books have forgotten frees no credit, and lets nobody be refunded twice.
+
+use super::holds_have_no_way_around::refunds_reference;
+use super::*;
+use crate::books::compliance::reviews::credit_review;
+use crate::model::ReviewState;
+
+impl Fixture {
+    /// Books from a backup in which ann's remittance was being screened, or had got `verdict`.
+    async fn restored(verdict: Option<&str>) -> Fixture {
+        let mut fixture = Fixture::with_rules(true).await;
+        fixture.receive_a_remittance().await;
+        fixture.screen_remittance(verdict).await;
+        let mut session = fixture.books.database.write().await.unwrap();
+        let sign = vec!["The books are a restored backup.".into()];
+        alarms::raise(&mut session, sign).await.unwrap();
+        drop(session);
+        fixture
+    }
+
+    /// Returns the state of its review afterwards.
+    async fn screen_remittance(&self, verdict: Option<&str>) -> ReviewState {
+        let id = credit_review(&hex::encode(b"reference"));
+        let answer = |verdict| serde_json::from_value(serde_json::json!({ "verdict": verdict }));
+        let leased = [(id.clone(), verdict.map(|it| answer(it).unwrap()))];
+        self.books.finish_reviews(&leased, 1).await.unwrap();
+        self.books.review(&id).await.unwrap().state
+    }
+
+    async fn resume(&self) {
+        let seen = self.books.alarms().await.unwrap().code();
+        assert!(self.books.clear_alarms(&seen).await.unwrap());
+    }
+}
+
+/// The refund of ann's remittance, as the books that were lost signed it.
+async fn forgotten_refund() -> Payment {
+    let mut lost = Fixture::with_rules(true).await;
+    let refund = lost.refuse_a_remittance(stranger().public()).await;
+    lost.decide_screened(refund).await;
+    lost.signed.expect("a refund")
+}
+
+/// A back end pays out cash on `review.allowed`, so the payee and the sender would both have the money.
+#[tokio::test]
+async fn a_credit_that_has_gone_back_since_the_backup_cannot_be_allowed() {
+    let mut fixture = Fixture::restored(Some("hold")).await;
+    fixture.post(2, &[forgotten_refund().await]).await;
+    fixture.resume().await;
+    let allowed = fixture.decide_remittance(true).await;
+    assert_eq!(allowed, Err(ErrorCode::AlreadyRefunded));
+    assert_eq!(fixture.decide_remittance(false).await, Ok(()));
+}
+
+#[tokio::test]
+async fn a_credit_cannot_be_allowed_before_the_books_could_see_that_it_has_gone_back() {
+    let fixture = Fixture::restored(Some("hold")).await;
+    let allowed = fixture.decide_remittance(true).await;
+    assert_eq!(allowed, Err(ErrorCode::Paused));
+}
+
+#[tokio::test]
+async fn a_credit_that_was_allowed_since_the_backup_can_be_allowed_again() {
+    // It was spent on something else, or it was refunded with other money and is still there.
+    for (input, reference) in [(10, Vec::new()), (11, refunds_reference())] {
+        let mut fixture = Fixture::restored(Some("hold")).await;
+        fixture.deposit("ann", USD, &[1]).await;
+        let spend = fixture.payment(&[input], &[], &reference);
+        fixture.post(3, &[spend]).await;
+        fixture.resume().await;
+        assert_eq!(fixture.decide_remittance(true).await, Ok(()));
+    }
+}
+
+/// A person may have refused it since, and the screening service knows nothing of that.
+#[tokio::test]
+async fn a_credit_that_was_being_screened_in_the_backup_waits_for_a_person() {
+    let fixture = Fixture::restored(None).await;
+    let before = fixture.screen_remittance(Some("allow")).await;
+    fixture.resume().await;
+    let after = fixture.screen_remittance(Some("allow")).await;
+    assert_eq!([before, after], [ReviewState::Screening, ReviewState::Held]);
+    assert_eq!(fixture.held_back("ann").await, ["1", "1"]);
+}
+
+#[tokio::test]
+async fn a_refund_that_was_entered_as_a_deposit_is_still_the_one_refund() {
+    let mut fixture = Fixture::new().await;
+    fixture.send_a_remittance(100, None).await;
+    // Anyone can put the reference on a cent, which must not stand in the way of the refund.
+    for (units, reference, is_open) in [
+        (1, refunds_reference(), true),
+        (100, Vec::new(), true),
+        (100, refunds_reference(), false),
+    ] {
+        let paid = [output(fixture.address("ann"), USD, units)];
+        let deposit = fixture.payment(&[0], &paid, &reference);
+        fixture.post(3, &[deposit]).await;
+        assert_eq!(fixture.may_return("east", 100).await, is_open);
+    }
+}
+
+#[tokio::test]
+async fn a_partner_cannot_give_a_refund_a_reference_that_restored_books_would_miss() {
+    let mut fixture = Fixture::new().await;
+    fixture.send_a_remittance(GETS.units, None).await;
+    let found = (fixture.books).returnable_remittance("east", "sent", b"another", GETS);
+    assert_eq!(found.await.unwrap_err().code, ErrorCode::Declined);
+}
