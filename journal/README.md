@@ -42,6 +42,7 @@ An entry tells of the code as it was then. [The book](../docs/introduction.md) t
 | [one-rule-for-overload](one-rule-for-overload.md) | Replace five triggers by one rule: when the queueing delay stays above 1 s, admit only the rate that holds it at 0.7 s |
 | [lane-window](lane-window.md) | Give each lane a window on what it has in flight, beside admission control, for links that are too thin |
 | [late-batches](late-batches.md) | Lengthen timeouts by the batches' measured delay, so that a late batch is not taken for a lost one |
+| [after-a-shortage](after-a-shortage.md) | Ask later for batches while a backlog drains, never send directly to most nodes, and double timeouts by the round, so that full links empty again |
 | [waste-on-thin-links](waste-on-thin-links.md) | Queue no second copy of an answer, and send no live messages to a node that is far behind |
 
 ## Payments and wallets

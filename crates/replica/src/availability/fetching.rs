@@ -250,7 +250,7 @@ impl Availability {
         let now_ms = cx.now.steady_ms;
         let fetch =
             (open.fetches.entry(value)).or_insert_with(|| Fetch::new(cx, !is_past || in_lockstep));
-        let queue_ms = self.transit.extra_wait_ms(cx) * u64::from(!is_past);
+        let queue_ms = self.transit.fetch_wait_ms(cx) * u64::from(!is_past);
         let is_late = !is_past && now_ms >= fetch.began_ms + LATE_MS + queue_ms;
         let outlined = self
             .outlines

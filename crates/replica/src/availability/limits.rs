@@ -29,6 +29,10 @@ pub(super) const QUEUE_WAIT_FACTOR: u64 = 4;
 pub(super) const LONGEST_QUEUE_MS: u64 = 2 * MAX_FETCH_WAIT_MS;
 /// A queue is taken to have drained once no late batch has come for this long.
 pub(super) const DRAINED_MS: u64 = 500;
+/// Links that were full are likely to fill again, one at a time. So for this long after a queue...
+pub(super) const WARY_MS: u64 = 2_000;
+/// ...a batch gets at least this much longer before we ask for it, or count it against its lane.
+pub(super) const WARY_WAIT_MS: u64 = 400;
 /// The most batches that a node lists when it tells coming leaders what it holds.
 pub(super) const MAX_LISTED_HOLDINGS: usize = 2 * MAX_MANIFEST_BATCHES;
 /// A batch that we have held this long before a proposal came should have reached its leader too.

@@ -120,9 +120,30 @@ impl Spreading {
             .collect()
     }
 
+    /// When most nodes ask, our own uplink is the likely cause, and no forwarder. A copy for each would keep it full and our
+    /// batches late, so that they would go on asking. So we forget those requests.
     pub fn send_directly_to(&mut self, view: &View, node: PublicKey, until: u64) {
         if view.roster().id(&node).is_some() {
             self.direct_until.insert(node, until);
         }
+        if 2 * self.asking(view).len() > view.roster().node_count() {
+            self.direct_until.clear();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_node::{PEERS, TestNode, key};
+
+    #[test]
+    fn a_lane_sends_directly_to_a_few_who_ask_but_never_to_most_nodes() {
+        let (node, mut spreading) = (TestNode::new(), Spreading::default());
+        let served = PEERS.map(|peer| {
+            spreading.send_directly_to(&node.view(), key(peer), u64::MAX);
+            spreading.asking(&node.view()).len()
+        });
+        assert_eq!(served, [1, 2, 0, 1]);
     }
 }

@@ -2,7 +2,7 @@ use trellis_ledger::{Batch, Hash, MAX_BATCH_BYTES, Proposal};
 use trellis_quorum::NodeSet;
 
 use super::Availability;
-use super::limits::{DRAINED_MS, LATE_MS, MAX_FETCH_WAIT_MS};
+use super::limits::{DRAINED_MS, LATE_MS, MAX_FETCH_WAIT_MS, WARY_MS};
 use crate::bodies::{BodyEvent, Want};
 use crate::test_node::{ALL_FIVE, PEERS, TestNode, WINDOW, key, network_file, secret};
 use crate::{HistoryRequest, Message, Outline};
@@ -318,4 +318,28 @@ fn a_node_that_is_far_behind_still_asks_history_for_the_body_of_its_oldest_slot(
     }
     let request = Message::HistoryRequest(HistoryRequest::Ledgers { from: 1, count: 1 });
     assert!(it.node.sent().iter().any(|sent| sent.message == request));
+}
+
+#[test]
+fn for_a_while_after_links_were_full_a_batch_is_not_asked_for_at_once() {
+    let asks_at_once = |after_ms| {
+        let mut it = Holder::of(TestNode::new().with_forwarders());
+        let (network, cut_ms) = (it.node.network(), it.node.view().now.wall_ms);
+        it.node.wait(3_000);
+        for lane in [PEERS[2], PEERS[3]] {
+            let batch = Batch::sign(&network, &secret(lane), cut_ms, Vec::new(), Vec::new());
+            it.hear(lane, Message::Batch(batch.unwrap()));
+        }
+        it.availability.extra_wait_ms(&mut it.node.cx());
+        it.node.wait(after_ms);
+        let proposal = it.proposal(&it.batch(0));
+        let value = proposal.value.hash();
+        it.hear(PEERS[0], Message::Proposal(proposal));
+        it.want(value);
+        it.node.wait(LATE_MS);
+        it.want(value);
+        let mut sent = it.node.sent().into_iter();
+        sent.any(|it| matches!(it.message, Message::WantBatches(_)))
+    };
+    assert_eq!([DRAINED_MS, WARY_MS].map(asks_at_once), [false, true]);
 }

@@ -10,7 +10,9 @@ use std::collections::BTreeMap;
 use trellis_ledger::{Batch, PublicKey};
 use trellis_quorum::NodeSet;
 
-use super::limits::{DRAINED_MS, LATE_MS, LONGEST_QUEUE_MS, QUEUE_WAIT_FACTOR};
+use super::limits::{
+    DRAINED_MS, LATE_MS, LONGEST_QUEUE_MS, QUEUE_WAIT_FACTOR, WARY_MS, WARY_WAIT_MS,
+};
 use crate::context::{Context, View};
 
 /// Its times are by our steady clock.
@@ -23,6 +25,7 @@ pub(super) struct Transit {
     vouched_ms: Option<u64>,
     /// When a late batch last came.
     last_ms: u64,
+    wary_until_ms: u64,
 }
 
 impl Transit {
@@ -51,10 +54,19 @@ impl Transit {
         self.vouched_ms = Some(vouched_ms);
         let left_ms = vouched_ms.saturating_sub(cx.now.steady_ms);
         if left_ms > 0 {
+            self.wary_until_ms = cx.now.steady_ms + WARY_MS;
             // The waits that this puts off will have shrunk by then.
             cx.wake_at(drained_ms.min(vouched_ms));
         }
         QUEUE_WAIT_FACTOR * left_ms
+    }
+
+    /// How much longer than usual to wait before asking for a batch. While a backlog drains, queues come and go at single
+    /// authors and forwarders, too few for a blocking set. All who asked would ask the same few holders, and fill their links next.
+    pub fn fetch_wait_ms(&mut self, cx: &mut Context) -> u64 {
+        let wait_ms = self.extra_wait_ms(cx);
+        let is_wary = cx.spreads() && cx.now.steady_ms < self.wary_until_ms;
+        wait_ms.max(WARY_WAIT_MS * u64::from(is_wary))
     }
 
     /// The latest time that a blocking set of lanes reaches, and that liars alone cannot have caused. An author can delay

@@ -107,6 +107,7 @@ impl TestNode {
             MemoryStore::new(genesis, outputs),
             now,
             None,
+            Tuning::default(),
         )
     }
 
@@ -115,6 +116,7 @@ impl TestNode {
         store: MemoryStore,
         now: Now,
         override_amnesia_from: Option<u64>,
+        tuning: Tuning,
     ) -> TestNode {
         let config = Config {
             key: secret(ME),
@@ -122,7 +124,7 @@ impl TestNode {
             override_amnesia_from,
             newest_protocol: NEWEST_PROTOCOL,
             restarts: Restarts::default(),
-            tuning: Tuning::default(),
+            tuning,
         };
         let mut shared = Shared::new(config, Box::new(store.clone()), state, now).unwrap();
         for peer in PEERS {
@@ -133,13 +135,29 @@ impl TestNode {
 
     /// Keeps only the state and the store.
     pub fn restarted(self) -> TestNode {
-        TestNode::start(self.view().state.clone(), self.store, self.now, None)
+        let state = self.view().state.clone();
+        TestNode::start(state, self.store, self.now, None, Tuning::default())
+    }
+
+    /// Restarts as a node of a network that is large enough for forwarders.
+    pub fn with_forwarders(self) -> TestNode {
+        let tuning = Tuning {
+            spread_from_nodes: 0,
+            ..Tuning::default()
+        };
+        TestNode::start(
+            self.view().state.clone(),
+            self.store,
+            self.now,
+            None,
+            tuning,
+        )
     }
 
     /// Restarts with that setting.
     pub fn override_amnesia_from(&mut self, slot: u64) {
         let (state, store) = (self.view().state.clone(), self.store.clone());
-        *self = TestNode::start(state, store, self.now, Some(slot));
+        *self = TestNode::start(state, store, self.now, Some(slot), Tuning::default());
     }
 
     /// `peer` says that it has applied this ledger.
