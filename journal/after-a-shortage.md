@@ -56,7 +56,9 @@ A calm run is the same as before in every figure.
 One liar costs at most 1.30 times the calm p99 on `small.toml`, as before. On `meridian.toml`, withholding costs 1.16 times and a forked lane 1.13. With four adaptive liars, no seed of eight has a slower slot than before.
 The slowest takes 4.6 s in seeds 0 to 3, where it took 5.0 s, and 5.6 s in seed 6, as it did.
 
-**Heavy loss costs more.** With `--rate 1000 --lossy europe` for 10 s, the run's p99 over five seeds was 1.5 to 1.9 s, and is now 2.1 to 2.5 s. We think that the wary wait delays the repair of what was really lost, but did not check.
+**Heavy loss costs more.** With `--rate 1000 --lossy europe` for 10 s, the run's p99 over five seeds was 1.5 to 1.9 s, and is now 2.1 to 2.5 s. We suspected the wary wait, and were wrong: without it, five seeds gave the same p99 to the digit. The cause is the
+forgetting. Over twelve seeds the median was 2.05 s with it and 1.73 s without, since a direct copy is a second chance. We kept it. A state that never ends is worse than a third of a second, and links are TCP, which turns
+a lost packet into a delay and not into a lost message. Being wary only after a queue of 150, 400 or 1,000 ms was worse too: 1, 3 and 0 seeds of four recovered.
 
 ## Still open
 
