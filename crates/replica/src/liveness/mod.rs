@@ -56,7 +56,7 @@ enum Reach {
     /// No slice answers, but our payments get through. Were we to refuse, so might every node of a sparse network.
     Relayed,
     /// Stalled, as no slice answers.
-    CutOff { since_tip: u64 },
+    CutOff { since_tip: u64, since_wall_ms: u64 },
     /// Stalled until the next ledger, although a slice answers.
     Stuck,
 }
@@ -139,7 +139,7 @@ impl Liveness {
         if self.reach == Reach::Stuck {
             self.reach = Reach::Direct;
         }
-        let Reach::CutOff { since_tip } = self.reach else {
+        let Reach::CutOff { since_tip, .. } = self.reach else {
             return;
         };
         let our_lanes = if view.membership.is_validator() {
@@ -166,7 +166,7 @@ impl Liveness {
         let awaited_ms = signs.due_ms.max(self.closed_ms);
         self.awaited_ms = awaited_ms;
         let overdue_ms = cx.now.steady_ms.saturating_sub(awaited_ms);
-        let events = self.conclude_poll(cx, now_ms, overdue_ms, signs.heard_through_relays);
+        let events = self.conclude_poll(cx, now_ms, overdue_ms, &signs);
         // Nobody need speak before a slot is due.
         let since_ms = cx.now.steady_ms.saturating_sub(2 * signs.interval_ms);
         let has_missed_beats =
@@ -200,21 +200,25 @@ impl Liveness {
         cx: &mut Context,
         now_ms: u64,
         overdue_ms: u64,
-        heard_through_relays: NodeSet,
+        signs: &Signs,
     ) -> Vec<Stall> {
         let Some(poll) = &self.poll else {
             return Vec::new();
         };
         let silent = others(cx) - ids(cx, &poll.answered);
         let is_cut_off = blocks(cx, silent);
-        // Those who are cut off with us relay what they had heard, and that may close the slots that were open.
-        let is_hearsay = matches!(self.reach, Reach::CutOff { since_tip } if cx.tip() <= since_tip + cx.window());
-        let is_relayed = !is_hearsay && !blocks(cx, silent - heard_through_relays)
+        // Those who are cut off with us relay what they had heard, and that may close the slots that were open. An idle
+        // network takes minutes to get past those, so it is enough that a later ledger has closed and no payment waits here.
+        let is_hearsay = matches!(self.reach, Reach::CutOff { since_tip, since_wall_ms }
+            if cx.tip() <= since_tip + cx.window()
+                && (signs.has_clients || cx.state.tip().close_time_ms <= since_wall_ms));
+        let is_relayed = !is_hearsay && !blocks(cx, silent - signs.heard_through_relays)
             || self.reach == Reach::Relayed && overdue_ms < OVERDUE_MS;
         let reach = match self.reach {
             Reach::CutOff { .. } if is_cut_off && !is_relayed => self.reach,
             _ if is_cut_off && !is_relayed => Reach::CutOff {
                 since_tip: cx.tip(),
+                since_wall_ms: cx.now.wall_ms,
             },
             _ if overdue_ms >= self.patience_ms(cx.now) => Reach::Stuck,
             _ if is_cut_off => Reach::Relayed,
