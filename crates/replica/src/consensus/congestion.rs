@@ -133,12 +133,8 @@ impl Congestion {
     /// Whether a slot took clearly longer than most, though no round of it need have timed out. The first few after a start
     /// never did, since there is nothing to judge them by.
     pub fn is_slow(&self, view: &View, took_ms: u64) -> bool {
-        self.samples_ms.len() == LATENCY_SAMPLES && took_ms > self.slow_ms(view)
-    }
-
-    /// A slot that takes longer than this is slow.
-    pub fn slow_ms(&self, view: &View) -> u64 {
-        self.latency_ms + self.step_ms(view) / 2
+        self.samples_ms.len() == LATENCY_SAMPLES
+            && took_ms > self.latency_ms + self.step_ms(view) / 2
     }
 
     /// A slot that takes longer than this has outlasted its first leaders, and lacks a quorum or a lost message.

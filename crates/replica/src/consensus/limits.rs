@@ -59,7 +59,7 @@ pub(super) const COMING_LEADERS: usize = 3;
 pub(super) const HEARD_WINDOWS: u64 = LAST_WINDOWS + 1;
 /// How long a missed slot gets to finish in lockstep before we send a reminder. More often would exceed rate limits.
 pub(super) const LOCKSTEP_REMINDER_MS: u64 = 25;
-/// How many peers are asked for certificates, and to relay. They are drawn afresh at each probe and reminder.
+/// How many peers are asked for certificates, and to relay. They are drawn afresh at each reminder.
 pub(super) const RELAYS_ASKED: usize = 2;
 
 // A laggard that is waiting is heard from before it counts as silent.

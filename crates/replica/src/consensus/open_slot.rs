@@ -32,8 +32,6 @@ pub(super) struct OpenSlot {
     pub reported_round: u32,
     /// How often we have told our peers that we are waiting in it.
     pub reminders: u32,
-    /// When we may next ask a few of them for what it lacks.
-    pub next_probe_ms: u64,
 }
 
 impl OpenSlot {
@@ -54,7 +52,6 @@ impl OpenSlot {
             proposed: None,
             reported_round: 0,
             reminders: 0,
-            next_probe_ms: 0,
         }
     }
 

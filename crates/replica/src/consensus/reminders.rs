@@ -1,8 +1,7 @@
 //! What happens when a slot is overdue: reminding everyone to repeat themselves, and going around broken links.
 //!
-//! Nothing is resent or relayed in a slot that goes well. In one that is slow, a node pulls what it lacks from two peers.
-//! Once it is overdue the node asks them all, and asks a peer to carry statements, seals, proposals and batches both ways
-//! between it and those whom it cannot hear.
+//! Nothing is resent or relayed in a slot that goes well. A node that is waiting pulls what it lacks, and asks a peer
+//! to carry statements, seals, proposals and batches both ways between it and those whom it cannot hear.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -75,14 +74,6 @@ fn has_enough_links(view: &View) -> bool {
     })
 }
 
-/// Whom to ask, of `peers`, for something that any of them might do.
-fn draw_few(cx: &mut Context, peers: NodeSet) -> NodeSet {
-    let peers: Vec<NodeId> = peers.iter().collect();
-    (0..RELAYS_ASKED)
-        .filter_map(|_| cx.rng.pick(&peers))
-        .collect()
-}
-
 impl Consensus {
     /// A node that stays far behind has no use for live votes and batches, which on a thin link would leave too little
     /// room for history. So it tells those who are ahead, and does so again before they forget. Nodes in lockstep
@@ -128,41 +119,6 @@ impl Consensus {
             self.remind(cx);
         } else if (self.relay_renewal_ms(cx)).is_some_and(|at_ms| cx.is_due(at_ms)) {
             self.remind(cx);
-        }
-        if self.first().reminders == 0 && !self.reminders.has_missed(self.first().sequence) {
-            self.probe_slow_slots(cx);
-        }
-    }
-
-    /// One lost vote can hold up a slot, and all those behind it. So, like TCP's tail loss probe, a slot that is slow asks for
-    /// what it lacks long before it is overdue. That is cheap, since it asks few peers, and about that slot alone.
-    fn probe_slow_slots(&mut self, cx: &mut Context) {
-        let (slow_ms, gap_ms) = (self.congestion.slow_ms(cx), self.congestion.step_ms(cx) / 2);
-        for open in &mut self.slots {
-            let due_ms = (open.schedule.due_ms + slow_ms).max(open.next_probe_ms);
-            if !open.has_begun(cx) || open.scp.externalized().is_some() || !cx.is_due(due_ms) {
-                continue;
-            }
-            // It waits as long again as the slot has been slow, so the gaps double.
-            let late_ms = cx.now.steady_ms - open.schedule.due_ms - slow_ms;
-            open.next_probe_ms = cx.now.steady_ms + gap_ms.max(late_ms);
-            cx.wake_at(open.next_probe_ms);
-            // A peer that has closed the slot has its certificate. Any voter may have the statements that we lack.
-            let closed = cx.peers.at_least(open.sequence) & cx.recently_heard();
-            let (peers, silent) = match closed.is_empty() {
-                true => (
-                    cx.membership.federation.voters() & cx.recently_heard(),
-                    open.scp.waiting_for(),
-                ),
-                false => (closed, NodeSet::EMPTY),
-            };
-            let request = Message::WantCertificates {
-                slot: open.sequence,
-                progress: vec![open.scp.progress()],
-                silent: silent.iter().map(|node| cx.key_of(node)).collect(),
-            };
-            let asked = draw_few(cx, peers);
-            cx.send_to(asked, request);
         }
     }
 
@@ -271,7 +227,10 @@ impl Consensus {
         let heard = cx.recently_heard();
         let unheard = cx.roster().validators() - heard - quiet - cx.membership.only_me();
         let unheard = unheard.iter().map(|node| cx.key_of(node)).collect();
-        let relays = draw_few(cx, heard);
+        let candidates: Vec<NodeId> = heard.iter().collect();
+        let relays: NodeSet = (0..RELAYS_ASKED)
+            .filter_map(|_| cx.rng.pick(&candidates))
+            .collect();
         cx.send_to(relays, Message::Waiting { slot, unheard });
         relays
     }
@@ -308,19 +267,17 @@ impl Consensus {
         Ok(())
     }
 
-    /// Sends a peer what we hold from `authors` in `count` slots from `first` on, but for our own statements.
+    /// Sends a peer what we hold from `authors` in the window from slot `first`, but for our own statements.
     pub fn serve_statements(
         &self,
         cx: &mut Context,
         to: PublicKey,
         first: u64,
-        count: usize,
         authors: &[PublicKey],
     ) {
-        let (me, window) = (cx.key, cx.window_from(first));
-        let slots = first..window.end.min(first.saturating_add(count as u64));
+        let me = cx.key;
         for author in authors.iter().take(MAX_NODES).filter(|it| **it != me) {
-            for envelope in self.heard.statements_in(author, slots.clone()) {
+            for envelope in self.heard.statements_in(author, cx.window_from(first)) {
                 if !cx.charge(&to, Cost::of_passing_on(1), Cause::ThirdParty) {
                     return;
                 }

@@ -5,7 +5,6 @@ use trellis_scp::{Ballot, Kind, Statement};
 use super::Consensus;
 use super::leaders::leaders;
 use crate::bodies::BodyEvent;
-use crate::context::OVERDUE_MS;
 use crate::seal_book::SealBook;
 use crate::test_node::{PEERS, TestNode, WINDOW, key, secret};
 use crate::vote_journal::VoteJournal;
@@ -143,28 +142,4 @@ fn nodes_that_differ_about_the_first_leader_agree_on_all_later_ones() {
             assert_eq!(usual[1..], leaders(view, slot, all_others)[1..]);
         }
     }
-}
-
-#[test]
-fn a_slow_slot_asks_a_peer_that_has_closed_it_a_few_times_before_it_is_overdue() {
-    let mut voter = Voter::new(Some(Journal::default()));
-    voter.node.reach(PEERS[0], 1);
-    let (mut asked_ms, slow_ms) = (
-        Vec::new(),
-        voter.consensus.congestion.slow_ms(&voter.node.view()),
-    );
-    for waited_ms in (0..OVERDUE_MS).step_by(10) {
-        voter.node.hear_from(PEERS[0]);
-        voter.step(1);
-        (voter.consensus).remind_if_overdue(&mut voter.node.cx(), false);
-        for sent in voter.node.sent() {
-            if matches!(sent.message, Message::WantCertificates { slot: 1, .. }) {
-                assert_eq!(sent.to, [key(PEERS[0])]);
-                asked_ms.push(waited_ms);
-            }
-        }
-        voter.node.wait(10);
-    }
-    assert_eq!(asked_ms.first(), Some(&slow_ms));
-    assert!((2..=4).contains(&asked_ms.len()), "{asked_ms:?}");
 }

@@ -92,7 +92,7 @@ impl Replica {
                 silent,
             } => {
                 consensus.serve_certificates(cx, from, slot, &progress)?;
-                consensus.serve_statements(cx, from, slot, progress.len(), &silent);
+                consensus.serve_statements(cx, from, slot, &silent);
             }
             Message::Waiting { slot, unheard } => self.on_waiting(from, slot, &unheard)?,
 

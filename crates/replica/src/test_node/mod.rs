@@ -147,10 +147,6 @@ impl TestNode {
         self.shared.peers_mut().reached(&key(peer), sequence);
     }
 
-    pub fn hear_from(&mut self, peer: &str) {
-        self.shared.peers_mut().heard_from(self.now, &key(peer));
-    }
-
     pub fn view(&self) -> View<'_> {
         self.shared.view()
     }
