@@ -25,6 +25,7 @@ An entry tells of the code as it was then. [The book](../docs/introduction.md) t
 | [congestion-collapse](congestion-collapse.md) | Pace slots and set timeouts as TCP does, from measured latency, so that trouble makes slots fewer and never more |
 | [overlapping-slots](overlapping-slots.md) | Keep up to 12 independent slots open at once. A value names no parent, and applying it skips the batches that an earlier ledger took |
 | [what-the-window-broke](what-the-window-broke.md) | Mend each rule that still assumed one open slot, with a scenario for each |
+| [probing-slow-slots](probing-slow-slots.md) | Do not have a slow slot ask for lost votes before it is overdue, since waits under loss were no shorter for it |
 | [cheap-slots](cheap-slots.md) | Cut packets and not bytes: distant nodes get statements once an interval, and seals ride with other messages |
 | [ledger-time](ledger-time.md) | After wrong clocks have put close times ahead, let them run at seven eighths of real time. They neither go back nor stand still |
 | [relaying-for-liars](relaying-for-liars.md) | A node relays out of one budget, shared equally among those who ask, so that liars cannot multiply its traffic |

@@ -90,6 +90,26 @@ In the simulator, ten seeds each. The first two give each node 0.15 of a core, w
 | At a ceiling, back to back | 98% | 0.97; 0.98 | 0.68 s |
 | At a ceiling, 3 s apart | 98% | 0.96; 0.98 | 3.50 s |
 
+## With the capacity measured on the same machine
+
+The commit was `ff7d5403`, which had the [probe of slow slots](probing-slow-slots.md) and today's admission. Five runs went at a time on a quiet machine without AVX-512, each with
+`small.toml --wallets 0.05 --cores 2`, and `--rate` set to the capacity over 51,000. On each of two machines, five ramps in steps of a tenth, 8 s each, gave the capacity as their median.
+
+**The capacity is not a sharp number.** The last step at which nothing was refused was 4,000 to 4,840 on the first machine. The last at which under 1% was refused was 4,400 to 6,442 on the second. Yet the same cores
+confirm about 6,900 a second in an overload. So these runs were offered twice the ramps' figure, but only 1.3 to 1.4 times what they confirmed, and they are an easier test than the 12,000 a second above.
+
+| ten seeds each | offered a second | confirmed a second | of the ramps' capacity | least fair share | p99 from 10 s after |
+| --- | --- | --- | --- | --- | --- |
+| Suddenly, second machine | 9,680 | 5,581 to 7,431 | 115 to 154% | 0.95 | 1.25 s at most |
+| By degrees, second machine | 9,680 | 4,529 to 8,483 | 94 to 175% | **0.84**; one run under 0.9 | 1.10 s |
+| Suddenly, first machine | 8,800 | 6,412 to 7,584 | 146 to 172% | **0.89**; one run under 0.9 | 0.95 s |
+| By degrees, first machine | 8,800 | 5,634 to 8,418 | 128 to 191% | **0.78**; five runs under 0.9 | 0.97 s |
+| Three runs at a ceiling of 4,760 a second, back to back | 9,520 | 4,719 to 4,868 | 99 to 102% | 0.92 | 1.70 s |
+| Two runs at the same, 3 s apart | 9,520 | 4,272 and 4,673 | **89.7** and 98% | 0.96 | 3.61 s |
+
+All forty runs on two cores kept 90% of the ramps' capacity, and 39 kept 90% of 6,000. All recovered. Seven gave some firm less than 0.9 of its share, mostly those that confirmed most and so were barely overloaded.
+In six waves of eight, the slowest run was the one on the machine's last six cores, so much of the spread is the machine's. No single cause of the misses showed, and no rule was changed.
+
 ## Open
 
 - With a ledger every 3 s on two cores, a sudden rise still gets nodes shunned, since its first ledger takes over 5 s. The least share was 0.42 at `855c1ae`, and 0.32 with the old rule, whose own best runs had over 0.8.
