@@ -51,6 +51,9 @@ func (s *storm) run() error {
 	if err := s.awaitAll("the start"); err != nil {
 		return err
 	}
+	if s.mishaps {
+		return s.runMishaps()
+	}
 	repeated := slices.Repeat([]func() error{s.rounds, s.loseQuorum, s.losePower}, s.repeat)
 	for _, act := range slices.Concat([]func() error{s.cutOff, s.editTrust, s.priceJunk}, repeated,
 		[]func() error{s.leaveWatcherAlone, s.passMotions, s.rush, s.rushSilently, s.changeMembers, s.rest}) {
@@ -305,6 +308,9 @@ func (s *storm) await(nodes []*testnet.Node, after string, except ...*testnet.No
 	began, past := time.Now(), s.clients.Newest()
 	err := testnet.Each(nodes, func(n *testnet.Node) error {
 		for !slices.Contains(except, n) {
+			if err := s.replaceIfDead(n); err != nil {
+				return err
+			}
 			status := s.clients.Get(n, "/v1/node")
 			if status.Tip != nil && status.Tip.Sequence > past && (status.Stage == "voting" || n.Watcher) {
 				break

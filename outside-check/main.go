@@ -24,6 +24,7 @@ type options struct {
 	rate, reads, outputs, atOnce, ledgerMs, repeat int
 	snapshotEvery, firstPort                       int
 	hold, cutOffWithin                             time.Duration
+	mishaps                                        bool
 	seed                                           uint64
 }
 
@@ -44,6 +45,7 @@ func main() {
 	flag.DurationVar(&o.cutOffWithin, "cut-off-within", 4*time.Second,
 		"how long a request may wait at a node that is cut off: the two seconds of docs/api.md, and two for a busy machine")
 	flag.Uint64Var(&o.seed, "seed", rand.Uint64N(1<<32), "draws the firms that faults strike")
+	flag.BoolVar(&o.mishaps, "mishaps", false, "the second schedule: full disks, rotten files, wrong clocks, lost archives and operators' mistakes")
 	path := flag.String("record", "", "judge this record, and run nothing")
 	flag.Parse()
 	if flag.NArg() > 0 || min(o.rate, o.reads, o.outputs, o.atOnce, o.repeat) < 1 || min(o.ledgerMs, o.snapshotEvery) < 0 {
@@ -116,13 +118,18 @@ func run(o options, dir string, writer *record.Writer) (err error) {
 	if err != nil {
 		return err
 	}
-	setup := &record.Setup{Network: network.Hash, CutOffWithin: o.cutOffWithin, LedgerMs: uint64(o.ledgerMs)}
+	setup := &record.Setup{Network: network.Hash, CutOffWithin: o.cutOffWithin, LedgerMs: uint64(o.ledgerMs), Mishaps: o.mishaps}
 	for _, node := range network.Nodes {
 		if node.Indexed {
 			setup.Indexed = append(setup.Indexed, node.Name)
 		}
 	}
 	writer.Add(record.Entry{Setup: setup})
+	if o.mishaps {
+		if err := testnet.Each(network.Nodes, (*testnet.Node).Equip); err != nil {
+			return err
+		}
+	}
 	defer func() { err = errors.Join(err, testnet.Each(network.Nodes, (*testnet.Node).Kill)) }()
 	if err := testnet.Each(network.Nodes, (*testnet.Node).Start); err != nil {
 		return err

@@ -56,8 +56,12 @@ func Judge(r *record.Record) *Report {
 	j.listen()
 	if j.replay() {
 		j.leaveOutTheUncollected()
-		for _, check := range []func(){j.ledgersOfEveryNode, j.disks, j.order, j.stalls, j.answers, j.submissions, j.reads, j.streams,
-			j.proofs, j.evidence, j.edits, j.members, j.cuts, j.falseAlarms, j.retries, j.seeds, j.rests, j.spans, j.motions, j.handOn} {
+		ofSchedule := []func(){j.members, j.cuts, j.retries, j.seeds, j.rests, j.motions, j.handOn}
+		if r.Setup.Mishaps {
+			j.due, ofSchedule = PromisesUnderMishaps, []func(){j.outcomes, j.damage, j.clocks}
+		}
+		for _, check := range append([]func(){j.ledgersOfEveryNode, j.disks, j.order, j.stalls, j.answers, j.submissions, j.reads, j.streams,
+			j.proofs, j.evidence, j.edits, j.falseAlarms, j.spans}, ofSchedule...) {
 			check()
 		}
 	}
@@ -72,7 +76,7 @@ func Judge(r *record.Record) *Report {
 }
 
 func newJudge(r *record.Record) *judge {
-	return &judge{Report: &Report{map[Promise]int{}, map[Promise][]string{}, map[string]int{}}, record: r, sent: map[protocol.Hash]*protocol.Payment{},
+	return &judge{Report: &Report{map[Promise]int{}, map[Promise][]string{}, map[string]int{}, Promises}, record: r, sent: map[protocol.Hash]*protocol.Payment{},
 		tries: map[protocol.Hash][]*heard{}}
 }
 

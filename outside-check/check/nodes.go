@@ -84,7 +84,7 @@ const graceMicros = 2_000_000
 
 func (j *judge) stalls() {
 	for _, fault := range j.record.Faults {
-		if fault.Kind != record.Cut && fault.Kind != record.Kill && fault.Kind != record.Pause && fault.Kind != record.EmptyDisk {
+		if !slices.Contains([]string{record.Cut, record.Kill, record.Pause, record.EmptyDisk, record.FullDisk}, fault.Kind) {
 			continue
 		}
 		late := j.firstProposedAfter(fault.From + graceMicros)

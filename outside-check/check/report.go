@@ -45,11 +45,22 @@ const (
 	Evidence     Promise = "evidence"
 	Replies      Promise = "replies"
 	Progress     Promise = "progress"
+
+	FullDisks Promise = "full-disks"
+	Damage    Promise = "damage"
+	Clocks    Promise = "clocks"
+	Archives  Promise = "archives"
+	Mistakes  Promise = "mistakes"
 )
 
 var Promises = []Promise{Agreement, Durability, OnDisk, SingleSpend, Order, Stall, Ledgers, Rules, Headers, FinalAnswers, Reasons,
 	BadBytes, TryLater, CutOff, Kept, NotCutOff, Rest, Retries, Submissions, Indexes, Reads, Paging, Streams, Receipts, TrustEdits, Members, Seeds,
 	Spans, Motions, HandOn, Evidence, Replies, Progress}
+
+// PromisesUnderMishaps are those that the second schedule must put to the test.
+var PromisesUnderMishaps = []Promise{Agreement, Durability, OnDisk, SingleSpend, Order, Stall, Ledgers, Rules, Headers, FinalAnswers,
+	Reasons, BadBytes, TryLater, NotCutOff, Submissions, Indexes, Reads, Paging, Streams, Receipts, TrustEdits, Spans, Evidence, Replies,
+	Progress, FullDisks, Damage, Clocks, Archives, Mistakes}
 
 const examplesShown = 5
 
@@ -58,11 +69,13 @@ type Report struct {
 	Tested map[Promise]int
 	Broken map[Promise][]string
 	Counts map[string]int
+	// The promises of the run's schedule.
+	due []Promise
 }
 
 // Passed is false too if the record never put some promise to the test.
 func (r *Report) Passed() bool {
-	return len(r.Broken) == 0 && !slices.ContainsFunc(Promises, func(p Promise) bool { return r.Tested[p] == 0 })
+	return len(r.Broken) == 0 && !slices.ContainsFunc(r.due, func(p Promise) bool { return r.Tested[p] == 0 })
 }
 
 func (r *Report) require(promise Promise, holds bool, format string, arguments ...any) bool {
@@ -77,7 +90,7 @@ func (r *Report) String() string {
 	for _, name := range slices.Sorted(maps.Keys(r.Counts)) {
 		fmt.Fprintf(&out, "%9d  %s\n", r.Counts[name], name)
 	}
-	for _, promise := range Promises {
+	for _, promise := range r.due {
 		broken, verdict := r.Broken[promise], "held"
 		if len(broken) > 0 {
 			verdict = fmt.Sprint("BROKEN ", len(broken), " times")

@@ -42,6 +42,9 @@ type shared struct {
 	record  *record.Writer
 
 	newest, newestConfirmed atomic.Uint64
+	// Whether close times may leap, and if so the latest that a stream has shown.
+	MindLeaps atomic.Bool
+	closeTime atomic.Uint64
 	// How many errands have begun and not ended, and whether no more may begin.
 	underWay atomic.Int64
 	stopped  atomic.Bool

@@ -44,7 +44,7 @@ func (c *Clients) longLived() *errand {
 	if coins == nil {
 		return nil
 	}
-	p := c.wallets.draft(coins, expiry(c.lifetime()-c.network.Charter["ledger_ms"]-2000))
+	p := c.wallets.draft(coins, c.expiry(c.lifetime()-c.network.Charter["ledger_ms"]-2000))
 	c.sign(p)
 	return &errand{payment: p, coins: coins}
 }

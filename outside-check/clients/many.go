@@ -40,7 +40,7 @@ func (c *Clients) submitManyWithin(ctx context.Context, node *testnet.Node, quer
 
 func (c *Clients) draftEach(coins []coin) (payments []*protocol.Payment, sent [][]byte) {
 	for _, one := range coins {
-		p := c.wallets.draft([]coin{one}, expiry(c.lifetime()/2))
+		p := c.wallets.draft([]coin{one}, c.expiry(c.lifetime()/2))
 		payments, sent = append(payments, p), append(sent, c.sign(p))
 	}
 	return payments, sent

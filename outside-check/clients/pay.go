@@ -45,7 +45,7 @@ func (c *Clients) StopPaying(limit time.Duration) bool {
 // PayOnce sends a new payment to the node, and waits this long for its answer. `settle` then takes it to a final one.
 func (c *Clients) PayOnce(node *testnet.Node, wait time.Duration) (settle func()) {
 	coins := c.wallets.take(1)
-	p := c.wallets.draft(coins, expiry(c.lifetime()/2))
+	p := c.wallets.draft(coins, c.expiry(c.lifetime()/2))
 	c.keep(c.exchangeWithin(context.Background(), node, fmt.Sprint("/v1/payments?wait_ms=", min(wait, time.Minute).Milliseconds()), c.sign(p)))
 	return func() {
 		ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
@@ -63,8 +63,10 @@ func together(tasks ...func()) {
 	all.Wait()
 }
 
-// expiry is reckoned from the clock, which is the nodes' own.
-func expiry(inMs int) uint64 { return uint64(time.Now().UnixMilli()) + uint64(inMs) }
+// expiry is reckoned from the clock, which is the nodes' own, unless close times have leapt ahead of it.
+func (c *Clients) expiry(inMs int) uint64 {
+	return max(uint64(time.Now().UnixMilli()), c.closeTime.Load()) + uint64(inMs)
+}
 
 func (c *Clients) lifetime() int { return c.network.Charter["max_lifetime_ms"] }
 
@@ -73,7 +75,7 @@ func (c *Clients) errand(ctx context.Context) {
 	if coins == nil {
 		return
 	}
-	p, twoLedgers := c.wallets.draft(coins, expiry(c.lifetime()/2)), 2*c.network.Charter["ledger_ms"]+500
+	p, twoLedgers := c.wallets.draft(coins, c.expiry(c.lifetime()/2)), 2*c.network.Charter["ledger_ms"]+500
 	switch roll := rand.IntN(100); {
 	case roll < 6: // rivals for an output, sent to two nodes at once
 		rival := c.wallets.draft(coins[:1], p.Expiry)
@@ -97,12 +99,12 @@ func (c *Clients) errand(ctx context.Context) {
 		c.payMany(ctx, coins)
 		return
 	case roll < 27: // expires about when a ledger could take it; a copy makes two nodes judge that
-		p.Expiry = expiry(rand.IntN(twoLedgers))
+		p.Expiry = c.expiry(rand.IntN(twoLedgers))
 		payment := c.sign(p)
 		together(func() { c.submit(c.anyNode(false), payment) }, func() { c.settle(ctx, p, coins) })
 		return
 	case roll < 29: // too early, for now
-		p.Expiry = expiry(c.lifetime() + rand.IntN(twoLedgers))
+		p.Expiry = c.expiry(c.lifetime() + rand.IntN(twoLedgers))
 	case roll < 31:
 		c.changeSupply(p)
 	case roll < 32: // a signer of small order, which only ZIP 215 accepts
@@ -147,7 +149,7 @@ func (c *Clients) breakARule(p *protocol.Payment) {
 	pick([]func(){
 		func() { p.Inputs = nil },
 		func() { p.Inputs = append(p.Inputs, p.Inputs[0]) },
-		func() { p.Inputs[0], p.Expiry = 1<<40, expiry(2000) },
+		func() { p.Inputs[0], p.Expiry = 1<<40, c.expiry(2000) },
 		func() { p.Outputs[0].Asset = 9 },
 		func() { p.Outputs[0].Amount++ },
 		func() { p.Outputs = append(p.Outputs, half, half) },
@@ -161,7 +163,7 @@ func (c *Clients) breakARule(p *protocol.Payment) {
 		func() { c.changeSupply(p); p.Changes = append(p.Changes, protocol.SupplyChange{Asset: first.Asset}) },
 		func() { // overflows the supply
 			p.Changes, p.Signers = []protocol.SupplyChange{{Asset: first.Asset, Issued: 1<<64 - 1, Redeemed: 1<<64 - 1}}, append(p.Signers, c.wallets.issuer)
-			p.Expiry = expiry(2000)
+			p.Expiry = c.expiry(2000)
 		},
 		func() { // spends what an earlier payment has spent
 			if old, ok := c.anyPast(); ok && old.ledger > 0 {

@@ -45,6 +45,9 @@ func (c *Clients) follow(stop context.Context, node *testnet.Node) {
 		lines(e, response, func(line record.Exchange) {
 			if reply := c.keep(line); reply.Header != nil {
 				next = reply.Header.Sequence + 1
+				if c.MindLeaps.Load() {
+					raise(&c.closeTime, reply.Header.CloseTime)
+				}
 			}
 		})
 	}

@@ -65,6 +65,11 @@ const (
 	Alone = "alone"
 	// Followed by the way of lying.
 	Lie = "lie_"
+	// The mishaps. Rot is followed by the way of damage and the files.
+	FullDisk, Rot, WrongClock, Leap    = "full_disk", "rot_", "wrong_clock", "leap"
+	LostArchive, Restored, WrongFolder = "lost_archive", "restored", "wrong_folder"
+	// These two count as lies, by docs/safety.md.
+	Twin, Override = Lie + "twin", Lie + "override"
 )
 
 // LinksClosed is how long after an edit the key that it retired has no links: the five seconds of docs/operating/keys.md, and two
@@ -84,6 +89,23 @@ type Disk struct {
 	Said    string
 }
 
+// Outcome is how a node or a command ended, and its last words. Code is -1 if it was killed or did not end.
+type Outcome struct {
+	Of, Node string
+	Code     int
+	Said     string
+}
+
+// What an outcome is of.
+const (
+	// A node whose disk is full; one that was started on a folder that is not its own; and one that had no cause to end.
+	OfFullDisk, OfWrongFolder, OfNoCause = "a full disk", "a wrong folder", "no cause"
+	// `trellis audit` of an archive, and `trellis archive restore`.
+	OfSoundArchive, OfDamagedArchive, OfRestore = "the audit of a sound archive", "the audit of a damaged archive", "a restore"
+	// Said lists what a node wrote to an empty folder that stood in for its archive.
+	OfEmptyArchive = "an archive without its mark"
+)
+
 // Submission is a request to /v1/submissions whose reply came whole. Lines has each line's index.
 type Submission struct {
 	Node     string
@@ -100,6 +122,8 @@ type Setup struct {
 	CutOffWithin time.Duration
 	// What the founding asked for, or 0 if it left that to the default.
 	LedgerMs uint64
+	// The run had the second schedule of faults.
+	Mishaps bool `json:",omitempty"`
 }
 
 type Record struct {
@@ -108,6 +132,7 @@ type Record struct {
 	Faults      []Fault
 	Disks       []Disk
 	Submissions []Submission
+	Outcomes    []Outcome
 	// What had not happened two minutes after a fault ended.
 	Overdue []string
 }
@@ -119,6 +144,7 @@ type Entry struct {
 	Fault      *Fault      `json:",omitempty"`
 	Disk       *Disk       `json:",omitempty"`
 	Submission *Submission `json:",omitempty"`
+	Outcome    *Outcome    `json:",omitempty"`
 	Overdue    string      `json:",omitempty"`
 }
 
@@ -185,6 +211,8 @@ func Read(path string) (*Record, error) {
 			r.Disks = append(r.Disks, *entry.Disk)
 		case entry.Submission != nil:
 			r.Submissions = append(r.Submissions, *entry.Submission)
+		case entry.Outcome != nil:
+			r.Outcomes = append(r.Outcomes, *entry.Outcome)
 		default:
 			r.Overdue = append(r.Overdue, entry.Overdue)
 		}

@@ -25,6 +25,11 @@ type Reply struct {
 	// The ranges of ledgers that a snapshot let the node skip, and that it has yet to fetch.
 	Lacks []json.RawMessage
 
+	Slot *struct {
+		// The slot from which a node that has lost its votes could be told to vote anyway.
+		Override uint64 `json:"override_amnesia_from"`
+	}
+
 	// In a line from /v1/submissions.
 	Answer, Error *Reply
 }

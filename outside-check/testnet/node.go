@@ -24,11 +24,12 @@ type Node struct {
 	address, folder string
 	number          int
 	// It runs as `trellis node`, since the lab does not know its key. It can only be killed and paused.
-	shipped bool
-	network *Network
-	process *exec.Cmd
-	input   io.Writer
-	ended   chan struct{}
+	shipped     bool
+	environment []string
+	network     *Network
+	process     *exec.Cmd
+	input       io.Writer
+	ended       chan struct{}
 }
 
 // Each does something to all the nodes at once.
@@ -62,7 +63,7 @@ func (n *Node) Start() error {
 		process = exec.Command(filepath.Join(n.network.bin, "trellis"), "node", n.path("node.toml"))
 		process.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	}
-	process.Stderr = log
+	process.Stderr, process.Env = log, append(os.Environ(), n.environment...)
 	if n.input, err = process.StdinPipe(); err != nil {
 		return err
 	}
