@@ -23,7 +23,7 @@ func (s *storm) restoreNetwork() error {
 	}
 	var lock sync.Mutex
 	furthest, most := all[0], uint64(0)
-	testnet.Each(all, func(n *testnet.Node) error {
+	testnet.Each(nodesOf(s.network.Archiving()), func(n *testnet.Node) error {
 		var found record.Disk
 		audit := n.AuditArchive(record.OfSoundArchive)
 		s.keep(audit)
@@ -38,10 +38,11 @@ func (s *storm) restoreNetwork() error {
 	return errors.Join(testnet.Each(all, start), s.awaitAll(record.Restored))
 }
 
-// loseArchives has half the firms prune all they can, from now on. One firm's archives vanish, first for a while and then for good,
+// loseArchives has half the firms that have archives prune all they can, from now on. One firm's archives vanish, first for a while and then for good,
 // and another's rot. In the end those nodes too must give every ledger.
 func (s *storm) loseArchives() error {
-	firms := s.trustedFirms(2)
+	firms := slices.Clone(s.network.Archiving())
+	s.random.Shuffle(len(firms), func(i, j int) { firms[i], firms[j] = firms[j], firms[i] })
 	prune := func(n *testnet.Node) error {
 		if n.Indexed {
 			return nil // A budget would let its indexes forget.
@@ -56,8 +57,7 @@ func (s *storm) loseArchives() error {
 		return nil
 	}
 	giveUp := func(n *testnet.Node) error { return os.Remove(filepath.Join(n.Data(), "store/archive-identity")) }
-	pruning := slices.DeleteFunc(s.half(), func(n *testnet.Node) bool { return n.Firm == firms[0].Name || n.Firm == firms[1].Name })
-	if err := s.strike(record.PowerLoss, slices.Concat(pruning, firms[0].Nodes, firms[1].Nodes), kill, prune, start); err != nil {
+	if err := s.strike(record.PowerLoss, nodesOf(firms[:len(firms)/2+1]), kill, prune, start); err != nil {
 		return err
 	}
 	// A start begins a new segment of the log, which lets the one before be pruned.

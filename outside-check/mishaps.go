@@ -80,8 +80,10 @@ func (s *storm) replaceIfStuck(nodes []*testnet.Node) error {
 	}), s.awaitAll("new folders"))
 }
 
-func (s *storm) someFirms() (nodes []*testnet.Node) {
-	for _, firm := range s.trustedFirms(s.atOnce) {
+func (s *storm) someFirms() []*testnet.Node { return nodesOf(s.trustedFirms(s.atOnce)) }
+
+func nodesOf(firms []*testnet.Firm) (nodes []*testnet.Node) {
+	for _, firm := range firms {
 		nodes = append(nodes, firm.Nodes...)
 	}
 	return nodes
@@ -230,7 +232,7 @@ func (s *storm) rotFiles() error {
 	}
 	nodes := s.someFirms()
 	for _, n := range nodes {
-		if err := s.damage(n.Data(), "", testnet.Flip); err != nil {
+		if err := errors.Join(s.damage(n.Data(), "store/", testnet.Flip), s.damage(n.Data(), "index/", testnet.Flip)); err != nil {
 			return err
 		}
 	}

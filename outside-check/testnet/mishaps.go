@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -16,7 +17,10 @@ import (
 	"trellis/outside-check/record"
 )
 
-// Equip gives a node that is not running an archive, and a wall clock that SetClock can change.
+// Archiving gives the firms whose nodes have archives. They are only the first ten, so that a large network fits on one disk.
+func (n *Network) Archiving() []*Firm { return n.Firms[:min(10, len(n.Firms))] }
+
+// Equip gives a node that is not running a wall clock that SetClock can change, and its archive.
 func (n *Node) Equip() error {
 	libraries, _ := filepath.Glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
 	if len(libraries) == 0 {
@@ -24,6 +28,9 @@ func (n *Node) Equip() error {
 	}
 	n.environment = []string{"LD_PRELOAD=" + libraries[0], "FAKETIME_TIMESTAMP_FILE=" + n.path("clock"), "FAKETIME_CACHE_DURATION=1",
 		"FAKETIME_DONT_FAKE_MONOTONIC=1", "FAKETIME_DISABLE_SHM=1", "NO_FAKE_STAT=1"}
+	if !slices.ContainsFunc(n.network.Archiving(), func(f *Firm) bool { return f.Name == n.Firm }) {
+		return n.SetClock(0)
+	}
 	return errors.Join(n.SetClock(0), os.Mkdir(n.Archive(), 0o755), n.Configure("location", `"archive"`), n.Configure("every_s", 2))
 }
 
