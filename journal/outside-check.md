@@ -5,6 +5,32 @@ and a checker in Go, written from the documents, `--help` and `/openapi.json`. T
 `trellis-lab node` that takes faults on standard input, which `docs/lab.md` now describes.
 [PROMISES.md](../outside-check/PROMISES.md) lists the promises, and those that it cannot see.
 
+## Mishaps
+
+`-mishaps` is a second schedule, with full disks, rotten files, wrong clocks, lost archives and operators' mistakes. It was written without sight of the code, and is held to
+30 promises, five of them new. Disks are small `tmpfs` mounts, and clocks are libfaketime's. A node that dies or sticks is recorded, and then given an empty folder, so that one run can find several flaws.
+
+| network | seed | payments sent | ledgers | nodes struck | verdict |
+| --- | --- | --- | --- | --- | --- |
+| `small` | 4149531805 | 74,033 | 1,970 | 220 | Ended by the loop below. The check also expected other words of two messages, and gave a node with indexes a budget |
+| `small` | 1910035897 | 142,930 | 3,233 | 358 | 28 held. The loop broke `progress`, and the label `damage` |
+| `small` | 240965452 | 171,071 | 5,401 | 271 | Four nodes looped, and the last ended the run |
+| `small -outputs 15000`, so one chunk of the genesis | 1266492766 | 59,282 | 1,490 | 357 | 29 held. The label broke `damage` |
+| `meridian`, one chunk, a ledger a second | 3455624215 | 10,895 | 307 | 1,910 | The same |
+
+An earlier run on `meridian`, with an archive at every node and no spacing of ledgers, was stopped unjudged because it outgrew its disk.
+No run had a wrong final answer, a fork or a lost payment. They found two flaws:
+
+- **A loop of repairs.** A node that had packed its genesis, and then needed two chunks of that file, fetched each in turn for ever. Cutting the packed file short is enough. So is
+  damage to both checkpoints, once the log has lost its first ledgers.
+- **The label.** A node with a damaged `data/label` refused to start until someone deleted it, where the documents say that damage needs nothing from the operator.
+
+A separate script drove six gateways of three firms on PostgreSQL, twice, with about 10,000 orders each time, through kills, full disks, wrong clocks, a blackout and two restored databases.
+By the nodes' histories no key paid twice, no final answer was false, no remittance was refunded twice, and the books equalled the ledger. But an event that was refused while a gateway's
+clock was an hour ahead was not sent again in the minutes after the clock was mended.
+
+The twin has only its own links out, since peers dial the address in the map. No run requires that a node has pruned before its archive is lost. Failed syncs and S3 are not tried.
+
 ## The latest runs
 
 With the certified ballots, and 33 promises: `spans`, `motions` and `hand-on` are new, and `evidence` now verifies each proof. Each run was made once, with a fresh seed, on 32 cores
@@ -33,7 +59,7 @@ Three earlier runs on `quick` showed the following. None was a wrong final answe
 The documents also said that anyone can check evidence, and gave no bytes for it. Section 11 of `docs/protocol.md` has them now. It was written from the code, by the author of the
 Go that reads it, so it has had no second reader. No run has produced a pair of seals as evidence.
 
-Still not tried from outside: full disks, rotten files, wrong clocks, archives, restarts, a lane that is known to be left out, and the gateway.
+Still not tried from outside: restarts, and a lane that is known to be left out.
 
 ## The runs with 30 promises
 
@@ -304,7 +330,7 @@ simulator's limit of 320,000 messages, since each reminder is answered with a wi
 
 ## What is weak
 
-- Runs take about six minutes, so checkpoints, packed outputs and long catch-ups are hardly reached. No file is damaged.
+- Runs take about six minutes, so checkpoints, packed outputs and long catch-ups are hardly reached.
 - Nodes are `trellis-lab node`, and the cuts and lies are the lab's. That they happen shows in the record: ledgers stop, the liars' bad
   payments are passed over, and evidence names a liar. A cut drops messages and leaves the connections up.
 - A seed repeats the choice of firms, but not the timing. A race as narrow as that of `pending` shows in one run and not in the next.

@@ -326,7 +326,9 @@ func (s *storm) await(nodes []*testnet.Node, after string, except ...*testnet.No
 	return err
 }
 
+var errOverdue = errors.New("still waiting")
+
 func (s *storm) overdue(what string) error {
 	s.record.Add(record.Entry{Overdue: what})
-	return errors.New("still waiting until " + what)
+	return fmt.Errorf("%w until %s", errOverdue, what)
 }

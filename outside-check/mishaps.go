@@ -70,7 +70,10 @@ func setAside(n *testnet.Node) error {
 }
 
 // replaceIfStuck does the same for the nodes that have not come back in time, which the record already holds against them.
-func (s *storm) replaceIfStuck(nodes []*testnet.Node) error {
+func (s *storm) replaceIfStuck(nodes []*testnet.Node, err error) error {
+	if !errors.Is(err, errOverdue) {
+		return err
+	}
 	return errors.Join(testnet.Each(nodes, func(n *testnet.Node) error {
 		if status := s.clients.Get(n, "/v1/node"); status.Tip != nil && (status.Stage == "voting" || n.Watcher) {
 			return nil
@@ -219,10 +222,7 @@ func (s *storm) rotFiles() error {
 		if struck == nil {
 			misses++
 		}
-		err := s.strike(record.PowerLoss, nodes, start)
-		if err != nil {
-			err = s.replaceIfStuck(nodes)
-		}
+		err := s.replaceIfStuck(nodes, s.strike(record.PowerLoss, nodes, start))
 		for _, noted := range struck {
 			s.ended(noted)
 		}
@@ -236,10 +236,10 @@ func (s *storm) rotFiles() error {
 			return err
 		}
 	}
-	if err := s.strike(record.Rot+"flip while running", nodes, wait(3*s.hold)); err != nil {
+	if err := s.replaceIfStuck(nodes, s.strike(record.Rot+"flip while running", nodes, wait(3*s.hold))); err != nil {
 		return err
 	}
-	return s.strike(record.PowerLoss, s.network.Nodes, kill, start)
+	return s.replaceIfStuck(nodes, s.strike(record.PowerLoss, s.network.Nodes, kill, start))
 }
 
 func (s *storm) damage(folder, prefix, how string) (err error) {
