@@ -25,6 +25,7 @@ An entry tells of the code as it was then. [The book](../docs/introduction.md) t
 | [congestion-collapse](congestion-collapse.md) | Pace slots and set timeouts as TCP does, from measured latency, so that trouble makes slots fewer and never more |
 | [overlapping-slots](overlapping-slots.md) | Keep up to 12 independent slots open at once. A value names no parent, and applying it skips the batches that an earlier ledger took |
 | [what-the-window-broke](what-the-window-broke.md) | Mend each rule that still assumed one open slot, with a scenario for each |
+| [probing-slow-slots](probing-slow-slots.md) | Do not have a slow slot ask for lost votes before it is overdue, since waits under loss were no shorter for it |
 | [cheap-slots](cheap-slots.md) | Cut packets and not bytes: distant nodes get statements once an interval, and seals ride with other messages |
 | [ledger-time](ledger-time.md) | After wrong clocks have put close times ahead, let them run at seven eighths of real time. They neither go back nor stand still |
 | [relaying-for-liars](relaying-for-liars.md) | A node relays out of one budget, shared equally among those who ask, so that liars cannot multiply its traffic |
@@ -42,6 +43,7 @@ An entry tells of the code as it was then. [The book](../docs/introduction.md) t
 | [one-rule-for-overload](one-rule-for-overload.md) | Replace five triggers by one rule: when the queueing delay stays above 1 s, admit only the rate that holds it at 0.7 s |
 | [lane-window](lane-window.md) | Give each lane a window on what it has in flight, beside admission control, for links that are too thin |
 | [late-batches](late-batches.md) | Lengthen timeouts by the batches' measured delay, so that a late batch is not taken for a lost one |
+| [after-a-shortage](after-a-shortage.md) | Ask later for batches while a backlog drains, never send directly to most nodes, and double timeouts by the round, so that full links empty again |
 | [waste-on-thin-links](waste-on-thin-links.md) | Queue no second copy of an answer, and send no live messages to a node that is far behind |
 
 ## Payments and wallets

@@ -8,7 +8,7 @@ use serde_json::json;
 use crate::books::Books;
 use crate::books::policy::read_limits;
 use crate::database::{Cell, Key, Result, Session};
-use crate::error::ApiError;
+use crate::error::{ApiError, ErrorCode};
 use crate::model::Controls;
 
 const CONTROLS_CUSTOMER: Key = Key {
@@ -43,6 +43,22 @@ pub async fn load(
     rows.into_iter().map(read).collect()
 }
 
+/// For those who are or have been blocked, the last time at which they were. It is `u64::MAX` while a block lasts.
+pub async fn blocked_until_ms(
+    session: &mut Session,
+    customers: Vec<&String>,
+) -> Result<HashMap<String, u64>> {
+    let columns = "SELECT customer, blocked, blocked_until_ms";
+    let rows: Vec<(String, i64, Option<i64>)> = session
+        .query_by(columns, CONTROLS_CUSTOMER, customers, "")
+        .await?;
+    let read = |(customer, blocked, until_ms): (String, i64, Option<i64>)| match blocked {
+        0 => Some((customer, until_ms?.unsigned_abs())),
+        _ => Some((customer, u64::MAX)),
+    };
+    Ok(rows.into_iter().filter_map(read).collect())
+}
+
 impl Books {
     pub async fn controls(&self, customer: &String) -> Result<Controls> {
         if !self.has_compliance() {
@@ -52,10 +68,12 @@ impl Books {
         Ok(found.remove(customer).unwrap_or_default())
     }
 
+    /// If the change was made from a page that had `shown` some controls, those must still be the customer's.
     pub async fn set_controls(
         &self,
         customer: &str,
         controls: &Controls,
+        shown: Option<&Controls>,
         now_ms: u64,
     ) -> std::result::Result<(), ApiError> {
         self.needs_compliance()?;
@@ -67,6 +85,18 @@ impl Books {
             daily_limits: json!(controls.daily_limits).to_string(),
         };
         let mut session = self.begin_decision(now_ms).await?;
+        if let Some(shown) = shown {
+            let mut found = load(&mut session, vec![&row.customer]).await?;
+            if found.remove(customer).unwrap_or_default() != *shown {
+                return Err(ErrorCode::AlreadyDecided.because(
+                    "someone has changed this customer's controls since the page was opened, so nothing was saved; open it again",
+                ));
+            }
+        }
+        let note = "UPDATE controls SET blocked_until_ms = $2 WHERE customer = $1 AND blocked = 1";
+        session
+            .execute(note, vec![customer.into(), now_ms.into()])
+            .await?;
         let replace = "ON CONFLICT (customer) DO UPDATE SET blocked = excluded.blocked, daily_limits = excluded.daily_limits";
         session.upsert("controls", &[row], replace).await?;
         // After a restore, this is the firm's only record of the blocks that the books have lost.

@@ -4,7 +4,7 @@
 //! But the transaction that enters it also marks its outputs with a review, and no payment chooses a marked output. So
 //! there is no moment at which money that has not been screened can be spent.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 
 use serde_json::{Value, json};
 
@@ -15,9 +15,15 @@ use crate::books::rows::{AnnouncementRow, EntryRow, OutputRow};
 use crate::database::{Result, Session};
 use crate::model::{Direction, EntryKind, Proposal};
 
+const FOUND_AGAIN: &str =
+    "The books may have been restored, so it may have been held or refused before.";
+
 #[derive(Default)]
 pub(super) struct Quarantine {
-    blocked: HashSet<String>,
+    /// A block goes by the time of a credit's ledger, since the books may enter the credit after the block has ended.
+    blocked_until_ms: HashMap<String, u64>,
+    /// Restored books cannot know which of the credits that they find again a block or a person had stopped.
+    finds_again: bool,
     reviews: Vec<ReviewRow>,
     marks: Vec<Value>,
 }
@@ -29,15 +35,18 @@ impl Quarantine {
         created: &[OutputRow],
     ) -> Result<Quarantine> {
         let mut quarantine = Quarantine::default();
-        if books.policy.is_some() {
-            let found =
-                controls::load(session, created.iter().map(|row| &row.customer).collect()).await?;
-            let blocked = found.into_iter().filter(|(_, controls)| controls.blocked);
-            quarantine
-                .blocked
-                .extend(blocked.map(|(customer, _)| customer));
+        if books.policy.is_some() && !created.is_empty() {
+            let alarm = session.first::<()>("SELECT 1 FROM alarms LIMIT 1", vec![]);
+            quarantine.finds_again = alarm.await?.is_some();
+            let customers = created.iter().map(|row| &row.customer).collect();
+            quarantine.blocked_until_ms = controls::blocked_until_ms(session, customers).await?;
         }
         Ok(quarantine)
+    }
+
+    /// For a rescan, which finds credits again even if there is no alarm.
+    pub fn distrust_all(&mut self, books: &Books) {
+        self.finds_again = books.policy.is_some();
     }
 
     /// The outputs must have been inserted.
@@ -58,8 +67,13 @@ impl Quarantine {
         outputs: impl Iterator<Item = &'a OutputRow>,
         announcement: Option<&AnnouncementRow>,
     ) {
-        let is_blocked = self.blocked.contains(&entry.customer);
-        if !is_blocked && !books.policy.as_ref().is_some_and(|policy| policy.screens) {
+        let until_ms = self.blocked_until_ms.get(&entry.customer);
+        let reason = if until_ms.is_some_and(|until_ms| entry.close_time_ms <= *until_ms) {
+            Some("The customer was blocked when it arrived.")
+        } else {
+            self.finds_again.then_some(FOUND_AGAIN)
+        };
+        if reason.is_none() && !books.policy.as_ref().is_some_and(|policy| policy.screens) {
             return;
         }
         let id = match entry.kind {
@@ -84,8 +98,8 @@ impl Quarantine {
             firm: shown.firm,
         };
         let mut review = ReviewRow::open(id, &proposal, entry.close_time_ms);
-        if is_blocked {
-            review.hold("The customer was blocked when it arrived.".into());
+        if let Some(reason) = reason {
+            review.hold(reason.into());
         }
         self.reviews.push(review);
     }
