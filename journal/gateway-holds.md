@@ -141,12 +141,34 @@ These were tried by reading the code, and gave no failing test:
 - **A sweep** of held or frozen outputs, also those of a lease or a reservation that has lapsed.
 - **Scopes.** Sending a colleague's held request again changes neither who may approve it nor whose limit it counts toward.
 
+## What a fifth attack found
+
+It began with the fourth round's mends, and found nothing that they had broken for an honest firm. It found no way around a freeze, and no second refund.
+It brought two tests, each of which failed before its mend. The first is a way around a hold, though it needs a restore and an operator who does not wait.
+
+| Who | What they could do | The mend |
+| --- | --- | --- |
+| A customer whose credit was held since the backup | Have it entered unheld, if the books were restored on a new machine and resumed at once. "Caught up" meant as far as `last_ledger_file` says, and that file was lost too | The books must also have a recent ledger, by the measure that payments use |
+| A blocked desk | Keep unheld the price of a trade that it had signed just before the block. The trade had been screened, and the desk could spend nothing until the block ended | A price is spared only the second screening, and not the hold for a block or an alarm |
+
+For the first we could have asked a node for its newest ledger. But that is one node's word, and on a busy network the books are always a little behind it.
+A file whose move to PostgreSQL failed takes no ledger until it resumes, so the new rule alone would have locked it for good. It is excused, and a third test says so.
+
+These were tried by reading the code, and gave no failing test:
+
+- **The new checks on refunds,** for a remittance within one firm, to its own sender through a desk, or pending in a backup, and for a credit that a rescan finds.
+- **A second refund,** with a remittance or refund paid as a bulk deposit, an announcement that is made again after a restore, a trade's price, or a posting between two reads of the signing transaction.
+- **Held outputs,** with a refused remittance that a partner has split, a reservation that ends, and a sweep that needs more to reach the least amount.
+- **A frozen owner,** with a seed that is adopted during the freeze, a customer who is imported again, and a thaw of only one address.
+- **Scopes and limits.** Another spelling of an asset, a misspelt field of the controls, a key that another kind of request holds, and a held request that is sent again by its own token.
+
 ## What is left
 
 - What the rules cost a firm that turns them on has not been measured. A change waits for one more commit, and a screened payment for one more pass through the gate.
 - Reviews are worked on in rounds of 128, and a round ends with its slowest question. So one question that gets no answer can keep other credits waiting for ten seconds.
 - A restore loses the blocks that were set since the backup. The operator must set them again, from the webhooks, and nothing checks that.
 - Credits are held after a restore only while an alarm stands. Those that are entered before a late alarm are only screened again.
+- `resume` takes books as caught up when they are 30 seconds behind. That is safe only after the wait that the steps for a restore ask for, which nothing checks.
 - After a restore every credit since the backup needs a decision, and the back office makes them one at a time. An alarm with no restore, as for a stolen seed, holds credits too.
 - A credit that was refused in the backup and allowed since is refused again, and can be refunded. The ledger shows no decision, so only the webhooks can tell.
 - The campaign with restores has no firm that screens. Only two scripted scenarios restore books with reviews and refunds.

@@ -10,6 +10,7 @@
 
 use trellis_ledger::{Domain, Hash};
 
+use super::moving::MOVED;
 pub use super::rows::raise;
 use super::rows::{AlarmRow, Progress};
 use super::{Books, lock_for_posting};
@@ -91,8 +92,7 @@ impl Books {
         self.note_progress(&progress);
         // Books that are far behind may lack deposits, and payments signed then could expire unseen. And if they were
         // restored while this gateway was down, only the ledgers up to its start can show it.
-        let gap_ms = self.genesis.charter.ledger_ms.saturating_add(MAX_LAG_MS);
-        let needed_ms = now_ms.saturating_sub(gap_ms).max(self.started_ms);
+        let needed_ms = self.lately_ms(now_ms).max(self.started_ms);
         let readiness = if has_alarm {
             Err(ErrorCode::Paused.because(
                 "the books may be out of date, so nothing is paid until an operator has run `trellis gateway resume`",
@@ -108,6 +108,11 @@ impl Books {
             progress,
             readiness,
         })
+    }
+
+    /// Books whose last ledger closed before this are far behind.
+    fn lately_ms(&self, now_ms: u64) -> u64 {
+        now_ms.saturating_sub(self.genesis.charter.ledger_ms.saturating_add(MAX_LAG_MS))
     }
 
     /// `progress` must have been committed.
@@ -148,10 +153,13 @@ impl Books {
         read(&mut self.database.read().await?).await
     }
 
-    /// Whether the books have come as far as this gateway has ever seen them.
+    /// Whether the books have come as far as this gateway has ever seen them, and to a recent ledger. The mark alone says
+    /// nothing on a new machine. A file that the books were to leave takes no ledger, so it need not have a recent one.
     pub async fn have_caught_up(&self) -> Result<bool> {
         let seen = self.mark.ledger();
-        Ok(self.progress().await?.ledger >= seen)
+        let (progress, Alarms(raised)) = (self.progress().await?, self.alarms().await?);
+        let is_recent = progress.close_time_ms >= self.lately_ms(now_ms());
+        Ok(progress.ledger >= seen && (is_recent || raised.iter().any(|what| what == MOVED)))
     }
 
     /// Clears the alarms if `code` stands for them. Otherwise there are others by now, and it returns false.

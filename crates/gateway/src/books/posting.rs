@@ -265,16 +265,14 @@ impl<'a> Posting<'a> {
             if let (EntryKind::Deposit, Some(payer)) = (kind, self.payer(applied, &signers)) {
                 (entry.kind, entry.counterparty) = (EntryKind::TransferReceived, Some(payer));
             }
-            // The price of a desk's trade has passed the gate with that trade. Anything that came beside it has not.
-            let price = own.map(|row| (row.kind, row.received_asset, row.received_amount.into()));
             self.match_announcement(&mut entry, applied);
-            if amount > 0 && price != Some((PaymentKind::Exchange, asset, amount)) {
+            if amount > 0 {
                 let outputs = applied
                     .outputs()
                     .filter_map(|number| self.created.get(&number));
                 let announcement = self.announcements.get(&entry.reference);
                 self.quarantine
-                    .examine(self.books, &mut entry, outputs, announcement);
+                    .examine(self.books, &mut entry, outputs, own, announcement);
             }
             self.report_entry(&entry);
             self.entries.push(entry);

@@ -11,9 +11,9 @@ use serde_json::{Value, json};
 use crate::books::Books;
 use crate::books::compliance::controls;
 use crate::books::compliance::reviews::{FOUND_AGAIN, ReviewRow, credit_review};
-use crate::books::rows::{AnnouncementRow, EntryRow, OutputRow};
+use crate::books::rows::{AnnouncementRow, EntryRow, OutputRow, PaymentRow};
 use crate::database::{Result, Session};
-use crate::model::{Direction, EntryKind, Proposal};
+use crate::model::{Direction, EntryKind, PaymentKind, Proposal};
 
 #[derive(Default)]
 pub(super) struct Quarantine {
@@ -56,12 +56,13 @@ impl Quarantine {
     }
 
     /// For an entry that raises a balance, even if the customer signed for it, as in a remittance to itself through a desk.
-    /// `outputs` are those that the payment gave to customers.
+    /// `outputs` are those that the payment gave to customers, and `own` is the payment if the books made it for this one.
     pub fn examine<'a>(
         &mut self,
         books: &Books,
         entry: &mut EntryRow,
         outputs: impl Iterator<Item = &'a OutputRow>,
+        own: Option<&PaymentRow>,
         announcement: Option<&AnnouncementRow>,
     ) {
         let until_ms = self.blocked_until_ms.get(&entry.customer);
@@ -70,7 +71,11 @@ impl Quarantine {
         } else {
             self.finds_again.then_some(FOUND_AGAIN)
         };
-        if reason.is_none() && !books.policy.as_ref().is_some_and(|policy| policy.screens) {
+        // The price of a desk's trade was screened with that trade. Anything that came beside it was not.
+        let price = own.map(|row| (row.kind, row.received_asset, row.received_amount.into()));
+        let is_price = price == Some((PaymentKind::Exchange, entry.asset, entry.amount));
+        let screens = books.policy.as_ref().is_some_and(|policy| policy.screens);
+        if reason.is_none() && (is_price || !screens) {
             return;
         }
         let id = match entry.kind {

@@ -325,3 +325,19 @@ async fn a_partner_cannot_pass_a_large_remittance_off_as_the_refund_of_a_small_o
     }
     assert_eq!(taken, [90, 110]);
 }
+
+#[tokio::test]
+async fn the_price_of_a_trade_is_held_only_if_the_desk_has_been_blocked_since_it_signed() {
+    for (is_blocked, held) in [(false, "0"), (true, "1")] {
+        let mut fixture = Fixture::new().await;
+        fixture.deposit("desk", KES, &[500]).await;
+        let leg = fixture.lease("desk", "east", "quote", GIVES).await.unwrap();
+        fixture.countersign("desk", "quote", &trade(&leg)).await;
+
+        fixture.books.policy = Fixture::with_rules(true).await.books.policy;
+        fixture.set_block("desk", is_blocked, 2).await;
+        fixture.post(3, fixture.signed.clone().as_slice()).await;
+        let dollars = fixture.books.balances("desk").await.unwrap().remove(1);
+        assert_eq!([dollars.amount, dollars.under_review], ["1", held]);
+    }
+}

@@ -1,8 +1,13 @@
 //! What restored books have forgotten frees no credit, and lets nobody be refunded twice.
 
+use trellis_client::Client;
+use trellis_client::wallet::Nodes;
+
 use super::holds_have_no_way_around::refunds_reference;
 use super::*;
+use crate::Office;
 use crate::books::compliance::reviews::credit_review;
+use crate::clock::now_ms;
 use crate::model::ReviewState;
 
 impl Fixture {
@@ -11,11 +16,14 @@ impl Fixture {
         let mut fixture = Fixture::with_rules(true).await;
         fixture.receive_a_remittance().await;
         fixture.screen_remittance(verdict).await;
-        let mut session = fixture.books.database.write().await.unwrap();
-        let sign = vec!["The books are a restored backup.".into()];
-        alarms::raise(&mut session, sign).await.unwrap();
-        drop(session);
+        fixture.raise("The books are a restored backup.").await;
         fixture
+    }
+
+    async fn raise(&self, alarm: &str) {
+        let mut session = self.books.database.write().await.unwrap();
+        let raised = alarms::raise(&mut session, vec![alarm.into()]);
+        raised.await.unwrap();
     }
 
     /// Returns the state of its review afterwards.
@@ -30,6 +38,17 @@ impl Fixture {
     async fn resume(&self) {
         let seen = self.books.alarms().await.unwrap().code();
         assert!(self.books.clear_alarms(&seen).await.unwrap());
+    }
+}
+
+/// Whether `trellis gateway resume --controls-set` clears the alarms.
+async fn operator_resumes(books: &Arc<Books>) -> bool {
+    let unused = Client::new("http://127.0.0.1:1").unwrap();
+    let office = Office::new(books.clone(), Nodes::new(vec![unused]).unwrap());
+    let seen = books.alarms().await.unwrap().code();
+    match office.resume(&seen, true).await {
+        Err(SetupError::NotCaughtUp) => false,
+        resumed => resumed.unwrap(),
     }
 }
 
@@ -106,4 +125,34 @@ async fn a_partner_cannot_give_a_refund_a_reference_that_restored_books_would_mi
     fixture.send_a_remittance(GETS.units, None).await;
     let found = (fixture.books).returnable_remittance("east", "sent", b"another", GETS);
     assert_eq!(found.await.unwrap_err().code, ErrorCode::Declined);
+}
+
+/// The machine was lost with its `last_ledger_file`, so this gateway has never seen the books further on than the backup.
+#[tokio::test]
+async fn a_backup_on_a_new_machine_cannot_resume_before_it_has_found_its_credits_again() {
+    let mut fixture = Fixture::with_rules(false).await;
+    let hour_ago_ms = now_ms() - 3_600_000;
+    fixture.post(hour_ago_ms, &[]).await;
+    fixture.raise("The books are a restored backup.").await;
+    // A block had held this in the books that were lost.
+    let deposit = fixture.payment(&[0], &[output(fixture.address("ann"), USD, 500)], &[]);
+    let missed = [
+        fixture.close(hour_ago_ms + 1, &[deposit]),
+        fixture.close(now_ms(), &[]),
+    ];
+    let books = Arc::new(fixture.books);
+    let too_early = operator_resumes(&books).await;
+    books.post(&missed, None).await.unwrap();
+    let balance = books.balances("ann").await.unwrap().remove(0);
+    assert_eq!((too_early, &*balance.under_review), (false, "500"));
+    assert!(operator_resumes(&books).await);
+}
+
+/// They take no ledger until they have resumed, so they could never catch up first.
+#[tokio::test]
+async fn books_whose_move_failed_can_resume_however_long_ago_that_was() {
+    let mut fixture = Fixture::with_rules(false).await;
+    fixture.post(1, &[]).await;
+    fixture.raise(moving::MOVED).await;
+    assert!(operator_resumes(&Arc::new(fixture.books)).await);
 }
