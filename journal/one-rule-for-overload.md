@@ -104,7 +104,7 @@ confirm about 6,900 a second in an overload. So these runs were offered twice th
 | By degrees, second machine | 9,680 | 4,529 to 8,483 | 94 to 175% | **0.84**; one run under 0.9 | 1.10 s |
 | Suddenly, first machine | 8,800 | 6,412 to 7,584 | 146 to 172% | **0.89**; one run under 0.9 | 0.95 s |
 | By degrees, first machine | 8,800 | 5,634 to 8,418 | 128 to 191% | **0.78**; five runs under 0.9 | 0.97 s |
-| Three runs at a ceiling of 4,760 a second, back to back | 9,520 | 4,719 to 4,868 | 99 to 102% | 0.92 | 1.70 s |
+| Three runs at a ceiling of 4,760 a second, with a ledger each second | 9,520 | 4,719 to 4,868 | 99 to 102% | 0.92 | 1.70 s |
 | Two runs at the same, 3 s apart | 9,520 | 4,272 and 4,673 | **89.7** and 98% | 0.96 | 3.61 s |
 
 All forty runs on two cores kept 90% of the ramps' capacity, and 39 kept 90% of 6,000. All recovered. Seven gave some firm less than 0.9 of its share, mostly those that confirmed most and so were barely overloaded.

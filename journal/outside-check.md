@@ -29,6 +29,9 @@ A separate script drove six gateways of three firms on PostgreSQL, twice, with a
 By the nodes' histories no key paid twice, no final answer was false, no remittance was refunded twice, and the books equalled the ledger. But an event that was refused while a gateway's
 clock was an hour ahead was not sent again in the minutes after the clock was mended.
 
+All three are mended. A chunk now stays wanted until its whole file is back. A label has a checksum, and a damaged one is written anew unless the store's genesis is another network's. A gateway looks each minute
+for work that is due later than any pause could make it. One small flaw is left: an order far above a balance that is in over 127 outputs is called `too_fragmented`, and not `insufficient_funds`.
+
 The twin has only its own links out, since peers dial the address in the map. No run requires that a node has pruned before its archive is lost. Failed syncs and S3 are not tried.
 
 ## The latest runs

@@ -30,6 +30,8 @@ const LEASE_TIME: Duration = ROUND_TIME.saturating_add(Duration::from_secs(4));
 /// The pause doubles with each failure (exponential backoff).
 const FIRST_PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(600);
+/// Were it done in every round, two gateways whose clocks differ would call a failing receiver without a pause.
+const RECALL_EVERY: Duration = Duration::from_secs(60);
 
 pub struct Webhooks {
     http: reqwest::Client,
@@ -61,7 +63,15 @@ impl Webhooks {
         feed: Feed,
         metrics: Arc<Metrics>,
     ) -> Infallible {
+        let mut recall_at = Instant::now();
         loop {
+            if recall_at <= Instant::now() {
+                recall_at = Instant::now() + RECALL_EVERY;
+                let latest_ms = now_ms() + millis(LONGEST_PAUSE + LEASE_TIME);
+                if let Err(error) = books.recall_postponed(now_ms(), latest_ms).await {
+                    tracing::warn!(%error, "cannot look for work that a wrong clock has put off");
+                }
+            }
             let mut postings = feed.subscribe();
             let taken = self
                 .deliver_round(&books, &metrics)

@@ -45,8 +45,6 @@ pub enum FolderProblem {
         "belongs to the network {found}, not to {wanted}; correct `network` or `data` in the configuration"
     )]
     Network { found: Hash, wanted: Hash },
-    #[error("has an unreadable `label` file; if this is the right folder, delete that file")]
-    Label,
     #[error(
         "has been used before, and `init` is only for a network's founding; just start the node"
     )]
@@ -61,6 +59,20 @@ pub enum FolderProblem {
 struct Label {
     format: u32,
     network: Hash,
+    checksum: Option<u32>,
+}
+
+impl Label {
+    /// `None` if it is damaged.
+    fn parse(bytes: &[u8]) -> Option<Label> {
+        let label: Label = toml::from_slice(bytes).ok()?;
+        let expected = checksum(label.format, label.network);
+        (label.checksum.is_none_or(|it| it == expected)).then_some(label)
+    }
+}
+
+fn checksum(format: u32, network: Hash) -> u32 {
+    crc32fast::hash(format!("{format} {network}").as_bytes())
 }
 
 /// Holds the folder's lock until it is dropped.
@@ -149,16 +161,20 @@ impl DataFolder {
 
     fn check_label(&self, wanted: Hash) -> Result<(), FolderProblem> {
         let label = match fs::read(self.path.join(LABEL)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                return Ok(self.write_label(wanted)?);
-            }
-            read => toml::from_slice(&read?).map_err(|_| FolderProblem::Label)?,
+            Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+            read => Label::parse(&read?),
         };
-        match label {
-            Label { format, .. } if format != FORMAT => Err(FolderProblem::Format(format)),
-            Label { network: found, .. } if found != wanted => {
-                Err(FolderProblem::Network { found, wanted })
+        let found = match &label {
+            Some(label) if label.format != FORMAT => {
+                return Err(FolderProblem::Format(label.format));
             }
+            Some(label) => Some(label.network),
+            // A label that is missing or damaged is written anew, unless the store is of another network.
+            None => (read_genesis(self.disk()?).ok().flatten()).map(|genesis| genesis.hash()),
+        };
+        match found {
+            Some(found) if found != wanted => Err(FolderProblem::Network { found, wanted }),
+            _ if label.is_none() => Ok(self.write_label(wanted)?),
             _ => Ok(()),
         }
     }
@@ -167,6 +183,7 @@ impl DataFolder {
         let draft = self.path.join("label.draft");
         let mut file = File::create(&draft)?;
         write!(file, "format = {FORMAT}\nnetwork = \"{network}\"\n")?;
+        writeln!(file, "checksum = {}", checksum(FORMAT, network))?;
         file.sync_all()?;
         fs::rename(draft, self.path.join(LABEL))?;
         File::open(&self.path)?.sync_all()
@@ -176,6 +193,27 @@ impl DataFolder {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn no_damage_to_the_label_keeps_a_node_from_starting_and_the_label_still_guards_the_folder() {
+        let (root, ours) = (tempfile::tempdir().unwrap(), Hash([0x11; 32]));
+        let (open, path) = (
+            |network| DataFolder::open(root.path(), network).map(drop),
+            root.path().join(LABEL),
+        );
+        open(ours).unwrap();
+        let whole = fs::read(&path).unwrap();
+        for at in 0..whole.len() {
+            let mut flipped = whole.clone();
+            flipped[at] ^= 1;
+            for damaged in [&flipped[..], &whole[..at]] {
+                fs::write(&path, damaged).unwrap();
+                open(ours).unwrap();
+                let problem = open(Hash([0x22; 32])).unwrap_err().problem;
+                assert!(matches!(problem, FolderProblem::Network { .. }));
+            }
+        }
+    }
 
     #[test]
     fn a_folder_is_free_once_it_is_dropped_even_if_a_child_process_has_a_copy_of_its_lock() {

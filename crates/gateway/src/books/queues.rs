@@ -55,6 +55,18 @@ impl Books {
             .await
     }
 
+    /// Makes the events and reviews due now that were put off until after `latest_ms`, as only a wrong clock can do.
+    pub async fn recall_postponed(&self, now_ms: u64, latest_ms: u64) -> Result<()> {
+        let mut session = self.database.write().await?;
+        for table in ["events", "reviews"] {
+            let sql = format!("UPDATE {table} SET due_ms = $1 WHERE due_ms > $2");
+            session
+                .execute(&sql, vec![now_ms.into(), latest_ms.into()])
+                .await?;
+        }
+        Ok(())
+    }
+
     /// Takes the events that were `taken` out of the queue, and sets when those that `failed` are next due.
     pub async fn finish_events(
         &self,

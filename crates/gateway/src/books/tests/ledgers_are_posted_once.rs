@@ -161,3 +161,25 @@ async fn an_expiry_is_reported_alike_whichever_ledger_shows_it() {
     }
     assert_eq!(bodies[0], bodies[1]);
 }
+
+#[tokio::test]
+async fn an_event_that_a_wrong_clock_put_off_is_recalled_and_one_that_merely_waits_is_not() {
+    let mut fixture = Fixture::new().await;
+    fixture.deposit("ann", USD, &[10]).await;
+    let (books, now_ms) = (&fixture.books, 10 * EXPIRY_MS);
+    let lease = async |until_ms| {
+        books
+            .lease_events(now_ms, until_ms, 10)
+            .await
+            .unwrap()
+            .len()
+    };
+    let events = lease(now_ms + 1_000).await;
+    books
+        .recall_postponed(now_ms, now_ms + 1_000)
+        .await
+        .unwrap();
+    assert_eq!(lease(now_ms).await, 0);
+    books.recall_postponed(now_ms, now_ms + 999).await.unwrap();
+    assert!(events > 0 && lease(now_ms).await == events);
+}
