@@ -154,6 +154,9 @@ It brought two tests, each of which failed before its mend. The first is a way a
 For the first we could have asked a node for its newest ledger. But that is one node's word, and on a busy network the books are always a little behind it.
 A file whose move to PostgreSQL failed takes no ledger until it resumes, so the new rule alone would have locked it for good. It is excused, and a third test says so.
 
+The one run of `faults_and_restores.test.js` after these mends failed: 662 of 763 remittances went through, where it wants 90%, and 126 expired. It broke no other rule.
+Its firms have no `[compliance]` section, so neither mend acts there. Its payments last five seconds and the machine was overloaded, but that cause is only inferred.
+
 These were tried by reading the code, and gave no failing test:
 
 - **The new checks on refunds,** for a remittance within one firm, to its own sender through a desk, or pending in a backup, and for a credit that a rescan finds.

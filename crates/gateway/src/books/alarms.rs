@@ -10,7 +10,6 @@
 
 use trellis_ledger::{Domain, Hash};
 
-use super::moving::MOVED;
 pub use super::rows::raise;
 use super::rows::{AlarmRow, Progress};
 use super::{Books, lock_for_posting};
@@ -21,6 +20,7 @@ use crate::error::{ApiError, ErrorCode};
 /// Well above the few seconds for which a network with nothing to do closes no ledger.
 const MAX_LAG_MS: u64 = 30_000;
 const ALARMS: Domain = Domain::new("trellis/gateway-alarms");
+pub(super) const MOVED: &str = "The books have moved to PostgreSQL. Set `database` to its URL, and resume here only if the move failed.";
 const STANDING: &str =
     "SELECT progress.*, EXISTS (SELECT 1 FROM alarms) AS has_alarm FROM progress, owner";
 

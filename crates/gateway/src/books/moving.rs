@@ -1,11 +1,11 @@
 //! Moving the books from SQLite to PostgreSQL, with every key, hold and undelivered event.
 
-use super::{Books, alarms, migrate, setup_transaction};
+use super::alarms::{self, MOVED};
+use super::{Books, migrate, setup_transaction};
 use crate::SetupError;
 use crate::database::{Cell, Database, DatabaseError, Result, Session};
 
 const ROWS_AT_ONCE: u64 = 2_000;
-pub(super) const MOVED: &str = "The books have moved to PostgreSQL. Set `database` to its URL, and resume here only if the move failed.";
 
 #[derive(sqlx::FromRow)]
 struct Page {

@@ -153,6 +153,6 @@ async fn a_backup_on_a_new_machine_cannot_resume_before_it_has_found_its_credits
 async fn books_whose_move_failed_can_resume_however_long_ago_that_was() {
     let mut fixture = Fixture::with_rules(false).await;
     fixture.post(1, &[]).await;
-    fixture.raise(moving::MOVED).await;
+    fixture.raise(alarms::MOVED).await;
     assert!(operator_resumes(&Arc::new(fixture.books)).await);
 }

@@ -267,7 +267,7 @@ async fn a_file_that_the_books_have_left_gives_no_address_and_takes_no_change() 
     let fixture = Fixture::new().await;
     let books = &fixture.books;
     let mut session = books.database.write().await.unwrap();
-    let moved = vec![moving::MOVED.into()];
+    let moved = vec![alarms::MOVED.into()];
     alarms::raise(&mut session, moved).await.unwrap();
     drop(session);
     for id in ["late", "ann"] {
