@@ -35,7 +35,8 @@ Each cell has seeds 1, 2 and 3. A dash means that the p99 was not back when the 
 | That, but serving every request to send directly | 4, 5, 11 | 19, 20, 16 | -, -, - |
 | That, and no wary wait | 7, 14, 13 | 30, 46, 43 | -, -, - |
 
-Seeds differ nearly as much as rows do, so the case for doubling by the round is weak. It stays because it also removes a counter.
+Seeds differ nearly as much as rows do, so the case for doubling by the round is weak. We kept it at first (`12da3afb`), because it also removes a counter. Then two of 45,000 drawn runs, seeds 36003880 and 36010094, were too slow under adaptive
+liars, where none of 77,000 had been before. In the first, the liars spoiled round after round, each of which then took 16 s. **So it was taken out again**, and the row "Without doubling by the round" is what ships.
 
 **At full size the gain is smaller.** Seed 8 went 6 s without a ledger, where it had gone 13 s. Of 164,000 waiting payments, 75,000 were left 20 s after the fault, and 52,000 after 35 s, when the run ended. With the stricter
 window too, seed 9 had 18,000 left after 20 s. So that window matters more there than the table suggests.

@@ -3,8 +3,7 @@
 //! A leader has one *step* to nominate, its value has one more to earn our vote, and the round has two in all to reach a commit
 //! certificate. The caller sets the step from what slots have lately taken.
 //! A faulty leader is the likeliest reason for a timeout, so the first few change nothing.
-//! After those the step doubles with each round, until it is long enough for whatever the network has become. That goes by the
-//! round's number, as in PBFT. A node's own timeouts would be far fewer, since it mostly joins those who gave up just before it.
+//! After those the step doubles each time, until it is long enough for whatever the network has become.
 
 use trellis_quorum::NodeSet;
 
@@ -38,6 +37,8 @@ pub(crate) struct Timer {
     entered_ms: u64,
     /// When we first saw its leader's nomination.
     nominated_ms: Option<u64>,
+    /// How many rounds we have waited out in vain. Rounds that others end early do not count, so liars cannot raise it quickly.
+    timeouts: u32,
 }
 
 impl Timer {
@@ -51,8 +52,8 @@ impl Timer {
         }
     }
 
-    pub fn deadline(&self, timing: &Timing, round: u32, leader: Leader) -> Option<u64> {
-        let doublings = round.saturating_sub(QUICK_ROUNDS);
+    pub fn deadline(&self, timing: &Timing, leader: Leader) -> Option<u64> {
+        let doublings = (self.timeouts + 1).saturating_sub(QUICK_ROUNDS);
         let doubled_ms = timing.step_ms.saturating_mul(1 << doublings.min(16));
         let step_ms = doubled_ms.min(MAX_STEP_MS).max(timing.step_ms);
         let start_ms = timing.start_ms?;
@@ -67,5 +68,9 @@ impl Timer {
             }
             Leader::HasDoneItsPart => began_ms + 2 * step_ms,
         })
+    }
+
+    pub fn expire(&mut self, leader: Leader) {
+        self.timeouts += u32::from(leader != Leader::Absent);
     }
 }

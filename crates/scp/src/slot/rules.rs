@@ -33,7 +33,7 @@ impl Slot {
             Some(_) => self.is_voter() && !self.has_shared_commit,
             None => self.may_vote(),
         };
-        let deadline = self.timer.deadline(timing, self.round, self.leader(timing));
+        let deadline = self.timer.deadline(timing, self.leader(timing));
         deadline.filter(|_| has_work && !self.is_externalized)
     }
 
@@ -226,6 +226,7 @@ impl Slot {
             self.has_shared_commit = true;
             return true;
         }
+        self.timer.expire(leader);
         self.paths.insert(match leader {
             Leader::Absent => Path::AbsentLeaderSkipped,
             _ => Path::TimedOut,

@@ -259,13 +259,3 @@ fn the_survivors_of_a_restart_honour_an_old_quorums_certificate() {
     let prepared = certificate(&[1, 2, 3, 4], prepare(1, X));
     assert_eq!(node.show(prepared), [prepare(2, X)]);
 }
-
-#[test]
-fn the_step_doubles_with_later_rounds_though_others_always_give_up_first() {
-    let mut node = Bench::new();
-    let deadlines_ms = [2, 3, 4, 5, 6, 7].map(|round| {
-        node.hear(&[1, 2], request(round, 0));
-        node.slot.deadline(&TIMING).unwrap()
-    });
-    assert_eq!(deadlines_ms, [100, 100, 100, 200, 400, 800]);
-}
