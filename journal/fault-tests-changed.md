@@ -198,4 +198,4 @@ A second reader checked the tests that the first put back to a strict form. `p99
 | --- | --- | --- | --- |
 | `a_node_serves_again_as_soon_as_its_peers_answer` | Its last three payments no longer spend an input of the payment that the node still holds from the cut, as in the test of a firm that is cut off. | One drew that input by chance, and the node rightly said `input_pending`. The times are the same, and all three must still be confirmed without being put off. | A reader who did not write it: as strict. Only a payment that had to be refused is no longer drawn. |
 | `a_dead_leader_holds_up_the_window_…`, `a_node_skips_ahead_with_its_disk_or_without_…` and `no_override_is_advised_that_could_replace_a_confirmed_ledger` | Their reader tightened them, as their rows above say. | The first has its rests again and more payments. The others only gained assertions and runs. | A reader who did not write it: the second and third are stricter than the forms that they replace, and the first is as strict. Its limits are the same and its rests are back, but a payment for each ledger means that a dead leader hardly meets a resting network. Two are still looser than their first forms, as their rows say: the second allows one more replayed ledger for each that closed after the node's return, and the third lets three ledgers lack their seals at the shipped pace. That three was fitted to what was seen, and is not derived. |
-| The outside check with `-mishaps`, after its first runs | It expects the words that nodes really use for a full disk and a wrong folder. Nodes with indexes get no budget. Rot under running nodes spares `label`, and only ten firms have archives. | The words were guesses. A budget lets indexes forget, so `no_index` was right. `label` is still damaged in all three ways, and its refusal hid the other damage. Ten firms are all of `small.toml`. The first schedule is unchanged. | A reader who did not write it: looser, in two ways. Sparing `label` took a fault that the nodes failed out of one step, so no run damages it together with other files. That flaw has been mended since, so the step should have it back. And on `meridian.toml` ten of 45 firms have archives and six prune, where all had them and about half pruned. On `small.toml` that is as strict, but the firms that lose archives are no longer drawn by how much they are trusted. The words and the budget changed before the first commit, so only their present form could be read. The words are the nodes' own, but `belongs to` does not tell the two wrong folders apart. The documents do let a budget make indexes forget, and no node now has both. The row leaves out that a run now goes on past a stuck node in two more steps (`ea1afb57`). That is as strict, since the wait is recorded first and breaks `progress`. |
+| The outside check with `-mishaps`, after its first runs | It expects the words that nodes really use for a full disk and a wrong folder. Nodes with indexes get no budget. Rot under running nodes spares `label`, and only ten firms have archives. | The words were guesses. A budget lets indexes forget, so `no_index` was right. `label` is still damaged in all three ways, and its refusal hid the other damage. Ten firms are all of `small.toml`. The first schedule is unchanged. | A reader who did not write it: looser, in two ways. Sparing `label` took a fault that the nodes failed out of one step, so no run damages it together with other files. That flaw has been mended since, and the step has it back. And on `meridian.toml` ten of 45 firms have archives and six prune, where all had them and about half pruned. On `small.toml` that is as strict, but the firms that lose archives are no longer drawn by how much they are trusted. The words and the budget changed before the first commit, so only their present form could be read. The words are the nodes' own, but `belongs to` does not tell the two wrong folders apart. The documents do let a budget make indexes forget, and no node now has both. The row leaves out that a run now goes on past a stuck node in two more steps (`ea1afb57`). That is as strict, since the wait is recorded first and breaks `progress`. |

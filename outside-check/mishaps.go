@@ -232,7 +232,7 @@ func (s *storm) rotFiles() error {
 	}
 	nodes := s.someFirms()
 	for _, n := range nodes {
-		if err := errors.Join(s.damage(n.Data(), "store/", testnet.Flip), s.damage(n.Data(), "index/", testnet.Flip)); err != nil {
+		if err := s.damage(n.Data(), "", testnet.Flip); err != nil {
 			return err
 		}
 	}
