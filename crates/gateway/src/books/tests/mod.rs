@@ -8,6 +8,7 @@ mod holds_outlast_a_restore;
 mod ledgers_are_posted_once;
 mod partners_cannot_cheat;
 mod people_are_protected;
+mod questions_are_told_apart;
 mod restored_books_do_no_harm;
 mod seeds_change_and_freezes_hold;
 mod signatures_give_nothing_away;
