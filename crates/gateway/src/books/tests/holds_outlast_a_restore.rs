@@ -156,3 +156,25 @@ async fn books_whose_move_failed_can_resume_however_long_ago_that_was() {
     fixture.raise(alarms::MOVED).await;
     assert!(operator_resumes(&Arc::new(fixture.books)).await);
 }
+
+/// The move failed, and the backup was made before the operator resumed. Such books take no ledger.
+#[tokio::test]
+async fn a_backup_from_a_failed_move_cannot_resume_before_it_has_found_its_credits_again() {
+    let mut fixture = Fixture::with_rules(false).await;
+    let hour_ago_ms = now_ms() - 3_600_000;
+    fixture.post(hour_ago_ms, &[]).await;
+    fixture.raise(alarms::MOVED).await;
+    fixture.raise("The books are a restored backup.").await;
+    // A block had held this in the books that were lost.
+    let deposit = fixture.payment(&[0], &[output(fixture.address("ann"), USD, 500)], &[]);
+    let missed = [
+        fixture.close(hour_ago_ms + 1, &[deposit]),
+        fixture.close(now_ms(), &[]),
+    ];
+    let books = Arc::new(fixture.books);
+    let too_early = operator_resumes(&books).await;
+    books.post(&missed, None).await.unwrap();
+    let balance = books.balances("ann").await.unwrap().remove(0);
+    assert_eq!((too_early, &*balance.under_review), (false, "500"));
+    assert!(operator_resumes(&books).await);
+}
