@@ -52,6 +52,11 @@ async fn operator_resumes(books: &Arc<Books>) -> bool {
     }
 }
 
+/// What the first step of "After a restore" in the guide does to books that have been put back.
+async fn operator_has_restored(books: &Books) {
+    books.bookmark().await.unwrap();
+}
+
 /// The refund of ann's remittance, as the books that were lost signed it.
 async fn forgotten_refund() -> Payment {
     let mut lost = Fixture::with_rules(true).await;
@@ -177,4 +182,32 @@ async fn a_backup_from_a_failed_move_cannot_resume_before_it_has_found_its_credi
     let balance = books.balances("ann").await.unwrap().remove(0);
     assert_eq!((too_early, &*balance.under_review), (false, "500"));
     assert!(operator_resumes(&books).await);
+}
+
+/// A disk image has put back `last_ledger_file` too, and no customer has paid since. So the gateway sees no sign of it.
+#[tokio::test]
+async fn a_restore_that_leaves_no_sign_frees_no_payment_and_no_credit() {
+    let mut fixture = Fixture::new().await;
+    fixture.deposit("ann", USD, &[10]).await;
+    fixture.books.policy = Fixture::with_rules(true).await.books.policy;
+    let order = Order::Pay(pay("rent", 4));
+    let Decision::Unscreened(asked) = fixture.decide(order.clone()).await else {
+        panic!("not screened");
+    };
+    let origin = order.claim().unwrap().origin.clone();
+    origin.note_screening((*asked).clone(), None);
+    fixture.decide(order.clone()).await;
+
+    // In the books that were lost, a person has since refused that payment, and this remittance.
+    operator_has_restored(&fixture.books).await;
+    fixture.receive_a_remittance().await;
+    let credit = fixture.screen_remittance(Some("allow")).await;
+    // The gateway sends the request again by itself, as soon as it has caught up.
+    let allowed = serde_json::from_str(r#"{ "verdict": "allow" }"#).unwrap();
+    origin.note_screening(*asked, Some(allowed));
+    fixture.decide(order.clone()).await;
+    let is_paid = fixture.signed.is_some();
+    assert_eq!((is_paid, credit), (false, ReviewState::Held));
+    fixture.resume().await;
+    assert_eq!(refusal(fixture.decide(order).await), ErrorCode::Held);
 }
