@@ -1,5 +1,7 @@
 //! What restored books have forgotten frees no credit, and lets nobody be refunded twice.
 
+use std::collections::BTreeSet;
+
 use trellis_client::Client;
 use trellis_client::wallet::Nodes;
 
@@ -8,7 +10,7 @@ use super::*;
 use crate::Office;
 use crate::books::compliance::reviews::credit_review;
 use crate::clock::now_ms;
-use crate::model::ReviewState;
+use crate::model::{ReviewDecision, ReviewState};
 
 impl Fixture {
     /// Books from a backup in which ann's remittance was being screened, or had got `verdict`.
@@ -210,4 +212,36 @@ async fn a_restore_that_leaves_no_sign_frees_no_payment_and_no_credit() {
     assert_eq!((is_paid, credit), (false, ReviewState::Held));
     fixture.resume().await;
     assert_eq!(refusal(fixture.decide(order).await), ErrorCode::Held);
+}
+
+/// A back end pays out cash on `review.allowed`, and tells a copy by its id.
+#[tokio::test]
+async fn a_credit_that_is_allowed_again_after_a_restore_is_reported_under_the_same_id() {
+    let mut ids = Vec::new();
+    for (is_restored, knows_announcement) in [(false, true), (true, true), (true, false)] {
+        let mut fixture = Fixture::with_rules(true).await;
+        if is_restored {
+            fixture.raise("The books are a restored backup.").await;
+        }
+        if knows_announcement {
+            let announced = announcement("ann", GETS);
+            fixture.books.announce(&announced).await.unwrap();
+        }
+        let paid = [output(fixture.address("ann"), GETS.asset, GETS.units)];
+        let credits = [b"reference", b"different"].map(|it| fixture.payment(&[0], &paid, it));
+        fixture.post(1, &credits).await;
+        fixture.resume().await;
+        let books = &fixture.books;
+        for entry in books.history("ann", None, 2).await.unwrap().entries {
+            let (id, allow, note) = (entry.review.unwrap(), true, None);
+            let at_ms = if is_restored { 3 } else { 2 };
+            let decided = books.decide_review(&id, "clerk", ReviewDecision { allow, note }, at_ms);
+            decided.await.unwrap();
+        }
+        let events = books.lease_events(3, 4, 100).await.unwrap().into_iter();
+        let allowed = events.filter(|event| event.body.contains("review.allowed"));
+        ids.push(BTreeSet::from_iter(allowed.map(|event| event.id)));
+    }
+    assert_eq!(ids[0].len(), 2);
+    assert_eq!([&ids[1], &ids[2]], [&ids[0]; 2]);
 }
