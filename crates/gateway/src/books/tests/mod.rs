@@ -5,6 +5,7 @@ mod amounts_are_exact;
 mod bulk_deposits_wait;
 mod holds_have_no_way_around;
 mod holds_outlast_a_restore;
+mod holds_survive_any_order;
 mod ledgers_are_posted_once;
 mod partners_cannot_cheat;
 mod people_are_protected;

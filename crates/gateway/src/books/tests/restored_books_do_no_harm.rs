@@ -3,9 +3,10 @@ use crate::model::Day;
 
 impl Fixture {
     /// Opens the books in `file` as a gateway does that starts at `started_ms`.
-    async fn reopen(&mut self, file: &str, started_ms: u64) {
+    pub(super) async fn reopen(&mut self, file: &str, started_ms: u64) {
+        let policy = self.books.policy.take();
         let owner = Owner {
-            compliance: None,
+            compliance: policy.as_ref().map(|_| Default::default()),
             network: self.books.network,
             firm: "north".into(),
             keys: self.books.keys.clone(),
@@ -18,14 +19,15 @@ impl Fixture {
         self.books = Books::open(database, owner, std::future::pending())
             .await
             .unwrap();
+        self.books.policy = policy;
         self.books.bookmark().await.unwrap();
     }
 
-    fn path(&self, file: &str) -> String {
+    pub(super) fn path(&self, file: &str) -> String {
         self.folder.path().join(file).to_str().unwrap().into()
     }
 
-    async fn execute(&self, sql: &str) {
+    pub(super) async fn execute(&self, sql: &str) {
         let mut session = self.books.database.write().await.unwrap();
         session.execute(sql, vec![]).await.unwrap();
     }

@@ -218,3 +218,24 @@ async fn a_gateway_that_lacks_new_seeds_refunds_nothing_to_the_payees_own_addres
     let decision = fixture.decide_screened(refund).await;
     assert!(matches!(decision, Decision::Blocked), "{decision:?}");
 }
+
+/// The desk's key may be an issuer's too, and the partner writes the payment that it signs.
+#[tokio::test]
+async fn a_partner_cannot_have_the_desk_sign_a_thaw_within_a_trade() {
+    let mut fixture = Fixture::new().await;
+    fixture.deposit("desk", KES, &[500]).await;
+    let leg = fixture.lease("desk", "east", "quote", GIVES).await.unwrap();
+    let thaw = Freeze {
+        asset: USD,
+        owner: stranger().public(),
+        frozen: false,
+    };
+    let draft = PaymentBuilder {
+        freezes: vec![thaw],
+        ..trade(&leg)
+    };
+    let decision = fixture.countersign("desk", "quote", &draft).await;
+    assert_eq!(refusal(decision), ErrorCode::BadRequest);
+    let honest = fixture.countersign("desk", "quote", &trade(&leg)).await;
+    assert!(matches!(honest, Decision::Payment(_)));
+}
