@@ -11,6 +11,7 @@ use futures_util::{StreamExt, stream};
 use reqwest::StatusCode;
 use reqwest::header::CONTENT_TYPE;
 use serde::Serialize;
+use sha2::{Digest, Sha256};
 use standardwebhooks::{HEADER_WEBHOOK_ID, HEADER_WEBHOOK_SIGNATURE, HEADER_WEBHOOK_TIMESTAMP};
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -130,21 +131,24 @@ impl Webhooks {
     }
 
     /// Asks the firm's screening service. Anything but a verdict, in time and with the status 200, is no answer.
+    ///
+    /// A service may answer a `webhook-id` that it knows as it did before. But `id` can stand for several questions, since a
+    /// request that was allowed and not signed leaves its key free. So the header covers the question too.
     pub async fn screen(
         &self,
         kind: &'static str,
         id: &str,
         data: impl Serialize,
     ) -> Option<Screening> {
+        let digest = Sha256::digest(serde_json::json!([kind, data]).to_string());
+        let id = format!("ask_{id}_{}", hex::encode(&digest[..16]));
         let event = Event {
             kind,
             timestamp: timestamp(now_ms()),
             data,
         };
         let body = serde_json::to_string(&event).expect("an event has only strings for keys");
-        let reply = self
-            .post(self.screening_url.as_ref()?, &format!("ask_{id}"), body)
-            .await;
+        let reply = self.post(self.screening_url.as_ref()?, &id, body).await;
         let reply = reply.filter(|(status, _)| *status == StatusCode::OK);
         serde_json::from_slice(&reply?.1).ok()
     }
