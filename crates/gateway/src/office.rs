@@ -172,6 +172,7 @@ impl Office {
         if self.books.has_compliance() {
             // Only the credits that are entered while an alarm stands are held for a person.
             if !self.books.have_caught_up().await? {
+                self.books.take_back_move(code).await?;
                 return Err(SetupError::NotCaughtUp);
             } else if !controls_set {
                 return Err(SetupError::ControlsNotSet);

@@ -154,12 +154,23 @@ impl Books {
     }
 
     /// Whether the books have come as far as this gateway has ever seen them, and to a recent ledger. The mark alone says
-    /// nothing on a new machine. A file that the books were to leave takes no ledger, so it need not have a recent one.
+    /// nothing on a new machine. A file that the books were to leave takes no ledger, so it need not have a recent one,
+    /// unless it has another alarm too.
     pub async fn have_caught_up(&self) -> Result<bool> {
         let seen = self.mark.ledger();
         let (progress, Alarms(raised)) = (self.progress().await?, self.alarms().await?);
         let is_recent = progress.close_time_ms >= self.lately_ms(now_ms());
-        Ok(progress.ledger >= seen && (is_recent || raised.iter().any(|what| what == MOVED)))
+        Ok(progress.ledger >= seen && (is_recent || raised == [MOVED]))
+    }
+
+    /// Clears only the alarm about a move, if `code` stands for all that there are. The books can then catch up under the others.
+    pub async fn take_back_move(&self, code: &str) -> Result<()> {
+        let mut session = self.database.transaction().await?;
+        if read(&mut session).await?.code() == code {
+            let sql = "DELETE FROM alarms WHERE what = $1 AND EXISTS (SELECT 1 FROM alarms WHERE what <> $1)";
+            session.execute(sql, vec![MOVED.into()]).await?;
+        }
+        session.commit().await
     }
 
     /// Clears the alarms if `code` stands for them. Otherwise there are others by now, and it returns false.
