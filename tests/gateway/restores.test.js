@@ -61,6 +61,17 @@ describe("out-of-date books", { concurrency: true }, () => {
     await eventually("it is paused", async () => (await firm.send("GET", "/ready")).body.code === "paused");
   });
 
+  test("they stop paying on the operator's word, for a restore that leaves no sign", async () => {
+    const firm = new Firm(site, network, "west", await startPostgres(site, "told-postgres"), { folder: "told" });
+    await firm.setUp([]);
+    await firm.gateways[0].kill();
+    await trellis("gateway", "restored", firm.config);
+    firm.gateways[0].start();
+    await eventually("it is paused", async () => (await firm.send("GET", "/ready")).body.code === "paused");
+    await firm.resume();
+    await firm.ready();
+  });
+
   test("an empty database in the place of the books does not say that a paid key is unpaid", async () => {
     const firm = new Firm(site, network, "north", sqliteFile(site, "lost"), { folder: "lost" });
     await firm.setUp([]);

@@ -69,6 +69,8 @@ enum Command {
         #[arg(long, value_name = "FILE")]
         customers: Option<PathBuf>,
     },
+    /// Say that the books have been restored, before any gateway starts on them. They pay nothing until `resume`
+    Restored { config: PathBuf },
     /// Read old ledgers again, and credit what was paid to customers while the books lacked them
     Rescan {
         config: PathBuf,
@@ -175,6 +177,12 @@ pub fn run(args: Args) -> Result<ExitCode> {
             return in_office(&config, async |office| {
                 office::reconcile(office, day, json, customers.as_deref()).await
             });
+        }
+        Some(Command::Restored { config }) => {
+            in_office(&config, async |office| Ok(office.declare_restore().await?))?;
+            println!(
+                "The books pay nothing now. Go on with \"After a restore\" in docs/gateway.md."
+            );
         }
         Some(Command::Rescan { config, after }) => {
             in_office(&config, async |office| office::rescan(office, after).await)?

@@ -166,6 +166,11 @@ impl Office {
         Ok(self.books.alarms().await?)
     }
 
+    /// Raises an alarm, for a restore that a gateway might not notice, or only after it has paid and freed credits.
+    pub async fn declare_restore(&self) -> Result<(), SetupError> {
+        Ok(self.books.declare_restore().await?)
+    }
+
     /// Lets the books pay again, and says so, if `code` stands for all the alarms that there are. A firm that has
     /// compliance rules must also say that it has set again the blocks and limits which the books may have lost.
     pub async fn resume(&self, code: &str, controls_set: bool) -> Result<bool, SetupError> {

@@ -6,7 +6,7 @@
 //!
 //! There are four signs: a customer's key signed a payment that the books do not know, the books are at an earlier ledger
 //! than a gateway has seen them at, they are not in the file or the tables that they were in, or they are new although
-//! the gateway has had others.
+//! the gateway has had others. A restore may leave none of them, so the operator who makes one says so too.
 
 use trellis_ledger::{Domain, Hash};
 
@@ -147,6 +147,11 @@ impl Books {
                 .await?;
         }
         raise(session, signs).await
+    }
+
+    pub async fn declare_restore(&self) -> Result<()> {
+        let what = "An operator has said that the books were restored.";
+        raise(&mut self.database.write().await?, vec![what.into()]).await
     }
 
     pub async fn alarms(&self) -> Result<Alarms> {

@@ -57,6 +57,7 @@ async fn operator_resumes(books: &Arc<Books>) -> bool {
 /// What the first step of "After a restore" in the guide does to books that have been put back.
 async fn operator_has_restored(books: &Books) {
     books.bookmark().await.unwrap();
+    books.declare_restore().await.unwrap();
 }
 
 /// The refund of ann's remittance, as the books that were lost signed it.
