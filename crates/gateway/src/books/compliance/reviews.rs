@@ -165,11 +165,16 @@ impl Books {
                 (ReviewState::Allowed, _) => "review.allowed",
                 (ReviewState::Refused, _) => "review.refused",
             };
-            if (row.state, row.direction) == (ReviewState::Allowed, Direction::In) {
-                released.push(json!({ "review": row.id }));
-            }
             let (review, time_ms) = (row.show()?, row.decided_ms.unwrap_or(row.opened_ms));
-            events.extend(self.event(kind, &json!(review).to_string(), time_ms, review));
+            let subject = if (row.state, row.direction) == (ReviewState::Allowed, Direction::In) {
+                released.push(json!({ "review": row.id }));
+                // A back end pays out cash on it, so it is the same event if restored books allow the credit again.
+                let entry = &review.proposal.subject;
+                json!([kind, entry["cursor"], entry["customer"]])
+            } else {
+                json!(review)
+            };
+            events.extend(self.event(kind, &subject.to_string(), time_ms, review));
         }
         let release =
             "UPDATE outputs SET review = NULL FROM given WHERE outputs.review = given.review";
