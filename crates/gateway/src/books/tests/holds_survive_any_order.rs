@@ -32,7 +32,7 @@ struct World {
     is_blocked: bool,
     frozen: BTreeSet<PublicKey>,
     backup: Option<String>,
-    /// Requests between their reservation and their payment.
+    /// Requests that have been screened or reserved, and not yet paid.
     agreeing: Vec<Pay>,
     step: usize,
     /// How often each thing of note has happened.
@@ -150,10 +150,14 @@ impl World {
     }
 
     async fn review(&mut self) {
-        let Some(place) = self.any_remittance() else {
-            return;
-        };
-        let (now_ms, allow, note) = (self.now_ms(), self.random.random_bool(0.4), None);
+        if let Some(place) = self.any_remittance() {
+            let allow = self.random.random_bool(0.4);
+            self.decide(place, allow).await;
+        }
+    }
+
+    async fn decide(&mut self, place: usize, allow: bool) {
+        let (now_ms, note) = (self.now_ms(), None);
         let (books, remittance) = (&self.fixture.books, &mut self.remittances[place]);
         let history = books.history("ann", None, 1_000).await.unwrap().entries;
         let reference = hex::encode(&remittance.reference);
@@ -175,14 +179,11 @@ impl World {
         }
     }
 
-    /// A payment, or a refund if the books know the remittance. The screening service will allow it.
-    async fn request(&mut self, key: &str) -> Pay {
+    /// The refund of the remittance in `place` if the books know it, and otherwise a payment.
+    async fn request(&mut self, key: &str, place: Option<usize>) -> Pay {
         let mut order = pay(key, self.random.random_range(1..=UNITS));
         order.expires_ms = self.now_ms() + EXPIRY_MS;
-        let Some(place) = self
-            .any_remittance()
-            .filter(|_| self.random.random_bool(0.7))
-        else {
+        let Some(place) = place else {
             return order;
         };
         let reference = &self.remittances[place].reference;
@@ -196,12 +197,16 @@ impl World {
         order
     }
 
-    /// One batch, with new requests and with some that were reserved earlier.
+    /// One batch, with new requests and with some that were screened or reserved earlier. Screening allows them all.
     async fn order(&mut self) {
         let is_agreed = |_: &mut Pay| self.random.random_bool(0.6);
         let mut requests = Vec::from_iter(self.agreeing.extract_if(.., is_agreed));
-        for place in 0..self.random.random_range(1..=3) {
-            requests.push(self.request(&format!("{}-{place}", self.step)).await);
+        for number in 0..self.random.random_range(1..=3) {
+            let key = format!("{}-{number}", self.step);
+            let place = self
+                .any_remittance()
+                .filter(|_| self.random.random_bool(0.7));
+            requests.push(self.request(&key, place).await);
         }
         let as_order = |pay: &Pay| match (&pay.firm, &pay.reservation) {
             (Some(_), None) => Order::Reserve(Reserve {
@@ -225,7 +230,10 @@ impl World {
                     Decision::Unscreened(asked) => {
                         let allowed = serde_json::from_value(json!({ "verdict": "allow" }));
                         pay.claim.origin.note_screening(*asked, allowed.ok());
-                        requests.push(pay);
+                        match self.random.random_bool(0.5) {
+                            true => requests.push(pay),
+                            false => self.agreeing.push(pay),
+                        }
                     }
                     Decision::Reserved(reservation) => {
                         pay.reservation = Some(reservation);
@@ -321,6 +329,17 @@ impl World {
         let seen = books.alarms().await.unwrap().code();
         assert!(books.clear_alarms(&seen).await.unwrap());
         self.note("a restore");
+        // What was allowed before is allowed again, and every sender who has had a refund asks for another.
+        for place in 0..self.remittances.len() {
+            if self.remittances[place].is_allowed {
+                self.decide(place, true).await;
+            }
+            if self.remittances[place].is_refunded {
+                let key = format!("{}-{place}", self.step);
+                let again = self.request(&key, Some(place)).await;
+                self.agreeing.push(again);
+            }
+        }
     }
 }
 
