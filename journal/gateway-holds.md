@@ -165,13 +165,38 @@ These were tried by reading the code, and gave no failing test:
 - **A frozen owner,** with a seed that is adopted during the freeze, a customer who is imported again, and a thaw of only one address.
 - **Scopes and limits.** Another spelling of an asset, a misspelt field of the controls, a key that another kind of request holds, and a held request that is sent again by its own token.
 
+## What a sixth attack found
+
+It began with the fifth round's mends, one of which had a hole. It found no way around a freeze, and no second refund.
+It brought four tests, each of which failed before its mend. The first three are ways around a hold, and only the first needs no restore.
+
+| Who | What they could do | The mend |
+| --- | --- | --- |
+| A token that pays | Have a harmless remittance allowed while its partner was down, and then send any payment under the same key. Both questions had one `webhook-id`, so a screening service that tells copies by it allowed the second unseen | The id covers the question |
+| A customer whose payment or credit a person had refused since the backup | Have it paid or freed, if the restore left no sign, as a disk image does. The operator could follow every step, and no alarm stood | The first step is `trellis gateway restored`, which raises one |
+| A customer whose credit was held since the backup | Have it entered unheld, if the backup was made just after a failed move and restored on a new machine. The alarm about the move excused the books from catching up under all the others | It excuses them only if it is the only one. Otherwise it is cleared alone |
+| A payee | Be paid cash twice. A credit that was allowed again after a restore had a new `webhook-id`, and a back end pays on `review.allowed` | That id follows from the credit's place in the ledger |
+
+Every hold after a restore depends on an alarm, and until now only the gateway's own guess could raise it. No further sign would do, since a disk image cannot be told from a gateway that was switched off.
+The operator knows, so the operator says it. The test of that mend gained the new step along with the guide.
+
+These were run, and gave no failure:
+
+- **Events in a random order.** `holds_survive_any_order.rs` draws remittances, decisions, payments, refunds, blocks, freezes, seeds and restores, and holds signed payments back. A record outside the books judges each signature.
+  With `SEEDS=300` it met 1,485 restores, 1,448 refunds and 6,198 requests for a second. Its first form missed two of four planted bugs. It finds all four since it asks for each refund again after a restore, and mixes payments with refunds in a batch.
+  It has one customer, no desk and only SQLite, so it shows nothing of races between two gateways.
+- **A thaw within a trade,** for a desk whose key is an issuer's too.
+
+Reading gave nothing for a lying node in a rescan, the frozen list in a snapshot, the ids of reviews, or an amendment of `max_lifetime_ms`, which cannot be made.
+
 ## What is left
 
 - What the rules cost a firm that turns them on has not been measured. A change waits for one more commit, and a screened payment for one more pass through the gate.
 - Reviews are worked on in rounds of 128, and a round ends with its slowest question. So one question that gets no answer can keep other credits waiting for ten seconds.
 - A restore loses the blocks that were set since the backup. The operator must set them again, from the webhooks, and nothing checks that.
-- Credits are held after a restore only while an alarm stands. Those that are entered before a late alarm are only screened again.
-- `resume` takes books as caught up when they are 30 seconds behind. That is safe only after the wait that the steps for a restore ask for, which nothing checks.
+- Credits are held after a restore only while an alarm stands. If the operator leaves out `trellis gateway restored`, those that are entered before a late alarm are only screened again.
+- `resume` takes books as caught up when they are 30 seconds behind. That is safe only after the wait that the steps for a restore ask for, which nothing checks. Where `max_lifetime_ms` is under 30 seconds, that wait is too short.
 - After a restore every credit since the backup needs a decision, and the back office makes them one at a time. An alarm with no restore, as for a stolen seed, holds credits too.
+- At a firm that does not screen, a credit that was never held gets its first `review.allowed` after a restore. The back end must know by its `cursor` that it has paid that one out.
 - A credit that was refused in the backup and allowed since is refused again, and can be refunded. The ledger shows no decision, so only the webhooks can tell.
 - The campaign with restores has no firm that screens. Only two scripted scenarios restore books with reviews and refunds.
