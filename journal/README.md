@@ -13,6 +13,7 @@ An entry tells of the code as it was then. [The book](../docs/introduction.md) t
 | [starting-point](starting-point.md) | From probes before the first line: do not flood, check signatures in large batches, number the outputs and keep them in a plain file, and use TLS over TCP and not QUIC. Distance sets the floor on latency |
 | [baseline](baseline.md) | Measure later work against the first commit that ran, which held 3,000 payments a second with a p99 of 4.8 s |
 | [earlier-results](earlier-results.md) | No decision: the figures from before the certified ballots |
+| [results-along-the-way](results-along-the-way.md) | No decision: the results from several commits, while the certified ballots were built |
 | [earlier-scaling](earlier-scaling.md) | No decision: what a validator paid in networks of 14 to 1,000, before the certified ballots |
 
 ## Agreement

@@ -58,3 +58,16 @@ Posting a run of ledgers took 26 to 29 ms, and signing 11.
 
 `abuse.js` ran each of its eleven attacks once, on eight cores. Under ten of them, others' p99 rose by at most 28%, and memory by at most 168 MB. Under `burst`, which sent 508,000 outputs of dust, p99 went from
 **117 to 885 ms**, where the aim is to stay within twice.
+
+## What holds and freezes cost a payment that needs none
+
+`76fbf0a`, from before them, and `0e2f9ee` were timed turn about, five times each, on one machine of 32 cores. The nodes changed in other ways between the two as well.
+
+| median, and range | before | after |
+| --- | --- | --- |
+| `peak.toml` on `meridian.toml`, 30 s: p99 | 1.11 s (1.08 to 3.48) | 1.15 s (1.12 to 1.19) |
+| A validator's µs a payment | 30.3 | 30.1 |
+| A gateway on PostgreSQL at 700 a second: p99 | 145 ms | 144 ms |
+| Cores of the gateway, and of PostgreSQL | 0.65 and 0.82 | 0.64 and 0.88 |
+
+In every pair, the side from which the host had withheld more processor time was the slower. So the 4% in the first row may be noise, but these runs cannot rule it out. What the rules cost a firm that has them was not measured.

@@ -25,7 +25,7 @@ The same run of `cargo run --release -p trellis-ed25519 --example cost`, on a bu
 | ed25519-zebra | 23.5 | 20.7 | 17.6 | 15.2 | 14.9 | 16.8 |
 
 Ours has a fixed cost of about 350 µs, so groups under 20 still go to ed25519-zebra. In a running validator the checker went
-from 29 µs a payment to 3.9 (on separate machines; [`earlier-results.md`](../docs/performance.md) has one machine).
+from 29 µs a payment to 3.9 (on separate machines; [`earlier-results.md`](earlier-results.md) has one machine).
 
 **Why it is fast.** Half of the library's time goes to the square roots that decode `A` and `R`. Those are the same 265 steps
 for every point, so sixteen go at once. The other half is Pippenger's method, whose buckets do not vectorize well, because
