@@ -50,6 +50,15 @@ its limit is not caught by this. In the simulator, with four top firms flooding 
 
 Our first simulations of this collapsed altogether. The example had left the safety margin at 0, so each liar's made-up vote counted as an honest one, and was fetched. It now takes the network file's charter.
 
+### What a flood costs
+
+On one machine with 32 cores and AVX-512, `peak-liars.toml` at `90190b1f` had a p99 of 3.4, 2.0, 2.9 and 6.2 s in its four phases. In the first two, all of the excess comes in the first 15 to 20 s, after which the p99 is 1.05 to 1.2 s.
+The flood stays slow. A profile of the whole machine shows why: it is 61% busy when calm, and 90% busy under the flood, with three fifths more time on the replicas' threads.
+
+No one function explains that. Of the 29 points, 2.6 are the search of recent ledgers for batches that never were, 2.4 are tests for quorums, and up to 4.7 are the threads that serve history. The rest is spread over receiving and answering.
+Each of the twelve flooders is still served up to its rate limit, which is a few percent of a core, while a node has a quarter of a core here. Ignoring the requests of a peer that overruns its limit would save much of it, as gossipsub's graylist does.
+We have not built that. An honest node can overrun its limit too, just when it needs answers to catch up.
+
 ## Lossy firms are still slow
 
 A handoff is now repeated twice, as one in 25 lost its repeat too. We simulated the worst draw for `small.toml`, in which the busiest firm and three others of its seven top firms lose a fifth of their messages
