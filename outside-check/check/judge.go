@@ -76,7 +76,7 @@ func Judge(r *record.Record) *Report {
 }
 
 func newJudge(r *record.Record) *judge {
-	return &judge{Report: &Report{map[Promise]int{}, map[Promise][]string{}, map[string]int{}, Promises}, record: r, sent: map[protocol.Hash]*protocol.Payment{},
+	return &judge{Report: NewReport(Promises), record: r, sent: map[protocol.Hash]*protocol.Payment{},
 		tries: map[protocol.Hash][]*heard{}}
 }
 

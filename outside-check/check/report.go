@@ -73,6 +73,15 @@ type Report struct {
 	due []Promise
 }
 
+// NewReport and Require are for a judge of other promises.
+func NewReport(due []Promise) *Report {
+	return &Report{map[Promise]int{}, map[Promise][]string{}, map[string]int{}, due}
+}
+
+func (r *Report) Require(promise Promise, holds bool, format string, arguments ...any) bool {
+	return r.require(promise, holds, format, arguments...)
+}
+
 // Passed is false too if the record never put some promise to the test.
 func (r *Report) Passed() bool {
 	return len(r.Broken) == 0 && !slices.ContainsFunc(r.due, func(p Promise) bool { return r.Tested[p] == 0 })
