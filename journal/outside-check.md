@@ -5,6 +5,61 @@ and a checker in Go, written from the documents, `--help` and `/openapi.json`. T
 `trellis-lab node` that takes faults on standard input, which `docs/lab.md` now describes.
 [PROMISES.md](../outside-check/PROMISES.md) lists the promises, and those that it cannot see.
 
+## The latest runs
+
+All are on the programs of `90190b1f`, each once, with a fresh seed. Other work kept the machine busy: where the load was noted, it was 70 to 370 on 32 cores. Whoever ran the first four read none of the code.
+
+| check | seed | payments sent | applied | ledgers | nodes struck | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| `small -hold 2s` | 1709565781 | 110,102 | 99,614 | 935 | 134 | all 33 held |
+| `meridian -at-once 4 -hold 6s -outputs 30000 -rate 100 -reads 300` | 1781933899 | | | | | Stopped unjudged in the second rush, because it was about to outgrow its 6 GB of disk |
+| The same, with the nodes' folders in memory, where they took 7.5 GB | the same | 90,868 | 65,806 | 678 | 772 | **`cut-off` and `kept` broken**; the other 31 held |
+| [Through the gateway](#through-the-gateway), on `small` | 1633333768 | 15,912 keys | 13,364 | | | all 16 held |
+| `small -mishaps` | lost | | | | | all 30 held |
+| `meridian -mishaps` | lost | | | | | all 30 held |
+| The gateway script of [Mishaps](#mishaps) | lost | | | | | all 11 held |
+
+The seeds and counts of the last three were lost, and so was that script. No run had a fork, a wrong final answer or a lost confirmed payment.
+
+**What broke on `meridian`.** Its 137 nodes had 18 of the busy cores. The first ledger took 22 s, and those after the first cut came 0.5 to 1.3 s apart.
+
+- **`cut-off`, 56 times: a validator that had just started took 6.6 s to find out.** Its firm was cut off 0.6 s after ledger 3, and it was the next leader. The firm's other three nodes took
+  0.5 to 1.3 s. By its log it counted 20 silent peers when it gave up, and they 40. In no other cut of a few nodes did a request wait over 4 s. `docs/api.md` allows longer at a node that is short of
+  processor time, but that alone does not explain why its neighbours were on time. [An earlier run](#the-second-runs-with-29-promises) broke in the same place.
+- **`kept`, 15 times: a node confirmed new payments, and let those expire that it had kept.** Thirteen were at two validators of that firm. The cut ended at 9.6 s, and ledgers took new batches of both from
+  17.5 s on. The kept payments expired at 18.2 to 19.0 s, and no ledger applied them. The other two were at the firm's watcher, after a one-way cut. All 15 were then rightly called `expired`.
+
+The cause of neither has been established, and the run was not repeated.
+
+## Through the gateway
+
+[`outside-check/gateway/`](../outside-check/gateway) runs two gateways for each of three firms, on PostgreSQL, and judges what their back ends are told by a replay of the nodes' ledgers.
+Every order has an amount of its own, so the judge finds it in the ledger without a gateway's word. [PROMISES.md](../outside-check/PROMISES.md#checked-through-the-gateway) has the 16 promises.
+
+The run above had 21 faults: a stall that outlasts a payment, kills and pauses of gateways, kills of nodes, crashes of databases, back ends that refuse every call, a restored database and a blackout.
+
+| | |
+| --- | --- |
+| Keys confirmed | 4,299 payments, 7,476 remittances and 925 refunds. The ledger has 3,921 trades of the desk |
+| Keys not paid | 928 expired, 2,222 refused, and 62 that the back end gave up at the restore |
+| Payments that the backup lacked | 176 were ordered after it. `resume` listed each, and none was paid again |
+| Lines of the books, each equal to the ledger's | 34,528 |
+| Events | 32,276 |
+
+The tests doctor a record in 42 ways, at least one for each check, and the judge notices each. They did so on this run's record too.
+
+Four runs on `quick`, at 10 orders a second, came before it while the checker was being written:
+
+| seed | outcome |
+| --- | --- |
+| 4268447837 | Did not start. A gateway takes a partner's URL at 127.124.176.223 to be beyond loopback, so the check sets `allow_plain_http` |
+| 2365682742 | Stopped unjudged. Its staff could not list reviews, which needs the scope `read`; `docs/compliance.md` names only `review` and `office`, which are for the pages |
+| 483125362 | Nothing broke, but the check had not funded the desk or stalled the network, so nothing was traded and nothing expired. `trades` and `expiry` now fail such a run |
+| 4140355799 | All 16 held. It is the tests' specimen |
+
+An order far above a balance that is in over 127 outputs is still called `too_fragmented`. Not tried here: nodes or partners that lie, full disks and wrong clocks at a gateway, a restore that is noticed late,
+second approvers, freezes, new seeds, replayed webhooks and SQLite. A database's crash loses nothing that the kernel had.
+
 ## Mishaps
 
 `-mishaps` is a second schedule, with full disks, rotten files, wrong clocks, lost archives and operators' mistakes. It was written without sight of the code, and is held to
@@ -34,7 +89,7 @@ for work that is due later than any pause could make it. One small flaw is left:
 
 The twin has only its own links out, since peers dial the address in the map. No run requires that a node has pruned before its archive is lost. Failed syncs and S3 are not tried.
 
-## The latest runs
+## The first runs with 33 promises
 
 With the certified ballots, and 33 promises: `spans`, `motions` and `hand-on` are new, and `evidence` now verifies each proof. Each run was made once, with a fresh seed, on 32 cores
 that other work kept busy too. Whoever ran them wrote none of the nodes' code, and read only the encoding of evidence and the causes of the breaks below.
