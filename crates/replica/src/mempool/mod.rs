@@ -90,7 +90,7 @@ impl Mempool {
             self.last_settled_ms = view.now.steady_ms;
         }
         self.window.on_payment(view.now);
-        self.lane.push(view.now, id, &payment);
+        self.lane.push(view.now, view.now.steady_ms, id, &payment);
         self.pending.insert(view.now.steady_ms, id, payment);
     }
 
@@ -118,13 +118,15 @@ impl Mempool {
     }
 
     pub fn on_link_down(&mut self, view: &View, peer: &PublicKey) {
-        for (id, payment) in self.pending.handed_to(peer) {
-            self.queue_again(view, id, &payment);
+        for id in self.pending.handed_to(peer) {
+            self.queue_again(view, id);
         }
     }
 
-    fn queue_again(&mut self, view: &View, id: Hash, payment: &Payment) {
+    fn queue_again(&mut self, view: &View, id: Hash) {
         self.pending.move_to(view, &id, Location::Queue);
-        self.lane.push(view.now, id, payment);
+        if let Some(entry) = self.pending.get(&id) {
+            self.lane.push(view.now, entry.taken_ms, id, &entry.payment);
+        }
     }
 }

@@ -3,7 +3,7 @@
 //! Every batch costs every node a message and a signature check, so few are best. But a payment that just misses a
 //! proposal waits for the next. So a lane cuts just in time to reach each leader.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 
 use trellis_ledger::trust::Notice;
 use trellis_ledger::{Batch, Checked, Hash, MAX_BATCH_BYTES, Payment};
@@ -28,8 +28,11 @@ pub(crate) struct Cut {
 
 #[derive(Default)]
 pub(super) struct Lane {
-    /// Pending payments that are in no batch yet with their sizes, the sum of those, and when the first came.
-    queue: VecDeque<(Hash, usize)>,
+    /// Pending payments that are in no batch, with their sizes. They are in the order in which we took them on, so
+    /// one that was lost goes out again before any that is newer, as in TCP. `pushed` breaks ties.
+    queue: BTreeMap<(u64, u64), (Hash, usize)>,
+    pushed: u64,
+    /// The sum of those sizes, and since when any has been queued.
     bytes: usize,
     oldest_ms: u64,
     /// The number of our last batch.
@@ -37,12 +40,14 @@ pub(super) struct Lane {
 }
 
 impl Lane {
-    pub fn push(&mut self, now: Now, id: Hash, payment: &Payment) {
+    pub fn push(&mut self, now: Now, taken_ms: u64, id: Hash, payment: &Payment) {
         if self.queue.is_empty() {
             self.oldest_ms = now.steady_ms;
         }
-        self.queue.push_back((id, payment.bytes().len()));
-        self.bytes += payment.bytes().len();
+        let size = payment.bytes().len();
+        self.queue.insert((taken_ms, self.pushed), (id, size));
+        self.pushed += 1;
+        self.bytes += size;
     }
 
     pub fn numbered_up_to(&mut self, number: u64) {
@@ -125,7 +130,7 @@ impl Mempool {
     pub(super) fn take_queued(&mut self, mut room: u64) -> Vec<Vec<(Hash, Payment)>> {
         let (mut groups, mut bytes) = (Vec::<Vec<_>>::new(), usize::MAX);
         while room > 0
-            && let Some((id, size)) = self.lane.queue.pop_front()
+            && let Some((_, (id, size))) = self.lane.queue.pop_first()
         {
             self.lane.bytes -= size;
             let Some(payment) = self.pending.queued(&id) else {

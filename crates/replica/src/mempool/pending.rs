@@ -147,13 +147,11 @@ impl Pending {
             .map(|entry| &entry.payment)
     }
 
-    pub fn handed_to(&self, packer: &PublicKey) -> Vec<(Hash, Payment)> {
+    pub fn handed_to(&self, packer: &PublicKey) -> Vec<Hash> {
         let handed = self
             .iter()
             .filter(|(_, entry)| entry.location == Location::HandedTo(*packer));
-        handed
-            .map(|(id, entry)| (*id, entry.payment.clone()))
-            .collect()
+        handed.map(|(id, _)| *id).collect()
     }
 
     pub fn is_kept(&self, id: &Hash) -> bool {

@@ -57,7 +57,7 @@ impl Mempool {
             {
                 failed_packers.insert(packer);
             }
-            self.queue_again(cx, id, &payment);
+            self.queue_again(cx, id);
         }
         self.packers.back_off(cx, failed_packers, backlog.oldest_ms);
         self.give_answers(cx, settlement.answers);

@@ -111,6 +111,22 @@ fn a_payment_that_ledgers_keep_leaving_out_is_packed_again_but_not_early() {
 }
 
 #[test]
+fn a_payment_that_was_lost_is_packed_again_before_newer_ones_that_queued_meanwhile() {
+    let mut it = WithPending::new();
+    it.cut().unwrap();
+    it.node.wait(LOST_MS);
+    let newer = it.node.payment(1, "carol");
+    let newer_id = it.node.id(&newer);
+    it.mempool.insert(&it.node.view(), newer_id, newer);
+    for _ in 0..LOST_WINDOWS * WINDOW {
+        it.close(Vec::new());
+    }
+    let (batch, network) = (it.cut().unwrap(), it.node.network());
+    let ids = Vec::from_iter(batch.payments().map(|payment| payment.id(&network)));
+    assert_eq!(ids, [it.id, newer_id]);
+}
+
+#[test]
 fn a_payment_goes_to_every_other_packer_before_it_returns_to_one_that_lost_it() {
     let (mut it, mut packers) = (WithPending::new(), Vec::new());
     it.mempool.avoid_lanes([key(ME)].into());
