@@ -92,6 +92,14 @@ pub(super) async fn listen(manager: &Arc<LinkManager>, listener: std::net::TcpLi
     };
     loop {
         tokio::select! {
+            // A peer counts its link as up once the handshakes end. If those waited here behind new connections, we would
+            // dial it in vain meanwhile, and then replace a live link by one that it had given up.
+            biased;
+            Some(finished) = pending.tasks.join_next() => match finished {
+                Ok((_, Ok(connection))) => pending.add_to_link(connection),
+                Ok((address, Err(error))) => pending.refuse(address, error),
+                Err(_pushed_out) => {}
+            },
             accepted = listener.accept() => match accepted {
                 Ok((socket, address)) => {
                     pending.start_handshake(socket, address);
@@ -102,11 +110,6 @@ pub(super) async fn listen(manager: &Arc<LinkManager>, listener: std::net::TcpLi
                     tracing::warn!("cannot accept a peer's connection: {error}");
                     sleep(RETRY_GAP).await;
                 }
-            },
-            Some(finished) = pending.tasks.join_next() => match finished {
-                Ok((_, Ok(connection))) => pending.add_to_link(connection),
-                Ok((address, Err(error))) => pending.refuse(address, error),
-                Err(_pushed_out) => {}
             },
         }
     }
