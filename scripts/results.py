@@ -5,9 +5,10 @@
     python3 scripts/results.py plan OUT --hosts FILE [NAME...]   for separate machines; docs/lab.md says how to start each plan
     python3 scripts/results.py draw OUT [NAME...]                prints the table again, and writes OUT/p99.png
 
-Without names, it takes the whole set. A run has a fresh seed, and leaves OUT/NAME/report.json. To repeat one beside its
-first result, add a suffix, as in peak.2. On separate machines, collect each run's results under OUT/NAME/collected, and
-describe any faults from outside in OUT/NAME/outside.toml. `draw` then checks the run first. It needs matplotlib.
+Without names, `run` takes all that one machine can run, and `plan` all that are on meridian.toml, since a list of hosts
+fits only one network. A run has a fresh seed, and leaves OUT/NAME/report.json. To repeat one beside its first result, add
+a suffix, as in peak.2. On separate machines, collect each run's results under OUT/NAME/collected, and describe any faults
+from outside in OUT/NAME/outside.toml. `draw` then checks the run first. It needs matplotlib.
 """
 
 import argparse
@@ -115,7 +116,7 @@ out = arguments.out.resolve()
 if arguments.action == "plan":
     if not arguments.hosts:
         parser.error("a plan needs --hosts")
-    for name in arguments.names or RUNS:
+    for name in arguments.names or [name for name, (network, *_) in RUNS.items() if network == "meridian"]:
         lab("plan", "--hosts", arguments.hosts.resolve(), *options(name))
 elif arguments.action == "run":
     names = arguments.names or [name for name in RUNS if name not in ONLY_ON_SEPARATE_MACHINES]
