@@ -13,7 +13,8 @@ printf '127.0.9.%s load all\n' 2 3 4 >> "$out/hosts.txt"
 "$lab" plan --hosts "$out/hosts.txt" --out "$out" "$@"
 "$lab" prepare --plan "$out/plan.json" --host 0 --data "$out/data/0"
 
-start=$(($(date +%s) + 8)) hosts=()
+# The nodes must first close a few ledgers, and an idle network closes one only every 8 s.
+start=$(($(date +%s) + 30)) hosts=()
 trap 'kill "${hosts[@]}" 2> /dev/null || true; wait; rm -rf "$out/data"' EXIT
 for host in 0 1 2 3; do
     # A load host needs only the genesis, which would take as long to make again.
