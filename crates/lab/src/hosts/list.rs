@@ -113,6 +113,10 @@ fn parse<'a>(line: &'a str, network: &'a Network) -> anyhow::Result<Listed<'a>> 
         bail!("write a host's name, then nodes, load or both, then its region");
     };
     let known = regions(network);
+    ensure!(
+        named == "all" || known != [""],
+        "this network has no regions, so write all"
+    );
     let regions = if named == "all" {
         known.clone()
     } else {
