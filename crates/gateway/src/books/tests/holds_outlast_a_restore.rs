@@ -10,7 +10,7 @@ use super::*;
 use crate::Office;
 use crate::books::compliance::reviews::credit_review;
 use crate::clock::now_ms;
-use crate::model::{ReviewDecision, ReviewState};
+use crate::model::{Day, ReviewDecision, ReviewState};
 
 impl Fixture {
     /// Books from a backup in which ann's remittance was being screened, or had got `verdict`.
@@ -245,4 +245,67 @@ async fn a_credit_that_is_allowed_again_after_a_restore_is_reported_under_the_sa
     }
     assert_eq!(ids[0].len(), 2);
     assert_eq!([&ids[1], &ids[2]], [&ids[0]; 2]);
+}
+
+/// Ann's remittance is in a disk image. Then the firm changes its seed, her money is swept, and she makes the payment
+/// `then`. The image lacks the new seed's file, so the operator finds her money gone, adds the file, and rescans.
+async fn restored_without_the_new_seed(then: Pay) -> Fixture {
+    let mut fixture = Fixture::new().await;
+    fixture.receive_a_remittance().await;
+    fixture.deposit("ann", USD, &[4]).await;
+    let image = format!("VACUUM INTO '{}'", fixture.path("image"));
+    fixture.execute(&image).await;
+    let mut rescan = Rescan::after(fixture.tip.sequence);
+    let (new, mut lost) = (fixture.change_seed().await, Vec::new());
+    // Her first try only brings up the sweep.
+    for close_time_ms in [3, 4] {
+        fixture.decide(Order::Pay(then.clone())).await;
+        let signed = fixture.signed.take().unwrap();
+        lost.push(fixture.close(close_time_ms, &[signed]));
+        fixture.books.post(&lost, None).await.unwrap();
+    }
+    let wages = fixture.payment(&[0], &[output(new, USD, 100)], &[]);
+    lost.push(fixture.close(5, &[wages]));
+
+    let (seed, safe) = (fixture.books.seeds.file(1), fixture.path("safe"));
+    std::fs::rename(&seed, &safe).unwrap();
+    fixture.reopen("image", 0).await;
+    let books = &fixture.books;
+    operator_has_restored(books).await;
+    books.adopt_seeds().await.unwrap();
+    books.post(&lost, None).await.unwrap();
+    std::fs::rename(&safe, &seed).unwrap();
+    books.adopt_seeds().await.unwrap();
+    for ledger in lost {
+        books.rescan(&mut rescan, ledger).await.unwrap();
+    }
+    books.finish_rescan(&rescan).await.unwrap().unwrap();
+    fixture.resume().await;
+    fixture
+}
+
+#[tokio::test]
+async fn a_refund_from_an_address_that_restored_books_learned_late_is_still_the_one_refund() {
+    let refund = |key| {
+        let request = serde_json::json!({ "refund_of": hex::encode(b"reference") });
+        let mut order = pay(key, GETS.units);
+        order.claim.origin = Origin::new(None, PaymentKind::Refund, request);
+        (order.firm, order.reference) = (Some("east".into()), refunds_reference());
+        order
+    };
+    let mut fixture = restored_without_the_new_seed(refund("first")).await;
+    let second = fixture.decide(Order::Pay(refund("second"))).await;
+    assert_eq!(refusal(second), ErrorCode::AlreadyRefunded);
+}
+
+#[tokio::test]
+async fn a_rescan_finds_what_was_swept_to_a_seed_that_restored_books_learned_late() {
+    let fixture = restored_without_the_new_seed(pay("rent", 2)).await;
+    assert_eq!(fixture.held_back("ann").await, ["103", "0"]);
+    assert_eq!(
+        fixture.history("ann").await[2..],
+        ["UnknownSpend 0", "UnknownSpend -2", "Deposit 100"]
+    );
+    let totals = fixture.books.day_totals(Day::of(0)).await.unwrap();
+    assert!(totals.differences.is_empty());
 }
