@@ -1,7 +1,8 @@
 //! Posting what the books missed in ledgers that they have passed.
 //!
 //! The follower credits only the customers that the books have at the time. So a customer who is created again after a
-//! restore lacks whatever was paid to its address in between. A rescan reads those ledgers once more.
+//! restore lacks whatever was paid to its address in between. So does one whose address under a new seed the books learned
+//! late. A rescan reads those ledgers once more.
 //!
 //! It needs no seals. Each header names the hash of the one before, so the ledgers are proved once they reach the one
 //! that the books are at. Until then, nothing is written.
@@ -25,6 +26,8 @@ pub struct Rescan {
     /// Customers' outputs that the books never had, and those of them that have been spent.
     missed: HashMap<u64, OutputRow>,
     spent: HashMap<u64, OutputRow>,
+    /// Those that a sweep made, which the books took for money that left.
+    swept: HashSet<u64>,
     /// The payments that created or spent one.
     payments: Vec<Applied>,
 }
@@ -44,6 +47,7 @@ impl Rescan {
             hash: None,
             missed: HashMap::new(),
             spent: HashMap::new(),
+            swept: HashSet::new(),
             payments: Vec::new(),
         }
     }
@@ -52,13 +56,13 @@ impl Rescan {
         self.ledger
     }
 
-    /// `outputs` are the customers' outputs in the payment's ledger, `signers` their keys that signed in it, and `entered` says whom the books have entries for.
+    /// `outputs` are the customers' outputs in the payment's ledger, `signers` their keys that signed in it, and `entered` says whom the books have entries for, with an amount.
     fn examine(
         &mut self,
         applied: Applied,
         outputs: &HashMap<u64, OutputRow>,
         signers: &HashMap<PublicKey, Holder>,
-        entered: &HashSet<EntryKey>,
+        entered: &HashMap<EntryKey, i128>,
     ) {
         let payment = applied.payment.view();
         let spent = Vec::from_iter(
@@ -78,7 +82,12 @@ impl Rescan {
             // A payment that the books made from a customer to itself leaves no entry, though they saw it.
             let is_own = is_signer(&row.customer)
                 && spent.iter().all(|input| input.customer != row.customer);
-            if !is_own && !entered.contains(&EntryKey::of(row, &applied)) {
+            let amount = entered.get(&EntryKey::of(row, &applied));
+            // Whoever gets all that a payment spends has lost nothing, unless the books did not know the address.
+            let gets_all = payment.outputs().len() == 1 && payment.supply_changes().len() == 0;
+            let is_swept = gets_all && amount.is_some_and(|amount| *amount < 0);
+            self.swept.extend(is_swept.then_some(number));
+            if is_swept || (!is_own && amount.is_none()) {
                 self.missed.insert(number, row.clone());
                 is_of_interest = true;
             }
@@ -122,19 +131,15 @@ impl Books {
         });
         let keys = Vec::from_iter(keys);
         let entered = entries_at(&mut session, &keys, "SELECT * FROM entries", "").await?;
-        let entered = entered.into_iter().map(
-            |EntryRow {
-                 customer,
-                 ledger,
-                 place,
-                 ..
-             }| EntryKey {
-                customer,
-                ledger,
-                place,
-            },
-        );
-        let entered = HashSet::from_iter(entered);
+        let entered = entered.into_iter().map(|row| {
+            let key = EntryKey {
+                customer: row.customer,
+                ledger: row.ledger,
+                place: row.place,
+            };
+            (key, row.amount)
+        });
+        let entered = HashMap::from_iter(entered);
         let signers = payments.iter().flat_map(|it| it.payment.view().signers());
         let signers = holders_of(&mut session, signers.collect()).await?;
         for applied in payments {
@@ -174,7 +179,10 @@ impl Books {
                 .view()
                 .inputs()
                 .filter_map(|number| rescan.spent.get(&number));
-            let keys = Vec::from_iter(inputs.map(|row| EntryKey::of(row, applied)));
+            // And they entered a sweep without its output.
+            let swept = applied.outputs().filter(|it| rescan.swept.contains(it));
+            let rows = inputs.chain(swept.map(|number| &rescan.missed[&number]));
+            let keys = Vec::from_iter(rows.map(|row| EntryKey::of(row, applied)));
             let partial =
                 entries_at(&mut session, &keys, "DELETE FROM entries", "RETURNING *").await?;
             let partial = partial.into_iter().map(
