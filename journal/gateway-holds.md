@@ -189,13 +189,41 @@ These were run, and gave no failure:
 
 Reading gave nothing for a lying node in a rescan, the frozen list in a snapshot, the ids of reviews, or an amendment of `max_lifetime_ms`, which cannot be made.
 
+## What a seventh attack found
+
+It began with the sixth round's mends, and found no hole in them. It found no way around a freeze. What it did find has one cause: an image of a machine
+puts back the files beside the books too, and the steps for a restore did not say so. It brought two tests for the first row, each of which failed before its mend.
+
+| Who | What they could do | The mend |
+| --- | --- | --- |
+| A partner | Be refunded twice, if the image was from before a change of seed. The books took each sweep for money that had left, and never saw a refund from the new address. Adding the seed's file and rescanning found neither | A rescan finds such a sweep, and so all that was paid from it. The guide asks for every seed's file first |
+| The holder of a token that was removed since the image | Pay or decide reviews again, under the rules of that time. This was seen by reading | The guide asks for the newest `gateway.toml` first |
+
+A rescan takes an entry as proof that the books had a payment's outputs. A sweep has one output, so an entry that lowers the balance proves the opposite.
+We could instead have refused to resume after an unknown spend that looks like a sweep. But a thief with the old seed can make one, and would then stop the firm for good.
+
+The wait before `resume` was too short where `max_lifetime_ms` is under 30 seconds. The guide now asks for a minute more than `ledger_ms` as well.
+
+The test that gained the step `trellis gateway restored` kept its events and its assertions, and fails if that step does nothing. It no longer asks for safety from an operator who says nothing, which no gateway could give.
+
+These were run once, and gave no failure. Neither is among the tests.
+
+- **Two gateways on one PostgreSQL database,** in 1,500 races between two refunds, a person's decision, a late verdict, a payment, a block, and the ledger that confirms or expires an earlier refund.
+  With the lock for signing taken out, the fourth race already reached the unique index on refunds.
+- **Events in a random order, with seeds that restored books learn late,** after the mend. Each of 52 such restores was rescanned twice, and the balance was then the ledger's.
+
+Reading gave nothing for the ids of questions and of `review.allowed`, clearing the alarm about a move alone, a desk's own firm as the sender, or the ledger's shortcut for payments that no frozen owner signs.
+
 ## What is left
 
 - What the rules cost a firm that turns them on has not been measured. A change waits for one more commit, and a screened payment for one more pass through the gate.
 - Reviews are worked on in rounds of 128, and a round ends with its slowest question. So one question that gets no answer can keep other credits waiting for ten seconds.
 - A restore loses the blocks that were set since the backup. The operator must set them again, from the webhooks, and nothing checks that.
 - Credits are held after a restore only while an alarm stands. If the operator leaves out `trellis gateway restored`, those that are entered before a late alarm are only screened again.
-- `resume` takes books as caught up when they are 30 seconds behind. That is safe only after the wait that the steps for a restore ask for, which nothing checks. Where `max_lifetime_ms` is under 30 seconds, that wait is too short.
+- `resume` takes books as caught up when they are 30 seconds behind. That is safe only after the wait that the steps for a restore ask for, which nothing checks.
+- Nothing checks that a restored machine has the newest configuration and seeds. Books that resume without a seed, or without the rescan, can still refund twice. Nor does the rescan find the part at the new address
+  of a payment that paid two addresses of one customer, or a refund from that part. Only restoring again mends that.
+- Books that begin at `start_after_ledger` know of no earlier freeze. The ledger still enforces it, but not at the customer's other addresses.
 - After a restore every credit since the backup needs a decision, and the back office makes them one at a time. An alarm with no restore, as for a stolen seed, holds credits too.
 - At a firm that does not screen, a credit that was never held gets its first `review.allowed` after a restore. The back end must know by its `cursor` that it has paid that one out.
 - A credit that was refused in the backup and allowed since is refused again, and can be refunded. The ledger shows no decision, so only the webhooks can tell.
