@@ -74,6 +74,10 @@ impl Rescan {
             let mut holders = payment.signers().filter_map(|key| signers.get(&key));
             holders.any(|holder| holder.id == customer)
         };
+        // All that it spends goes to its second signer.
+        let is_sweep = payment.outputs().len() == 1
+            && (payment.outputs().map(|it| it.owner)).eq(payment.signers().skip(1))
+            && payment.supply_changes().len() == 0;
         let mut is_of_interest = !spent.is_empty();
         for number in applied.outputs() {
             let Some(row) = outputs.get(&number) else {
@@ -83,9 +87,8 @@ impl Rescan {
             let is_own = is_signer(&row.customer)
                 && spent.iter().all(|input| input.customer != row.customer);
             let amount = entered.get(&EntryKey::of(row, &applied));
-            // Whoever gets all that a payment spends has lost nothing, unless the books did not know the address.
-            let gets_all = payment.outputs().len() == 1 && payment.supply_changes().len() == 0;
-            let is_swept = gets_all && amount.is_some_and(|amount| *amount < 0);
+            // A sweep lowers no balance, unless the books did not know the new address.
+            let is_swept = is_sweep && amount.is_some_and(|amount| *amount < 0);
             self.swept.extend(is_swept.then_some(number));
             if is_swept || (!is_own && amount.is_none()) {
                 self.missed.insert(number, row.clone());
