@@ -135,12 +135,28 @@ and after each the audit passed and the first payment's receipt verified.
 | A twentieth: 10 million payments at 14,000 a second | 1,557 MB | 1,402; 1,400 MB | 127 to 148, and 136 to 155 MB | 7 s |
 | A tenth at 15,000 a second, which **collapsed** after 14 million | 2,041 MB | 1,865; 1,859 MB | 164 to 174, and 164 to 187 MB | 12 s |
 
-![Disk, memory and p99 at a twentieth of the size](../docs/images/level-twentieth.png)
-
 The collapse began just as the trial of large writes above began on the same disk, which was also 97% full. The load then ran 29 s late and the run went void. That looks like [the standstill](aging.md#the-standstill), but we have not shown it.
 
 Neither run was short enough of room to pack the genesis. An earlier one, which we stopped, was: its watcher's 268 MB became 38. In a small run where every node had packed it, a validator lost its disk and caught up through the others. **The full size has not been run.** By these figures a watcher would peak at 5.4 GB of indexes, 3.7 of outputs and about
 1 of the rest, which leaves little of 10 GiB. It would also warn that its budget is tight.
+
+## At two fifths of the size
+
+`measure_growth.py 0.4 OUT --only level --rate 30000` at `90190b1f` put 80 million payments through in 44 minutes, with 12 million wallets and a budget of 4,939 MB. The five nodes and the load had ten cores
+to themselves, but shared the disk with builds and tests. The full size needs 120 GB of disk, which the machine did not have. Every payment was confirmed, with a p99 of 0.19 s, and no promise broke.
+
+| | most disk | disk in the last two quarters | memory in the last two quarters |
+| --- | --- | --- | --- |
+| The four validators | 4,455 MB | 4,350 to 4,364, and 4,344 to 4,361 MB | 253 to 266, and 259 to 274 MB |
+| The watcher with indexes | 4,514 MB | 4,019 and 3,984 MB | **370 and 445 MB** |
+
+![Disk, memory and p99 at two fifths of the size](../docs/images/level-two-fifths.png)
+
+- **Every disk was level and within its budget.** The watcher warned twice that what it cannot prune takes over three quarters of that.
+- **The watcher's memory was not level.** It rose by a fifth in the second half, and stayed near 450 MB for the last ten minutes. We have not found what holds it, or whether it would rise again. The validators' rose by 3%.
+- **The slowest payment took 2.8 s,** shortly after the validators first reached their budgets.
+- **From the archive, all validators voted again after 58.5 s.** In proportion that would be 146 s at full size, where the aim is 120, though five restores shared those ten cores.
+  The audit passed, in about a quarter of an hour, and the first payment's receipt verified.
 
 ## Left
 

@@ -29,7 +29,18 @@ The seeds and counts of the last three were lost, and so was that script. No run
 - **`kept`, 15 times: a node confirmed new payments, and let those expire that it had kept.** Thirteen were at two validators of that firm. The cut ended at 9.6 s, and ledgers took new batches of both from
   17.5 s on. The kept payments expired at 18.2 to 19.0 s, and no ledger applied them. The other two were at the firm's watcher, after a one-way cut. All 15 were then rightly called `expired`.
 
-The cause of neither has been established, and the run was not repeated.
+The nodes' logs then showed two faults, and both are mended.
+
+- **A lost payment went to the back of its lane's queue.** After a cut the lane's window is a few payments wide, so the queue drains slowly, and the oldest payments waited longest. The queue is now in the
+  order in which the node took them on, as TCP sends what was lost before what is new.
+- **Links flapped for half a minute after the start,** 7,500 times in all. The listener took turns between accepting a connection and making a link of a finished handshake, and each turn waited for all other handshakes.
+  So a link that a peer took to be up waited there for seconds. Meanwhile the node dialled that peer in vain, and then replaced a live link by the one that the peer had given up. Finished handshakes now go first.
+  With `meridian.toml` started on six cores, links went down 6,847 and 6,665 times before, and 1,752 and 1,600 times after. The first ledger came no sooner, at 21 to 26 s, since the handshakes themselves fill those cores.
+
+We infer that the flapping caused the slow `stalled`: half of that node's trusted peers had answered a poll before the cut, and a poll with so many answers waits four times as long. That weakness is still there.
+
+With both mends, the same seed and flags **held all 33 promises**, with 66,339 payments and 951 ledgers. All 124 kept payments were applied, and no request waited over 1.8 s behind a cut of a few nodes.
+The machine was less busy in that run, so it does not prove the mends alone.
 
 ## Through the gateway
 
