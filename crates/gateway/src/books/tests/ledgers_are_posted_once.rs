@@ -183,3 +183,23 @@ async fn an_event_that_a_wrong_clock_put_off_is_recalled_and_one_that_merely_wai
     books.recall_postponed(now_ms, now_ms + 999).await.unwrap();
     assert!(events > 0 && lease(now_ms).await == events);
 }
+
+/// A motion can change `ledger_ms` freely on a network that runs one slot at a time.
+#[tokio::test]
+async fn a_ledger_is_overdue_by_the_charter_that_is_in_force() {
+    let mut fixture = Fixture::new().await;
+    fixture.books.bookmark().await.unwrap();
+    fixture.post(0, &[]).await;
+    let mut rulebook = fixture.books.genesis.rulebook();
+    // The second comes from a twin that is behind.
+    for (ledger_ms, ledger, due_ms) in [(60_000, 2, 60_000), (1_000, 1, 60_000), (2_000, 3, 2_000)]
+    {
+        rulebook.charter.ledger_ms = ledger_ms;
+        let learned = fixture.books.learn_rulebook(&rulebook, ledger);
+        learned.await.unwrap();
+        fixture.reopen("books", 0).await;
+        let is_ready = async |now_ms| fixture.books.check_ready(now_ms).await.is_ok();
+        assert!(is_ready(due_ms + 30_000).await, "ready until {due_ms}");
+        assert!(!is_ready(due_ms + 30_001).await, "overdue after {due_ms}");
+    }
+}
