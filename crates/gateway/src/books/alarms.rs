@@ -28,6 +28,8 @@ const STANDING: &str =
 struct StandingRow {
     #[sqlx(flatten)]
     progress: Progress,
+    #[sqlx(try_from = "Cell")]
+    ledger_ms: Option<u64>,
     has_alarm: bool,
 }
 
@@ -87,12 +89,13 @@ impl Books {
         let seen = self.mark.ledger();
         let StandingRow {
             progress,
+            ledger_ms,
             has_alarm,
         } = session.one(sql, vec![]).await?;
         self.note_progress(&progress);
         // Books that are far behind may lack deposits, and payments signed then could expire unseen. And if they were
         // restored while this gateway was down, only the ledgers up to its start can show it.
-        let needed_ms = self.lately_ms(now_ms).max(self.started_ms);
+        let needed_ms = self.lately_ms(ledger_ms, now_ms).max(self.started_ms);
         let readiness = if has_alarm {
             Err(ErrorCode::Paused.because(
                 "the books may be out of date, so nothing is paid until an operator has run `trellis gateway resume`",
@@ -110,9 +113,10 @@ impl Books {
         })
     }
 
-    /// Books whose last ledger closed before this are far behind.
-    fn lately_ms(&self, now_ms: u64) -> u64 {
-        now_ms.saturating_sub(self.genesis.charter.ledger_ms.saturating_add(MAX_LAG_MS))
+    /// Books whose last ledger closed before this are far behind. `ledger_ms` is the charter's, if it may have been amended.
+    fn lately_ms(&self, ledger_ms: Option<u64>, now_ms: u64) -> u64 {
+        let ledger_ms = ledger_ms.unwrap_or(self.genesis.charter.ledger_ms);
+        now_ms.saturating_sub(ledger_ms.saturating_add(MAX_LAG_MS))
     }
 
     /// `progress` must have been committed.
@@ -163,9 +167,11 @@ impl Books {
     /// unless it has another alarm too.
     pub async fn have_caught_up(&self) -> Result<bool> {
         let seen = self.mark.ledger();
-        let (progress, Alarms(raised)) = (self.progress().await?, self.alarms().await?);
-        let is_recent = progress.close_time_ms >= self.lately_ms(now_ms());
-        Ok(progress.ledger >= seen && (is_recent || raised == [MOVED]))
+        let mut session = self.database.read().await?;
+        let row: StandingRow = session.one(STANDING, vec![]).await?;
+        let Alarms(raised) = read(&mut session).await?;
+        let is_recent = row.progress.close_time_ms >= self.lately_ms(row.ledger_ms, now_ms());
+        Ok(row.progress.ledger >= seen && (is_recent || raised == [MOVED]))
     }
 
     /// Clears only the alarm about a move, if `code` stands for all that there are. The books can then catch up under the others.

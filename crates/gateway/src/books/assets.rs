@@ -47,11 +47,17 @@ impl Books {
         Ok(())
     }
 
-    /// Takes in the new assets and the least amounts of a rulebook that was proved for `ledger` or a later one.
+    /// Takes in the new assets, the least amounts and `ledger_ms` of a rulebook that was proved for `ledger` or a later one.
     pub async fn learn_rulebook(&self, rulebook: &Rulebook, ledger: u64) -> Result<()> {
         let mut session = self.database.transaction().await?;
         lock_for_posting(&mut session).await?;
         save_assets(&mut session, rulebook, ledger).await?;
+        // As with the assets, a gateway that is behind must not undo what another has learned.
+        let sql = "UPDATE progress SET ledger_ms = $1 WHERE NOT EXISTS (SELECT 1 FROM assets WHERE as_of > $2)";
+        let ledger_ms = rulebook.charter.ledger_ms.min(i64::MAX.unsigned_abs());
+        session
+            .execute(sql, vec![ledger_ms.into(), ledger.into()])
+            .await?;
         session.commit().await?;
         self.assets.extend_to(AssetName::all_of(rulebook));
         Ok(())
