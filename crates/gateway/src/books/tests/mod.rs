@@ -10,6 +10,7 @@ mod ledgers_are_posted_once;
 mod partners_cannot_cheat;
 mod people_are_protected;
 mod questions_are_told_apart;
+mod rescans_find_the_lost_books;
 mod restored_books_do_no_harm;
 mod seeds_change_and_freezes_hold;
 mod signatures_give_nothing_away;
