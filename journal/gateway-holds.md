@@ -214,6 +214,25 @@ These were run once, and gave no failure. Neither is among the tests.
 
 Reading gave nothing for the ids of questions and of `review.allowed`, clearing the alarm about a move alone, a desk's own firm as the sender, or the ledger's shortcut for payments that no frozen owner signs.
 
+## What an eighth attack found
+
+It began with the seventh round's mends. It found no way around a hold or a freeze, and no second refund.
+
+It confirmed one fault outside those promises, with a test that failed before its mend. A gateway took a ledger for overdue by the founding charter's `ledger_ms`, but a network that runs one slot at a time
+can amend that to any length. Raised by over 30 seconds, it made gateways answer `try_later` between ledgers. The books now keep the value with each rulebook that they learn, so twins and restarts have it too.
+`resume` goes by the same measure, so the wait after a restore now counts the longest `ledger_ms` that the charter has had. Books that passed an amendment before this mend learn the value only with the next.
+On real nodes and PostgreSQL, a gateway stayed ready after a motion from 1 to 50 seconds.
+
+This was run, and gave no failure:
+
+- **Rescans, judged by the books that were lost.** `rescans_find_the_lost_books.rs` draws credits to any address, decisions, transfers, refunds, seeds, and dust that a sweep must add to.
+  The restored books learn of each seed and of a customer at random points while they catch up. They must then have the same outputs, hold all that were held, and refuse each refund again.
+  With `SEEDS=250` it met 2,445 held outputs and 753 requests for a second refund. It finds both of two planted bugs, one of which undid the last mend.
+  It has no desk and only SQLite, and leaves out the known case of a payment to two addresses of one customer.
+
+Reading gave nothing for a trade, a freeze order or a thief's payment that is shaped like a sweep, bulk deposits that still wait at `resume`, a review that is being worked on at `resume`,
+a desk that names the sender's own addresses or outputs, or the ledger's rule for joint addresses and redemptions.
+
 ## What is left
 
 - What the rules cost a firm that turns them on has not been measured. A change waits for one more commit, and a screened payment for one more pass through the gate.
