@@ -42,6 +42,9 @@ We infer that the flapping caused the slow `stalled`: half of that node's truste
 With both mends, the same seed and flags **held all 33 promises**, with 66,339 payments and 951 ledgers. All 124 kept payments were applied, and no request waited over 1.8 s behind a cut of a few nodes.
 The machine was less busy in that run, so it does not prove the mends alone.
 
+After the last change to the code, at `b543604d`, two runs were repeated with fresh seeds. `small -hold 2s` held all 33, with seed 4251943345 and 121,646 payments. The gateway's check held all 16, with
+seed 488001968 and 13,558 payments in the ledger. The `-mishaps` schedule was not repeated after those two mends.
+
 ## Through the gateway
 
 [`outside-check/gateway/`](../outside-check/gateway) runs two gateways for each of three firms, on PostgreSQL, and judges what their back ends are told by a replay of the nodes' ledgers.
