@@ -172,3 +172,26 @@ Seed 1972 was of the fourth kind. Nodes that were behind asked for the same larg
 an eighth as often once their waits have stopped growing (`51c7bf5`). That seed passes, but any change makes a seed another run, and others of its kind still failed with a first form of this mend. Our first form also
 skipped some early requests, and failed two scenarios. A node cannot tell whether an answer is still on its way, so the sender now queues no second copy instead.
 [`waste-on-thin-links.md`](waste-on-thin-links.md) has that, and what became of the seeds of the third and fourth rows.
+
+## The campaign of 336,200 seeds
+
+No run forked, lost a confirmed payment or gave a wrong answer. But the campaign is **not clean**, and it spans two commits. In the simulator they differ only in the order in which a lane packs lost payments again.
+
+| Commit | Seeds | Failed |
+| --- | --- | --- |
+| `90190b1f` | 59,200 from 36200000, and 83,100 from 36500000 | 36539149, 36562087 |
+| `cf37d7d6` | 193,900 from 37000000 | 37082285, 37101585, 37135086, 37137363 |
+| `cf37d7d6` | 200 from 38000000 on `meridian.toml`: 8,078 ledgers, 4,194 faults | None |
+
+None of the six is mended, and neither the simulator nor its oracles were changed.
+
+- **A watcher on a link of 400 kbit/s does not gain on a lone validator,** which closes up to 33 empty ledgers a second (36539149, 37082285, 37101585, 37137363). Only the first was traced. It is
+  [the known case](waste-on-thin-links.md#still-open), in which the simulator takes each message through the uplink and then the downlink. The node could do better too: it fetches each header twice, alone and with its body.
+- **Ledgers close only every 17 to 30 s,** and payments expire first (36562087). Two of seven validators are down, so all the rest are needed, and one of those reaches two others only through relays. Its timeouts are much shorter
+  than theirs, so it leaves each round early until they have doubled. The run's margin on timeouts is 1 ms, and not the shipped one. Doubling by the round would help, but [liars can raise that](after-a-shortage.md).
+- **An honest validator gave two statements the same serial number** (37135086). Two flipped bits struck the same sector in both copies of its journal's last write, which then looked torn. By the trace, no peer had received the lost statement.
+  The two do not contradict each other, but they could have. [The safety argument](../docs/safety.md) counts such a node as a liar. The oracle excuses it only when a blank stretch has taken both copies.
+
+Shortly before, 77,000 seeds on the nodes of `16b38c0` had three failures of progress. Two were that watcher (35448701, 35470335). In 35439353 a node with amnesia needed the documented override, which the simulator's operator did not give.
+
+A seed takes about 0.45 core-seconds with a profile-guided build, so the million that a release calls for take four hours on 32 cores. They have not been run.

@@ -52,3 +52,9 @@ One run of all the tests beside other work failed four. Two were defects that a 
 | `a_payer_that_is_killed_at_any_moment_…` | The kill fell while the wallet's database was first being made. What was left could be neither opened nor made again, so the wallet never paid | The database is made aside, and moved into place |
 | `a firm moves its customers to a wrapped seed…` | Probably two gateways that logged in to SoftHSM at once: the log was not kept. Three programs that do so in a loop failed 20 times in 450 | Looking for the token again still failed 4 times in 3,000, at the login itself. Programs now take turns, and none of 8,000 failed |
 | `with_empty_disks_…` and `with_old_disks_…` | Ledgers came at two a second. So the two firms that had lost their disks were probably still behind their fence when two more went down, 7 s later, and the network waited until those were back. No promise broke | Unchanged, and they can fail so again |
+
+## Two firms that come back without their disks
+
+`with_old_disks_and_know_that_they_forgot` and `with_empty_disks_and_know_that_they_forgot` failed in a run of all the tests that shared its 32 cores with 32 simulators. Before any fault, the median payment
+took about 1.5 s there. A node with amnesia votes again only above its fence, which is up to twelve ledgers on. In the log that we read, it was ten short of that at about the time that the test killed two more firms, so the network stalled, as it must.
+No promise broke. Both passed when the step ran without the simulators. The tests were not changed, and still need a machine that closes those ledgers within seven seconds.
