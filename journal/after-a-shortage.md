@@ -65,3 +65,8 @@ a lost packet into a delay and not into a lost message. Being wary only after a 
 
 Ledgers still stop for up to 11 s at the onset, while the links carry what was sent before anyone knew. Afterwards the median link is only half to two thirds full while the backlog drains, and we have not found what sets that pace.
 With no lane ever counted as late, or no request to send directly ever served, the best runs were back after 22 and 25 s. So 15 s will take more than mending these two loops.
+
+## Ten seeds at the full size
+
+With nine tenths of the bandwidth gone for 30 s, the longest time without a ledger was 7, 13, 11, 8 and 8 s for seeds 101 to 105, and 14, 15, 16, 10 and 8 s for 106 to 110. None had its old p99 back within 20 s.
+The last five came after lanes began to pack lost payments first, so we suspected that change. But seeds 106 and 108 had the same 14 and 16 s without it.
