@@ -135,12 +135,14 @@ async fn a_partner_cannot_give_a_refund_a_reference_that_restored_books_would_mi
     assert_eq!(found.await.unwrap_err().code, ErrorCode::Declined);
 }
 
-/// The machine was lost with its `last_ledger_file`, so this gateway has never seen the books further on than the backup.
-#[tokio::test]
-async fn a_backup_on_a_new_machine_cannot_resume_before_it_has_found_its_credits_again() {
+/// The backup is an hour old, and was made while `earlier_alarms` stood.
+async fn a_backup_must_find_its_credits_before_it_resumes(earlier_alarms: &[&str]) {
     let mut fixture = Fixture::with_rules(false).await;
     let hour_ago_ms = now_ms() - 3_600_000;
     fixture.post(hour_ago_ms, &[]).await;
+    for alarm in earlier_alarms {
+        fixture.raise(alarm).await;
+    }
     fixture.raise("The books are a restored backup.").await;
     // A block had held this in the books that were lost.
     let deposit = fixture.payment(&[0], &[output(fixture.address("ann"), USD, 500)], &[]);
@@ -154,6 +156,12 @@ async fn a_backup_on_a_new_machine_cannot_resume_before_it_has_found_its_credits
     let balance = books.balances("ann").await.unwrap().remove(0);
     assert_eq!((too_early, &*balance.under_review), (false, "500"));
     assert!(operator_resumes(&books).await);
+}
+
+/// The machine was lost with its `last_ledger_file`, so this gateway has never seen the books further on than the backup.
+#[tokio::test]
+async fn a_backup_on_a_new_machine_cannot_resume_before_it_has_found_its_credits_again() {
+    a_backup_must_find_its_credits_before_it_resumes(&[]).await;
 }
 
 /// They take no ledger until they have resumed, so they could never catch up first.
@@ -168,23 +176,7 @@ async fn books_whose_move_failed_can_resume_however_long_ago_that_was() {
 /// The move failed, and the backup was made before the operator resumed. Such books take no ledger.
 #[tokio::test]
 async fn a_backup_from_a_failed_move_cannot_resume_before_it_has_found_its_credits_again() {
-    let mut fixture = Fixture::with_rules(false).await;
-    let hour_ago_ms = now_ms() - 3_600_000;
-    fixture.post(hour_ago_ms, &[]).await;
-    fixture.raise(alarms::MOVED).await;
-    fixture.raise("The books are a restored backup.").await;
-    // A block had held this in the books that were lost.
-    let deposit = fixture.payment(&[0], &[output(fixture.address("ann"), USD, 500)], &[]);
-    let missed = [
-        fixture.close(hour_ago_ms + 1, &[deposit]),
-        fixture.close(now_ms(), &[]),
-    ];
-    let books = Arc::new(fixture.books);
-    let too_early = operator_resumes(&books).await;
-    books.post(&missed, None).await.unwrap();
-    let balance = books.balances("ann").await.unwrap().remove(0);
-    assert_eq!((too_early, &*balance.under_review), (false, "500"));
-    assert!(operator_resumes(&books).await);
+    a_backup_must_find_its_credits_before_it_resumes(&[alarms::MOVED]).await;
 }
 
 /// A disk image has put back `last_ledger_file` too, and no customer has paid since. So the gateway sees no sign of it.
