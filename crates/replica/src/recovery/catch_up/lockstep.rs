@@ -60,19 +60,21 @@ impl Recovery {
         }
     }
 
-    /// Whether the run is well vouched for, and all who have come that far would still not prove it.
-    fn needs_lockstep(&self, view: &View, records: Records) -> bool {
-        let last = self
-            .catch_up
-            .unproved
-            .as_ref()
-            .and_then(|run| run.headers.back());
-        let Some(last) = last.filter(|_| view.can_follow_slots()) else {
+    /// Whether the run is well vouched for, and the seals that we can still expect would not prove it. A peer's claim to
+    /// have come that far is unchecked, so its seal is expected only until it is overdue.
+    fn needs_lockstep(&self, cx: &mut Context, records: Records) -> bool {
+        let run = (self.catch_up.unproved.as_ref()).filter(|_| cx.can_follow_slots());
+        let Some((run, last)) = run.and_then(|run| Some((run, run.headers.back()?))) else {
             return false;
         };
+        let expected = match cx.is_due(run.seals_overdue_ms()) {
+            true => NodeSet::EMPTY,
+            false => cx.peers.at_least(last.sequence),
+        };
+        let view: &View = cx;
         let roster = view.roster();
         let sealers = records.seals.sealers(last, roster);
-        let able = sealers | view.peers.at_least(last.sequence) & roster.validators();
+        let able = sealers | expected & roster.validators();
         (view.membership.is_blocking(&sealers) || roster.holds_a_quorum(&sealers))
             && !self.is_convinced_by(view, records.journal, &able)
     }

@@ -16,7 +16,7 @@ use trellis_ledger::{Header, Ledger, PublicKey};
 use self::lockstep::Lockstep;
 use super::Recovery;
 use super::downloads::Downloads;
-use super::limits::FAR_WINDOWS;
+use super::limits::{FAR_WINDOWS, HEADERS_TIMEOUT_MS};
 use super::sources::Sources;
 use crate::context::{Context, View};
 use crate::{CatchUpStatus, Message};
@@ -32,6 +32,13 @@ struct UnprovedRun {
     /// They follow from our tip. There are none until the peer has answered.
     headers: VecDeque<Header>,
     lockstep: Option<Lockstep>,
+}
+
+impl UnprovedRun {
+    /// From then on we try other ways, while the run still has half of its time.
+    fn seals_overdue_ms(&self) -> u64 {
+        self.until_ms.saturating_sub(HEADERS_TIMEOUT_MS / 2)
+    }
 }
 
 /// Where and when a catching up began, for estimating how long it will take.
