@@ -1,6 +1,6 @@
 //! Rebuilding the data folder of a node that is not running, from an archive.
 
-use trellis_store::{Opened, Restored};
+use trellis_store::{Opened, Options, Restored};
 
 use crate::disk_keeper::{excess, folder_bytes};
 use crate::{DataFolder, NodeConfig, NodeError, key_file, open_archive};
@@ -17,7 +17,10 @@ pub fn restore(
     let key = key_file::read(&config.key_file)?;
     let folder = DataFolder::open(&config.data, config.network)?;
     let own_archive = config.archive.open()?.filter(|_| !all_history);
-    let options = config.store_options(&key, own_archive.as_ref());
+    let options = Options {
+        restarts: config.restarts()?,
+        ..config.store_options(&key, own_archive.as_ref())
+    };
     let after_sync = |opened: &mut Opened| {
         progress(opened.recovered.state.tip().sequence);
         let excess = excess(folder_bytes(&config.data), config.disk.budget_bytes());

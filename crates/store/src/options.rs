@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use trellis_ledger::snapshot::Schedule;
+use trellis_ledger::trust::Restarts;
 use trellis_ledger::{Domain, Hash, SecretKey};
 
 use crate::archive::{Archive, FOLDER_LEDGERS};
@@ -34,6 +35,8 @@ pub struct Options {
     pub fetch_history_from: u64,
     /// Without it, the folder keeps all history.
     pub archive: Option<Arc<dyn Archive>>,
+    /// The restarts of the network that a restore from an archive may follow.
+    pub restarts: Restarts,
 }
 
 impl Options {
@@ -50,6 +53,7 @@ impl Options {
             snapshots: Some(Schedule::default()),
             fetch_history_from: 1,
             archive: None,
+            restarts: Restarts::default(),
         }
     }
 

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use trellis_ledger::snapshot::Manifest;
-use trellis_ledger::trust::Roster;
+use trellis_ledger::trust::{Edit, Restarts, Roster};
 use trellis_ledger::{Hash, Header, Seal, State};
 use trellis_replica::{
     History, Journal, LOOSE_BATCH_WINDOWS, Missing, Storage, StorageError, is_read_at_start,
@@ -31,6 +31,11 @@ pub enum RestoreError {
     OtherNetwork(Hash),
     #[error("ledger {0} in the archive does not follow from the one before it; audit the archive")]
     Broken(u64),
+    #[error(
+        "the data folder has the ledgers up to {tip}, but the archive goes on with the restart {restart}, which is not \
+         installed. Do not start the node yet: if you trust that restart, run `trellis recover install` and restore again"
+    )]
+    RestartNotInstalled { tip: u64, restart: Hash },
     #[error(transparent)]
     Open(#[from] OpenError),
     #[error(transparent)]
@@ -67,6 +72,7 @@ pub fn restore(
     if own_genesis.is_none() {
         write_genesis(disk.clone(), &history.genesis(), &[])?;
     }
+    let restarts = options.restarts.clone();
     let mut opened = Store::open(disk.clone(), options.clone())?;
     restore_first_outputs(&history, &mut opened.store)?;
     if opened.recovered.state.tip().sequence == 0 && fetch_newest_snapshot(&history, &mut opened)? {
@@ -75,8 +81,9 @@ pub fn restore(
     }
     let replayed_from = opened.recovered.state.tip().sequence;
     let recovered = &opened.recovered;
-    let proved = last_proved(
+    let (proved, lacking) = last_proved(
         &history,
+        &restarts,
         recovered.state.clone(),
         recovered.journal.as_ref(),
     )?;
@@ -97,6 +104,12 @@ pub fn restore(
         }
     }
     keep_open_slots(&*archive, &history, &mut opened)?;
+    if let Some(restart) = lacking {
+        return Err(RestoreError::RestartNotInstalled {
+            tip: proved,
+            restart,
+        });
+    }
     Ok(Restored {
         replayed_from,
         tip: proved,
@@ -194,7 +207,7 @@ fn copy_recent_ledgers(
 struct Candidate {
     header: Header,
     seals: Vec<Seal>,
-    /// The map that the ledger was agreed under.
+    /// The map that the ledger was agreed under, with the survivors of its installed restarts as further quorums.
     roster: Arc<Roster>,
 }
 
@@ -205,16 +218,22 @@ impl Candidate {
     }
 }
 
-/// The last ledger after `state` that a quorum has sealed, or that our journal says we closed.
+/// The last ledger after `state` that a quorum has sealed, or that our journal says we closed. Beside it is the id of a
+/// restart that the archive goes on with, if that is none of `restarts`.
 fn last_proved(
     history: &dyn History,
+    restarts: &Restarts,
     mut state: State,
     journal: Option<&Journal>,
-) -> Result<u64, RestoreError> {
+) -> Result<(u64, Option<Hash>), RestoreError> {
     let (network, mut proved) = (state.network(), state.tip().sequence);
-    let mut candidates = VecDeque::new();
+    let (mut candidates, mut lacking) = (VecDeque::new(), None);
     while let Some(ledger) = history.ledger(state.tip().sequence + 1)? {
-        let (roster, sequence) = (state.roster().clone(), ledger.header.sequence);
+        lacking = restarts.lacking_for(&state, &ledger.batches).map(Edit::id);
+        if lacking.is_some() {
+            break;
+        }
+        let (roster, sequence) = (restarts.widen(state.roster()), ledger.header.sequence);
         state
             .replay(&ledger)
             .map_err(|_| RestoreError::Broken(sequence))?;
@@ -237,7 +256,7 @@ fn last_proved(
         }
     }
     let sealed = candidates.iter().find(|it| it.is_sealed(&network));
-    Ok(sealed.map_or(proved, |it| it.header.sequence))
+    Ok((sealed.map_or(proved, |it| it.header.sequence), lacking))
 }
 
 /// Gives the store the proposals and batches of the slots after its tip, so that the network can agree on those again.
