@@ -134,10 +134,10 @@ fn write_history(cheat: Cheat) -> TempDir {
         let batches = vec![batch.unwrap()];
         let mut proposal = state.propose(&validator, sequence, &batches);
         proposal.value.signature.0[0] ^= u8::from(now(Cheat::ForgedValue));
-        let checked = [Checked {
-            id: payment.view().id(&network),
-            signed: !now(Cheat::Censorship),
-            funded: false,
+        #[allow(clippy::disallowed_methods)]
+        let checked = [match now(Cheat::Censorship) {
+            true => Checked::failed(payment.view().id(&network)),
+            false => Checked::assume_signed(payment.view().id(&network)),
         }];
         let read = |_| {
             Ok::<_, Infallible>(Output {

@@ -162,8 +162,13 @@ fn use_batch(batch: Batch) {
     let proposer = trellis_sim::network::test_key("f0-1");
     let proposal = state.propose(&proposer, genesis.close_time_ms + 1, &batches);
     if state.check_batches(&proposal.manifest, &batches).is_ok() {
-        let mut checked = check_batches(&state.network(), &batches).concat();
-        checked.iter_mut().for_each(|payment| payment.signed = true);
+        let checked = check_batches(&state.network(), &batches).concat();
+        #[allow(clippy::disallowed_methods)]
+        let checked = Vec::from_iter(
+            checked
+                .iter()
+                .map(|it| trellis_ledger::Checked::assume_signed(it.id())),
+        );
         let Ok((ledger, _)) = state
             .clone()
             .close(proposal, batches, &checked, read_output);

@@ -46,16 +46,16 @@ impl State {
         let (rulebook, roster) = (self.rulebook().clone(), self.roster().clone());
         let (mut buckets, mut checked) = (
             self.drained_buckets(close_time_ms),
-            checked.iter().enumerate(),
+            checked.iter().copied().enumerate(),
         );
         for batch in &batches {
             self.spent().prefetch(batch.payments());
             let mut bucket = buckets.of(&rulebook.junk, &roster, &batch.lane(), 0);
-            for (payment, (position, checked)) in batch.payments().zip(&mut checked) {
-                if checked.signed
+            for (payment, (position, mut checked)) in batch.payments().zip(&mut checked) {
+                if checked.is_signed()
                     && bucket.as_ref().is_none_or(|it| it.has_room_for(payment))
                     && self
-                        .judge_with(payment, close_time_ms, checked.funded, &mut read)?
+                        .judge_with(payment, close_time_ms, &mut checked, &mut read)?
                         .is_ok()
                 {
                     self.take(
@@ -67,7 +67,7 @@ impl State {
                     bucket.iter_mut().for_each(|it| it.add(payment));
                     let first_output = self.tip.output_count + applied.output_count();
                     applied.confirmations.push(Confirmation {
-                        id: checked.id,
+                        id: checked.id(),
                         first_output,
                     });
                     applied.created.extend_from_slice(payment.output_bytes());

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::buckets::Bucket;
 use crate::{
-    AssetId, FREEZE_FORMAT, Freeze, JunkRules, KeySet, MAX_FROZEN_OWNERS, Output, PaymentView,
-    PublicKey, State,
+    AssetId, Checked, FREEZE_FORMAT, Freeze, Hash, JunkRules, KeySet, MAX_FROZEN_OWNERS, Output,
+    PaymentView, PublicKey, State,
 };
 
 /// Why a ledger cannot take a payment. Ledgers record only that they did not.
@@ -103,15 +103,16 @@ impl State {
         close_time_ms: u64,
         read: impl FnMut(u64) -> Result<Output, E>,
     ) -> Result<Result<(), Rejection>, E> {
-        self.judge_with(payment, close_time_ms, false, read)
+        let mut nothing = Checked::failed(Hash::default());
+        self.judge_with(payment, close_time_ms, &mut nothing, read)
     }
 
-    /// The same, for a caller that may know that the payment is `funded`: that it passes [`PaymentView::check_funding`].
+    /// The same, but it skips the check of funding if `checked` has passed that, and otherwise records a pass there.
     pub fn judge_with<E>(
         &self,
         payment: PaymentView,
         close_time_ms: u64,
-        funded: bool,
+        checked: &mut Checked,
         mut read: impl FnMut(u64) -> Result<Output, E>,
     ) -> Result<Result<(), Rejection>, E> {
         let format = payment.format();
@@ -126,10 +127,7 @@ impl State {
         if before_reading.is_err() {
             return Ok(before_reading);
         }
-        let funding = match funded {
-            true => Ok(()),
-            false => payment.check_funding(&mut read)?,
-        };
+        let funding = checked.check_funding(payment, &mut read)?;
         let amendable = funding
             .and_then(|()| self.check_supply(payment))
             .and_then(|()| self.check_freezes(payment))

@@ -2,15 +2,64 @@
 
 use trellis_ed25519::Claim;
 
-use crate::{Batch, Hash, PaymentView};
+use crate::{Batch, Hash, Output, PaymentView, Rejection};
 
 /// The costly part of judging one payment, which needs nothing that a later ledger could change.
+///
+/// Apply takes it on trust, so one that claims too much would fork its node from the others. That is why its fields are
+/// private: only the code that makes a check can say that the check has passed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Checked {
-    pub id: Hash,
-    pub signed: bool,
+    id: Hash,
+    signed: bool,
+    funded: bool,
+}
+
+impl Checked {
+    /// A payment that has passed no check.
+    pub fn failed(id: Hash) -> Checked {
+        Checked {
+            id,
+            signed: false,
+            funded: false,
+        }
+    }
+
+    /// For tests and simulations, which sign their own payments. `clippy.toml` keeps it out of all other code.
+    pub fn assume_signed(id: Hash) -> Checked {
+        Checked {
+            signed: true,
+            ..Checked::failed(id)
+        }
+    }
+
+    pub fn id(&self) -> Hash {
+        self.id
+    }
+
+    /// Whether every signer has signed the id.
+    pub fn is_signed(&self) -> bool {
+        self.signed
+    }
+
     /// Whether it is already known to pass [`PaymentView::check_funding`]. If not, apply finds out.
-    pub funded: bool,
+    pub fn is_funded(&self) -> bool {
+        self.funded
+    }
+
+    /// Runs [`PaymentView::check_funding`] on this record's `payment`, unless it has passed before.
+    pub fn check_funding<E>(
+        &mut self,
+        payment: PaymentView,
+        read: impl FnMut(u64) -> Result<Output, E>,
+    ) -> Result<Result<(), Rejection>, E> {
+        if self.funded {
+            return Ok(Ok(()));
+        }
+        let verdict = payment.check_funding(read)?;
+        self.funded = verdict.is_ok();
+        Ok(verdict)
+    }
 }
 
 /// Checks several batches as one, and returns a list for each.

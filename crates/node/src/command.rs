@@ -79,8 +79,8 @@ pub(crate) struct QueuedPayment {
     /// It may keep its whole request in memory.
     pub payment: Payment,
     pub attempt: Try,
-    /// Whether its inputs have been read, and found to fund it.
-    pub funded: bool,
+    /// The checks that it has passed so far.
+    pub checked: trellis_ledger::Checked,
 }
 
 /// Payments' room in the API's queues, which is freed once the replica has seen them.
@@ -212,10 +212,7 @@ fn screen(replica: &mut Replica, now: Now, payments: Vec<QueuedPayment>) -> Scre
 fn submit(replica: &mut Replica, now: Now, queued: QueuedPayment) -> Result<InitialStatus, Halt> {
     let (id, payment) = (queued.id, queued.payment.view());
     let answer = match replica.is_serving() {
-        true if queued.funded => {
-            replica.submit_funded(now, payment.to_payment(), id, queued.attempt)?
-        }
-        true => replica.submit(now, payment.to_payment(), id, queued.attempt)?,
+        true => replica.submit(now, payment.to_payment(), queued.checked, queued.attempt)?,
         false => Answer::TryLater(TryLater::NotInSync),
     };
     let update = if answer == Answer::Unknown

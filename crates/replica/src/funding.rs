@@ -7,13 +7,13 @@ use trellis_ledger::{Checked, PaymentView};
 
 use crate::History;
 
-/// Sets [`Checked::funded`] wherever the outputs at hand show it. The rest is left for apply to judge.
+/// Makes [`Checked::is_funded`] true wherever the outputs at hand show it. The rest is left for apply to judge.
 pub fn mark_funded(history: &dyn History, payments: &[PaymentView], checked: &mut [Checked]) {
     let signed = || {
         payments
             .iter()
             .zip(checked.iter())
-            .filter(|(_, checked)| checked.signed)
+            .filter(|(_, checked)| checked.is_signed())
     };
     let numbers: Vec<u64> = signed().flat_map(|(payment, _)| payment.inputs()).collect();
     // Trouble with the disk is for the replica to meet and report, when it reads the same outputs.
@@ -24,13 +24,12 @@ pub fn mark_funded(history: &dyn History, payments: &[PaymentView], checked: &mu
     for (payment, checked) in payments
         .iter()
         .zip(checked)
-        .filter(|(_, checked)| checked.signed)
+        .filter(|(_, checked)| checked.is_signed())
     {
         let mut own = rest
             .split_off(..payment.inputs().len())
             .unwrap_or_default()
             .iter();
-        checked.funded =
-            payment.check_funding(|_| own.next().copied().flatten().ok_or(())) == Ok(Ok(()));
+        _ = checked.check_funding(*payment, |_| own.next().copied().flatten().ok_or(()));
     }
 }

@@ -288,7 +288,8 @@ fn check_signatures(network: &Hash, ledger: &Ledger) -> Vec<Checked> {
 
 /// `closed` is what the body of `held` really leads to.
 fn compare(held: &Ledger, closed: &Ledger, checked: &[Checked]) -> Result<(), LedgerFlaw> {
-    for (position, Checked { id, signed, .. }) in checked.iter().enumerate() {
+    for (position, checked) in checked.iter().enumerate() {
+        let (id, signed) = (&checked.id(), checked.is_signed());
         match (
             held.results.is_applied(position),
             closed.results.is_applied(position),

@@ -121,13 +121,10 @@ impl<'a> Authors<'a> {
             )
         });
         // The checker verifies these signatures at the end of the run, with all the others.
+        #[allow(clippy::disallowed_methods)]
         let checked = payments
             .iter()
-            .map(|payment| Checked {
-                id: payment.id,
-                signed: true,
-                funded: false,
-            })
+            .map(|payment| Checked::assume_signed(payment.id))
             .collect();
         Ok(Body {
             close_time_ms,

@@ -71,10 +71,10 @@ fn verdicts(world: &World, payments: &[Payment]) -> Vec<bool> {
         &payments.iter().map(Payment::view).collect::<Vec<_>>(),
     );
     for (payment, checked) in payments.iter().zip(&checked) {
-        assert_eq!(checked.id, world.id(payment));
-        assert_eq!(checked.signed, payment.view().is_signed(&checked.id));
+        assert_eq!(checked.id(), world.id(payment));
+        assert_eq!(checked.is_signed(), payment.view().is_signed(&checked.id()));
     }
-    checked.iter().map(|checked| checked.signed).collect()
+    checked.iter().map(|checked| checked.is_signed()).collect()
 }
 
 proptest! {
@@ -119,7 +119,7 @@ fn each_batch_gets_back_its_own_verdicts() {
     let signed = |batch: Vec<Checked>| {
         batch
             .iter()
-            .map(|checked| checked.signed)
+            .map(|checked| checked.is_signed())
             .collect::<Vec<_>>()
     };
     let found: Vec<_> = check_batches(&world.network, &batches)

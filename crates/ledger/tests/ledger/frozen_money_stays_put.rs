@@ -103,8 +103,11 @@ impl Scene {
         let World { state, outputs, .. } = &self.world;
         let read = |number| Ok::<_, Infallible>(outputs[number as usize]);
         let time_ms = state.tip().close_time_ms + 1;
-        let [afresh, funded] =
-            [false, true].map(|it| state.judge_with(payment.view(), time_ms, it, read));
+        let mut checked = trellis_ledger::check_payments(&state.network(), &[payment.view()])[0];
+        let afresh = state.judge(payment.view(), time_ms, read);
+        let Ok(funding) = checked.check_funding(payment.view(), read);
+        assert_eq!(checked.is_funded(), funding.is_ok());
+        let funded = state.judge_with(payment.view(), time_ms, &mut checked, read);
         assert_eq!(afresh, funded);
         afresh.unwrap()
     }

@@ -102,7 +102,7 @@ impl PaymentRequest {
                 },
                 id,
                 payment,
-                funded: false,
+                checked: trellis_ledger::Checked::failed(id),
                 attempt: classify(index, life_ms.min(charter.max_lifetime_ms)),
             });
         }

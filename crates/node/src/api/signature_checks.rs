@@ -125,9 +125,9 @@ impl Pipeline {
             false => self.check_on_workers(&payments).await,
         };
         let (mut good, mut bad) = (Vec::with_capacity(payments.len()), Vec::new());
-        for (queued, Checked { signed, funded, .. }) in payments.into_iter().zip(checked) {
-            match signed {
-                true => good.push(QueuedPayment { funded, ..queued }),
+        for (queued, checked) in payments.into_iter().zip(checked) {
+            match checked.is_signed() {
+                true => good.push(QueuedPayment { checked, ..queued }),
                 false => bad.push(queued),
             }
         }

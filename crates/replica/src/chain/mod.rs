@@ -254,15 +254,15 @@ impl Chain {
     }
 
     /// What to say of a payment that the next ledger could not take, or `None` if it could. `Confirmed`, `Rejected`
-    /// and `Expired` are final, so each is said only when it is certain. `funded` is as in [`Checked`].
+    /// and `Expired` are final, so each is said only when it is certain. `checked` learns of any check that passes.
     pub fn judge(
         &self,
         disk: &mut Disk,
         now: Now,
         payment: &Payment,
-        id: &Hash,
-        funded: bool,
+        checked: &mut Checked,
     ) -> Result<Option<Answer>, StorageError> {
+        let id = &checked.id();
         let (charter, expiry_ms) = (&self.state.rulebook().charter, payment.view().expiry_ms());
         // Expiry is judged by close times alone. Our clock only spares a payment from being called too early.
         let opens_ms = expiry_ms
@@ -279,7 +279,7 @@ impl Chain {
             |()| (self.state).check_growth(&self.key, payment.view(), self.clock.now_ms(now));
         let judged = self
             .state
-            .judge_with(payment.view(), soonest_ms, funded, read)?;
+            .judge_with(payment.view(), soonest_ms, checked, read)?;
         let Err(rejection) = judged.and_then(our_lanes) else {
             return Ok(None);
         };

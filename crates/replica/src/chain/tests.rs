@@ -10,10 +10,12 @@ use crate::test_node::{LIFETIME_MS, PEERS, TestNode, WINDOW};
 use crate::{Answer, TryLater};
 
 fn judge(node: &mut TestNode, payment: &Payment) -> Option<Answer> {
-    let id = node.id(payment);
+    let mut checked = node.checked(payment);
     let cx = &mut node.cx();
     let (chain, now) = (cx.chain, cx.now);
-    chain.judge(&mut cx.disk, now, payment, &id, false).unwrap()
+    chain
+        .judge(&mut cx.disk, now, payment, &mut checked)
+        .unwrap()
 }
 
 fn having_confirmed_a_payment() -> (TestNode, Payment) {

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use trellis_ledger::{
-    Hash, MAX_BATCH_BYTES, OUTPUT_BYTES, Payment, PaymentView, PublicKey, check_payments,
+    Checked, MAX_BATCH_BYTES, OUTPUT_BYTES, Payment, PaymentView, PublicKey, check_payments,
 };
 
 use super::Mempool;
@@ -90,12 +90,13 @@ impl Mempool {
             return self.do_without_packer(cx);
         };
         for group in self.take_queued(u64::MAX) {
-            for (id, payment) in &group {
+            for (checked, payment) in &group {
                 self.packers.handed_bytes = self
                     .packers
                     .handed_bytes
                     .wrapping_add(payment.bytes().len());
-                self.pending.move_to(cx, id, Location::HandedTo(packer));
+                self.pending
+                    .move_to(cx, &checked.id(), Location::HandedTo(packer));
             }
             let payments = group.into_iter().map(|(_, payment)| payment).collect();
             cx.send(packer, Message::Handoff(payments));
@@ -129,7 +130,8 @@ impl Mempool {
     /// Sets aside the queued payments that we promised to keep, and turns the rest away.
     fn do_without_packer(&mut self, cx: &mut Context) {
         let mut given_up = Vec::new();
-        for (id, _) in self.take_queued(u64::MAX).into_iter().flatten() {
+        for (checked, _) in self.take_queued(u64::MAX).into_iter().flatten() {
+            let id = checked.id();
             if self.pending.is_kept(&id) {
                 self.pending.move_to(cx, &id, Location::Aside);
             } else {
@@ -139,14 +141,14 @@ impl Mempool {
         self.give_answers(cx, given_up);
     }
 
-    /// The well signed payments of a handoff, with their ids. Another firm's node pays for them out of its rate limit, and
+    /// The well signed payments of a handoff. Another firm's node pays for them out of its rate limit, and
     /// leaves half of our firm's allowance of new outputs to our own clients.
     pub fn check_handoff(
         &self,
         cx: &mut Context,
         from: &PublicKey,
         mut payments: Vec<Payment>,
-    ) -> Vec<(Hash, Payment)> {
+    ) -> Vec<(Checked, Payment)> {
         let signatures = payments.iter().map(|it| it.view().signatures().len()).sum();
         let bytes = payments.iter().map(|it| it.bytes().len()).sum();
         let is_ours = cx.membership.is_colleague(from);
@@ -163,12 +165,7 @@ impl Mempool {
         }
         let views: Vec<PaymentView> = payments.iter().map(Payment::view).collect();
         let checked = check_payments(cx.network, &views);
-        let signed = checked
-            .into_iter()
-            .zip(payments)
-            .filter(|(checked, _)| checked.signed);
-        signed
-            .map(|(checked, payment)| (checked.id, payment))
-            .collect()
+        let all = checked.into_iter().zip(payments);
+        all.filter(|(checked, _)| checked.is_signed()).collect()
     }
 }

@@ -15,7 +15,7 @@ mod window;
 
 use std::collections::BTreeSet;
 
-use trellis_ledger::{Batch, Hash, Payment, PaymentView, PublicKey};
+use trellis_ledger::{Batch, Checked, Hash, Payment, PaymentView, PublicKey};
 
 use self::handoff::Packers;
 use self::limits::LOST_MS;
@@ -52,14 +52,14 @@ impl Mempool {
         &mut self,
         cx: &mut Context,
         payment: &Payment,
-        id: &Hash,
-        funded: bool,
+        checked: &mut Checked,
     ) -> Result<Option<Answer>, Halt> {
+        let id = &checked.id();
         if self.pending.contains(id) {
             return Ok(Some(Answer::Pending));
         }
         let (chain, now) = (cx.chain, cx.now);
-        let answer = chain.judge(&mut cx.disk, now, payment, id, funded)?;
+        let answer = chain.judge(&mut cx.disk, now, payment, checked)?;
         if let Some(answer) = answer {
             self.pending.conclude(id, answer);
         }
@@ -85,13 +85,14 @@ impl Mempool {
     }
 
     /// Takes a payment on. An [`crate::Effect::Answers`] will follow.
-    pub fn insert(&mut self, view: &View, id: Hash, payment: Payment) {
+    pub fn insert(&mut self, view: &View, checked: Checked, payment: Payment) {
         if self.pending.len() == 0 {
             self.last_settled_ms = view.now.steady_ms;
         }
         self.window.on_payment(view.now);
-        self.lane.push(view.now, view.now.steady_ms, id, &payment);
-        self.pending.insert(view.now.steady_ms, id, payment);
+        self.lane
+            .push(view.now, view.now.steady_ms, checked.id(), &payment);
+        self.pending.insert(view.now.steady_ms, checked, payment);
     }
 
     pub fn pending_count(&self) -> usize {

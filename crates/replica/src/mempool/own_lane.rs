@@ -22,7 +22,7 @@ use crate::{Message, Now};
 /// A batch of our own lane, which has yet to be kept and sent.
 pub(crate) struct Cut {
     pub batch: Batch,
-    /// Each payment's signatures and inputs were checked at admission.
+    /// What each payment has passed at admission. Apply checks the rest, as it does at every other node.
     pub checked: Vec<Checked>,
 }
 
@@ -127,13 +127,13 @@ impl Mempool {
 
     /// Takes `room` bytes from the queue, and the rest of a payment, in groups that each fit a batch. It leaves out any
     /// that were answered meanwhile.
-    pub(super) fn take_queued(&mut self, mut room: u64) -> Vec<Vec<(Hash, Payment)>> {
+    pub(super) fn take_queued(&mut self, mut room: u64) -> Vec<Vec<(Checked, Payment)>> {
         let (mut groups, mut bytes) = (Vec::<Vec<_>>::new(), usize::MAX);
         while room > 0
             && let Some((_, (id, size))) = self.lane.queue.pop_first()
         {
             self.lane.bytes -= size;
-            let Some(payment) = self.pending.queued(&id) else {
+            let Some(entry) = self.pending.queued(&id) else {
                 continue;
             };
             room = room.saturating_sub(size as u64);
@@ -145,7 +145,7 @@ impl Mempool {
             groups
                 .last_mut()
                 .expect("the first payment began a group")
-                .push((id, payment.clone()));
+                .push((entry.checked, entry.payment.clone()));
         }
         groups
     }
@@ -176,7 +176,7 @@ impl Mempool {
         &mut self,
         cx: &mut Context,
         notices: Vec<Notice>,
-        group: &[(Hash, Payment)],
+        group: &[(Checked, Payment)],
     ) -> Cut {
         // Numbers come from the clock, so they rise across a restart or a lost disk without a sync for each batch.
         let last = self.lane.last_number.max(cx.state.lane_tip(&cx.key));
@@ -194,14 +194,11 @@ impl Mempool {
             payments.concat(),
         )
         .expect("a group of whole payments, an edit, or a list of endorsements fits a batch");
-        for (id, _) in group {
-            self.pending.move_to(cx, id, Location::Batch(number));
+        for (checked, _) in group {
+            self.pending
+                .move_to(cx, &checked.id(), Location::Batch(number));
         }
-        let checked = group.iter().map(|(id, _)| Checked {
-            id: *id,
-            signed: true,
-            funded: true,
-        });
+        let checked = group.iter().map(|(checked, _)| *checked);
         cx.counters.batches_cut += 1;
         Cut {
             batch,

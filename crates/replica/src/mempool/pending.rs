@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use hashbrown::{DefaultHashBuilder, HashMap};
 use indexmap::IndexMap;
-use trellis_ledger::{Hash, Ledger, Payment, PublicKey};
+use trellis_ledger::{Checked, Hash, Ledger, Payment, PublicKey};
 
 use super::limits::MAX_REFUSALS;
 use crate::context::View;
@@ -33,6 +33,8 @@ pub(super) enum Spender {
 
 pub(super) struct Entry {
     pub payment: Payment,
+    /// The checks that it has passed here. One that was taken on early has not had its funding checked.
+    pub checked: Checked,
     pub location: Location,
     pub spent_by: Option<Spender>,
     /// The tip and the time when it came to this location.
@@ -108,12 +110,14 @@ impl Pending {
             .find(|input| self.inputs.contains_key(input))
     }
 
-    pub fn insert(&mut self, now_ms: u64, id: Hash, payment: Payment) {
+    pub fn insert(&mut self, now_ms: u64, checked: Checked, payment: Payment) {
+        let id = checked.id();
         self.inputs
             .extend(payment.view().inputs().map(|input| (input, id)));
         self.bytes += payment.bytes().len() as u64;
         let entry = Entry {
             payment,
+            checked,
             location: Location::Queue,
             spent_by: None,
             moved_at: 0,
@@ -140,11 +144,10 @@ impl Pending {
         }
     }
 
-    pub fn queued(&self, id: &Hash) -> Option<&Payment> {
+    pub fn queued(&self, id: &Hash) -> Option<&Entry> {
         self.entries
             .get(id)
             .filter(|entry| entry.location == Location::Queue)
-            .map(|entry| &entry.payment)
     }
 
     pub fn handed_to(&self, packer: &PublicKey) -> Vec<Hash> {

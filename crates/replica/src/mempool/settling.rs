@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use trellis_ledger::{Batch, Hash, Ledger, MAX_BATCH_BYTES, Payment};
+use trellis_ledger::{Batch, Checked, Hash, Ledger, MAX_BATCH_BYTES, Payment};
 
 use super::Mempool;
 use super::limits::{LOST_CROWDED_WINDOWS, LOST_MS, LOST_WINDOWS};
@@ -23,7 +23,7 @@ struct Settlement {
 
 /// A payment that the tip did not confirm, and that is lost or has lost an input to another.
 struct Doubtful {
-    id: Hash,
+    checked: Checked,
     payment: Payment,
     location: Location,
 }
@@ -43,12 +43,13 @@ impl Mempool {
         self.window.on_ledger(cx.now, backlog, pace);
         let (chain, now, mut failed_packers) = (cx.chain, cx.now, BTreeSet::new());
         for Doubtful {
-            id,
+            mut checked,
             payment,
             location,
         } in doubtful
         {
-            if let Some(answer) = chain.judge(&mut cx.disk, now, &payment, &id, false)? {
+            let id = checked.id();
+            if let Some(answer) = chain.judge(&mut cx.disk, now, &payment, &mut checked)? {
                 settlement.answers.push((id, answer));
                 continue;
             }
@@ -105,7 +106,7 @@ impl Mempool {
                 None if !needs_packing => {}
                 // A watcher cannot see which batch its payment went into, but it can see its inputs go to a rival.
                 Some(Spender::Other) | None => doubtful.push(Doubtful {
-                    id: *id,
+                    checked: entry.checked,
                     payment: entry.payment.clone(),
                     location: entry.location,
                 }),

@@ -26,7 +26,7 @@ impl WithPending {
         let (node, mut mempool) = (TestNode::new(), Mempool::default());
         let payment = node.payment(0, "bob");
         let id = node.id(&payment);
-        mempool.insert(&node.view(), id, payment);
+        mempool.insert(&node.view(), node.checked(&payment), payment);
         WithPending { node, mempool, id }
     }
 
@@ -84,7 +84,8 @@ fn a_payment_is_confirmed_by_a_copy_with_another_signature() {
     let copy = it.node.payment(0, "bob");
     let ours = copy.with_signature(&key("alice"), Signature([1; 64]));
     it.mempool = Mempool::default();
-    it.mempool.insert(&it.node.view(), it.id, ours.unwrap());
+    it.mempool
+        .insert(&it.node.view(), it.node.checked(&copy), ours.unwrap());
     let batch = it.node.batch(PEERS[0], Vec::new(), &[&copy]);
     let confirmed = Answer::Confirmed {
         ledger: 1,
@@ -117,7 +118,8 @@ fn a_payment_that_was_lost_is_packed_again_before_newer_ones_that_queued_meanwhi
     it.node.wait(LOST_MS);
     let newer = it.node.payment(1, "carol");
     let newer_id = it.node.id(&newer);
-    it.mempool.insert(&it.node.view(), newer_id, newer);
+    it.mempool
+        .insert(&it.node.view(), it.node.checked(&newer), newer);
     for _ in 0..LOST_WINDOWS * WINDOW {
         it.close(Vec::new());
     }

@@ -120,8 +120,8 @@ impl Replica {
                     true => Submitter::Watcher,
                     false => Submitter::Client(Try::Again),
                 };
-                for (id, payment) in mempool.check_handoff(cx, &from, payments) {
-                    self.admit(payment, id, false, submitter)?;
+                for (checked, payment) in mempool.check_handoff(cx, &from, payments) {
+                    self.admit(payment, checked, submitter)?;
                 }
             }
             Message::Overload(report) => self.admission.on_report(cx, from, report),

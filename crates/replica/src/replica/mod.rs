@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use trellis_ledger::trust::{Motion, Restarts, Roster, SignedEdit, Verdict};
-use trellis_ledger::{Genesis, Hash, Payment, PaymentView, Rejection, Seal, State};
+use trellis_ledger::{Checked, Genesis, Hash, Payment, PaymentView, Rejection, Seal, State};
 use trellis_scp::Paths;
 
 use crate::admission::{Admission, Health, Submitter, Try};
@@ -83,35 +83,24 @@ impl Replica {
         })
     }
 
-    /// The caller has checked that every signer signed `id`. After [`Answer::Pending`], an [`Effect::Answers`] follows.
+    /// `checked` must have found the payment signed, and may have been through [`crate::mark_funded`]. After
+    /// [`Answer::Pending`], an [`Effect::Answers`] follows.
     pub fn submit(
         &mut self,
         now: Now,
         payment: Payment,
-        id: Hash,
+        checked: Checked,
         attempt: Try,
     ) -> Result<Answer, Halt> {
+        assert!(checked.is_signed(), "only a signed payment is submitted");
         self.shared.set_time(now);
-        self.admit(payment, id, false, Submitter::Client(attempt))
-    }
-
-    /// The same for a payment that [`crate::mark_funded`] has found funded, so that its inputs are not read again.
-    pub fn submit_funded(
-        &mut self,
-        now: Now,
-        payment: Payment,
-        id: Hash,
-        attempt: Try,
-    ) -> Result<Answer, Halt> {
-        self.shared.set_time(now);
-        self.admit(payment, id, true, Submitter::Client(attempt))
+        self.admit(payment, checked, Submitter::Client(attempt))
     }
 
     fn admit(
         &mut self,
         payment: Payment,
-        id: Hash,
-        funded: bool,
+        mut checked: Checked,
         submitter: Submitter,
     ) -> Result<Answer, Halt> {
         let health = self.health(&self.shared.view());
@@ -119,8 +108,9 @@ impl Replica {
             return Ok(Answer::TryLater(TryLater::NotInSync));
         }
         let cx = &mut self.shared.context();
-        match self.mempool.answer_at_once(cx, &payment, &id, funded)? {
-            // The watcher found it sound, so it has a ledger that we lack. Our batch can only go into a later one.
+        match self.mempool.answer_at_once(cx, &payment, &mut checked)? {
+            // The watcher may have a ledger that we lack, and our batch can only go into a later one. It may also be lying,
+            // so `checked` still says that nobody has looked at the payment's owners and sums.
             Some(Answer::TryLater(TryLater::NotYet(
                 Rejection::UnknownInput { .. } | Rejection::TooEarly,
             ))) if submitter == Submitter::Watcher => {}
@@ -140,7 +130,7 @@ impl Replica {
         if let Some(why) = refusal {
             return Ok(Answer::TryLater(why));
         }
-        self.mempool.insert(cx, id, payment);
+        self.mempool.insert(cx, checked, payment);
         Ok(Answer::Pending)
     }
 

@@ -230,6 +230,10 @@ impl TestNode {
         payment.view().id(&self.network())
     }
 
+    pub fn checked(&self, payment: &Payment) -> trellis_ledger::Checked {
+        trellis_ledger::check_payments(self.view().network, &[payment.view()])[0]
+    }
+
     /// The next batch of `author`'s lane.
     pub fn batch(&self, author: &str, notices: Vec<Notice>, payments: &[&Payment]) -> Batch {
         let number = self.view().state.lane_tip(&key(author)) + 1;

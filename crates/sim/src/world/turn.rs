@@ -199,7 +199,14 @@ impl World {
             Arrival::Payment(payment) => {
                 let id = payment.view().id(&self.chain.network);
                 let which = self.clients.which_try(&id);
-                let answer = match self.running(at).replica.submit(now, payment, id, which) {
+                // Simulated clients sign soundly, and checking each payment alone would slow every run.
+                #[allow(clippy::disallowed_methods)]
+                let checked = trellis_ledger::Checked::assume_signed(id);
+                let answer = match self
+                    .running(at)
+                    .replica
+                    .submit(now, payment, checked, which)
+                {
                     Ok(answer) => answer,
                     Err(halt) => return Ok(Err(halt)),
                 };

@@ -64,7 +64,7 @@ fn marked(chain: &Chain, node: &Node, batch: &Batch) -> Vec<Checked> {
 fn marks(chain: &Chain, node: &Node, payments: &[Payment]) -> Vec<bool> {
     marked(chain, node, &batch_of(chain, payments))
         .iter()
-        .map(|checked| checked.funded)
+        .map(|checked| checked.is_funded())
         .collect()
 }
 

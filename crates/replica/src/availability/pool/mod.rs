@@ -237,7 +237,7 @@ impl Pool {
         let Some(held) = self.held.get_mut(hash) else {
             return;
         };
-        if checked.iter().any(|payment| !payment.signed) {
+        if checked.iter().any(|payment| !payment.is_signed()) {
             self.reputation.found_bad_signature(held.batch.lane());
         }
         *self.checked_bytes.entry(held.batch.lane()).or_default() += held.batch.size() as u64;

@@ -219,13 +219,10 @@ impl Chain {
             bytes,
         )
         .unwrap();
+        #[allow(clippy::disallowed_methods)]
         let checked: Vec<Checked> = batch
             .payments()
-            .map(|view| Checked {
-                id: view.id(&network),
-                signed: true,
-                funded: false,
-            })
+            .map(|view| Checked::assume_signed(view.id(&network)))
             .collect();
         let close_time_ms = self.tip().close_time_ms + 1_000;
         let proposal = self
