@@ -60,9 +60,8 @@ func (a accusation) holds(network protocol.Hash) bool {
 }
 
 type mapChange struct {
-	Header protocol.Header
-	Edit   protocol.Edit
-	Seals  []protocol.Signed
+	protocol.Backed
+	Edit protocol.Edit
 }
 
 // edits requires that no firm came to rely on itself alone, although one asked to; and that every node can lead a reader
@@ -95,7 +94,7 @@ func (j *judge) edits() {
 			if sequence := change.Header.Sequence; j.isTrue(h, change.Header) && sequence > 0 {
 				before := j.chain.Maps[sequence-1]
 				own := slices.IndexFunc(before.Nodes(), func(n protocol.Placed) bool { return n.Name == h.Node })
-				j.require(TrustEdits, own >= 0 && before.Proves(j.chain.Network, change.Header, change.Seals, before.Nodes()[own].Firm.Name),
+				j.require(TrustEdits, own >= 0 && before.ProvesChange(j.chain.Network, change.Backed, min(sequence, j.chain.Genesis.Charter.Window()), before.Nodes()[own].Firm.Name),
 					"the seals do not prove the change to the node's own firm: %v", h)
 				next := before.Changed(change.Edit)
 				j.require(TrustEdits, next != nil && next.Hash() == change.Header.TrustMap, "the edit does not lead to the map of ledger %d: %v", sequence, h)

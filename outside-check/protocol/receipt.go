@@ -12,6 +12,8 @@ type Receipt struct {
 	Path        []Hash
 	Header      Header
 	Seals       []Signed
+	// Only a receipt file has these.
+	Later []Header
 }
 
 func merkleRoot(level []Hash) Hash {
@@ -33,6 +35,15 @@ func merkleRoot(level []Hash) Hash {
 
 // Proves says whether the seals prove a header to a reader who relies on `firm`, which need not be in the map.
 func (m *TrustMap) Proves(network Hash, header Header, seals []Signed, firm string) bool {
+	return m.convinces(m.sealers(network, header, seals), firm)
+}
+
+func (m *TrustMap) convinces(signers Keys, firm string) bool {
+	quorum, own := m.LargestQuorum(signers), m.Firm(firm)
+	return len(quorum) > 0 && (own == nil || m.Satisfies(quorum, own.Trusts))
+}
+
+func (m *TrustMap) sealers(network Hash, header Header, seals []Signed) Keys {
 	message, seen, signers := H("seal", network, header.Sequence, header.Hash()), Keys{}, Keys{}
 	for _, seal := range seals {
 		if !seen[seal.Signer] && Verify(seal.Signer, message, seal.Signature) {
@@ -40,8 +51,7 @@ func (m *TrustMap) Proves(network Hash, header Header, seals []Signed, firm stri
 		}
 		seen[seal.Signer] = true
 	}
-	quorum, own := m.LargestQuorum(signers), m.Firm(firm)
-	return len(quorum) > 0 && (own == nil || m.Satisfies(quorum, own.Trusts))
+	return signers
 }
 
 // Verify takes the steps of section 7, and gives the id of the payment that the receipt proves.
@@ -69,16 +79,19 @@ func (r *Receipt) Verify(network Hash, m *TrustMap, firm string) (Hash, error) {
 	if len(path) > 0 || hash != r.Header.Confirmed {
 		return id, errors.New("its path does not lead to the header")
 	}
-	if m.Firm(firm) == nil || !m.Proves(network, r.Header, r.Seals, firm) {
+	chain := append([]Header{r.Header}, r.Later...)
+	if !isChain(chain) {
+		return id, errors.New("its later headers do not follow from its own")
+	}
+	if m.Firm(firm) == nil || !m.Proves(network, chain[len(chain)-1], r.Seals, firm) {
 		return id, errors.New("its seals are no quorum for the reader's firm")
 	}
 	return id, nil
 }
 
 type SealedMap struct {
-	Header Header
-	Seals  []Signed
-	Map    TrustMap
+	Backed
+	Map TrustMap
 }
 
 // Proof is a receipt file.
@@ -88,13 +101,13 @@ type Proof struct {
 }
 
 // Verify checks the file for a reader whose newest map is `m`, which ledger `since` left.
-func (p *Proof) Verify(network Hash, m *TrustMap, since uint64, firm string) (Hash, error) {
+func (p *Proof) Verify(network Hash, m *TrustMap, since, window uint64, firm string) (Hash, error) {
 	last := since
 	for _, next := range p.Maps {
 		if next.Header.Sequence <= since {
 			continue
 		}
-		if next.Header.Sequence <= last || !m.Proves(network, next.Header, next.Seals, firm) ||
+		if next.Header.Sequence <= last || !m.ProvesChange(network, next.Backed, min(window, next.Header.Sequence-last), firm) ||
 			next.Map.Hash() != next.Header.TrustMap || !next.Map.wellFormed() {
 			return Hash{}, fmt.Errorf("the map of ledger %d is not proved", next.Header.Sequence)
 		}

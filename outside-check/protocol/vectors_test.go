@@ -46,6 +46,14 @@ type vectors struct {
 		Proof      Proof
 		Valid      bool
 	}
+	MissingSeals struct {
+		Genesis string
+		Proofs  []struct {
+			What, Firm string
+			Proof      Proof
+			Valid      bool
+		}
+	} `json:"missing_seals"`
 	Edits []struct {
 		Edit    Edit
 		ID, Map Hash
@@ -129,7 +137,7 @@ func TestTheVectorsAgreeWithTheText(t *testing.T) {
 		if len(p.Known) > 0 {
 			newest = p.Known[len(p.Known)-1]
 		}
-		if _, err := p.Proof.Verify(v.Genesis.Hash, &newest.Map, newest.Header.Sequence, p.Firm); (err == nil) != p.Valid {
+		if _, err := p.Proof.Verify(v.Genesis.Hash, &newest.Map, newest.Header.Sequence, genesis.Charter.Window(), p.Firm); (err == nil) != p.Valid {
 			t.Errorf("proof: %s: %v", p.What, err)
 		}
 	}
@@ -137,6 +145,19 @@ func TestTheVectorsAgreeWithTheText(t *testing.T) {
 	for i, e := range v.Edits {
 		if m = m.Changed(e.Edit); H("trust-edit", e.Edit) != e.ID || m == nil || m.Hash() != e.Map {
 			t.Fatalf("edit %d has another id, or leaves another map", i)
+		}
+	}
+}
+
+func TestMissingSealsAreMadeUpForByTheText(t *testing.T) {
+	v, _ := readVectors(t)
+	var genesis Genesis
+	if bytes, _ := hex.DecodeString(v.MissingSeals.Genesis); Decode(bytes, &genesis) != nil || len(v.MissingSeals.Proofs) == 0 {
+		t.Fatal("no genesis, or no proofs")
+	}
+	for _, p := range v.MissingSeals.Proofs {
+		if _, err := p.Proof.Verify(H("genesis", genesis), &genesis.Map, 0, genesis.Charter.Window(), p.Firm); (err == nil) != p.Valid {
+			t.Errorf("%s: %v", p.What, err)
 		}
 	}
 }

@@ -2,8 +2,9 @@
 
 import { base64, hex } from "@scure/base";
 import { type Hex, type Value, decode, encode, hash, hex32, struct, u32, u64 } from "./codec.js";
+import { type Votes, isOverlap, votersOf } from "./commit.js";
 import { check } from "./error.js";
-import { type Genesis, networkOf } from "./genesis.js";
+import { type Genesis, networkOf, windowOf } from "./genesis.js";
 import { verifies } from "./keys.js";
 import { type Payment, decodePayment, paymentId } from "./payment.js";
 import { type Rulebook, canonical, rulebookHash } from "./rulebook.js";
@@ -13,10 +14,11 @@ import {
   type TrustMap,
   convinces,
   edited,
-  hasSurvivors,
   mapHash,
+  speakFor,
   trustMap,
   validatorsOf,
+  widened,
 } from "./trust.js";
 
 const header = struct({
@@ -43,12 +45,21 @@ interface Sealed {
   seals: { signer: Hex; signature: Hex }[];
 }
 
-export interface MapChange extends Sealed {
+interface Commit extends Votes {
+  header: Header;
+}
+
+interface Backed extends Sealed {
+  /** Where the seals are too few: the commit certificates of the window that ends with this ledger, oldest first. */
+  commits?: Commit[];
+}
+
+export interface MapChange extends Backed {
   edit: Edit;
 }
 
 /** A whole map, with a sealed header that names it. */
-export interface SealedMap extends Sealed {
+export interface SealedMap extends Backed {
   map: TrustMap;
 }
 
@@ -65,6 +76,8 @@ export interface Receipt extends Sealed {
   path: Hex[];
   /** A chain of maps from the genesis to one under which the seals count. */
   maps?: SealedMap[];
+  /** The headers that follow the receipt's, if that has too few seals of its own. The seals are then on the last of these. */
+  later?: Header[];
 }
 
 export function headerHash(fields: Header): Hex {
@@ -130,7 +143,7 @@ export class Verifier {
   }
 
   /** Takes in the next change of the map, as a node lists it. */
-  follow({ header, seals, edit }: MapChange): void {
+  follow({ header, seals, edit, commits = [] }: MapChange): void {
     const { restart } = edit.change;
     const isKnown = !restart || this.restarts.some(({ map }) => map === restart.map);
     check(
@@ -138,7 +151,7 @@ export class Verifier {
       "unproved",
       `the network was restarted in ledger ${header.sequence}; if you trust that, pass it in \`restarts\``,
     );
-    this.#skipTo({ header, seals, map: edited(this.#mapAfter(this.#maps.length), edit) });
+    this.#skipTo({ header, seals, commits, map: edited(this.#mapAfter(this.#maps.length), edit) });
   }
 
   /** Moves on through those of the receipt's maps that are newer, and checks it under the newest. Throws if it fails. */
@@ -177,7 +190,7 @@ export class Verifier {
     const count = this.#maps.length;
     // Only what is hashed or counted is kept. Read as given, a member with two kinds could be hashed as one and counted as
     // the other, and a prover could pad the receipts that this reader makes later.
-    const sealed = {
+    const sealed: SealedMap = {
       header: decode(header, encode(header, given.header)),
       seals: validatorsOf(this.#mapAfter(count).firms).flatMap(({ key }) => {
         const seal = given.seals.find(({ signer }) => signer === key);
@@ -186,8 +199,10 @@ export class Verifier {
       map: decode(trustMap, encode(trustMap, given.map)),
     };
     const { sequence, trust_map } = sealed.header;
+    const isSealed = this.#isSealed(count, sealed, this.restarts);
+    if (!isSealed) sealed.commits = (given.commits ?? []).slice(-windowOf(this.genesis)).map(plainCommit);
     const follows =
-      sequence > this.sequence && mapHash(sealed.map) === trust_map && this.#isSealed(count, sealed, this.restarts);
+      sequence > this.sequence && mapHash(sealed.map) === trust_map && (isSealed || this.#isBacked(sealed));
     check(follows, "unproved", `the trust map given for ledger ${sequence} does not follow from the one in hand`);
     // The last map goes if the chain holds without it, so the chain does not grow with the number of edits.
     const kept = count > 0 && this.#isSealed(count - 1, sealed, this.restarts) ? count - 1 : count;
@@ -199,19 +214,62 @@ export class Verifier {
     return this.#maps[count - 1]?.map ?? this.genesis.map;
   }
 
-  #provesReceipt(count: number, receipt: Receipt): boolean {
-    return this.#mapAfter(count).firms.some(({ name }) => name === this.firm) && this.#isSealed(count, receipt);
+  #provesReceipt(count: number, { header, seals, later = [] }: Receipt): boolean {
+    const map = this.#mapAfter(count);
+    return (
+      map.firms.some(({ name }) => name === this.firm) &&
+      isChain([header, ...later]) &&
+      convinces(map, this.#sealers(map, { header: later.at(-1) ?? header, seals }), this.firm)
+    );
   }
 
-  #isSealed(count: number, { header, seals }: Sealed, restarts: Restart[] = []): boolean {
-    const [map, digest] = [this.#mapAfter(count), sealDigest(this.#network, header)];
+  #isSealed(count: number, sealed: Sealed, restarts: Restart[] = []): boolean {
+    const map = widened(this.#mapAfter(count), restarts);
+    const sealers = this.#sealers(map, sealed);
+    return convinces(map, sealers, this.#firmToSatisfy(map, sealers));
+  }
+
+  /** Whether its commits make up for the seals that it lacks, under the newest map. */
+  #isBacked(sealed: Backed): boolean {
+    const map = widened(this.#mapAfter(this.#maps.length), this.restarts);
+    const slots = Math.min(windowOf(this.genesis), sealed.header.sequence - this.sequence);
+    const commits = (sealed.commits ?? []).slice(-slots);
+    const [last, sealers] = [commits.at(-1), this.#sealers(map, sealed)];
+    const voters = commits.map((commit) => votersOf(this.#network, map, commit));
+    return (
+      last !== undefined &&
+      commits.length === slots &&
+      headerHash(last.header) === headerHash(sealed.header) &&
+      isChain(commits.map((commit) => commit.header)) &&
+      voters.every((names) => names !== undefined) &&
+      isOverlap(map, sealers, voters.at(-1) ?? new Set(), this.#firmToSatisfy(map, sealers))
+    );
+  }
+
+  /** None, if the firm's own validators have sealed: it may have edited out partners that will never seal again. */
+  #firmToSatisfy(map: TrustMap, sealers: Set<string>): string {
+    return speakFor(map, sealers, this.firm) ? "" : this.firm;
+  }
+
+  #sealers(map: TrustMap, { header, seals }: Sealed): Set<string> {
+    const digest = sealDigest(this.#network, header);
     const sealers = validatorsOf(map.firms).filter(({ key }) => {
       const seal = seals.find(({ signer }) => signer === key);
       return seal && verifies(key, digest, seal.signature);
     });
-    const names = new Set(sealers.map((node) => node.name));
-    return convinces(map, names, this.firm) || restarts.some((restart) => hasSurvivors(map, names, restart));
+    return new Set(sealers.map((node) => node.name));
   }
+}
+
+function isChain(headers: Header[]): boolean {
+  const hashes = headers.map(headerHash);
+  return headers.slice(1).every(({ parent }, place) => parent === hashes[place]);
+}
+
+/** Without any field that no signature covers. */
+function plainCommit(given: Commit): Commit {
+  const votes = given.votes.map(({ signer, lead, serial, signature }) => ({ signer, lead, serial, signature }));
+  return { header: decode(header, encode(header, given.header)), round: given.round, votes };
 }
 
 /** Where a connection keeps its `Verifier`'s maps between runs. Use one for each network. */

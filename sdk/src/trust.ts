@@ -95,14 +95,34 @@ export function satisfies(map: TrustMap, names: Set<string>, set: QuorumSet): bo
  * that satisfies its quorum set. If the firm is not in the map, any quorum will do.
  */
 export function convinces(map: TrustMap, names: Set<string>, firm: string): boolean {
+  const quorum = largestQuorum(map, names);
+  const own = map.firms.find((member) => member.name === firm);
+  return quorum.size > 0 && (!own || satisfies(map, quorum, own.trusts));
+}
+
+/** Whether the named validators are more than half of those of `firm`. */
+export function speakFor(map: TrustMap, names: Set<string>, firm: string): boolean {
+  const own = validatorsOf(map.firms.filter(({ name }) => name === firm));
+  return 2 * own.filter(({ name }) => names.has(name)).length > own.length;
+}
+
+export function largestQuorum(map: TrustMap, names: Set<string>): Set<string> {
   let quorum = names;
   for (let size = -1; size !== quorum.size;) {
     size = quorum.size;
     const satisfied = validatorsOf(map.firms.filter(({ trusts }) => satisfies(map, quorum, trusts)));
     quorum = new Set(satisfied.map((node) => node.name).filter((name) => quorum.has(name)));
   }
-  const own = map.firms.find((member) => member.name === firm);
-  return quorum.size > 0 && (!own || satisfies(map, quorum, own.trusts));
+  return quorum;
+}
+
+/** `map`, with the survivors of each of its `restarts` as one more quorum. It is for counting quorums, not for hashing. */
+export function widened(map: TrustMap, restarts: Restart[]): TrustMap {
+  const groups = restarts
+    .filter((restart) => restart.map === mapHash(map))
+    .map(({ survivors }) => ({ need: Math.max(1, survivors.length), members: survivors.map((firm) => ({ firm })) }));
+  const either = (own: QuorumSet) => ({ need: 1, members: [own, ...groups].map((group) => ({ group })) });
+  return { ...map, firms: map.firms.map((firm) => ({ ...firm, trusts: either(firm.trusts) })) };
 }
 
 /** Checks nothing: the caller compares the result's hash with the one in a sealed header. */
@@ -136,12 +156,6 @@ export function edited(map: TrustMap, { firm: editor, change }: Edit): TrustMap 
 function restarted(map: TrustMap, { gone, quorum_sets }: Restart): TrustMap {
   const smaller = edited(map, { firm: "", change: { expel: gone } });
   return quorum_sets.reduce((map, { firm, trusts }) => edited(map, { firm, change: { trust: trusts } }), smaller);
-}
-
-/** Whether `restart` is of `map`, and `names` has most validators of each of its survivors. */
-export function hasSurvivors(map: TrustMap, names: Set<string>, restart: Restart): boolean {
-  const members = restart.survivors.map((firm) => ({ firm }));
-  return restart.map === mapHash(map) && satisfies(map, names, { need: Math.max(1, members.length), members });
 }
 
 /** What is left of `set` if no threshold falls, unless it cannot be met without `leavers`. */

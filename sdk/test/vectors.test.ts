@@ -123,6 +123,19 @@ test("only the keys of the reader's newest map count", () => {
   }
 });
 
+test("missing seals are made up for only by as good a proof", () => {
+  const overlapping = sdk.decodeGenesis(Buffer.from(vectors.missing_seals.genesis, "hex"));
+  for (const { what, firm, proof, valid } of vectors.missing_seals.proofs) {
+    const verifier = new sdk.Verifier(overlapping, firm);
+    if (!valid) assert.throws(() => verifier.verify(proof), { kind: "unproved" }, what);
+    else {
+      const { id } = verifier.verify(proof);
+      assert.deepEqual(verifier.maps, proof.maps ?? [], what);
+      assert.equal(sdk.verifyReceipt(verifier.withMaps(proof), overlapping, firm).id, id, what);
+    }
+  }
+});
+
 test("a reader follows a restart only if it was given it, and all its survivors have sealed it", () => {
   const { change } = vectors.restart;
   const willing = () => new sdk.Verifier(genesis, "north", [], [change.edit.change.restart]);

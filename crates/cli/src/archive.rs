@@ -6,8 +6,9 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
-use trellis_ledger::trust::SealedMap;
-use trellis_ledger::{Hash, Proof, Receipt};
+use trellis_client::restarts;
+use trellis_ledger::trust::Follower;
+use trellis_ledger::{Hash, Proof, ProofError, Receipt, Verifier};
 use trellis_node::{NodeConfig, open_archive};
 use trellis_replica::{History, MapHistory};
 use trellis_store::{ArchivedHistory, Restored};
@@ -53,6 +54,9 @@ pub struct ReceiptArgs {
     /// The ledger that confirmed it [default: search from the first]
     #[arg(long, value_name = "N")]
     ledger: Option<u64>,
+    /// A folder in which the restarts of the network that you accept are installed
+    #[arg(long, value_name = "FOLDER", default_value = ".")]
+    restarts_in: PathBuf,
     #[arg(long, default_value = "receipt.json")]
     out: PathBuf,
 }
@@ -100,19 +104,18 @@ fn receipt(args: &ReceiptArgs) -> Result<ExitCode> {
         println!("The archive has no ledger that applied this payment.");
         return Ok(ExitCode::FAILURE);
     };
-    let (ledger, genesis) = (receipt.header.sequence, history.genesis());
-    let mut proof = Proof {
-        receipt,
-        maps: Vec::new(),
+    let ledger = receipt.header.sequence;
+    let verifier = Verifier::new(&history.genesis(), &args.firm)
+        .with_restarts(restarts::installed(&args.restarts_in, &args.network)?);
+    let proof = match prove(history, &verifier, receipt)? {
+        Ok(proof) => proof,
+        Err(error) => {
+            println!(
+                "The payment is in ledger {ledger}, but this archive cannot prove it: {error}"
+            );
+            return Ok(ExitCode::FAILURE);
+        }
     };
-    // Finding the changes of the map takes a read of every ledger before, so it is done only if the first map will not do.
-    if proof.verify(&genesis, &args.firm).is_err() {
-        proof.maps = maps_before(history, ledger)?;
-    }
-    if let Err(error) = proof.verify(&genesis, &args.firm) {
-        println!("The payment is in ledger {ledger}, but this archive cannot prove it: {error}");
-        return Ok(ExitCode::FAILURE);
-    }
     files::write_json(&args.out, &proof)?;
     println!(
         "Payment {} is in ledger {ledger}.\nWrote {}",
@@ -136,17 +139,51 @@ fn find_receipt(history: &dyn History, args: &ReceiptArgs) -> Result<Option<Rece
     Ok(None)
 }
 
-fn maps_before(history: Arc<dyn History>, ledger: u64) -> Result<Vec<SealedMap>> {
-    let (mut maps, mut sealed) = (MapHistory::new(history), Vec::new());
-    for change in maps.changes(0, ledger - 1, usize::MAX)? {
-        sealed.extend(
-            maps.map_after(change.header.sequence)?
-                .map(|map| SealedMap {
-                    header: change.header,
-                    seals: change.seals,
-                    map,
-                }),
-        );
+/// A node that fetched a ledger holds few seals on it or none, and a liar may have withheld its own. So this goes on to the
+/// first ledger whose seals do, and puts the headers up to that in the proof. `verifier` is at the genesis.
+fn prove(
+    history: Arc<dyn History>,
+    verifier: &Verifier,
+    receipt: Receipt,
+) -> Result<Result<Proof, ProofError>> {
+    let mut proof = Proof {
+        receipt,
+        maps: Vec::new(),
+        later: Vec::new(),
+    };
+    // Finding the changes of the map takes a read of every ledger before, so it is done only if the first map will not do.
+    if verifier.clone().verify(&proof).is_ok() {
+        return Ok(Ok(proof));
     }
-    Ok(sealed)
+    let (mut verifier, mut changes) = (verifier.clone(), MapHistory::new(history.clone()));
+    let mut sealed = proof.receipt.header.clone();
+    let mut until = Some(sealed.sequence - 1);
+    loop {
+        if let Some(until) = until {
+            for change in changes.changes(verifier.newest().sequence, until, usize::MAX)? {
+                if let Err(error) = verifier.follow(&change) {
+                    return Ok(Err(error.into()));
+                }
+            }
+        }
+        let Follower {
+            network,
+            roster,
+            firm,
+            ..
+        } = verifier.newest();
+        let is_sealed = roster.convinces(
+            firm,
+            &roster.sealers(network, &sealed, &proof.receipt.seals),
+        );
+        let next = history.header(sealed.sequence + 1)?;
+        let Some(next) = next.filter(|_| !is_sealed) else {
+            proof.maps = verifier.maps().to_vec();
+            return Ok(verifier.verify(&proof).map(|()| proof));
+        };
+        until = (sealed.trust_map != roster.hash()).then_some(sealed.sequence);
+        proof.receipt.seals = history.seals(next.sequence)?;
+        proof.later.push(next.clone());
+        sealed = next;
+    }
 }

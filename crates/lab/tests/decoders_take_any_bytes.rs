@@ -61,6 +61,7 @@ fn samples() -> Vec<(Decoder, Vec<u8>)> {
         header: replica.state().tip().clone(),
         edit: edit.edit.clone(),
         seals: Vec::new(),
+        commits: Vec::new(),
     };
     samples.extend([
         (Decoder::EditJson, serde_json::to_vec(&edit).unwrap()),

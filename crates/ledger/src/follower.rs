@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use trellis_quorum::NodeSet;
 
 use crate::trust::{Edit, Restarts, Roster, TrustMap};
-use crate::{Genesis, Hash, Header, Receipt, ReceiptError, Rulebook, Seal};
+use crate::{Backed, Commit, Genesis, Hash, Header, Receipt, ReceiptError, Rulebook, Seal, State};
 
 /// The header of a ledger that changed the trust map, the edit that did it, and seals under the map before.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -20,6 +20,9 @@ pub struct MapChange {
     pub header: Header,
     pub edit: Edit,
     pub seals: Vec<Seal>,
+    /// Where the seals are too few: the commit certificates of the window that ends with this ledger, oldest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub commits: Vec<Commit>,
 }
 
 /// A whole map, a header that names it, and seals on that header. It lets a reader skip the changes in between.
@@ -28,6 +31,9 @@ pub struct SealedMap {
     pub header: Header,
     pub seals: Vec<Seal>,
     pub map: TrustMap,
+    /// Where the seals are too few: the commit certificates of the window that ends with this ledger, oldest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub commits: Vec<Commit>,
 }
 
 /// The charter and the assets, a header that names them, and seals on that header.
@@ -49,6 +55,8 @@ pub struct Follower {
     pub roster: Arc<Roster>,
     /// It follows no restart of the network but these.
     pub restarts: Restarts,
+    /// The charter's, which never changes.
+    pub window: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -81,6 +89,19 @@ impl Follower {
             sequence: 0,
             roster: Roster::new(genesis.map.clone()).into(),
             restarts: Restarts::default(),
+            window: genesis.charter.window(),
+        }
+    }
+
+    /// A reader who trusts `state`, and whom any quorum convinces.
+    pub fn at(state: &State, restarts: &Restarts) -> Follower {
+        Follower {
+            network: state.network(),
+            firm: String::new(),
+            sequence: state.tip().sequence,
+            roster: state.roster().clone(),
+            restarts: restarts.clone(),
+            window: state.window(),
         }
     }
 
@@ -90,6 +111,7 @@ impl Follower {
             header,
             edit,
             seals,
+            commits,
         } = change;
         if !self.restarts.allow(edit) {
             return Err(FollowError::Restarted {
@@ -97,7 +119,7 @@ impl Follower {
                 id: edit.id(),
             });
         }
-        self.check_newer_and_sealed(header, seals)?;
+        self.check_newer_and_proved(header, seals, commits)?;
         let map = edit
             .leading_to(self.roster.map(), header)
             .ok_or(FollowError::WrongEdit(header.sequence))?;
@@ -107,8 +129,13 @@ impl Follower {
 
     /// Moves on to any later map for which the validators of the map in hand vouch, or stays where it is.
     pub fn skip_to(&mut self, sealed: &SealedMap) -> Result<(), FollowError> {
-        let SealedMap { header, seals, map } = sealed;
-        self.check_newer_and_sealed(header, seals)?;
+        let SealedMap {
+            header,
+            seals,
+            map,
+            commits,
+        } = sealed;
+        self.check_newer_and_proved(header, seals, commits)?;
         if map.hash() != header.trust_map || map.check().is_err() {
             return Err(FollowError::WrongMap(header.sequence));
         }
@@ -127,20 +154,57 @@ impl Follower {
     }
 
     pub fn is_convinced_by(&self, header: &Header, seals: &[Seal]) -> bool {
+        self.is_proved(header, seals, &[])
+    }
+
+    /// Whether `header`, and so every ledger before it, is proved under the map in hand. `commits` are needed only where
+    /// seals were withheld; see [`Backed`].
+    pub fn is_proved(&self, header: &Header, seals: &[Seal], commits: &[Commit]) -> bool {
         let sealers = self.roster.sealers(&self.network, header, seals);
-        self.would_be_convinced_by(&sealers)
+        self.would_be_convinced_by(&sealers) || self.is_backed(header, sealers, commits)
+    }
+
+    /// Whether `commits` make up for the seals that are missing beside those of `sealers`, which the caller has verified.
+    pub fn is_backed(&self, header: &Header, sealers: NodeSet, commits: &[Commit]) -> bool {
+        let roster = self.restarts.widen(&self.roster);
+        let backed = Backed {
+            header,
+            sealers,
+            commits,
+        };
+        let is_trusted = |quorum: &NodeSet| self.trusts(&roster, quorum, &sealers);
+        backed.is_proved(
+            &self.network,
+            &roster,
+            self.window,
+            self.sequence,
+            is_trusted,
+        )
     }
 
     pub fn would_be_convinced_by(&self, sealers: &NodeSet) -> bool {
-        self.restarts
-            .widen(&self.roster)
-            .convinces(&self.firm, sealers)
+        let roster = self.restarts.widen(&self.roster);
+        let quorum = roster.greatest_quorum(sealers);
+        !quorum.is_empty() && self.trusts(&roster, &quorum, sealers)
     }
 
-    fn check_newer_and_sealed(&self, header: &Header, seals: &[Seal]) -> Result<(), FollowError> {
+    /// Whether `quorum` satisfies the firm's quorum set, or need not because the firm's own validators are among `sealers`.
+    /// A firm that has edited dead partners out will never get their seals on the ledgers up to that edit. Its nodes take
+    /// those ledgers by the new set, which they can tell from an old one and we cannot. So their seals stand in.
+    fn trusts(&self, roster: &Roster, quorum: &NodeSet, sealers: &NodeSet) -> bool {
+        let set = roster.quorum_set_of(&self.firm);
+        set.is_none_or(|set| set.is_satisfied_by(quorum)) || roster.speak_for(&self.firm, sealers)
+    }
+
+    fn check_newer_and_proved(
+        &self,
+        header: &Header,
+        seals: &[Seal],
+        commits: &[Commit],
+    ) -> Result<(), FollowError> {
         if header.sequence <= self.sequence {
             Err(FollowError::Stale(header.sequence))
-        } else if !self.is_convinced_by(header, seals) {
+        } else if !self.is_proved(header, seals, commits) {
             Err(FollowError::TooFewSeals(header.sequence))
         } else {
             Ok(())

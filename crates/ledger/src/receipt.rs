@@ -55,6 +55,17 @@ impl Receipt {
     /// Checks the receipt for a reader who relies on `firm`. `roster` should be the newest map that the reader has
     /// verified; see [`crate::Verifier`].
     pub fn verify(&self, network: &Hash, roster: &Roster, firm: &str) -> Result<(), ReceiptError> {
+        self.verify_through(&[], network, roster, firm)
+    }
+
+    /// The same, where the seals are on the last of the `later` headers, which follow the receipt's own.
+    pub fn verify_through(
+        &self,
+        later: &[Header],
+        network: &Hash,
+        roster: &Roster,
+        firm: &str,
+    ) -> Result<(), ReceiptError> {
         let leaf = Confirmation {
             id: self.payment.view().id(network),
             first_output: self.first_output,
@@ -66,13 +77,16 @@ impl Receipt {
             self.header.confirmed_count as usize,
             &self.path,
         );
-        if root != Some(self.header.confirmed) {
+        let sealed = later.iter().try_fold(&self.header, |parent, header| {
+            (header.parent == parent.hash()).then_some(header)
+        });
+        let Some(sealed) = sealed.filter(|_| root == Some(self.header.confirmed)) else {
             return Err(ReceiptError::NotInLedger);
-        }
+        };
         if roster.map().firm(firm).is_none() {
             return Err(ReceiptError::UnknownFirm(firm.into()));
         }
-        if !roster.convinces(firm, &roster.sealers(network, &self.header, &self.seals)) {
+        if !roster.convinces(firm, &roster.sealers(network, sealed, &self.seals)) {
             return Err(ReceiptError::TooFewSeals(firm.into()));
         }
         Ok(())

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::trust::{FollowError, Follower, MapChange, MapError, Restarts, Roster, SealedMap};
-use crate::{Genesis, Receipt, ReceiptError};
+use crate::{Genesis, Header, Receipt, ReceiptError};
 
 /// A receipt, with all that it takes to check it offline against the genesis. In JSON it is a receipt with one more field.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,6 +20,9 @@ pub struct Proof {
     /// enough of the genesis' keys are in use.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub maps: Vec<SealedMap>,
+    /// The headers that follow the receipt's, if that has too few seals of its own. The seals are then on the last of these.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub later: Vec<Header>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -91,12 +94,13 @@ impl Verifier {
 
     /// Takes in the next change of the map, as a node lists it.
     pub fn follow(&mut self, change: &MapChange) -> Result<(), FollowError> {
-        let before = self.newest.roster.clone();
+        let before = self.newest.clone();
         self.newest.follow(change)?;
         let sealed = SealedMap {
             header: change.header.clone(),
             seals: change.seals.clone(),
             map: self.newest.roster.map().clone(),
+            commits: change.commits.clone(),
         };
         self.keep(sealed, &before);
         Ok(())
@@ -110,11 +114,17 @@ impl Verifier {
             .iter()
             .filter(|sealed| sealed.header.sequence > known)
         {
-            let before = self.newest.roster.clone();
+            let before = self.newest.clone();
             self.newest.skip_to(sealed)?;
             self.keep(sealed.clone(), &before);
         }
-        Ok(self.newest.check_receipt(&proof.receipt)?)
+        let Follower {
+            network,
+            roster,
+            firm,
+            ..
+        } = &self.newest;
+        Ok((proof.receipt).verify_through(&proof.later, network, roster, firm)?)
     }
 
     /// Checks `receipt`, and adds the fewest of our maps with which a reader who holds only the genesis can check it.
@@ -126,19 +136,26 @@ impl Verifier {
         Ok(Proof {
             receipt,
             maps: self.maps[..needed].to_vec(),
+            later: Vec::new(),
         })
     }
 
     /// Appends a verified map, in place of the last one if the chain holds without that. So the chain grows only when
     /// too few of a map's keys are left to vouch for the next, and not with the number of edits.
     ///
-    /// `before` is the map that it was verified under. Other seals than its validators' are dropped, so that whoever
-    /// supplied them cannot pad this reader's own proofs.
-    fn keep(&mut self, mut sealed: SealedMap, before: &Roster) {
+    /// `before` is the reader that verified it. Other seals than its validators' are dropped, and so are needless commits,
+    /// so that whoever supplied them cannot pad this reader's own proofs.
+    fn keep(&mut self, mut sealed: SealedMap, before: &Follower) {
         let mut signers = BTreeSet::new();
-        sealed
-            .seals
-            .retain(|seal| before.validator(&seal.signer).is_some() && signers.insert(seal.signer));
+        sealed.seals.retain(|seal| {
+            before.roster.validator(&seal.signer).is_some() && signers.insert(seal.signer)
+        });
+        let needed = match before.is_convinced_by(&sealed.header, &sealed.seals) {
+            true => 0,
+            false => (sealed.header.sequence - before.sequence).min(before.window),
+        };
+        let needless = sealed.commits.len().saturating_sub(needed as usize);
+        sealed.commits.drain(..needless);
         if let Some(all_but_last) = self.maps.len().checked_sub(1)
             && self
                 .after(all_but_last)

@@ -1,7 +1,7 @@
 //! The store as components see it. They can read and append, but only the router can sync.
 
 use trellis_ledger::snapshot::Manifest;
-use trellis_ledger::{Applied, Batch, Ledger, Output, Proposal, Seal, State};
+use trellis_ledger::{Applied, Batch, Commit, Ledger, Output, Proposal, Seal, State};
 
 use crate::{Certificate, Missing, Storage, StorageError};
 
@@ -66,6 +66,10 @@ impl<'a> Disk<'a> {
 
     pub fn append_seals(&mut self, sequence: u64, seals: &[Seal]) -> Result<(), StorageError> {
         self.storage.append_seals(sequence, seals)
+    }
+
+    pub fn keep_commits(&mut self, sequence: u64, commits: &[Commit]) -> Result<(), StorageError> {
+        self.storage.keep_commits(sequence, commits)
     }
 
     pub fn missing(&mut self, limit: usize) -> Result<Vec<Missing>, StorageError> {

@@ -149,10 +149,12 @@ fn map_changes(history: &dyn History, after: u64) -> Result<HistoryReply, Storag
         .cloned()
         .map(|(header, edit)| {
             let seals = history.seals(header.sequence)?;
+            let commits = history.commits(header.sequence)?;
             Ok(MapChange {
                 header,
                 edit,
                 seals,
+                commits,
             })
         });
     sealed

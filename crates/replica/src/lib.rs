@@ -57,6 +57,7 @@ mod vote_journal;
 
 // What the driver and other nodes see.
 mod answer;
+mod commits;
 mod config;
 mod envelope;
 mod evidence;

@@ -64,6 +64,7 @@ impl MapHistory {
                 header: header.clone(),
                 edit: edit.clone(),
                 seals: self.history.seals(header.sequence)?,
+                commits: self.history.commits(header.sequence)?,
             })
         };
         (self.changes[..count].iter())

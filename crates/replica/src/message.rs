@@ -5,7 +5,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use trellis_ledger::snapshot::SealedSnapshot;
 use trellis_ledger::trust::SignedEdit;
-use trellis_ledger::{Batch, Domain, Hash, Header, Payment, Proposal, PublicKey, Seal};
+use trellis_ledger::{Batch, Commit, Domain, Hash, Header, Payment, Proposal, PublicKey, Seal};
 use trellis_scp::{Certificate, Progress};
 
 use crate::{Envelope, HistoryReply, HistoryRequest, Outline, RecoveryResponse, ShortIds};
@@ -162,6 +162,10 @@ pub enum Message {
     /// The sender is too far behind to use [live](Message::is_live) messages, and wants only the receiver's tip. That holds
     /// for a few seconds, or until it says that it is waiting in a recent slot.
     FarBehind,
+    /// Asks for the commit certificates of the window that ends with this ledger, whose seals are too few.
+    WantCommits(u64),
+    /// Those of them that the sender holds, oldest first.
+    Commits(Vec<Commit>),
 }
 
 /// Each batch is hashed as it is read, before any rate limit has counted it.

@@ -8,7 +8,8 @@ use std::sync::Arc;
 
 use trellis_ledger::snapshot::{Manifest, Part, Schedule, Snapshot};
 use trellis_ledger::{
-    Applied, Batch, Genesis, Hash, Header, Ledger, MapChanges, Output, Proposal, Seal, State,
+    Applied, Batch, Commit, Genesis, Hash, Header, Ledger, MapChanges, Output, Proposal, Seal,
+    State,
 };
 
 use crate::{Certificate, Journal, JournalEntry};
@@ -55,6 +56,9 @@ pub trait Storage: Send {
 
     /// Adds to the seals of a ledger that was appended earlier. A signer's later seal replaces its earlier one.
     fn append_seals(&mut self, sequence: u64, seals: &[Seal]) -> Result<(), StorageError>;
+
+    /// Keeps for good the commits that end with ledger `sequence`, which changes the trust map, in place of any earlier ones.
+    fn keep_commits(&mut self, sequence: u64, commits: &[Commit]) -> Result<(), StorageError>;
 
     /// Makes all of the above durable, and only then visible through [`History`].
     fn sync_log(&mut self) -> Result<(), StorageError>;
@@ -141,6 +145,16 @@ pub trait History: Send + Sync {
     /// The commit certificate that was appended with a ledger. It is not kept in archives.
     fn certificate(&self, _sequence: u64) -> Result<Option<Certificate>, StorageError> {
         Ok(None)
+    }
+
+    /// What [`Storage::keep_commits`] was given for this change of the trust map. Readers verify them.
+    fn commits(&self, _sequence: u64) -> Result<Vec<Commit>, StorageError> {
+        Ok(Vec::new())
+    }
+
+    /// Without those that only an archive has, for which the replica's own thread must never wait.
+    fn commits_at_hand(&self, sequence: u64) -> Result<Vec<Commit>, StorageError> {
+        self.commits(sequence)
     }
 
     /// A ledger above the tip, which a damaged one before it cut off. It is as good as any, and may be the last copy.

@@ -24,6 +24,8 @@ pub(crate) enum Name {
     ArchiveIdentity,
     /// The seals on changes of the trust map, from segments that were pruned.
     KeptSeals,
+    /// The commit certificates that make up for missing seals on this ledger, which changed the trust map.
+    Commits(u64),
     /// The header of each ledger of this volume, and its place in the log.
     LedgerIndex(u64),
     /// The place of its seals.
@@ -62,6 +64,7 @@ impl Name {
             Name::Catalog(number) => ("archive-catalog", Some(number)),
             Name::ArchiveIdentity => ("archive-identity", None),
             Name::KeptSeals => ("kept-seals", None),
+            Name::Commits(number) => ("commits", Some(number)),
             Name::LedgerIndex(number) => ("ledger-index", Some(number)),
             Name::SealIndex(number) => ("seal-index", Some(number)),
             Name::Checkpoint(number) => ("checkpoint", Some(number)),
@@ -115,6 +118,7 @@ impl Name {
             PackedGenesis,
             Log,
             Catalog,
+            Commits,
             LedgerIndex,
             SealIndex,
             Checkpoint,

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use trellis_ledger::snapshot::Manifest;
-use trellis_ledger::trust::{Edit, Restarts, Roster};
+use trellis_ledger::trust::{Edit, Follower, Restarts};
 use trellis_ledger::{Hash, Header, Seal, State};
 use trellis_replica::{
     History, Journal, LOOSE_BATCH_WINDOWS, Missing, Storage, StorageError, is_read_at_start,
@@ -97,6 +97,7 @@ pub fn restore(
             .map_err(|_| RestoreError::Broken(sequence))?;
         store.append_ledger(&ledger, None, &applied, state)?;
         store.append_seals(sequence, &history.seals(sequence)?)?;
+        copy_commits(&history, sequence, store)?;
         if sequence.is_multiple_of(SYNC_LEDGERS) || sequence == proved {
             store.sync_log()?;
             while opened.maintenance.run_one() {}
@@ -115,6 +116,17 @@ pub fn restore(
         tip: proved,
         archived: history.tip(),
     })
+}
+
+fn copy_commits(
+    history: &dyn History,
+    sequence: u64,
+    store: &mut Store,
+) -> Result<(), StorageError> {
+    match &history.commits(sequence)?[..] {
+        [] => Ok(()),
+        commits => store.keep_commits(sequence, commits),
+    }
 }
 
 fn restore_first_outputs(history: &dyn History, store: &mut Store) -> Result<(), StorageError> {
@@ -176,6 +188,7 @@ fn fetch_snapshot(
     // Whoever comes from an old trust map needs these, also while the archive is down.
     for (header, _) in state.map_changes().iter() {
         store.append_seals(header.sequence, &history.seals_on(header)?)?;
+        copy_commits(history, header.sequence, store)?;
     }
     copy_recent_ledgers(history, &snapshot.header, store)?;
     store.commit_staging(&contents, &manifest, Some(gaps))
@@ -207,15 +220,6 @@ fn copy_recent_ledgers(
 struct Candidate {
     header: Header,
     seals: Vec<Seal>,
-    /// The map that the ledger was agreed under, with the survivors of its installed restarts as further quorums.
-    roster: Arc<Roster>,
-}
-
-impl Candidate {
-    fn is_sealed(&self, network: &Hash) -> bool {
-        let sealers = self.roster.sealers(network, &self.header, &self.seals);
-        self.roster.holds_a_quorum(&sealers)
-    }
 }
 
 /// The last ledger after `state` that a quorum has sealed, or that our journal says we closed. Beside it is the id of a
@@ -226,26 +230,26 @@ fn last_proved(
     mut state: State,
     journal: Option<&Journal>,
 ) -> Result<(u64, Option<Hash>), RestoreError> {
-    let (network, mut proved) = (state.network(), state.tip().sequence);
+    let (mut reader, mut proved) = (Follower::at(&state, restarts), state.tip().sequence);
     let (mut candidates, mut lacking) = (VecDeque::new(), None);
     while let Some(ledger) = history.ledger(state.tip().sequence + 1)? {
         lacking = restarts.lacking_for(&state, &ledger.batches).map(Edit::id);
         if lacking.is_some() {
             break;
         }
-        let (roster, sequence) = (restarts.widen(state.roster()), ledger.header.sequence);
+        let sequence = ledger.header.sequence;
         state
             .replay(&ledger)
             .map_err(|_| RestoreError::Broken(sequence))?;
         let candidate = Candidate {
             seals: history.seals(sequence)?,
             header: ledger.header,
-            roster,
         };
-        let changes_map = candidate.header.trust_map != candidate.roster.hash();
+        let changes_map = candidate.header.trust_map != reader.roster.hash();
         let is_ours = journal.is_some_and(|it| it.closed.get(&sequence) == Some(&candidate.header));
-        if is_ours || changes_map && candidate.is_sealed(&network) {
-            proved = sequence;
+        let Candidate { header, seals } = &candidate;
+        if is_ours || changes_map && reader.is_proved(header, seals, &history.commits(sequence)?) {
+            (reader, proved) = (Follower::at(&state, restarts), sequence);
             candidates.clear();
         } else if changes_map {
             // Seals under a map that is not proved would prove nothing.
@@ -255,7 +259,9 @@ fn last_proved(
             candidates.truncate(SEALED_CANDIDATES);
         }
     }
-    let sealed = candidates.iter().find(|it| it.is_sealed(&network));
+    let sealed = candidates
+        .iter()
+        .find(|it| reader.is_convinced_by(&it.header, &it.seals));
     Ok((sealed.map_or(proved, |it| it.header.sequence), lacking))
 }
 

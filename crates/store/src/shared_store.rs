@@ -9,12 +9,12 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use trellis_ledger::snapshot::{Part, Schedule, Snapshot};
-use trellis_ledger::{Genesis, Header, Ledger, MapChanges, Output, Seal, State};
+use trellis_ledger::{Commit, Genesis, Header, Ledger, MapChanges, Output, Seal, State};
 use trellis_replica::{Certificate, History, StorageError};
 
 use crate::archive::{
-    Archive, BundleCache, Entry, Volume, VolumeCache, genesis_chunk_name, get_genesis_chunk,
-    unreachable,
+    Archive, BundleCache, Entry, LateId, Volume, VolumeCache, add_late_seals, genesis_chunk_name,
+    get_genesis_chunk, most_commits, unreachable,
 };
 use crate::catalog::Catalog;
 use crate::damage::Damage;
@@ -199,6 +199,11 @@ impl SharedStore {
         known.find(|header| header.sequence == sequence).cloned()
     }
 
+    fn changes_map(&self, sequence: u64) -> bool {
+        let changes = self.map_changes.lock().1.clone();
+        changes.iter().any(|(it, _)| it.sequence == sequence)
+    }
+
     /// A ledger of a pruned volume has one only until its file is removed, or if it was fetched from a peer since.
     fn entry(&self, sequence: u64) -> Result<Option<LedgerEntry>, StorageError> {
         if sequence == 0 || sequence > self.tip() || self.is_in_gap(sequence) {
@@ -315,9 +320,32 @@ impl History for SharedStore {
             && let Some(header) = self.header(sequence)?
         {
             let archived = self.read_archived(&header, |archived| archived.seals.clone())?;
-            return Ok(merged(archived.unwrap_or_default(), at_hand));
+            let mut seals = merged(archived.unwrap_or_default(), at_hand);
+            if self.changes_map(sequence) {
+                let archive = self.archive_for("seals")?;
+                let (listed, network) = (LateId::list_all::<Seal>(archive)?, self.genesis.hash());
+                add_late_seals(archive, &listed, &network, &header, &mut seals)?;
+            }
+            return Ok(seals);
         }
         Ok(at_hand)
+    }
+
+    /// The archive is asked only for what a damaged file held, since most changes need no commits.
+    fn commits(&self, sequence: u64) -> Result<Vec<Commit>, StorageError> {
+        let at_hand = self.commits_at_hand(sequence)?;
+        let is_damaged = at_hand.is_empty() && self.files.open(Name::Commits(sequence))?.is_some();
+        match self.options.archive.as_deref().filter(|_| is_damaged) {
+            Some(archive) => most_commits(archive, &LateId::list_all::<Commit>(archive)?, sequence),
+            None => Ok(at_hand),
+        }
+    }
+
+    fn commits_at_hand(&self, sequence: u64) -> Result<Vec<Commit>, StorageError> {
+        Ok(self
+            .files
+            .load(Name::Commits(sequence))?
+            .unwrap_or_default())
     }
 
     fn seals_at_hand(&self, sequence: u64) -> Result<Vec<Seal>, StorageError> {

@@ -49,6 +49,7 @@ impl Chain {
             sequence: trust.ledger,
             roster,
             restarts,
+            window: trellis_ledger::MAX_WINDOW,
         };
         Chain {
             reader,
@@ -100,7 +101,12 @@ impl Chain {
                     header.sequence,
                     node.trust_map_after(header.sequence).await?,
                 );
-                let sealed = SealedMap { header, seals, map };
+                let sealed = SealedMap {
+                    header,
+                    seals,
+                    map,
+                    commits: Vec::new(),
+                };
                 self.reader.skip_to(&sealed).map_err(ClientError::from)?;
                 new_trust = Some(Trust {
                     ledger,

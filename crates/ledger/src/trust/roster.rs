@@ -196,11 +196,25 @@ impl Roster {
         Parties::new(self.places.iter().map(|(firm, _)| *firm).collect())
     }
 
+    /// The union of all quorums of validators among `nodes`.
+    pub fn greatest_quorum(&self, nodes: &NodeSet) -> NodeSet {
+        (self.fbas).greatest_quorum(&(*nodes & self.validators), &NodeSet::EMPTY)
+    }
+
     pub fn holds_a_quorum(&self, nodes: &NodeSet) -> bool {
-        !self
-            .fbas
-            .greatest_quorum(&(*nodes & self.validators), &NodeSet::EMPTY)
-            .is_empty()
+        !self.greatest_quorum(nodes).is_empty()
+    }
+
+    /// Whether every quorum has one of `nodes`.
+    pub fn cannot_do_without(&self, nodes: &NodeSet) -> bool {
+        !self.holds_a_quorum(&(self.validators - *nodes))
+    }
+
+    /// Whether `nodes` are more than half of the validators of `firm`.
+    pub fn speak_for(&self, firm: &str, nodes: &NodeSet) -> bool {
+        let index = self.map.firms.iter().position(|it| it.name == firm);
+        let own = index.map_or(NodeSet::EMPTY, |it| self.nodes_of(it) & self.validators);
+        2 * (own & *nodes).len() > own.len()
     }
 
     /// Whether the firms whose admin keys are among `signers` contain a quorum.
@@ -217,9 +231,7 @@ impl Roster {
     /// must satisfy that firm's quorum set. The set alone would not do, since a safe map can have one that a single
     /// liar satisfies. If `firm` is not in this map, any quorum will do: none fits within the safety margin.
     pub fn convinces(&self, firm: &str, sealers: &NodeSet) -> bool {
-        let quorum = self
-            .fbas
-            .greatest_quorum(&(*sealers & self.validators), &NodeSet::EMPTY);
+        let quorum = self.greatest_quorum(sealers);
         !quorum.is_empty()
             && self
                 .quorum_set_of(firm)

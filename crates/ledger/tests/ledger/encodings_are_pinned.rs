@@ -8,6 +8,7 @@ use trellis_ledger::*;
 
 use crate::batch_checks_agree_with_single::edge_cases;
 use crate::merkle_paths_prove_one_leaf::leaves;
+use crate::missing_seals_are_made_up_for;
 use crate::world::*;
 use crate::{
     amendments_change_the_rules, frozen_money_stays_put, joint_outputs_need_enough_keys,
@@ -222,12 +223,9 @@ fn receipts() -> Vec<Value> {
         .collect()
 }
 
-fn proofs() -> Vec<Value> {
+fn proofs(cases: Vec<retired_keys_prove_nothing::Case>) -> Vec<Value> {
     let entry = |case: retired_keys_prove_nothing::Case| json!({ "what": case.what, "firm": case.firm, "known": case.known, "proof": case.proof, "valid": case.valid });
-    retired_keys_prove_nothing::cases()
-        .into_iter()
-        .map(entry)
-        .collect()
+    cases.into_iter().map(entry).collect()
 }
 
 /// A rulebook with a freezable asset, and a payment that freezes an owner in it.
@@ -268,7 +266,11 @@ fn vectors() -> Value {
         "trees": trees(),
         "ledgers": ledgers(),
         "receipts": receipts(),
-        "proofs": proofs(),
+        "proofs": proofs(retired_keys_prove_nothing::cases()),
+        "missing_seals": {
+            "genesis": hex::encode(encode(&missing_seals_are_made_up_for::world().genesis)),
+            "proofs": proofs(missing_seals_are_made_up_for::cases()),
+        },
         "edits": edits(),
         "restart": restart(),
     })

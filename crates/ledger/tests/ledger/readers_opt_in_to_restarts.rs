@@ -32,6 +32,7 @@ pub fn restart() -> (SignedEdit, Ledger, MapChange) {
             .into(),
         header: ledger.header.clone(),
         edit: signed.edit.clone(),
+        commits: Vec::new(),
     };
     (signed, ledger, change)
 }
@@ -49,6 +50,7 @@ fn a_wallet_on_the_old_map_follows_a_restart_only_if_it_was_given_it() {
         header: change.header.clone(),
         seals: change.seals.clone(),
         map,
+        commits: Vec::new(),
     };
     assert_eq!(wary.skip_to(&sealed), Err(FollowError::TooFewSeals(1)));
 

@@ -9,18 +9,21 @@ use crate::world::*;
 
 /// The changes of a network's map, each sealed with the keys that were in use before it.
 #[derive(Clone)]
-struct History {
-    genesis: Genesis,
-    map: TrustMap,
+pub struct History {
+    pub genesis: Genesis,
+    pub map: TrustMap,
     /// The name of every key that was ever given to a validator.
     key_names: Vec<String>,
-    changes: Vec<MapChange>,
+    pub changes: Vec<MapChange>,
     unsealed: Receipt,
 }
 
 impl History {
     fn new() -> History {
-        let mut world = World::new();
+        History::of(World::new())
+    }
+
+    pub fn of(mut world: World) -> History {
         let payments = world.three_payments();
         let ledger = world.close(&payments[..1]);
         History {
@@ -33,7 +36,7 @@ impl History {
     }
 
     /// Seals by all the validators of the latest map.
-    fn seals(&self, header: &Header) -> Vec<Seal> {
+    pub fn seals(&self, header: &Header) -> Vec<Seal> {
         let validators: Vec<_> = self.map.firms.iter().flat_map(Firm::validators).collect();
         (self.key_names.iter().map(|name| key(name)))
             .filter(|key| validators.iter().any(|node| node.key == key.public()))
@@ -61,6 +64,7 @@ impl History {
             seals: self.seals(&header),
             header,
             edit,
+            commits: Vec::new(),
         });
         self.map = map;
     }
@@ -79,7 +83,7 @@ impl History {
         node
     }
 
-    fn rotate(&mut self, firm: &str) {
+    pub fn rotate(&mut self, firm: &str) {
         let node = self.new_node(firm);
         self.enact(firm, Change::PutNode(node));
     }
@@ -94,7 +98,7 @@ impl History {
     }
 
     /// A proof that claims ledger `sequence`, sealed with the keys of the latest map.
-    fn proof(&self, firm: &str, sequence: u64) -> Proof {
+    pub fn proof(&self, firm: &str, sequence: u64) -> Proof {
         let header = Header {
             sequence,
             ..self.unsealed.header.clone()

@@ -3,10 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use trellis_client::api::ErrorCode;
-use trellis_ledger::trust::Roster;
+use trellis_ledger::trust::{Follower, MapChange, Roster};
 use trellis_ledger::{Header, Seal};
+use trellis_quorum::NodeSet;
 
 use super::context::{Api, Context};
 use super::failure::Failure;
@@ -30,6 +32,64 @@ pub(super) async fn enough_seals(
     roster: &Arc<Roster>,
     firm: &str,
 ) -> Result<AsOf<Vec<Seal>>, Failure> {
+    let is_enough = |sealers| std::future::ready(Ok(roster.convinces(firm, &sealers)));
+    gather(api, header, roster, is_enough).await
+}
+
+/// Gives `change` the valid seals, and any commits, that prove it to `reader`, who holds the map before it. If they do not
+/// come in time, those of any quorum will do: the caller may rely on another firm, and judges for itself.
+pub(super) async fn prove_change(
+    api: &Context,
+    reader: Follower,
+    change: &mut MapChange,
+) -> Result<(), Failure> {
+    let roster = reader.restarts.widen(&reader.roster);
+    let outcome = prove_to(api, &reader, &roster, change).await;
+    let anyone = Follower {
+        firm: String::new(),
+        ..reader
+    };
+    match outcome {
+        Ok(()) => Ok(()),
+        Err(_) => prove_to(api, &anyone, &roster, change).await,
+    }
+}
+
+async fn prove_to(
+    api: &Context,
+    reader: &Follower,
+    roster: &Arc<Roster>,
+    change: &mut MapChange,
+) -> Result<(), Failure> {
+    let (header, needed) = (change.header.clone(), &Mutex::new(Vec::new()));
+    let is_enough = move |sealers| {
+        let (reader, header) = (reader.clone(), header.clone());
+        let find_commits = move |api: &Api| {
+            if reader.would_be_convinced_by(&sealers) {
+                return Ok(Some(Vec::new()));
+            }
+            let commits = api.history().commits(header.sequence).unwrap_or_default();
+            Ok(reader
+                .is_backed(&header, sealers, &commits)
+                .then_some(commits))
+        };
+        async move {
+            let found = api.work(find_commits).await?;
+            Ok(found.map(|commits| *needed.lock() = commits).is_some())
+        }
+    };
+    change.seals = gather(api, &change.header, roster, is_enough).await?.value;
+    change.commits = std::mem::take(&mut needed.lock());
+    Ok(())
+}
+
+/// The valid seals on `header` by validators of `roster`, once their signers are enough.
+async fn gather<F: Future<Output = Result<bool, Failure>>>(
+    api: &Context,
+    header: &Header,
+    roster: &Arc<Roster>,
+    is_enough: impl Fn(NodeSet) -> F,
+) -> Result<AsOf<Vec<Seal>>, Failure> {
     let (sequence, deadline) = (header.sequence, Instant::now() + SEALS_WAIT);
     let mut valid = api.verified_seals.on(sequence);
     loop {
@@ -52,7 +112,8 @@ pub(super) async fn enough_seals(
         let sealers = valid
             .iter()
             .filter_map(|seal| roster.validator(&seal.signer));
-        if roster.convinces(firm, &sealers.collect()) {
+        let sealers: NodeSet = sealers.collect();
+        if is_enough(sealers).await? {
             valid.retain(|seal| roster.validator(&seal.signer).is_some());
             return Ok(AsOf {
                 value: valid,

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use hashbrown::HashMap;
-use trellis_ledger::PublicKey;
+use trellis_ledger::{MAX_WINDOW, PublicKey};
 
 use super::limits::{
     BYTES_PER_TOKEN, PACKED_BYTES_PER_TOKEN, RESERVED_TOKENS, TOKEN_BURST_MS, TOKENS_PER_SECOND,
@@ -36,6 +36,7 @@ impl Cost {
             Message::Statement(_)
             | Message::Closed { .. }
             | Message::Seals { .. }
+            | Message::Commits(_)
             | Message::Pong { .. } => 0,
             // We asked for these, and they are checked against headers that we trust.
             Message::HistoryReply(_) => 0,
@@ -68,6 +69,7 @@ impl Cost {
             | Message::WantSeals(_)
             | Message::WantSnapshots { .. }
             | Message::Waiting { .. } => 5,
+            Message::WantCommits(_) => 5 + MAX_WINDOW,
             Message::WantCertificates { progress, .. } => 5 + progress.len() as u64,
         })
     }

@@ -8,6 +8,8 @@
 //! 1. The sealers contain a quorum. An honest sealer is not enough, since it may have closed the ledger under a restart
 //!    that we were never given.
 //! 2. They satisfy our own quorum set. This is what protects us when more firms lie than the margin allows.
+//!
+//! Where a liar withholds its seal, commit certificates can make up for it: see [`trellis_ledger::Backed`].
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -106,6 +108,7 @@ impl Recovery {
         let overridden = view.config.override_amnesia_from;
         let is_vouched_for = overridden.is_some_and(|slot| last.sequence < slot);
         self.is_convinced_by(view, journal, &sealers)
+            || self.is_backed(last)
             || is_vouched_for && include_an_honest_node(view, view.roster(), &sealers)
     }
 

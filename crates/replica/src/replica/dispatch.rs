@@ -68,6 +68,7 @@ impl Replica {
             | Message::WantBatches(_)
             | Message::WantOutlined(_)
             | Message::HistoryRequest(_)
+            | Message::WantCommits(_)
             | Message::WantSnapshots { .. }
                 if !seals.may_read(cx, &from) => {}
 
@@ -110,6 +111,11 @@ impl Replica {
             Message::Seals { header, seals } => self.on_seals(&from, &header, &seals)?,
             Message::WantSeals(sequence) => seals.serve(cx, from, sequence)?,
             Message::WantSeal(sequence) => seals.serve_own(cx, from, sequence)?,
+            Message::WantCommits(last) => seals.serve_commits(cx, from, last)?,
+            Message::Commits(commits) => {
+                seals.on_commits(cx, &from, &commits)?;
+                recovery.on_commits(cx, &from, &commits);
+            }
             Message::Due(slot) => consensus.on_activity(cx, slot),
 
             Message::Region(region) => self.shared.peers_mut().is_in(&from, region),
@@ -178,6 +184,7 @@ impl Replica {
             Message::Forwarded(_)
             | Message::WantSeals(_)
             | Message::WantSeal(_)
+            | Message::WantCommits(_)
             | Message::WantSnapshots { .. } => true,
             Message::Waiting { slot, .. } => self.shared.peers().has_reached(from, *slot),
             _ => false,

@@ -86,6 +86,11 @@ impl Replica {
             return Ok(());
         }
         if !self.recovery.is_replaying() {
+            let records = Records {
+                seals: self.seals.book(),
+                journal: self.consensus.journal(),
+            };
+            (self.recovery).step_backing(&mut self.shared.context(), records)?;
             self.prove_headers();
         }
         if self.recovery.is_replaying() {

@@ -3,16 +3,21 @@
 //! Any other ledger is proved by the seals on a later one. This one only by its own, and whoever comes from an older
 //! map needs that proof for ever. Seals are sent once and reach the disk after their ledger, so a crash or a broken link
 //! can leave a node with few, and the keys that could seal it again may be retired by the next few edits.
+//!
+//! A liar may never give its seal. While those in hand do not convince every firm, we therefore also gather the commit
+//! certificates that make up for it, and keep them for good.
 
 use std::cell::LazyCell;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use trellis_ledger::PublicKey;
 use trellis_ledger::trust::Roster;
+use trellis_ledger::{Commit, PublicKey, Seal};
 
 use super::Seals;
+use super::commits::{in_the_log, last_headers};
 use super::limits::{GATHERING_INTERVAL_MS, GATHERING_WINDOWS, MAX_GATHERED_CHANGES};
+use crate::commits::Commits;
 use crate::context::{Context, View};
 use crate::{Effect, Halt, Message};
 
@@ -20,6 +25,72 @@ struct Change {
     sequence: u64,
     /// The map that it was agreed under. If our log cannot tell that after a restart, we make do with today's validators.
     before: Option<Arc<Roster>>,
+    commits: Commits,
+    /// Whether we hold all its commits, or so many valid seals that nobody needs those.
+    is_provable: bool,
+}
+
+impl Change {
+    fn new(sequence: u64, before: Option<Arc<Roster>>) -> Change {
+        Change {
+            sequence,
+            before,
+            commits: Commits::default(),
+            is_provable: false,
+        }
+    }
+
+    /// `roster` is the map that it was agreed under.
+    fn gather_commits(
+        &mut self,
+        cx: &mut Context,
+        roster: &Arc<Roster>,
+        seals: &[Seal],
+    ) -> Result<(), Halt> {
+        let Some(header) = cx.chain.header(self.sequence)? else {
+            return Ok(());
+        };
+        // The link vouched for some of these, and a liar may have sent a bad signature of its own.
+        let sealers = roster.sealers(cx.network, &header, seals);
+        let roster = cx.config.restarts.widen(roster);
+        self.is_provable =
+            (roster.map().firms.iter()).all(|it| roster.convinces(&it.name, &sealers));
+        if self.is_provable {
+            return Ok(());
+        }
+        if self.commits.count() == 0 {
+            let mut own = cx.chain.history().commits_at_hand(self.sequence)?;
+            if own.is_empty() {
+                own = in_the_log(cx, &roster, self.sequence)?;
+            }
+            self.add_commits(cx, &cx.key.clone(), &own)?;
+        }
+        if !self.is_provable {
+            Commits::request(cx, cx.peers.at_least(self.sequence), self.sequence);
+        }
+        Ok(())
+    }
+
+    fn add_commits(
+        &mut self,
+        cx: &mut Context,
+        from: &PublicKey,
+        offered: &[Commit],
+    ) -> Result<(), Halt> {
+        let Some(before) = self.before.as_ref().filter(|_| !self.is_provable) else {
+            return Ok(());
+        };
+        let (roster, wanted) = (
+            cx.config.restarts.widen(before),
+            last_headers(cx, self.sequence)?,
+        );
+        if self.commits.receive(cx, from, &roster, &wanted, offered) {
+            cx.disk
+                .keep_commits(self.sequence, &self.commits.to_vec())?;
+            self.is_provable = self.commits.count() as u64 == cx.window().min(self.sequence);
+        }
+        Ok(())
+    }
 }
 
 pub(super) struct MapChanges {
@@ -41,10 +112,7 @@ impl MapChanges {
                 break;
             };
             if std::mem::replace(&mut map, parent.trust_map) != parent.trust_map {
-                lacking.push_back(Change {
-                    sequence,
-                    before: None,
-                });
+                lacking.push_back(Change::new(sequence, None));
             }
         }
         lacking.truncate(MAX_GATHERED_CHANGES);
@@ -67,10 +135,8 @@ impl Seals {
         if changes.lacking.is_empty() {
             changes.next_request_ms = view.now.steady_ms + GATHERING_INTERVAL_MS;
         }
-        changes.lacking.push_front(Change {
-            sequence: view.tip(),
-            before: Some(view.chain.tip_roster().clone()),
-        });
+        let before = view.chain.tip_roster().clone();
+        (changes.lacking).push_front(Change::new(view.tip(), Some(before)));
         changes.lacking.truncate(MAX_GATHERED_CHANGES);
     }
 
@@ -90,9 +156,9 @@ impl Seals {
             return Ok(());
         }
         self.map_changes.next_request_ms = cx.now.steady_ms + GATHERING_INTERVAL_MS;
-        for change in std::mem::take(&mut self.map_changes.lacking) {
+        for mut change in std::mem::take(&mut self.map_changes.lacking) {
             if cx.tip() <= change.sequence + cx.windows(GATHERING_WINDOWS)
-                && self.request_missing(cx, &change)?
+                && self.request_missing(cx, &mut change)?
             {
                 self.map_changes.lacking.push_back(change);
             }
@@ -100,13 +166,26 @@ impl Seals {
         Ok(())
     }
 
-    /// Returns whether any seal is missing.
-    fn request_missing(&mut self, cx: &mut Context, change: &Change) -> Result<bool, Halt> {
-        let held: BTreeSet<PublicKey> = self
-            .on_our_ledger(cx, change.sequence)?
-            .iter()
-            .map(|seal| seal.signer)
-            .collect();
+    pub fn on_commits(
+        &mut self,
+        cx: &mut Context,
+        from: &PublicKey,
+        commits: &[Commit],
+    ) -> Result<(), Halt> {
+        let last = commits.last().map_or(0, |commit| commit.header.sequence);
+        let window = cx.window_from(last);
+        let mut lacking = self.map_changes.lacking.iter_mut();
+        let change = lacking.find(|change| window.contains(&change.sequence));
+        change.map_or(Ok(()), |change| change.add_commits(cx, from, commits))
+    }
+
+    /// Returns whether anything is missing.
+    fn request_missing(&mut self, cx: &mut Context, change: &mut Change) -> Result<bool, Halt> {
+        let seals = self.on_our_ledger(cx, change.sequence)?;
+        if let Some(before) = change.before.clone().filter(|_| !change.is_provable) {
+            change.gather_commits(cx, &before, &seals)?;
+        }
+        let held: BTreeSet<PublicKey> = seals.iter().map(|seal| seal.signer).collect();
         let roster = change.before.as_ref().unwrap_or(&cx.membership.roster);
         let validators = roster
             .validators()
@@ -125,6 +204,6 @@ impl Seals {
             let message = Message::WantSeal(change.sequence);
             cx.emit(Effect::Send { to, message });
         }
-        Ok(!missing.is_empty())
+        Ok(!missing.is_empty() || change.before.is_some() && !change.is_provable)
     }
 }

@@ -3,6 +3,7 @@
 //! Seals do four jobs. They make receipts. They prove history to a node that is behind. They tell who is present. And
 //! to a node still in the slot, a seal is as good as its signer's acceptance.
 
+mod commits;
 mod limits;
 mod map_changes;
 mod serving;

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 
 use trellis_ledger::snapshot::{Manifest, Part, Schedule, Snapshot};
 use trellis_ledger::{
-    Applied, Batch, Genesis, Header, Ledger, MapChanges, Output, Proposal, Seal, State,
+    Applied, Batch, Commit, Genesis, Header, Ledger, MapChanges, Output, Proposal, Seal, State,
 };
 
 use crate::{Certificate, History, JournalEntry, Missing, Storage, StorageError};
@@ -76,6 +76,10 @@ impl Storage for MemoryStore {
             it.ledgers.insert(ledger.header.sequence, ledger.clone());
             it.map_changes = state.map_changes().clone();
         })
+    }
+
+    fn keep_commits(&mut self, _: u64, _: &[Commit]) -> Stored<()> {
+        Ok(())
     }
 
     fn append_seals(&mut self, sequence: u64, seals: &[Seal]) -> Stored<()> {

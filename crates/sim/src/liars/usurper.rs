@@ -72,6 +72,7 @@ fn own_changes(voice: &Voice, victim: &PublicKey) -> Option<Vec<MapChange>> {
             header,
             edit,
             seals,
+            commits: Vec::new(),
         });
     }
     Some(changes)

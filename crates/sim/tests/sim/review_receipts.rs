@@ -65,6 +65,7 @@ fn one_liar_cannot_forge_a_receipt_for_a_firm_whose_quorum_set_it_satisfies() {
     let proof = |sealers| Proof {
         receipt: forged_receipt(&genesis, sealers),
         maps: Vec::new(),
+        later: Vec::new(),
     };
     assert!(proof(&["f0-1"]).verify(&genesis, "f4").is_err());
     assert!(
@@ -123,10 +124,15 @@ fn a_forger_cannot_choose_whom_a_later_firm_relies_on() {
         seals: sealed(&header),
         header,
         map: edit.applied_to(&genesis.map).unwrap(),
+        commits: Vec::new(),
     }];
 
     let receipt = forged_receipt(&genesis, &["f5-1", "f6-1"]);
-    let proof = Proof { receipt, maps };
+    let proof = Proof {
+        receipt,
+        maps,
+        later: Vec::new(),
+    };
 
     assert!(
         proof.verify(&genesis, "f0").is_err(),

@@ -15,11 +15,10 @@ pub(super) const FORMAT: u8 = 1;
 /// A bundle stays within one folder of this many ledgers, so that a short listing finds it.
 pub(crate) const FOLDER_LEDGERS: u64 = 65_536;
 const LEDGERS: &str = "ledgers";
-const SEALS: &str = "seals";
 const UNFINISHED: &str = "unfinished";
 /// Readers mostly go through the ledgers in order, and seldom more than a few at a time.
 const CACHED_BUNDLES: usize = 3;
-const OBJECT: Domain = Domain::new("trellis/archive-object");
+pub(super) const OBJECT: Domain = Domain::new("trellis/archive-object");
 
 /// All that a bundle's name says.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -171,47 +170,6 @@ impl BundleCache {
             }
         }
         Ok(found.and_then(|bundle| bundle.entry(sequence).map(look)))
-    }
-}
-
-/// The name of an object with seals on a ledger that changed the trust map. Only its own seals prove such a ledger, and
-/// they may go on arriving after its bundle was written.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct SealsId {
-    pub sequence: u64,
-    hash: Hash,
-}
-
-impl SealsId {
-    pub fn of(sequence: u64, seals: &[Seal]) -> SealsId {
-        let hash = OBJECT.hash(&encode(&(FORMAT, seals)));
-        SealsId { sequence, hash }
-    }
-
-    fn name(&self) -> String {
-        format!("{SEALS}/{:012}-{}", self.sequence, self.hash)
-    }
-
-    pub fn list_all(archive: &dyn Archive) -> Result<Vec<SealsId>, StorageError> {
-        let parse = |name: &String| {
-            let (sequence, hash) = name.rsplit('/').next()?.split_once('-')?;
-            Some(SealsId {
-                sequence: sequence.parse().ok()?,
-                hash: hash.parse().ok()?,
-            })
-        };
-        Ok(list(archive, SEALS)?.iter().filter_map(parse).collect())
-    }
-
-    /// Empty if it is gone or malformed. The seals are not checked.
-    pub fn get(&self, archive: &dyn Archive) -> Result<Vec<Seal>, StorageError> {
-        let bytes = get(archive, &self.name())?;
-        Ok(bytes.and_then(|bytes| decode(&bytes)).unwrap_or_default())
-    }
-
-    /// `seals` are those that it is [`SealsId::of`].
-    pub fn put(&self, archive: &dyn Archive, seals: &[Seal]) -> Result<(), StorageError> {
-        put_and_verify(archive, &self.name(), &encode(&(FORMAT, seals)))
     }
 }
 

@@ -6,12 +6,12 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use trellis_ledger::snapshot::{Part, Schedule, Snapshot};
-use trellis_ledger::{Genesis, Header, Ledger, MapChanges, Output, Seal, State};
+use trellis_ledger::{Commit, Genesis, Header, Ledger, MapChanges, Output, Seal, State};
 use trellis_replica::{History, StorageError};
 
 use super::{
-    Archive, BundleCache, BundleId, Entry, FOLDER_LEDGERS, GENESIS, LOST, SealsId, get,
-    get_genesis_chunk, unreachable,
+    Archive, BundleCache, BundleId, Entry, FOLDER_LEDGERS, GENESIS, LOST, LateId, add_late_seals,
+    get, get_genesis_chunk, most_commits, unreachable,
 };
 
 /// The archive as it was when this was opened. A ledger that is read twice is the same both times, or the read fails.
@@ -20,7 +20,8 @@ pub struct ArchivedHistory {
     genesis: Arc<Genesis>,
     /// In order.
     bundles: Vec<BundleId>,
-    late_seals: Vec<SealsId>,
+    late_seals: Vec<LateId>,
+    commits: Vec<LateId>,
     cache: BundleCache,
     /// Whether each bundle was sound when it was first read. Otherwise an archive could show one chain to be proved, and
     /// then another to be used.
@@ -35,7 +36,8 @@ impl ArchivedHistory {
         Ok(ArchivedHistory {
             genesis: Arc::new(genesis.ok_or_else(|| unreachable(GENESIS, LOST))?),
             bundles: BundleId::list_all(&*archive)?,
-            late_seals: SealsId::list_all(&*archive)?,
+            late_seals: LateId::list_all::<Seal>(&*archive)?,
+            commits: LateId::list_all::<Commit>(&*archive)?,
             cache: BundleCache::default(),
             was_sound: Mutex::default(),
             archive,
@@ -66,15 +68,13 @@ impl ArchivedHistory {
         let (sequence, network) = (header.sequence, self.genesis.hash());
         let read = |entry: &Entry| (entry.ledger.header == *header).then(|| entry.seals.clone());
         let mut seals = self.read(sequence, read)?.flatten().unwrap_or_default();
-        for id in self.late_seals.iter().filter(|id| id.sequence == sequence) {
-            // A bad seal must not take the place of its signer's good one.
-            for seal in id.get(&*self.archive)? {
-                if !seals.contains(&seal) && seal.is_for(&network, header) {
-                    seals.retain(|held| held.signer != seal.signer);
-                    seals.push(seal);
-                }
-            }
-        }
+        add_late_seals(
+            &*self.archive,
+            &self.late_seals,
+            &network,
+            header,
+            &mut seals,
+        )?;
         Ok(seals)
     }
 }
@@ -114,6 +114,10 @@ impl History for ArchivedHistory {
     fn seals(&self, sequence: u64) -> Result<Vec<Seal>, StorageError> {
         let header = self.read(sequence, |entry| entry.ledger.header.clone())?;
         header.map_or(Ok(Vec::new()), |header| self.seals_on(&header))
+    }
+
+    fn commits(&self, sequence: u64) -> Result<Vec<Commit>, StorageError> {
+        most_commits(&*self.archive, &self.commits, sequence)
     }
 
     fn seals_at_hand(&self, _: u64) -> Result<Vec<Seal>, StorageError> {

@@ -5,6 +5,7 @@
 
 mod bundle;
 mod history;
+mod late;
 mod volume;
 
 use std::io;
@@ -13,8 +14,9 @@ use trellis_ledger::Genesis;
 use trellis_replica::StorageError;
 
 pub use bundle::Unfinished;
-pub(crate) use bundle::{Bundle, BundleCache, BundleId, Entry, FOLDER_LEDGERS, SealsId};
+pub(crate) use bundle::{Bundle, BundleCache, BundleId, Entry, FOLDER_LEDGERS};
 pub use history::ArchivedHistory;
+pub(crate) use late::{Late, LateId, add_late_seals, most_commits};
 pub(crate) use volume::{Volume, VolumeCache};
 
 pub(crate) const README: &str = "README.txt";

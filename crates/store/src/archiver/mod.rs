@@ -18,8 +18,8 @@ use self::snapshots::SnapshotCopier;
 use self::volumes::Volumes;
 use crate::Name;
 use crate::archive::{
-    Archive, Bundle, BundleId, Entry, GENESIS, README, README_TEXT, SealsId, Unfinished, Volume,
-    genesis_chunk_name, get, put_and_verify, unreachable,
+    Archive, Bundle, BundleId, Entry, GENESIS, Late, LateId, README, README_TEXT, Unfinished,
+    Volume, genesis_chunk_name, get, put_and_verify, unreachable,
 };
 use crate::compaction::needed_bytes;
 use crate::identity::Identity;
@@ -38,8 +38,8 @@ pub struct Archiver {
     next_chunk: Option<u64>,
     /// `None` until this run has found its archive at the configured location.
     identity: Option<Identity>,
-    /// The objects of seals that the archive has given back in this run.
-    archived_seals: BTreeSet<SealsId>,
+    /// The objects of seals and of commits that the archive has given back in this run.
+    archived_seals: BTreeSet<LateId>,
     /// Whether this run has seen that the archive lists the headers of every pruned volume.
     has_listed_volumes: bool,
     snapshots: SnapshotCopier,
@@ -228,15 +228,24 @@ impl Archiver {
     fn archive_seals(&mut self) -> Result<bool, StorageError> {
         let mut has_put = false;
         for (sequence, seals) in self.seals_on_map_changes()?.into_iter().rev() {
-            let id = SealsId::of(sequence, &seals);
-            if !self.archived_seals.contains(&id) && id.get(&*self.archive)? != seals {
-                id.put(&*self.archive, &seals)?;
-                self.identify()?;
-                has_put = true;
-            }
-            self.archived_seals.insert(id);
+            has_put |= self.archive_late(sequence, &seals)?;
+            let commits = self.shared.commits_at_hand(sequence)?;
+            has_put |= !commits.is_empty() && self.archive_late(sequence, &commits)?;
         }
         Ok(has_put)
+    }
+
+    /// Returns whether the archive lacked them.
+    fn archive_late<T: Late>(&mut self, sequence: u64, items: &[T]) -> Result<bool, StorageError> {
+        let id = LateId::of(sequence, items);
+        let is_lacking =
+            !self.archived_seals.contains(&id) && id.get::<T>(&*self.archive)? != items;
+        if is_lacking {
+            id.put(&*self.archive, items)?;
+            self.identify()?;
+        }
+        self.archived_seals.insert(id);
+        Ok(is_lacking)
     }
 
     fn has_genesis(&self) -> Result<bool, StorageError> {

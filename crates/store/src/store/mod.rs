@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use trellis_ledger::snapshot::Manifest;
 use trellis_ledger::{
-    Applied, Batch, Hash, Header, Ledger, MapChanges, Output, Proposal, Seal, State,
+    Applied, Batch, Commit, Hash, Header, Ledger, MapChanges, Output, Proposal, Seal, State,
 };
 use trellis_replica::{
     Certificate, History, Journal, JournalEntry, LOOSE_BATCH_WINDOWS, Missing, Storage,
@@ -222,6 +222,10 @@ impl Storage for Store {
             self.checkpoint(state);
         }
         Ok(())
+    }
+
+    fn keep_commits(&mut self, sequence: u64, commits: &[Commit]) -> Result<(), StorageError> {
+        self.shared.files.save(Name::Commits(sequence), &commits)
     }
 
     fn append_seals(&mut self, sequence: u64, seals: &[Seal]) -> Result<(), StorageError> {

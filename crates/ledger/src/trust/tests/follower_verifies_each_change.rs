@@ -52,6 +52,7 @@ fn rotate_every_key(small: &mut Small) -> Vec<MapChange> {
                 .collect(),
             header,
             edit: signed.edit,
+            commits: Vec::new(),
         }
     };
     first.validators().iter().map(rotate).collect()
@@ -59,6 +60,7 @@ fn rotate_every_key(small: &mut Small) -> Vec<MapChange> {
 
 fn follower(small: &Small) -> Follower {
     Follower {
+        window: 1,
         restarts: Restarts::default(),
         network: NETWORK,
         firm: "m09".into(),

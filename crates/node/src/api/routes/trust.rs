@@ -6,14 +6,14 @@ use serde::Deserialize;
 use trellis_client::api::{
     EditInfo, EditList, EditState, EditSubmitted, ErrorCode, MapChangePage, TrustMapReply,
 };
-use trellis_ledger::trust::{Motion, Roster, SignedEdit, Stage, Verdict};
+use trellis_ledger::trust::{Follower, Motion, Roster, SignedEdit, Stage, Verdict};
 use trellis_replica::EditNotTaken;
 use utoipa::IntoParams;
 
 use crate::api::body::Upload;
 use crate::api::context::Context;
 use crate::api::failure::{Failure, InQuery};
-use crate::api::seals::{enough_seals, own_firm};
+use crate::api::seals::{own_firm, prove_change};
 
 /// Each comes with a seal of every validator.
 const CHANGES_IN_A_PAGE: usize = 32;
@@ -66,10 +66,15 @@ pub(super) async fn map_changes(
         let roster = api
             .work(move |api| api.roster_after(&served, before))
             .await?;
-        let (firm, roster) = (own_firm(&api, &view.roster), view.restarts.widen(&roster));
-        change.seals = enough_seals(&api, &change.header, &roster, &firm)
-            .await?
-            .value;
+        let reader = Follower {
+            network: api.network,
+            firm: own_firm(&api, &view.roster),
+            sequence: 0,
+            roster,
+            restarts: view.restarts.clone(),
+            window: view.rulebook.charter.window(),
+        };
+        prove_change(&api, reader, change).await?;
     }
     api.download_json(as_of, &MapChangePage { as_of, changes })
 }

@@ -97,6 +97,7 @@ impl Recovery {
                 until_ms,
                 headers: VecDeque::new(),
                 lockstep: None,
+                backing: Default::default(),
             });
             cx.send(
                 peer,
@@ -147,6 +148,7 @@ impl Recovery {
             until_ms,
             headers: headers.into(),
             lockstep: None,
+            backing: Default::default(),
         });
         Some(last)
     }

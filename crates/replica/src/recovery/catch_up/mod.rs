@@ -3,6 +3,7 @@
 //! A run ends where the trust map changes, so each is proved under the map that we already trust. That is how a node
 //! that was away walks forward to the current map.
 
+mod backing;
 mod headers;
 mod lockstep;
 mod newer_set;
@@ -13,6 +14,7 @@ use std::collections::{BTreeSet, VecDeque};
 use trellis_ledger::trust::NamedQuorumSet;
 use trellis_ledger::{Header, Ledger, PublicKey};
 
+use self::backing::Backing;
 use self::lockstep::Lockstep;
 use super::Recovery;
 use super::downloads::Downloads;
@@ -32,6 +34,7 @@ struct UnprovedRun {
     /// They follow from our tip. There are none until the peer has answered.
     headers: VecDeque<Header>,
     lockstep: Option<Lockstep>,
+    backing: Backing,
 }
 
 impl UnprovedRun {

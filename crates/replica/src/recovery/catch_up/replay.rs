@@ -106,6 +106,7 @@ impl Recovery {
                     has_moved: false,
                     is_fallback: true,
                 }),
+                backing: Default::default(),
             });
             catch_up.replaying_since_ms = None;
         }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use trellis_ledger::snapshot::{SealedSnapshot, Snapshot};
 use trellis_ledger::trust::{MapChange, Roster};
-use trellis_ledger::{PublicKey, Seal};
+use trellis_ledger::{Backed, PublicKey, Seal};
 use trellis_quorum::{MAX_NODES, NodeSet};
 
 use crate::chain::Membership;
@@ -153,6 +153,7 @@ impl Search {
             header,
             edit,
             seals,
+            commits,
         }: &MapChange,
     ) -> Result<bool, Halt> {
         let membership = self.membership(cx);
@@ -169,7 +170,14 @@ impl Search {
         let sealers = seals
             .iter()
             .filter_map(|seal| roster.validator(&seal.signer));
-        let is_proved = convinces(cx, membership, journal, &sealers.collect());
+        let backed = Backed {
+            header,
+            sealers: sealers.collect(),
+            commits,
+        };
+        let is_trusted = |nodes: &NodeSet| convinces(cx, membership, journal, nodes);
+        let (is_sealed, window) = (is_trusted(&backed.sealers), cx.window());
+        let is_proved = is_sealed || backed.is_proved(cx.network, roster, window, 0, is_trusted);
         let Some(map) = edit.leading_to(roster.map(), header).filter(|_| is_proved) else {
             return Ok(false);
         };
@@ -178,6 +186,10 @@ impl Search {
         }
         // Whoever comes from an older map after us needs the same proof.
         cx.disk.append_seals(header.sequence, &seals)?;
+        if !is_sealed {
+            let verified = &commits[commits.len().saturating_sub(window as usize)..];
+            cx.disk.keep_commits(header.sequence, verified)?;
+        }
         self.later_map = Some(LaterMap {
             sequence: header.sequence,
             membership: Membership::new(

@@ -89,6 +89,7 @@ impl Laggard {
             seals: sealers.iter().map(seal).collect(),
             header,
             edit,
+            commits: Vec::new(),
         }
     }
 

@@ -1,0 +1,198 @@
+//! What proves a ledger when some of its seals will never exist. The cases are among the vectors, too.
+
+use trellis_ledger::trust::SealedMap;
+use trellis_ledger::*;
+
+use crate::retired_keys_prove_nothing::{Case, History};
+use crate::world::*;
+
+const WINDOW: u32 = 3;
+const NORTH: [&str; 2] = ["north-1", "north-2"];
+/// South is down, and west votes but never seals.
+const VOTERS: [&str; 4] = ["north-1", "north-2", "east-1", "west-1"];
+const SEALERS: [&str; 4] = ["north-1", "north-2", "north-3", "east-1"];
+
+pub fn world() -> World {
+    World::with_window(WINDOW)
+}
+
+fn seals(header: &Header, names: &[&str]) -> Vec<Seal> {
+    let network = world().network;
+    Vec::from_iter(
+        names
+            .iter()
+            .map(|it| Seal::sign(&network, &key(it), header)),
+    )
+}
+
+fn commit(header: &Header, names: &[&str]) -> Commit {
+    let keys = Vec::from_iter(names.iter().map(|it| key(it)));
+    Commit::sign(&world().network, &keys, header)
+}
+
+fn child_of(parent: &Header) -> Header {
+    Header {
+        sequence: parent.sequence + 1,
+        parent: parent.hash(),
+        value: parent.hash(),
+        ..parent.clone()
+    }
+}
+
+/// South replaces its key, in a ledger that `sealers` seal and whose whole window `voters` commit. The receipt is sealed
+/// by all who are in the map after that.
+fn after_a_new_key(sealers: &[&str], voters: &[&str]) -> Proof {
+    let mut history = History::of(world());
+    history.rotate("south");
+    let mut headers = vec![history.changes[0].header.clone()];
+    for _ in 1..WINDOW {
+        headers.push(child_of(headers.last().unwrap()));
+    }
+    let header = headers.last().unwrap().clone();
+    let sealed = SealedMap {
+        seals: seals(&header, sealers),
+        commits: Vec::from_iter(
+            (headers.iter().filter(|_| !voters.is_empty())).map(|it| commit(it, voters)),
+        ),
+        map: history.map.clone(),
+        header,
+    };
+    Proof {
+        maps: vec![sealed],
+        ..history.proof("east", 20)
+    }
+}
+
+fn altered(alter: impl FnOnce(&mut SealedMap)) -> Proof {
+    let mut proof = after_a_new_key(&SEALERS, &VOTERS);
+    alter(&mut proof.maps[0]);
+    proof
+}
+
+/// A receipt whose seals are on the second ledger after its own.
+fn sealed_later(alter: impl FnOnce(&mut Proof)) -> Proof {
+    let mut proof = History::of(world()).proof("south", 1);
+    let next = child_of(&proof.receipt.header);
+    proof.later = vec![next.clone(), child_of(&next)];
+    proof.receipt.seals = seals(&proof.later[1], &VALIDATORS);
+    alter(&mut proof);
+    proof
+}
+
+pub fn cases() -> Vec<Case> {
+    let case = |what, firm, proof, valid| Case {
+        what,
+        firm,
+        known: Vec::new(),
+        proof,
+        valid,
+    };
+    let fails = |what, proof| case(what, "south", proof, false);
+    let without_north_1 = ["north-2", "north-3", "east-1", "south-1"];
+    let with_west = [&without_north_1[..], &["west-1"]].concat();
+    vec![
+        case(
+            "commits make up for a withheld seal",
+            "south",
+            altered(|_| ()),
+            true,
+        ),
+        fails("those seals alone do not", after_a_new_key(&SEALERS, &[])),
+        fails(
+            "nor do commits beside one firm's seals",
+            after_a_new_key(&NORTH, &VOTERS),
+        ),
+        fails(
+            "nor the commits of the sealers alone",
+            after_a_new_key(&SEALERS, &SEALERS),
+        ),
+        fails(
+            "nor seals that two quorums need not share",
+            after_a_new_key(&["north-1", "west-1"], &VOTERS),
+        ),
+        case(
+            "nor seals that two quorums of a stricter firm need not share",
+            "west",
+            after_a_new_key(&["north-2", "north-3", "east-1"], &VOTERS),
+            false,
+        ),
+        fails(
+            "each slot of the window needs its commit",
+            altered(|it| _ = it.commits.remove(0)),
+        ),
+        fails(
+            "and a quorum in it",
+            altered(|it| it.commits[0] = commit(&it.commits[0].header, &SEALERS)),
+        ),
+        fails(
+            "a forged vote spoils a commit",
+            altered(|it| it.commits[1].votes[0].serial += 1),
+        ),
+        fails(
+            "so does a vote that is given twice",
+            altered(|it| {
+                it.commits[1] = commit(&it.commits[1].header, &[&VOTERS[..], &NORTH].concat())
+            }),
+        ),
+        fails(
+            "the commits must be of the header's own ancestors",
+            altered(|it| it.commits[0].header.close_time_ms += 1),
+        ),
+        fails(
+            "and the last must be of the header",
+            altered(|it| it.commits[2].header.close_time_ms += 1),
+        ),
+        case(
+            "a quorum that does not satisfy a firm's set proves no change to it",
+            "west",
+            after_a_new_key(&without_north_1, &[]),
+            false,
+        ),
+        case(
+            "unless the firm's own validators have sealed it too",
+            "west",
+            after_a_new_key(&with_west, &[]),
+            true,
+        ),
+        case(
+            "whose seals do not do without a quorum",
+            "west",
+            after_a_new_key(&["west-1", "east-1"], &[]),
+            false,
+        ),
+        case(
+            "seals on a later header prove a receipt",
+            "south",
+            sealed_later(|_| ()),
+            true,
+        ),
+        fails(
+            "but not across a gap",
+            sealed_later(|it| _ = it.later.remove(0)),
+        ),
+        fails(
+            "nor for another ledger's payment",
+            sealed_later(|it| it.receipt.header.close_time_ms += 1),
+        ),
+    ]
+}
+
+#[test]
+fn missing_seals_are_made_up_for_only_by_as_good_a_proof() {
+    for case in cases() {
+        let verdict = case.proof.verify(&world().genesis, case.firm);
+        assert_eq!(verdict.is_ok(), case.valid, "{}: {verdict:?}", case.what);
+    }
+}
+
+#[test]
+fn a_reader_keeps_none_of_the_commits_with_which_a_proof_was_padded() {
+    let kept = |proof: Proof| {
+        let mut reader = Verifier::new(&world().genesis, "south");
+        reader.verify(&proof).unwrap();
+        reader.maps()[0].commits.len()
+    };
+    assert_eq!(kept(after_a_new_key(&VALIDATORS, &VOTERS)), 0);
+    let padded = altered(|it| it.commits.insert(0, it.commits[0].clone()));
+    assert_eq!(kept(padded), WINDOW as usize);
+}

@@ -1,0 +1,63 @@
+// Proving a header although some seals were withheld: docs/protocol.md, section 6.
+
+import { type Hex, encode, hash, hex32, struct, u32, u64, u8 } from "./codec.js";
+import { verifies } from "./keys.js";
+import { type TrustMap, convinces, largestQuorum, validatorsOf } from "./trust.js";
+
+const COMMIT_TAG = 2;
+const statement = struct({
+  network: hex32,
+  signer: hex32,
+  slot: u64,
+  lead: u8,
+  serial: u32,
+  tag: u8,
+  round: u32,
+  value: hex32,
+});
+
+/** The votes by which a quorum committed the value of `header`. */
+export interface Votes {
+  header: { sequence: number; value: Hex };
+  round: number;
+  votes: { signer: Hex; lead: number; serial: number; signature: Hex }[];
+}
+
+/** The names of its voters, if they are a quorum of `map`, each votes once, and every signature holds. */
+export function votersOf(network: Hex, map: TrustMap, { header, round, votes }: Votes): Set<string> | undefined {
+  const [validators, names] = [validatorsOf(map.firms), new Set<string>()];
+  for (const { signer, lead, serial, signature } of votes) {
+    const name = validators.find(({ key }) => key === signer)?.name;
+    if (name === undefined || names.has(name)) return undefined;
+    const fields = {
+      network,
+      signer,
+      slot: header.sequence,
+      lead,
+      serial,
+      tag: COMMIT_TAG,
+      round,
+      value: header.value,
+    };
+    if (!verifies(signer, hash("statement", encode(statement, fields)), signature)) return undefined;
+    names.add(name);
+  }
+  return largestQuorum(map, names).size > 0 ? names : undefined;
+}
+
+/** Whether no quorum can do without `sealers`, and two that satisfy the set of `firm` have nobody else in common. */
+export function isOverlap(map: TrustMap, sealers: Set<string>, voters: Set<string>, firm: string): boolean {
+  const all = validatorsOf(map.firms).map(({ name }) => name);
+  const others = all.filter((name) => !sealers.has(name));
+  const isEnough = (names: string[]) => convinces(map, new Set([...sealers, ...names]), firm);
+  const splits = (start: string[]) => {
+    let first = start;
+    for (const spare of start) {
+      const fewer = first.filter((name) => name !== spare);
+      if (isEnough(fewer)) first = fewer;
+    }
+    return isEnough(first) && isEnough(others.filter((name) => !first.includes(name)));
+  };
+  const starts = [others.filter((name) => voters.has(name)), others];
+  return largestQuorum(map, new Set(others)).size === 0 && starts.some(splits);
+}
