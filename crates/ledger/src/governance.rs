@@ -178,6 +178,16 @@ impl Governance {
         self.chosen_sets.get(firm)
     }
 
+    /// The edit that ledger `sequence` enacted, with its signatures, if it changed a firm's keys. Ask at that very ledger.
+    pub fn change_of_keys(&self, sequence: u64) -> Option<SignedEdit> {
+        let stage = Stage::Enacted { ledger: sequence };
+        let (firm, motion) = self.motions.iter().find(|(_, it)| it.stage == stage)?;
+        motion.edit.change.is_of_keys().then(|| SignedEdit {
+            edit: Edit::clone(&motion.edit),
+            approvals: self.approvals.get(firm).cloned().unwrap_or_default(),
+        })
+    }
+
     /// The pending edits, oldest first.
     pub fn pending(&self) -> Vec<&Motion> {
         let mut pending: Vec<&Motion> = self

@@ -166,6 +166,12 @@ pub enum Message {
     WantCommits(u64),
     /// Those of them that the sender holds, oldest first.
     Commits(Vec<Commit>),
+    /// A quorum's seals do not satisfy the sender's quorum set. It asks what its firm and its partners have signed since `tip`.
+    WantLaterEdits {
+        tip: u64,
+    },
+    /// Their changes of keys, and the last quorum set that the receiver's firm chose, in the order in which they took effect.
+    LaterEdits(Vec<SignedEdit>),
 }
 
 /// Each batch is hashed as it is read, before any rate limit has counted it.

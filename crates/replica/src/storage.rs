@@ -7,6 +7,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use trellis_ledger::snapshot::{Manifest, Part, Schedule, Snapshot};
+use trellis_ledger::trust::SignedEdit;
 use trellis_ledger::{
     Applied, Batch, Commit, Genesis, Hash, Header, Ledger, MapChanges, Output, Proposal, Seal,
     State,
@@ -155,6 +156,11 @@ pub trait History: Send + Sync {
     /// Without those that only an archive has, for which the replica's own thread must never wait.
     fn commits_at_hand(&self, sequence: u64) -> Result<Vec<Commit>, StorageError> {
         self.commits(sequence)
+    }
+
+    /// The signed edit by which a firm changed its keys in this ledger. A node that skipped the ledger does not have it.
+    fn change_of_keys(&self, _sequence: u64) -> Result<Option<SignedEdit>, StorageError> {
+        Ok(None)
     }
 
     /// A ledger above the tip, which a damaged one before it cut off. It is as good as any, and may be the last copy.

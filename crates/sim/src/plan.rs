@@ -19,6 +19,7 @@ use crate::liars::Lie;
 /// Only this many firms, the first ones, add a watcher that no machine runs.
 pub const MOST_UNRUN: usize = 3;
 const RECANTING_PERCENT: u64 = 5;
+const HOARDING_PERCENT: u64 = 8;
 /// Of the runs that have liars.
 const ADAPTIVE_PERCENT: u64 = 25;
 /// The runs whose processors and links fill. The rest try more orders of events, and lose single messages.
@@ -192,6 +193,12 @@ impl Plan {
         });
         if rng.percent(HARDWARE_PERCENT) {
             plan.draw_hardware(rng);
+        }
+        // Withholding tells only if all the liars do it, and it is their one lie.
+        if !recants && rng.percent(HOARDING_PERCENT) {
+            for (_, conduct) in &mut plan.liars {
+                *conduct = Conduct::Lies(Lie::HoardSeals);
+            }
         }
         plan
     }

@@ -26,6 +26,8 @@ pub(crate) enum Name {
     KeptSeals,
     /// The commit certificates that make up for missing seals on this ledger, which changed the trust map.
     Commits(u64),
+    /// The signed edit by which a firm changed its keys in this ledger.
+    ChangeOfKeys(u64),
     /// The header of each ledger of this volume, and its place in the log.
     LedgerIndex(u64),
     /// The place of its seals.
@@ -65,6 +67,7 @@ impl Name {
             Name::ArchiveIdentity => ("archive-identity", None),
             Name::KeptSeals => ("kept-seals", None),
             Name::Commits(number) => ("commits", Some(number)),
+            Name::ChangeOfKeys(number) => ("change-of-keys", Some(number)),
             Name::LedgerIndex(number) => ("ledger-index", Some(number)),
             Name::SealIndex(number) => ("seal-index", Some(number)),
             Name::Checkpoint(number) => ("checkpoint", Some(number)),
@@ -119,6 +122,7 @@ impl Name {
             Log,
             Catalog,
             Commits,
+            ChangeOfKeys,
             LedgerIndex,
             SealIndex,
             Checkpoint,

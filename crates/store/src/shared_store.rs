@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use trellis_ledger::snapshot::{Part, Schedule, Snapshot};
+use trellis_ledger::trust::SignedEdit;
 use trellis_ledger::{Commit, Genesis, Header, Ledger, MapChanges, Output, Seal, State};
 use trellis_replica::{Certificate, History, StorageError};
 
@@ -339,6 +340,10 @@ impl History for SharedStore {
             Some(archive) => most_commits(archive, &LateId::list_all::<Commit>(archive)?, sequence),
             None => Ok(at_hand),
         }
+    }
+
+    fn change_of_keys(&self, sequence: u64) -> Result<Option<SignedEdit>, StorageError> {
+        self.files.load(Name::ChangeOfKeys(sequence))
     }
 
     fn commits_at_hand(&self, sequence: u64) -> Result<Vec<Commit>, StorageError> {

@@ -49,6 +49,14 @@ impl Change {
         }
     }
 
+    /// Whether it says which keys speak for its firm.
+    pub fn is_of_keys(&self) -> bool {
+        matches!(
+            self,
+            Change::PutNode(_) | Change::RetireNode(_) | Change::RotateAdmin(_)
+        )
+    }
+
     /// Whether a quorum of firms must approve with their admin keys. An issuer can replace its own keys without them.
     pub fn needs_the_members(&self) -> bool {
         matches!(self, Change::Admit(_) | Change::Expel(_) | Change::Amend(_))

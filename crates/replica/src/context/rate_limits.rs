@@ -37,6 +37,7 @@ impl Cost {
             | Message::Closed { .. }
             | Message::Seals { .. }
             | Message::Commits(_)
+            | Message::LaterEdits(_)
             | Message::Pong { .. } => 0,
             // We asked for these, and they are checked against headers that we trust.
             Message::HistoryReply(_) => 0,
@@ -69,7 +70,7 @@ impl Cost {
             | Message::WantSeals(_)
             | Message::WantSnapshots { .. }
             | Message::Waiting { .. } => 5,
-            Message::WantCommits(_) => 5 + MAX_WINDOW,
+            Message::WantCommits(_) | Message::WantLaterEdits { .. } => 5 + MAX_WINDOW,
             Message::WantCertificates { progress, .. } => 5 + progress.len() as u64,
         })
     }

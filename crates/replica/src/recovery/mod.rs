@@ -34,7 +34,7 @@ use crate::progress::SlotProgress;
 use crate::vote_journal::VoteJournal;
 use crate::{CatchUpStatus, Effect, Halt, HistoryReply, HistoryRequest, JournalEntry, Message};
 
-pub(crate) use catch_up::{LaterSeals, ReplayBudget, Replayable, SealsWanted};
+pub(crate) use catch_up::{LaterSeals, ReplayBudget, Replayable, SealsWanted, SuccessorsWanted};
 pub(crate) use proof::Records;
 
 pub(crate) struct Recovery {
@@ -98,6 +98,8 @@ impl Recovery {
             Message::WantSnapshots { tip } => self.offer_snapshots(cx, from, tip)?,
             Message::Snapshots(offer) => self.on_snapshots(cx, from, *offer)?,
             Message::NewerSet(signed) => self.on_newer_set(cx, &from, *signed),
+            Message::WantLaterEdits { tip } => catch_up::send_later_edits(cx, from, tip)?,
+            Message::LaterEdits(edits) => self.on_later_edits(cx, &from, &edits),
             _ => {}
         }
         Ok(Vec::new())

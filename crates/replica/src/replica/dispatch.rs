@@ -69,6 +69,7 @@ impl Replica {
             | Message::WantOutlined(_)
             | Message::HistoryRequest(_)
             | Message::WantCommits(_)
+            | Message::WantLaterEdits { .. }
             | Message::WantSnapshots { .. }
                 if !seals.may_read(cx, &from) => {}
 
@@ -159,6 +160,8 @@ impl Replica {
             | Message::HistoryRequest(_)
             | Message::WantSnapshots { .. }
             | Message::Snapshots(_)
+            | Message::WantLaterEdits { .. }
+            | Message::LaterEdits(_)
             | Message::NewerSet(_) => {
                 let has_started = matches!(message, Message::RecoveryRequest { requester, .. } if requester == from);
                 consensus.record(recovery.on_message(cx, consensus.journal(), from, message)?);
@@ -185,6 +188,7 @@ impl Replica {
             | Message::WantSeals(_)
             | Message::WantSeal(_)
             | Message::WantCommits(_)
+            | Message::WantLaterEdits { .. }
             | Message::WantSnapshots { .. } => true,
             Message::Waiting { slot, .. } => self.shared.peers().has_reached(from, *slot),
             _ => false,

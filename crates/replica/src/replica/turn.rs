@@ -7,7 +7,9 @@ use crate::availability::Decided;
 use crate::context::{Context, View};
 use crate::liveness::{Signs, Stall};
 use crate::mempool::Cut;
-use crate::recovery::{LaterSeals, Records, Recovery, ReplayBudget, Replayable, SealsWanted};
+use crate::recovery::{
+    LaterSeals, Records, Recovery, ReplayBudget, Replayable, SealsWanted, SuccessorsWanted,
+};
 use crate::seals::Seals;
 use crate::{Effect, Halt, Now};
 
@@ -86,11 +88,7 @@ impl Replica {
             return Ok(());
         }
         if !self.recovery.is_replaying() {
-            let records = Records {
-                seals: self.seals.book(),
-                journal: self.consensus.journal(),
-            };
-            (self.recovery).step_backing(&mut self.shared.context(), records)?;
+            self.make_up_for_seals()?;
             self.prove_headers();
         }
         if self.recovery.is_replaying() {
@@ -114,6 +112,19 @@ impl Replica {
             if let Some(SealsWanted(sequence)) = wanted {
                 self.seals.request_for_proof(cx, sequence);
             }
+        }
+        Ok(())
+    }
+
+    /// Tries the other proofs of a run whose seals are overdue.
+    fn make_up_for_seals(&mut self) -> Result<(), Halt> {
+        let (cx, seals) = (&mut self.shared.context(), self.seals.book());
+        let journal = self.consensus.journal();
+        self.recovery.step_backing(cx, Records { seals, journal })?;
+        if let Some(SuccessorsWanted { sequence, roster }) =
+            self.recovery.step_later_keys(cx, seals)
+        {
+            self.seals.request_from_successors(cx, sequence, roster);
         }
         Ok(())
     }

@@ -189,6 +189,16 @@ impl Seals {
         cx.send_to(others, Message::WantSeal(sequence));
     }
 
+    /// Asks the validators of `later`, which is our map with some keys replaced, that our map does not have.
+    pub fn request_from_successors(&mut self, cx: &mut Context, sequence: u64, later: Arc<Roster>) {
+        for key in later.validators().iter().map(|node| later.key(node)) {
+            if cx.roster().validator(&key).is_none() && cx.peers.is_linked(&key) {
+                cx.send(key, Message::WantSeal(sequence));
+            }
+        }
+        self.book.want_under(sequence, Some(later));
+    }
+
     /// Asks those whom we trust for their seals on a ledger.
     fn request(&mut self, cx: &mut Context, sequence: u64) {
         self.book.want(sequence);

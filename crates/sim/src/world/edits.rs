@@ -284,7 +284,6 @@ impl World {
             .filter(|motion| motion.stage == Stage::Enacted { ledger: sequence });
         for motion in enacted {
             match &motion.edit.change {
-                Change::RotateAdmin(_) => _ = self.rotated_admins.insert(motion.edit.firm.clone()),
                 Change::Admit(_) => self.tally.reach(RarePath::FirmAdmitted),
                 Change::Expel(_) => self.tally.reach(RarePath::FirmExpelled),
                 Change::PutNode(node)

@@ -50,6 +50,11 @@ impl World {
         seals.map_or(0, |seals| seals.len())
     }
 
+    /// What the machine would serve to peers and clients. `None` while it is down.
+    pub fn history(&self, machine: usize) -> Option<std::sync::Arc<dyn trellis_replica::History>> {
+        Some(self.machines[machine].process.as_ref()?.history.clone())
+    }
+
     pub fn machine_count(&self) -> usize {
         self.machines.len()
     }

@@ -3,8 +3,10 @@
 //! [`crate::guarantees`] has the rules. This module supplies the facts: which maps there have been, and what each
 //! machine has lost.
 
-use trellis_ledger::Seal;
+use trellis_ledger::trust::Roster;
+use trellis_ledger::{Backed, Seal};
 use trellis_quorum::{NodeId, NodeSet};
+use trellis_replica::MapHistory;
 
 use super::World;
 use crate::guarantees::{Losses, MapInForce};
@@ -149,7 +151,9 @@ impl World {
                 if past != left {
                     let sealed = past | self.sealers_known_to(past, change);
                     let working = map.working(left, liars, losses, sealed);
-                    left = past | working | (left & self.freed_by_own_edit(map, change, sealed));
+                    let freed = self.freed_by_own_edit(map, change, sealed)
+                        | self.freed_by_commits(past, change, sealed);
+                    left = past | working | (left & freed);
                 }
             }
             // A key that has left the map closes no more ledgers, but can still seal the old ones.
@@ -176,12 +180,37 @@ impl World {
         let is_freed = |node: &NodeId| {
             let firm = &self.roster.firm(*node).name;
             let chosen = self.maps.state.governance().chosen_set(firm);
-            // A node checks that edit against the admin key that it knows.
             chosen.is_some_and(|chosen| chosen.enacted_in >= change)
-                && !self.rotated_admins.contains(firm)
                 && current.fbas.satisfies(*node, &sealed)
         };
         map.members.iter().filter(is_freed).collect()
+    }
+
+    /// The nodes that get past ledger `change` although the liars withhold their seals on it, by the commits that some
+    /// running node among `holders` keeps.
+    fn freed_by_commits(&self, holders: NodeSet, change: u64, sealed: NodeSet) -> NodeSet {
+        let freed_by = |holder: NodeId| {
+            let history = self.history(holder.index())?;
+            let commits = history.commits(change).ok().filter(|it| !it.is_empty())?;
+            let before = Roster::new(MapHistory::new(history).map_after(change - 1).ok()??);
+            let backed = Backed {
+                header: self.header(change),
+                sealers: (sealed.iter())
+                    .filter_map(|node| before.validator(&self.roster.key(node)))
+                    .collect(),
+                commits: &commits,
+            };
+            let is_freed = |node: &NodeId| {
+                let own = before.id(&self.roster.key(*node));
+                let is_trusted =
+                    |it: &NodeSet| own.is_none_or(|own| before.fbas().satisfies(own, it));
+                let window = self.plan.charter.window();
+                backed.is_proved(&self.chain.network, &before, window, 0, is_trusted)
+            };
+            Some(NodeSet::from_iter(self.all_nodes().iter().filter(is_freed)))
+        };
+        let freed = holders.iter().filter_map(freed_by);
+        freed.fold(NodeSet::EMPTY, |all, nodes| all | nodes)
     }
 
     /// The nodes whose seals on a ledger some running node among `holders` has.

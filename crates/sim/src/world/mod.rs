@@ -18,7 +18,7 @@ mod signing;
 mod timing;
 mod turn;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use trellis_ledger::trust::Roster;
@@ -57,8 +57,6 @@ pub struct World {
     roster: Arc<Roster>,
     /// That map, after all those before it.
     past_maps: Vec<MapInForce>,
-    /// The firms that have ever changed their admin key.
-    rotated_admins: BTreeSet<String>,
     machines: Vec<Machine>,
     machines_of: BTreeMap<PublicKey, Vec<usize>>,
     links: Links,
@@ -118,7 +116,6 @@ impl World {
         let mut world = World {
             intertwined: NodeSet::EMPTY,
             past_maps: Vec::new(),
-            rotated_admins: BTreeSet::new(),
             now_ms: 0,
             events: EventQueue::default(),
             faults: BTreeMap::new(),

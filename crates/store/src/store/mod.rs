@@ -205,6 +205,9 @@ impl Storage for Store {
         {
             self.write_ledger(ledger, certificate)?;
         }
+        if let Some(signed) = state.governance().change_of_keys(sequence) {
+            (self.shared.files).save(Name::ChangeOfKeys(sequence), &signed)?;
+        }
         self.close_replaced_files()?;
         self.created
             .write(self.tip.output_count, &applied.created)?;

@@ -20,6 +20,7 @@ pub(super) struct Backing {
     asked_until_ms: u64,
     /// The sealers with whom the commits were last judged. That takes some hundred checks of signatures.
     judged: NodeSet,
+    /// Whether commits, or the seals of later keys, have made up for the seals that the last header lacks.
     pub is_proved: bool,
 }
 
@@ -88,7 +89,7 @@ impl Recovery {
         }
     }
 
-    /// Whether commits have made up for the seals that `header` lacks.
+    /// Whether `header` ends a run that is proved in spite of its missing seals.
     pub(in crate::recovery) fn is_backed(&self, header: &Header) -> bool {
         let run = self.catch_up.unproved.as_ref();
         run.is_some_and(|run| run.backing.is_proved && run.headers.back() == Some(header))

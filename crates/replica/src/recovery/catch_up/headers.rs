@@ -98,6 +98,7 @@ impl Recovery {
                 headers: VecDeque::new(),
                 lockstep: None,
                 backing: Default::default(),
+                later_keys: Default::default(),
             });
             cx.send(
                 peer,
@@ -149,6 +150,7 @@ impl Recovery {
             headers: headers.into(),
             lockstep: None,
             backing: Default::default(),
+            later_keys: Default::default(),
         });
         Some(last)
     }

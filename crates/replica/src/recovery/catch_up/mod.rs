@@ -5,6 +5,7 @@
 
 mod backing;
 mod headers;
+mod later_keys;
 mod lockstep;
 mod newer_set;
 mod replay;
@@ -15,6 +16,7 @@ use trellis_ledger::trust::NamedQuorumSet;
 use trellis_ledger::{Header, Ledger, PublicKey};
 
 use self::backing::Backing;
+use self::later_keys::{LaterKeys, LinkedAhead};
 use self::lockstep::Lockstep;
 use super::Recovery;
 use super::downloads::Downloads;
@@ -24,6 +26,8 @@ use crate::context::{Context, View};
 use crate::{CatchUpStatus, Message};
 
 pub(crate) use headers::SealsWanted;
+pub(crate) use later_keys::SuccessorsWanted;
+pub(super) use later_keys::send_later_edits;
 pub(crate) use lockstep::LaterSeals;
 pub(crate) use replay::{ReplayBudget, Replayable};
 
@@ -35,6 +39,7 @@ struct UnprovedRun {
     headers: VecDeque<Header>,
     lockstep: Option<Lockstep>,
     backing: Backing,
+    later_keys: LaterKeys,
 }
 
 impl UnprovedRun {
@@ -60,6 +65,7 @@ pub(super) struct CatchUp {
     owing_headers: BTreeSet<PublicKey>,
     /// The quorum set that our firm has chosen since our tip, by a signed edit that the run's peer has shown us.
     newer_set: Option<NamedQuorumSet>,
+    linked_ahead: Option<LinkedAhead>,
     /// How far before its last header a run is also tried. See [`Recovery::earlier_to_prove`].
     step_back: usize,
     /// The headers after our tip that seals have proved.

@@ -24,7 +24,7 @@ impl CatchUp {
 }
 
 /// A member that `roster` does not have yet could seal none of its ledgers, so it is not waited for.
-fn is_satisfied(set: &NamedQuorumSet, roster: &Roster, sealers: &NodeSet) -> bool {
+pub(super) fn is_satisfied(set: &NamedQuorumSet, roster: &Roster, sealers: &NodeSet) -> bool {
     let agrees = |member: &&Member| {
         let name = match member {
             Member::Group(group) => return is_satisfied(group, roster, sealers),

@@ -107,6 +107,7 @@ impl Recovery {
                     is_fallback: true,
                 }),
                 backing: Default::default(),
+                later_keys: Default::default(),
             });
             catch_up.replaying_since_ms = None;
         }

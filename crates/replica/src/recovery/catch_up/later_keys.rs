@@ -1,0 +1,171 @@
+//! Catching up when our firm or its partners have changed their keys since we stalled.
+//!
+//! A partner's dead validator will never seal the ledgers that we lack, but its successor seals any of them on request. And
+//! our firm may have signed its newer quorum set with an admin key that our map does not know. Each such change is signed by
+//! the firm's own admin, so we can follow it from our map whoever delivers it, just as with a newer set. The later keys count
+//! only toward our own quorum set. A quorum of the map that we hold must have sealed the run all the same.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use trellis_ledger::trust::{Change, Roster, SignedEdit, Stage};
+use trellis_ledger::{Hash, Header, PublicKey};
+use trellis_quorum::NodeSet;
+
+use super::newer_set::is_satisfied;
+use crate::context::{Cause, Context, Cost, View};
+use crate::recovery::Recovery;
+use crate::recovery::limits::MAX_LATER_EDITS;
+use crate::seal_book::SealBook;
+use crate::{Effect, Halt, Message};
+
+/// What goes with a run that a quorum has sealed, but not one that satisfies us.
+#[derive(Default)]
+pub(super) struct LaterKeys {
+    has_asked_for_edits: bool,
+    /// Our map, with the changes of keys that the run's peer has shown us.
+    roster: Option<Arc<Roster>>,
+    has_asked_for_seals: bool,
+}
+
+/// The validators that `roster` has beyond our map should be asked for their seals on the ledger of this sequence.
+pub(crate) struct SuccessorsWanted {
+    pub sequence: u64,
+    pub roster: Arc<Roster>,
+}
+
+/// The map that the links go by in place of ours, so that successors can reach us.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct LinkedAhead {
+    tip: u64,
+    map: Hash,
+}
+
+impl Recovery {
+    pub fn step_later_keys(
+        &mut self,
+        cx: &mut Context,
+        seals: &SealBook,
+    ) -> Option<SuccessorsWanted> {
+        let catch_up = &mut self.catch_up;
+        if (catch_up.linked_ahead.take_if(|it| it.tip != cx.tip())).is_some() {
+            cx.emit(Effect::Roster(cx.membership.roster.clone()));
+        }
+        let (me, run) = (cx.membership.me?, catch_up.unproved.as_mut()?);
+        let last = run.headers.back().filter(|_| run.peer != cx.key)?;
+        let sealers = seals.sealers(last, cx.roster());
+        let Some(roster) = run.later_keys.roster.clone() else {
+            if !run.later_keys.has_asked_for_edits
+                && cx.is_due(run.seals_overdue_ms())
+                && cx.roster().holds_a_quorum(&sealers)
+            {
+                run.later_keys.has_asked_for_edits = true;
+                cx.send(run.peer, Message::WantLaterEdits { tip: cx.tip() });
+            }
+            return None;
+        };
+        let set = (catch_up.newer_set.as_ref()).unwrap_or(&cx.roster().firm(me).trusts);
+        if cx.roster().holds_a_quorum(&sealers)
+            && is_satisfied(set, &roster, &later_sealers(cx, seals, last, &roster))
+        {
+            run.backing.is_proved = true;
+            return None;
+        }
+        let ahead = LinkedAhead {
+            tip: cx.tip(),
+            map: roster.hash(),
+        };
+        if roster.hash() != cx.roster().hash()
+            && catch_up.linked_ahead.replace(ahead) != Some(ahead)
+        {
+            cx.emit(Effect::Roster(roster.clone()));
+        }
+        let sequence = last.sequence;
+        (!std::mem::replace(&mut run.later_keys.has_asked_for_seals, true))
+            .then_some(SuccessorsWanted { sequence, roster })
+    }
+
+    /// Follows those of `edits` that their firms' admins have signed, and that are newer than our ledger knows of.
+    pub(in crate::recovery) fn on_later_edits(
+        &mut self,
+        cx: &mut Context,
+        from: &PublicKey,
+        edits: &[SignedEdit],
+    ) {
+        let run = self.catch_up.unproved.as_mut().filter(|run| {
+            run.peer == *from
+                && run.later_keys.has_asked_for_edits
+                && run.later_keys.roster.is_none()
+        });
+        let Some((run, me)) = run.zip(cx.membership.me) else {
+            return;
+        };
+        let (mut roster, mut serials) = (cx.state.roster().clone(), BTreeMap::new());
+        for signed in edits.iter().take(MAX_LATER_EDITS) {
+            let (edit, cost) = (&signed.edit, Cost::of_checking(signed.approvals.len()));
+            let used = serials
+                .entry(&edit.firm)
+                .or_insert_with(|| used_serial(cx, &edit.firm));
+            if edit.network != *cx.network
+                || edit.serial <= *used
+                || !cx.charge(from, cost, Cause::Fetch)
+                || signed.verify(&roster, cx.state.rulebook()).is_err()
+            {
+                continue;
+            }
+            *used = edit.serial;
+            if let Change::Trust(set) = &edit.change
+                && edit.firm == cx.roster().firm(me).name
+            {
+                self.catch_up.newer_set = Some(set.clone());
+            } else if edit.change.is_of_keys()
+                && let Ok(map) = edit.applied_to(roster.map())
+            {
+                roster = Arc::new(Roster::new(map));
+            }
+        }
+        run.later_keys.roster = Some(roster);
+    }
+}
+
+/// No edit of `firm` with a serial up to this one can take effect after our tip.
+fn used_serial(view: &View, firm: &str) -> u64 {
+    let latest = view.state.governance().motions().get(firm);
+    latest.map_or(0, |it| {
+        it.edit.serial - u64::from(it.stage == Stage::Pending)
+    })
+}
+
+/// The validators of `later` that have sealed `header`, under the key that it gives them or under the one in our map.
+fn later_sealers(view: &View, seals: &SealBook, header: &Header, later: &Roster) -> NodeSet {
+    let names = view.roster().names(&seals.sealers(header, view.roster()));
+    let by_name = (later.validators().iter()).filter(|it| names.contains(&later.node(*it).name));
+    seals.sealers(header, later) | by_name.collect()
+}
+
+/// `peer` is stuck at ledger `tip`.
+pub(in crate::recovery) fn send_later_edits(
+    cx: &mut Context,
+    peer: PublicKey,
+    tip: u64,
+) -> Result<(), Halt> {
+    let roster = cx.state.roster().clone();
+    let Some(node) = roster.id(&peer) else {
+        return Ok(());
+    };
+    let firms = roster.firm_names(&roster.fbas().quorum_set(node).members().with(node));
+    let changes = cx.state.map_changes().iter().filter(|(header, edit)| {
+        header.sequence > tip && edit.change.is_of_keys() && firms.contains(&edit.firm)
+    });
+    let mut edits = BTreeMap::new();
+    for (header, _) in changes.take(MAX_LATER_EDITS - 1) {
+        let signed = cx.chain.history().change_of_keys(header.sequence)?;
+        edits.extend(signed.map(|signed| (header.sequence, signed)));
+    }
+    if !edits.is_empty() {
+        let chosen = cx.state.governance().chosen_set(&roster.firm(node).name);
+        edits.extend(chosen.map(|it| (it.enacted_in, SignedEdit::clone(&it.edit))));
+        cx.send(peer, Message::LaterEdits(edits.into_values().collect()));
+    }
+    Ok(())
+}
