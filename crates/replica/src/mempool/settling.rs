@@ -21,7 +21,7 @@ struct Settlement {
     wants_relays: bool,
 }
 
-/// A payment that the tip did not confirm, and that is lost or has lost an input to another.
+/// A payment that the tip did not confirm, and that is lost, has expired in the queue, or has lost an input to another.
 struct Doubtful {
     checked: Checked,
     payment: Payment,
@@ -84,8 +84,11 @@ impl Mempool {
                 _ => view.windows(LOST_WINDOWS),
             };
             let is_lost = waited >= patience && view.now.steady_ms >= entry.moved_ms + LOST_MS;
-            let needs_packing = match entry.location {
-                Location::Queue => false,
+            let needs_judging = match entry.location {
+                // Only confirmed payments open the window, so expired ones at the head of the queue would hold up the rest.
+                Location::Queue => {
+                    entry.payment.view().expiry_ms() <= view.state.tip().close_time_ms
+                }
                 Location::Batch(number) => is_stale(number) || is_lost || !has_lane,
                 Location::HandedTo(_) | Location::Aside => is_lost,
             };
@@ -103,7 +106,7 @@ impl Mempool {
                         },
                     ))
                 }
-                None if !needs_packing => {}
+                None if !needs_judging => {}
                 // A watcher cannot see which batch its payment went into, but it can see its inputs go to a rival.
                 Some(Spender::Other) | None => doubtful.push(Doubtful {
                     checked: entry.checked,
