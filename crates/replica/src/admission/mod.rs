@@ -65,6 +65,13 @@ pub(crate) struct Admission {
 }
 
 impl Admission {
+    pub fn new(view: &View) -> Admission {
+        Admission {
+            sampled_ms: view.now.steady_ms,
+            ..Admission::default()
+        }
+    }
+
     pub fn is_overloaded(&self) -> bool {
         self.quota.is_some()
     }

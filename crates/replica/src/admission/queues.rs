@@ -73,7 +73,8 @@ impl CheckQueue {
         let checked = scaled(checked, INTERVAL_MS, self.span_ms().max(INTERVAL_MS));
         let checked = checked.max(scaled(self.usual.0.max(MIN_RATE), INTERVAL_MS, 1_000));
         let target = scaled(checked, TARGET_MS, INTERVAL_MS);
-        last > checked + self.shortfall
+        self.span_ms() >= INTERVAL_MS
+            && last > checked + self.shortfall
             && self.waiting().all(|bytes| (target..=last).contains(&bytes))
     }
 

@@ -74,7 +74,7 @@ impl Replica {
             seals: Seals::new(cx),
             mempool: Mempool::new(cx, batches.iter().map(|(batch, _)| batch)),
             availability: Availability::new(cx, batches, proposals),
-            admission: Admission::default(),
+            admission: Admission::new(cx),
             liveness: Liveness::default(),
             recovery: Recovery::new(cx),
             governance: Governance::default(),
