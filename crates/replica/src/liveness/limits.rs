@@ -2,7 +2,7 @@
 
 use crate::context::OVERDUE_MS;
 
-/// How often one trusted peer is pinged while clients wait, and how often a poll asks the silent again.
+/// How often one trusted peer is pinged while clients wait, and how often a poll asks again.
 pub(super) const PING_INTERVAL_MS: u64 = 250;
 /// A peer that owes an answer is not probed for this long, or one silent region would keep everyone polling.
 pub(super) const PROBE_BACKOFF_MS: u64 = 10_000;

@@ -16,7 +16,7 @@ mod limits;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use trellis_ledger::{Ledger, PublicKey};
 use trellis_quorum::{NodeId, NodeSet};
@@ -65,7 +65,7 @@ struct Poll {
     began_ms: u64,
     /// The same by the steady clock.
     began_steady_ms: u64,
-    answered: Vec<PublicKey>,
+    answered: BTreeSet<PublicKey>,
 }
 
 /// Its times are by the listening clock, but for `closed_ms`.
@@ -110,7 +110,7 @@ impl Liveness {
             return;
         };
         if let Some(poll) = &mut self.poll {
-            poll.answered.push(*peer);
+            poll.answered.insert(*peer);
         }
         let took_ms = self.clock.read(now) - sent_ms;
         let mut mean_ms = self
@@ -184,7 +184,7 @@ impl Liveness {
             self.poll = Some(Poll {
                 began_ms: now_ms,
                 began_steady_ms: cx.now.steady_ms,
-                answered: Vec::new(),
+                answered: BTreeSet::new(),
             });
         }
         let has_reason =
@@ -228,7 +228,8 @@ impl Liveness {
         let has_healed = matches!(self.reach, Reach::CutOff { .. }) && reach != self.reach;
         // Nor may an answered poll run on, since it would not notice a new cut.
         let ends_early = has_healed || !is_cut_off;
-        let deadline_ms = poll.began_ms + self.timeout_ms(cx, poll, silent);
+        let deadline_ms =
+            poll.began_ms + self.timeout_ms(cx, poll, silent | self.fallen_silent(cx, now_ms));
         if !ends_early && !is_due(cx, now_ms, deadline_ms) {
             return Vec::new();
         }
@@ -253,10 +254,21 @@ impl Liveness {
         events
     }
 
-    /// In a poll, pings all who have yet to answer it. Otherwise probes one peer.
+    /// The peers that owe an answer for longer than it should take. One that has answered the poll may be among them, if
+    /// a cut came in the middle of it.
+    fn fallen_silent(&self, view: &View, now_ms: u64) -> NodeSet {
+        let is_late = |(peer, sent_ms): &(&PublicKey, &u64)| {
+            let measured_ms = view.peers.round_trip_ms(peer).unwrap_or(0);
+            now_ms > **sent_ms + self.round_trip_ms().max(measured_ms) + ANSWER_MARGIN_MS
+        };
+        let late = self.unanswered.iter().filter(is_late);
+        others(view) & ids(view, late.map(|(peer, _)| peer))
+    }
+
+    /// In a poll, pings all who count for it, even those who have answered. Otherwise probes one peer.
     fn ping(&mut self, cx: &mut Context, now_ms: u64) {
         let nodes = match &self.poll {
-            Some(poll) => (others(cx) | packers(cx)) - ids(cx, &poll.answered),
+            Some(_) => others(cx) | packers(cx),
             None => {
                 self.unanswered
                     .retain(|_, sent_ms| now_ms < *sent_ms + PROBE_BACKOFF_MS);

@@ -138,3 +138,28 @@ fn old_news_through_a_relay_does_not_end_a_cut() {
     detector.run(1_000, &[]);
     assert!(detector.liveness.is_stalled());
 }
+
+/// Round trips have lately taken 800 ms, and a poll has begun that only two peers answer.
+fn in_a_half_answered_poll_on_slow_links() -> Detector {
+    let mut detector = Detector::new();
+    detector.run(5_000, &PEERS);
+    for peer in PEERS {
+        detector.node.measure_round_trip(peer, 800);
+    }
+    while (detector.liveness.poll.as_ref()).is_none_or(|poll| poll.answered.len() < 2) {
+        assert_eq!(detector.run(10, &PEERS[..2]), 0);
+    }
+    detector
+}
+
+#[test]
+fn a_cut_that_comes_during_a_half_answered_poll_is_found_within_three_seconds() {
+    assert_eq!(in_a_half_answered_poll_on_slow_links().run(3_000, &[]), 1);
+}
+
+#[test]
+#[should_panic(expected = "the split was not found")] // Expected to fail: bug 83.
+fn an_even_split_is_found_within_three_seconds_on_slow_links_too() {
+    let found = in_a_half_answered_poll_on_slow_links().run(3_000, &PEERS[..2]);
+    assert_eq!(found, 1, "the split was not found");
+}

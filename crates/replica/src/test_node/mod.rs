@@ -165,6 +165,11 @@ impl TestNode {
         self.shared.peers_mut().reached(&key(peer), sequence);
     }
 
+    pub fn measure_round_trip(&mut self, peer: &str, ms: u64) {
+        let sent_ms = self.now.wall_ms - ms;
+        (self.shared.peers_mut()).measured(self.now, &key(peer), sent_ms, sent_ms + ms / 2);
+    }
+
     pub fn view(&self) -> View<'_> {
         self.shared.view()
     }
