@@ -118,7 +118,13 @@ impl Consensus {
             self.slots[0].reminders += 1;
             self.remind(cx);
         } else if (self.relay_renewal_ms(cx)).is_some_and(|at_ms| cx.is_due(at_ms)) {
-            self.remind(cx);
+            if !self.first().schedule.is_resting {
+                return self.remind(cx);
+            }
+            // A reminder would end the network's rest, though we want no ledger.
+            self.ask_for_relays(cx);
+            self.reminders.last_ms = cx.now.steady_ms;
+            cx.wake_at(cx.now.steady_ms + self.overdue_ms(cx));
         }
     }
 
@@ -226,11 +232,15 @@ impl Consensus {
         };
         let heard = cx.recently_heard();
         let unheard = cx.roster().validators() - heard - quiet - cx.membership.only_me();
-        let unheard = unheard.iter().map(|node| cx.key_of(node)).collect();
+        let unheard = Vec::from_iter(unheard.iter().map(|node| cx.key_of(node)));
         let candidates: Vec<NodeId> = heard.iter().collect();
         let relays: NodeSet = (0..RELAYS_ASKED)
             .filter_map(|_| cx.rng.pick(&candidates))
             .collect();
+        if !unheard.is_empty() && !self.first().schedule.is_resting {
+            // A request for relays does not end their rest by itself.
+            cx.send_to(relays, Message::Due(slot));
+        }
         cx.send_to(relays, Message::Waiting { slot, unheard });
         relays
     }

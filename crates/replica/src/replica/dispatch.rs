@@ -278,7 +278,9 @@ impl Replica {
         if !cx.charge(&from, cost, Cause::Sender) {
             return Ok(());
         }
-        self.consensus.on_activity(cx, slot);
+        if unheard.is_empty() {
+            self.consensus.on_activity(cx, slot);
+        }
         (self.seals).on_waiting(cx, self.consensus.journal(), from, slots.clone())?;
         self.consensus.repeat_to(cx, from, slots.clone());
         if self

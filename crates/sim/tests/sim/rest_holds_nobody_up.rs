@@ -2,9 +2,9 @@
 
 use trellis_ledger::Payment;
 use trellis_replica::Answer;
-use trellis_sim::{Broken, Graph, Plan, World};
+use trellis_sim::{Aftermath, Broken, Graph, Plan, World};
 
-use crate::stage::{Scene, TWO_SEEDS, WINDOW, apart, far_apart, play};
+use crate::stage::{Scene, TWO_SEEDS, WINDOW, apart, crash, far_apart, play};
 
 const VALIDATOR: usize = 0;
 const WATCHER: usize = 1;
@@ -112,4 +112,27 @@ fn the_latest_close_time_stays_fresh_enough_to_reckon_an_expiry_from() {
         }
         Ok(())
     });
+}
+
+#[test]
+fn an_idle_network_rests_as_long_with_a_firm_down() {
+    for seed in TWO_SEEDS {
+        let plan = Plan {
+            payment_gap_ms: None,
+            ..Plan::calm(seed, Graph::flat(4, 5))
+        };
+        play(plan, |world| {
+            world.run_for(20_000)?;
+            world.begin(crash([3], Aftermath::Synced));
+            world.run_for(8_000)?;
+            let before = world.height();
+            world.run_for(80_000)?;
+            let closed = world.height() - before;
+            assert!(
+                (9..=11).contains(&closed),
+                "it closed {closed} ledgers in 80 s"
+            );
+            Ok(())
+        });
+    }
 }
