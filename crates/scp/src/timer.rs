@@ -46,6 +46,10 @@ impl Timer {
         (self.entered_ms, self.nominated_ms) = (now_ms, None);
     }
 
+    pub fn entered_ms(&self) -> u64 {
+        self.entered_ms
+    }
+
     pub fn observe(&mut self, leader: Leader, now_ms: u64) {
         if leader == Leader::HasNominated {
             self.nominated_ms.get_or_insert(now_ms);

@@ -30,6 +30,8 @@ pub(super) struct Congestion {
     spread_ms: u64,
     /// The median round trip to the voting firms that answer. Each counts once, or one with many validators could set it.
     round_trip_ms: u64,
+    /// How long the last round took of a slot that needed several, and for how many more slots that counts.
+    needed: Option<(u64, usize)>,
     /// A running mean of how late our ticks are.
     lateness_us: u64,
     /// How much longer than usual a body may take, because batches are queueing on their way to us.
@@ -50,6 +52,7 @@ impl Congestion {
             latency_ms: FIRST_LATENCY_MS,
             spread_ms: 0,
             round_trip_ms: 0,
+            needed: None,
             lateness_us: 0,
             queue_ms: 0,
         }
@@ -62,11 +65,19 @@ impl Congestion {
     }
 
     pub fn on_decided(&mut self, sample_ms: u64) {
+        self.needed = (self.needed).and_then(|(ms, slots)| Some((ms, slots.checked_sub(1)?)));
         self.samples_ms.push_front(sample_ms);
         self.samples_ms.truncate(LATENCY_SAMPLES);
         let samples = self.samples_ms.iter();
         self.latency_ms = median(samples.clone().copied());
         self.spread_ms = median(samples.map(|ms| ms.abs_diff(self.latency_ms)));
+    }
+
+    /// A slot was decided only after its first rounds had all failed, in a round that took `round_ms`. Without this, each
+    /// later slot would begin with the step that has just proved too short, until the median has caught up. The last round
+    /// alone is the measure, since the wait for a quorum that was away says nothing about the next slot.
+    pub fn on_hard_won(&mut self, round_ms: u64) {
+        self.needed = Some((round_ms, LATENCY_SAMPLES));
     }
 
     /// Slots teach us of slow links only once they end, and with too short a step that takes many rounds. Pings are quicker.
@@ -126,7 +137,8 @@ impl Congestion {
     pub fn step_ms(&self, view: &View) -> u64 {
         let spread_ms = (4 * self.spread_ms).min(self.latency_ms / 4);
         let margin_ms = view.config.tuning.timeout_margin_ms.max(spread_ms);
-        let two_delays_ms = (self.latency_ms / 2).max(self.round_trip_ms);
+        let latency_ms = self.needed.map_or(0, |(ms, _)| ms).max(self.latency_ms);
+        let two_delays_ms = (latency_ms / 2).max(self.round_trip_ms);
         (two_delays_ms + margin_ms.max(self.load_ms(view)) + self.queue_ms).min(MAX_STEP_MS)
     }
 

@@ -12,6 +12,8 @@ pub(super) const MAX_ROUNDS_IN_FLIGHT: u32 = 8;
 pub(super) const FIRST_LATENCY_MS: u64 = 600;
 /// How many of the last slots the estimate of their latency goes by.
 pub(super) const LATENCY_SAMPLES: usize = 9;
+/// A slot that comes to this round suggests that the step is too short. One failed round is more likely its leader's fault.
+pub(super) const HARD_WON_ROUND: u32 = 3;
 /// Measurements make the step of a timeout no longer than this. A slot that needs more doubles it by itself.
 pub(super) const MAX_STEP_MS: u64 = 6_000;
 /// Overlapping slots begin no closer together than this, however quick the links. Nobody would notice the gain.

@@ -8,6 +8,7 @@ use trellis_scp::{Certificate, Output, QUICK_ROUNDS, Timing, Value};
 
 use super::Consensus;
 use super::host::Host;
+use super::limits::HARD_WON_ROUND;
 use super::open_slot::begin_scp;
 use crate::context::{Cause, Context, Cost, View};
 use crate::seal_book::SealBook;
@@ -218,9 +219,14 @@ impl Consensus {
             let took_ms = cx.now.steady_ms - start_ms;
             let sample_ms = took_ms.min(open.longest_sample_ms);
             open.took_ms = Some(took_ms);
+            let last_round_ms = (open.scp.round() >= HARD_WON_ROUND)
+                .then(|| cx.now.steady_ms - open.scp.entered_ms().max(start_ms));
             // The first includes the wait for our peers to start.
             if self.heard_since_ms > 0 {
                 self.congestion.on_decided(sample_ms);
+            }
+            if let Some(round_ms) = last_round_ms {
+                self.congestion.on_hard_won(round_ms);
             }
             let since_ms = start_ms.saturating_sub(self.congestion.step_ms(cx));
             self.heard_since_ms = self.heard_since_ms.max(since_ms).max(1);

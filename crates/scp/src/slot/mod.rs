@@ -212,6 +212,11 @@ impl Slot {
         self.last_round_of(Kind::Request).max(self.round)
     }
 
+    /// When we entered our round, or 0 if that is the first or the one that we started in.
+    pub fn entered_ms(&self) -> u64 {
+        self.timer.entered_ms()
+    }
+
     pub fn leader_of(&self, round: u32) -> NodeId {
         let leaders = &self.config.leaders;
         leaders[round.saturating_sub(1) as usize % leaders.len()]
