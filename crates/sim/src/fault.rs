@@ -109,8 +109,9 @@ pub enum Topic {
     Slot(u64),
     /// Whatever could close this slot: acceptances of its commit, and seals on its ledger or a later one.
     Decision(u64),
-    /// These three are parts of `History`.
+    /// These four are parts of `History`.
     Headers,
+    Ledgers,
     SnapshotParts,
     SkippedLedgers,
 }
@@ -144,6 +145,7 @@ impl Topic {
             (_, Message::HistoryReply(reply)) => matches!(
                 (self, &**reply),
                 (Topic::Headers, HistoryReply::Headers { .. })
+                    | (Topic::Ledgers, HistoryReply::Ledgers(_))
                     | (Topic::SnapshotParts, HistoryReply::SnapshotPart { .. })
                     | (Topic::SkippedLedgers, HistoryReply::EarlierLedgers(_))
             ),

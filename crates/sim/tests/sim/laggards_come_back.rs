@@ -452,9 +452,13 @@ fn a_node_that_has_proved_headers_does_not_wait_for_bodies_that_only_a_liar_coul
         let away = world.begin(crash([2], Aftermath::Synced));
         world.close_ledgers(10 * WINDOW)?;
         world.begin(apart(2, [0, 1], true));
+        // Bodies are fetched beside the headers, and may otherwise come first.
+        let (machines, to) = (vec![2], Topic::Ledgers);
+        let no_bodies = world.begin(Fault::Deaf { machines, to });
         world.end(away);
         let catch_up = |world: &World| world.status(2)?.catch_up;
         world.wait_for("a proof", |world| catch_up(world).is_some())?;
+        world.end(no_bodies);
         // Of its two peers only firm 4 is ahead, and it sends no more history.
         world.begin(Fault::Deaf {
             machines: vec![2],
