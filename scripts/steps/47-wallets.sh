@@ -1,0 +1,8 @@
+need_node
+node_modules tests
+node_modules sdk
+lane devnet
+build
+npm run --prefix sdk build
+cd tests
+node --test --test-concurrency=$(($(nproc) > 4 ? 4 : 1)) wallets/*.test.js

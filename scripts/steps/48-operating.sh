@@ -1,0 +1,6 @@
+need_node
+node_modules tests
+lane operating
+build
+cd tests
+node --test --test-concurrency=$(($(nproc) > 4 ? 3 : 1)) operating/*.test.js
