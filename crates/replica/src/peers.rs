@@ -36,8 +36,6 @@ struct Peer {
     /// The newest version of the protocol that it says it can run, or 0 until it has said.
     newest_protocol: u16,
     heard_ms: u64,
-    /// Until when it counts as flooding us.
-    floods_until_ms: u64,
     /// The last two, newest first.
     samples: [Option<Sample>; 2],
     /// The least of all samples on this link, which shows its length however busy either end is now.
@@ -55,17 +53,19 @@ pub(crate) struct Peers {
     highest: u64,
     /// Until when each peer that is far behind wants no live messages.
     far_behind: BTreeMap<PublicKey, u64>,
+    /// Until when each key counts as flooding us. A new link does not clear its name.
+    floods: BTreeMap<PublicKey, u64>,
 }
 
 impl Peers {
     pub fn link_up(&mut self, now: Now, key: PublicKey, roster: &Roster) {
+        self.floods.retain(|_, until_ms| *until_ms > now.steady_ms);
         let peer = self.by_key.entry(key).or_insert(Peer {
             id: roster.id(&key),
             closed: 0,
             moved_ms: now.steady_ms,
             newest_protocol: 0,
             heard_ms: now.steady_ms,
-            floods_until_ms: 0,
             samples: [None; 2],
             least_one_way_ms: u64::MAX,
             region: None,
@@ -102,18 +102,16 @@ impl Peers {
     }
 
     pub fn floods(&mut self, key: &PublicKey, until_ms: u64) {
-        if let Some(peer) = self.by_key.get_mut(key) {
-            peer.floods_until_ms = until_ms;
-        }
+        self.floods.insert(*key, until_ms);
     }
 
     /// Those who have lately gone over their rate limit. Others probably drop their messages too, so they get no duties.
     pub fn flooding(&self, now: Now) -> NodeSet {
-        self.those(|peer| peer.floods_until_ms > now.steady_ms)
+        self.lasting(now, &self.floods)
     }
 
     pub fn is_flooding(&self, now: Now, key: &PublicKey) -> bool {
-        (self.by_key.get(key)).is_some_and(|peer| peer.floods_until_ms > now.steady_ms)
+        (self.floods.get(key)).is_some_and(|until_ms| *until_ms > now.steady_ms)
     }
 
     pub fn reached(&mut self, key: &PublicKey, sequence: u64) {
@@ -146,7 +144,12 @@ impl Peers {
     }
 
     pub fn far_behind(&self, now: Now) -> NodeSet {
-        let lasting = self.far_behind.iter().filter(|it| now.steady_ms < *it.1);
+        self.lasting(now, &self.far_behind)
+    }
+
+    /// The linked peers whose time in `until_ms` has yet to come.
+    fn lasting(&self, now: Now, until_ms: &BTreeMap<PublicKey, u64>) -> NodeSet {
+        let lasting = until_ms.iter().filter(|it| now.steady_ms < *it.1);
         lasting
             .filter_map(|(key, _)| self.by_key.get(key)?.id)
             .collect()

@@ -27,6 +27,11 @@ impl TokenBucket {
             .min(per_second * burst_ms);
     }
 
+    /// Whether it has been left alone for long enough to be full.
+    pub fn has_rested(&self, now: Now, burst_ms: u64) -> bool {
+        self.refilled_ms + burst_ms <= now.steady_ms
+    }
+
     /// Takes `tokens`, unless that would leave fewer than `reserve`.
     pub fn take(&mut self, tokens: u64, reserve: u64) -> bool {
         let can_afford = self.millitokens >= (tokens + reserve) * 1_000;

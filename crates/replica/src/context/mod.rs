@@ -123,9 +123,7 @@ impl Context<'_> {
 
     /// Whether `peer`'s rate limit allows work of this cost. If not, drop its message like one that was lost.
     pub fn charge(&mut self, peer: &PublicKey, cost: Cost, cause: Cause) -> bool {
-        self.outbox
-            .rate_limits
-            .charge(self.view.now, peer, cost, cause)
+        *peer == self.key || (self.outbox.rate_limits).charge(self.view.now, peer, cost, cause)
     }
 
     /// The table of whose messages we relay to whom.

@@ -1,4 +1,7 @@
-//! A token bucket for each linked peer, so that none can make us spend more than a few percent of a core on it.
+//! A token bucket for each peer, so that none can make us spend more than a few percent of a core on it.
+//!
+//! A bucket belongs to the peer's key and outlasts its links. What a peer sent may be handled after its link has ended,
+//! and a new link must not bring new tokens.
 
 use std::collections::BTreeSet;
 
@@ -105,19 +108,13 @@ pub(super) struct RateLimits {
 }
 
 impl RateLimits {
-    pub fn link_up(&mut self, now: Now, peer: PublicKey) {
-        self.buckets.entry(peer).or_insert(TokenBucket::full(now));
+    /// Forgets the buckets that have filled up again, which are no different from new ones.
+    pub fn prune(&mut self, now: Now) {
+        (self.buckets).retain(|_, bucket| !bucket.has_rested(now, TOKEN_BURST_MS));
     }
 
-    pub fn link_down(&mut self, peer: &PublicKey) {
-        self.buckets.remove(peer);
-    }
-
-    /// A key with no link, such as our own, is not limited.
     pub fn charge(&mut self, now: Now, peer: &PublicKey, Cost(tokens): Cost, cause: Cause) -> bool {
-        let Some(bucket) = self.buckets.get_mut(peer) else {
-            return true;
-        };
+        let bucket = self.buckets.entry(*peer).or_insert(TokenBucket::full(now));
         let reserve = match cause {
             Cause::Sender => 0,
             Cause::Fetch => RESERVED_TOKENS / 2,

@@ -123,12 +123,11 @@ impl Shared {
     pub fn link_up(&mut self, peer: PublicKey) {
         self.peers
             .link_up(self.now, peer, &self.chain.membership().roster);
-        self.outbox.rate_limits.link_up(self.now, peer);
+        self.outbox.rate_limits.prune(self.now);
     }
 
     pub fn link_down(&mut self, peer: &PublicKey) {
         self.peers.link_down(peer);
-        self.outbox.rate_limits.link_down(peer);
     }
 
     /// Applies a value that we saw agreed. [`Shared::append`] must follow.
