@@ -15,7 +15,7 @@ use super::tls;
 
 /// For all of it, from the first packet to the hellos.
 pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(8);
-/// A peer that acknowledges nothing for this long is gone. The kernel finds that out, so links need no heartbeat.
+/// A peer that acknowledges nothing for this long is gone, which the kernel finds out.
 const SILENCE_LIMIT: Duration = Duration::from_secs(10);
 const HELLO_BYTES: usize = 32 + 8 + 1 + 1;
 /// TLS alone would ask the kernel for 4 KiB at a time.
@@ -45,6 +45,12 @@ pub(super) enum LinkError {
     Unwelcome,
     #[error("it has this node's own key; give each node a key and an address of its own")]
     Itself,
+    #[error(
+        "its key {0} is not the one that this node's trust map lists there; the map is out of date, or the address relays to another node"
+    )]
+    Misplaced(PublicKey),
+    #[error("nothing came over it, though its connections stayed open")]
+    Silent,
     #[error("it broke the protocol: {0}")]
     Protocol(&'static str),
 }
@@ -52,7 +58,10 @@ pub(super) enum LinkError {
 impl LinkError {
     /// Whether it is more than a peer that is down or out of reach.
     pub fn needs_an_operator(&self) -> bool {
-        !matches!(self, LinkError::Io(_) | LinkError::Slow(_))
+        !matches!(
+            self,
+            LinkError::Io(_) | LinkError::Slow(_) | LinkError::Silent
+        )
     }
 }
 
@@ -91,11 +100,24 @@ impl Handshaker {
         })
     }
 
+    #[cfg(test)]
     pub async fn dial(
         &self,
         address: &str,
         link_id: u64,
         channel: Channel,
+    ) -> Result<Connection, LinkError> {
+        self.dial_checking(address, link_id, channel, |_| Ok(()))
+            .await
+    }
+
+    /// A peer whose key fails `check` gets no hello, so it never takes the connection for part of a new link.
+    pub async fn dial_checking(
+        &self,
+        address: &str,
+        link_id: u64,
+        channel: Channel,
+        check: impl Fn(&PublicKey) -> Result<(), LinkError>,
     ) -> Result<Connection, LinkError> {
         let socket = TcpStream::connect(address).await?;
         let name = socket.peer_addr()?.ip().into();
@@ -104,6 +126,7 @@ impl Handshaker {
         if peer == self.me {
             return Err(LinkError::Itself);
         }
+        check(&peer)?;
         send_hello(
             &mut stream,
             Hello {

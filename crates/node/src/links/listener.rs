@@ -23,7 +23,7 @@ const BACKLOG: i32 = 1_024;
 /// Warnings are this far apart at least, so that strangers cannot fill the log.
 const WARNING_GAP: Duration = Duration::from_secs(10);
 const RETRY_GAP: Duration = Duration::from_secs(1);
-/// A new link resets its peer's quotas, and is sent our whole lane again. So each member may open links only at this rate.
+/// A new link is sent our whole lane again. So each member may open links only at this rate.
 const LINKS_PER_S: f64 = 1.0;
 const LINKS_BURST: Duration = Duration::from_secs(10);
 

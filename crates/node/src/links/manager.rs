@@ -2,6 +2,10 @@
 //!
 //! Both ends of a missing link dial. So a node that comes back has its links at once, and a node that has moved
 //! reaches peers that still have its old address.
+//!
+//! Whoever answers at an address can relay the connection to any other node, with no key of its own, and then delay or
+//! drop what passes. So an address of the map gives a link only with the key that is listed there. A seed may have any
+//! key, but such a *detour* never takes the place of a link, and lasts only until the key's own address answers.
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
@@ -62,6 +66,10 @@ impl LinkManager {
         keys.next().filter(|_| keys.next().is_none())
     }
 
+    fn is_listed_at(&self, key: &PublicKey, address: &str) -> bool {
+        address_of(key, &self.rosters.borrow()).is_some_and(|listed| listed == address)
+    }
+
     /// Keeps one dialler for each seed and each address in the map.
     pub async fn follow_rosters(self: Arc<Self>, seeds: Vec<String>) {
         let mut rosters = self.rosters.clone();
@@ -111,8 +119,7 @@ impl LinkManager {
     async fn keep_dialling(self: Arc<Self>, address: String, is_seed: bool) {
         let (mut found, mut retry, mut last_warning) = (None, FIRST_RETRY, String::new());
         loop {
-            let keys = [self.key_at(&address), found];
-            if let Some(link) = keys.iter().flatten().find_map(|key| self.table.link(key)) {
+            if let Some(link) = self.link_for(&address, is_seed, found) {
                 let since = Instant::now();
                 link.ended().await;
                 if since.elapsed() > SLOWEST_RETRY {
@@ -123,6 +130,7 @@ impl LinkManager {
                     // Operators share one list of seeds, so it may well name this node.
                     Err(LinkError::Itself) if is_seed => return,
                     Ok(peer) => found = Some(peer),
+                    Err(LinkError::Misplaced(peer)) if is_seed => found = Some(peer),
                     Err(error)
                         if error.needs_an_operator() && last_warning != error.to_string() =>
                     {
@@ -137,10 +145,48 @@ impl LinkManager {
         }
     }
 
+    /// The link that makes it needless to dial `address`, where `found` answered last.
+    fn link_for(
+        &self,
+        address: &str,
+        is_seed: bool,
+        found: Option<PublicKey>,
+    ) -> Option<Arc<Link>> {
+        let keys = [self.key_at(address), found].into_iter().flatten();
+        keys.filter_map(|key| self.table.link(&key)).find(|link| {
+            match self.is_listed_at(&link.peer, address) {
+                true => link.origin != Origin::Detour || found == Some(link.peer) && is_seed,
+                false => is_seed,
+            }
+        })
+    }
+
+    /// What a link with `peer` at `address` would be, if there may be one.
+    fn origin_at(
+        &self,
+        address: &str,
+        is_seed: bool,
+        peer: &PublicKey,
+    ) -> Result<Origin, LinkError> {
+        if self.is_listed_at(peer, address) {
+            Ok(Origin::Dialled)
+        } else if is_seed && self.table.link(peer).is_none() {
+            // We may be behind, and a later map may have added the seed's key, moved it or put it back.
+            Ok(Origin::Detour)
+        } else if is_seed || self.is_member(peer) {
+            Err(LinkError::Misplaced(*peer))
+        } else {
+            Err(LinkError::Stranger(*peer))
+        }
+    }
+
     async fn dial(self: &Arc<Self>, address: &str, is_seed: bool) -> Result<PublicKey, LinkError> {
         let link_id = rand::random();
-        let [votes, lanes, history] =
-            Channel::ALL.map(|channel| self.handshaker.dial(address, link_id, channel));
+        let check = |peer: &PublicKey| self.origin_at(address, is_seed, peer).map(drop);
+        let [votes, lanes, history] = Channel::ALL.map(|channel| {
+            self.handshaker
+                .dial_checking(address, link_id, channel, check)
+        });
         let connections: [Connection; 3] = timeout(HANDSHAKE_TIMEOUT, async {
             tokio::try_join!(votes, lanes, history)
         })
@@ -150,11 +196,9 @@ impl LinkManager {
         if connections.iter().any(|connection| connection.peer != peer) {
             return Err(LinkError::Protocol("several nodes answer at one address"));
         }
-        // We may be behind, and a later map may have added the seed's key, or put it back.
-        if !is_seed && !self.is_member(&peer) {
-            return Err(LinkError::Stranger(peer));
-        }
-        self.open(connections, Origin::Dialled);
+        // The peer has taken this for its link by now, so we must too, whatever has changed during the handshakes.
+        let origin = self.origin_at(address, is_seed, &peer);
+        self.open(connections, origin.unwrap_or(Origin::Detour));
         Ok(peer)
     }
 
@@ -165,6 +209,8 @@ impl LinkManager {
         if !self.table.insert(&link) {
             return;
         }
+        self.table
+            .forget_allowances(|key| self.is_member(key) || *key == link.peer);
         let mut tasks = JoinSet::new();
         for connection in connections {
             let channel_thread = &self.channel_threads[connection.channel as usize];
@@ -186,6 +232,9 @@ impl LinkManager {
                 }
                 (true, Some(LinkError::Io(error))) => {
                     tracing::info!(peer, "link down: {}", error.kind())
+                }
+                (true, Some(error @ LinkError::Silent)) => {
+                    tracing::info!(peer, "link down: {error}")
                 }
                 _ => tracing::debug!(peer, "link closed"),
             }

@@ -7,8 +7,10 @@
 //! Votes have no thread. They are small and many, and waking a thread costs more than reading one. So the replica's thread
 //! reads them all before a turn ([`Links::receive`]), and makes one write to each peer after it ([`Links::flush`]).
 
+mod allowance;
 mod compression;
 mod handshake;
+mod heartbeat;
 mod listener;
 mod manager;
 mod outbox;

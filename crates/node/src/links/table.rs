@@ -5,12 +5,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, watch};
 use tokio::time::Instant;
 use trellis_ledger::PublicKey;
 use trellis_replica::{Channel, Input, Message};
 
+use super::allowance::Allowance;
 use super::outbox::{Frame, Outbox};
 use crate::hooks::{Hooks, Interceptor};
 use crate::inbox::{Inbox, Item, Urgency};
@@ -34,7 +35,10 @@ struct Outgoing {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Origin {
     Accepted,
+    /// At the address that the trust map lists for the peer.
     Dialled,
+    /// Dialled at a seed's address, which may be anyone's relay.
+    Detour,
 }
 
 pub(super) struct Link {
@@ -102,6 +106,8 @@ pub(crate) struct LinkTable {
     pub(super) metrics: Arc<Metrics>,
     pub(super) upload: Option<TokenBucket>,
     links: RwLock<HashMap<PublicKey, Arc<Link>>>,
+    /// They outlast links, or a peer would get a new one with each link that it opens.
+    allowances: Mutex<HashMap<PublicKey, Arc<[Allowance; 3]>>>,
     inbox: Arc<Inbox>,
     pub(super) interceptor: Option<Arc<dyn Interceptor>>,
     /// To the threads of votes and of lanes, so that a broadcast wakes its thread once and not once a peer.
@@ -127,6 +133,7 @@ impl LinkTable {
             metrics,
             upload,
             links,
+            allowances: Mutex::default(),
             inbox,
             interceptor,
             posts: [votes, lanes],
@@ -232,6 +239,21 @@ impl LinkTable {
             })
     }
 
+    /// What `peer` may send on each channel.
+    pub(super) fn allowances(&self, peer: PublicKey) -> Arc<[Allowance; 3]> {
+        let new = || Arc::new(Channel::ALL.map(Allowance::new));
+        self.allowances
+            .lock()
+            .entry(peer)
+            .or_insert_with(new)
+            .clone()
+    }
+
+    /// Keeps only those of members, and those that a link is using.
+    pub(super) fn forget_allowances(&self, is_member: impl Fn(&PublicKey) -> bool) {
+        (self.allowances.lock()).retain(|key, it| is_member(key) || Arc::strong_count(it) > 1);
+    }
+
     pub(super) fn link(&self, peer: &PublicKey) -> Option<Arc<Link>> {
         self.links.read().get(peer).cloned()
     }
@@ -245,7 +267,7 @@ impl LinkTable {
     /// A peer dials only when it has no link, so a new one means that the old is dead. The exception is two nodes
     /// that dial each other at once: both then keep the link that the lower key dialled.
     pub(super) fn insert(&self, link: &Arc<Link>) -> bool {
-        let by_lower_key = |link: &Link| (link.origin == Origin::Dialled) == (self.me < link.peer);
+        let by_lower_key = |link: &Link| (link.origin != Origin::Accepted) == (self.me < link.peer);
         let mut links = self.links.write();
         if let Some(old) = links.get(&link.peer) {
             if old.since.elapsed() < CROSSING && by_lower_key(old) && !by_lower_key(link) {

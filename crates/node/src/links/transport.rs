@@ -8,28 +8,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
-use tokio::sync::Semaphore;
+use tokio::time::Instant;
 use trellis_replica::{Channel, Message};
 
 use super::compression::{COMPRESSED, decompress};
 use super::handshake::{Connection, LinkError, Stream};
-use super::outbox::LENGTH_BYTES;
+use super::heartbeat::{Traffic, heartbeat};
+use super::outbox::{Frame, LENGTH_BYTES};
 use super::table::{Link, LinkTable};
-use trellis_net::TokenBucket;
 
-/// By channel, the bytes that one peer may have waiting in the inbox. A lane's last for a long turn at any rate that it may send.
-const INBOX_BYTES: [usize; 3] = [
-    Channel::Votes.max_message_bytes(),
-    4 << 20,
-    Channel::History.max_message_bytes(),
-];
-/// However short they are, no more of its messages than this. It caps that peer's part of a turn.
-const INBOX_MESSAGES: usize = 128;
-/// A peer that relays for a whole network of 250, with ledgers back to back, stays below this.
-const MAX_MESSAGES_PER_S: f64 = 2_000.0;
-/// By channel, each this many bytes count as one more message. Decoding and checking a long one is that much more work.
-const BYTES_PER_MESSAGE: [usize; 3] = [1 << 10, 32 << 10, usize::MAX];
-const BURST: Duration = Duration::from_secs(2);
 /// Under an upload cap, peers take turns at this much each.
 const UPLOAD_TURN_BYTES: usize = 16 << 10;
 
@@ -40,9 +27,17 @@ pub(super) async fn run_channel(
 ) -> Result<Infallible, LinkError> {
     let channel = connection.channel;
     let (reader, writer) = tokio::io::split(connection.move_to_this_thread()?);
+    let traffic = Traffic::default();
+    let send_heartbeat = || {
+        let frame = Frame::new(&heartbeat(), &table.me);
+        link.outbox(channel)
+            .push(frame, Instant::now(), Duration::ZERO);
+    };
     tokio::select! {
-        ended = write(&table, &link, channel, writer) => ended,
-        ended = read(&table, &link, channel, reader) => ended,
+        ended = write(&table, &link, channel, &traffic, writer) => ended,
+        ended = read(&table, &link, channel, &traffic, reader) => ended,
+        // The other channels may rightly be idle, and a link's connections end together.
+        ended = traffic.watch(send_heartbeat), if channel == Channel::Votes => ended,
     }
 }
 
@@ -50,10 +45,12 @@ async fn write(
     table: &LinkTable,
     link: &Link,
     channel: Channel,
+    traffic: &Traffic,
     mut writer: WriteHalf<Stream>,
 ) -> Result<Infallible, LinkError> {
     loop {
         let (mut bytes, frames) = link.outbox(channel).next().await;
+        traffic.note_written();
         table.metrics.sent_bytes.add(channel, bytes.len());
         table.metrics.sent_messages.add(channel, frames);
         while let Some(interceptor) = table.interceptor.as_ref().filter(|_| !bytes.is_empty())
@@ -87,21 +84,21 @@ async fn read(
     table: &LinkTable,
     link: &Link,
     channel: Channel,
+    traffic: &Traffic,
     mut reader: ReadHalf<Stream>,
 ) -> Result<Infallible, LinkError> {
-    let share_bytes = INBOX_BYTES[channel as usize];
-    let share = Arc::new(Semaphore::new(share_bytes));
-    let rate = TokenBucket::new(MAX_MESSAGES_PER_S, BURST);
+    let allowances = table.allowances(link.peer);
+    let allowance = &allowances[channel as usize];
     loop {
         let prefix = reader.read_u32_le().await?;
+        traffic.note_read();
         let length = (prefix & !COMPRESSED) as usize;
         if length > channel.max_message_bytes() {
             return Err(LinkError::Protocol(
                 "a message longer than its channel allows",
             ));
         }
-        rate.wait_for(1 + length / BYTES_PER_MESSAGE[channel as usize])
-            .await;
+        allowance.pace(length).await;
         table
             .metrics
             .received_bytes
@@ -112,16 +109,13 @@ async fn read(
             tokio::io::copy(&mut body, &mut tokio::io::sink()).await?;
             continue;
         }
-        let place = share
-            .clone()
-            .acquire_many_owned(length.max(share_bytes / INBOX_MESSAGES) as u32)
-            .await
-            .ok();
+        let place = allowance.place(length).await;
         let mut bytes = Vec::with_capacity(length);
         while bytes.len() < length {
             if body.read_buf(&mut bytes).await? == 0 {
                 return Err(LinkError::Io(std::io::ErrorKind::UnexpectedEof.into()));
             }
+            traffic.note_read();
         }
         let bytes = match prefix & COMPRESSED {
             0 => Some(bytes),
@@ -133,6 +127,8 @@ async fn read(
         let message = message.ok_or(LinkError::Protocol(
             "a message that is undecodable, or on the wrong channel",
         ))?;
-        table.receive(link.peer, message, place);
+        if message != heartbeat() {
+            table.receive(link.peer, message, place);
+        }
     }
 }
