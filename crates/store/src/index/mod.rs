@@ -18,6 +18,7 @@ mod founders;
 mod history;
 mod holdings;
 mod keys;
+mod lists;
 mod reader;
 mod seed;
 mod tables;

@@ -17,6 +17,7 @@ use super::fold::Fold;
 use super::keys::{
     FORGOTTEN, MARKER, Place, RUN_PAYMENTS, Salt, Tag, When, garbled, id_key, owner_key, run_key,
 };
+use super::lists::check_lists;
 
 /// Indexes of any other format are made again.
 const FORMAT: u32 = 1;
@@ -57,6 +58,7 @@ impl Tables {
         history: &dyn History,
         budget_bytes: Option<u64>,
     ) -> Result<Tables, IndexError> {
+        check_lists(folder)?;
         let builder = Database::builder(folder)
             .cache_size(CACHE_BYTES)
             .max_cached_files(Some(MAX_OPEN_FILES));

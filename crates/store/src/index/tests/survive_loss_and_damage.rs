@@ -36,7 +36,7 @@ fn assert_mends(chain: &Chain, running: &Running) {
     assert_holdings_and_places(chain, &running.index, chain.log.tip());
 }
 
-fn files(folder: &Path) -> Vec<PathBuf> {
+pub fn files(folder: &Path) -> Vec<PathBuf> {
     let paths = fs::read_dir(folder)
         .unwrap()
         .map(|entry| entry.unwrap().path());
