@@ -10,6 +10,8 @@ use crate::Name;
 
 /// A long write is handed to the disk in pieces of this size, so that others' syncs can get in between.
 const WRITE_BACK_BYTES: usize = 1 << 20;
+/// A bad sector fails every read of its page.
+const PAGE_BYTES: u64 = 4096;
 
 #[derive(Clone)]
 pub(crate) struct Files(pub Arc<dyn Disk>);
@@ -152,6 +154,41 @@ impl Handle {
     pub fn read_vec(&self, offset: u64, length: usize) -> Result<Option<Vec<u8>>, StorageError> {
         let mut bytes = vec![0; length];
         Ok(self.read(offset, &mut bytes)?.then_some(bytes))
+    }
+
+    /// With zeros for what cannot be read, so that a bad sector costs only the records that it held. Their checksums tell.
+    pub fn read_around_damage(&self, offset: u64, length: usize) -> Result<Vec<u8>, StorageError> {
+        let mut bytes = vec![0; length];
+        if !self.read(offset, &mut bytes)? {
+            self.salvage(offset, &mut bytes)?;
+        }
+        Ok(bytes)
+    }
+
+    /// Reads in halves what could not be read whole. A disk may take seconds over each read that fails, so this gives up
+    /// on a part of one page if neither of its halves can be read.
+    fn salvage(&self, offset: u64, buffer: &mut [u8]) -> Result<(), StorageError> {
+        let (length, end) = (buffer.len() as u64, offset + buffer.len() as u64);
+        if length <= 1 {
+            buffer.fill(0);
+            return Ok(());
+        }
+        let (first_page, last_page) = (offset / PAGE_BYTES, (end - 1) / PAGE_BYTES);
+        let middle = match first_page == last_page {
+            true => offset + length / 2,
+            false => (first_page + last_page).div_ceil(2) * PAGE_BYTES,
+        };
+        let (first, second) = buffer.split_at_mut((middle - offset) as usize);
+        let are_read = [self.read(offset, first)?, self.read(middle, second)?];
+        if are_read == [false; 2] && first_page == last_page {
+            buffer.fill(0);
+            return Ok(());
+        }
+        let halves = [(offset, first), (middle, second)]
+            .into_iter()
+            .zip(are_read);
+        (halves.filter(|(_, is_read)| !is_read))
+            .try_for_each(|((offset, half), _)| self.salvage(offset, half))
     }
 
     /// Empty if any of it cannot be read.

@@ -86,7 +86,11 @@ impl Reader {
                 length: (end - u64::from(start.offset)) as u32,
             })?
             else {
-                return Ok(None);
+                // A bad sector between two batches must cost neither.
+                for place in run {
+                    batches.extend(self.batch(*place)?.map(|batch| (*place, batch)));
+                }
+                continue;
             };
             for place in run {
                 let record =

@@ -165,9 +165,7 @@ impl Window {
         }
         if offset + length > self.offset + self.bytes.len() as u64 {
             let wanted = length.max(WINDOW_BYTES).min(self.size - offset);
-            let Some(bytes) = self.segment.read_vec(offset, wanted as usize)? else {
-                return Ok(None);
-            };
+            let bytes = self.segment.read_around_damage(offset, wanted as usize)?;
             (self.offset, self.bytes) = (offset, bytes);
         }
         Ok(Some(
