@@ -160,16 +160,22 @@ fn open_shared_store(files: Files, options: Options) -> Result<SharedStore, Open
     )?)
 }
 
-/// Returns the number of the last segment.
+/// Leaves nothing to be read that the disk itself lacks. Returns the number of the last segment.
+///
+/// After a sync has failed, Linux keeps the pages in its cache, counts them as written, and lets the next sync succeed.
+/// So whatever an earlier run may have failed to sync, and this one would not write again, is dropped from the cache.
 fn sync_tail(files: &Files, from: Position) -> Result<u32, StorageError> {
     let mut last = u64::from(from.segment);
     for name in files.list()? {
-        if let Name::Log(segment) = name
-            && segment >= from.segment.into()
-        {
-            files.open(name)?.map(|file| file.sync()).transpose()?;
-            last = last.max(segment);
+        match name {
+            Name::Log(segment) if segment >= from.segment.into() => {
+                files.open(name)?.map(|file| file.sync()).transpose()?;
+                last = last.max(segment);
+            }
+            Name::LedgerIndex(_) | Name::SealIndex(_) | Name::Staged(_) | Name::StagedTail => {}
+            _ => continue,
         }
+        files.open(name)?.inspect(|file| file.drop_from_cache());
     }
     files.sync_names()?;
     Ok(last as u32)
