@@ -46,6 +46,10 @@ struct Rounds {
     every: Duration,
     history: Arc<dyn History>,
     archiver: Option<Archiver>,
+    /// The last ledger whose seals have had time to arrive.
+    settled: u64,
+    /// The archive may lack some of those ledgers, or a snapshot.
+    is_archiving: bool,
     gauges: Gauges,
     metrics: Arc<Metrics>,
     stop: mpsc::Receiver<()>,
@@ -67,6 +71,8 @@ impl DiskKeeper {
             gauges: Gauges::register(metrics, config.disk.budget_bytes()),
             metrics: metrics.clone(),
             stop: stopped,
+            settled: 0,
+            is_archiving: false,
             index_folder,
             history,
             archiver,
@@ -125,17 +131,16 @@ impl Rounds {
         let settle = SEALS_SETTLE.min(self.every);
         loop {
             self.measure();
-            let settled = self.history.tip();
-            if !self.tend_for(settle) {
+            let settling = self.history.tip();
+            if !self.work_for(settle) {
                 return;
             }
-            let outcome = self.archive_up_to(settled);
-            self.report(outcome);
-            self.measure();
+            // A round begins on time also if the last is still copying a snapshot, since ledgers go first.
+            (self.settled, self.is_archiving) = (settling, true);
+            if !self.work_for(self.every - settle) {
+                return;
+            }
             self.warn_of_budget();
-            if !self.tend_for(self.every - settle) {
-                return;
-            }
         }
     }
 
@@ -169,13 +174,19 @@ impl Rounds {
         }
     }
 
-    /// Passes this much time. After a failure it leaves the archive alone for the rest of it. Returns whether to go on.
-    fn tend_for(&mut self, time: Duration) -> bool {
+    /// Passes this much time, and takes at least one step of a round that has begun. After a failure it leaves the archive
+    /// alone for the rest of the time. Returns whether to go on.
+    fn work_for(&mut self, time: Duration) -> bool {
         let began = Instant::now();
         let left = || time.saturating_sub(began.elapsed());
-        while left() > TICK && self.archiver.is_some() {
-            let outcome = self.tend();
-            if !self.report(outcome) || !self.wait(TICK) {
+        while self.is_archiving || left() > TICK && self.archiver.is_some() {
+            let outcome = self.tend().and_then(|()| self.archive_next());
+            self.is_archiving &= outcome.is_ok();
+            let pause = match self.is_archiving {
+                true => Duration::ZERO,
+                false => TICK.min(left()),
+            };
+            if !self.report(outcome) || !self.wait(pause) || left().is_zero() {
                 break;
             }
         }
@@ -196,11 +207,15 @@ impl Rounds {
         self.stop.recv_timeout(time) == Err(RecvTimeoutError::Timeout)
     }
 
-    fn archive_up_to(&mut self, last: u64) -> Result<(), StorageError> {
-        while self.wait(Duration::ZERO) {
-            self.tend()?;
-            if !(self.archiver.as_mut()).map_or(Ok(false), |it| it.archive_next(last))? {
-                break;
+    fn archive_next(&mut self) -> Result<(), StorageError> {
+        if self.is_archiving {
+            let step = self
+                .archiver
+                .as_mut()
+                .map(|it| it.archive_next(self.settled));
+            self.is_archiving = step.transpose()?.unwrap_or(false);
+            if !self.is_archiving {
+                self.measure();
             }
         }
         Ok(())
