@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
-use trellis_ledger::{Batch, Domain, Hash, Ledger, Proposal, Seal, encode};
+use trellis_ledger::{Batch, Domain, Hash, Header, Ledger, Proposal, Seal, encode};
 use trellis_replica::StorageError;
 
 use super::{Archive, get, list, put_and_verify};
@@ -117,6 +117,10 @@ impl Bundle {
             .eq(self.id.first..=self.id.last)
             && pairs.all(|(parent, next)| next.header.parent == parent.header.hash())
             && ledgers().all(|ledger| ledger.check_body().is_ok())
+    }
+
+    pub fn headers(&self) -> impl Iterator<Item = &Header> {
+        self.entries.iter().map(|entry| &entry.ledger.header)
     }
 
     pub fn entry(&self, sequence: u64) -> Option<&Entry> {

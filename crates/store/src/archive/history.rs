@@ -10,7 +10,7 @@ use trellis_ledger::{Genesis, Header, Ledger, MapChanges, Output, Seal, State};
 use trellis_replica::{History, StorageError};
 
 use super::{
-    Archive, BundleCache, BundleId, Entry, FOLDER_LEDGERS, GENESIS, LOST, SealsId, get,
+    Abandoned, Archive, BundleCache, BundleId, Entry, FOLDER_LEDGERS, GENESIS, LOST, SealsId, get,
     get_genesis_chunk, unreachable,
 };
 
@@ -18,7 +18,7 @@ use super::{
 pub struct ArchivedHistory {
     archive: Arc<dyn Archive>,
     genesis: Arc<Genesis>,
-    /// In order.
+    /// In order, and without those of a chain that was given up.
     bundles: Vec<BundleId>,
     late_seals: Vec<SealsId>,
     cache: BundleCache,
@@ -32,9 +32,12 @@ impl ArchivedHistory {
         let genesis = get(&*archive, GENESIS)?
             .and_then(|bytes| borsh::from_slice::<Genesis>(&bytes).ok())
             .filter(|genesis| genesis.check().is_ok());
+        let mut bundles = BundleId::list_all(&*archive)?;
+        let abandoned = Abandoned::list(&*archive)?;
+        bundles.retain(|id| !abandoned.contains(id));
         Ok(ArchivedHistory {
             genesis: Arc::new(genesis.ok_or_else(|| unreachable(GENESIS, LOST))?),
-            bundles: BundleId::list_all(&*archive)?,
+            bundles,
             late_seals: SealsId::list_all(&*archive)?,
             cache: BundleCache::default(),
             was_sound: Mutex::default(),

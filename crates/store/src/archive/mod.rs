@@ -3,6 +3,7 @@
 //! `README.txt`, which every archive gets a copy of, describes them. Objects never change and are named for their
 //! content, so a firm's nodes may share one location.
 
+mod abandoned;
 mod bundle;
 mod history;
 mod volume;
@@ -12,6 +13,7 @@ use std::io;
 use trellis_ledger::Genesis;
 use trellis_replica::StorageError;
 
+pub(crate) use abandoned::Abandoned;
 pub use bundle::Unfinished;
 pub(crate) use bundle::{Bundle, BundleCache, BundleId, Entry, FOLDER_LEDGERS, SealsId};
 pub use history::ArchivedHistory;

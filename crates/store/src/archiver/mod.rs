@@ -3,6 +3,7 @@
 //! This is apart from maintenance, so that an archive that is slow or down holds up no checkpoint.
 
 mod first_outputs;
+mod other_chains;
 mod snapshots;
 mod volumes;
 
@@ -14,6 +15,7 @@ use std::sync::atomic::Ordering;
 use trellis_ledger::{Batch, Seal, encode};
 use trellis_replica::{History, LOOSE_BATCH_WINDOWS, StorageError, is_read_at_start};
 
+use self::other_chains::set_others_aside;
 use self::snapshots::SnapshotCopier;
 use self::volumes::Volumes;
 use crate::Name;
@@ -281,15 +283,24 @@ impl Archiver {
         &self,
         run: RangeInclusive<u64>,
     ) -> Result<Option<BundleId>, StorageError> {
-        match self.find_bundle(*run.start())? {
-            Some(found) => Ok(Some(found)),
-            None => self.put_bundle(run),
+        let listed = BundleId::list_near(&*self.archive, *run.start())?;
+        let ours = match self.find_bundle(*run.start(), listed.clone())? {
+            Some(found) => Some(found),
+            None => self.put_bundle(run.clone())?,
+        };
+        if let Some(ours) = &ours {
+            let ledgers = *run.start()..=ours.last.min(*run.end());
+            set_others_aside(&*self.archive, &*self.shared, ours, ledgers, &listed)?;
         }
+        Ok(ours)
     }
 
     /// A sound bundle with this ledger that is there already: a colleague's, or ours from before a crash or a lost disk.
-    fn find_bundle(&self, sequence: u64) -> Result<Option<BundleId>, StorageError> {
-        let mut listed = BundleId::list_near(&*self.archive, sequence)?;
+    fn find_bundle(
+        &self,
+        sequence: u64,
+        mut listed: Vec<BundleId>,
+    ) -> Result<Option<BundleId>, StorageError> {
         listed.retain(|id| id.contains(sequence));
         listed.sort_by_key(|id| id.last);
         for id in listed.into_iter().rev() {

@@ -1,0 +1,72 @@
+//! Setting aside what an archive holds of a chain that its node has given up, so that readers find only one.
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+
+use trellis_replica::{History, StorageError};
+
+use crate::archive::{Abandoned, Archive, Bundle, BundleId};
+
+/// Makes the archive's readers get `ledgers`, which are in the bundle `ours`, as `history` has them. `listed` are the
+/// bundles near them.
+pub(super) fn set_others_aside(
+    archive: &dyn Archive,
+    history: &dyn History,
+    ours: &BundleId,
+    ledgers: RangeInclusive<u64>,
+    listed: &[BundleId],
+) -> Result<(), StorageError> {
+    let mut abandoned = Abandoned::list(archive)?;
+    abandoned.set(archive, ours, false)?;
+    for id in listed.iter().filter(|id| *id != ours) {
+        // Its headers are linked, so one that is ours vouches for all before it. Later ones get their turn.
+        let sequence = id.last.min(*ledgers.end());
+        if sequence >= id.first.max(*ledgers.start())
+            && !abandoned.contains(id)
+            && let Some(header) = history.header(sequence)?
+            && let Some(bundle) = Bundle::get(archive, *id)?
+            && bundle
+                .entry(sequence)
+                .is_some_and(|it| it.ledger.header != header)
+        {
+            tracing::warn!(
+                "{} in the archive is of another chain than this node's. It is set aside, with all that follow from it",
+                id.name()
+            );
+            // The first goes last, so that a node which is interrupted finds them all again.
+            let chain = with_descendants(archive, &bundle, sequence)?;
+            (chain.iter().rev()).try_for_each(|id| abandoned.set(archive, id, true))?;
+        }
+    }
+    Ok(())
+}
+
+/// `first`, and the bundles that have or follow its ledger `sequence`. They may reach far past the node's own tip.
+fn with_descendants(
+    archive: &dyn Archive,
+    first: &Bundle,
+    sequence: u64,
+) -> Result<Vec<BundleId>, StorageError> {
+    let hashes_of = |bundle: &Bundle| {
+        let later = bundle.headers().filter(|it| it.sequence >= sequence);
+        Vec::from_iter(later.map(|it| (it.sequence, it.hash())))
+    };
+    let (mut chain, mut known) = (vec![first.id], BTreeSet::from_iter(hashes_of(first)));
+    for id in BundleId::list_all(archive)? {
+        let reach = known.last().map_or(0, |(sequence, _)| sequence + 1);
+        if id != first.id
+            && id.last >= sequence
+            && id.first <= reach
+            && let Some(bundle) = Bundle::get(archive, id)?
+            && bundle.headers().any(|it| {
+                known.contains(&(it.sequence, it.hash()))
+                    || known.contains(&(it.sequence.wrapping_sub(1), it.parent))
+            })
+        {
+            known.retain(|(sequence, _)| sequence + 1 >= id.first);
+            known.extend(hashes_of(&bundle));
+            chain.push(id);
+        }
+    }
+    Ok(chain)
+}
