@@ -4,10 +4,12 @@ use std::ops::Bound;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::thread::sleep;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use fjall::config::{BlockSizePolicy, CompressionPolicy, FilterPolicy};
-use fjall::{Database, Keyspace, KeyspaceCreateOptions};
+use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode};
 use trellis_ledger::{Hash, Header, encode};
 use trellis_replica::History;
 
@@ -25,6 +27,12 @@ const CACHE_BYTES: u64 = 16 << 20;
 const MAX_OPEN_FILES: usize = 128;
 /// How many new tables gather before they are merged. More means less rewriting, and more to search.
 const NEW_TABLES: u8 = 64;
+/// With more new tables than this, merging is behind. The next then waits `SLOWING` for each one too many, and so takes
+/// more ledgers. That spreads the room which is left over two minutes.
+const MANY_NEW_TABLES: usize = 128;
+const SLOWING: Duration = Duration::from_millis(20);
+/// The embedded store counts new tables in one byte, and cannot be opened again with more than 255.
+const MOST_NEW_TABLES: usize = 240;
 /// An open iterator keeps on the disk every table that is merged meanwhile, so a fold opens a new one this often.
 const FOLD_ENTRIES_AT_ONCE: usize = if cfg!(test) { 100 } else { 1 << 16 };
 
@@ -42,7 +50,7 @@ struct Marker {
 pub(super) struct Tables {
     entries: Keyspace,
     /// Owns the thread that merges tables.
-    _database: Database,
+    database: Database,
     pub salt: Salt,
     /// Ahead of the marker by the empty ledgers since.
     indexed: AtomicU64,
@@ -81,7 +89,7 @@ impl Tables {
         Ok(Tables {
             forgotten: forgotten.map_or(Ok(0), |bytes| u64::try_from_slice(&bytes))?,
             entries,
-            _database: database,
+            database,
             salt,
             indexed: indexed.into(),
             condemned: false.into(),
@@ -110,9 +118,27 @@ impl Tables {
         &self,
         fill: impl FnOnce(&mut WriteEntry) -> Result<(), IndexError>,
     ) -> Result<(), IndexError> {
+        self.wait_for_merges()?;
         let mut table = self.entries.start_ingestion()?;
         fill(&mut |key, value| Ok(table.write(key, value)?))?;
         Ok(table.finish()?)
+    }
+
+    /// The embedded store itself takes tables without bound, also after a merge has failed and none will run again.
+    fn wait_for_merges(&self) -> Result<(), IndexError> {
+        loop {
+            // There is nothing to persist, but this is the call that fails once a merge has.
+            self.database.persist(PersistMode::Buffer)?;
+            let waiting = self.entries.l0_table_count();
+            sleep(SLOWING * waiting.min(MOST_NEW_TABLES).saturating_sub(MANY_NEW_TABLES) as u32);
+            if self.entries.l0_table_count() < MOST_NEW_TABLES {
+                return Ok(());
+            }
+            if self.database.active_compactions() == 0 {
+                // Only a write sets a merge off, and an empty one will do.
+                self.entries.start_ingestion()?.finish()?;
+            }
+        }
     }
 
     fn marker_at(&self, last: &Header) -> Vec<u8> {
