@@ -1,18 +1,20 @@
 //! An archive in a folder or in S3.
 
+use std::cell::Cell;
 use std::io;
 use std::num::NonZeroU64;
 use std::path::Path;
 use std::sync::{Arc, mpsc};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::TryStreamExt;
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
 use object_store::{ClientConfigKey, ObjectStore, ObjectStoreExt, RetryConfig};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::watch;
+use tokio::sync::{OnceCell, watch};
 use trellis_store::Archive;
 
 use crate::NodeError;
@@ -24,6 +26,22 @@ const DEFAULT_EVERY_S: NonZeroU64 = NonZeroU64::new(60).unwrap();
 const REQUEST_TIMEOUT: &str = "120s";
 /// An upload that fails is tried again in the next round, and a reader can ask another node.
 const RETRY_TIME: Duration = Duration::from_secs(10);
+/// How long a start or the replica waits for a request. They read the archive only to mend damage, which peers can too.
+const PATIENCE: Duration = Duration::from_secs(3);
+/// After they have waited in vain, their requests fail at once for this long.
+const SHUNNED: Duration = Duration::from_secs(60);
+
+thread_local! {
+    static IS_IMPATIENT: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Runs work that an archive which hangs must not hold up.
+pub(crate) fn impatiently<T>(work: impl FnOnce() -> T) -> T {
+    let before = IS_IMPATIENT.replace(true);
+    let outcome = work();
+    IS_IMPATIENT.set(before);
+    outcome
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -53,8 +71,13 @@ impl ArchiveConfig {
         }
     }
 
+    /// A folder that is not there counts as an archive that is down, since its disk may yet be mounted.
     pub(crate) fn open(&self) -> Result<Option<Arc<Objects>>, NodeError> {
-        self.location.as_deref().map(open_archive).transpose()
+        let open = |location: &str| match location.starts_with(S3) {
+            true => open_archive(location),
+            false => Ok(Arc::new(Objects::new(location, None)?)),
+        };
+        self.location.as_deref().map(open).transpose()
     }
 }
 
@@ -65,7 +88,7 @@ pub fn open_archive(location: &str) -> Result<Arc<Objects>, NodeError> {
             location: location.into(),
             problem: error.to_string(),
         })?;
-    Ok(Arc::new(Objects::new(store)?))
+    Ok(Arc::new(Objects::new(location, Some(store))?))
 }
 
 fn connect(location: &str, s3: AmazonS3Builder) -> object_store::Result<Arc<dyn ObjectStore>> {
@@ -95,15 +118,21 @@ fn connect(location: &str, s3: AmazonS3Builder) -> object_store::Result<Arc<dyn 
 }
 
 pub struct Objects {
-    store: Arc<dyn ObjectStore>,
+    location: String,
+    /// Empty until a request has found the folder.
+    store: Arc<OnceCell<Arc<dyn ObjectStore>>>,
     thread: TaskThread,
     is_interrupted: watch::Sender<bool>,
+    /// When an impatient caller last waited in vain.
+    hung_at: Mutex<Option<Instant>>,
 }
 
 impl Objects {
-    fn new(store: Arc<dyn ObjectStore>) -> io::Result<Objects> {
+    fn new(location: &str, store: Option<Arc<dyn ObjectStore>>) -> io::Result<Objects> {
         Ok(Objects {
-            store,
+            location: location.into(),
+            store: Arc::new(OnceCell::new_with(store)),
+            hung_at: Mutex::default(),
             thread: TaskThread::spawn("archive", Priority::Background, || ())?,
             is_interrupted: watch::Sender::new(false),
         })
@@ -118,11 +147,25 @@ impl Objects {
         });
     }
 
+    fn store(&self) -> impl Future<Output = object_store::Result<Arc<dyn ObjectStore>>> + use<> {
+        let (store, location) = (self.store.clone(), self.location.clone());
+        let find = move || connect(&location, AmazonS3Builder::new());
+        async move {
+            let found =
+                store.get_or_try_init(|| async { tokio::task::spawn_blocking(find).await? });
+            found.await.cloned()
+        }
+    }
+
     /// The caller may be on any thread, so the work runs on ours.
     fn wait_for<T: Send + 'static>(
         &self,
         work: impl Future<Output = object_store::Result<T>> + Send + 'static,
     ) -> io::Result<T> {
+        let hangs = || io::Error::other("it does not answer");
+        if IS_IMPATIENT.get() && self.hung_at.lock().is_some_and(|at| at.elapsed() < SHUNNED) {
+            return Err(hangs());
+        }
         let ((done, outcome), mut interruption) =
             (mpsc::channel(), self.is_interrupted.subscribe());
         self.thread.handle.spawn(async move {
@@ -132,20 +175,26 @@ impl Objects {
                 outcome = work => outcome.map_err(io::Error::other),
             })
         });
-        outcome.recv().map_err(io::Error::other)?
+        if !IS_IMPATIENT.get() {
+            return outcome.recv().map_err(io::Error::other)?;
+        }
+        outcome.recv_timeout(PATIENCE).unwrap_or_else(|_| {
+            *self.hung_at.lock() = Some(Instant::now());
+            Err(hangs())
+        })
     }
 }
 
 impl Archive for Objects {
     fn put(&self, object: &str, bytes: Vec<u8>) -> io::Result<()> {
-        let (store, path) = (self.store.clone(), object.into());
-        self.wait_for(async move { store.put(&path, bytes.into()).await.map(drop) })
+        let (store, path) = (self.store(), object.into());
+        self.wait_for(async move { store.await?.put(&path, bytes.into()).await.map(drop) })
     }
 
     fn get(&self, object: &str) -> io::Result<Option<Vec<u8>>> {
-        let (store, path) = (self.store.clone(), object.into());
+        let (store, path) = (self.store(), object.into());
         self.wait_for(async move {
-            match store.get(&path).await {
+            match store.await?.get(&path).await {
                 Err(object_store::Error::NotFound { .. }) => Ok(None),
                 found => Ok(Some(found?.bytes().await?.into())),
             }
@@ -153,9 +202,9 @@ impl Archive for Objects {
     }
 
     fn list(&self, folder: &str) -> io::Result<Vec<String>> {
-        let (store, path) = (self.store.clone(), folder.into());
+        let (store, path) = (self.store(), folder.into());
         self.wait_for(async move {
-            let objects = store.list(Some(&path));
+            let objects = store.await?.list(Some(&path));
             objects
                 .map_ok(|object| object.location.to_string())
                 .try_collect()

@@ -198,6 +198,7 @@ impl Rounds {
         if let Some(archiver) = &mut self.archiver {
             archiver.prune(excess(bytes, self.budget_bytes))?;
             archiver.tend_headers()?;
+            self.is_archiving |= archiver.holds_up_fetching();
         }
         Ok(())
     }

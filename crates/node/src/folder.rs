@@ -3,6 +3,7 @@
 //! ```text
 //! lock      held while a node or a tool uses the folder
 //! label     the folder's format and network
+//! reserve   room that is kept for pruning a full disk
 //! store/    the genesis, the log, the outputs and the vote journal
 //! index/    the API's indexes, which can be rebuilt from the store
 //! ```

@@ -20,6 +20,7 @@ mod config;
 mod disk_keeper;
 mod error;
 mod folder;
+mod full_disk;
 mod handle;
 mod history_server;
 mod hooks;

@@ -15,9 +15,11 @@ use trellis_store::{Opened, Store, Unfinished, read_genesis, write_genesis};
 
 use crate::answer_queue::AnswerQueue;
 use crate::api_config::Tokens;
+use crate::archive::impatiently;
 use crate::checker::Checker;
 use crate::clock::Clock;
 use crate::disk_keeper::DiskKeeper;
+use crate::full_disk::{keep_reserve, make_room};
 use crate::handle::{Handle, View};
 use crate::history_server::HistoryServer;
 use crate::inbox::Inbox;
@@ -140,6 +142,9 @@ impl Node {
             };
             write_genesis(disk.clone(), &genesis, &[])?;
         }
+        if let Err(error) = make_room(&self.config, &self.key, disk.clone()) {
+            tracing::warn!("the disk is nearly full, and pruning has failed: {error}");
+        }
         let archive = self.config.archive.open()?;
         let options = self.config.store_options(&self.key, archive.as_ref());
         let Opened {
@@ -147,7 +152,7 @@ impl Node {
             recovered,
             maintenance,
             archiver,
-        } = Store::open(disk, options)?;
+        } = impatiently(|| Store::open(disk, options))?;
         let (found, wanted) = (recovered.state.network(), self.config.network);
         if found != wanted {
             let problem = FolderProblem::Network { found, wanted };
@@ -159,8 +164,9 @@ impl Node {
         }
         tracing::info!(key = %self.key.public(), ledger = recovered.state.tip().sequence, "starting");
 
+        keep_reserve(&self.config.data);
         let history = store.history();
-        let turns = self.assemble(store, recovered)?;
+        let turns = impatiently(|| self.assemble(store, recovered))?;
         let _disk_keeper = DiskKeeper::start(
             &self.config,
             self.folder.index(),
@@ -171,7 +177,7 @@ impl Node {
         let inbox = turns.inbox.clone();
         let (end, mut ended) = oneshot::channel();
         let _replica = Thread::spawn("replica", Priority::Votes, move || {
-            drop(end.send(turns.run()))
+            drop(end.send(impatiently(|| turns.run())))
         })?;
         let _maintenance = Thread::spawn("maintenance", Priority::Background, move || {
             maintenance.run()

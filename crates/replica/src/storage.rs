@@ -138,6 +138,11 @@ pub trait History: Send + Sync {
 
     fn ledger(&self, sequence: u64) -> Result<Option<Ledger>, StorageError>;
 
+    /// Without the archive, for whoever cannot wait until that is back. One that only the archive has is fetched from peers.
+    fn ledger_at_hand(&self, sequence: u64) -> Result<Option<Ledger>, StorageError> {
+        self.ledger(sequence)
+    }
+
     /// The commit certificate that was appended with a ledger. It is not kept in archives.
     fn certificate(&self, _sequence: u64) -> Result<Option<Certificate>, StorageError> {
         Ok(None)
@@ -154,6 +159,11 @@ pub trait History: Send + Sync {
 
     /// The ledgers that snapshots skipped, and that have not been fetched since. Oldest first.
     fn gaps(&self) -> Vec<RangeInclusive<u64>>;
+
+    /// Whether this ledger was skipped, and is too old for the node to fetch.
+    fn is_left_out(&self, _sequence: u64) -> bool {
+        false
+    }
 
     /// `None` if this node neither makes snapshots nor fetches them.
     fn snapshot_schedule(&self) -> Option<Schedule>;

@@ -64,6 +64,13 @@ impl Checkpoint {
         Ok(None)
     }
 
+    /// All the sound ones, oldest first. There are none unless a start would have one to fall back on.
+    pub fn load_all(files: &Files) -> Result<Vec<Checkpoint>, StorageError> {
+        let names = Some(names(files)?).filter(|names| names.len() >= KEPT);
+        let loaded = names.into_iter().flatten().map(|name| files.load(name));
+        loaded.filter_map(Result::transpose).collect()
+    }
+
     /// The log must be synced as far as the state. `outputs` are the files written since the last checkpoint.
     pub fn save(
         &self,

@@ -9,7 +9,7 @@ use trellis_replica::StorageError;
 
 use crate::Name;
 use crate::outputs::record::RECORD_BYTES;
-use crate::outputs::{read_or_recreate, segment};
+use crate::outputs::segment;
 use crate::shared_store::SharedStore;
 use crate::span::Span;
 use crate::task_queue::Replaced;
@@ -68,7 +68,6 @@ impl Compaction<'_> {
         if !is_finished {
             return Ok(());
         }
-        (shared.damage.lock().segments).retain(|segment| !span.segments().contains(segment));
         let is_sparse = |room: u64| unspent as f64 <= self.sparse * room as f64;
         let is_due = match shared.files.open(own)? {
             Some(file) => is_sparse(segment::packed_entries(file.size()?)),
@@ -80,6 +79,8 @@ impl Compaction<'_> {
             // The last run ended before it could remove those that its packed file replaced.
             _ => files.contains(&own) && files.len() > 1,
         };
+        // If it could not be packed for lack of a ledger, it is noted again when that comes.
+        (shared.damage.lock().segments).retain(|segment| !span.segments().contains(segment));
         if is_replaced {
             let mut replaced = files.into_iter().filter(|name| *name != own);
             replaced.try_for_each(|name| shared.files.remove(name))?;
@@ -106,7 +107,7 @@ impl Compaction<'_> {
         );
         for before in (0..total).step_by(RUN_OUTPUTS) {
             let numbers: Vec<u64> = unspent.by_ref().take(RUN_OUTPUTS).collect();
-            let Some(outputs) = read_or_recreate(files, *layout, self.shared, &numbers)? else {
+            let Some(outputs) = self.shared.read_or_recreate(&numbers)? else {
                 return files.remove_draft(&draft).map(|()| false);
             };
             let bytes = outputs.iter().map(Output::to_bytes);

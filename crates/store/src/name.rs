@@ -38,7 +38,9 @@ pub(crate) enum Name {
     Votes(u64),
     /// An empty file, which says that this chunk of the genesis must be fetched before the node goes on.
     WantedChunk(u64),
-    /// Likewise for a ledger that holds the only copy of an unspent output.
+    /// Likewise for an unspent output, whose ledger must be fetched.
+    WantedOutput(u64),
+    /// What version 0.1.0 left instead. A start removes it, and the damage is found again.
     WantedLedger(u64),
     /// The state and the manifest of the snapshot of this ledger.
     Snapshot(u64),
@@ -69,6 +71,7 @@ impl Name {
             Name::Packed(span) => ("packed-outputs", Some(span.first)),
             Name::Votes(number) => ("votes", Some(number)),
             Name::WantedChunk(number) => ("wanted-chunk", Some(number)),
+            Name::WantedOutput(number) => ("wanted-output", Some(number)),
             Name::WantedLedger(number) => ("wanted-ledger", Some(number)),
             Name::Snapshot(number) => ("snapshot", Some(number)),
             Name::Staging => ("staging", None),
@@ -122,6 +125,7 @@ impl Name {
             |segment| Packed(Span::single(segment)),
             Votes,
             WantedChunk,
+            WantedOutput,
             WantedLedger,
             Snapshot,
             |segment| Staged(Span::single(segment)),

@@ -94,9 +94,9 @@ impl Store {
         open.retain(|(proposal, _)| proposal.value.sequence > state.tip().sequence);
         // Of several for one slot, the earliest is collected last, and so stays.
         let earliest = open.iter().rev().map(|(it, at)| (it.value.sequence, *at));
-        let store = Store {
+        let mut store = Store {
             proposals: earliest.collect(),
-            wanted: wanted(&shared)?,
+            wanted: wanted(&shared, &state)?,
             shared: shared.clone(),
             log,
             first,
@@ -110,6 +110,7 @@ impl Store {
             staging: None,
             staged_for: staged_sequence(&shared.files)?,
         };
+        store.mend_outputs()?;
         let proposals = open.into_iter().map(|(proposal, _)| proposal).collect();
         let journal = store
             .journal
@@ -185,7 +186,7 @@ fn sync_tail(files: &Files, from: Position) -> Result<u32, StorageError> {
 fn narrowed(shared: &SharedStore, mut gaps: Gaps) -> Result<Gaps, StorageError> {
     for sequences in gaps.ranges() {
         for sequence in sequences.rev() {
-            let ledger = shared.find_ledger(sequence)?;
+            let ledger = shared.find_ledger_at_start(sequence)?;
             if !ledger.is_some_and(|ledger| gaps.fill(&ledger.header)) {
                 break;
             }
@@ -196,7 +197,7 @@ fn narrowed(shared: &SharedStore, mut gaps: Gaps) -> Result<Gaps, StorageError> 
 
 /// Applies the log's ledgers for as long as they can be read. Any beyond one that cannot stay where they are.
 fn replay(shared: &SharedStore, state: &mut State, created: &mut Created) -> Result<(), OpenError> {
-    while let Some(ledger) = shared.find_ledger(state.tip().sequence + 1)? {
+    while let Some(ledger) = shared.find_ledger_at_start(state.tip().sequence + 1)? {
         let parent = state.tip().clone();
         created.write(parent.output_count, &state.replay(&ledger)?.created)?;
         // The last run may have ended before it could make this snapshot.
@@ -231,16 +232,17 @@ fn replay(shared: &SharedStore, state: &mut State, created: &mut Created) -> Res
 }
 
 /// The pieces that an earlier run could not go on without.
-fn wanted(shared: &SharedStore) -> Result<BTreeSet<Name>, StorageError> {
+fn wanted(shared: &SharedStore, state: &State) -> Result<BTreeSet<Name>, StorageError> {
     let mut wanted = BTreeSet::new();
     for name in shared.files.list()? {
         match name {
             Name::WantedChunk(index) if index < shared.genesis.chunks.len() as u64 => {
                 shared.damage.lock().note_chunk(index);
             }
-            Name::WantedLedger(sequence)
-                if sequence <= shared.tip() && shared.ledger(sequence)?.is_none() => {}
-            Name::WantedChunk(_) | Name::WantedLedger(_) => {
+            Name::WantedOutput(number)
+                if (shared.genesis.output_count..state.tip().output_count).contains(&number)
+                    && !state.spent().is_spent(number) => {}
+            Name::WantedChunk(_) | Name::WantedOutput(_) | Name::WantedLedger(_) => {
                 shared.files.remove(name)?;
                 continue;
             }

@@ -61,6 +61,8 @@ pub(crate) struct Room {
     pub unspent_outputs: AtomicU64,
     /// Pruning has freed less than it was asked to, so the next compaction packs more tightly.
     pub is_short: AtomicBool,
+    /// The same, but it stays set until pruning has freed enough.
+    pub is_over_budget: AtomicBool,
 }
 
 /// The seals on pruned ledgers that changed the trust map. They go on arriving long after their ledger was archived, and

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use parking_lot::Mutex;
 use trellis_ledger::snapshot::{Part, Schedule, Snapshot};
 use trellis_ledger::{Genesis, Header, Ledger, MapChanges, Output, Seal, State};
-use trellis_replica::{Certificate, History, StorageError};
+use trellis_replica::{Certificate, History, LOOSE_BATCH_WINDOWS, StorageError};
 
 use crate::archive::{
     Archive, BundleCache, Entry, Volume, VolumeCache, genesis_chunk_name, get_genesis_chunk,
@@ -20,12 +20,15 @@ use crate::catalog::Catalog;
 use crate::damage::Damage;
 use crate::disk::Files;
 use crate::gaps::Gaps;
-use crate::log::{Index, LedgerEntry, Place, Reader};
+use crate::log::{Index, LedgerEntry, Place, Reader, ledgers_using};
 use crate::outputs::Layout;
 use crate::pruning::{Horizons, KeptSeals, Room};
 use crate::snapshots::HeldSnapshots;
 use crate::task_queue::{Task, TaskQueue};
 use crate::{Name, Options, outputs};
+
+/// A folder that is over its budget fetches ahead of its archive by as many ledgers as this many checkpoints span.
+const UNARCHIVED_CHECKPOINTS: u64 = 8;
 
 pub(crate) struct SharedStore {
     pub files: Files,
@@ -119,6 +122,18 @@ impl SharedStore {
         (self.room.unspent_outputs).store(unspent, Ordering::Relaxed);
     }
 
+    /// Whether skipped ledgers must wait, since the folder is over its budget and many that were fetched are not archived.
+    pub fn is_fetching_ahead_of_the_archive(&self) -> bool {
+        let gaps = self.gaps.lock().clone();
+        let is_over_budget = self.room.is_over_budget.load(Ordering::Relaxed);
+        let Some(gap) = gaps.all().last().filter(|_| is_over_budget) else {
+            return false;
+        };
+        let runs = (self.catalog).unarchived(gap.snapshot.sequence, gaps.absent());
+        let ledgers: u64 = runs.iter().map(|run| run.end() - run.start() + 1).sum();
+        ledgers > UNARCHIVED_CHECKPOINTS * self.options.checkpoint_ledgers
+    }
+
     pub fn set_last_found(&self, sequence: u64) {
         self.last_found.store(sequence, Ordering::Release);
     }
@@ -174,6 +189,28 @@ impl SharedStore {
         let header = self.pruned_volume(sequence).map(|_| self.header(sequence));
         let read = |header| self.read_archived(&header, |archived| archived.ledger.clone());
         header.transpose()?.flatten().map_or(Ok(None), read)
+    }
+
+    /// The same, but an archive that is down counts as one that lacks it, so that peers are asked.
+    pub fn find_ledger_at_start(&self, sequence: u64) -> Result<Option<Ledger>, StorageError> {
+        match self.find_ledger(sequence) {
+            Err(error @ StorageError::Unreachable(_)) => {
+                tracing::warn!("{error}");
+                Ok(None)
+            }
+            found => found,
+        }
+    }
+
+    /// The ledgers that could no longer be read from the log without this segment. It reads the segment, and more.
+    pub fn ledgers_using(&self, segment: u32) -> Result<Vec<u64>, StorageError> {
+        let lifetime = LOOSE_BATCH_WINDOWS * self.genesis.charter.window() + 1;
+        ledgers_using(&self.reader, &self.options.salt, segment, lifetime)
+    }
+
+    /// See [`outputs::read_or_recreate`].
+    pub fn read_or_recreate(&self, numbers: &[u64]) -> Result<Option<Vec<Output>>, StorageError> {
+        outputs::read_or_recreate(&self.files, self.layout, self, &self.damage, numbers)
     }
 
     pub fn pruned_volume(&self, sequence: u64) -> Option<Volume> {
@@ -287,6 +324,15 @@ impl History for SharedStore {
         Ok(ledger)
     }
 
+    fn ledger_at_hand(&self, sequence: u64) -> Result<Option<Ledger>, StorageError> {
+        let ledger = (self.entry(sequence)?).map_or(Ok(None), |it| self.reader.ledger(&it))?;
+        let is_held = sequence > 0 && !self.is_in_gap(sequence);
+        if ledger.is_none() && is_held && self.header_at_hand(sequence)?.is_some() {
+            self.damage.lock().note_ledger(sequence);
+        }
+        Ok(ledger)
+    }
+
     fn certificate(&self, sequence: u64) -> Result<Option<Certificate>, StorageError> {
         (self.entry(sequence)?).map_or(Ok(None), |entry| self.reader.certificate(&entry))
     }
@@ -294,7 +340,8 @@ impl History for SharedStore {
     fn stranded_ledger(&self, sequence: u64) -> Result<Option<Ledger>, StorageError> {
         let stranded = sequence > self.tip() && sequence <= self.last_found();
         if stranded {
-            self.find_ledger(sequence)
+            let entry = self.index.ledgers.get(sequence)?;
+            entry.map_or(Ok(None), |entry| self.reader.ledger(&entry))
         } else {
             Ok(None)
         }
@@ -329,6 +376,10 @@ impl History for SharedStore {
         self.gaps.lock().ranges()
     }
 
+    fn is_left_out(&self, sequence: u64) -> bool {
+        sequence < self.options.fetch_history_from && self.is_in_gap(sequence)
+    }
+
     fn snapshot_schedule(&self) -> Option<Schedule> {
         self.options.snapshots
     }
@@ -339,9 +390,19 @@ impl History for SharedStore {
     }
 
     fn snapshot_part(&self, sequence: u64, part: Part) -> Result<Option<Vec<u8>>, StorageError> {
-        let held = self.snapshots.up_to(self.tip());
-        let found = held.iter().find(|held| held.sequence() == sequence);
-        found.map_or(Ok(None), |held| held.read(&self.files, self.layout, part))
+        let find = || {
+            let mut held = self.snapshots.up_to(self.tip()).into_iter();
+            held.find(|held| held.sequence() == sequence)
+        };
+        let read_outputs = |numbers: &[u64]| {
+            let read = outputs::read_outputs(&self.files, self.layout, numbers)?;
+            match Option::from_iter(read) {
+                // The outputs of a snapshot that was dropped meanwhile may be gone without any damage.
+                None if find().is_some() => self.read_or_recreate(numbers),
+                outputs => Ok(outputs),
+            }
+        };
+        find().map_or(Ok(None), |held| held.read(&self.files, part, read_outputs))
     }
 
     fn map_changes(&self, sequence: u64) -> Result<MapChanges, StorageError> {

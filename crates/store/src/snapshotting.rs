@@ -8,7 +8,6 @@ use trellis_ledger::snapshot::{Chunk, Manifest, part_hash, piece_hashes};
 use trellis_ledger::{Output, SpentBits, State};
 use trellis_replica::StorageError;
 
-use crate::outputs::read_or_recreate;
 use crate::shared_store::SharedStore;
 use crate::snapshots::SnapshotFile;
 
@@ -30,7 +29,7 @@ pub(crate) fn make_snapshot(
             continue;
         }
         let numbers: Vec<u64> = state.spent().unspent_in(range).collect();
-        let outputs = read_or_recreate(&shared.files, shared.layout, shared, &numbers)?;
+        let outputs = shared.read_or_recreate(&numbers)?;
         let Some(outputs) = outputs.filter(|_| !shared.queue.is_closed()) else {
             tracing::warn!(sequence, "no snapshot is made of this ledger");
             return Ok(());

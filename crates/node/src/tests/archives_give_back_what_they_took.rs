@@ -26,3 +26,28 @@ fn a_request_that_hangs_ends_when_the_archive_is_interrupted() {
     archive.interrupt_after(Duration::from_millis(1));
     assert!(archive.wait_for::<()>(std::future::pending()).is_err());
 }
+
+#[test]
+fn a_start_and_the_replica_wait_only_once_for_an_archive_that_hangs() {
+    let folder = tempfile::tempdir().unwrap();
+    let archive = open_archive(folder.path().to_str().unwrap()).unwrap();
+    impatiently(|| {
+        assert!(archive.wait_for::<()>(std::future::pending()).is_err());
+        assert!(archive.get("genesis").is_err(), "it was asked again");
+    });
+    assert_eq!(archive.get("genesis").unwrap(), None);
+}
+
+#[test]
+fn a_folder_that_is_mounted_late_is_used_from_then_on() {
+    let root = tempfile::tempdir().unwrap();
+    let folder = root.path().join("north");
+    let config = ArchiveConfig {
+        location: Some(folder.to_string_lossy().into()),
+        ..ArchiveConfig::default()
+    };
+    let archive = config.open().unwrap().unwrap();
+    assert!(archive.put("marks/a", vec![1]).is_err() && !folder.exists());
+    std::fs::create_dir(&folder).unwrap();
+    archive.put("marks/a", vec![1]).unwrap();
+}

@@ -170,7 +170,10 @@ impl RecentConfirmations {
         state: &State,
         sequence: u64,
     ) -> Result<Option<Page>, StorageError> {
-        let ledger = history.ledger(sequence)?;
+        let ledger = match history.ledger(sequence) {
+            Err(StorageError::Unreachable(_)) => history.ledger_at_hand(sequence)?,
+            read => read?,
+        };
         Ok(ledger.map(|ledger| self.page(&ledger.header, ledger.confirmations(&state.network()))))
     }
 

@@ -2,6 +2,7 @@
 //!
 //! This is apart from maintenance, so that an archive that is slow or down holds up no checkpoint.
 
+mod earlier_runs;
 mod first_outputs;
 mod other_chains;
 mod snapshots;
@@ -13,8 +14,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use trellis_ledger::{Batch, Seal, encode};
-use trellis_replica::{History, LOOSE_BATCH_WINDOWS, StorageError, is_read_at_start};
+use trellis_replica::{History, StorageError, is_read_at_start};
 
+use self::earlier_runs::EarlierRuns;
 use self::other_chains::set_others_aside;
 use self::snapshots::SnapshotCopier;
 use self::volumes::Volumes;
@@ -25,7 +27,6 @@ use crate::archive::{
 };
 use crate::compaction::needed_bytes;
 use crate::identity::Identity;
-use crate::log::ledgers_using;
 use crate::pruning::Horizon;
 use crate::shared_store::SharedStore;
 
@@ -45,6 +46,7 @@ pub struct Archiver {
     /// Whether this run has seen that the archive lists the headers of every pruned volume.
     has_listed_volumes: bool,
     snapshots: SnapshotCopier,
+    earlier_runs: EarlierRuns,
 }
 
 impl Archiver {
@@ -57,6 +59,7 @@ impl Archiver {
             archived_seals: BTreeSet::new(),
             has_listed_volumes: false,
             snapshots: SnapshotCopier::default(),
+            earlier_runs: EarlierRuns::default(),
         })
     }
 
@@ -64,6 +67,11 @@ impl Archiver {
     pub fn unarchived_ledgers(&self) -> u64 {
         let runs = self.unarchived(self.shared.tip());
         runs.iter().map(|run| run.end() - run.start() + 1).sum()
+    }
+
+    /// Whether the node fetches no more skipped ledgers until some are archived.
+    pub fn holds_up_fetching(&self) -> bool {
+        self.shared.is_fetching_ahead_of_the_archive()
     }
 
     /// The room that the outputs and the state need. No pruning frees any of it.
@@ -194,7 +202,8 @@ impl Archiver {
             return self.archive_genesis(index);
         }
         // A run that begins with a damaged ledger must wait for its repair, but need not hold up the others.
-        for run in self.unarchived(last) {
+        // Skipped ledgers are fetched newest first, so that is also the order in which pruning needs them archived.
+        for run in self.unarchived(last).into_iter().rev() {
             let run = self.within_one_volume(run);
             if let Some(bundle) = self.find_or_put_bundle(run.clone())? {
                 // The archive may have been moved away meanwhile, and the bundle put into its empty place.
@@ -342,9 +351,13 @@ impl Archiver {
     /// spent outputs of the genesis go too.
     pub fn prune(&mut self, bytes: u64) -> Result<u64, StorageError> {
         let (shared, mut freed) = (self.shared.clone(), 0);
+        (shared.room.is_over_budget).store(bytes > 0, Ordering::Relaxed);
         for name in shared.files.list()? {
             let Name::Log(segment) = name else { continue };
-            let horizon = shared.horizons.past(segment).filter(|_| freed < bytes);
+            let horizon = match shared.horizons.past(segment) {
+                _ if freed >= bytes => None,
+                own => (self.earlier_runs.horizon_past(&shared, segment as u32)?).or(own),
+            };
             if !horizon.map_or(Ok(false), |it| self.prepare_to_prune(segment as u32, &it))? {
                 break;
             }
@@ -356,6 +369,7 @@ impl Archiver {
             shared.room.is_short.store(true, Ordering::Relaxed);
             freed += self.pack_first_outputs(bytes - freed)?;
         }
+        (shared.room.is_over_budget).store(freed < bytes, Ordering::Relaxed);
         if bytes > 0 {
             self.prune_volumes()?;
         }
@@ -408,8 +422,7 @@ impl Archiver {
     /// from it again. Those that do not come back count as not archived, so they stay, and are copied anew.
     fn gives_back(&self, segment: u32) -> Result<bool, StorageError> {
         let shared = &*self.shared;
-        let lifetime = LOOSE_BATCH_WINDOWS * shared.genesis.charter.window() + 1;
-        let ledgers = ledgers_using(&shared.reader, &shared.options.salt, segment, lifetime)?;
+        let ledgers = shared.ledgers_using(segment)?;
         let (ledgers, mut sound) = (BTreeSet::from_iter(ledgers), BTreeSet::<BundleId>::new());
         for &sequence in &ledgers {
             if shared.pruned_volume(sequence).is_some() || shared.is_in_gap(sequence) {
@@ -435,6 +448,11 @@ impl Archiver {
                 }
             }
         }
-        Ok(true)
+        let is_archived = |it: &u64| {
+            shared.catalog.bundle_of(*it).is_some()
+                || shared.pruned_volume(*it).is_some()
+                || shared.is_in_gap(*it)
+        };
+        Ok(ledgers.iter().all(is_archived))
     }
 }

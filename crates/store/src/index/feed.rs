@@ -216,8 +216,12 @@ impl<R: Fn(Option<u64>)> Feed<R> {
         let limit = self
             .budget_bytes
             .map_or(u64::MAX, |budget| budget.max(least));
-        if !self.follow(tables, || tables.bytes() > limit)? {
+        let is_stranded = || self.budget_bytes.is_some() && self.snapshot_past(tables).is_some();
+        if !self.follow(tables, || tables.bytes() > limit || is_stranded())? {
             return Ok(Ending::Stopped);
+        }
+        if is_stranded() {
+            return self.follow_and_fold(tables);
         }
         let (folded, history, is_wanted) = (
             self.open(&self.folded)?,
@@ -244,13 +248,21 @@ impl<R: Fn(Option<u64>)> Feed<R> {
     /// New indexes that may forget do not wait for ledgers that the node has skipped, or read them all from the archive.
     fn snapshot_to_start_from(&self, tables: &Tables) -> Result<Option<u64>, IndexError> {
         let history = &self.shared.history;
-        if self.budget_bytes.is_none()
-            || tables.indexed() > 0
-            || history.header_at_hand(1)?.is_some()
-        {
+        if self.budget_bytes.is_none() {
             return Ok(None);
         }
+        if tables.indexed() > 0 || history.header_at_hand(1)?.is_some() {
+            return Ok(self.snapshot_past(tables));
+        }
         Ok(history.snapshots().first().map(|it| it.header.sequence))
+    }
+
+    /// The newest, if the next ledger to index is one that the node will never fetch.
+    fn snapshot_past(&self, tables: &Tables) -> Option<u64> {
+        let history = &self.shared.history;
+        let snapshots = (history.is_left_out(tables.indexed() + 1)).then(|| history.snapshots());
+        let newest = snapshots?.first()?.header.sequence;
+        (newest > tables.indexed()).then_some(newest)
     }
 
     /// Until `is_done`, which it asks after each ledger. Returns false if the index is dropped first.

@@ -1,10 +1,12 @@
 //! Reading many outputs in the order of their numbers, for snapshots and for compaction.
 
+use parking_lot::Mutex;
 use trellis_ledger::Output;
 use trellis_replica::{History, StorageError};
 
 use super::segment::Segment;
-use super::{Layout, Recreated, recreate};
+use super::{Layout, Reach, Recreated, recreate};
+use crate::damage::Damage;
 use crate::disk::Files;
 
 /// `numbers` rise, and are above those of the genesis. An output that is damaged or gone is `None`.
@@ -23,23 +25,28 @@ pub(crate) fn read_outputs(
     Ok(outputs)
 }
 
-/// Takes those that are damaged from the log. `None` if the log lacks one of them too, which a peer will then send.
+/// Takes those that are damaged from the log, and notes them for repair. `None` if the log lacks one of them too, which a peer will then send.
 pub(crate) fn read_or_recreate(
     files: &Files,
     layout: Layout,
     history: &dyn History,
+    damage: &Mutex<Damage>,
     numbers: &[u64],
 ) -> Result<Option<Vec<Output>>, StorageError> {
     let (mut outputs, mut recreated) = (Vec::with_capacity(numbers.len()), None::<Recreated>);
     for (&number, read) in numbers.iter().zip(read_outputs(files, layout, numbers)?) {
         let mut output = read.or_else(|| recreated.as_ref()?.get(number));
         if output.is_none() {
-            recreated = recreate(history, number)?.ok();
+            recreated = recreate(history, Reach::FolderAndArchive, number)?.ok();
             output = recreated.as_ref().and_then(|it| it.get(number));
         }
         let Some(output) = output else {
+            damage.lock().note_output(number);
             return Ok(None);
         };
+        if read.is_none() {
+            damage.lock().segments.insert(layout.segment_of(number));
+        }
         outputs.push(output);
     }
     Ok(Some(outputs))

@@ -19,4 +19,4 @@ pub(crate) use bulk::{read_or_recreate, read_outputs};
 pub(crate) use created::{Created, Layout};
 pub use first::CHUNKS_PER_FILE;
 pub(crate) use first::{ChunkPlace, First, chunk_place, chunks_of, numbers_of, read_chunk};
-pub(crate) use recreate::{Recreated, recreate};
+pub(crate) use recreate::{Lacking, Reach, Recreated, recreate};

@@ -11,7 +11,7 @@ pub(crate) struct Recreated {
     pub outputs: Vec<u8>,
 }
 
-/// The ledger without which an output cannot be made again.
+/// The next ledger to fetch so that an output can be made again. It is the output's own, or a later one that leads to it.
 pub(crate) struct Lacking {
     pub ledger: u64,
 }
@@ -39,49 +39,52 @@ impl Recreated {
     }
 }
 
+/// Where headers and ledgers are looked for.
+#[derive(Clone, Copy)]
+pub(crate) enum Reach {
+    Folder,
+    FolderAndArchive,
+}
+
 /// `number` must have been created by a ledger that is durable.
 pub(crate) fn recreate(
     history: &dyn History,
+    reach: Reach,
     number: u64,
 ) -> Result<Result<Recreated, Lacking>, StorageError> {
+    let header = |sequence| match reach {
+        Reach::Folder => history.header_at_hand(sequence),
+        Reach::FolderAndArchive => history.header(sequence),
+    };
+    let ledger = |sequence| match reach {
+        Reach::Folder => history.ledger_at_hand(sequence),
+        Reach::FolderAndArchive => history.ledger(sequence),
+    };
+    // Headers that are lacking come back from the newest on. So the search ends just after any that it needed.
+    let has_made_it = |sequence| -> Result<bool, StorageError> {
+        Ok(header(sequence)?.is_some_and(|header| header.output_count > number))
+    };
     let (mut low, mut high) = (1, history.tip());
     for gap in history.gaps() {
-        // The header before a gap is there unless it is damaged, or is the end of another gap.
-        let before = history.header(gap.start() - 1)?;
-        if before.is_some_and(|header| header.output_count > number) {
+        if has_made_it(gap.start() - 1)? {
             high = gap.start() - 1;
             break;
         }
-        match outputs_before(history, gap.end() + 1)? {
-            Some(count) if count <= number => low = gap.end() + 1,
-            _ => {
-                return Ok(Err(Lacking {
-                    ledger: *gap.start(),
-                }));
-            }
+        low = gap.end() + 1;
+        if has_made_it(*gap.end())? {
+            return Ok(Err(Lacking { ledger: low - 1 }));
+        }
+        if has_made_it(low)? {
+            high = low;
+            break;
         }
     }
-    let has_made_it = |ledger| match history.header(ledger) {
-        Ok(Some(header)) => Ok(header.output_count > number),
-        Ok(None) => Err(Ok(Lacking { ledger })),
-        Err(error) => Err(Err(error)),
+    let found = first_reached(low..high, has_made_it)?;
+    let Some(recreated) = ledger(found)?.as_ref().map(Recreated::of) else {
+        return Ok(Err(Lacking { ledger: found }));
     };
-    let low = match first_reached(low..high, has_made_it) {
-        Ok(found) => found,
-        Err(lacking) => return lacking.map(Err),
-    };
-    let Some(ledger) = history.ledger(low)? else {
-        return Ok(Err(Lacking { ledger: low }));
-    };
-    Ok(Ok(Recreated::of(&ledger)))
-}
-
-/// How many outputs there were before ledger `sequence`, whose parent is the end of a gap.
-fn outputs_before(history: &dyn History, sequence: u64) -> Result<Option<u64>, StorageError> {
-    Ok(match history.header(sequence - 1)? {
-        Some(parent) => Some(parent.output_count),
-        None => history
-            .ledger(sequence)?
-            .map(|ledger| Recreated::of(&ledger).first),
+    Ok(match recreated.first <= number {
+        true => Ok(recreated),
+        false => Err(Lacking { ledger: found - 1 }),
     })
 }

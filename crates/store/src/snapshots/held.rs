@@ -6,12 +6,11 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use trellis_ledger::snapshot::{Chunk, Manifest, PIECE_BYTES, Part, Snapshot, part_hash};
-use trellis_ledger::{State, encode};
+use trellis_ledger::{Output, State, encode};
 use trellis_replica::StorageError;
 
 use crate::Name;
 use crate::disk::Files;
-use crate::outputs::{Layout, read_outputs};
 
 /// The one before the newest is kept, so that a peer has a whole interval in which to fetch it.
 const KEPT: usize = 2;
@@ -65,8 +64,8 @@ impl HeldSnapshot {
     pub fn read(
         &self,
         files: &Files,
-        layout: Layout,
         part: Part,
+        read_outputs: impl FnOnce(&[u64]) -> Result<Option<Vec<Output>>, StorageError>,
     ) -> Result<Option<Vec<u8>>, StorageError> {
         let Some(hash) = self.manifest.hash_of(part) else {
             return Ok(None);
@@ -77,10 +76,7 @@ impl HeldSnapshot {
             Part::Chunk(index) => {
                 let range = self.manifest.chunks[index as usize].numbers.clone();
                 let numbers: Vec<u64> = self.state.spent().unspent_in(range).collect();
-                let outputs = read_outputs(files, layout, &numbers)?;
-                let encoded: Option<Vec<_>> =
-                    outputs.iter().map(|it| Some((*it)?.to_bytes())).collect();
-                encoded.map(Vec::into_flattened)
+                read_outputs(&numbers)?.map(|it| it.iter().flat_map(Output::to_bytes).collect())
             }
         };
         Ok(bytes.filter(|bytes| part_hash(bytes) == hash))

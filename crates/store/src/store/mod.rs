@@ -215,6 +215,7 @@ impl Storage for Store {
         self.tip = ledger.header.clone();
         self.unsynced.map_changes = Some(state.map_changes().clone());
         self.discard_overtaken_snapshot()?;
+        self.forget_spent_wanted_outputs(state)?;
         self.loose
             .retain(|_, loose| loose.outlasts(sequence, state.window()));
         self.proposals.retain(|slot, _| *slot > sequence);
@@ -336,11 +337,12 @@ impl Storage for Store {
             .lock()
             .ledgers
             .remove(&ledger.header.sequence);
-        self.no_longer_want(Name::WantedLedger(ledger.header.sequence))
+        self.mend_outputs().map(drop)
     }
 
     fn fill_gap(&mut self, ledgers: &[Ledger]) -> Result<(), StorageError> {
-        self.write_skipped(ledgers)
+        self.write_skipped(ledgers)?;
+        self.mend_outputs().map(drop)
     }
 
     fn begin_snapshot(

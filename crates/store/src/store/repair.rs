@@ -1,9 +1,10 @@
 //! What a store does about an output that it cannot read, and what it asks its peers for.
 
-use trellis_ledger::{GENESIS_CHUNK_OUTPUTS, Hash, Output};
+use trellis_ledger::{GENESIS_CHUNK_OUTPUTS, Hash, Output, State};
 use trellis_replica::{History, Missing, Storage, StorageError, is_read_at_start};
 
-use crate::outputs::recreate;
+use crate::gaps::Gap;
+use crate::outputs::{Lacking, Reach, recreate};
 use crate::{Name, Store};
 
 impl Store {
@@ -18,14 +19,66 @@ impl Store {
         }
         tracing::warn!("output {number} is damaged; making it again from the log");
         self.sync_log()?;
-        let recreated = match recreate(&*self.shared, number)? {
-            Ok(recreated) => recreated,
-            Err(lacking) => return Err(self.want(Name::WantedLedger(lacking.ledger), number)?),
+        if self.put_right(number, Reach::FolderAndArchive)?.is_some() {
+            return Err(self.want(Name::WantedOutput(number), number)?);
+        }
+        let output = self.recreated.as_ref().and_then(|it| it.get(number));
+        output.ok_or_else(|| StorageError::Damaged(format!("output {number}")))
+    }
+
+    /// Makes all the outputs of this one's ledger again, or returns what is lacking for that.
+    fn put_right(&mut self, number: u64, reach: Reach) -> Result<Option<Lacking>, StorageError> {
+        let outcome = match recreate(&*self.shared, reach, number) {
+            Err(StorageError::Unreachable(_)) => recreate(&*self.shared, Reach::Folder, number)?,
+            outcome => outcome?,
         };
+        let recreated = match outcome {
+            Ok(recreated) => recreated,
+            Err(lacking) => return Ok(Some(lacking)),
+        };
+        self.close_replaced_files()?;
         let packed = self.created.write(recreated.first, &recreated.outputs)?;
         self.shared.damage.lock().segments.extend(packed);
-        let output = self.recreated.insert(recreated).get(number);
-        output.ok_or_else(|| StorageError::Damaged(format!("output {number}")))
+        self.recreated = Some(recreated);
+        Ok(None)
+    }
+
+    /// Tries again each output that could not be made again. Returns what is still lacking, the most pressing first.
+    pub(crate) fn mend_outputs(&mut self) -> Result<Vec<Lacking>, StorageError> {
+        // A node that can vote without an output does not wait for the archive on its account.
+        let noted = self.shared.damage.lock().outputs.clone();
+        let noted = noted.into_iter().map(|number| (number, Reach::Folder));
+        let wanted = self.wanted_outputs().into_iter();
+        let mut lacking = Vec::new();
+        for (number, reach) in wanted.map(|it| (it, Reach::FolderAndArchive)).chain(noted) {
+            if self.created.read(number)?.is_none()
+                && let Some(ledger) = self.put_right(number, reach)?
+            {
+                lacking.push(ledger);
+            } else {
+                self.shared.damage.lock().outputs.remove(&number);
+                self.no_longer_want(Name::WantedOutput(number))?;
+            }
+        }
+        Ok(lacking)
+    }
+
+    fn wanted_outputs(&self) -> Vec<u64> {
+        let number = |marker: &Name| match marker {
+            Name::WantedOutput(number) => Some(*number),
+            _ => None,
+        };
+        self.wanted.iter().filter_map(number).collect()
+    }
+
+    /// A node that lacks an output still replays what the others close. Once that has spent the output, it can vote again.
+    pub(super) fn forget_spent_wanted_outputs(
+        &mut self,
+        state: &State,
+    ) -> Result<(), StorageError> {
+        let wanted = self.wanted_outputs().into_iter();
+        (wanted.filter(|number| state.spent().is_spent(*number)))
+            .try_for_each(|number| self.no_longer_want(Name::WantedOutput(number)))
     }
 
     pub(super) fn want_chunk_of(&mut self, number: u64) -> Result<StorageError, StorageError> {
@@ -53,14 +106,7 @@ impl Store {
     }
 
     pub(super) fn list_missing(&mut self, limit: usize) -> Result<Vec<Missing>, StorageError> {
-        for marker in self.wanted.clone() {
-            if let Name::WantedLedger(sequence) = marker
-                && !self.shared.damage.lock().ledgers.contains(&sequence)
-                && self.shared.ledger(sequence)?.is_some()
-            {
-                self.no_longer_want(marker)?;
-            }
-        }
+        let lacking = self.mend_outputs()?;
         let (mut missing, ledgers): (Vec<_>, Vec<_>) = {
             let damage = self.shared.damage.lock();
             let chunks = damage
@@ -81,9 +127,30 @@ impl Store {
             );
         }
         if missing.len() < limit {
-            missing.extend(self.gap_to_fill()?);
+            let mut run = None;
+            for Lacking { ledger } in lacking {
+                run = run.or(self.run_that_leads_to(ledger)?);
+            }
+            missing.extend(run.map_or_else(|| self.gap_to_fill(), |run| Ok(Some(run)))?);
         }
         Ok(missing)
+    }
+
+    /// The ledgers to fetch, newest first, if this one was skipped, or if its header is in an archive that is down.
+    fn run_that_leads_to(&self, sequence: u64) -> Result<Option<Missing>, StorageError> {
+        if let Some(gap) = self.shared.gaps.lock().containing(sequence) {
+            return Ok(Some(part_of(gap, gap.first)));
+        }
+        match self.shared.pruned_volume(sequence) {
+            Some(volume) if self.shared.header_at_hand(sequence)?.is_none() => {
+                Ok(self.header_hash(sequence)?.map(|header| Missing::Gap {
+                    first: volume.first,
+                    last: sequence,
+                    header,
+                }))
+            }
+            _ => Ok(None),
+        }
     }
 
     /// As much of the newest gap as the node is to have.
@@ -92,23 +159,12 @@ impl Store {
             return Ok(None);
         };
         let from = self.shared.options.fetch_history_from;
-        let is_wanted =
-            |marker: &Name| matches!(marker, Name::WantedLedger(at) if self.shared.is_in_gap(*at));
-        let first = if gap.last >= from {
-            gap.first.max(from)
-        } else if self.shared.pruned_volume(gap.last + 1).is_none()
-            && is_read_at_start(&*self.shared, gap.last + 1, self.shared.tip())?
-            || self.wanted.iter().any(is_wanted)
-        {
-            gap.first
-        } else {
-            return Ok(None);
-        };
-        Ok(Some(Missing::Gap {
-            first,
-            last: gap.last,
-            header: gap.last_hash,
-        }))
+        if gap.last >= from && !self.shared.is_fetching_ahead_of_the_archive() {
+            return Ok(Some(part_of(&gap, from)));
+        }
+        let is_recent = self.shared.pruned_volume(gap.last + 1).is_none()
+            && is_read_at_start(&*self.shared, gap.last + 1, self.shared.tip())?;
+        Ok(is_recent.then(|| part_of(&gap, gap.first)))
     }
 
     /// If the next header is lost too, asking for it notes that, and so a run of them is mended from its end.
@@ -123,5 +179,14 @@ impl Store {
                 .header_at_hand(sequence + 1)?
                 .map(|next| next.parent)),
         }
+    }
+}
+
+/// The ledgers of `gap` from `first` on.
+fn part_of(gap: &Gap, first: u64) -> Missing {
+    Missing::Gap {
+        first: gap.first.max(first),
+        last: gap.last,
+        header: gap.last_hash,
     }
 }
