@@ -1,6 +1,6 @@
 //! A disk in memory that keeps no more than the store's [`Disk`] contract promises.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::sync::{Arc, Weak};
 
@@ -8,10 +8,12 @@ use parking_lot::Mutex;
 use trellis_store::{Disk, File};
 
 use super::fault::Damage;
-use super::pages::Pages;
+use super::pages::{PAGE_BYTES, Pages};
 use super::rng::SeededRng;
 
 const ROTTEN_BITS: usize = 20;
+/// How Linux reports a bad sector, or a failed sync.
+const EIO: i32 = 5;
 
 #[derive(Clone, Default)]
 pub struct SimDisk(Arc<Mutex<Platter>>);
@@ -31,6 +33,9 @@ struct Platter {
     /// How many more bytes fit.
     room: Option<u64>,
     was_full: bool,
+    /// How many more syncs of files succeed before one fails.
+    sound_syncs: Option<u64>,
+    has_failed_a_sync: bool,
     syncs: u64,
 }
 
@@ -39,6 +44,9 @@ struct Content {
     current: Pages,
     durable: Pages,
     unsynced: Vec<(usize, Vec<u8>)>,
+    /// The pages that a sync failed to write, and that no later one writes unless they change again.
+    only_cached: BTreeSet<usize>,
+    unreadable: BTreeSet<usize>,
 }
 
 #[derive(Clone)]
@@ -66,7 +74,17 @@ impl NameChange {
     }
 }
 
+fn pages_of(offset: usize, length: usize) -> std::ops::Range<usize> {
+    offset / PAGE_BYTES..(offset + length).div_ceil(PAGE_BYTES)
+}
+
 impl Content {
+    fn drop_from_cache(&mut self) {
+        for page in std::mem::take(&mut self.only_cached) {
+            self.current.share(&self.durable, page * PAGE_BYTES, 1);
+        }
+    }
+
     /// Each unsynced write lands whole, in part or not at all, and may leave the file longer either way.
     fn tear(&mut self, rng: &mut SeededRng) {
         for (offset, bytes) in std::mem::take(&mut self.unsynced) {
@@ -132,6 +150,7 @@ impl SimDisk {
             fuse: None,
             blown: false,
             room: None,
+            sound_syncs: None,
             handles: BTreeMap::new(),
             ..self.0.lock().clone()
         })))
@@ -146,6 +165,15 @@ impl SimDisk {
     pub fn reattach(&self) {
         let mut platter = self.0.lock();
         (platter.fuse, platter.blown, platter.was_full) = (None, false, false);
+        platter.has_failed_a_sync = false;
+    }
+
+    pub fn fail_sync_after(&self, syncs: Option<u64>) {
+        self.0.lock().sound_syncs = syncs;
+    }
+
+    pub fn has_failed_a_sync(&self) -> bool {
+        self.0.lock().has_failed_a_sync
     }
 
     /// Whether it has refused this process anything for lack of room.
@@ -176,6 +204,7 @@ impl SimDisk {
             change.apply(&mut platter.durable_names);
         }
         platter.names = platter.durable_names.clone();
+        platter.files.iter_mut().for_each(Content::drop_from_cache);
         for content in platter
             .files
             .iter_mut()
@@ -235,7 +264,10 @@ impl SimDisk {
             .filter(|(name, _)| name.starts_with(prefix));
         let (name, file) = rng.some_of(files, 1).pop()?;
         let Content {
-            durable, current, ..
+            durable,
+            current,
+            unreadable,
+            ..
         } = &mut platter.files[file];
         let last = durable.to_vec().iter().rposition(|byte| *byte != 0)?;
         let first = if rng.percent(50) {
@@ -253,6 +285,11 @@ impl SimDisk {
                 Damage::FlippedBit | Damage::RottenLog => bytes.flip(at, bit),
                 Damage::BlankStretch => {
                     bytes.write(at.saturating_sub(length), &vec![0; at.min(length) + 1])
+                }
+                Damage::BadSector => {
+                    let start = at / PAGE_BYTES * PAGE_BYTES;
+                    bytes.write(start, &vec![0; PAGE_BYTES.min(bytes.len() - start)]);
+                    unreadable.insert(at / PAGE_BYTES);
                 }
                 Damage::LostFile => {
                     _ = (
@@ -339,10 +376,12 @@ impl File for SimFile {
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let platter = self.disk.0.lock();
-        match platter.files[self.file]
-            .current
-            .read(offset as usize, buffer)
-        {
+        let content = &platter.files[self.file];
+        let mut pages = pages_of(offset as usize, buffer.len());
+        match content.current.read(offset as usize, buffer) {
+            true if pages.any(|page| content.unreadable.contains(&page)) => {
+                Err(io::Error::from_raw_os_error(EIO))
+            }
             true => Ok(()),
             false => Err(ErrorKind::UnexpectedEof.into()),
         }
@@ -368,6 +407,10 @@ impl File for SimFile {
             *room = room.saturating_sub(growth);
         }
         if length > 0 {
+            for page in pages_of(offset as usize, length) {
+                content.only_cached.remove(&page);
+                content.unreadable.remove(&page);
+            }
             content.current.write(offset as usize, &bytes[..length]);
             content
                 .unsynced
@@ -380,10 +423,25 @@ impl File for SimFile {
         let mut platter = self.disk.0.lock();
         platter.burn()?;
         platter.syncs += 1;
+        let fails = platter.sound_syncs == Some(0);
+        platter.sound_syncs = platter.sound_syncs.and_then(|left| left.checked_sub(1));
+        platter.has_failed_a_sync |= fails;
         let content = &mut platter.files[self.file];
         for (offset, bytes) in content.unsynced.drain(..) {
-            content.durable.share(&content.current, offset, bytes.len());
+            if fails {
+                content.durable.write(offset + bytes.len(), &[]);
+                content.only_cached.extend(pages_of(offset, bytes.len()));
+            } else {
+                content.durable.share(&content.current, offset, bytes.len());
+            }
         }
-        Ok(())
+        match fails {
+            true => Err(io::Error::from_raw_os_error(EIO)),
+            false => Ok(()),
+        }
+    }
+
+    fn drop_from_cache(&self) {
+        self.disk.0.lock().files[self.file].drop_from_cache();
     }
 }

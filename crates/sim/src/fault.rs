@@ -21,6 +21,11 @@ pub enum Fault {
         machine: usize,
         room: u64,
     },
+    /// One sync of a file fails, after this many more. What it should have written stays in the cache, as if it had.
+    FailedSync {
+        machine: usize,
+        after: u64,
+    },
     Damage(usize, Damage),
     /// Every machine of this machine's firm stops for good. Neither ending the fault nor healing brings them back.
     Depart(usize),
@@ -78,6 +83,8 @@ pub enum Damage {
     FlippedBit,
     /// Up to a few pages read as zeros.
     BlankStretch,
+    /// One page cannot be read until it is written to.
+    BadSector,
     LostFile,
     /// Twenty flipped bits, all in the log of ledgers.
     RottenLog,
@@ -177,7 +184,9 @@ pub enum FaultKind {
     Departure,
     EmptyDisk,
     OldDisk,
+    /// Or a failed sync.
     FullDisk,
+    /// Or a bad sector, which is damage that the disk itself notices.
     FlippedBit,
     Rot,
     Pause,
@@ -267,10 +276,15 @@ impl FaultKind {
                 disk: Aftermath::Empty,
             },
             FaultKind::OldDisk => Fault::OldDisk(machine),
+            FaultKind::FullDisk if noticed => Fault::FailedSync {
+                machine,
+                after: rng.spread(1..=40) - 1,
+            },
             FaultKind::FullDisk => Fault::FullDisk {
                 machine,
                 room: rng.spread(1..=4_000) - 1,
             },
+            FaultKind::FlippedBit if noticed => Fault::Damage(machine, Damage::BadSector),
             FaultKind::FlippedBit => Fault::Damage(machine, Damage::FlippedBit),
             FaultKind::Rot => Fault::Damage(
                 machine,

@@ -4,7 +4,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-const PAGE_BYTES: usize = 4 << 10;
+pub const PAGE_BYTES: usize = 4 << 10;
 
 #[derive(Clone, Default)]
 pub struct Pages {

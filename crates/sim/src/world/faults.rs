@@ -87,6 +87,9 @@ impl World {
                     Some((machine.disk.copy(), machine.record.votes.count()));
             }
             Fault::FullDisk { machine, room } => self.machines[*machine].disk.set_room(Some(*room)),
+            Fault::FailedSync { machine, after } => {
+                self.machines[*machine].disk.fail_sync_after(Some(*after))
+            }
             Fault::Damage(at, damage) => self.damage(*at, *damage),
             Fault::Depart(at) => {
                 self.depart(*at);
@@ -141,6 +144,7 @@ impl World {
             }),
             Fault::OldDisk(at) => self.restore_backup(at),
             Fault::FullDisk { machine, .. } => self.machines[machine].disk.set_room(None),
+            Fault::FailedSync { machine, .. } => self.machines[machine].disk.fail_sync_after(None),
             // The damage is more likely to be found by a start than by a read.
             Fault::Damage(at, _) if self.rng.percent(70) => {
                 self.crash(at, Aftermath::Kept);

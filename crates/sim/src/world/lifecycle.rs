@@ -146,6 +146,7 @@ impl World {
             Halt::Storage(StorageError::Full(_)) if machine.disk.was_full() => {
                 self.tally.reach(RarePath::StoppedByFullDisk);
             }
+            Halt::Storage(StorageError::Failed(_)) if machine.disk.has_failed_a_sync() => {}
             Halt::Storage(StorageError::Damaged(_)) if machine.fault_state.damaged => {}
             Halt::Storage(_) => ensure!(false, Survival, "with a sound disk, it stopped: {halt}"),
             Halt::Outdated { in_force, .. } => {

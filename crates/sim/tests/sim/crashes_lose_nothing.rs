@@ -77,6 +77,34 @@ fn a_full_disk_stops_a_node_and_with_room_it_goes_on() {
 }
 
 #[test]
+fn a_failed_sync_and_a_later_power_cut_lose_nothing() {
+    for after in 0..24 {
+        play(Plan::calm(after, Graph::flat(1, 1)), |world| {
+            world.close_ledgers(3)?;
+            world.begin(Fault::FailedSync { machine: 0, after });
+            // The node is started again on the same cache, and then once more without it.
+            for _ in 0..8 {
+                world.close_ledgers(1)?;
+                world.restart([0], Aftermath::Synced);
+            }
+            world.heal()
+        });
+    }
+}
+
+#[test]
+fn bad_sectors_cost_a_node_only_time() {
+    for seed in 0..12 {
+        play(Plan::calm(seed, Graph::flat(3, 4)), |world| {
+            world.close_ledgers(6)?;
+            (0..3).for_each(|_| _ = world.begin(Fault::Damage(0, Damage::BadSector)));
+            world.restart([0], Aftermath::Kept);
+            world.heal()
+        });
+    }
+}
+
+#[test]
 fn damage_to_any_file_costs_a_node_only_time() {
     for seed in 0..12 {
         play_at_both_paces(Plan::calm(seed, Graph::flat(3, 4)), |world| {

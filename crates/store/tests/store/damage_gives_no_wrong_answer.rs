@@ -6,7 +6,10 @@ use crate::tape::{Image, Tape};
 
 /// Reads all that there is, none of which may be wrong, and then lets the store repair itself.
 fn read_all_and_repair(chain: &Chain, image: Image) -> Vec<Missing> {
-    let tape = Tape::of(image);
+    read_all_and_repair_on(chain, Tape::of(image))
+}
+
+fn read_all_and_repair_on(chain: &Chain, tape: Tape) -> Vec<Missing> {
     let mut node = Node::open(chain, &tape);
     let (history, state) = (node.store.history(), chain.state(node.tip()));
     assert_eq!(node.recovered.state.tip(), state.tip());
@@ -91,6 +94,24 @@ fn a_flipped_bit_anywhere_is_repaired_and_only_the_log_and_genesis_need_peers() 
         }
     }
     assert!(fetched > 100);
+}
+
+#[test]
+fn a_read_error_anywhere_is_repaired_and_only_the_log_and_genesis_need_peers() {
+    let chain = Chain::new(20);
+    let image = finished(&chain).image();
+    let is_tried = |name: &String| name != "genesis" && !name.starts_with("votes");
+    for (name, bytes) in image.iter().filter(|(name, _)| is_tried(name)) {
+        for at in (0..bytes.len()).step_by(bytes.len() / 40 + 1) {
+            let tape = Tape::of(image.clone());
+            tape.spoil_sector(name, at);
+            let mended = read_all_and_repair_on(&chain, tape);
+            assert!(
+                mended.len() <= usize::from(!is_from_the_log(name)),
+                "{name} at {at} cost {mended:?}"
+            );
+        }
+    }
 }
 
 #[test]

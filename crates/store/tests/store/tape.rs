@@ -274,6 +274,9 @@ impl File for Track {
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        // A disk puts another sector in the place of a bad one that is written to.
+        let range = offset as usize..offset as usize + bytes.len();
+        (self.0.0.lock().bad_sector).take_if(|(file, at)| *file == self.1 && range.contains(at));
         self.0.record(Event::Write {
             file: self.1,
             offset: offset as usize,
