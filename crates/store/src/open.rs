@@ -94,9 +94,9 @@ impl Store {
         open.retain(|(proposal, _)| proposal.value.sequence > state.tip().sequence);
         // Of several for one slot, the earliest is collected last, and so stays.
         let earliest = open.iter().rev().map(|(it, at)| (it.value.sequence, *at));
-        let store = Store {
+        let mut store = Store {
             proposals: earliest.collect(),
-            wanted: wanted(&shared)?,
+            wanted: wanted(&shared, &state)?,
             shared: shared.clone(),
             log,
             first,
@@ -110,6 +110,7 @@ impl Store {
             staging: None,
             staged_for: staged_sequence(&shared.files)?,
         };
+        store.mend_outputs()?;
         let proposals = open.into_iter().map(|(proposal, _)| proposal).collect();
         let journal = store
             .journal
@@ -160,16 +161,22 @@ fn open_shared_store(files: Files, options: Options) -> Result<SharedStore, Open
     )?)
 }
 
-/// Returns the number of the last segment.
+/// Leaves nothing to be read that the disk itself lacks. Returns the number of the last segment.
+///
+/// After a sync has failed, Linux keeps the pages in its cache, counts them as written, and lets the next sync succeed.
+/// So whatever an earlier run may have failed to sync, and this one would not write again, is dropped from the cache.
 fn sync_tail(files: &Files, from: Position) -> Result<u32, StorageError> {
     let mut last = u64::from(from.segment);
     for name in files.list()? {
-        if let Name::Log(segment) = name
-            && segment >= from.segment.into()
-        {
-            files.open(name)?.map(|file| file.sync()).transpose()?;
-            last = last.max(segment);
+        match name {
+            Name::Log(segment) if segment >= from.segment.into() => {
+                files.open(name)?.map(|file| file.sync()).transpose()?;
+                last = last.max(segment);
+            }
+            Name::LedgerIndex(_) | Name::SealIndex(_) | Name::Staged(_) | Name::StagedTail => {}
+            _ => continue,
         }
+        files.open(name)?.inspect(|file| file.drop_from_cache());
     }
     files.sync_names()?;
     Ok(last as u32)
@@ -179,7 +186,7 @@ fn sync_tail(files: &Files, from: Position) -> Result<u32, StorageError> {
 fn narrowed(shared: &SharedStore, mut gaps: Gaps) -> Result<Gaps, StorageError> {
     for sequences in gaps.ranges() {
         for sequence in sequences.rev() {
-            let ledger = shared.find_ledger(sequence)?;
+            let ledger = shared.find_ledger_at_start(sequence)?;
             if !ledger.is_some_and(|ledger| gaps.fill(&ledger.header)) {
                 break;
             }
@@ -190,7 +197,7 @@ fn narrowed(shared: &SharedStore, mut gaps: Gaps) -> Result<Gaps, StorageError> 
 
 /// Applies the log's ledgers for as long as they can be read. Any beyond one that cannot stay where they are.
 fn replay(shared: &SharedStore, state: &mut State, created: &mut Created) -> Result<(), OpenError> {
-    while let Some(ledger) = shared.find_ledger(state.tip().sequence + 1)? {
+    while let Some(ledger) = shared.find_ledger_at_start(state.tip().sequence + 1)? {
         let parent = state.tip().clone();
         created.write(parent.output_count, &state.replay(&ledger)?.created)?;
         // The last run may have ended before it could make this snapshot.
@@ -225,16 +232,17 @@ fn replay(shared: &SharedStore, state: &mut State, created: &mut Created) -> Res
 }
 
 /// The pieces that an earlier run could not go on without.
-fn wanted(shared: &SharedStore) -> Result<BTreeSet<Name>, StorageError> {
+fn wanted(shared: &SharedStore, state: &State) -> Result<BTreeSet<Name>, StorageError> {
     let mut wanted = BTreeSet::new();
     for name in shared.files.list()? {
         match name {
             Name::WantedChunk(index) if index < shared.genesis.chunks.len() as u64 => {
                 shared.damage.lock().note_chunk(index);
             }
-            Name::WantedLedger(sequence)
-                if sequence <= shared.tip() && shared.ledger(sequence)?.is_none() => {}
-            Name::WantedChunk(_) | Name::WantedLedger(_) => {
+            Name::WantedOutput(number)
+                if (shared.genesis.output_count..state.tip().output_count).contains(&number)
+                    && !state.spent().is_spent(number) => {}
+            Name::WantedChunk(_) | Name::WantedOutput(_) | Name::WantedLedger(_) => {
                 shared.files.remove(name)?;
                 continue;
             }
