@@ -46,12 +46,17 @@ pub(crate) struct Chain {
     membership: Membership,
     /// The map under which the tip was agreed. After a start it is the current one.
     tip_roster: Arc<Roster>,
-    /// The hash of the rulebook that `membership` was worked out under.
-    rulebook: Hash,
+    /// The hash of the rulebook that `membership` was worked out under, and the firms' last decision then.
+    basis: (Hash, Option<Hash>),
     /// Newest first, each with the size of its batches.
     last_ledgers: VecDeque<(Arc<Ledger>, usize)>,
     confirmations: RecentConfirmations,
     clock: LedgerClock,
+}
+
+/// An amendment can change the margin, and any decision voids an installed restart, even one that changes nothing.
+fn basis_of(state: &State) -> (Hash, Option<Hash>) {
+    (state.tip().rulebook, state.governance().last_decision())
 }
 
 impl Chain {
@@ -71,7 +76,7 @@ impl Chain {
             membership: Membership::of(&state, &restarts, &key),
             restarts,
             tip_roster: state.roster().clone(),
-            rulebook: state.tip().rulebook,
+            basis: basis_of(&state),
             last_ledgers: VecDeque::new(),
             confirmations: RecentConfirmations::load(&*history, &state, salt)?,
             clock: LedgerClock::new(state.tip().close_time_ms, now),
@@ -112,10 +117,9 @@ impl Chain {
     ) -> Result<Arc<Ledger>, StorageError> {
         disk.append_ledger(&ledger, certificate, &applied, &self.state)?;
         self.tip_roster = self.membership.roster.clone();
-        // An amendment can change the margin, and decides whether an installed restart counts.
-        let is_amended = self.rulebook != ledger.header.rulebook;
-        self.rulebook = ledger.header.rulebook;
-        if is_amended || self.state.roster().hash() != self.tip_roster.hash() {
+        let basis = basis_of(&self.state);
+        let has_new_basis = std::mem::replace(&mut self.basis, basis) != basis;
+        if has_new_basis || self.state.roster().hash() != self.tip_roster.hash() {
             self.membership = Membership::of(&self.state, &self.restarts, &self.key);
         }
         self.confirmations.push(
