@@ -18,6 +18,18 @@ const LARGEST_LEDGER_BYTES: u64 = 48 << 20;
 pub const MAX_WINDOW: u64 = 16;
 /// A slot among distant firms ends within about this time, so slots that begin further apart need not overlap.
 const OVERLAP_MS: u64 = 1_000;
+/// An edit takes a few ledgers and lapses after ten minutes, so a much slower pace could never be voted back.
+const SLOWEST_LEDGER_MS: u64 = 60_000;
+
+/// The charter's ledgers are too far apart for edits and payments to get into one in time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "with ledger_ms={ledger_ms}, edits or payments could expire while they wait for a ledger; choose at most {most_ms}"
+)]
+pub struct TooSlow {
+    pub ledger_ms: u64,
+    pub most_ms: u64,
+}
 
 /// An [`Amendment`](crate::Amendment) can change all of it but the lifetime and the window.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -46,6 +58,17 @@ impl Charter {
     pub fn window(&self) -> u64 {
         let overlapping = OVERLAP_MS.checked_div(self.ledger_ms).unwrap_or(u64::MAX);
         overlapping.min(self.max_open_slots.into()).max(1)
+    }
+
+    /// A rule for founding and endorsing, and not for applying, so that a history with a slower pace still replays.
+    pub fn check_pace(&self) -> Result<(), TooSlow> {
+        // Wallets give a payment half of the longest lifetime, and it must outlast the wait for a ledger.
+        let most_ms = SLOWEST_LEDGER_MS.min(self.max_lifetime_ms / 5 * 2);
+        let ledger_ms = self.ledger_ms;
+        match ledger_ms <= most_ms {
+            true => Ok(()),
+            false => Err(TooSlow { ledger_ms, most_ms }),
+        }
     }
 
     pub(crate) fn is_well_formed(&self) -> bool {

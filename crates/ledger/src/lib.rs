@@ -45,7 +45,7 @@ mod verifier;
 pub use address::AddressError;
 pub use apply::Applied;
 pub use batch::{Batch, BatchError, MAX_NOTICES};
-pub use charter::{Charter, MAX_BATCH_BYTES, MAX_WINDOW, NEWEST_PROTOCOL};
+pub use charter::{Charter, MAX_BATCH_BYTES, MAX_WINDOW, NEWEST_PROTOCOL, TooSlow};
 pub use freeze::{Freeze, Frozen, MAX_FROZEN_OWNERS};
 pub use genesis::{Asset, GENESIS_CHUNK_OUTPUTS, Genesis, GenesisError};
 pub use hash::{Domain, Hash};

@@ -142,6 +142,9 @@ impl GenesisFile {
 
     /// Why the network must not be founded, if the check that every later trust edit must pass finds a reason.
     pub fn objection(&self, limit: Duration) -> Option<String> {
+        if let Err(too_slow) = self.genesis.charter.check_pace() {
+            return Some(too_slow.to_string());
+        }
         let began = Instant::now();
         let safety = EditSafety {
             charter: &self.genesis.charter,

@@ -128,6 +128,13 @@ impl EditSafety<'_> {
         presence: &Presence,
     ) -> Verdict {
         let checks = || {
+            // A network that is too slow already may take any step toward a better pace.
+            if self.charter.ledger_ms > old.ledger_ms
+                && let Err(too_slow) = self.charter.check_pace()
+            {
+                let reason = too_slow.to_string();
+                return Err(Refusal::Unusable { reason }.into());
+            }
             if self.charter.safety_margin > old.safety_margin {
                 self.check_safety(roster)?;
             }

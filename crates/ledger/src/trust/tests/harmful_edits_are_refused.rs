@@ -358,3 +358,29 @@ fn every_example_network_passes_the_safety_check() {
         );
     }
 }
+
+#[test]
+fn no_pace_is_endorsed_at_which_edits_or_payments_would_expire_between_ledgers() {
+    let small = Small::new();
+    let is_endorsed = |max_lifetime_ms, old_ms, new_ms| {
+        let [old, new] = [old_ms, new_ms].map(|ledger_ms| Charter {
+            ledger_ms,
+            max_lifetime_ms,
+            ..small.charter.clone()
+        });
+        let presence = Presence {
+            present: small.without(&[]),
+            upgraded: NodeSet::EMPTY,
+        };
+        let safety = EditSafety {
+            charter: &new,
+            keep_going: &|| true,
+        };
+        safety.judge_succession(&old, small.roster(), &presence) == Verdict::Endorse
+    };
+    assert!(is_endorsed(150_000, 3_000, 60_000));
+    assert!(!is_endorsed(u64::MAX, 3_000, 60_001));
+    assert!(is_endorsed(10_000, 3_000, 4_000));
+    assert!(!is_endorsed(10_000, 3_000, 4_001));
+    assert!(is_endorsed(150_000, 100_000, 90_000));
+}
