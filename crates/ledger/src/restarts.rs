@@ -41,6 +41,11 @@ impl Restarts {
         }
     }
 
+    /// Whether the restart with this id is one of these.
+    pub fn contains(&self, id: &Hash) -> bool {
+        self.0.iter().any(|signed| signed.edit.id() == *id)
+    }
+
     /// False for a restart that is not one of these.
     pub fn allow(&self, edit: &Edit) -> bool {
         edit.restart().is_none() || self.0.iter().any(|signed| signed.edit == *edit)

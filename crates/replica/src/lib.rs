@@ -97,7 +97,8 @@ pub use joining::Joining;
 pub use journal::{Fork, Journal, JournalEntry, Vote};
 pub use map_history::MapHistory;
 pub use message::{
-    Channel, Message, OverloadReport, Ping, Region, SnapshotOffer, Undecodable, WIRE_VERSION,
+    Channel, Installed, Message, OverloadReport, Ping, Region, SnapshotOffer, Undecodable,
+    WIRE_VERSION,
 };
 pub use now::Now;
 pub use outline::{Outline, ShortIds};

@@ -5,7 +5,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use trellis_ledger::snapshot::SealedSnapshot;
 use trellis_ledger::trust::SignedEdit;
-use trellis_ledger::{Batch, Domain, Hash, Header, Payment, Proposal, PublicKey, Seal};
+use trellis_ledger::{
+    Batch, Domain, Hash, Header, Payment, Proposal, PublicKey, Seal, SecretKey, Signature,
+};
 use trellis_scp::{Certificate, Progress};
 
 use crate::{Envelope, HistoryReply, HistoryRequest, Outline, RecoveryResponse, ShortIds};
@@ -162,6 +164,43 @@ pub enum Message {
     /// The sender is too far behind to use [live](Message::is_live) messages, and wants only the receiver's tip. That holds
     /// for a few seconds, or until it says that it is waiting in a recent slot.
     FarBehind,
+    /// Asks whether the receiver has installed this restart, and for what it holds on that from the validators in `unheard`.
+    WantInstalled {
+        restart: Hash,
+        unheard: Vec<PublicKey>,
+    },
+    /// The sender's own word, or one that it relays.
+    Installed(Installed),
+}
+
+/// A node's word that it has installed a restart, and acts on no other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Installed {
+    pub node: PublicKey,
+    /// The restart's id, which covers the network's hash.
+    pub restart: Hash,
+    pub signature: Signature,
+}
+
+impl Installed {
+    pub fn sign(key: &SecretKey, restart: Hash) -> Installed {
+        let node = key.public();
+        let signature = key.sign(&Installed::digest(node, restart));
+        Installed {
+            node,
+            restart,
+            signature,
+        }
+    }
+
+    pub(crate) fn is_signed(&self) -> bool {
+        let digest = Installed::digest(self.node, self.restart);
+        self.node.verifies(&digest, &self.signature)
+    }
+
+    fn digest(node: PublicKey, restart: Hash) -> Hash {
+        Domain::new("trellis/restart-installed").hash_of(&(node, restart))
+    }
 }
 
 /// Each batch is hashed as it is read, before any rate limit has counted it.

@@ -63,7 +63,7 @@ impl Certificate {
     pub(crate) fn is_by_a_quorum(&self, federation: &Federation) -> bool {
         let mut signers = NodeSet::EMPTY;
         let are_distinct = self.statements().all(|Signed { node, .. }| {
-            let is_new = federation.knows(node) && (federation.signers() - signers).contains(node);
+            let is_new = federation.knows(node) && (federation.voters() - signers).contains(node);
             is_new.then(|| signers.insert(node)).is_some()
         });
         are_distinct && federation.holds_a_quorum(&signers)

@@ -12,7 +12,8 @@ pub struct Federation {
     voters: NodeSet,
     /// The quorum sets by which certificates are judged. Only those of the core are kept, since they are evaluated often.
     certifying: Fbas,
-    signers: NodeSet,
+    /// During a restart: each node's need of all the survivors.
+    survivors: Option<Arc<Fbas>>,
     firms: Parties,
     safety_margin: usize,
 }
@@ -20,28 +21,29 @@ pub struct Federation {
 impl Federation {
     /// `safety_margin` is how many of the `firms` may be lying.
     pub fn new(map: Arc<Fbas>, firms: Parties, safety_margin: usize) -> Federation {
-        let signers = map.core();
+        let voters = map.core();
         let unsatisfiable = QuorumSet::flat(1, []);
-        let set_of = |node| match signers.contains(node) {
+        let set_of = |node| match voters.contains(node) {
             true => map.quorum_set(node).clone(),
             false => unsatisfiable.clone(),
         };
         Federation {
             certifying: Fbas::new(map.nodes().iter().map(set_of).collect()),
             slices: map,
-            voters: signers,
-            signers,
+            voters,
+            survivors: None,
             firms,
             safety_margin,
         }
     }
 
-    /// For a restart, in which nodes vote by `slices` alone. The certificates of the old quorums still count, since
-    /// survivors may be locked by them.
-    pub fn narrowed_to(self, slices: Arc<Fbas>) -> Federation {
+    /// For a restart. A node externalizes by `slices`, which the old sets satisfy and the survivors do too. Whatever blocks
+    /// `survivors` blocks it, since a few of them may be all that is left of the quorum that closed a slot. Who votes, and
+    /// what makes a certificate, stay as they are.
+    pub fn restarting(self, slices: Arc<Fbas>, survivors: Arc<Fbas>) -> Federation {
         Federation {
-            voters: slices.core(),
             slices,
+            survivors: Some(survivors),
             ..self
         }
     }
@@ -50,11 +52,6 @@ impl Federation {
     /// other node's vote could complete a certificate. The others only accept and externalize.
     pub fn voters(&self) -> NodeSet {
         self.voters
-    }
-
-    /// Those whose signatures can be part of a certificate. Outside a restart they are the voters.
-    pub(crate) fn signers(&self) -> NodeSet {
-        self.signers
     }
 
     /// The nodes whose acceptance can matter to `node`.
@@ -98,9 +95,10 @@ impl Federation {
     /// Either way they have a member in each of its quorums. So in any honest quorum, the first to accept has a certificate
     /// for the rest. That would not hold if a slice of its own were enough.
     pub(crate) fn convinces(&self, node: NodeId, others: &NodeSet) -> bool {
+        let mut needs = self.survivors.iter().chain([&self.slices]);
         !others.is_empty()
             && (self.holds_a_quorum(others)
-                || self.slices.blocks(node, others) && self.includes_an_honest_node(others))
+                || needs.any(|it| it.blocks(node, others)) && self.includes_an_honest_node(others))
     }
 
     /// Whether `nodes` hold a quorum of `node`'s own. The members of `settled` have found theirs, and need nobody.

@@ -63,6 +63,10 @@ impl Tally {
         passing.fold(NodeSet::EMPTY, |all, (_, nodes)| all | *nodes)
     }
 
+    pub fn count_again(&mut self) {
+        self.is_stale = true;
+    }
+
     /// Whether a statement has come or gone since this was last asked.
     pub fn take_change(&mut self) -> bool {
         std::mem::take(&mut self.is_stale)

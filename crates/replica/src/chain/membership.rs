@@ -3,17 +3,18 @@
 use std::sync::Arc;
 
 use trellis_ledger::trust::{Restart, Restarts, Roster, SignedEdit};
-use trellis_ledger::{PublicKey, State};
-use trellis_quorum::{Fbas, NodeId, NodeSet};
+use trellis_ledger::{Hash, PublicKey, State};
+use trellis_quorum::{Fbas, NodeId, NodeSet, QuorumSet};
 use trellis_scp::Federation;
 
 pub(crate) struct Membership {
     /// While a restart is under way, its survivors are one more quorum of this.
     pub roster: Arc<Roster>,
-    /// The quorum sets that we vote by. They are the roster's, unless a restart is under way.
+    /// The quorum sets that we vote by.
     pub federation: Arc<Federation>,
-    /// The restart that is under way, for us to carry to a ledger.
-    pub restart: Option<SignedEdit>,
+    /// The validators from whom leaders are drawn. A restart leaves them alone, so that nodes with and without it agree.
+    pub leading: NodeSet,
+    pub restart: Option<RestartUnderWay>,
     /// `None` before the edit that admits this node, and after the one that retires it.
     pub me: Option<NodeId>,
     /// The nodes of our own firm.
@@ -28,6 +29,20 @@ pub(crate) struct Membership {
     pub near_audience: NodeSet,
     /// For each firm, how many firms trust it.
     pub trusted_by: Vec<u64>,
+}
+
+/// A restart that our operator has installed, and that a ledger could still take.
+pub(crate) struct RestartUnderWay {
+    pub id: Hash,
+    pub signed: SignedEdit,
+    pub survivors: QuorumSet,
+    /// Whether all the survivors have said that they have it. Until then their votes make no certificate. A lock on one
+    /// would be void to a survivor that lacks the plan, and no quorum that needs both nodes could vote in that slot again.
+    pub is_shared: bool,
+    /// The plans that would be under way, had this one not been installed after them.
+    pub replaces: Vec<Hash>,
+    /// What we vote by until it is shared, and from then on.
+    federations: [Arc<Federation>; 2],
 }
 
 fn federation(roster: &Roster, safety_margin: u32) -> Federation {
@@ -46,19 +61,46 @@ impl Membership {
         let is_under_way = |(signed, _): &(&SignedEdit, &Restart)| {
             state.governance().can_restart(&state.network(), signed)
         };
-        let Some((signed, restart)) = restarts.of_map(roster.hash()).rfind(is_under_way) else {
+        let mut plans = restarts.of_map(roster.hash()).filter(is_under_way);
+        let Some((signed, restart)) = plans.next_back() else {
             return Membership::new(roster.clone(), margin, key);
         };
-        // If the old sets could satisfy us too, one survivor's word would not block us. It must: a few survivors may be
-        // all that is left of the quorum that closed a slot.
-        let survivors = vec![restart.quorum_set(roster); roster.node_count()];
-        let widened = restarts.widen(roster);
-        let federation = federation(&widened, margin).narrowed_to(Arc::new(Fbas::new(survivors)));
+        let (survivors, widened) = (restart.quorum_set(roster), restarts.widen(roster));
+        let needs = Arc::new(Fbas::new(vec![survivors.clone(); roster.node_count()]));
+        let federations = [roster, &widened].map(|certifying| {
+            let federation = federation(certifying, margin);
+            Arc::new(federation.restarting(widened.fbas().clone(), needs.clone()))
+        });
+        let id = signed.edit.id();
+        let earlier = plans.map(|(signed, _)| signed.edit.id());
         Membership {
-            federation: Arc::new(federation),
-            restart: Some(signed.clone()),
+            federation: federations[0].clone(),
+            leading: federations[0].voters(),
+            restart: Some(RestartUnderWay {
+                id,
+                signed: signed.clone(),
+                survivors,
+                is_shared: false,
+                replaces: earlier.filter(|it| *it != id).collect(),
+                federations,
+            }),
             ..Membership::new(widened, margin, key)
         }
+    }
+
+    /// Returns whether that changes what we vote by.
+    pub(super) fn set_restart_shared(&mut self, is_shared: bool) -> bool {
+        let Some(restart) = self.restart.as_mut().filter(|it| it.is_shared != is_shared) else {
+            return false;
+        };
+        restart.is_shared = is_shared;
+        self.federation = restart.federations[usize::from(is_shared)].clone();
+        true
+    }
+
+    /// The restart that we act on, and carry to a ledger.
+    pub fn shared_restart(&self) -> Option<&RestartUnderWay> {
+        self.restart.as_ref().filter(|it| it.is_shared)
     }
 
     pub fn new(roster: Arc<Roster>, safety_margin: u32, key: &PublicKey) -> Membership {
@@ -92,8 +134,10 @@ impl Membership {
                 (colleagues, closure, audience) = (nodes, reached, audience | trusted);
             }
         }
+        let federation = Arc::new(federation(&roster, safety_margin));
         Membership {
-            federation: Arc::new(federation(&roster, safety_margin)),
+            leading: federation.voters(),
+            federation,
             restart: None,
             roster,
             me,

@@ -177,6 +177,11 @@ impl Chain {
         &self.membership
     }
 
+    /// Records whether all the survivors have the restart that is under way. Returns whether that is news.
+    pub fn set_restart_shared(&mut self, is_shared: bool) -> bool {
+        self.membership.set_restart_shared(is_shared)
+    }
+
     pub fn tip_roster(&self) -> &Arc<Roster> {
         &self.tip_roster
     }

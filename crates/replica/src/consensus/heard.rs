@@ -39,6 +39,15 @@ fn in_slot(said: &Said, slot: u64) -> impl Iterator<Item = &Envelope> {
 }
 
 impl Heard {
+    /// Tells `scp` all that we have heard in its slot.
+    pub fn show(&self, view: &View, slot: u64, scp: &mut trellis_scp::Slot) {
+        for envelope in self.statements(slot) {
+            if let Some(node) = view.roster().validator(&envelope.node) {
+                scp.receive(envelope.signed_by(node), false);
+            }
+        }
+    }
+
     /// Whether we would keep `envelope`, since it says more than we hold.
     pub fn is_news(&self, view: &View, envelope: &Envelope) -> bool {
         let Envelope {

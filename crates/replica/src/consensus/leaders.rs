@@ -4,7 +4,7 @@
 //! So all nodes agree on it, and nothing that a validator says of itself wins it a turn.
 
 use trellis_ledger::{Domain, PublicKey};
-use trellis_quorum::{NodeId, NodeSet};
+use trellis_quorum::{MAX_NODES, NodeId, NodeSet};
 
 use super::Consensus;
 use super::limits::COMING_LEADERS;
@@ -21,20 +21,40 @@ pub(super) fn leaders(view: &View, slot: u64, passed_over: NodeSet) -> Vec<NodeI
     let mut drawn = draw(view, slot);
     let first = drawn.iter().find(|node| !passed_over.contains(**node));
     let first = *first.unwrap_or(&drawn[0]);
-    let firms = view
-        .roster()
-        .parties()
-        .among(&view.membership.federation.voters());
+    let firms = view.roster().parties().among(&view.membership.leading);
     // Only the firms' first turns move, so that each still has one before any has a second.
     drawn[..firms.len()].rotate_left(firms.len() / 2);
     drawn.insert(0, first);
+    let missing = missing_leaders(view);
+    if let Some(restart) = view.membership.shared_restart() {
+        let survivors = Vec::from_iter(restart.survivors.members().iter());
+        let stand_ins = survivors.iter().cycle().skip(slot as usize % MAX_NODES);
+        let turns = drawn.iter_mut().zip(stand_ins);
+        for (leader, stand_in) in turns.filter(|(it, _)| missing.contains(**it)) {
+            *leader = *stand_in;
+        }
+    }
     drawn
+}
+
+/// Those whose turns go to the survivors of a restart. Whoever is present keeps its turns, so that an old quorum can go on
+/// with nodes that lack the restart. If no survivor has a turn of its own, they take all, or firms that refuse to lead could
+/// keep them waiting for ever.
+fn missing_leaders(view: &View) -> NodeSet {
+    let Some(restart) = view.membership.shared_restart() else {
+        return NodeSet::EMPTY;
+    };
+    let (leading, survivors) = (view.membership.leading, restart.survivors.members());
+    match leading.meets(&survivors) {
+        true => leading - survivors - view.present(),
+        false => leading,
+    }
 }
 
 /// Firms are drawn by how many firms trust them, so running more validators wins a firm no more turns. Nothing that a
 /// proposer can choose goes into the draw.
 fn draw(view: &View, slot: u64) -> Vec<NodeId> {
-    let (roster, voters) = (view.roster(), view.membership.federation.voters());
+    let (roster, voters) = (view.roster(), view.membership.leading);
     let firms = view.membership.trusted_by.iter().enumerate();
     let mut firms =
         Vec::from_iter(firms.map(|(it, weight)| (roster.nodes_of(it) & voters, *weight)));
@@ -60,6 +80,22 @@ fn draw(view: &View, slot: u64) -> Vec<NodeId> {
 }
 
 impl Consensus {
+    /// Brings the open slots up to date with the restart that is under way. `has_other_quorums` is whether its survivors
+    /// have just begun or ceased to make certificates.
+    pub fn follow_restart(&mut self, view: &View, has_other_quorums: bool) {
+        let missing = missing_leaders(view);
+        let has_other_leaders = std::mem::replace(&mut self.missing_leaders, missing) != missing;
+        if view.membership.restart.is_none() || !(has_other_quorums || has_other_leaders) {
+            return;
+        }
+        for open in &mut self.slots {
+            let slot = open.sequence;
+            let leaders = leaders(view, slot, self.advisers.passed_over(view, slot));
+            (open.scp).reconfigure(view.membership.federation.clone(), leaders);
+            self.heard.show(view, slot, &mut open.scp);
+        }
+    }
+
     /// Tells the other voters how far away we find each of them.
     pub fn report_round_trips(&mut self, cx: &mut Context) {
         self.congestion.measure_links(cx);

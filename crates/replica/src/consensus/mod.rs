@@ -64,6 +64,8 @@ pub(crate) struct Consensus {
     /// A whole slot has been decided since this time, so every voter that is well has been heard since.
     heard_since_ms: u64,
     far_audience: FarAudience,
+    /// Those whose turns in the open slots have gone to the survivors of a restart.
+    missing_leaders: NodeSet,
     /// The rare branches that SCP took in the slots that are over.
     paths: Paths,
 }
@@ -88,6 +90,7 @@ impl Consensus {
             reminders: Reminders::new(view),
             heard_since_ms: 0,
             far_audience: FarAudience::default(),
+            missing_leaders: NodeSet::EMPTY,
             paths: Paths::default(),
         };
         consensus.fill_window(view);

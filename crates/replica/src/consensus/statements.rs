@@ -120,11 +120,7 @@ impl Consensus {
         }
         let passed_over = self.advisers.passed_over(cx, slot);
         let mut scp = begin_scp(cx, slot, may_sign, passed_over, &self.journal);
-        for envelope in self.heard.statements(slot) {
-            if let Some(node) = cx.roster().validator(&envelope.node) {
-                scp.receive(envelope.signed_by(node), false);
-            }
-        }
+        self.heard.show(cx, slot, &mut scp);
         let open = self.slot_mut(slot);
         (open.scp, open.may_sign, open.proposed) = (scp, may_sign, None);
         for (header, seal) in seals.on(slot) {

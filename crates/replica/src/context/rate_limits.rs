@@ -51,6 +51,7 @@ impl Cost {
             | Message::LeavingOut
             | Message::FarBehind
             | Message::CanRun(_)
+            | Message::Installed(_)
             | Message::Due(_)
             | Message::WantSeal(_)
             | Message::Overload(_) => 1,
@@ -67,6 +68,7 @@ impl Cost {
             | Message::WantOutlined(_)
             | Message::WantSeals(_)
             | Message::WantSnapshots { .. }
+            | Message::WantInstalled { .. }
             | Message::Waiting { .. } => 5,
             Message::WantCertificates { progress, .. } => 5 + progress.len() as u64,
         })

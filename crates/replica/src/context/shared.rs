@@ -179,6 +179,10 @@ impl Shared {
         Ok(ledger)
     }
 
+    pub fn set_restart_shared(&mut self, is_shared: bool) -> bool {
+        self.chain.set_restart_shared(is_shared)
+    }
+
     pub fn read_fetched_ledgers(&mut self) -> Result<(), StorageError> {
         self.chain.read_fetched_ledgers()
     }

@@ -5,6 +5,8 @@ pub(super) const RESEND_WINDOWS: u64 = 3;
 /// While an upgrade is pending, each node says this often which version it can run. This is a time and not a number of
 /// ledgers, since the network may be resting.
 pub(super) const ANNOUNCE_VERSION_MS: u64 = 2_000;
+/// Until all the survivors of a restart have said that they have it, they are asked this often.
+pub(super) const ROLL_CALL_MS: u64 = 1_000;
 /// The time for an edit's first safety check. One of a network with a top tier takes a few milliseconds.
 pub(super) const FIRST_CHECK_MS: u64 = 250;
 /// Each further check gets twice as long as the last, so the seventh has 16 s. After that the edit is left to lapse.

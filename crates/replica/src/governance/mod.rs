@@ -3,6 +3,7 @@
 mod edit_queue;
 mod endorser;
 mod limits;
+mod roll_call;
 #[cfg(test)]
 mod tests;
 
@@ -12,6 +13,7 @@ use trellis_ledger::{Amendment, Hash};
 use self::edit_queue::EditQueue;
 use self::endorser::Endorser;
 use self::limits::RESEND_WINDOWS;
+use self::roll_call::RollCall;
 use crate::context::{Context, View};
 use crate::{Effect, Message};
 
@@ -22,16 +24,21 @@ pub use edit_queue::EditNotTaken;
 pub(crate) struct Governance {
     queue: EditQueue,
     endorser: Endorser,
+    roll_call: RollCall,
     /// When we may next tell everyone which version of the protocol we can run.
     next_announcement_ms: u64,
-    /// The last map for which we queued the operator's restart.
-    offered_restart_under: Option<Hash>,
+    /// The last restart that we queued.
+    offered_restart: Option<Hash>,
 }
 
 impl Governance {
     /// Whether an edit that we took on has yet to get into a ledger.
     pub fn wants_ledgers(&self) -> bool {
         !self.queue.is_empty()
+    }
+
+    pub fn roll_call(&mut self) -> &mut RollCall {
+        &mut self.roll_call
     }
 
     /// The notices that should go out now, in groups that each fit a batch: each edit alone, and our endorsements.
@@ -51,10 +58,9 @@ impl Governance {
 
     /// The submitted edits that should go into a batch now.
     fn edits_to_send(&mut self, view: &View) -> Vec<SignedEdit> {
-        if let Some(restart) = &view.membership.restart
-            && self.offered_restart_under.replace(view.roster().hash())
-                != Some(view.roster().hash())
-            && let Err(error) = self.queue.submit(view.state, restart.clone())
+        if let Some(restart) = view.membership.shared_restart()
+            && self.offered_restart.replace(restart.id) != Some(restart.id)
+            && let Err(error) = self.queue.submit(view.state, restart.signed.clone())
         {
             tracing::error!(%error, "no ledger would take the restart that is installed");
         }

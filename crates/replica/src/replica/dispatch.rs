@@ -39,6 +39,7 @@ impl Replica {
         self.consensus
             .repeat_to(cx, peer, self.consensus.open_slots());
         self.availability.on_link_up(cx, peer);
+        self.governance.roll_call().on_link_up(cx, peer);
     }
 
     fn on_link_down(&mut self, peer: &PublicKey) {
@@ -131,6 +132,11 @@ impl Replica {
                     self.submit_edit(*signed).ok();
                 }
             }
+
+            Message::WantInstalled { restart, unheard } => {
+                (self.governance.roll_call()).answer(cx, from, restart, &unheard)
+            }
+            Message::Installed(word) => self.governance.roll_call().on_word(cx, &from, word),
 
             Message::CanRun(protocol) => self.shared.peers_mut().can_run(&from, protocol),
             Message::Ping(ping) => {

@@ -395,7 +395,7 @@ impl Replica {
             linked: roster.names(&view.peers.linked()),
             silent: roster.names(&self.liveness.silent(view)),
             present: roster.names(&view.present()),
-            restart: membership.restart.as_ref().map(|signed| signed.edit.id()),
+            restart: membership.restart.as_ref().map(|restart| restart.id),
             newest_protocol: view.config.newest_protocol,
             upgraded: roster.names(&view.upgraded()),
             passed_over: passed_over

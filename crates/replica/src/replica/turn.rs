@@ -16,6 +16,7 @@ impl Replica {
         self.shared.begin_turn(now);
         self.step_repair()?;
         self.step_catch_up()?;
+        self.step_restart();
         loop {
             self.step_handshake()?;
             let Some(decided) = self.step_slots()? else {
@@ -58,6 +59,12 @@ impl Replica {
             self.shared.read_fetched_ledgers()?;
         }
         Ok(())
+    }
+
+    fn step_restart(&mut self) {
+        let is_shared = (self.governance.roll_call()).step(&mut self.shared.context());
+        let is_news = self.shared.set_restart_shared(is_shared);
+        self.consensus.follow_restart(&self.shared.view(), is_news);
     }
 
     fn step_handshake(&mut self) -> Result<(), Halt> {

@@ -16,7 +16,7 @@ use crate::{
     Statement, Value,
 };
 
-/// What stays fixed for the length of a slot.
+/// What stays fixed for the length of a slot, unless a restart is under way.
 #[derive(Clone, Debug)]
 pub struct Config {
     pub federation: Arc<Federation>,
@@ -110,13 +110,20 @@ impl Slot {
         slot
     }
 
+    /// Goes on with other quorums and leaders, as a restart needs. All that we have said still binds us, and no timer starts
+    /// anew. The statements of nodes that were no voters until now must be received again.
+    pub fn reconfigure(&mut self, federation: Arc<Federation>, leaders: Vec<NodeId>) {
+        (self.config.federation, self.config.leaders) = (federation, leaders);
+        self.tallies.iter_mut().for_each(Tally::count_again);
+    }
+
     /// Counts a peer's statement. Unless its signature `is_verified`, it must have come from that peer's own link.
     pub fn receive(&mut self, signed: Signed, is_verified: bool) {
         let (Config { federation, .. }, kind) = (&self.config, signed.statement.kind());
         if federation.knows(signed.node)
             && signed.node != self.config.node
             && signed.statement.is_well_formed()
-            && (kind == Kind::Accept || federation.signers().contains(signed.node))
+            && (kind == Kind::Accept || federation.voters().contains(signed.node))
         {
             self.tallies[kind as usize].record(signed, is_verified);
         }

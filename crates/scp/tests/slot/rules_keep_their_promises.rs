@@ -253,7 +253,8 @@ fn the_survivors_of_a_restart_honour_an_old_quorums_certificate() {
     let survivors = needs(3, 0..3);
     let either = trellis_quorum::QuorumSet::nested(1, vec![survivors.clone(), needs(4, 0..5)]);
     let slices = Arc::new(Fbas::new(vec![survivors; 5]));
-    let mut node = Bench::in_federation(federation(vec![either; 5], 1).narrowed_to(slices));
+    let widened = Arc::new(Fbas::new(vec![either.clone(); 5]));
+    let mut node = Bench::in_federation(federation(vec![either; 5], 1).restarting(widened, slices));
     node.show(certificate(&[0, 1, 2], request(2, 1)));
     assert_eq!(node.hear(&[2], prepare(2, X)), []);
     let prepared = certificate(&[1, 2, 3, 4], prepare(1, X));

@@ -106,6 +106,14 @@ impl World {
         self.start_soon(at, RESTART_MS);
     }
 
+    /// The machine's operator takes every restart out again, and starts its node again.
+    pub fn remove_restarts(&mut self, at: usize) {
+        (self.log).record(self.now_ms, format_args!("node {at} loses its restarts"));
+        self.machines[at].restarts.clear();
+        self.crash(at, Aftermath::Kept);
+        self.start_soon(at, RESTART_MS);
+    }
+
     /// Whether the machine took it on.
     pub fn submit_edit(&mut self, machine: usize, signed: SignedEdit) -> bool {
         let (

@@ -202,8 +202,9 @@ impl Restart {
         let all = QuorumSet::flat(survivors.count_ones() as usize, nodes_of(survivors).iter());
         let map = Some(old.widened(&all)).filter(|it| survivors != 0 && it.has_margin(margin))?;
         let slices = Arc::new(Fbas::new(vec![all; old.sets.len()]));
+        let widened = Arc::new(Fbas::new(map.sets.clone()));
         Some(Restart {
-            federation: Arc::new(map.federation(margin).narrowed_to(slices)),
+            federation: Arc::new(map.federation(margin).restarting(widened, slices)),
             survivors,
             map,
         })

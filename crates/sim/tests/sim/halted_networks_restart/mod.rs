@@ -7,6 +7,7 @@ mod every_node_must_opt_in;
 mod liars_cannot_fork_one;
 mod on_other_networks;
 mod survivors_go_on;
+mod unfinished_ones_halt_nobody;
 mod void_ones_stay_void;
 
 use std::ops::Range;

@@ -1,0 +1,161 @@
+//! An old quorum goes on beside a restart that some survivor has not installed, has taken out, or does not help with.
+
+use trellis_ledger::trust::SignedEdit;
+use trellis_replica::{Installed, Message, Stage};
+use trellis_scp::Claim;
+use trellis_sim::liars::Lie;
+use trellis_sim::network::test_key;
+use trellis_sim::{Aftermath, Broken, Fault, FaultId, Topic, World};
+
+use super::{LOST, SURVIVORS, WINDOWS, install_proved, plan, propose, see_it_through};
+use crate::stage::{Scene, WINDOW, apart, crash, play};
+
+fn halt_and_plan(world: &mut World) -> Result<(FaultId, SignedEdit), Broken> {
+    let lost = world.begin(crash(LOST, Aftermath::Synced));
+    world.run_for(3_000)?;
+    Ok((lost, propose(world, SURVIVORS).0))
+}
+
+fn assert_the_old_map_goes_on(world: &mut World) -> Result<(), Broken> {
+    let target = world.height() + 3 * WINDOW;
+    let goes_on = world.run_until(300_000, |world| world.height() >= target)?;
+    assert!(goes_on, "an old quorum is up, and closes no ledgers");
+    assert!(world.map_changes().is_empty());
+    Ok(())
+}
+
+#[test]
+fn the_old_quorum_goes_on_however_many_survivors_short_of_all_have_installed_it() {
+    for seed in 0..10 {
+        play(plan(seed, WINDOWS[seed as usize % 2], &[]), |world| {
+            let (lost, signed) = halt_and_plan(world)?;
+            (0..=seed as usize / 2).for_each(|at| world.install_restart(at, &signed));
+            world.run_for(5_000)?;
+            // Only just a quorum is left, so it needs every node that has the file.
+            world.begin(crash(7..10, Aftermath::Kept));
+            world.end(lost);
+            assert_the_old_map_goes_on(world)
+        });
+    }
+}
+
+#[test]
+fn the_word_of_a_survivor_that_has_taken_the_file_out_counts_no_more() {
+    for seed in 0..6 {
+        play(plan(seed, WINDOWS[seed as usize % 2], &[]), |world| {
+            let (lost, signed) = halt_and_plan(world)?;
+            (0..5).for_each(|at| world.install_restart(at, &signed));
+            world.run_for(5_000)?;
+            world.remove_restarts(0);
+            world.run_for(2_000)?;
+            world.install_restart(5, &signed);
+            world.run_for(10_000)?;
+            world.end(lost);
+            assert_the_old_map_goes_on(world)
+        });
+    }
+}
+
+/// Machine 0 lacks the file, and tells the other survivors, which have it, that it has it too.
+fn give_a_false_word(world: &mut World, signed: &SignedEdit) -> Result<(), Broken> {
+    (1..6).for_each(|at| world.install_restart(at, signed));
+    world.wait_for("their votes", |world| {
+        (1..6).all(|at| world.is_at(at, Stage::Voting))
+    })?;
+    world.run_for(2_000)?;
+    let word = Installed::sign(&test_key("f0-1"), signed.edit.id());
+    world.forge(0, &Vec::from_iter(1..6), Message::Installed(word));
+    Ok(())
+}
+
+#[test]
+fn a_survivor_that_gives_its_word_and_then_no_vote_halts_nobody() {
+    for seed in 0..6 {
+        let plan = plan(seed, WINDOWS[seed as usize % 2], &[(0, Lie::BadHistory)]);
+        play(plan, |world| {
+            let (lost, signed) = halt_and_plan(world)?;
+            give_a_false_word(world, &signed)?;
+            world.run_for(1)?;
+            world.begin(crash([0], Aftermath::Kept));
+            world.run_for(5_000)?;
+            world.end(lost);
+            assert_the_old_map_goes_on(world)
+        });
+    }
+}
+
+#[test]
+fn a_survivor_that_gives_a_false_word_and_votes_by_the_old_quorums_halts_nobody() {
+    for seed in 0..4 {
+        let plan = plan(seed, WINDOWS[seed as usize % 2], &[(0, Lie::BadHistory)]);
+        play(plan, |world| {
+            let (lost, signed) = halt_and_plan(world)?;
+            give_a_false_word(world, &signed)?;
+            world.run_for(30_000)?;
+            world.end(lost);
+            assert_the_old_map_goes_on(world)
+        });
+    }
+}
+
+/// All have the file. Machine 0 votes until certificates of the survivors alone have locked the others, and then goes for
+/// good. The lost firms come back, and cannot accept those certificates.
+fn desert_after_voting(world: &mut World) -> Result<SignedEdit, Broken> {
+    let (lost, signed) = halt_and_plan(world)?;
+    let (machines, to) = (SURVIVORS.collect(), Topic::CommitVotes);
+    let undecided = world.begin(Fault::Deaf { machines, to });
+    SURVIVORS.for_each(|at| world.install_restart(at, &signed));
+    let is_locked = |world: &World, at, slot| {
+        let saved = world
+            .replica(at)
+            .and_then(|it| Some(it.slot(slot)?.saved()));
+        saved.unwrap_or_default().certificates.iter().any(|it| {
+            matches!(it.claim(), Some(Claim::Prepared(_))) && it.statements().count() == 6
+        })
+    };
+    world.wait_for("their locks", |world| {
+        let mut slots = world.height() + 1..=world.height() + WINDOW;
+        slots.any(|slot| (1..6).all(|at| is_locked(world, at, slot)))
+    })?;
+    // While they are still in that round, the votes of those who come back could make it an old quorum's certificate.
+    world.run_for(20_000)?;
+    world.begin(crash([0], Aftermath::Kept));
+    world.run_for(1_000)?;
+    world.end(undecided);
+    world.end(lost);
+    Ok(signed)
+}
+
+#[test]
+#[should_panic(expected = "an old quorum is up, and closes no ledgers")] // Expected to fail: bug 39.
+fn a_survivor_that_votes_and_then_deserts_halts_nobody() {
+    play(plan(0, WINDOWS[0], &[]), |world| {
+        desert_after_voting(world)?;
+        assert_the_old_map_goes_on(world)
+    });
+}
+
+#[test]
+fn the_firms_that_came_back_can_finish_a_deserted_restart_by_installing_it() {
+    for seed in 0..4 {
+        play(plan(seed, WINDOWS[seed as usize % 2], &[]), |world| {
+            let signed = desert_after_voting(world)?;
+            world.run_for(10_000)?;
+            LOST.for_each(|at| world.install_restart(at, &signed));
+            see_it_through(world, 1..6)
+        });
+    }
+}
+
+#[test]
+fn survivors_that_cannot_link_hear_each_others_word_through_the_rest() {
+    for seed in 0..4 {
+        play(plan(seed, WINDOWS[seed as usize % 2], &[]), |world| {
+            world.begin(crash(LOST, Aftermath::Synced));
+            world.begin(apart(0, [1], seed < 2));
+            world.run_for(3_000)?;
+            install_proved(world, SURVIVORS);
+            see_it_through(world, SURVIVORS)
+        });
+    }
+}
