@@ -147,7 +147,7 @@ func (e *Edits) takeEdits(network Hash, m inForce, batches []Batch, at moment) {
 				serial, bucketFull = last.Edit.Serial, last.BucketFull
 			}
 			if edit.Network != network || edit.Serial <= serial || edit.Expiry < now || e.isSuperseded(edit) ||
-				edit.Change.needsMembers() && edit.Serial-serial > 65536 {
+				(edit.Change.needsMembers() || edit.Serial > 1<<63) && edit.Serial-serial > 65536 {
 				continue
 			}
 			lookedAt[batch.Lane]++

@@ -26,6 +26,9 @@ pub const MAX_PENDING_MS: u64 = 10 * 60 * 1000;
 pub const MAX_LANE_EDITS: usize = 2;
 /// How far an edit that others draft may raise its firm's serial. Without a limit a drafter could use all serials up.
 const MAX_SERIAL_STEP: u64 = 1 << 16;
+/// A firm's own edit may also take any serial up to this, as ledgers have always allowed. That leaves 2^47 steps, so not
+/// even the thief of an admin key can use all serials up.
+const MAX_FREE_SERIAL: u64 = 1 << 63;
 /// Each firm's edits are limited by a token bucket that holds this many, and gains one for each
 /// [`CHANGE_INTERVAL_MS`] of close time. Each one drains the window of open slots, and every new node and wallet must
 /// go through all changes of the map there have ever been.
@@ -208,7 +211,9 @@ impl Governance {
                 firm: edit.firm.clone(),
                 latest,
             })
-        } else if edit.is_joint() && edit.serial - latest > MAX_SERIAL_STEP {
+        } else if (edit.is_joint() || edit.serial > MAX_FREE_SERIAL)
+            && edit.serial - latest > MAX_SERIAL_STEP
+        {
             Err(EditError::SerialTooHigh {
                 firm: edit.firm.clone(),
                 latest,
