@@ -7,8 +7,9 @@ import (
 )
 
 type Notice struct {
-	Endorsement *struct{ Edit, Map Hash }
-	Edit        *SignedEdit
+	Endorsement   *struct{ Edit, Map Hash }
+	Edit          *SignedEdit
+	MoreApprovals *SignedEdit
 }
 
 func (Notice) isChoice() {}
@@ -135,10 +136,29 @@ func (e *Edits) isSuperseded(edit Edit) bool {
 	return edit.Change.needsMembers() && !bytes.Equal(Encode(edit.Follows), Encode(e.lastDecision))
 }
 
+// lacksApprovalsOf tells whether a MoreApprovals notice is fresh.
+func (e *Edits) lacksApprovalsOf(more *SignedEdit, now uint64) bool {
+	edit, motion := more.Edit, e.Motions[more.Edit.Firm]
+	if motion == nil || motion.ID != H("trust-edit", edit) || !edit.Change.needsMembers() || edit.Change.Restart != nil {
+		return false
+	}
+	isNew := func(approval Signed) bool { return !slices.Contains(motion.Signers, approval.Signer) }
+	return motion.Stage.Enacted == nil && now <= motion.Lapses && !e.isSuperseded(edit) && slices.ContainsFunc(more.Approvals, isNew)
+}
+
 func (e *Edits) takeEdits(network Hash, m inForce, batches []Batch, at moment) {
 	motions, now, lookedAt := e.Motions, at.closeTime, map[Key]int{}
 	for _, batch := range batches {
 		for _, notice := range batch.Notices {
+			if more := notice.MoreApprovals; more != nil && e.lacksApprovalsOf(more, now) {
+				lookedAt[batch.Lane]++
+				if signers := m.authorizers(more); signers != nil && lookedAt[batch.Lane] <= 2 {
+					motion := motions[more.Edit.Firm]
+					signers = append(signers, motion.Signers...)
+					slices.SortFunc(signers, compareKeys)
+					motion.Stage, motion.Signers = Stage{Pending: &struct{}{}}, slices.Compact(signers)
+				}
+			}
 			if notice.Edit == nil {
 				continue
 			}

@@ -25,7 +25,8 @@ type vectors struct {
 		ID     Hash
 		Ledger string
 	}
-	Keys []struct {
+	MoreApprovals []string `json:"more_approvals"`
+	Keys          []struct {
 		Public  Key
 		Address string
 	}
@@ -89,6 +90,19 @@ func TestARestartReplaysOnlyIfItWasAccepted(t *testing.T) {
 		raw, _ := hex.DecodeString(v.Restart.Ledger)
 		if err := chain.Append(raw); (err == nil) != accepted {
 			t.Errorf("accepted: %v, but: %v", accepted, err)
+		}
+	}
+}
+
+func TestAMotionComesBackWithMoreApprovals(t *testing.T) {
+	v, chain := atGenesis(t)
+	if len(v.MoreApprovals) == 0 {
+		t.Fatal("no ledgers")
+	}
+	for i, ledger := range v.MoreApprovals {
+		raw, _ := hex.DecodeString(ledger)
+		if err := chain.Append(raw); err != nil {
+			t.Fatalf("ledger %d is refused: %v", i+1, err)
 		}
 	}
 }

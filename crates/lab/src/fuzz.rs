@@ -155,7 +155,7 @@ fn use_payment(payment: PaymentView) {
 fn use_batch(batch: Batch) {
     let (genesis, _, state) = &*FOUNDED;
     batch.notices().iter().for_each(|notice| match notice {
-        Notice::Edit(signed) => use_edit(signed),
+        Notice::Edit(signed) | Notice::MoreApprovals(signed) => use_edit(signed),
         Notice::Endorsement { .. } => {}
     });
     let batches = vec![batch];

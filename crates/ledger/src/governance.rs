@@ -60,7 +60,8 @@ pub enum Stage {
     Enacted {
         ledger: u64,
     },
-    /// Its time ran out, or those who signed it lost their say. It can never take effect.
+    /// Its time ran out, or those who signed it lost their say. It can take effect only if a copy with other signers comes
+    /// in time; see [`Notice::MoreApprovals`].
     Lapsed,
 }
 
@@ -227,6 +228,20 @@ impl Governance {
         }
     }
 
+    /// Whether `signed` is a copy of its firm's motion that could still take effect, and names signers that the motion lacks.
+    /// This checks no signature.
+    pub fn lacks_approvals_of(&self, close_time_ms: u64, signed: &SignedEdit) -> bool {
+        let SignedEdit { edit, approvals } = signed;
+        self.motions.get(&edit.firm).is_some_and(|motion| {
+            edit.change.needs_the_members()
+                && *motion.edit == *edit
+                && !matches!(motion.stage, Stage::Enacted { .. })
+                && close_time_ms <= motion.lapses_ms
+                && !edit.is_superseded_by(self.last_decision)
+                && (approvals.iter()).any(|it| !motion.signers.contains(&it.signer))
+        })
+    }
+
     /// Whether the survivors of `signed` have a restart to bring into force: that one, or an earlier plan which is pending.
     pub fn can_restart(&self, network: &Hash, signed: &SignedEdit) -> bool {
         let taken = self.motions.get(RESTART_SPONSOR);
@@ -283,21 +298,27 @@ impl Governance {
     fn take_edits(&mut self, network: &Hash, sequence: u64, close_time_ms: u64, batches: &[Batch]) {
         let mut looked_at: BTreeMap<PublicKey, usize> = BTreeMap::new();
         for (lane, notice) in notices(batches) {
-            let Notice::Edit(signed) = notice else {
+            let (Notice::Edit(signed) | Notice::MoreApprovals(signed)) = notice else {
                 continue;
             };
+            let is_copy = matches!(notice, Notice::MoreApprovals(_));
+            let is_news = || match is_copy {
+                true => self.lacks_approvals_of(close_time_ms, signed),
+                false => (self.check_fresh(network, close_time_ms, &signed.edit)).is_ok(),
+            };
             let looked_at = looked_at.entry(lane).or_default();
-            if *looked_at == MAX_LANE_EDITS
-                || self
-                    .check_fresh(network, close_time_ms, &signed.edit)
-                    .is_err()
-            {
+            if *looked_at == MAX_LANE_EDITS || !is_news() {
                 continue;
             }
             *looked_at += 1;
             let Ok(signers) = signed.verify(&self.roster, &self.rulebook) else {
                 continue;
             };
+            if is_copy && let Some(motion) = self.motions.get_mut(&signed.edit.firm) {
+                motion.signers.extend(signers);
+                motion.stage = Stage::Pending;
+                continue;
+            }
             let motion = Motion {
                 id: signed.edit.id(),
                 edit: Arc::new(signed.edit.clone()),

@@ -210,6 +210,11 @@ impl SignedEdit {
         self
     }
 
+    /// Drops the approvals of keys that have lost their say, since one of those would spoil the rest.
+    pub fn drop_strays(&mut self, roster: &Roster) {
+        (self.approvals).retain(|it| self.edit.gives_a_say_to(roster, it.signer));
+    }
+
     /// The keys that signed, if they are enough. Only keys with a say may sign, which bounds the work.
     pub fn verify(
         &self,
@@ -255,4 +260,7 @@ pub enum Notice {
         map: Hash,
     },
     Edit(Box<SignedEdit>),
+    /// Another copy of a joint edit that a ledger has taken, with signers that the ledger lacks. Whoever sends the first
+    /// copy chooses its signers, and one of those could otherwise void the edit by replacing its own key.
+    MoreApprovals(Box<SignedEdit>),
 }

@@ -209,6 +209,12 @@ fn restart() -> Value {
     json!({ "id": signed.edit.id(), "ledger": hex::encode(encode(&ledger)), "change": change })
 }
 
+/// Other ledgers from 1 on, in which a motion lapses and comes back.
+fn more_approvals() -> Vec<String> {
+    let ledgers = crate::no_signer_can_void_a_vote::story(&mut World::new());
+    ledgers.iter().map(|it| hex::encode(encode(it))).collect()
+}
+
 fn receipts() -> Vec<Value> {
     let entry = |(what, receipt, firm, verdict): (
         &str,
@@ -271,6 +277,7 @@ fn vectors() -> Value {
         "proofs": proofs(),
         "edits": edits(),
         "restart": restart(),
+        "more_approvals": more_approvals(),
     })
 }
 

@@ -7,7 +7,7 @@ mod roll_call;
 #[cfg(test)]
 mod tests;
 
-use trellis_ledger::trust::{Change, Motion, Notice, Presence, SignedEdit, Verdict};
+use trellis_ledger::trust::{Change, Motion, Notice, Presence, SignedEdit, Stage, Verdict};
 use trellis_ledger::{Amendment, Hash};
 
 use self::edit_queue::EditQueue;
@@ -44,7 +44,7 @@ impl Governance {
     /// The notices that should go out now, in groups that each fit a batch: each edit alone, and our endorsements.
     pub fn step(&mut self, cx: &mut Context) -> Vec<Vec<Notice>> {
         let edits = self.edits_to_send(cx).into_iter();
-        let mut groups = Vec::from_iter(edits.map(|it| vec![Notice::Edit(Box::new(it))]));
+        let mut groups = Vec::from_iter(edits.map(|it| vec![it]));
         groups.extend(Some(self.review_pending(cx)).filter(|it| !it.is_empty()));
         groups
     }
@@ -57,7 +57,7 @@ impl Governance {
     }
 
     /// The submitted edits that should go into a batch now.
-    fn edits_to_send(&mut self, view: &View) -> Vec<SignedEdit> {
+    fn edits_to_send(&mut self, view: &View) -> Vec<Notice> {
         if let Some(restart) = view.membership.shared_restart()
             && self.offered_restart.replace(restart.id) != Some(restart.id)
             && let Err(error) = self.queue.submit(view.state, restart.signed.clone())
@@ -106,9 +106,15 @@ impl Governance {
     /// Each firm's latest edit, with this node's own verdict if it has one.
     pub fn edits(&self, view: &View) -> Vec<(Motion, Option<Verdict>)> {
         let governance = view.state.governance();
-        let motions = governance.motions().values();
-        motions
-            .map(|motion| (motion.clone(), self.endorser.verdict(governance, motion)))
-            .collect()
+        let standing = |motion: &Motion| {
+            let mut motion = motion.clone();
+            // Whoever waits here for its outcome must not be told that it is over.
+            if self.queue.will_revive(view.state, &motion.edit.firm) {
+                motion.stage = Stage::Pending;
+            }
+            let verdict = self.endorser.verdict(governance, &motion);
+            (motion, verdict)
+        };
+        governance.motions().values().map(standing).collect()
     }
 }

@@ -165,7 +165,7 @@ impl Mempool {
             return Some(self.cut_batch(cx, notices, &[]));
         }
         for notice in notices {
-            if let Notice::Edit(signed) = notice {
+            if let Notice::Edit(signed) | Notice::MoreApprovals(signed) = notice {
                 cx.send(self.packer(cx)?, Message::Edit(signed));
             }
         }
