@@ -121,8 +121,8 @@ impl Replica {
                     true => Submitter::Watcher,
                     false => Submitter::Client(Try::Again),
                 };
-                for (id, payment) in mempool.check_handoff(cx, &from, payments) {
-                    self.admit(payment, id, false, submitter)?;
+                for (checked, payment) in mempool.check_handoff(cx, &from, payments) {
+                    self.admit(payment, checked, submitter)?;
                 }
             }
             Message::Overload(report) => self.admission.on_report(cx, from, report),
@@ -284,7 +284,9 @@ impl Replica {
         if !cx.charge(&from, cost, Cause::Sender) {
             return Ok(());
         }
-        self.consensus.on_activity(cx, slot);
+        if unheard.is_empty() {
+            self.consensus.on_activity(cx, slot);
+        }
         (self.seals).on_waiting(cx, self.consensus.journal(), from, slots.clone())?;
         self.consensus.repeat_to(cx, from, slots.clone());
         if self
