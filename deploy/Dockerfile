@@ -10,7 +10,7 @@ RUN cargo build --release --locked
 
 FROM gcr.io/distroless/cc-debian12:nonroot
 COPY --from=build /source/target/release/trellis /usr/local/bin/trellis
-# Mount the node's folder here: node.toml, node.key and data, owned by user 65532.
+# Mount the node's folder here: node.toml, node.key, data and data-mark, owned by user 65532.
 WORKDIR /node
 EXPOSE 7400 7500
 ENTRYPOINT ["/usr/local/bin/trellis"]

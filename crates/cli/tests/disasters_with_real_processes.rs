@@ -92,10 +92,12 @@ fn a_needed_node_with_a_lost_disk_names_the_slot_to_override_and_goes_on_with_it
 fn a_node_that_wakes_beside_a_restored_quorum_stops_and_stays_stopped() {
     let mut it = Consortium::found();
     let (restored, frozen) = (&NODES[..3], NODES[3]);
+    let mark_of = |it: &Consortium, node: &str| it.path(&format!("{node}/backup-mark"));
     let backup_of = |it: &Consortium, node: &str| it.path(&format!("{node}/backup"));
     restored.iter().for_each(|node| it.kill(node));
     for node in restored {
         copy_folder(&it.config(node).data, &backup_of(&it, node));
+        copy_folder(&it.config(node).vote_mark_folder(), &mark_of(&it, node));
         it.start(node);
     }
     let target = applied(&it, frozen) + 10;
@@ -108,6 +110,9 @@ fn a_node_that_wakes_beside_a_restored_quorum_stops_and_stays_stopped() {
     for node in restored {
         fs::remove_dir_all(it.config(node).data).unwrap();
         fs::rename(backup_of(&it, node), it.config(node).data).unwrap();
+        // As from an image of the whole machine. With the mark that it had, the node would know that its disk is old.
+        fs::remove_dir_all(it.config(node).vote_mark_folder()).unwrap();
+        fs::rename(mark_of(&it, node), it.config(node).vote_mark_folder()).unwrap();
         it.start(node);
     }
     it.until_in_step(restored[0]);

@@ -10,7 +10,7 @@ use trellis_client::restarts::{self, RestartFileError};
 use trellis_ledger::snapshot::Schedule;
 use trellis_ledger::trust::Restarts;
 use trellis_ledger::{Hash, SecretKey};
-use trellis_store::{Archive, Options};
+use trellis_store::{Archive, Folder, Options};
 
 use crate::api_config::ApiConfig;
 use crate::{ArchiveConfig, Objects};
@@ -25,6 +25,8 @@ pub struct NodeConfig {
     pub network: Hash,
     pub key_file: PathBuf,
     pub data: PathBuf,
+    /// `None` is beside `data`. See [`NodeConfig::vote_mark_folder`].
+    pub vote_mark: Option<PathBuf>,
     pub override_amnesia_from: Option<u64>,
     pub newest_protocol: Option<u16>,
     #[serde(default)]
@@ -117,6 +119,8 @@ pub enum ConfigError {
     Unwritable(#[from] toml::ser::Error),
     #[error("the seed {0:?} needs the form host:port")]
     Seed(String),
+    #[error("cannot keep the vote mark in {}: {}; set `vote_mark` to a folder that this node may write to", .0.display(), .1)]
+    VoteMark(PathBuf, std::io::Error),
 }
 
 /// What a written file says of one setting.
@@ -146,6 +150,14 @@ const NOTES: &[Note] = &[
         key: "data",
         comment: "The ledgers, the outputs and the vote journal. One node uses it at a time.",
         example: "",
+    },
+    Note {
+        table: "",
+        key: "vote_mark",
+        comment: "A small folder that says how far the vote journal has come, so that the node notices if `data` is put back\n\
+         from a backup. By default it is beside `data`, and its name ends in `-mark`. It is best on a volume that no\n\
+         backup or snapshot covers. Never restore it, and move it if you change this setting.",
+        example: "\"/var/lib/trellis-mark\"",
     },
     Note {
         table: "",
@@ -282,6 +294,7 @@ impl NodeConfig {
             network,
             key_file: "node.key".into(),
             data: "data".into(),
+            vote_mark: None,
             override_amnesia_from: None,
             newest_protocol: None,
             links: LinksConfig::default(),
@@ -307,13 +320,36 @@ impl NodeConfig {
         }
     }
 
-    pub(crate) fn store_options(&self, key: &SecretKey, archive: Option<&Arc<Objects>>) -> Options {
-        Options {
+    /// The folder of the vote mark: `vote_mark`, or else `data-mark` beside a data folder that is called `data`.
+    pub fn vote_mark_folder(&self) -> PathBuf {
+        self.vote_mark.clone().unwrap_or_else(|| {
+            let data = std::path::absolute(&self.data).unwrap_or_else(|_| self.data.clone());
+            let mut name = data.file_name().unwrap_or_default().to_owned();
+            name.push("-mark");
+            data.with_file_name(name)
+        })
+    }
+
+    /// Makes the folder of the vote mark if it is not there.
+    pub(crate) fn store_options(
+        &self,
+        key: &SecretKey,
+        archive: Option<&Arc<Objects>>,
+    ) -> Result<Options, ConfigError> {
+        // Several nodes may be given the same folder, and a key may go on to another network.
+        let (path, own) = (
+            self.vote_mark_folder(),
+            format!("{}-{}", self.network, key.public()),
+        );
+        let mark =
+            Folder::new(path.join(own)).map_err(|error| ConfigError::VoteMark(path, error))?;
+        Ok(Options {
+            vote_mark: Some(Arc::new(mark)),
             snapshots: Some(self.snapshots.schedule()),
             archive: archive.map(|archive| archive.clone() as Arc<dyn Archive>),
             fetch_history_from: self.disk.fetch_history_from.map_or(1, NonZeroU64::get),
             ..Options::new(key)
-        }
+        })
     }
 
     /// Relative paths in the file are taken from its folder.
@@ -337,6 +373,7 @@ impl NodeConfig {
             .chain(&mut config.api.certificate_key_file);
         for path in [&mut config.key_file, &mut config.data]
             .into_iter()
+            .chain(&mut config.vote_mark)
             .chain(tls_files)
         {
             *path = folder.join(&path);

@@ -7,6 +7,7 @@ use trellis_store::OpenError;
 
 use crate::FolderError;
 use crate::api_config::ApiConfigError;
+use crate::config::ConfigError;
 use crate::key_file::KeyFileError;
 
 #[derive(Debug, thiserror::Error)]
@@ -34,6 +35,8 @@ pub enum NodeError {
     Archive { location: String, problem: String },
     #[error(transparent)]
     Api(#[from] ApiConfigError),
+    #[error(transparent)]
+    Config(#[from] ConfigError),
     #[error(transparent)]
     Halt(#[from] Halt),
     #[error(transparent)]

@@ -17,7 +17,7 @@ pub fn restore(
     let key = key_file::read(&config.key_file)?;
     let folder = DataFolder::open(&config.data, config.network)?;
     let own_archive = config.archive.open()?.filter(|_| !all_history);
-    let options = config.store_options(&key, own_archive.as_ref());
+    let options = config.store_options(&key, own_archive.as_ref())?;
     let after_sync = |opened: &mut Opened| {
         progress(opened.recovered.state.tip().sequence);
         let excess = excess(folder_bytes(&config.data), config.disk.budget_bytes());

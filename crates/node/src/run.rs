@@ -141,7 +141,7 @@ impl Node {
             write_genesis(disk.clone(), &genesis, &[])?;
         }
         let archive = self.config.archive.open()?;
-        let options = self.config.store_options(&self.key, archive.as_ref());
+        let options = self.config.store_options(&self.key, archive.as_ref())?;
         let Opened {
             store,
             recovered,
@@ -194,7 +194,7 @@ impl Node {
         archive.interrupt_after(LAST_ARCHIVING);
         let opened = Store::open(
             self.disk()?,
-            self.config.store_options(&self.key, Some(&archive)),
+            self.config.store_options(&self.key, Some(&archive))?,
         )?;
         let unfinished = Unfinished {
             proposals: opened.recovered.proposals,

@@ -137,6 +137,20 @@ impl SimDisk {
         })))
     }
 
+    /// Makes the file `name` what it is on `other`, where it may be missing.
+    pub fn take_file_from(&self, other: &SimDisk, name: &str) {
+        let (platter, other) = (&mut *self.0.lock(), other.0.lock());
+        let is_its = |it: &NameChange| it.to.as_deref() == Some(name);
+        platter.unsynced_names.retain(|it| !is_its(it));
+        platter.names.remove(name);
+        platter.durable_names.remove(name);
+        if let Some(file) = other.names.get(name) {
+            platter.names.insert(name.into(), platter.files.len());
+            (platter.durable_names).insert(name.into(), platter.files.len());
+            platter.files.push(other.files[*file].clone());
+        }
+    }
+
     /// The process dies in the middle of a change or sync, after `writes` more of them.
     pub fn set_fuse(&self, writes: Option<u64>) {
         self.0.lock().fuse = writes;

@@ -17,6 +17,8 @@ pub enum Fault {
     },
     /// A copy of the disk is taken when the fault begins. When it ends, the machine crashes and gets that copy back.
     OldDisk(usize),
+    /// The same, but the vote mark is put back too, as by an image of the whole machine. Only a peer can expose that.
+    OldMachine(usize),
     FullDisk {
         machine: usize,
         room: u64,
@@ -266,6 +268,7 @@ impl FaultKind {
                 fuse: None,
                 disk: Aftermath::Empty,
             },
+            FaultKind::OldDisk if rng.percent(50) => Fault::OldMachine(machine),
             FaultKind::OldDisk => Fault::OldDisk(machine),
             FaultKind::FullDisk => Fault::FullDisk {
                 machine,

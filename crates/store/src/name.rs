@@ -36,6 +36,8 @@ pub(crate) enum Name {
     Packed(Span),
     /// One of the vote journal's two files.
     Votes(u64),
+    /// The journal's mark. It belongs in another folder, so no listing has it.
+    VoteMark,
     /// An empty file, which says that this chunk of the genesis must be fetched before the node goes on.
     WantedChunk(u64),
     /// Likewise for a ledger that holds the only copy of an unspent output.
@@ -68,6 +70,7 @@ impl Name {
             Name::Outputs(number) => ("outputs", Some(number)),
             Name::Packed(span) => ("packed-outputs", Some(span.first)),
             Name::Votes(number) => ("votes", Some(number)),
+            Name::VoteMark => ("votes-mark", None),
             Name::WantedChunk(number) => ("wanted-chunk", Some(number)),
             Name::WantedLedger(number) => ("wanted-ledger", Some(number)),
             Name::Snapshot(number) => ("snapshot", Some(number)),

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use trellis_ledger::{Batch, Genesis, Hash, Proposal, PublicKey, State};
-use trellis_replica::{History, Journal, LOOSE_BATCH_WINDOWS, Recovered, StorageError};
+use trellis_replica::{History, LOOSE_BATCH_WINDOWS, Recovered, StorageError};
 
 use crate::checkpoint::{Checkpoint, Due};
 use crate::disk::Files;
@@ -17,9 +17,6 @@ use crate::snapshots::staged_sequence;
 use crate::store::{Loose, Unsynced};
 use crate::task_queue::Task;
 use crate::{Archiver, Disk, Maintenance, Name, OpenError, Options, Store};
-
-/// A first journal is only this large. It is brought to its full size when it is opened.
-const FIRST_JOURNAL_BYTES: u64 = 4096;
 
 pub struct Opened {
     pub store: Store,
@@ -36,8 +33,7 @@ impl Store {
         if VoteJournal::exists(&files)? {
             return Err(OpenError::AlreadyUsed);
         }
-        VoteJournal::create(&files, FIRST_JOURNAL_BYTES, owner, Journal::default())?;
-        Ok(())
+        Ok(VoteJournal::found(&files, owner)?)
     }
 
     /// Everything that it returns is durable, even if the last run ended before it could sync.
@@ -53,7 +49,7 @@ impl Store {
     fn recover(disk: Arc<dyn Disk>, options: Options) -> Result<Opened, OpenError> {
         let files = Files(disk);
         // First, so that nothing is changed in a folder that turns out to be another node's.
-        let journal = VoteJournal::open(&files, options.journal_bytes, options.key.public())?;
+        let journal = VoteJournal::open(&files, &options)?;
         files.remove_drafts()?;
         let shared = Arc::new(open_shared_store(files.clone(), options)?);
         let Checkpoint {

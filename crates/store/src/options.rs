@@ -5,6 +5,7 @@ use std::sync::Arc;
 use trellis_ledger::snapshot::Schedule;
 use trellis_ledger::{Domain, Hash, SecretKey};
 
+use crate::Disk;
 use crate::archive::{Archive, FOLDER_LEDGERS};
 
 const SALT: Domain = Domain::new("trellis/store-salt");
@@ -28,6 +29,9 @@ pub struct Options {
     pub volume_ledgers: u64,
     /// The size of each of the vote journal's two files.
     pub journal_bytes: u64,
+    /// Where the journal's mark is kept: a folder that no backup of the store's own puts back. A node that votes must
+    /// have one, or it cannot tell that its journal is old or has lost its last write.
+    pub vote_mark: Option<Arc<dyn Disk>>,
     /// Without it, the node neither makes snapshots nor fetches them.
     pub snapshots: Option<Schedule>,
     /// Skipped ledgers before this one are fetched only while they are recent, or to make a damaged output again.
@@ -47,6 +51,7 @@ impl Options {
             segment_outputs: 1 << 20,
             volume_ledgers: FOLDER_LEDGERS,
             journal_bytes: 1 << 20,
+            vote_mark: None,
             snapshots: Some(Schedule::default()),
             fetch_history_from: 1,
             archive: None,

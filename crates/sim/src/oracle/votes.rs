@@ -35,7 +35,7 @@ enum Memory {
     Held,
     /// The disk was lost or damaged, which the node can tell.
     Lost,
-    /// The disk was put back to before it, which only a peer can tell.
+    /// The disk and the vote mark were put back to before it, which only a peer can tell.
     RolledBack,
     /// The operator has made the node vote although it had lost this.
     Overridden,
@@ -139,8 +139,13 @@ impl Votes {
     }
 
     pub fn lose(&mut self) {
+        self.lose_since(0);
+    }
+
+    /// The disk is now as it was when [`Votes::count`] gave `count`, and the node can tell by its vote mark.
+    pub fn lose_since(&mut self, count: u64) {
         self.all()
-            .filter(|said| said.memory == Memory::Held)
+            .filter(|said| said.memory == Memory::Held && said.number >= count)
             .for_each(|said| said.memory = Memory::Lost);
     }
 
@@ -151,7 +156,7 @@ impl Votes {
             .for_each(|said| said.memory = Memory::Overridden);
     }
 
-    /// The disk is now as it was when [`Votes::count`] gave `count`.
+    /// The disk and the vote mark are now as they were when [`Votes::count`] gave `count`.
     pub fn roll_back(&mut self, count: u64) {
         self.all()
             .filter(|said| said.number >= count)

@@ -48,8 +48,13 @@ impl World {
 
     /// As [`World::end`], but a backup is put back only if the margins have room for that now.
     pub(super) fn end_within_margins(&mut self, id: FaultId) {
-        if let Some(&Fault::OldDisk(at)) = self.faults.get(&id)
-            && !self.may_lose(at, Loss::MemoryUnawares, false)
+        let loss = match self.faults.get(&id) {
+            Some(Fault::OldDisk(at)) => Some((*at, Loss::Disk)),
+            Some(Fault::OldMachine(at)) => Some((*at, Loss::MemoryUnawares)),
+            _ => None,
+        };
+        if let Some((at, loss)) = loss
+            && !self.may_lose(at, loss, false)
         {
             self.machines[at].fault_state.backup = None;
         }
@@ -81,7 +86,7 @@ impl World {
                 self.machines[*at].fault_state.held_down += 1;
                 self.crash(*at, *disk);
             }),
-            Fault::OldDisk(at) => {
+            Fault::OldDisk(at) | Fault::OldMachine(at) => {
                 let machine = &mut self.machines[*at];
                 machine.fault_state.backup =
                     Some((machine.disk.copy(), machine.record.votes.count()));
@@ -139,7 +144,8 @@ impl World {
                 self.machines[at].fault_state.held_down -= 1;
                 self.start_soon(at, 1_000);
             }),
-            Fault::OldDisk(at) => self.restore_backup(at),
+            Fault::OldDisk(at) => self.restore_backup(at, false),
+            Fault::OldMachine(at) => self.restore_backup(at, true),
             Fault::FullDisk { machine, .. } => self.machines[machine].disk.set_room(None),
             // The damage is more likely to be found by a start than by a read.
             Fault::Damage(at, _) if self.rng.percent(70) => {

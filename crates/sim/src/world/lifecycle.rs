@@ -51,6 +51,8 @@ impl World {
         };
         let options = Options {
             snapshots: self.plan.snapshots,
+            // The same faults strike it as any file, but a backup of the disk leaves it out.
+            vote_mark: Some(Arc::new(machine.disk.clone())),
             // No simulated node has an archive, so none would prune a smaller volume.
             volume_ledgers: Options::new(&machine.key).volume_ledgers,
             ..sizes
@@ -83,7 +85,7 @@ impl World {
             self.now_ms,
             format_args!("node {at} starts at ledger {tip}, with a journal: {journal}"),
         );
-        self.note_journal_at_start(at, journal);
+        self.note_journal_at_start(at, recovered.journal.as_ref());
         let history = store.history();
         self.check_recovery(at, &recovered, &*history)?;
         let machine = &mut self.machines[at];

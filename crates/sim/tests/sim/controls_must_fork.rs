@@ -69,7 +69,7 @@ fn putting_every_disk_back_at_once_is_seen_to_go_backward() {
     let mut world = World::new(Plan::calm(0, Graph::flat(3, 4)));
     world.close_ledgers(2).unwrap();
     let backups: Vec<_> = (0..4)
-        .map(|machine| world.begin(Fault::OldDisk(machine)))
+        .map(|machine| world.begin(Fault::OldMachine(machine)))
         .collect();
     world.close_ledgers(3).unwrap();
     backups.into_iter().for_each(|backup| world.end(backup));

@@ -13,7 +13,7 @@ fn a_node_that_meets_a_quorum_on_another_chain_stops_and_stays_stopped() {
         play(spaced(Plan::calm(0, Graph::flat(4, 5)), 500), |world| {
             world.waive_promises();
             let backed_up = world.tip_of(0).unwrap();
-            let backups = [0, 1, 2, 3].map(|machine| world.begin(Fault::OldDisk(machine)));
+            let backups = [0, 1, 2, 3].map(|machine| world.begin(Fault::OldMachine(machine)));
             world.wait_for("the old chain", |world| {
                 world.tip_of(4) >= Some(backed_up + 20)
             })?;
@@ -44,7 +44,7 @@ fn with_overlapping_slots_one_side_stops_and_neither_follows_the_other() {
             |world| {
                 world.waive_promises();
                 let backed_up = world.tip_of(0).unwrap();
-                let backups = [0, 1, 2, 3].map(|machine| world.begin(Fault::OldDisk(machine)));
+                let backups = [0, 1, 2, 3].map(|machine| world.begin(Fault::OldMachine(machine)));
                 world.wait_for("the old chain", |world| {
                     world.tip_of(4) >= Some(backed_up + 4 * WINDOW)
                 })?;

@@ -38,7 +38,7 @@ fn a_disk_lost_after_any_statement_of_a_slot_leads_to_no_second_word_in_it() {
 #[test]
 fn an_old_disk_is_exposed_by_peers_that_have_themselves_restarted() {
     play_at_both_paces(Plan::calm(0, Graph::flat(3, 4)), |world| {
-        let backup = world.begin(Fault::OldDisk(0));
+        let backup = world.begin(Fault::OldMachine(0));
         world.close_ledgers(2)?;
         world.begin(Fault::Deaf {
             machines: (0..4).collect(),

@@ -154,11 +154,6 @@ impl Handle {
         Ok(self.read(offset, &mut bytes)?.then_some(bytes))
     }
 
-    /// Empty if any of it cannot be read.
-    pub fn read_all(&self) -> Result<Vec<u8>, StorageError> {
-        Ok(self.read_vec(0, self.size()? as usize)?.unwrap_or_default())
-    }
-
     pub fn write(&self, offset: u64, bytes: &[u8]) -> Result<(), StorageError> {
         self.file
             .write_at(offset, bytes)

@@ -15,7 +15,7 @@ const SECTOR_BYTES: usize = 512;
 const LABEL_BYTES: usize = 21;
 const PART_BYTES: usize = SECTOR_BYTES - LABEL_BYTES - 4;
 /// Each copy has pages of its own, so that no write can tear an earlier one, and one lost page never takes both.
-const PAGE_BYTES: usize = 4096;
+pub(super) const PAGE_BYTES: usize = 4096;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Label {
@@ -24,6 +24,11 @@ struct Label {
     write: u32,
     part: u32,
     length: u32,
+}
+
+/// How much [`encode`] makes of a write of this length.
+pub(super) fn encoded_length(length: usize) -> u64 {
+    2 * (length.div_ceil(PART_BYTES) * SECTOR_BYTES).next_multiple_of(PAGE_BYTES) as u64
 }
 
 /// Two copies of one write.

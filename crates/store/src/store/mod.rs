@@ -291,8 +291,7 @@ impl Storage for Store {
             .for_each(|entry| journal.apply(entry.clone()));
         self.journal = Some(VoteJournal::create(
             &self.shared.files,
-            self.shared.options.journal_bytes,
-            self.shared.options.key.public(),
+            &self.shared.options,
             journal,
         )?);
         Ok(())
