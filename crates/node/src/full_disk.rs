@@ -50,7 +50,7 @@ pub(crate) fn make_room(
     tracing::warn!("the disk is nearly full; pruning before the start");
     fs::remove_file(config.data.join(RESERVE)).ok();
     archive.interrupt_after(LONGEST);
-    let opened = Store::open(disk, config.store_options(key, Some(&archive)))?;
+    let opened = Store::open(disk, config.store_options(key, Some(&archive))?)?;
     let (Some(mut archiver), mut freed) = (opened.archiver, 0) else {
         return Ok(());
     };

@@ -19,7 +19,7 @@ pub fn restore(
     let own_archive = config.archive.open()?.filter(|_| !all_history);
     let options = Options {
         restarts: config.restarts()?,
-        ..config.store_options(&key, own_archive.as_ref())
+        ..config.store_options(&key, own_archive.as_ref())?
     };
     let after_sync = |opened: &mut Opened| {
         progress(opened.recovered.state.tip().sequence);

@@ -146,7 +146,7 @@ impl Node {
             tracing::warn!("the disk is nearly full, and pruning has failed: {error}");
         }
         let archive = self.config.archive.open()?;
-        let options = self.config.store_options(&self.key, archive.as_ref());
+        let options = self.config.store_options(&self.key, archive.as_ref())?;
         let Opened {
             store,
             recovered,
@@ -200,7 +200,7 @@ impl Node {
         archive.interrupt_after(LAST_ARCHIVING);
         let opened = Store::open(
             self.disk()?,
-            self.config.store_options(&self.key, Some(&archive)),
+            self.config.store_options(&self.key, Some(&archive))?,
         )?;
         let unfinished = Unfinished {
             proposals: opened.recovered.proposals,
