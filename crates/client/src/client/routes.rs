@@ -122,18 +122,7 @@ impl Client {
 
     /// The whole ledger, whose body is checked against its header. Ledger 0 has no body.
     pub async fn ledger(&self, sequence: u64) -> Reply<Ledger> {
-        self.whole_ledger(&self.ledger_bytes(sequence).await?)
-    }
-
-    /// The same, or `None` if it has more than `most_bytes`. For a caller that downloads many at once.
-    pub async fn ledger_within(&self, sequence: u64, most_bytes: usize) -> Reply<Option<Ledger>> {
-        let path = format!("/v1/ledgers/{sequence}/raw");
-        let bytes = self.get_within(&path, most_bytes).await?;
-        bytes.map(|bytes| self.whole_ledger(&bytes)).transpose()
-    }
-
-    fn whole_ledger(&self, bytes: &[u8]) -> Reply<Ledger> {
-        let ledger: Ledger = self.decode(bytes)?;
+        let ledger: Ledger = self.decode(&self.ledger_bytes(sequence).await?)?;
         ledger.check_body().map_err(|error| self.garbled(error))?;
         Ok(ledger)
     }
@@ -141,6 +130,12 @@ impl Client {
     /// The ledger's canonical bytes, unchecked.
     pub async fn ledger_bytes(&self, sequence: u64) -> Reply<Bytes> {
         self.get_bytes(&format!("/v1/ledgers/{sequence}/raw"), NO_WAIT)
+            .await
+    }
+
+    /// The same, or `None` if there are more than `most`. For a caller that downloads many at once.
+    pub async fn ledger_bytes_within(&self, sequence: u64, most: usize) -> Reply<Option<Vec<u8>>> {
+        self.get_within(&format!("/v1/ledgers/{sequence}/raw"), most)
             .await
     }
 
@@ -166,6 +161,12 @@ impl Client {
     /// The header of one ledger, with the seals that the node holds on it.
     pub async fn seals(&self, sequence: u64) -> Reply<SealedHeader> {
         self.get(&format!("/v1/ledgers/{sequence}/seals")).await
+    }
+
+    /// The same, and the node asks its peers for theirs, which a later request may find.
+    pub async fn gather_seals(&self, sequence: u64) -> Reply<SealedHeader> {
+        self.get(&format!("/v1/ledgers/{sequence}/seals?gather=true"))
+            .await
     }
 
     /// The trust map that the ledger left, under which the next was agreed. Its header commits to the map's hash.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use http_body_util::{BodyExt, Full, LengthLimitError, Limited};
+use http_body_util::{BodyExt, Full, Limited};
 use hyper::body::Incoming;
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
 use hyper::http::uri::{Authority, Scheme};
@@ -24,6 +24,8 @@ use crate::api::{ApiError, ErrorCode};
 
 /// The largest ledger that a charter can allow, with room for its header and manifest.
 pub const MAX_REPLY_BYTES: usize = 64 << 20;
+/// A download gets its time anew whenever this much more has come.
+const PROGRESS_BYTES: usize = 64 << 10;
 /// A connection on which a ping goes unanswered for this long is dropped, so that the next request makes a new one.
 const PING: Duration = Duration::from_secs(15);
 
@@ -212,16 +214,24 @@ impl Client {
         &self,
         path: &str,
         most: usize,
-    ) -> Result<Option<Bytes>, ClientError> {
-        let deadline = self.deadline(Duration::ZERO);
-        let body = Limited::new(self.send(path, None, deadline).await?, most);
-        let read = async {
-            match body.collect().await {
-                Err(error) if error.is::<LengthLimitError>() => Ok(None),
-                read => read.map(|parts| Some(parts.to_bytes())),
+    ) -> Result<Option<Vec<u8>>, ClientError> {
+        let mut deadline = self.deadline(Duration::ZERO);
+        let (mut body, mut bytes) = (self.send(path, None, deadline).await?, Vec::new());
+        while let Some(frame) = self
+            .in_time(deadline, async { body.frame().await.transpose() })
+            .await?
+        {
+            let (before, more) = (bytes.len(), frame.into_data().unwrap_or_default());
+            if before + more.len() > most {
+                return Ok(None);
             }
-        };
-        self.in_time(deadline, read).await
+            bytes.extend_from_slice(&more);
+            if bytes.len() / PROGRESS_BYTES > before / PROGRESS_BYTES {
+                deadline = self.deadline(Duration::ZERO);
+            }
+        }
+        bytes.shrink_to_fit();
+        Ok(Some(bytes))
     }
 
     pub(super) fn deadline(&self, wait: Duration) -> Instant {

@@ -1,37 +1,45 @@
-//! Ledgers that have been downloaded, and wait for seals to prove them.
+//! A node's headers, and how far seals have proved them.
 //!
-//! Each header names the hash of the one before, so seals on one prove all before it. A run ends where the trust map
-//! changes, so that every run is proved under a map that was itself proved.
+//! Each header names the hash of the one before, so seals on one prove all before it. A node that was away holds seals
+//! only on the last of thousands of ledgers that it fetched. So headers are proved first, and by themselves, and a body
+//! counts once it matches a proven hash. The headers end where the trust map changes until that change is proved, so
+//! that each is proved under a map that was itself proved.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
-use tokio::sync::OwnedSemaphorePermit;
 use trellis_client::api::SealedHeader;
 use trellis_client::{Client, ClientError};
 use trellis_ledger::trust::{self, Restarts, Roster, SealedMap};
 use trellis_ledger::{Hash, Header, Rulebook, Seal};
 
-use super::download::Download;
 use super::error::FollowError;
-use crate::books::{AppliedLedger, Progress, Trust};
+use crate::books::{Progress, Trust};
 
-/// How many a node can make the gateway hold without proof. Their size is bounded as they are downloaded.
-const MAX_UNPROVEN_LEDGERS: usize = 4_096;
+/// They take 2 MiB. Of a longer run only the newest is kept besides, and the rest is read again when its turn comes.
+const MAX_HASHES: usize = 65_536;
 
-pub struct Run {
-    pub ledgers: Vec<AppliedLedger>,
-    /// The map that the last one leaves, if it changed it.
-    pub new_trust: Option<Trust>,
-    _shares: Vec<OwnedSemaphorePermit>,
+/// A header, by what it takes to know it again.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Link {
+    pub sequence: u64,
+    pub hash: Hash,
 }
 
 pub struct Chain {
     reader: trust::Follower,
-    unproven: Vec<AppliedLedger>,
-    /// What each of those takes of the downloads' budget.
-    shares: Vec<OwnedSemaphorePermit>,
-    /// The last ledger, proven or not.
-    tip: Progress,
+    /// The last ledger that has been taken out, and its hash. New books know none.
+    taken: (u64, Option<Hash>),
+    /// Those of the headers after it.
+    hashes: VecDeque<Hash>,
+    /// The newest header, if it is further on than those.
+    beyond: Option<Link>,
+    /// Whether the newest header changes the trust map, and is not proved yet.
+    changes_map: bool,
+    /// The last ledger that is proved.
+    proven: u64,
+    /// The map that this one leaves, if it changed it.
+    new_trust: Option<Trust>,
 }
 
 impl Chain {
@@ -52,9 +60,12 @@ impl Chain {
         };
         Chain {
             reader,
-            unproven: Vec::new(),
-            shares: Vec::new(),
-            tip: progress,
+            taken: (progress.ledger, progress.hash),
+            hashes: VecDeque::new(),
+            beyond: None,
+            changes_map: false,
+            proven: progress.ledger,
+            new_trust: None,
         }
     }
 
@@ -62,58 +73,89 @@ impl Chain {
         self.reader.roster.clone()
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.unproven.is_empty()
+    pub fn proven(&self) -> u64 {
+        self.proven
     }
 
-    pub fn has_room(&self) -> bool {
-        let changes_map = self
-            .unproven
-            .last()
-            .is_some_and(|last| self.changes_map(last));
-        !changes_map && self.unproven.len() < MAX_UNPROVEN_LEDGERS
+    /// The last ledger, proven or not.
+    pub fn newest(&self) -> u64 {
+        self.beyond.map_or(self.last_kept(), |link| link.sequence)
     }
 
-    pub fn push(&mut self, Download { ledger, share }: Download) -> Result<(), FollowError> {
-        let header = &ledger.header;
-        if header.sequence != self.tip.ledger + 1
-            || self.tip.hash.is_some_and(|hash| hash != header.parent)
-        {
-            return Err(FollowError::Forged(header.sequence));
+    fn last_kept(&self) -> u64 {
+        self.taken.0 + self.hashes.len() as u64
+    }
+
+    /// `None` for a ledger whose hash is not kept.
+    pub fn link(&self, sequence: u64) -> Option<Link> {
+        let kept = || {
+            let place = sequence.checked_sub(self.taken.0 + 1)?;
+            let hash = *self.hashes.get(usize::try_from(place).ok()?)?;
+            Some(Link { sequence, hash })
+        };
+        self.beyond
+            .filter(|link| link.sequence == sequence)
+            .or_else(kept)
+    }
+
+    /// Whether that ledger's header can be pushed before more is proved.
+    pub fn has_room_for(&self, sequence: u64) -> bool {
+        sequence <= self.newest() || !self.changes_map
+    }
+
+    /// Takes the next header, or checks one that it has against its hash.
+    pub fn push(&mut self, header: &Header) -> Result<(), FollowError> {
+        let (sequence, hash, newest) = (header.sequence, header.hash(), self.newest());
+        if self.link(sequence) == Some(Link { sequence, hash }) {
+            return Ok(());
         }
-        self.tip = Progress::at(header);
-        self.unproven.push(ledger);
-        self.shares.push(share);
+        let parent = self.link(newest).map(|link| link.hash).or(self.taken.1);
+        if sequence != newest + 1
+            || self.changes_map
+            || parent.is_some_and(|parent| parent != header.parent)
+        {
+            return Err(FollowError::Forged(sequence));
+        }
+        if self.beyond.is_none() && self.hashes.len() < MAX_HASHES {
+            self.hashes.push_back(hash);
+        } else {
+            self.beyond = Some(Link { sequence, hash });
+        }
+        self.changes_map = header.trust_map != self.reader.roster.hash();
         Ok(())
     }
 
-    /// Takes out the longest run that the node's seals prove.
-    pub async fn prove(&mut self, node: &Client) -> Result<Option<Run>, FollowError> {
-        for (place, last) in self.unproven.iter().enumerate().rev() {
-            let SealedHeader { header, seals, .. } = node.seals(last.header.sequence).await?;
-            if header != last.header || !self.is_convinced_by(&header, &seals) {
-                continue;
-            }
-            let mut new_trust = None;
-            if self.changes_map(last) {
-                let (ledger, map) = (
-                    header.sequence,
-                    node.trust_map_after(header.sequence).await?,
-                );
-                let sealed = SealedMap { header, seals, map };
-                self.reader.skip_to(&sealed).map_err(ClientError::from)?;
-                new_trust = Some(Trust {
-                    ledger,
-                    map: sealed.map,
-                });
-            }
-            return Ok(Some(Run {
-                ledgers: self.unproven.drain(..=place).collect(),
-                new_trust,
-                _shares: self.shares.drain(..=place).collect(),
-            }));
+    /// Whether `sealed` proves `link`, which this chain gave out, and so the ledgers before it. Whatever was proved
+    /// earlier must have been taken out.
+    pub async fn prove(
+        &mut self,
+        node: &Client,
+        link: Link,
+        SealedHeader { header, seals, .. }: SealedHeader,
+    ) -> Result<bool, FollowError> {
+        if header.hash() != link.hash || !self.is_convinced_by(&header, &seals) {
+            return Ok(false);
         }
-        Ok(None)
+        self.proven = link.sequence.min(self.last_kept());
+        if self.beyond.take().is_some() {
+            self.changes_map = false;
+        } else if self.changes_map && link.sequence == self.newest() {
+            let (ledger, map) = (link.sequence, node.trust_map_after(link.sequence).await?);
+            let sealed = SealedMap { header, seals, map };
+            self.reader.skip_to(&sealed).map_err(ClientError::from)?;
+            let map = sealed.map;
+            (self.new_trust, self.changes_map) = (Some(Trust { ledger, map }), false);
+        }
+        Ok(true)
+    }
+
+    /// Takes out the proven ledgers up to `last`. Returns the map that it leaves, if it changed it.
+    pub fn take(&mut self, last: u64) -> Option<Trust> {
+        assert!(last <= self.proven, "only proven ledgers are posted");
+        while self.taken.0 < last {
+            self.taken = (self.taken.0 + 1, self.hashes.pop_front());
+        }
+        self.new_trust.take_if(|trust| trust.ledger == last)
     }
 
     /// The rulebook of the proven `header`, or a later one, which has all of its assets too.
@@ -142,9 +184,5 @@ impl Chain {
             .filter_map(|seal| roster.validator(&seal.signer))
             .collect();
         self.reader.would_be_convinced_by(&claimed) && self.reader.is_convinced_by(header, seals)
-    }
-
-    fn changes_map(&self, ledger: &AppliedLedger) -> bool {
-        ledger.header.trust_map != self.reader.roster.hash()
     }
 }

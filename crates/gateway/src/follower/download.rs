@@ -2,6 +2,7 @@
 //!
 //! A download reserves the most that it may read before it starts, and a ledger keeps its share until it has been posted.
 //! Several ledgers are downloaded at once, so each must be small. Large ones are rare, and are downloaded one at a time.
+//! A body stays as the bytes that came until its header is proved, since what is decoded from them can be far larger.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -10,9 +11,10 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::stream::{self, BoxStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::task::JoinSet;
 use tokio::time::timeout;
 use trellis_client::{Client, LedgerStream, MAX_REPLY_BYTES};
-use trellis_ledger::{Hash, Header};
+use trellis_ledger::{Hash, Header, Ledger};
 
 use super::error::FollowError;
 use crate::books::AppliedLedger;
@@ -21,19 +23,35 @@ use crate::books::AppliedLedger;
 pub const QUIET_TIME: Duration = Duration::from_secs(4);
 const DOWNLOADS_AT_ONCE: usize = 8;
 const SMALL_BYTES: usize = MAX_REPLY_BYTES / DOWNLOADS_AT_ONCE;
-/// For each node. A third is for downloads, and the rest holds about half a million payments that wait for seals.
+/// For each node. A third is for downloads, and the rest holds ledgers that wait for seals or for their turn.
 const BUDGET_BYTES: usize = 3 * MAX_REPLY_BYTES;
 
 pub struct Download {
-    pub ledger: AppliedLedger,
+    pub header: Header,
+    /// Unchecked. A ledger that applied no payment needs none.
+    body: Vec<u8>,
     /// The ledger's share of the budget, in bytes.
-    pub share: OwnedSemaphorePermit,
+    share: OwnedSemaphorePermit,
+}
+
+impl Download {
+    /// `None` if the body is not the one in the header. It blocks.
+    pub fn open(&self, network: &Hash) -> Option<AppliedLedger> {
+        if self.header.confirmed_count == 0 {
+            return Some(AppliedLedger {
+                header: self.header.clone(),
+                payments: Vec::new(),
+            });
+        }
+        let ledger: Ledger = borsh::from_slice(&self.body).ok()?;
+        let is_true = ledger.header == self.header && ledger.check_body().is_ok();
+        is_true.then(|| AppliedLedger::of(ledger, network))
+    }
 }
 
 /// Sends on the node's ledgers from `next`, in order. Their headers are not proved yet.
 pub async fn download(
     node: &Client,
-    network: Hash,
     mut next: u64,
     sender: &mpsc::Sender<Result<Download, FollowError>>,
 ) -> Result<Infallible, FollowError> {
@@ -48,7 +66,7 @@ pub async fn download(
         let headers = timeout(QUIET_TIME, node.stream_ledgers(Some(next)))
             .await
             .map_err(|_| FollowError::Quiet)??;
-        let mut ledgers = ledgers(node, network, headers, budget.clone(), most);
+        let mut ledgers = ledgers(node, headers, budget.clone(), most);
         loop {
             let found = match ledgers.next().await.ok_or(FollowError::Quiet)? {
                 Err(FollowError::TooLarge(_)) if !are_large => break,
@@ -68,7 +86,6 @@ pub async fn download(
 /// Downloads as many at once as fit in the size of one reply, if each has `most` bytes.
 fn ledgers(
     node: &Client,
-    network: Hash,
     headers: LedgerStream,
     budget: Arc<Semaphore>,
     most: usize,
@@ -81,40 +98,33 @@ fn ledgers(
     });
     let ledgers = reserved.map(move |(header, share)| async move {
         let header = header.map_err(|_| FollowError::Quiet)??.header;
-        with_payments(node, network, header, share).await
+        // In a task of its own, which ends with this set. A reply that nobody read while the queue is full would run
+        // out of time, and block all others on the node's connection.
+        let mut task = JoinSet::new();
+        task.spawn(with_body(node.clone(), header, share));
+        let done = task.join_next().await.and_then(Result::ok);
+        done.ok_or(FollowError::Quiet)?
     });
     ledgers.buffered(MAX_REPLY_BYTES / most).boxed()
 }
 
 /// Reads no more than `share` allows, and gives back what the ledger does not need.
-async fn with_payments(
-    node: &Client,
-    network: Hash,
+async fn with_body(
+    node: Client,
     header: Header,
     mut share: OwnedSemaphorePermit,
 ) -> Result<Download, FollowError> {
-    let ledger = if header.confirmed_count == 0 {
-        AppliedLedger {
-            header,
-            payments: Vec::new(),
-        }
-    } else {
-        // The client checks the body against the header that comes with it.
-        let ledger = node
-            .ledger_within(header.sequence, share.num_permits())
-            .await?;
-        let ledger = ledger.ok_or(FollowError::TooLarge(header.sequence))?;
-        if ledger.header != header {
-            return Err(FollowError::Forged(header.sequence));
-        }
-        AppliedLedger::of(ledger, &network)
-    };
-    let sizes = ledger
-        .payments
-        .iter()
-        .map(|applied| size_of_val(applied) + applied.payment.view().bytes().len());
-    drop(share.split(share.num_permits().saturating_sub(sizes.sum())));
-    Ok(Download { ledger, share })
+    let mut body = Vec::new();
+    if header.confirmed_count > 0 {
+        let read = node.ledger_bytes_within(header.sequence, share.num_permits());
+        body = read.await?.ok_or(FollowError::TooLarge(header.sequence))?;
+    }
+    drop(share.split(share.num_permits() - body.len()));
+    Ok(Download {
+        header,
+        body,
+        share,
+    })
 }
 
 #[cfg(test)]

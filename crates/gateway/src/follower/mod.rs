@@ -12,6 +12,8 @@ mod chain;
 mod download;
 mod error;
 mod opening;
+mod search;
+mod waiting;
 
 use std::collections::HashMap;
 use std::convert::Infallible;
@@ -19,18 +21,20 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use futures_util::future::select_all;
 use tokio::sync::{Mutex, broadcast, mpsc, watch};
+use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{Instant, sleep, timeout};
 use trellis_client::Client;
 use trellis_ledger::trust::{Restarts, Roster};
 use trellis_ledger::{Hash, Header};
 
-use self::chain::{Chain, Run};
-use self::download::{Download, QUIET_TIME, download};
+use self::chain::Chain;
+use self::download::{QUIET_TIME, download};
 use self::error::FollowError;
 pub use self::opening::opening;
-use crate::books::{AppliedLedger, Books};
+use self::search::{Found, Search};
+use self::waiting::Waiting;
+use crate::books::{AppliedLedger, Books, Trust};
 use crate::metrics::Metrics;
 
 /// Seals reach a node a little after it has closed a ledger.
@@ -80,6 +84,13 @@ impl Feed {
     }
 }
 
+/// Consecutive ledgers that seals have proved.
+struct Run {
+    ledgers: Vec<AppliedLedger>,
+    /// The map that the last one leaves, if it changed it.
+    new_trust: Option<Trust>,
+}
+
 pub struct Follower {
     books: Arc<Books>,
     firm: String,
@@ -112,12 +123,17 @@ impl Follower {
     }
 
     pub async fn run(self, nodes: Vec<Client>) -> Infallible {
-        let readers = nodes.iter().enumerate();
-        let readers = readers.map(|(place, node)| Box::pin(self.read(place, node)));
-        tokio::select! {
-            (never, ..) = select_all(readers) => never,
-            never = self.credit_deferred() => never,
+        // Each node has a task of its own, so that the work which a liar causes holds up no other.
+        let (follower, mut tasks) = (Arc::new(self), JoinSet::new());
+        for (place, node) in nodes.into_iter().enumerate() {
+            let follower = follower.clone();
+            tasks.spawn(async move { follower.read(place, &node).await });
         }
+        tasks.spawn(async move { follower.credit_deferred().await });
+        let Some(Err(failure)) = tasks.join_next().await else {
+            unreachable!("tasks never return")
+        };
+        std::panic::resume_unwind(failure.into_panic())
     }
 
     /// After each posting, which may have set bulk deposits aside.
@@ -173,17 +189,17 @@ impl Follower {
             let _ = self.feed.postings.send(Posting::Unseen.into());
         }
         drop(announced);
-        let (sender, mut downloaded) = mpsc::channel(READ_AHEAD_LEDGERS);
-        let network = self.books.network();
+        let (sender, downloaded) = mpsc::channel(READ_AHEAD_LEDGERS);
         let download = async {
-            let Err(error) = download(node, network, progress.ledger + 1, &sender).await;
+            let Err(error) = download(node, progress.ledger + 1, &sender).await;
             // In the queue, so that what came before it is posted first.
             let _ = sender.send(Err(error)).await;
             std::future::pending().await
         };
+        let waiting = Waiting::new(progress.ledger + 1, downloaded);
         tokio::select! {
             never = download => never,
-            failed = self.prove_and_post(place, node, &mut chain, progress.rulebook, &mut downloaded) => failed,
+            failed = self.prove_and_post(place, node, &mut chain, progress.rulebook, waiting) => failed,
         }
     }
 
@@ -193,30 +209,53 @@ impl Follower {
         node: &Client,
         chain: &mut Chain,
         mut rulebook: Hash,
-        downloaded: &mut mpsc::Receiver<Result<Download, FollowError>>,
+        mut waiting: Waiting,
     ) -> Result<Infallible, FollowError> {
-        let mut deadline = Instant::now() + QUIET_TIME;
         loop {
-            if chain.is_empty() {
-                chain.push(downloaded.recv().await.ok_or(FollowError::Quiet)??)?;
+            if waiting.first().await? > chain.proven() {
+                self.prove(node, chain, &mut waiting).await?;
+            }
+            let (downloads, network) = (waiting.take_proven(chain)?, self.books.network());
+            let open = move || {
+                let opened = downloads.iter().map_while(|it| it.open(&network));
+                (Vec::from_iter(opened), downloads)
+            };
+            let (ledgers, downloads) = spawn_blocking(open).await.expect("decoding never panics");
+            let forged = downloads.get(ledgers.len()).map(|it| it.header.sequence);
+            if let Some(last) = ledgers.last() {
+                let new_trust = chain.take(last.header.sequence);
+                let run = Run { ledgers, new_trust };
+                self.learn_assets(node, chain, &run, &mut rulebook).await?;
+                self.post(place, chain, run).await?;
+            }
+            if let Some(sequence) = forged {
+                return Err(FollowError::Forged(sequence));
+            }
+        }
+    }
+
+    /// Returns once the first ledger that waits is proved.
+    async fn prove(
+        &self,
+        node: &Client,
+        chain: &mut Chain,
+        waiting: &mut Waiting,
+    ) -> Result<(), FollowError> {
+        let (mut search, mut deadline) = (Search::new(), Instant::now() + QUIET_TIME);
+        loop {
+            waiting.extend(chain)?;
+            let found = search.round(node, chain).await?;
+            if found == Found::Proof {
+                return Ok(());
+            }
+            // A liar can make up a backlog without end, so it is progress only while no other node does better.
+            let announced = *self.announced.lock().await;
+            if found == Found::Backlog && announced <= chain.proven() {
                 deadline = Instant::now() + QUIET_TIME;
+            } else if Instant::now() >= deadline {
+                return Err(FollowError::Unsealed(chain.proven()));
             }
-            while chain.has_room()
-                && let Ok(ledger) = downloaded.try_recv()
-            {
-                chain.push(ledger?)?;
-            }
-            match chain.prove(node).await? {
-                Some(run) => {
-                    self.learn_assets(node, chain, &run, &mut rulebook).await?;
-                    self.post(place, chain, run).await?;
-                    deadline = Instant::now() + QUIET_TIME;
-                }
-                None if Instant::now() >= deadline => {
-                    return Err(FollowError::Unsealed(*self.announced.lock().await));
-                }
-                None => sleep(SEALS_POLL).await,
-            }
+            sleep(SEALS_POLL).await;
         }
     }
 

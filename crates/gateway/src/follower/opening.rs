@@ -4,15 +4,19 @@
 //! at a ledger yet to come would miss every deposit before it. So that ledger must be proved by seals like any other.
 
 use futures_util::future::join_all;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use trellis_client::Client;
-use trellis_client::api::ErrorCode;
+use trellis_client::api::{ErrorCode, SealedHeader};
 use trellis_ledger::trust::Follower;
 
+use super::search::GATHERING_GAP;
 use crate::SetupError;
 use crate::books::{Opening, Trust};
 use crate::config::Config;
 use crate::http::REPLY_TIME;
+
+/// How often a node is told to ask its peers for the seals that it lacks.
+const MAX_GATHERINGS: usize = 4;
 
 /// The newest opening that any node proves. A node can also lie by being far behind, on ledgers that others have pruned.
 pub async fn opening(config: &Config, nodes: &[Client]) -> Result<Opening, SetupError> {
@@ -60,12 +64,17 @@ async fn opening_at(config: &Config, node: &Client) -> Result<Opening, SetupErro
         )));
     }
     if ledger > reader.sequence && config.start_after_ledger.is_none() {
-        let sealed = node.seals(ledger).await?;
-        let header = &sealed.header;
-        if (header.sequence, header.trust_map) != (ledger, reader.roster.hash())
-            || !reader.is_convinced_by(header, &sealed.seals)
-        {
-            return Err(not_yet(node, "has not proved its newest ledger"));
+        let proves = |SealedHeader { header, seals, .. }| {
+            (header.sequence, header.trust_map) == (ledger, reader.roster.hash())
+                && reader.is_convinced_by(&header, &seals)
+        };
+        let mut gatherings = 0..MAX_GATHERINGS;
+        while !proves(node.seals(ledger).await?) {
+            if gatherings.next().is_none() {
+                return Err(not_yet(node, "has not proved its newest ledger"));
+            }
+            node.gather_seals(ledger).await?;
+            sleep(GATHERING_GAP).await;
         }
     }
     let trust = Trust {

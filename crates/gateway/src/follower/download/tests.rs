@@ -112,7 +112,7 @@ async fn follow(
     tokio::spawn(axum::serve(listener, router).into_future());
     let (sender, downloaded) = mpsc::channel(32);
     tokio::spawn(async move {
-        let Err(error) = download(&node, Hash::default(), 0, &sender).await;
+        let Err(error) = download(&node, 0, &sender).await;
         let _ = sender.send(Err(error)).await;
     });
     (downloaded, asked)
@@ -146,7 +146,8 @@ async fn large_ledgers_among_small_ones_all_arrive_in_order() {
     let sizes = [1, 1, 9, 32, 1];
     let (mut downloaded, _) = follow(&sizes).await;
     for (sequence, mebibytes) in (0..8).zip(sizes.into_iter().cycle()) {
-        let AppliedLedger { header, payments } = downloaded.recv().await.unwrap().unwrap().ledger;
+        let download = downloaded.recv().await.unwrap().unwrap();
+        let AppliedLedger { header, payments } = download.open(&Hash::default()).unwrap();
         assert_eq!(
             (header.sequence, payments.len()),
             (sequence, 100 * mebibytes)
