@@ -13,6 +13,8 @@ mod download;
 mod error;
 mod opening;
 mod search;
+#[cfg(test)]
+mod tests;
 mod waiting;
 
 use std::collections::HashMap;

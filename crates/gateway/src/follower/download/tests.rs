@@ -13,6 +13,18 @@ use super::*;
 
 const MIB: usize = 1 << 20;
 
+impl Download {
+    pub fn empty(header: Header) -> Download {
+        let share = Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap();
+        let body = Vec::new();
+        Download {
+            header,
+            body,
+            share,
+        }
+    }
+}
+
 /// A made-up ledger of about that many mebibytes, whose body matches its header.
 fn ledger_of(mebibytes: usize) -> Ledger {
     let (key, network) = (SecretKey::from_seed([1; 32]), Hash::default());
