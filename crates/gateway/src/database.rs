@@ -4,6 +4,7 @@
 //! sees as a table called `given`. So a transaction takes the same few round trips for a thousand payments as for one.
 
 mod cell;
+mod link;
 
 use std::collections::BTreeMap;
 use std::fs::{self, OpenOptions, Permissions};
@@ -14,37 +15,41 @@ use std::time::{Duration, UNIX_EPOCH};
 use serde::Serialize;
 use serde::de::IgnoredAny;
 use sqlx::migrate::{MigrateError, Migrator};
-use sqlx::pool::{PoolConnection, PoolOptions};
 use sqlx::postgres::{PgConnectOptions, PgRow};
-use sqlx::sqlite::{SqliteConnectOptions, SqliteRow};
-use sqlx::{AssertSqlSafe, Connection, Executor, FromRow, Postgres, Sqlite, Transaction};
+use sqlx::sqlite::{SqliteConnectOptions, SqliteError, SqliteRow};
+use sqlx::{AssertSqlSafe, FromRow, Postgres, Sqlite};
 
 pub(crate) use self::cell::read_as;
 pub use self::cell::{Cell, WrongCell};
+use self::link::{Link, in_time, pool};
 
 /// Never change a file that has been released: sqlx refuses books that were made with another text.
 static POSTGRES_MIGRATIONS: Migrator = sqlx::migrate!("migrations/postgres");
 static SQLITE_MIGRATIONS: Migrator = sqlx::migrate!("migrations/sqlite");
 
-/// How long a request waits for a connection.
-const CONNECT_TIME: Duration = Duration::from_secs(5);
 /// How long a statement may take, unless it is part of a report.
 const STATEMENT_TIME: Duration = Duration::from_secs(30);
 const REPORT_TIME: Duration = Duration::from_secs(3_600);
 const GENERAL_CONNECTIONS: u32 = 16;
 const REPORT_CONNECTIONS: u32 = 2;
 
-/// A commit must be on disk before a payment is sent. A gateway that freezes while it holds a lock must
+/// A commit must be on disk before a payment is sent. A gateway that freezes or vanishes while it holds a lock must
 /// not stop the others. And every statement has an index made for it, which the planner must use even when its
 /// statistics date from when a table was small.
 const POSTGRES_SETTINGS: &str = "
     SELECT set_config('synchronous_commit', 'on', false) WHERE current_setting('synchronous_commit') = 'off';
     SET default_transaction_isolation = 'read committed';
-    SET idle_in_transaction_session_timeout = '5s';
+    SET idle_in_transaction_session_timeout = '5s'; SET tcp_user_timeout = '10s';
     SET enable_seqscan = off; SET enable_hashjoin = off; SET enable_mergejoin = off; SET enable_bitmapscan = off;
     SET plan_cache_mode = force_custom_plan; SET jit = off; SET client_min_messages = warning";
 const POSTGRES_REPORT_SETTINGS: &str = "SET default_transaction_isolation = 'repeatable read'";
 const SQLITE_SETTINGS: &str = "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA foreign_keys = ON; PRAGMA cache_size = -65536";
+
+/// A broken connection, a standby that is still read-only, a conflict, a full disk or too many clients, a lock, a server
+/// that is starting or stopping, and an error of its system.
+const PASSING_SQLSTATES: [&str; 7] = ["08", "25", "40", "53", "55", "57", "58"];
+/// Busy, locked, out of memory, an error of the disk, a full disk, and a race for a lock.
+const PASSING_SQLITE_CODES: [u16; 6] = [5, 6, 7, 10, 13, 15];
 
 #[derive(Debug, thiserror::Error)]
 pub enum DatabaseError {
@@ -80,14 +85,24 @@ impl DatabaseError {
         matches!(self, Self::Driver(sqlx::Error::Database(error)) if error.is_unique_violation())
     }
 
-    /// Whether it comes of a server that is down, starting or stopping (SQLSTATE class 57), or of a file that another
-    /// process has locked (SQLITE_BUSY).
+    /// Whether it comes of the database's present state, and not of how the gateway is set up.
     pub fn may_pass(&self) -> bool {
         match self {
-            Self::Driver(sqlx::Error::Database(error)) => error
-                .code()
-                .is_some_and(|code| code.starts_with("57") || code == "5"),
-            Self::Driver(sqlx::Error::Io(_) | sqlx::Error::PoolTimedOut) | Self::Silent => true,
+            Self::Driver(sqlx::Error::Database(error)) => {
+                let code = error.code().unwrap_or_default();
+                if error.try_downcast_ref::<SqliteError>().is_some() {
+                    code.parse()
+                        .is_ok_and(|code: u16| PASSING_SQLITE_CODES.contains(&(code % 256)))
+                } else {
+                    PASSING_SQLSTATES
+                        .iter()
+                        .any(|class| code.starts_with(class))
+                }
+            }
+            Self::Driver(
+                sqlx::Error::Io(_) | sqlx::Error::PoolTimedOut | sqlx::Error::Protocol(_),
+            )
+            | Self::Silent => true,
             _ => false,
         }
     }
@@ -136,7 +151,10 @@ impl Database {
                 reports: open(REPORT_CONNECTIONS, POSTGRES_REPORT_SETTINGS),
             });
         }
-        keep_private(location).map_err(|error| sqlx::Error::Configuration(error.into()))?;
+        keep_private(location).map_err(|error| match error.kind() {
+            std::io::ErrorKind::StorageFull => sqlx::Error::Io(error),
+            _ => sqlx::Error::Configuration(error.into()),
+        })?;
         let file = SqliteConnectOptions::new().filename(location);
         let open = |size| Either::Sqlite(pool(file.clone(), size, SQLITE_SETTINGS));
         Ok(Database {
@@ -220,46 +238,6 @@ fn keep_private(path: &str) -> std::io::Result<()> {
     }
 }
 
-fn pool<D: sqlx::Database>(
-    location: <D::Connection as Connection>::Options,
-    connections: u32,
-    settings: &'static str,
-) -> sqlx::Pool<D>
-where
-    for<'c> &'c mut D::Connection: Executor<'c, Database = D>,
-{
-    PoolOptions::new()
-        .max_connections(connections)
-        .acquire_timeout(CONNECT_TIME)
-        .test_before_acquire(false)
-        .after_connect(move |connection: &mut D::Connection, _| {
-            let done = connection.execute(sqlx::raw_sql(settings));
-            Box::pin(async move { done.await.map(drop) })
-        })
-        .connect_lazy_with(location)
-}
-
-enum Link<D: sqlx::Database> {
-    Plain(PoolConnection<D>),
-    Transaction(Transaction<'static, D>),
-}
-
-impl<D: sqlx::Database> Link<D> {
-    async fn open(pool: &sqlx::Pool<D>, begin: Option<&'static str>) -> Result<Link<D>> {
-        Ok(match begin {
-            Some(begin) => Link::Transaction(pool.begin_with(begin).await?),
-            None => Link::Plain(pool.acquire().await?),
-        })
-    }
-
-    fn connection(&mut self) -> &mut D::Connection {
-        match self {
-            Link::Plain(connection) => connection,
-            Link::Transaction(transaction) => transaction,
-        }
-    }
-}
-
 pub enum Param {
     Integer(u64),
     Text(String),
@@ -313,12 +291,12 @@ impl Session {
     /// Brings the schema up to date.
     pub async fn migrate(&mut self) -> Result<()> {
         let migrations = self.either(&POSTGRES_MIGRATIONS, &SQLITE_MIGRATIONS);
-        Ok(on_either!(&mut self.link, link => migrations.run(link.connection()).await)?)
+        on_either!(&mut self.link, link => in_time(REPORT_TIME, migrations.run(link.connection())).await)
     }
 
     /// `sql` must be made of this program's own text. Whatever comes from outside goes in `params`.
     pub async fn query<T: Row>(&mut self, sql: &str, params: Vec<Param>) -> Result<Vec<T>> {
-        let rows = on_either!(&mut self.link, link => {
+        on_either!(&mut self.link, link => {
             let mut query = sqlx::query_as(AssertSqlSafe(sql));
             for param in params {
                 query = match param {
@@ -326,9 +304,8 @@ impl Session {
                     Param::Text(text) => query.bind(text),
                 };
             }
-            tokio::time::timeout(self.time_limit, query.fetch_all(link.connection())).await
-        });
-        Ok(rows.map_err(|_| DatabaseError::Silent)??)
+            in_time(self.time_limit, query.fetch_all(link.connection())).await
+        })
     }
 
     pub async fn first<T: Row>(&mut self, sql: &str, params: Vec<Param>) -> Result<Option<T>> {
@@ -450,15 +427,11 @@ impl Session {
     /// After an error here, the transaction may or may not have been committed.
     pub async fn commit(mut self) -> Result<()> {
         // The commit checks the foreign keys, row by row. Under our other settings each check would be planned anew.
-        if let Either::Postgres(Link::Transaction(_)) = self.link {
+        if matches!(&self.link, Either::Postgres(link) if link.is_in_transaction()) {
             self.execute("SET LOCAL plan_cache_mode = force_generic_plan", vec![])
                 .await?;
         }
-        on_either!(self.link, link => if let Link::Transaction(transaction) = link {
-            let committed = tokio::time::timeout(self.time_limit, transaction.commit()).await;
-            committed.map_err(|_| DatabaseError::Silent)??;
-        });
-        Ok(())
+        on_either!(&mut self.link, link => in_time(self.time_limit, link.commit()).await)
     }
 }
 
