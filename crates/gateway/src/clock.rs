@@ -1,6 +1,32 @@
 //! This machine's clock. It sets expiries and paces retries; whether a payment has expired goes by ledgers alone.
 
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+
+/// Two clocks that are read one after the other may seem to differ by this much.
+const JITTER_MS: u64 = 100;
+
+/// A time that was read from the clock. If the clock is set later, this moves with it.
+pub struct Moment {
+    time_ms: u64,
+    noted: (u64, Instant),
+}
+
+impl Moment {
+    pub fn at(time_ms: u64) -> Moment {
+        Moment {
+            time_ms,
+            noted: (now_ms(), Instant::now()),
+        }
+    }
+
+    pub fn ms(&self) -> u64 {
+        let (unset_ms, now_ms) = (self.noted.0 + millis(self.noted.1.elapsed()), now_ms());
+        if now_ms.abs_diff(unset_ms) <= JITTER_MS {
+            return self.time_ms;
+        }
+        (self.time_ms + now_ms).saturating_sub(unset_ms)
+    }
+}
 
 pub fn now_ms() -> u64 {
     millis(

@@ -95,7 +95,7 @@ impl Books {
         self.note_progress(&progress);
         // Books that are far behind may lack deposits, and payments signed then could expire unseen. And if they were
         // restored while this gateway was down, only the ledgers up to its start can show it.
-        let needed_ms = self.lately_ms(ledger_ms, now_ms).max(self.started_ms);
+        let needed_ms = self.lately_ms(ledger_ms, now_ms).max(self.started.ms());
         let readiness = if has_alarm {
             Err(ErrorCode::Paused.because(
                 "the books may be out of date, so nothing is paid until an operator has run `trellis gateway resume`",
@@ -105,7 +105,8 @@ impl Books {
                 "the gateway has seen no sealed ledger lately; send the same request again",
             ))
         } else {
-            Ok(())
+            let policy = self.policy.as_ref();
+            policy.map_or(Ok(()), |policy| policy.check(&self.assets))
         };
         Ok(Standing {
             progress,

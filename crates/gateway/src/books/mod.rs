@@ -59,6 +59,7 @@ pub use self::rows::{
 pub use self::search::{PaymentFilter, PaymentPage};
 pub use self::statement::{Line, Period, Statement};
 use crate::SetupError;
+use crate::clock::Moment;
 use crate::config::Compliance;
 use crate::database::{Cell, Database, DatabaseError, Result, Session};
 use crate::keys::Keys;
@@ -75,7 +76,7 @@ pub struct Books {
     assets: Assets,
     /// Whether to record events for a webhook.
     has_webhook: bool,
-    started_ms: u64,
+    started: Moment,
     mark: Mark,
     policy: Option<Policy>,
     audit_log: AuditLog,
@@ -134,6 +135,7 @@ impl Books {
         owner: Owner,
         opening: impl Future<Output = std::result::Result<Opening, SetupError>>,
     ) -> std::result::Result<Books, SetupError> {
+        let started = Moment::at(owner.started_ms);
         // Before the database is looked at, so that the mark says nothing of what a twin does meanwhile.
         let path = &owner.last_ledger_file;
         let mark = Mark::open(path).map_err(|error| SetupError::file(path, error))?;
@@ -173,7 +175,7 @@ impl Books {
             genesis,
             network: owner.network,
             has_webhook: owner.has_webhook,
-            started_ms: owner.started_ms,
+            started,
             mark,
         };
         books.read_seeds().await?;

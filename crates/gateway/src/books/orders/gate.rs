@@ -14,7 +14,7 @@ use super::order::{Claim, Order, Stop};
 use crate::books::Books;
 use crate::books::compliance::controls;
 use crate::books::compliance::reviews::{REVIEW_ID, ReviewRow};
-use crate::books::policy::Policy;
+use crate::books::policy::{Policy, limit_in};
 use crate::books::rows::CustomerRow;
 use crate::database::{self, Cell, Key, Session};
 use crate::error::{ApiError, ErrorCode};
@@ -216,11 +216,10 @@ impl<'a> Gate<'a> {
         self.check_customers_limit(policy, customer, price)?;
         cleared.spenders.push(customer_spender(customer));
         if let Some(name) = token {
-            let limit = policy
-                .token_limits
-                .get(name)
-                .and_then(|limits| limits.get(&price.asset));
-            self.check_limit(token_spender(name), limit.copied(), price)?;
+            let limit = policy.token_limits.get(name).map_or(Ok(None), |limits| {
+                limit_in(limits, price.asset, &self.books.assets)
+            })?;
+            self.check_limit(token_spender(name), limit, price)?;
             cleared.spenders.push(token_spender(name));
         }
         if review.is_some_and(|row| row.state == ReviewState::Allowed) {
@@ -243,7 +242,7 @@ impl<'a> Gate<'a> {
                 },
             }
         }
-        if let Some(reason) = self.needs_approval(policy, price) {
+        if let Some(reason) = self.needs_approval(policy, price)? {
             return Err(self.detain(claim, &proposal, Some(reason)));
         }
         Ok(cleared)
@@ -257,7 +256,7 @@ impl<'a> Gate<'a> {
         };
         self.check_not_blocked(desk)?;
         self.check_customers_limit(policy, desk, gives)?;
-        self.needs_approval(policy, gives)
+        self.needs_approval(policy, gives)?
             .map_or(Ok(()), |reason| Err(ErrorCode::NoQuote.because(reason)))
     }
 
@@ -295,7 +294,7 @@ impl<'a> Gate<'a> {
         let code = assets.code(price.asset);
         let limit = match controls.and_then(|controls| controls.daily_limits.get(&code)) {
             Some(own) => Some(assets.parse_or_zero(own, &code)?.units),
-            None => policy.customer_limits.get(&price.asset).copied(),
+            None => limit_in(&policy.customer_limits, price.asset, assets)?,
         };
         self.check_limit(customer_spender(customer), limit, price)
     }
@@ -318,15 +317,12 @@ impl<'a> Gate<'a> {
         }
     }
 
-    fn needs_approval(&self, policy: &Policy, price: Money) -> Option<String> {
-        let most = policy
-            .approval_above
-            .get(&price.asset)
-            .filter(|most| price.units > **most)?;
-        Some(format!(
-            "It is above {}, so it needs a second approver.",
-            self.words(price.asset, *most)
-        ))
+    fn needs_approval(&self, policy: &Policy, price: Money) -> Result<Option<String>, ApiError> {
+        let most = limit_in(&policy.approval_above, price.asset, &self.books.assets)?;
+        Ok(most.filter(|most| price.units > *most).map(|most| {
+            let most = self.words(price.asset, most);
+            format!("It is above {most}, so it needs a second approver.")
+        }))
     }
 
     fn words(&self, asset: AssetId, units: u64) -> String {
