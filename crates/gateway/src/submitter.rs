@@ -3,12 +3,14 @@
 //! Each goes at once after its commit, and again from the outbox until the follower has settled it. Sending is always
 //! safe and never final, so nothing here writes to the books, and a failure needs no more than another try.
 
+use std::collections::HashMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::{FutureExt, StreamExt, stream};
+use parking_lot::Mutex;
 use trellis_client::api::{MAX_BODY_BYTES, MAX_SUBMIT_PAYMENTS, PaymentStatus};
 use trellis_client::{Client, ClientError};
 use trellis_ledger::{MAX_PAYMENT_BYTES, Payment};
@@ -29,8 +31,10 @@ pub struct Submitter(Arc<Shared>);
 
 struct Shared {
     nodes: Vec<Client>,
-    /// The node that last took payments on.
+    /// The node that new payments go to first. It keeps that place until it turns them away, or one is overdue.
     favourite: AtomicUsize,
+    /// The favourite that each recent payment went to, and when. A twin's payments say nothing of this gateway's favourite.
+    entrusted: Mutex<HashMap<String, (usize, Instant)>>,
     partners: Option<Arc<Partners>>,
 }
 
@@ -39,6 +43,7 @@ impl Submitter {
         Submitter(Arc::new(Shared {
             nodes,
             favourite: AtomicUsize::new(0),
+            entrusted: Mutex::default(),
             partners,
         }))
     }
@@ -47,11 +52,11 @@ impl Submitter {
     pub fn send(&self, rows: Vec<OutboxRow>) {
         if !rows.is_empty() {
             let shared = self.0.clone();
-            tokio::spawn(async move {
-                shared
-                    .deliver(rows, shared.favourite.load(Ordering::Relaxed), false)
-                    .await
-            });
+            let favourite = shared.favourite.load(Ordering::Relaxed);
+            let whole = rows.iter().filter(|row| row.quote.is_none());
+            let whole = whole.map(|row| (row.id.clone(), (favourite, Instant::now())));
+            shared.entrusted.lock().extend(whole);
+            tokio::spawn(async move { shared.deliver(rows, favourite, false).await });
         }
     }
 
@@ -65,6 +70,7 @@ impl Submitter {
                 .await
             {
                 Ok(rows) => {
+                    node = self.0.pass_over_favourite(&rows).unwrap_or(node);
                     metrics.payments_resent.inc_by(rows.len() as u64);
                     // A desk that hangs must not hold up the next round for everyone else.
                     let _ =
@@ -72,12 +78,31 @@ impl Submitter {
                 }
                 Err(error) => tracing::warn!(%error, "cannot read the outbox"),
             }
+            let is_recent = |sent: &Instant| sent.elapsed() < 4 * OVERDUE;
+            self.0
+                .entrusted
+                .lock()
+                .retain(|_, (_, sent)| is_recent(sent));
             tokio::time::sleep(OVERDUE / 2).await;
         }
     }
 }
 
 impl Shared {
+    /// A node can say that it has taken payments on, and drop them. So if any of `overdue` went to the favourite, the
+    /// next node takes its place, and is returned. Each payment counts once.
+    fn pass_over_favourite(&self, overdue: &[OutboxRow]) -> Option<usize> {
+        let (favourite, mut entrusted) = (
+            self.favourite.load(Ordering::Relaxed),
+            self.entrusted.lock(),
+        );
+        let sent_to = overdue.iter().filter_map(|row| entrusted.remove(&row.id));
+        let lost = sent_to.filter(|(place, _)| *place == favourite).count();
+        let next = (lost > 0).then_some((favourite + 1) % self.nodes.len())?;
+        self.favourite.store(next, Ordering::Relaxed);
+        Some(next)
+    }
+
     async fn deliver(&self, rows: Vec<OutboxRow>, first_node: usize, is_retry: bool) {
         let (for_desks, whole): (Vec<_>, Vec<_>) =
             rows.into_iter().partition(|row| row.quote.is_some());
@@ -114,7 +139,11 @@ impl Shared {
                 Ok(Err(_)) | Err(_) => {}
             }
             if !is_retry && payments.len() < offered.div_ceil(2) {
-                self.favourite.store(place, Ordering::Relaxed);
+                // A late answer does not give a node back the place that it has lost meanwhile.
+                let order = Ordering::Relaxed;
+                let _ = self
+                    .favourite
+                    .compare_exchange(first_node, place, order, order);
             }
             if payments.is_empty() {
                 return;
