@@ -205,8 +205,9 @@ ${partners.map((firm) => `${firm.name} = ${JSON.stringify(firm.gateways.map(({ p
   async makeIssuer(customer, code) {
     const { dir, nodes, wallet } = this.network;
     const [motion, mint] = [join(this.dir, "motion.json"), (await wallet("list")).find(({ name }) => name === "mint").address];
-    await trellis("trust", "plan", "--node", nodes[0].api, "--firm", "north", "--set-issuer", code, "--issuer", `1 of (${mint}, ${this.customers.get(customer)})`, "--out", motion);
-    await trellis("gateway", "sign-motion", this.config, customer, motion);
+    const asked = ["--set-issuer", code, "--issuer", `1 of (${mint}, ${this.customers.get(customer)})`];
+    await trellis("trust", "plan", "--node", nodes[0].api, "--firm", "north", ...asked, "--out", motion);
+    await trellis("gateway", "sign-motion", this.config, customer, motion, ...asked);
     for (const key of ["admin/north.key", "wallet/keys/mint.json"]) await trellis("trust", "sign", motion, "--key", join(dir, key));
     await trellis("trust", "propose", "--node", nodes[0].api, "--edit", motion);
     await eventually(`${this.name} knows the issuer`, async () => (await this.database.query(`SELECT freezers FROM assets WHERE code = '${code}'`))[0].freezers.includes(" "));

@@ -1,5 +1,6 @@
 //! `trellis gateway`: setting up a firm's gateway, running it, and working on its books.
 
+mod motion;
 mod office;
 
 use std::fs::OpenOptions;
@@ -91,12 +92,7 @@ enum Command {
     /// Check that nothing in the audit log has been changed or removed. Exits with 1 if it has
     Audit { config: PathBuf },
     /// Add a customer's signature to a motion that makes its address an asset's issuer
-    SignMotion {
-        config: PathBuf,
-        customer: String,
-        /// The file that `trellis trust plan --out` wrote
-        motion: PathBuf,
-    },
+    SignMotion(motion::Args),
     /// Move all customers to the next seed, which must be beside `seed_file` at every gateway. No gateway need stop
     Rotate { config: PathBuf },
     /// Move SQLite books into an empty PostgreSQL database. Stop the gateway first
@@ -197,16 +193,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
             });
         }
         Some(Command::Audit { config }) => return in_office(&config, office::check_audit),
-        Some(Command::SignMotion {
-            config,
-            customer,
-            motion,
-        }) => {
-            let unsigned = files::read_json(&motion, "a motion")?;
-            let sign =
-                async |office: &Office| Ok(office.accept_as_issuer(&customer, unsigned).await?);
-            files::write_json(&motion, &in_office(&config, sign)?)?;
-        }
+        Some(Command::SignMotion(args)) => in_office(&args.config, async |office| {
+            motion::sign(office, &args).await
+        })?,
         Some(Command::Rotate { config }) => {
             let (seed, key) = in_office(&config, async |office| Ok(office.rotate().await?))?;
             println!(

@@ -10,7 +10,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use trellis_client::wallet::{Nodes, parse_amount};
 use trellis_client::{Client, ClientError};
 use trellis_ledger::trust::{Change, SignedEdit};
-use trellis_ledger::{Amendment, AssetId, AssetRules, PublicKey};
+use trellis_ledger::{Amendment, AssetId, PublicKey};
 
 use crate::books::{Alarms, AppliedLedger, Books, Holder, RateRow, Rescan};
 use crate::database::Database;
@@ -213,30 +213,44 @@ impl Office {
         }
     }
 
-    /// Has the customer's present key approve a motion that makes it one of an asset's issuer's keys, and nothing else.
+    /// Has the customer's present key approve a motion that makes it one of an asset's issuer's keys.
+    ///
+    /// The signature also counts as the consent of an issuer whom the motion replaces, and others have drafted the file.
+    /// So the motion must be what the operator has `asked` for. Which issuer it replaces can only make it void, and its
+    /// sponsor, serial and expiry only say when it can pass.
     pub async fn accept_as_issuer(
         &self,
         customer: &str,
         motion: SignedEdit,
+        asked: &Amendment,
     ) -> Result<SignedEdit, ApiError> {
         let unknown =
             || ErrorCode::UnknownCustomer.because(format!("there is no customer {customer}"));
         let row = self.books.customer(customer).await?.ok_or_else(unknown)?;
-        let is_named = match &motion.edit.change {
-            Change::Amend(
-                Amendment::AddAsset(AssetRules { issuer, .. })
-                | Amendment::SetIssuer { issuer, .. },
-            ) => issuer.keys.contains(&row.address.0),
-            _ => false,
+        let refuse = |why: String| Err(ErrorCode::BadRequest.because(why));
+        let found = match motion.edit.change.clone() {
+            Change::Amend(Amendment::SetIssuer { code, issuer, .. }) => Amendment::SetIssuer {
+                code,
+                issuer,
+                replaces: None,
+            },
+            Change::Amend(amendment @ Amendment::AddAsset(_)) => amendment,
+            _ => return refuse("the motion names no issuer".into()),
         };
+        if found != *asked {
+            return refuse(format!(
+                "the motion is not what you asked for; it would {found}"
+            ));
+        }
+        let is_named = motion.edit.change.incoming_keys().contains(&row.address.0);
         match self.books.seeds().key(row.seed, &row.id) {
             Some(key) if is_named && motion.edit.network == self.books.network() => {
                 Ok(motion.signed_by(&key))
             }
-            _ => Err(ErrorCode::BadRequest.because(format!(
+            _ => refuse(format!(
                 "the motion does not make {} an issuer in this network",
                 row.address
-            ))),
+            )),
         }
     }
 

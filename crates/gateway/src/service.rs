@@ -87,7 +87,7 @@ pub async fn serve(config: Config) -> Result<Infallible, SetupError> {
 
     let mut tasks = JoinSet::new();
     tasks.spawn(Sweeper::new(books.clone(), intake.clone()).run());
-    if let Some((part, (identity, keys))) = remittances {
+    if let Some(((part, (identity, keys)), partners)) = remittances.zip(partners.clone()) {
         let desk = |customer| {
             Desk::new(
                 &config.firm,
@@ -103,7 +103,7 @@ pub async fn serve(config: Config) -> Result<Infallible, SetupError> {
             partners: part.partners.keys().map(allow).collect(),
             key: DecryptionKey::of(&keys),
             feed: feed.clone(),
-            payees: Payees::new(books.clone(), part, webhooks.clone()),
+            payees: Payees::new(books.clone(), part, webhooks.clone(), partners),
             desk: part.desk_customer.as_deref().map(desk),
         };
         let port = Port::for_partners(part.listen, config.tls.as_ref())?;

@@ -17,6 +17,10 @@ pub const MAX_INPUTS: usize = 127;
 /// The most outputs that change is cut into.
 pub const MAX_CHANGE_OUTPUTS: u64 = 8;
 
+/// A credit that is only being screened is worth waiting for, like the change of a pending payment.
+const WORTH_WAITING_FOR: &str =
+    "(review IS NULL OR (SELECT state FROM reviews WHERE id = review) = 'screening')";
+
 /// Why no outputs were chosen.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Shortage {
@@ -108,6 +112,10 @@ pub struct Coins {
     free: HashMap<Account, Vec<OutputRow>>,
     /// Its largest outputs, free or held. Loaded only where the free ones do not cover all that is wanted.
     all: HashMap<Account, Vec<OutputRow>>,
+    /// All that it has, where that is more outputs than `all` takes, and those do not cover what is wanted.
+    totals: HashMap<Account, u128>,
+    /// Whether bulk deposits wait to be credited. Any of them may be what a payment lacks.
+    awaits_deposits: bool,
     /// For each account that began with [`MAX_INPUTS`] free outputs, the smallest amount among them.
     plenty_of: HashMap<Account, u64>,
     /// The least that a new output may hold, for the assets that have such a rule.
@@ -151,12 +159,18 @@ impl Coins {
             let change = least.get(&account.asset).copied().unwrap_or(0);
             free.get(*account).map_or(0, |rows| sum(rows)) < **total + u128::from(change)
         };
-        let short = wanted
-            .iter()
-            .filter(is_short)
-            .map(|(account, _)| account)
-            .collect();
+        let short = Vec::from_iter(wanted.iter().filter(is_short).map(|(account, _)| account));
+        // Before the outputs are read again, so that a deposit which is credited meanwhile is in one of the two.
+        let sql = "SELECT 1 FROM deferred LIMIT 1";
+        let awaits_deposits =
+            !short.is_empty() && session.first::<()>(sql, vec![]).await?.is_some();
         let all = largest(session, short, FOR_EVER).await?;
+        let mut totals = HashMap::new();
+        for (account, rows) in &all {
+            if rows.len() == MAX_INPUTS && sum(rows) < wanted[account] {
+                totals.insert(account.clone(), total(session, account).await?);
+            }
+        }
         let last = |(account, rows): (&Account, &Vec<OutputRow>)| {
             Some((account.clone(), rows.get(MAX_INPUTS - 1)?.amount))
         };
@@ -164,6 +178,8 @@ impl Coins {
         Ok(Coins {
             free,
             all,
+            totals,
+            awaits_deposits,
             plenty_of,
             least,
             frozen,
@@ -229,8 +245,10 @@ impl Coins {
         if self.free.get(account).map_or(0, |rows| sum(rows)) >= units + beside {
             return Ok(());
         }
+        let has_enough = (self.totals.get(account)).is_some_and(|total| *total >= units);
         Err(match self.all.get(account) {
-            Some(all) if sum(all) < units && all.len() == MAX_INPUTS => Shortage::Fragmented,
+            _ if self.awaits_deposits => Shortage::Held,
+            Some(all) if sum(all) < units && has_enough => Shortage::Fragmented,
             Some(all) if sum(all) < units => Shortage::Insufficient,
             // If they were not loaded, there was enough until earlier orders of this transaction took it.
             _ => Shortage::Held,
@@ -252,7 +270,7 @@ impl Coins {
         let free = self.free.entry(account.clone()).or_default();
         let Some(chosen) = choose(free, price.units, least) else {
             return Err(match self.all.get(&account) {
-                Some(all) if choose(all, price.units, least).is_none() => {
+                Some(all) if !self.awaits_deposits && choose(all, price.units, least).is_none() => {
                     Shortage::BelowLeast(least)
                 }
                 _ => Shortage::Held,
@@ -305,8 +323,23 @@ fn choose(rows: &[OutputRow], units: u64, least: u64) -> Option<Range<usize>> {
         .find(can_pay)
 }
 
-fn sum(rows: &[OutputRow]) -> u128 {
+pub fn sum(rows: &[OutputRow]) -> u128 {
     rows.iter().map(|row| u128::from(row.amount)).sum()
+}
+
+async fn total(session: &mut Session, account: &Account) -> Result<u128> {
+    #[derive(sqlx::FromRow)]
+    struct Total {
+        #[sqlx(try_from = "Cell")]
+        units: i128,
+    }
+    let sum = session.sum(WORTH_WAITING_FOR);
+    let sql = format!("SELECT {sum} AS units FROM outputs WHERE customer = $1 AND asset = $2");
+    let (customer, asset) = (account.customer.as_str(), u64::from(account.asset));
+    let found: Total = session
+        .one(&sql, vec![customer.into(), asset.into()])
+        .await?;
+    Ok(found.units.unsigned_abs())
 }
 
 /// For each account, its largest outputs that are free at `time_ms`, largest first.
@@ -316,11 +349,8 @@ async fn largest(
     time_ms: u64,
 ) -> Result<HashMap<Account, Vec<OutputRow>>> {
     let order = session.either("amount DESC", "length(amount) DESC, amount DESC");
-    // A credit that is only being screened is worth waiting for, like the change of a pending payment.
     let cleared = match time_ms {
-        FOR_EVER => {
-            "(review IS NULL OR (SELECT state FROM reviews WHERE id = review) = 'screening')"
-        }
+        FOR_EVER => WORTH_WAITING_FOR,
         _ => "review IS NULL",
     };
     let top = format!(

@@ -2,6 +2,8 @@
 
 use std::collections::HashMap;
 
+use trellis_ledger::AssetId;
+
 use super::Books;
 use super::rows::{AnnouncementRow, EntryRow, PaymentRow};
 use crate::database::{Key, Result, Session};
@@ -18,8 +20,8 @@ const REFUND_RECEIVED: Key = Key {
     column: "refund_of",
 };
 
-/// A desk's margins and a change of price may make a refund differ this much from what the sender paid. The partner chooses
-/// the desk, and may be the desk, so only the sender's firm can set a bound. What the payee got can always be returned instead.
+/// A desk's margins and a change of price may make a refund differ this much from what the sender paid. What the payee
+/// got can always be returned instead.
 const LEEWAY_PERCENT: u128 = 10;
 
 type Reply<T> = std::result::Result<T, ApiError>;
@@ -60,12 +62,16 @@ impl Books {
 
     /// The remittance `id` that was sent to `firm` under `reference`, if that firm may return it with `money`. That must
     /// be what the payee got, unless a desk has changed it back.
+    ///
+    /// The partner chooses that desk, and may be it. So the side that bears the loss sets the price: less than the sender
+    /// paid is a refund only if it is at least `fair_price`, which is given the payee's money and the sender's asset.
     pub async fn returnable_remittance(
         &self,
         firm: &str,
         id: &str,
         reference: &[u8],
         money: Money,
+        fair_price: impl AsyncFnOnce(Money, AssetId) -> Reply<u64>,
     ) -> Reply<PaymentRow> {
         let is_theirs = |row: &PaymentRow| {
             row.kind == PaymentKind::Remittance && row.firm.as_deref() == Some(firm)
@@ -99,6 +105,16 @@ impl Books {
         if returns.iter().any(is_refund) || !refunded(&mut session, vec![&row.id]).await?.is_empty()
         {
             return declined("that remittance has been refunded");
+        }
+        drop(session);
+        let (asset, units) = (row.received_asset, row.received_amount);
+        if money.asset != asset
+            && money.units < row.amount
+            && money.units < fair_price(Money { asset, units }, row.asset).await?
+        {
+            return declined(
+                "its own desk gives more for that money; refund what the payee got, with no exchange",
+            );
         }
         Ok(row)
     }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use serde_json::{Value, json};
+use trellis_ledger::AssetId;
 
 use crate::books::{AnnouncementRow, Books, CustomerRow, Particulars};
 use crate::clock::now_ms;
@@ -12,7 +13,7 @@ use crate::error::{ApiError, ErrorCode};
 use crate::ivms101::{Ivms101, Person};
 use crate::model::{Payee, Verdict, check_details, check_text};
 use crate::money::Money;
-use crate::partners::{Acceptance, Announcement};
+use crate::partners::{Acceptance, Announcement, Partners, Wanted};
 use crate::webhooks::Webhooks;
 
 pub struct Payees {
@@ -20,6 +21,8 @@ pub struct Payees {
     required_details: Vec<String>,
     unpaid_payees_per_day: u32,
     webhooks: Option<Arc<Webhooks>>,
+    partners: Arc<Partners>,
+    default_desk: Option<String>,
     /// The last minute in which it warned of a partner over that limit.
     warned: AtomicU64,
 }
@@ -29,12 +32,15 @@ impl Payees {
         books: Arc<Books>,
         settings: &Remittances,
         webhooks: Option<Arc<Webhooks>>,
+        partners: Arc<Partners>,
     ) -> Payees {
         Payees {
             books,
             required_details: settings.required_details.clone(),
             unpaid_payees_per_day: settings.limits.unpaid_payees_per_day,
             webhooks,
+            partners,
+            default_desk: settings.default_desk.clone(),
             warned: AtomicU64::new(0),
         }
     }
@@ -159,12 +165,31 @@ impl Payees {
         self.books
             .audit(&format!("partner {firm}"), "announced a refund", &detail)
             .await?;
+        let fair_price = |price, asset| self.fair_price(price, asset);
         let remittance = self
             .books
-            .returnable_remittance(firm, id, reference, money)
+            .returnable_remittance(firm, id, reference, money, fair_price)
             .await?;
         let sender = self.books.customer(&remittance.customer).await?;
         sender.ok_or_else(|| ErrorCode::UnknownPayee.because("it no longer has that sender"))
+    }
+
+    /// How much of `payee_asset` this firm's own choice of desk gives for `price` today.
+    async fn fair_price(&self, price: Money, payee_asset: AssetId) -> Result<u64, ApiError> {
+        let unpriced = || {
+            ErrorCode::Declined.because(
+                "it has no desk's price to check that refund by; refund what the payee got, with no exchange",
+            )
+        };
+        let desk = self.default_desk.as_deref().ok_or_else(unpriced)?;
+        let wanted = Wanted::ToPay { price, payee_asset };
+        match self.partners.quote(desk, wanted).await {
+            Ok(quote) => Ok(quote.received.units),
+            Err(error) if error.retry => {
+                Err(ErrorCode::TryLater.because("its desk does not answer"))
+            }
+            Err(_) => Err(unpriced()),
+        }
     }
 
     async fn find(&self, firm: &str, payee: &str) -> Result<CustomerRow, ApiError> {

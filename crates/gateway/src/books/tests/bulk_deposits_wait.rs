@@ -114,3 +114,25 @@ async fn a_day_is_not_reported_as_over_while_its_deposits_wait() {
         assert_eq!(totals.is_over, is_over);
     }
 }
+
+/// Ann's wages are in a sealed ledger, behind a flood of dust.
+async fn with_wages_that_wait() -> Fixture {
+    let mut fixture = Fixture::new().await;
+    let mut payments = dust(&fixture, &["desk"]);
+    let wages = ["ann", "desk"].map(|id| output(fixture.address(id), USD, 50));
+    payments.push(fixture.payment(&[0], &wages, &[]));
+    fixture.post(1, &payments).await;
+    fixture
+}
+
+#[tokio::test]
+async fn a_payment_that_needs_a_deposit_which_waits_is_not_refused_for_good() {
+    let mut fixture = with_wages_that_wait().await;
+    let early = fixture.decide(Order::Pay(pay("rent", 50))).await;
+    assert!(matches!(early, Decision::Blocked), "{early:?}");
+    fixture.books.credit_deferred(1).await.unwrap();
+    let again = fixture.decide(Order::Pay(pay("rent", 50))).await;
+    assert!(matches!(again, Decision::Payment(_)), "{again:?}");
+    let more = fixture.decide(Order::Pay(pay("more", 51))).await;
+    assert_eq!(refusal(more), ErrorCode::InsufficientFunds);
+}

@@ -91,10 +91,10 @@ impl Fixture {
         self.post(2, self.signed.clone().as_slice()).await;
     }
 
-    /// Whether `firm` may return that remittance with `units` of USD.
+    /// Whether `firm` may return that remittance with `units` of USD, where this firm's desk would give 99.
     pub(super) async fn may_return(&self, firm: &str, units: u64) -> bool {
-        let money = Money { asset: USD, units };
-        let found = (self.books).returnable_remittance(firm, "sent", b"reference", money);
+        let (money, desk) = (Money { asset: USD, units }, async |_, _| Ok(99));
+        let found = (self.books).returnable_remittance(firm, "sent", b"reference", money, desk);
         found.await.is_ok()
     }
 
@@ -320,10 +320,10 @@ async fn a_partner_cannot_pass_a_large_remittance_off_as_the_refund_of_a_small_o
     };
     fixture.send_a_remittance(100, Some(leg)).await;
     let mut taken = Vec::new();
-    for units in [89, 90, 110, 111, 1_000_000] {
+    for units in [89, 90, 98, 99, 110, 111, 1_000_000] {
         taken.extend(fixture.may_return("east", units).await.then_some(units));
     }
-    assert_eq!(taken, [90, 110]);
+    assert_eq!(taken, [99, 110]);
 }
 
 #[tokio::test]

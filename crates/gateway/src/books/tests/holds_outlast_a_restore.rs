@@ -131,7 +131,8 @@ async fn a_refund_that_was_entered_as_a_deposit_is_still_the_one_refund() {
 async fn a_partner_cannot_give_a_refund_a_reference_that_restored_books_would_miss() {
     let mut fixture = Fixture::new().await;
     fixture.send_a_remittance(GETS.units, None).await;
-    let found = (fixture.books).returnable_remittance("east", "sent", b"another", GETS);
+    let desk = async |_, _| Ok(0);
+    let found = (fixture.books).returnable_remittance("east", "sent", b"another", GETS, desk);
     assert_eq!(found.await.unwrap_err().code, ErrorCode::Declined);
 }
 

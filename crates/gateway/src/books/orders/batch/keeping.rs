@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use trellis_ledger::{Output, Payment, PaymentBuilder, SecretKey};
 
 use super::Batch;
-use crate::books::coins::{Account, MAX_INPUTS};
+use crate::books::coins::{Account, MAX_INPUTS, sum};
 use crate::books::orders::gate::{Cleared, Spend};
 use crate::books::orders::order::{Decision, Freezing, Stop};
 use crate::books::rows::{CustomerRow, OutputRow, PaymentRow};
@@ -37,9 +37,9 @@ impl Batch<'_> {
         let group = |row: &OutputRow| (row.customer.clone(), row.asset, row.seed);
         rows.sort_by_cached_key(group);
         for same in rows.chunk_by(|left, right| group(left) == group(right)) {
-            for rows in same.chunks(SWEPT_TOGETHER) {
+            for rows in in_sweeps(same, self.coins.least(same[0].asset)) {
                 // One that cannot be made now is brought up again.
-                let _ = self.sweep_together(rows.to_vec());
+                let _ = self.sweep_together(rows);
             }
         }
     }
@@ -146,4 +146,28 @@ impl Batch<'_> {
             ledger: None,
         }
     }
+}
+
+/// Divides one address's outputs among sweeps. Small ones may be from before the network had a `least` amount, so a
+/// sweep takes more than usual until it has that much. Too little for a sweep of its own joins the one before.
+fn in_sweeps(rows: &[OutputRow], least: u64) -> Vec<Vec<OutputRow>> {
+    let is_enough = |rows: &[OutputRow]| sum(rows) >= least.into();
+    let mut sweeps: Vec<Vec<OutputRow>> = Vec::new();
+    for row in rows {
+        let takes_more = |rows: &&mut Vec<OutputRow>| {
+            rows.len() < SWEPT_TOGETHER || (rows.len() < MAX_INPUTS && !is_enough(rows))
+        };
+        match sweeps.last_mut().filter(takes_more) {
+            Some(rows) => rows.push(row.clone()),
+            None => sweeps.push(vec![row.clone()]),
+        }
+    }
+    if let [.., before, last] = &mut sweeps[..]
+        && !is_enough(last)
+        && before.len() + last.len() <= MAX_INPUTS
+    {
+        before.append(last);
+        sweeps.pop();
+    }
+    sweeps
 }
