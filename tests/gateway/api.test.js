@@ -87,7 +87,7 @@ for (const kind of ["SQLite", "PostgreSQL"]) {
     test("bad input gets a typed error, and leaves its key unused", async () => {
       await north.addCustomer("gus", {}, { USD: "5" });
       const good = usd("gus", south.customers.get("desk"), "1");
-      const flaws = [{ amount: "0" }, { amount: "-1" }, { amount: "0.001" }, { amount: 1 }, { amount: "9".repeat(18) }, { asset: "XXX" }, { to: "trl1qqq" }, { from: "a\0b" }, { reference: "x".repeat(65) }, { typo: 1 }];
+      const flaws = [{ amount: "0" }, { amount: "-1" }, { amount: "0.001" }, { amount: 1 }, { amount: "9".repeat(18) }, { asset: "XXX" }, { to: "trl1qqq" }, { to: `trl1${"q".repeat(52)}smlfme` }, { from: "a\0b" }, { reference: "x".repeat(65) }, { typo: 1 }];
       for (const body of [...flaws.map((flaw) => ({ ...good, ...flaw })), "{", "x".repeat(70_000)]) {
         await refuses(north.send("POST", "/v1/payments", body, { key: "flawed" }), 400, "bad_request");
       }

@@ -5,6 +5,7 @@ use trellis_ledger::{KeySet, PublicKey};
 
 /// `key` says what one word of the list stands for.
 pub fn parse(text: &str, key: impl Fn(&str) -> Result<PublicKey>) -> Result<KeySet> {
+    let key = |word: &str| -> Result<PublicKey> { Ok(key(word)?.needing_a_secret()?) };
     let Some((need, list)) = text.split_once(" of ") else {
         return Ok(KeySet::single(key(text.trim())?));
     };

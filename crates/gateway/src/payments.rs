@@ -83,7 +83,7 @@ impl Payments {
         let (deadline, postings) = (Instant::now() + wait, self.feed.subscribe());
         check_id_or_phone(&request.from)?;
         let recipient = if is_address(&request.to) {
-            let address = PublicKey::from_address(&request.to);
+            let address = PublicKey::from_payees_address(&request.to);
             Recipient::Address(address.map_err(|error| ErrorCode::BadRequest.because(error))?)
         } else {
             check_id_or_phone(&request.to).map(|()| Recipient::Customer)?
@@ -339,6 +339,8 @@ impl Payments {
         };
         let reference = announcement.reference(partners.own_firm());
         let payee = partners.announce(&request.firm, announcement).await?;
+        (payee.address.0.needing_a_secret())
+            .map_err(|error| ErrorCode::BadRequest.because(error))?;
         let beneficiary = request.beneficiary.clone().or(payee.beneficiary);
         let particulars = Particulars {
             details,

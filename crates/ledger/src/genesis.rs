@@ -9,8 +9,8 @@ use trellis_quorum::analysis::KeepGoing;
 use crate::freeze::{read_traits, traits_byte};
 use crate::trust::{EditSafety, MapError, Refusal, Roster, TrustMap, Verdict};
 use crate::{
-    AssetId, AssetRules, Charter, Domain, Hash, KeySet, OUTPUT_BYTES, Output, PublicKey, Rulebook,
-    RulebookError,
+    AddressError, AssetId, AssetRules, Charter, Domain, Hash, KeySet, OUTPUT_BYTES, Output,
+    PublicKey, Rulebook, RulebookError,
 };
 
 /// The first outputs are listed by the hashes of chunks of this many, so that each can be fetched and checked alone.
@@ -86,6 +86,8 @@ pub enum GenesisError {
     Output(AssetId),
     #[error("the genesis lists the wrong number of chunks for its outputs; assemble it again")]
     Chunks,
+    #[error(transparent)]
+    Key(#[from] AddressError),
 }
 
 impl Genesis {
@@ -143,9 +145,21 @@ impl Genesis {
             .and_then(|position| position.try_into().ok())
     }
 
+    /// Whether it takes a secret to act as each issuer, admin and node. Only a network that is being founded is held to this.
+    pub fn check_keys(&self) -> Result<(), GenesisError> {
+        let issuers = self.assets.iter().map(|asset| asset.issuer);
+        let admins = self.map.firms.iter().map(|firm| firm.admin);
+        let nodes = self.map.firms.iter().flat_map(|firm| &firm.nodes);
+        for key in issuers.chain(admins).chain(nodes.map(|node| node.key)) {
+            key.needing_a_secret()?;
+        }
+        Ok(())
+    }
+
     /// Whether the document is well formed, and its trust map passes the safety check that every edit must.
     pub fn check_including_safety(&self, keep_going: KeepGoing<'_>) -> Result<(), GenesisError> {
         self.check()?;
+        self.check_keys()?;
         match (EditSafety {
             charter: &self.charter,
             keep_going,

@@ -94,7 +94,7 @@ impl Args {
             .map_or_else(|| key("admin.key").map(|key| key.public()), Ok)?;
         Ok(Firm {
             name: self.name.clone(),
-            admin,
+            admin: admin.needing_a_secret()?,
             trusts: NamedQuorumSet::of_firms(self.need, &self.trust),
             nodes,
         })

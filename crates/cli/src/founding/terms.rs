@@ -80,6 +80,7 @@ impl Terms {
             chunks: Vec::new(),
         };
         genesis.check()?;
+        genesis.check_keys()?;
         // Issuing spends an output like any payment, so each issuer starts with one unit.
         let seed = |(asset, terms): (_, &Asset)| Output {
             owner: terms.issuer,
@@ -102,7 +103,7 @@ impl Terms {
                 "[[funds]] gives {owner} nothing; leave that entry out"
             );
             outputs.push(Output {
-                owner: owner.0,
+                owner: owner.0.needing_a_secret()?,
                 asset,
                 amount,
             });
