@@ -33,10 +33,12 @@ impl AssetDetails {
     }
 
     pub fn set_issuer(&self, in_force: &Rulebook, code: &str) -> Result<Amendment> {
+        let present = in_force.issuer_of(code);
+        let present = present.with_context(|| format!("the network has no asset {code}"))?;
         Ok(Amendment::SetIssuer {
             code: code.into(),
             issuer: self.issuer()?,
-            replaces: in_force.issuer_of(code).filter(|_| !self.seize).cloned(),
+            replaces: (!self.seize).then(|| present.clone()),
         })
     }
 

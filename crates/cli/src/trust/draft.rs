@@ -6,11 +6,16 @@ use anyhow::{Context, Result, ensure};
 use trellis_client::Client;
 use trellis_client::api::Network;
 use trellis_ledger::trust::{Change, Edit, Node, Presence, Role, Roster, SignedEdit, TrustMap};
-use trellis_ledger::{Amendment, PublicKey};
+use trellis_ledger::{Amendment, Hash, PublicKey, Rulebook};
 
 use super::amendment::{AssetDetails, set_charter, set_junk_rules};
 use super::expression;
+use super::proved::{Proved, now_ms};
 use crate::files;
+
+/// No honest serial comes near this many for each millisecond since 1970, and so none that is signed comes near 2^64. A fixed
+/// bound would not do, since a lying node could name the bound itself.
+const MAX_SERIALS_PER_MS: u64 = 1 << 16;
 
 #[derive(clap::Args)]
 pub struct Draft {
@@ -24,6 +29,12 @@ pub struct Draft {
     /// How long the edit may wait to be signed and sent
     #[arg(long, value_name = "N", default_value_t = 24, conflicts_with = "edit")]
     valid_hours: u16,
+    /// The hash of the genesis. Give it if the same keys also serve on another network [default: the node's]
+    #[arg(long, value_name = "HASH")]
+    network: Option<Hash>,
+    /// A folder in which restarts of the network are installed, for proving the rules in force
+    #[arg(long, value_name = "FOLDER", default_value = ".")]
+    restarts_in: PathBuf,
 }
 
 #[derive(clap::Args)]
@@ -114,38 +125,57 @@ impl Situation {
 }
 
 impl Draft {
-    pub async fn edit(
-        &self,
-        node: &Client,
-        Situation {
-            network, roster, ..
-        }: &Situation,
-    ) -> Result<SignedEdit> {
-        if let Some(path) = &self.what.edit {
-            return read_edit(path);
-        }
+    pub async fn edit(&self, node: &Client, situation: &Situation) -> Result<SignedEdit> {
+        let signed = match &self.what.edit {
+            Some(path) => read_edit(path)?,
+            None => self.new_edit(node, situation).await?.unsigned(),
+        };
+        let network = signed.edit.network;
+        ensure!(
+            self.network.is_none_or(|meant| meant == network),
+            "the edit would be for the network {network}; check --network and the node's URL"
+        );
+        check_new_keys(&signed.edit.change)?;
+        Ok(signed)
+    }
+
+    async fn new_edit(&self, node: &Client, situation: &Situation) -> Result<Edit> {
+        let network = &situation.network;
         let firm = self
             .firm
             .clone()
             .context("name the firm that asks, with --firm")?;
-        let change = match self.amendment(network)? {
-            Some(amendment) => Change::Amend(amendment),
-            None => self.what.change(&firm, roster.map())?,
+        let change = if self.what.copies_from_the_network() {
+            let proved = Proved::read(node, network.network, &firm, &self.restarts_in).await?;
+            self.change(&firm, &proved.map, &proved.rulebook)?
+        } else {
+            self.change(&firm, situation.roster.map(), &network.rulebook())?
         };
-        let edit = Edit {
+        let serial = node.edits().await?.next_serial(&firm);
+        ensure!(
+            serial / MAX_SERIALS_PER_MS < now_ms(),
+            "the node says that {firm}'s next serial is {serial}, which would leave it too few; ask another node"
+        );
+        // The node's time can only shorten the edit's life.
+        let drafted_ms = network.close_time_ms.min(now_ms());
+        Ok(Edit {
             network: network.network,
-            serial: node.edits().await?.next_serial(&firm),
-            expiry_ms: network
-                .close_time_ms
-                .saturating_add(u64::from(self.valid_hours) * 3_600_000),
+            serial,
+            expiry_ms: drafted_ms + u64::from(self.valid_hours) * 3_600_000,
             follows: network.last_decision.filter(|_| change.needs_the_members()),
             change,
             firm,
-        };
-        Ok(edit.unsigned())
+        })
     }
 
-    fn amendment(&self, network: &Network) -> Result<Option<Amendment>> {
+    fn change(&self, firm: &str, map: &TrustMap, rulebook: &Rulebook) -> Result<Change> {
+        match self.amendment(rulebook)? {
+            Some(amendment) => Ok(Change::Amend(amendment)),
+            None => self.what.change(firm, map),
+        }
+    }
+
+    fn amendment(&self, rulebook: &Rulebook) -> Result<Option<Amendment>> {
         let amendment = match &self.what {
             What {
                 add_asset: Some(code),
@@ -154,15 +184,15 @@ impl Draft {
             What {
                 set_issuer: Some(code),
                 ..
-            } => self.asset.set_issuer(&network.rulebook(), code),
+            } => self.asset.set_issuer(rulebook, code),
             What {
                 charter: Some(settings),
                 ..
-            } => set_charter(&network.charter, settings),
+            } => set_charter(&rulebook.charter, settings),
             What {
                 junk: Some(settings),
                 ..
-            } => set_junk_rules(&network.rulebook(), settings),
+            } => set_junk_rules(rulebook, settings),
             _ => return Ok(None),
         };
         amendment.map(Some)
@@ -170,6 +200,13 @@ impl Draft {
 }
 
 impl What {
+    /// Whether the change holds anything besides what the user gave.
+    fn copies_from_the_network(&self) -> bool {
+        [&self.move_node, &self.set_issuer, &self.charter, &self.junk]
+            .iter()
+            .any(|option| option.is_some())
+    }
+
     fn change(&self, firm: &str, map: &TrustMap) -> Result<Change> {
         Ok(match self {
             What {
@@ -224,7 +261,22 @@ pub fn read_edit(path: &Path) -> Result<SignedEdit> {
         "{} holds a restart; see `trellis recover`",
         path.display()
     );
+    check_new_keys(&signed.edit.change)?;
     Ok(signed)
+}
+
+/// Refuses to give a power to a key that anyone can sign for.
+fn check_new_keys(change: &Change) -> Result<()> {
+    let nodes = match change {
+        Change::PutNode(node) => std::slice::from_ref(node),
+        Change::Admit(firm) => &firm.nodes,
+        _ => &[],
+    };
+    let nodes = nodes.iter().map(|node| &node.key);
+    for key in change.incoming_keys().iter().chain(nodes) {
+        key.needing_a_secret()?;
+    }
+    Ok(())
 }
 
 /// All that a signer agrees to. It names every field, so that a new one cannot be left out.

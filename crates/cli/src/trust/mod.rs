@@ -8,6 +8,7 @@ mod network;
 mod offline;
 mod plan;
 mod propose;
+mod proved;
 mod show;
 mod status;
 mod stellarbeat;

@@ -2,8 +2,9 @@
 
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use trellis_client::api::TrustMapReply;
 use trellis_client::{Client, restarts};
 use trellis_ledger::trust::{Follower, Role, Roster};
@@ -11,6 +12,10 @@ use trellis_ledger::trust::{Follower, Role, Roster};
 use super::stellarbeat;
 use crate::founding::GenesisFile;
 use crate::remote::Remote;
+
+/// How long it looks for seals that prove a ledger.
+const PATIENCE: Duration = Duration::from_secs(30);
+const POLL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -90,7 +95,35 @@ async fn verify(node: &Client, mut follower: Follower, until: u64, shown: &Roste
         follower.roster.hash() == shown.hash(),
         "the node's map does not follow from this genesis; ask another node"
     );
+    // The last change is proved already. For any later ledger, only its header shows that the node has left no change out.
+    if follower.sequence < until {
+        prove_unchanged(node, &follower, until).await?;
+    }
     Ok(())
+}
+
+/// A node that caught up holds seals on only some ledgers. Those on a later one prove this one too, through the headers between.
+async fn prove_unchanged(node: &Client, follower: &Follower, ledger: u64) -> Result<()> {
+    let (began, mut sequence, mut parent) = (Instant::now(), ledger, None);
+    while began.elapsed() < PATIENCE {
+        let sealed = node.seals(sequence).await?;
+        let follows = match parent {
+            None => sealed.header.trust_map == follower.roster.hash(),
+            Some(parent) => sealed.header.parent == parent,
+        };
+        ensure!(
+            follows && sealed.header.sequence == sequence,
+            "the node's map is not the one that ledger {ledger} left; ask another node"
+        );
+        if follower.is_convinced_by(&sealed.header, &sealed.seals) {
+            return Ok(());
+        } else if sequence < sealed.as_of {
+            (sequence, parent) = (sequence + 1, Some(sealed.header.hash()));
+        } else {
+            tokio::time::sleep(POLL).await;
+        }
+    }
+    bail!("the node has too few seals to prove ledger {ledger}; ask another node")
 }
 
 fn print_firms(roster: &Roster) {
