@@ -44,3 +44,8 @@ pub fn write_json(path: &Path, item: &impl Serialize) -> Result<()> {
 pub fn make_folder(path: &Path) -> Result<()> {
     fs::create_dir_all(path).with_context(|| format!("cannot make the folder {}", path.display()))
 }
+
+pub fn make_folder_durably(path: &Path) -> Result<()> {
+    trellis_client::folders::make_durably(path)
+        .with_context(|| format!("cannot make the folder {}", path.display()))
+}

@@ -66,7 +66,7 @@ impl Keyring {
             seed: hex::encode(seed),
             salt,
         };
-        files::make_folder(&self.0)?;
+        files::make_folder_durably(&self.0)?;
         let mut draft = tempfile::NamedTempFile::new_in(&self.0)?;
         writeln!(draft, "{}", serde_json::to_string_pretty(&contents)?)?;
         draft.as_file().sync_all()?;
@@ -114,8 +114,9 @@ impl Keyring {
         let is_free =
             !self.path(name)?.exists() && self.joint(name)?.is_none_or(|held| held == *keys);
         ensure!(is_free, "the name {name} is taken; choose another");
-        files::make_folder(&self.0)?;
-        files::write_json(&self.joint_path(name)?, keys)
+        files::make_folder_durably(&self.0)?;
+        let text = serde_json::to_string_pretty(keys)? + "\n";
+        files::write_durably(&self.joint_path(name)?, &text)
     }
 
     /// `None` unless this is the name of a joint address.

@@ -2,14 +2,15 @@
 //!
 //! The file is the one record of the payment. Sending it again is always safe, since a ledger takes it at most once.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use trellis_client::wallet::{Outcome, Paid};
-use trellis_ledger::{FREEZE_FORMAT, Hash, Payment};
+use trellis_client::wallet::{Origin, Outcome, Paid};
+use trellis_ledger::{AssetId, FREEZE_FORMAT, Hash, Output, Payment, PublicKey};
 
 use super::home::Money;
 use super::pay::describe;
@@ -24,6 +25,9 @@ pub struct SignArgs {
     draft: PathBuf,
     /// The name of a key in this wallet, a key's file, or a pkcs11: URI. Without it, the draft is only shown
     key: Option<String>,
+    /// Sign a draft that was made elsewhere even if it spends, or may spend, money that this key holds by itself
+    #[arg(long, requires = "key")]
+    own_money: bool,
 }
 
 #[derive(clap::Args)]
@@ -41,6 +45,9 @@ pub(super) struct Draft {
     pub network: Hash,
     /// With zeros for the signatures that it lacks.
     pub payment: Payment,
+    /// Proof of whose its inputs are.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub origins: Vec<Origin>,
 }
 
 pub fn sign(home: &Home, args: &SignArgs) -> Result<Reply> {
@@ -54,6 +61,9 @@ pub fn sign(home: &Home, args: &SignArgs) -> Result<Reply> {
         } else {
             home.keyring().unlock(key)?.into()
         };
+        if !args.own_money && !home.has_drafted(&draft.id(), &signer.public()) {
+            draft.check_costs_nothing(&connection, signer.public())?;
+        }
         let signed = draft
             .payment
             .with_signature(&signer.public(), signer.sign(&draft.id())?);
@@ -114,8 +124,45 @@ impl Draft {
         Ok(draft)
     }
 
-    fn id(&self) -> Hash {
+    pub fn id(&self) -> Hash {
         self.payment.view().id(&self.network)
+    }
+
+    /// Those of its inputs that its origins prove, by their numbers.
+    fn proved_inputs(&self, connection: &Connection) -> Result<BTreeMap<u64, Output>> {
+        let mut verifier = connection.verifier(&connection.firm)?;
+        let inputs = Vec::from_iter(self.payment.view().inputs());
+        let origins = self.origins.iter();
+        let proved = origins.flat_map(|origin| origin.outputs(&connection.genesis, &mut verifier));
+        Ok(proved
+            .filter(|(number, _)| inputs.contains(number))
+            .collect())
+    }
+
+    /// A signature for a joint address's input also spends that input if it is really the signer's own.
+    fn check_costs_nothing(&self, connection: &Connection, key: PublicKey) -> Result<()> {
+        const ADVICE: &str = "Nothing was signed. To pay all that the draft pays from this key's own money, add --own-money";
+        let (payment, proved) = (self.payment.view(), self.proved_inputs(connection)?);
+        let mut costs = BTreeMap::<AssetId, i128>::new();
+        for input in payment.inputs_of(key) {
+            let output = proved.get(&input).with_context(|| {
+                format!("the draft does not prove whose output {input} is, so it may be this key's own. {ADVICE}")
+            })?;
+            if output.owner == key {
+                *costs.entry(output.asset).or_default() += i128::from(output.amount);
+            }
+        }
+        for output in payment.outputs().filter(|output| output.owner == key) {
+            *costs.entry(output.asset).or_default() -= i128::from(output.amount);
+        }
+        for (asset, cost) in costs {
+            let money = Money::new(&connection.rulebook, asset, cost);
+            ensure!(
+                cost <= 0,
+                "the draft spends {money} of this key's own. {ADVICE}"
+            );
+        }
+        Ok(())
     }
 
     fn missing_signers(&self) -> Vec<String> {
@@ -144,6 +191,13 @@ impl Draft {
             text += &format!(
                 "\n  may spend from the joint address {}, which is {keys}",
                 keys.joint_address().address()
+            );
+        }
+        for (number, input) in self.proved_inputs(connection)? {
+            text += &format!(
+                "\n  takes {} from {}, which is output {number}",
+                money(input.asset, input.amount),
+                input.owner.address()
             );
         }
         for change in payment.supply_changes() {

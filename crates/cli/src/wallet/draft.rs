@@ -1,10 +1,12 @@
 //! `trellis wallet draft`: making a payment that several keys must sign.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use trellis_client::ClientError;
-use trellis_client::api::{Address, ErrorCode, Network, OutputInfo};
+use trellis_client::api::{Address, ErrorCode, Network};
+use trellis_client::wallet::Origin;
 use trellis_ledger::{
     AssetId, Freeze, KeySet, Output, PaymentBuilder, PublicKey, Rejection, Signature, SupplyChange,
 };
@@ -90,6 +92,10 @@ struct Drafting {
     builder: PaymentBuilder,
     asset: AssetId,
     amount: u64,
+    /// Whose outputs it spends.
+    holder: Option<Holder>,
+    /// Its inputs as a node listed them, if the signers will want proof of them.
+    to_prove: Vec<(u64, Output)>,
 }
 
 enum Holder {
@@ -102,6 +108,20 @@ impl Holder {
         match home.keyring().joint(word)? {
             Some(keys) => Ok(Holder::Joint(keys)),
             None => resolve(home, word).map(Holder::Key),
+        }
+    }
+
+    fn address(&self) -> PublicKey {
+        match self {
+            Holder::Key(key) => *key,
+            Holder::Joint(keys) => keys.joint_address(),
+        }
+    }
+
+    fn keys(&self) -> KeySet {
+        match self {
+            Holder::Key(key) => KeySet::single(*key),
+            Holder::Joint(keys) => keys.clone(),
         }
     }
 }
@@ -131,23 +151,33 @@ pub async fn run(home: &Home, command: &Command) -> Result<Reply> {
     match command {
         Command::Freeze(it) => drafting.freeze(resolve(home, &it.owner)?, true).await?,
         Command::Thaw(it) => drafting.freeze(resolve(home, &it.owner)?, false).await?,
-        Command::Issue { to, .. } => drafting.issue(resolve(home, to)?).await?,
+        Command::Issue { to, .. } => {
+            drafting
+                .issue(resolve(home, to)?.needing_a_secret()?)
+                .await?
+        }
         Command::Redeem { from, .. } => drafting.redeem(Holder::named(home, from)?).await?,
         Command::Pay { from, to, .. } => {
-            drafting.pay(resolve(home, to)?, drafting.amount);
+            drafting.pay(resolve(home, to)?.needing_a_secret()?, drafting.amount)?;
             drafting.spend_from(Holder::named(home, from)?).await?;
         }
     }
+    let origins = drafting.origins().await?;
     let Drafting {
         connection,
         builder,
+        holder,
         ..
     } = drafting;
     let blanks = vec![Signature([0; 64]); builder.signers.len()];
     let draft = Draft {
         network: connection.genesis.hash(),
         payment: builder.with_signatures(&blanks)?,
+        origins,
     };
+    if let Some(Holder::Key(key)) = holder {
+        home.note_draft(&draft.id(), &key)?;
+    }
     files::write_json(&details.out, &draft)?;
     let shown = draft.show(&connection)?;
     let text = format!(
@@ -171,16 +201,14 @@ impl Drafting {
         details: &Signing,
     ) -> Result<Drafting> {
         let mut connection = home.connection()?;
+        // This comes first, since it moves on from a stalled node.
+        let network = connection.nodes.network(&connection.genesis).await?;
         connection.update_rulebook().await?;
         let (asset, units) = connection.parse_money(amount.unwrap_or("0"), code).await?;
         ensure!(
             units > 0 || amount.is_none(),
             "the amount must be above zero"
         );
-        let network = connection
-            .nodes
-            .ask(|node| async move { node.network().await })
-            .await?;
         let signers = details.signers.iter().map(|word| resolve(home, word));
         let mut signers = signers.collect::<Result<Vec<_>>>()?;
         signers.sort();
@@ -199,12 +227,14 @@ impl Drafting {
             builder,
             asset,
             amount: units,
+            holder: None,
+            to_prove: Vec::new(),
         })
     }
 
     async fn issue(&mut self, payee: PublicKey) -> Result<()> {
         self.change_supply(self.amount, 0)?;
-        self.pay(payee, self.amount);
+        self.pay(payee, self.amount)?;
         self.spend_and_return_an_output().await
     }
 
@@ -223,16 +253,59 @@ impl Drafting {
 
     /// Like any payment, an issuer's must spend an output, so that it can be applied only once.
     async fn spend_and_return_an_output(&mut self) -> Result<()> {
-        let held = self.any_output_of_a_signer().await?.context(
-            "issuing or freezing spends an output and gives it back, but no signer has one; pay one of them a little of any asset",
+        let (number, held) = self.any_output_of_a_signer().await?.context(
+            "issuing or freezing spends an output and gives it back, but no signer has one of at least its asset's least amount; \
+             pay one of them a little of any asset",
         )?;
-        self.builder.inputs.push(held.number);
-        self.builder.outputs.push(Output {
-            owner: held.owner.0,
-            asset: held.asset,
-            amount: held.amount.0,
-        });
+        self.builder.outputs.push(held);
+        self.spend(Holder::Key(held.owner), &[(number, held)]);
+        self.to_prove.push((number, held));
         Ok(())
+    }
+
+    /// Only the holder's keys sign for the inputs. So if a node has listed another signer's output, no ledger takes the payment.
+    fn spend(&mut self, holder: Holder, inputs: &[(u64, Output)]) {
+        let (builder, keys) = (&mut self.builder, holder.keys().keys);
+        builder.inputs = inputs.iter().map(|(number, _)| *number).collect();
+        if builder.signers.len() > 1 {
+            let end = u8::try_from(inputs.len()).unwrap_or(u8::MAX);
+            let span = |signer| 0..if keys.contains(signer) { end } else { 0 };
+            builder.spans = builder.signers.iter().map(span).collect();
+        }
+        self.holder = Some(holder);
+    }
+
+    /// A draft that lacks some can still be signed, by those who take the risk.
+    async fn origins(&self) -> Result<Vec<Origin>> {
+        let Connection {
+            genesis,
+            nodes,
+            firm,
+            ..
+        } = &self.connection;
+        let mut verifier = self.connection.verifier(firm)?;
+        let (mut origins, mut proved) = (Vec::new(), BTreeMap::new());
+        for (number, listed) in &self.to_prove {
+            if !proved.contains_key(number) {
+                match nodes.origin(genesis, &verifier, *number).await {
+                    Ok(origin) => {
+                        proved.extend(origin.outputs(genesis, &mut verifier));
+                        origins.push(origin);
+                    }
+                    Err(error) => {
+                        eprintln!(
+                            "The draft lacks proof of output {number}, so its signers may refuse it: {error}"
+                        );
+                        break;
+                    }
+                }
+            }
+            ensure!(
+                proved.get(number) == Some(listed),
+                "a node has lied about output {number}; strike it from the wallet's list with `trellis wallet connect`"
+            );
+        }
+        Ok(origins)
     }
 
     async fn redeem(&mut self, holder: Holder) -> Result<()> {
@@ -257,67 +330,99 @@ impl Drafting {
         Ok(())
     }
 
-    fn pay(&mut self, owner: PublicKey, amount: u64) {
-        let asset = self.asset;
+    fn least_amount(&self, asset: AssetId) -> u64 {
+        self.connection.rulebook.junk.min_amount(asset)
+    }
+
+    fn pay(&mut self, owner: PublicKey, amount: u64) -> Result<()> {
+        let (asset, least) = (self.asset, self.least_amount(self.asset));
+        if amount < least {
+            let [amount, least] =
+                [amount, least].map(|units| Money::new(&self.connection.rulebook, asset, units));
+            bail!(
+                "the draft would pay {amount} to {}, and the network allows no output of less than {least}",
+                owner.address()
+            );
+        }
         self.builder.outputs.push(Output {
             owner,
             asset,
             amount,
         });
+        Ok(())
     }
 
     /// Spends the holder's largest outputs, and gives it the change.
     async fn spend_from(&mut self, holder: Holder) -> Result<()> {
-        let holder = match holder {
-            Holder::Key(key) => self.require(&KeySet::single(key)).map(|()| key)?,
-            Holder::Joint(keys) => {
-                self.require(&keys)?;
-                self.builder.key_sets.push(keys.clone());
-                keys.joint_address()
-            }
-        };
-        let mut total = 0u64;
-        for output in self.largest_outputs(holder, self.asset).await? {
-            self.builder.inputs.push(output.number);
-            total = total.saturating_add(output.amount.0);
-            if total >= self.amount {
+        self.require(&holder.keys())?;
+        let owner = holder.address();
+        let with_change = self.amount.saturating_add(self.least_amount(self.asset));
+        let (mut inputs, mut total) = (Vec::new(), 0u64);
+        for (number, output) in self.largest_outputs(owner, self.asset).await? {
+            inputs.push((number, output));
+            total = total.saturating_add(output.amount);
+            if total == self.amount || total >= with_change {
                 break;
             }
         }
         let change = total.checked_sub(self.amount).with_context(|| {
             let held = Money::new(&self.connection.rulebook, self.asset, total);
-            format!(
-                "one payment can spend only {held} from {}",
-                holder.address()
-            )
+            format!("one payment can spend only {held} from {}", owner.address())
         })?;
         if change > 0 {
-            self.pay(holder, change);
+            self.pay(owner, change)?;
         }
+        if let Holder::Joint(keys) = &holder {
+            self.builder.key_sets.push(keys.clone());
+            self.to_prove.clone_from(&inputs);
+        }
+        self.spend(holder, &inputs);
         Ok(())
     }
 
-    async fn any_output_of_a_signer(&self) -> Result<Option<OutputInfo>> {
+    /// A small one, but not too small to be given back.
+    async fn any_output_of_a_signer(&self) -> Result<Option<(u64, Output)>> {
         for signer in &self.builder.signers {
             let balances = self.connection.nodes.ask(|node| async move {
                 let reply = node.balances(signer).await?;
                 caught_up(reply.as_of, self.network.as_of).map(|()| reply.balances)
             });
-            if let Some(balance) = balances.await?.iter().find(|it| !it.frozen) {
-                return Ok(self.largest_outputs(*signer, balance.asset).await?.pop());
+            let assets = self.connection.rulebook.assets.len();
+            for balance in balances.await?.iter().take(assets).filter(|it| !it.frozen) {
+                let mut outputs = self.largest_outputs(*signer, balance.asset).await?;
+                outputs.retain(|(_, output)| output.amount >= self.least_amount(output.asset));
+                if let Some(smallest) = outputs.pop() {
+                    return Ok(Some(smallest));
+                }
             }
         }
         Ok(None)
     }
 
-    async fn largest_outputs(&self, owner: PublicKey, asset: AssetId) -> Result<Vec<OutputInfo>> {
+    /// Only the numbers and the amounts are the node's word. If those are false, the payment does not balance.
+    async fn largest_outputs(
+        &self,
+        owner: PublicKey,
+        asset: AssetId,
+    ) -> Result<Vec<(u64, Output)>> {
         let listed = self.connection.nodes.ask(|node| async move {
             let page = node
                 .largest_outputs(&owner, asset, None, MAX_INPUTS)
                 .await?;
             caught_up(page.as_of, self.network.as_of).map(|()| page.outputs)
         });
-        Ok(listed.await?)
+        let outputs = listed.await?.into_iter().map(|listed| {
+            let amount = listed.amount.0;
+            (
+                listed.number,
+                Output {
+                    owner,
+                    asset,
+                    amount,
+                },
+            )
+        });
+        Ok(outputs.collect())
     }
 }
 

@@ -9,6 +9,7 @@
 //! keys/NAME.json
 //! keys/NAME.joint              the public keys of a joint address
 //! payments/NETWORK/ADDRESS/    every payment signed, by its idempotency key
+//! drafts/ID.ADDRESS            an empty file for each draft that was made here to spend that key's own money
 //! ```
 
 use std::path::PathBuf;
@@ -18,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use trellis_client::restarts;
 use trellis_client::wallet::{MapFile, Nodes, Verifier, Wallet, format_amount, parse_amount};
 use trellis_ledger::trust::Restarts;
-use trellis_ledger::{AssetId, Genesis, Hash, Rulebook};
+use trellis_ledger::{AssetId, Genesis, Hash, PublicKey, Rulebook};
 
 use crate::files;
 use crate::founding::GenesisFile;
@@ -27,6 +28,7 @@ use crate::remote::Access;
 
 const SETTINGS: &str = "wallet.toml";
 const GENESIS: &str = "genesis.json";
+const DRAFTS: &str = "drafts";
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -60,6 +62,21 @@ impl Home {
 
     pub fn keyring(&self) -> Keyring {
         Keyring::new(self.path.join("keys"))
+    }
+
+    /// Notes that the user asked for the draft `id` to spend money of `key`.
+    pub fn note_draft(&self, id: &Hash, key: &PublicKey) -> Result<()> {
+        files::make_folder(&self.path.join(DRAFTS))?;
+        files::write_text(&self.draft_path(id, key), "")
+    }
+
+    pub fn has_drafted(&self, id: &Hash, key: &PublicKey) -> bool {
+        self.draft_path(id, key).exists()
+    }
+
+    fn draft_path(&self, id: &Hash, key: &PublicKey) -> PathBuf {
+        let name = format!("{id}.{}", key.address());
+        self.path.join(DRAFTS).join(name)
     }
 
     pub fn restarts(&self, network: &Hash) -> Result<Restarts> {

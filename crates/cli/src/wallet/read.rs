@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use serde_json::json;
 use tokio::time::timeout;
 use trellis_client::api::{ErrorCode, HistoryEntry, MAX_PAGE};
 use trellis_client::wallet::Nodes;
 use trellis_client::{Client, ClientError};
+use trellis_ledger::MAX_FROZEN_OWNERS;
 
 use super::home::Money;
 use super::reply::readable;
@@ -112,7 +113,12 @@ pub async fn frozen(home: &Home, code: &str) -> Result<Reply> {
     loop {
         let ask = |node: Client| async move { node.frozen_owners(asset, from, MAX_PAGE).await };
         let page = from_a_live_node(&connection.nodes, ask).await?;
+        let is_advancing = page.next.is_none() || page.owners.len() == MAX_PAGE as usize;
         owners.extend(page.owners);
+        ensure!(
+            is_advancing && owners.len() <= MAX_FROZEN_OWNERS,
+            "a node's list of frozen addresses does not end; ask another node"
+        );
         from = page.next;
         if from.is_none() {
             break;

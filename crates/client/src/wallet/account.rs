@@ -106,6 +106,12 @@ impl Account {
         self.settled.notify_one();
     }
 
+    /// Nothing is sending the payment any more, so nobody is to wait for it. Reserve it again before it is sent again.
+    pub fn abandon(&self, record: &Record) {
+        self.purse.lock().abandon(&self.returning(&record.payment));
+        self.settled.notify_one();
+    }
+
     fn returning(&self, payment: &Payment) -> Vec<Coin> {
         let own = (0..)
             .zip(payment.view().outputs())

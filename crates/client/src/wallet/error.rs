@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use trellis_ledger::{AssetId, Hash};
+use trellis_ledger::{AddressError, AssetId, Hash};
 
 use crate::ClientError;
 
@@ -15,6 +15,9 @@ pub enum WalletError {
     /// No payment could carry out the order, for the reason given.
     #[error("the order cannot be a payment: {0}")]
     Order(&'static str),
+    /// Anyone could take what the order pays.
+    #[error(transparent)]
+    Payee(#[from] AddressError),
     /// The order names an asset that the network lacks.
     #[error("the network has no asset {0}")]
     UnknownAsset(AssetId),
@@ -90,6 +93,12 @@ pub enum WalletError {
     /// A record in the wallet's folder cannot be decoded.
     #[error("the wallet's record of payments is damaged: {0}")]
     Damaged(#[from] serde_json::Error),
+    /// The wallet has signed a payment under this idempotency key, and its record of that payment is gone.
+    #[error(
+        "the wallet has signed a payment under the idempotency key {0:?}, but damage to its folder has destroyed the record. \
+         Look in the address's history for what was paid before you order it under another key"
+    )]
+    Forgotten(String),
     /// No node gave what the wallet needed to know.
     #[error(transparent)]
     Node(#[from] ClientError),

@@ -1,7 +1,7 @@
 //! Following the payments that reach an address.
 
 use std::collections::VecDeque;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use trellis_ledger::PublicKey;
 
@@ -10,6 +10,8 @@ use crate::ClientError;
 use crate::api::{HistoryEntry, MAX_PAGE};
 
 const POLL: Duration = Duration::from_millis(250);
+/// While nothing arrives, it makes sure this often that its node is not stalled.
+const DOUBT: Duration = Duration::from_secs(5);
 
 /// Each payment that raised one of the address's balances, once, oldest first. This is the nodes' word; before
 /// handing over goods, check a [`super::Proof`].
@@ -18,6 +20,7 @@ pub struct Incoming {
     owner: PublicKey,
     cursor: Option<String>,
     fetched: VecDeque<HistoryEntry>,
+    doubt_at: Instant,
 }
 
 impl Incoming {
@@ -28,6 +31,7 @@ impl Incoming {
             owner,
             cursor,
             fetched: VecDeque::new(),
+            doubt_at: Instant::now(),
         }
     }
 
@@ -46,6 +50,10 @@ impl Incoming {
                 .ask(|node| async move { node.history_after(owner, cursor, MAX_PAGE).await })
                 .await?;
             if page.entries.is_empty() {
+                if self.doubt_at <= Instant::now() {
+                    self.nodes.leave_a_stalled_node().await?;
+                    self.doubt_at = Instant::now() + DOUBT;
+                }
                 tokio::time::sleep(POLL).await;
             }
             self.fetched = page.entries.into();

@@ -1,8 +1,8 @@
 //! Every payment that the wallet has signed, by its idempotency key. Nothing is sent before it is synced here.
 
-use std::fs::{self, File};
+use std::fs;
 use std::path::Path;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode};
 use parking_lot::Mutex;
@@ -10,11 +10,15 @@ use serde::{Deserialize, Serialize};
 use trellis_ledger::{Hash, Payment, PublicKey, encode};
 
 use super::purse::Coin;
+use super::used_keys::UsedKeys;
 use super::{Order, Outcome, WalletError};
+use crate::folders;
 
 const VERSION: u8 = 1;
 /// Within the wallet's folder.
 const DATABASE: &str = "journal";
+const USED_KEYS: &str = "used-keys";
+/// Within the database.
 const ABOUT: &str = "about";
 const RECORDS: &str = "records";
 const OPEN: &str = "open";
@@ -33,6 +37,11 @@ pub(super) struct Journal {
     records: Keyspace,
     /// The keys of the records that have no outcome yet.
     open: Keyspace,
+    used: UsedKeys,
+    /// The keys that were written since the last sync began.
+    unsynced: Mutex<Vec<Vec<u8>>>,
+    /// After a failed write nobody knows what the disk holds, until the journal is opened again.
+    has_failed: AtomicBool,
     written: AtomicU64,
     synced: Mutex<u64>,
 }
@@ -57,7 +66,7 @@ fn create(folder: &Path, path: &Path) -> fjall::Result<()> {
     {
         return Err(error.into());
     }
-    Ok(File::open(folder)?.sync_all()?)
+    Ok(())
 }
 
 impl Journal {
@@ -80,24 +89,54 @@ impl Journal {
         let (records, open) = (keyspace(RECORDS)?, keyspace(OPEN)?);
         // A process that died before its sync left records that can be read, but would not outlast a power cut.
         database.persist(PersistMode::SyncAll)?;
-        Ok(Journal {
+        let used = UsedKeys::open(&folder.join(USED_KEYS)).map_err(fjall::Error::Io)?;
+        folders::make_durably(folder).map_err(fjall::Error::Io)?;
+        let journal = Journal {
             database,
             records,
             open,
+            used,
+            unsynced: Mutex::default(),
+            has_failed: AtomicBool::new(false),
             written: AtomicU64::new(0),
             synced: Mutex::new(0),
-        })
+        };
+        journal.list_unlisted_keys()?;
+        Ok(journal)
+    }
+
+    /// A crash can come between a record and its entry in the list of used keys, and older versions kept no such list.
+    fn list_unlisted_keys(&self) -> fjall::Result<()> {
+        let keyspace = if self.used.is_empty() {
+            &self.records
+        } else {
+            &self.open
+        };
+        let keys = keyspace.iter().map(|entry| Ok(entry.key()?.to_vec()));
+        Ok(self.used.add(&keys.collect::<fjall::Result<Vec<_>>>()?)?)
+    }
+
+    fn check_usable(&self) -> fjall::Result<()> {
+        if self.has_failed.load(Ordering::SeqCst) {
+            let advice = "an earlier write failed; mend the disk, open the wallet again, and pay with the same idempotency key";
+            return Err(std::io::Error::other(advice).into());
+        }
+        Ok(())
     }
 
     pub fn get(&self, key: &[u8]) -> Result<Option<Record>, WalletError> {
-        Ok(self
-            .records
-            .get(key)?
-            .map(|json| serde_json::from_slice(&json))
-            .transpose()?)
+        self.check_usable()?;
+        match self.records.get(key)? {
+            Some(json) => Ok(Some(serde_json::from_slice(&json)?)),
+            None if self.used.contains(key) => {
+                Err(WalletError::Forgotten(String::from_utf8_lossy(key).into()))
+            }
+            None => Ok(None),
+        }
     }
 
     pub fn unanswered(&self) -> Result<Vec<(Vec<u8>, Record)>, WalletError> {
+        self.check_usable()?;
         let mut unanswered = Vec::new();
         for entry in self.open.iter() {
             let key = entry.key()?.to_vec();
@@ -108,6 +147,12 @@ impl Journal {
 
     /// Blocks until the record is on disk. Callers that arrive during one sync share the next.
     pub fn put(&self, key: &[u8], record: &Record) -> Result<(), WalletError> {
+        self.check_usable()?;
+        self.write_and_sync(key, record)
+            .inspect_err(|_| self.has_failed.store(true, Ordering::SeqCst))
+    }
+
+    fn write_and_sync(&self, key: &[u8], record: &Record) -> Result<(), WalletError> {
         let mut batch = self.database.batch();
         batch.insert(&self.records, key, serde_json::to_vec(record)?);
         match record.outcome {
@@ -115,13 +160,23 @@ impl Journal {
             Some(_) => batch.remove(&self.open, key),
         }
         batch.commit()?;
+        self.unsynced.lock().push(key.to_vec());
         let ticket = self.written.fetch_add(1, Ordering::SeqCst) + 1;
         let mut synced = self.synced.lock();
         if *synced < ticket {
+            self.check_usable()?;
             let covered = self.written.load(Ordering::SeqCst);
-            self.database.persist(PersistMode::SyncAll)?;
+            // The next to hold the lock must see the failure, since its key may be among those that were taken.
+            self.sync()
+                .inspect_err(|_| self.has_failed.store(true, Ordering::SeqCst))?;
             *synced = covered;
         }
         Ok(())
+    }
+
+    fn sync(&self) -> fjall::Result<()> {
+        let keys = std::mem::take(&mut *self.unsynced.lock());
+        self.database.persist(PersistMode::SyncAll)?;
+        Ok(self.used.add(&keys)?)
     }
 }

@@ -27,17 +27,20 @@ mod incoming;
 mod journal;
 mod nodes;
 mod order;
+mod origin;
 mod paying;
 mod proof;
 mod purse;
 #[cfg(test)]
 mod tests;
+mod used_keys;
 
 pub use amount::{AmountError, format_amount, parse_amount};
 pub use error::{MAX_KEY_BYTES, WalletError};
 pub use incoming::Incoming;
 pub use nodes::{Attempt, Nodes};
 pub use order::{Order, Outcome, Paid, Source};
+pub use origin::Origin;
 pub use paying::Wallet;
 pub use proof::MapFile;
 pub use trellis_ledger::{Proof, ProofError, Verifier};

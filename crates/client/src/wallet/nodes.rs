@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout_at};
 use trellis_ledger::Payment;
 
 use super::Outcome;
@@ -20,6 +20,8 @@ use crate::{Client, ClientError};
 pub(super) const PATIENCE: Duration = Duration::from_secs(10);
 /// How long a node holds its reply while a payment is pending.
 const WAIT: Duration = Duration::from_secs(10);
+/// How long a read looks for a node that is not stalled.
+const SECOND_OPINION: Duration = Duration::from_secs(2);
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 
@@ -68,6 +70,37 @@ impl Nodes {
     {
         let attempt = |attempt: Attempt| request(self.0.clients[attempt.node].clone());
         self.race(Kind::Read, attempt).await
+    }
+
+    /// A node that is cut off answers promptly, with its last ledger, for ever. So if a reply seems `stalled_since` some time,
+    /// all the nodes are asked, and the one with the newest reply becomes the favourite.
+    pub(super) async fn ask_the_newest<T, F>(
+        &self,
+        request: impl Fn(Client) -> F,
+        stalled_since: impl Fn(&T) -> Option<u64>,
+    ) -> Result<T, ClientError>
+    where
+        F: Future<Output = Result<T, ClientError>>,
+    {
+        let mut newest = self.ask(&request).await?;
+        let mut others = FuturesUnordered::new();
+        if self.0.clients.len() > 1 && stalled_since(&newest).is_some() {
+            for (node, client) in self.0.clients.iter().enumerate() {
+                others.push(request(client.clone()).map(move |reply| (node, reply)));
+            }
+        }
+        let deadline = Instant::now() + SECOND_OPINION;
+        while let Some(since) = stalled_since(&newest)
+            && let Ok(Some((node, reply))) = timeout_at(deadline, others.next()).await
+        {
+            if let Ok(reply) = reply
+                && stalled_since(&reply).is_none_or(|later| later > since)
+            {
+                self.0.favourite.store(node, Ordering::Relaxed);
+                newest = reply;
+            }
+        }
+        Ok(newest)
     }
 
     /// Sends the same bytes to one node after another until one gives a final answer, however long that takes. It

@@ -93,6 +93,9 @@ impl Order {
 
     /// What it takes from the wallet and does to the supply, if it can be a payment at all.
     pub(super) fn cost(&self) -> Result<(u64, Option<SupplyChange>), WalletError> {
+        for (payee, _) in &self.payees {
+            payee.0.needing_a_secret()?;
+        }
         let redeemed = if let Source::Redeem(amount) = self.source {
             Some(amount)
         } else {

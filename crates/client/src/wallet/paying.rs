@@ -7,10 +7,12 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedMutexGuard, watch};
 use tokio::task::{JoinHandle, spawn_blocking};
-use trellis_ledger::{AssetId, Hash, Output, PaymentBuilder, PublicKey, SecretKey, SupplyChange};
+use trellis_ledger::{
+    AssetId, Genesis, Hash, Output, PaymentBuilder, PublicKey, SecretKey, SupplyChange,
+};
 
 use super::account::Account;
-use super::clock::read_network;
+use super::clock::{is_postdated, read_genesis};
 use super::journal::{Journal, Record};
 use super::order::MAX_PARTS;
 use super::purse::{Choice, Coin, Need};
@@ -28,6 +30,7 @@ pub struct Wallet {
 
 struct Shared {
     network: Hash,
+    genesis: Genesis,
     nodes: Nodes,
     journal: Journal,
     /// As a node last described it. Assets can be added, and issuers replaced, while the wallet is open.
@@ -52,13 +55,15 @@ impl Wallet {
         folder: &Path,
     ) -> Result<Wallet, WalletError> {
         let (owner, folder) = (key.public(), folder.to_owned());
-        let described = read_network(&nodes, network).await?;
+        let genesis = read_genesis(&nodes, network).await?;
+        let described = nodes.network(&genesis).await?;
         let journal = joined(spawn_blocking(move || {
             Journal::open(&folder, network, owner)
         }))
         .await?;
         let shared = Arc::new(Shared {
             network,
+            genesis,
             nodes,
             journal,
             described: Mutex::new(described),
@@ -71,7 +76,7 @@ impl Wallet {
             claims: Mutex::default(),
             alive: watch::Sender::new(()),
         };
-        for (key, record) in wallet.shared.journal.unanswered()? {
+        for (key, record) in wallet.shared.worth_sending()? {
             wallet.shared.account(&record.order).reserve(&record);
             wallet.send(wallet.claim(key).await, record);
         }
@@ -105,31 +110,57 @@ impl Wallet {
                     outcome,
                 });
             }
-            Some(unanswered) => unanswered,
+            // Whatever was sending it held the claim, and abandoned it before letting go.
+            Some(unanswered) => {
+                self.shared.account(order).reserve(&unanswered);
+                unanswered
+            }
             None => self.reserve_and_sign(order).await?,
         };
         joined(self.send(claim, record)).await
     }
 
     async fn claim(&self, key: Vec<u8>) -> Claim {
-        let lock = {
-            let mut claims = self.claims.lock();
-            if claims.len() == claims.capacity() {
-                claims.retain(|_, lock| lock.strong_count() > 0);
-            }
-            let lock = claims.get(&key).and_then(Weak::upgrade).unwrap_or_default();
-            claims.insert(key.clone(), Arc::downgrade(&lock));
-            lock
-        };
-        Claim {
-            key,
-            _held: lock.lock_owned().await,
+        let _held = self.lock_of(&key).lock_owned().await;
+        Claim { key, _held }
+    }
+
+    fn lock_of(&self, key: &[u8]) -> Arc<tokio::sync::Mutex<()>> {
+        let mut claims = self.claims.lock();
+        if claims.len() == claims.capacity() {
+            claims.retain(|_, lock| lock.strong_count() > 0);
         }
+        let lock = claims.get(key).and_then(Weak::upgrade).unwrap_or_default();
+        claims.insert(key.into(), Arc::downgrade(&lock));
+        lock
+    }
+
+    /// Sees through the payments in `asset` that an error left without an answer, since they tie up outputs. Says whether
+    /// there were any.
+    async fn resume_abandoned(&self, asset: AssetId) -> Result<bool, WalletError> {
+        let mut were_any = false;
+        for (key, record) in self.shared.worth_sending()? {
+            if record.order.asset == asset
+                && let Ok(_held) = self.lock_of(&key).try_lock_owned()
+                // It may have been answered since it was listed.
+                && self.shared.journal.get(&key)?.is_some_and(|it| it.outcome.is_none())
+            {
+                self.shared.account(&record.order).reserve(&record);
+                joined(self.send(Claim { key, _held }, record)).await?;
+                were_any = true;
+            }
+        }
+        Ok(were_any)
     }
 
     /// Nothing awaits between reserving and returning, so a caller that gives up leaves no output reserved.
     async fn reserve_and_sign(&self, order: &Order) -> Result<Record, WalletError> {
-        let Shared { network, nodes, .. } = &*self.shared;
+        let Shared {
+            network,
+            genesis,
+            nodes,
+            ..
+        } = &*self.shared;
         let (spend, supply_change) = order.cost()?;
         let needs_issuer = supply_change.is_some() || order.freezes().is_some();
         let issuer = self.shared.issuer(order.asset, needs_issuer).await?;
@@ -149,7 +180,7 @@ impl Wallet {
         let keep = u64::from(is_issuer);
         let (mut turn, mut just_listed) = (account.queue().await, false);
         loop {
-            let expiry_ms = turn.clock.expiry_ms(nodes, *network).await?;
+            let expiry_ms = turn.clock.expiry_ms(nodes, genesis).await?;
             let least = turn.clock.junk.min_amount(order.asset);
             if order.payees.iter().any(|(_, amount)| *amount < least) {
                 return Err(WalletError::BelowLeastAmount {
@@ -192,6 +223,9 @@ impl Wallet {
                 Choice::Wait => account.change_came_back().await,
                 Choice::ListMore => account.list_more(&mut turn, nodes).await?,
                 Choice::Short { available } if just_listed => {
+                    if self.resume_abandoned(order.asset).await? {
+                        continue;
+                    }
                     return Err(WalletError::Insufficient {
                         asset: order.asset,
                         // If it has the amount itself, what it lacks is enough for change.
@@ -204,7 +238,7 @@ impl Wallet {
                     });
                 }
                 Choice::Short { .. } => {
-                    account.expect_ledger(read_network(nodes, *network).await?.as_of);
+                    account.expect_ledger(nodes.network(genesis).await?.as_of);
                     account.list(&mut turn, nodes).await?;
                     just_listed = true;
                 }
@@ -269,6 +303,17 @@ impl Shared {
             .clone()
     }
 
+    /// The unanswered payments, but for any that was signed under a false time. The inputs of that one are better left free:
+    /// spending them is the only way to make it void.
+    fn worth_sending(&self) -> Result<Vec<(Vec<u8>, Record)>, WalletError> {
+        let mut unanswered = self.journal.unanswered()?;
+        let latest = self.described.lock();
+        unanswered.retain(|(_, record)| {
+            !is_postdated(record.payment.view().expiry_ms(), &latest, &self.genesis)
+        });
+        Ok(unanswered)
+    }
+
     /// It asks a node if the asset is new to us, or if `afresh`.
     async fn issuer(&self, asset: AssetId, afresh: bool) -> Result<Keys, WalletError> {
         let known = || {
@@ -282,7 +327,7 @@ impl Shared {
             )
         };
         if afresh || known().is_none() {
-            let described = read_network(&self.nodes, self.network).await?;
+            let described = self.nodes.network(&self.genesis).await?;
             *self.described.lock() = described;
         }
         known().ok_or(WalletError::UnknownAsset(asset))
@@ -294,6 +339,20 @@ impl Shared {
         claim: &Claim,
         record: Record,
     ) -> Result<Paid, WalletError> {
+        let paid = self.record_and_deliver(claim, &record).await;
+        let account = self.account(&record.order);
+        match &paid {
+            Ok(paid) => account.settle(&record, paid.outcome),
+            Err(_) => account.abandon(&record),
+        }
+        paid
+    }
+
+    async fn record_and_deliver(
+        self: &Arc<Shared>,
+        claim: &Claim,
+        record: &Record,
+    ) -> Result<Paid, WalletError> {
         let id = record.payment.view().id(&self.network);
         self.write(claim, record.clone()).await?;
         let outcome = self
@@ -301,15 +360,11 @@ impl Shared {
             .deliver(&record.payment)
             .await
             .map_err(|cause| WalletError::Undelivered { id, cause })?;
-        self.write(
-            claim,
-            Record {
-                outcome: Some(outcome),
-                ..record.clone()
-            },
-        )
-        .await?;
-        self.account(&record.order).settle(&record, outcome);
+        let answered = Record {
+            outcome: Some(outcome),
+            ..record.clone()
+        };
+        self.write(claim, answered).await?;
         Ok(Paid { id, outcome })
     }
 

@@ -71,7 +71,7 @@ impl Nodes {
     }
 }
 
-async fn updated(node: &Client, known: &Verifier) -> Result<Verifier, ClientError> {
+pub(super) async fn updated(node: &Client, known: &Verifier) -> Result<Verifier, ClientError> {
     let mut verifier = known.clone();
     loop {
         let changes = node.map_changes(verifier.newest().sequence).await?.changes;

@@ -240,6 +240,11 @@ impl Purse {
         self.returning.total += u128::from(total(returning));
     }
 
+    /// Stops counting on a payment's change. Its inputs stay taken, since it may yet be applied.
+    pub fn abandon(&mut self, returning: &[Coin]) {
+        self.settle(&[], returning, None);
+    }
+
     /// Ends a reservation: with the number of the payment's first output if it was confirmed. `returning` is as it
     /// was reserved, each numbered by its place among the payment's outputs.
     pub fn settle(&mut self, coins: &[Coin], returning: &[Coin], first_output: Option<u64>) {
