@@ -6,10 +6,11 @@ import { addressOf } from "./keys.js";
 import type { Network } from "./network.js";
 import { PATIENCE_MS } from "./nodes.js";
 import type { Output } from "./payment.js";
-import { NONE_UNLISTED, Purse, type Reservation, totalOf } from "./purse.js";
+import { type Coin, NONE_UNLISTED, Purse, type Reservation, totalOf } from "./purse.js";
 
 /** Money that others paid in is noticed this often, and whenever the wallet is short. */
 const LISTING_LIFE_MS = 30_000;
+const PROOFS_AT_ONCE = 8;
 
 export class Account {
   readonly purse = new Purse();
@@ -67,6 +68,22 @@ export class Account {
     const turn = this.#queue.then(takeTurn).finally(() => this.#waiting--);
     this.#queue = turn.catch(() => {});
     return turn;
+  }
+
+  /**
+   * Throws unless `coins` hold what a node said. A false amount only unbalances a payment that this wallet makes alone, but
+   * in an exchange the other party could take the difference.
+   */
+  async prove(coins: Coin[]): Promise<void> {
+    const proveOne = async ({ number, amount }: Coin) => {
+      const output = await this.network.origins.prove(number);
+      const isTrue = this.isOwn(output) && output.amount === amount;
+      if (!isTrue) this.#listAgainAtMs = 0;
+      check(isTrue, "unproved", `a node has lied about this wallet's output ${number}; strike it from the list`);
+    };
+    for (let done = 0; done < coins.length; done += PROOFS_AT_ONCE) {
+      await Promise.all(coins.slice(done, done + PROOFS_AT_ONCE).map(proveOne));
+    }
   }
 
   /** Gives back outputs for which nothing was signed. */

@@ -6,7 +6,7 @@ export type ErrorKind =
   | "insufficient"
   /** The idempotency key was used for a different order. */
   | "key_reused"
-  /** The other party to an exchange asked for a signature on something that was not agreed. Nothing was signed. */
+  /** The other party to an exchange or a draft asked for a signature on something that was not agreed. Nothing was signed. */
   | "unfair"
   /** A receipt does not prove what it should. */
   | "unproved"

@@ -19,7 +19,7 @@ export {
 } from "./payment.js";
 export { Verifier, verifyReceipt, type MapStore, type Proved, type Receipt, type SealedMap } from "./receipt.js";
 export { decodeGenesis, networkOf, type Genesis } from "./genesis.js";
-export { draftJoint, jointAddress, keySetOf } from "./joint.js";
+export { draftJoint, jointAddress, keySetOf, signJoint } from "./joint.js";
 export type { KeySet, Rulebook } from "./rulebook.js";
 export type { Restart } from "./trust.js";
 export { Wallet, type Paid } from "./wallet.js";

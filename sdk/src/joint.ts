@@ -4,16 +4,17 @@ import { sum } from "./amount.js";
 import type { LargestOutputs } from "./api.js";
 import { encode, hash } from "./codec.js";
 import { check } from "./error.js";
-import { addressOf, keyOf } from "./keys.js";
+import { type Key, addressOf, checkNeedsSecret, keyOf } from "./keys.js";
 import type { Network } from "./network.js";
 import { type Order, outputsOf, referenceOf } from "./order.js";
-import { MAX_PARTS, type Payment } from "./payment.js";
+import { MAX_PARTS, type Payment, signPayment } from "./payment.js";
 import { type KeySet, keySet } from "./rulebook.js";
 
 const MAX_KEYS = 16;
 
 /** `need` of the keys with these addresses, which may come in any order. */
 export function keySetOf(need: number, addresses: string[]): KeySet {
+  addresses.forEach(checkNeedsSecret);
   const keys = [...new Set(addresses.map(keyOf))].sort();
   const isSound = keys.length === addresses.length && keys.length <= MAX_KEYS && need >= 1 && need <= keys.length;
   check(isSound, "malformed", `a key set has up to ${MAX_KEYS} different keys, and needs from one to all of them`);
@@ -25,14 +26,22 @@ export function jointAddress(set: KeySet): string {
 }
 
 /**
- * An unsigned payment of `order` from the joint address of `from`. Each of `signers` adds to it with `signPayment`, and
+ * An unsigned payment of `order` from the joint address of `from`. Each of `signers` adds to it with `signJoint`, and
  * `network.send` delivers it. Keep the signed bytes until they have a final answer, and draft no replacement before then.
  */
 export async function draftJoint(network: Network, from: KeySet, signers: string[], order: Order): Promise<Payment> {
   const isMet = from.keys.filter((key) => signers.map(keyOf).includes(key)).length >= from.need;
   check(isMet, "malformed", `the signers must include ${from.need} of the joint address's keys`);
   const [owner, outputs, { asset }] = [jointAddress(from), outputsOf(order), order];
+  for (const { owner } of outputs) checkNeedsSecret(owner);
   const { as_of } = await network.tip();
+  const least = BigInt((await network.updateRulebook()).junk.min_amounts[asset] || 1);
+  const tooSmall = `the network allows no output of less than ${least} units of asset ${asset}`;
+  check(
+    outputs.every(({ amount }) => amount >= least),
+    "malformed",
+    tooSmall,
+  );
   const held = await network.nodes.ask(async (node) => {
     const page = await node.get<LargestOutputs>(
       `/v1/addresses/${owner}/outputs/largest?asset=${asset}&limit=${MAX_PARTS}`,
@@ -43,20 +52,35 @@ export async function draftJoint(network: Network, from: KeySet, signers: string
   const inputs: number[] = [];
   let change = -sum(outputs);
   for (const { number, amount } of held) {
-    if (change >= 0n) break;
+    if (change === 0n || change >= least) break;
     inputs.push(number);
     change += BigInt(amount);
   }
   check(change >= 0n, "insufficient", `one payment from the joint address is ${-change} units of asset ${asset} short`);
+  check(change === 0n || change >= least, "insufficient", `the change would be too small: ${tooSmall}`);
+  const spanOf = (signer: string) => ({ start: 0, end: from.keys.includes(keyOf(signer)) ? inputs.length : 0 });
   return {
     expiryMs: await network.expiryMs(),
     inputs,
     outputs: change > 0n ? [...outputs, { owner, asset, amount: change }] : outputs,
     supplyChanges: [],
     signers: signers.map((signer) => addressOf(keyOf(signer))),
-    spans: signers.length === 1 ? [] : signers.map(() => ({ start: 0, end: inputs.length })),
+    spans: signers.length === 1 ? [] : signers.map(spanOf),
     reference: referenceOf(order),
     keySets: [from],
     signatures: [],
   };
+}
+
+/**
+ * Adds the signature of `key` to a draft, once seals have proved that all its inputs are those of its joint addresses. Otherwise
+ * the drafter, or its node, could list outputs that `key` holds by itself, and the signature would spend them.
+ */
+export async function signJoint(network: Network, draft: Payment, key: Key): Promise<Payment> {
+  const owners = (draft.keySets ?? []).map(jointAddress);
+  for (const input of draft.inputs) {
+    const { owner } = await network.origins.prove(input);
+    check(owners.includes(owner), "unfair", `the draft spends output ${input}, which belongs to ${owner}`);
+  }
+  return signPayment(network.id, draft, key);
 }

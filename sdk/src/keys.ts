@@ -17,6 +17,21 @@ export function keyOf(address: string): Hex {
   return key;
 }
 
+/** The y of each point of small order, in each of its encodings. The last bit of a key, the sign of x, makes 14 keys of them. */
+const SMALL_ORDER = [
+  `00${"00".repeat(31)}`,
+  `01${"00".repeat(31)}`,
+  ...["ec", "ed", "ee"].map((first) => `${first}${"ff".repeat(30)}7f`),
+  "26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05",
+  "c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac037a",
+];
+
+/** Refuses an address for which anyone can sign. Ledgers take it like any other, so whatever only reads them must not call this. */
+export function checkNeedsSecret(address: string): void {
+  const y = hex.decode(keyOf(address)).map((byte, place) => (place === 31 ? byte & 0x7f : byte));
+  check(!SMALL_ORDER.includes(hex.encode(y)), "malformed", `anyone can sign for ${address}; use a real key`);
+}
+
 export function verifies(key: Hex, digest: Hex, signature: Hex): boolean {
   try {
     return ed25519.verify(hex.decode(signature), hex.decode(digest), hex.decode(key), { zip215: true });

@@ -6,12 +6,17 @@ import { Courier } from "./courier.js";
 import { check } from "./error.js";
 import { type Genesis, decodeGenesis, firstRulebook } from "./genesis.js";
 import { type Node, Nodes, sleep } from "./nodes.js";
+import { Origins } from "./origins.js";
 import { type Payment, encodePayment } from "./payment.js";
 import { type MapChange, type MapStore, type Proved, type Receipt, type SealedRulebook, Verifier } from "./receipt.js";
 import type { Rulebook } from "./rulebook.js";
 import type { Restart } from "./trust.js";
 
 const POLL_MS = 250;
+/** Even an idle network closes a ledger every 8 s. A node whose last one is older than this may be stalled. */
+const STALE_MS = 10_000;
+/** While nothing arrives, `incoming` makes sure this often that its node is not stalled. */
+const DOUBT_MS = 5_000;
 
 export interface NetworkOptions {
   /** The hash of the genesis, from someone you trust. */
@@ -29,6 +34,7 @@ export interface NetworkOptions {
 
 export class Network {
   readonly courier: Courier;
+  readonly origins: Origins;
   #expiry = { ms: 0, goodUntil: 0 };
   /** How far this machine's clock was found to be ahead of the close times. */
   #leadMs = 0;
@@ -44,6 +50,7 @@ export class Network {
     private readonly mapStore?: MapStore,
   ) {
     this.courier = new Courier(nodes);
+    this.origins = new Origins(genesis, nodes, (node, id, ledger) => this.#receiptAt(node, id, ledger));
     this.#known = { sequence: 0, rulebook: firstRulebook(genesis) };
   }
 
@@ -76,14 +83,15 @@ export class Network {
 
   /** Fetches the charter and the assets in force, with proof. Call it to learn of assets that were added since the genesis. */
   async updateRulebook(): Promise<Rulebook> {
-    const ask = async (node: Node) => {
-      await this.#updateMap(node);
-      const { sealed } = await node.get<{ sealed: SealedRulebook }>(`/v1/rulebook?firm=${this.firm}`);
-      return { sequence: sealed.header.sequence, rulebook: this.verifier.verifyRulebook(sealed) };
-    };
-    const found = await this.nodes.ask(ask).finally(() => this.#saveMap());
-    if (found.sequence > this.#known.sequence) this.#known = found;
+    const { header, rulebook } = await this.nodes.ask((node) => this.#rulebookAt(node)).finally(() => this.#saveMap());
+    if (header.sequence > this.#known.sequence) this.#known = { sequence: header.sequence, rulebook };
     return this.rulebook;
+  }
+
+  async #rulebookAt(node: Node): Promise<SealedRulebook> {
+    await this.#updateMap(node);
+    const { sealed } = await node.get<{ sealed: SealedRulebook }>(`/v1/rulebook?firm=${this.firm}`);
+    return { ...sealed, rulebook: this.verifier.verifyRulebook(sealed) };
   }
 
   /** The number by which payments name the asset with this code. */
@@ -98,12 +106,29 @@ export class Network {
     return this.courier.deliver(encodePayment(payment));
   }
 
+  /** From a node that is not stalled, if there is one. Later requests go to that node first. */
   tip(): Promise<Tip> {
-    return this.nodes.ask((node) => node.get<Tip>("/v1/network"));
+    const stalledSince = ({ close_time_ms }: Tip) =>
+      Date.now() - close_time_ms > this.#leadMs + STALE_MS ? close_time_ms : undefined;
+    return this.nodes.askTheNewest((node) => this.#tipAt(node), stalledSince);
+  }
+
+  /**
+   * A payment whose expiry is far ahead is neither taken nor expired, and ties its inputs up until then. So a time that is
+   * ahead of this machine's clock needs seals.
+   */
+  async #tipAt(node: Node): Promise<Tip> {
+    const tip = await node.get<Tip>("/v1/network");
+    check(Number.isSafeInteger(tip.close_time_ms), "unproved", "its time is no number");
+    const isBy = (ms: number) => tip.close_time_ms <= ms + this.genesis.charter.max_lifetime_ms / 4;
+    const isCredible = isBy(Date.now()) || isBy((await this.#rulebookAt(node)).header.close_time_ms);
+    check(isCredible, "unproved", "its time is ahead of this machine's clock, and no seals prove it");
+    return tip;
   }
 
   /** Whether the asset's issuer has frozen the address, by a node's word. Its payments then wait, and may expire. */
   async isFrozen(address: string, asset: number): Promise<boolean> {
+    await this.tip();
     const path = `/v1/assets/${asset}/frozen?from=${address}&limit=1`;
     const { owners } = await this.nodes.ask((node) => node.get<{ owners: string[] }>(path));
     return owners[0] === address.toLowerCase();
@@ -113,10 +138,12 @@ export class Network {
     return this.nodes.ask((node) => node.get<OutputReply>(`/v1/outputs/${number}`));
   }
 
-  /** In the asset's smallest unit, as of the answering node's latest ledger. */
-  balance(address: string, asset: number): Promise<bigint> {
+  /** In the asset's smallest unit, as of the answering node's latest ledger. A stalled node answers only if all are stalled. */
+  async balance(address: string, asset: number): Promise<bigint> {
+    const newestMs = Math.min(Date.now(), (await this.tip()).close_time_ms);
     return this.nodes.ask(async (node) => {
       const tip = await node.get<Tip>("/v1/network");
+      check(tip.close_time_ms >= newestMs - STALE_MS, "unavailable", "it is stalled");
       const reply = await node.get<{ as_of: number; balances: { asset: number; amount: string }[] }>(
         `/v1/addresses/${address}/balances`,
       );
@@ -130,10 +157,14 @@ export class Network {
    * This is the nodes' word; before handing over goods, get its `receipt`.
    */
   async *incoming(address: string, cursor?: string): AsyncGenerator<HistoryEntry, never> {
-    for (;;) {
+    for (let doubtAtMs = 0; ;) {
       const path = `/v1/addresses/${address}/history?order=oldest&limit=1000${cursor ? `&cursor=${cursor}` : ""}`;
       const { entries } = await this.nodes.ask((node) => node.get<{ entries: HistoryEntry[] }>(path));
       yield* entries.filter((entry) => entry.movements.some(({ spent, received }) => BigInt(received) > BigInt(spent)));
+      if (entries.length === 0 && performance.now() >= doubtAtMs) {
+        await this.tip();
+        doubtAtMs = performance.now() + DOUBT_MS;
+      }
       if (entries.length === 0) await sleep(POLL_MS);
       cursor = entries.at(-1)?.cursor ?? cursor;
     }
@@ -141,16 +172,17 @@ export class Network {
 
   /** A receipt that holds for this connection's firm, with the payment that it proves. */
   async receipt(id: Hex): Promise<Proved & { receipt: Receipt }> {
-    const ask = async (node: Node) => {
-      await this.#updateMap(node);
-      const { receipt } = await node.get<{ receipt: Receipt }>(
-        `/v1/payments/${id}/receipt?firm=${this.firm}&map_after=${this.verifier.sequence}`,
-      );
-      const proved = this.verifier.verify(receipt);
-      check(proved.id === id, "unproved", "its receipt is for another payment");
-      return { ...proved, receipt: this.verifier.withMaps(receipt) };
-    };
-    return this.nodes.ask(ask).finally(() => this.#saveMap());
+    return this.nodes.ask((node) => this.#receiptAt(node, id)).finally(() => this.#saveMap());
+  }
+
+  /** Given the payment's `ledger`, the node needs no index. */
+  async #receiptAt(node: Node, id: Hex, ledger?: number): Promise<Proved & { receipt: Receipt }> {
+    await this.#updateMap(node);
+    const query = `firm=${this.firm}&map_after=${this.verifier.sequence}${ledger ? `&ledger=${ledger}` : ""}`;
+    const { receipt } = await node.get<{ receipt: Receipt }>(`/v1/payments/${id}/receipt?${query}`);
+    const proved = this.verifier.verify(receipt);
+    check(proved.id === id, "unproved", "its receipt is for another payment");
+    return { ...proved, receipt: this.verifier.withMaps(receipt) };
   }
 
   /** Checks a receipt that someone else supplied, under today's trust map. Throws if it proves nothing. */
@@ -203,6 +235,12 @@ export class Network {
       goodUntil: performance.now() + lifetimeMs / 32,
     };
     return this.#expiry.ms;
+  }
+
+  /** Whether a payment was signed under a false time, as older versions could be made to. No ledger will take it for long. */
+  async isPostdated(expiryMs: number): Promise<boolean> {
+    const isFarAfter = (ms: number) => expiryMs > ms + 2 * this.genesis.charter.max_lifetime_ms;
+    return isFarAfter(Date.now()) && isFarAfter((await this.tip()).close_time_ms);
   }
 
   /**

@@ -8,6 +8,10 @@ import { Race } from "./race.js";
 /** How long a read goes on trying, and how long one node may take over it. */
 export const PATIENCE_MS = 10_000;
 
+const MAX_REPLY_BYTES = 64 << 20;
+/** How long a read looks for a node that is not stalled. */
+const SECOND_OPINION_MS = 2_000;
+
 /** A node's refusal of a request. */
 export class Refusal extends Error {
   readonly code: string;
@@ -59,12 +63,8 @@ export class Node {
     const timer = setTimeout(() => giveUp.abort(), PATIENCE_MS + waitMs);
     try {
       const signal = AbortSignal.any([giveUp.signal, ...this.ended]);
-      const reply = await fetch(this.url.replace(/\/$/, "") + path, {
-        method: body ? "POST" : "GET",
-        headers,
-        body,
-        signal,
-      });
+      const url = this.url.replace(/\/$/, "") + path;
+      const reply = bounded(await fetch(url, { method: body ? "POST" : "GET", headers, body, signal }));
       if (reply.ok) return await read(reply);
       const error: Partial<ApiError> = await reply.json();
       throw error.code ? new Refusal(error as ApiError) : new Error(`HTTP ${reply.status}`);
@@ -72,6 +72,17 @@ export class Node {
       clearTimeout(timer);
     }
   }
+}
+
+function bounded(reply: Response): Response {
+  let bytes = 0;
+  const counter = new TransformStream<Uint8Array, Uint8Array>({
+    transform(chunk, next) {
+      if ((bytes += chunk.length) > MAX_REPLY_BYTES) throw new Error(`its reply has over ${MAX_REPLY_BYTES} bytes`);
+      next.enqueue(chunk);
+    },
+  });
+  return new Response(reply.body?.pipeThrough(counter), { status: reply.status });
 }
 
 export class Nodes {
@@ -102,6 +113,30 @@ export class Nodes {
   ask<T>(request: (node: Node) => Promise<T>): Promise<T> {
     const deadline = Date.now() + PATIENCE_MS;
     return this.race(this.#reads, request, (errors) => Date.now() >= deadline || errors.every(isForGood));
+  }
+
+  /**
+   * A node that is cut off answers promptly, with its last ledger, for ever. So if a reply seems `stalledSince` some time, all
+   * the nodes are asked, and the one with the newest reply is preferred from then on.
+   */
+  async askTheNewest<T>(
+    request: (node: Node) => Promise<T>,
+    stalledSince: (reply: T) => number | undefined,
+  ): Promise<T> {
+    let newest = await this.ask(request);
+    if (this.#nodes.length === 1 || stalledSince(newest) === undefined) return newest;
+    const over = new AbortController();
+    const timer = setTimeout(() => over.abort(), SECOND_OPINION_MS);
+    const consult = async (node: Node) => {
+      const reply = await request(node.until(over.signal));
+      if (over.signal.aborted || (stalledSince(reply) ?? Infinity) <= (stalledSince(newest) ?? Infinity)) return;
+      newest = reply;
+      this.prefer(node.url);
+      if (stalledSince(reply) === undefined) over.abort();
+    };
+    await Promise.allSettled(this.round().map(consult));
+    clearTimeout(timer);
+    return newest;
   }
 
   /** Tries `request` until it succeeds at some node, or until each has failed and their errors are `hopeless`. */

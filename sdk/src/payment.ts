@@ -59,6 +59,8 @@ export interface Payment {
   keySets?: KeySet[];
   /** Each needs the signatures of its asset's issuer. */
   freezes?: Freeze[];
+  /** An extension that is not of its format's form, which ledgers read as empty lists. It is still part of the id. */
+  oddExtension?: Uint8Array;
   /** One for each signer. */
   signatures: Hex[];
 }
@@ -70,7 +72,7 @@ export const MAX_REFERENCE_BYTES = 64;
 const [PLAIN_FORMAT, JOINT_FORMAT, FREEZE_FORMAT] = [1, 2, 3];
 const UNSIGNED = "00".repeat(64);
 const address = adapt(hex32, addressOf, keyOf);
-const output = struct({ owner: address, asset: u16, amount });
+export const output = struct({ owner: address, asset: u16, amount });
 const supplyChange = struct({ asset: u16, issued: amount, redeemed: amount });
 const span = struct({ start: u8, end: u8 });
 const head = struct({ format: u8, inputs: u8, outputs: u8, changes: u8, signers: u8, reference: u8 });
@@ -78,16 +80,33 @@ const head = struct({ format: u8, inputs: u8, outputs: u8, changes: u8, signers:
 const flag = adapt(u8, (byte) => (check(byte <= 1, "malformed", "a flag is 0 or 1"), byte === 1), Number);
 const freeze = struct({ asset: u16, owner: address, frozen: flag });
 
-function extension<T>(content: Codec<T>): Codec<T> {
+type Extension = Pick<Payment, "keySets" | "freezes" | "oddExtension">;
+
+function extension<T extends Extension>(lists: Codec<T>, empty: () => T): Codec<Extension> {
   return {
     write(value, out) {
-      const bytes = encode(content, value);
+      const { keySets = [], freezes = [], oddExtension } = value;
+      const isOdd = oddExtension && keySets.length + freezes.length === 0;
+      const bytes = isOdd ? oddExtension : encode(lists, { keySets, freezes } as T);
       u16.write(bytes.length, out);
       out.push(...bytes);
     },
-    read: (take) => decode(content, take(u16.read(take))),
+    read(take) {
+      const bytes = take(u16.read(take));
+      try {
+        return decode(lists, bytes);
+      } catch {
+        return { ...empty(), oddExtension: bytes };
+      }
+    },
   };
 }
+
+const jointExtension = extension(struct({ keySets: list(keySet) }), () => ({ keySets: [] }));
+const freezeExtension = extension(struct({ keySets: list(keySet), freezes: list(freeze) }), () => ({
+  keySets: [],
+  freezes: [],
+}));
 
 function fields(counts: ReturnType<typeof head.read>): Codec<Payment> {
   const isKnown = [PLAIN_FORMAT, JOINT_FORMAT, FREEZE_FORMAT].includes(counts.format);
@@ -104,17 +123,12 @@ function fields(counts: ReturnType<typeof head.read>): Codec<Payment> {
     reference: raw(counts.reference),
   };
   const signatures = repeat(hex64, counts.signers);
-  if (counts.format === FREEZE_FORMAT) {
-    const lists = extension(struct({ keySets: list(keySet), freezes: list(freeze) }));
-    return adapt(
-      struct({ ...body, lists, signatures }),
-      ({ lists, ...rest }): Payment => ({ ...rest, ...lists }),
-      ({ keySets = [], freezes = [], ...rest }) => ({ ...rest, lists: { keySets, freezes } }),
-    );
-  }
-  return counts.format === JOINT_FORMAT
-    ? (struct({ ...body, keySets: extension(list(keySet)), signatures }) as Codec<Payment>)
-    : struct({ ...body, signatures });
+  if (counts.format === PLAIN_FORMAT) return struct({ ...body, signatures });
+  return adapt(
+    struct({ ...body, lists: counts.format === JOINT_FORMAT ? jointExtension : freezeExtension, signatures }),
+    ({ lists, ...rest }): Payment => ({ ...rest, ...lists }),
+    (payment) => ({ ...payment, lists: payment }),
+  );
 }
 
 const whole: Codec<Payment> = {

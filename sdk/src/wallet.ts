@@ -11,7 +11,7 @@ import type { Hex } from "./codec.js";
 import { check } from "./error.js";
 import { type Counterparty, checkLeg, checkSignedByOthers, joinLegs, otherLeg } from "./exchange.js";
 import type { Journal, PaymentRecord } from "./journal.js";
-import { type Key, addressOf, keyOf } from "./keys.js";
+import { type Key, addressOf, checkNeedsSecret, keyOf } from "./keys.js";
 import type { Network } from "./network.js";
 import { type Draft, Offers } from "./offers.js";
 import { type Order, fingerprint, outputsOf, referenceOf } from "./order.js";
@@ -24,7 +24,7 @@ import {
   paymentId,
   signPayment,
 } from "./payment.js";
-import type { Reservation } from "./purse.js";
+import type { Coin, Reservation } from "./purse.js";
 
 export type Paid = { id: Hex } & Outcome;
 
@@ -64,7 +64,10 @@ export class Wallet {
     const wallet = new Wallet(network, key, journal);
     for (const [name, record] of await journal.unanswered()) {
       const account = wallet.#account(record.asset);
-      const own = decodePayment(base64.decode(record.payment)).outputs.filter((output) => account.isOwn(output));
+      const { outputs, expiryMs } = decodePayment(base64.decode(record.payment));
+      // Its inputs are better left free: spending them is the only way to make it void.
+      if (await network.isPostdated(expiryMs)) continue;
+      const own = outputs.filter((output) => account.isOwn(output));
       const coins = record.coins.map(({ number, amount }) => ({ number, amount: BigInt(amount) }));
       const reservation = { coins, change: own.map((output) => output.amount) };
       account.purse.reserve(reservation);
@@ -111,7 +114,8 @@ export class Wallet {
    * reserved until the payment's expiry if the other never signs. After an error, call it again with the same key.
    */
   async exchange(idempotencyKey: string, gives: Order, wants: Order, counterparty: Counterparty): Promise<Paid> {
-    const complete = async (leg: Payment) => {
+    const complete = async (leg: Payment, coins: Coin[]) => {
+      await this.#account(gives.asset).prove(coins);
       const whole = decodePayment(await counterparty.offer(encodePayment(leg)));
       await checkLeg(this.network, this.address, this.#accounts, otherLeg(whole, leg), wants);
       return whole;
@@ -134,7 +138,10 @@ export class Wallet {
     await checkLeg(this.network, this.address, this.#accounts, theirs, wants);
     this.#offers.withdraw(idempotencyKey);
     const request = fingerprint([this.network.id, this.address, "offer"], [gives, wants]);
-    const offered = await this.#draft(request, gives, HALF, async (leg) => joinLegs(theirs, leg, this.network));
+    const offered = await this.#draft(request, gives, HALF, async (leg, coins) => {
+      await this.#account(gives.asset).prove(coins);
+      return joinLegs(theirs, leg, this.network);
+    });
     this.#offers.add(idempotencyKey, offered, this.network.rulebook.charter.max_lifetime_ms);
     return encodePayment(offered.payment);
   }
@@ -203,6 +210,12 @@ export class Wallet {
         await this.journal.put(name, { ...record, outcome });
         // It may have expired because a motion has raised a least amount.
         if (outcome.status === "expired") await this.network.updateRulebook().catch(() => {});
+        if (outcome.status === "confirmed") {
+          const { ledger, first_output } = outcome;
+          for (const [place, { owner }] of payment.outputs.entries()) {
+            if (owner === this.address) this.network.origins.hint(first_output + place, { id, ledger });
+          }
+        }
         if (reservation) account.settle(reservation, payment.outputs, outcome);
         return { id, ...outcome };
       } catch (error) {
@@ -228,9 +241,10 @@ export class Wallet {
     request: Hex,
     order: Order,
     maxParts: number,
-    complete: (leg: Payment) => Promise<Payment>,
+    complete: (leg: Payment, coins: Coin[]) => Promise<Payment>,
     outputs = outputsOf(order),
   ): Promise<Draft> {
+    for (const { owner } of outputs) checkNeedsSecret(owner);
     if (!this.network.rulebook.assets[order.asset]) {
       const { assets } = await this.network.updateRulebook();
       check(assets[order.asset], "malformed", `the network has no asset ${order.asset}`);
@@ -261,7 +275,7 @@ export class Wallet {
       merge,
     );
     try {
-      return { payment: await complete(leg(reservation, expiryMs)), account, reservation };
+      return { payment: await complete(leg(reservation, expiryMs), reservation.coins), account, reservation };
     } catch (error) {
       account.release(reservation);
       throw error;
