@@ -26,6 +26,9 @@ pub const MAX_PENDING_MS: u64 = 10 * 60 * 1000;
 pub const MAX_LANE_EDITS: usize = 2;
 /// How far an edit that others draft may raise its firm's serial. Without a limit a drafter could use all serials up.
 const MAX_SERIAL_STEP: u64 = 1 << 16;
+/// A firm's own edit may also take any serial up to this, as ledgers have always allowed. That leaves 2^47 steps, so not
+/// even the thief of an admin key can use all serials up.
+const MAX_FREE_SERIAL: u64 = 1 << 63;
 /// Each firm's edits are limited by a token bucket that holds this many, and gains one for each
 /// [`CHANGE_INTERVAL_MS`] of close time. Each one drains the window of open slots, and every new node and wallet must
 /// go through all changes of the map there have ever been.
@@ -57,7 +60,8 @@ pub enum Stage {
     Enacted {
         ledger: u64,
     },
-    /// Its time ran out, or those who signed it lost their say. It can never take effect.
+    /// Its time ran out, or those who signed it lost their say. It can take effect only if a copy with other signers comes
+    /// in time; see [`Notice::MoreApprovals`].
     Lapsed,
 }
 
@@ -218,7 +222,9 @@ impl Governance {
                 firm: edit.firm.clone(),
                 latest,
             })
-        } else if edit.is_joint() && edit.serial - latest > MAX_SERIAL_STEP {
+        } else if (edit.is_joint() || edit.serial > MAX_FREE_SERIAL)
+            && edit.serial - latest > MAX_SERIAL_STEP
+        {
             Err(EditError::SerialTooHigh {
                 firm: edit.firm.clone(),
                 latest,
@@ -230,6 +236,20 @@ impl Governance {
         } else {
             Ok(())
         }
+    }
+
+    /// Whether `signed` is a copy of its firm's motion that could still take effect, and names signers that the motion lacks.
+    /// This checks no signature.
+    pub fn lacks_approvals_of(&self, close_time_ms: u64, signed: &SignedEdit) -> bool {
+        let SignedEdit { edit, approvals } = signed;
+        self.motions.get(&edit.firm).is_some_and(|motion| {
+            edit.change.needs_the_members()
+                && *motion.edit == *edit
+                && !matches!(motion.stage, Stage::Enacted { .. })
+                && close_time_ms <= motion.lapses_ms
+                && !edit.is_superseded_by(self.last_decision)
+                && (approvals.iter()).any(|it| !motion.signers.contains(&it.signer))
+        })
     }
 
     /// Whether the survivors of `signed` have a restart to bring into force: that one, or an earlier plan which is pending.
@@ -288,21 +308,27 @@ impl Governance {
     fn take_edits(&mut self, network: &Hash, sequence: u64, close_time_ms: u64, batches: &[Batch]) {
         let mut looked_at: BTreeMap<PublicKey, usize> = BTreeMap::new();
         for (lane, notice) in notices(batches) {
-            let Notice::Edit(signed) = notice else {
+            let (Notice::Edit(signed) | Notice::MoreApprovals(signed)) = notice else {
                 continue;
             };
+            let is_copy = matches!(notice, Notice::MoreApprovals(_));
+            let is_news = || match is_copy {
+                true => self.lacks_approvals_of(close_time_ms, signed),
+                false => (self.check_fresh(network, close_time_ms, &signed.edit)).is_ok(),
+            };
             let looked_at = looked_at.entry(lane).or_default();
-            if *looked_at == MAX_LANE_EDITS
-                || self
-                    .check_fresh(network, close_time_ms, &signed.edit)
-                    .is_err()
-            {
+            if *looked_at == MAX_LANE_EDITS || !is_news() {
                 continue;
             }
             *looked_at += 1;
             let Ok(signers) = signed.verify(&self.roster, &self.rulebook) else {
                 continue;
             };
+            if is_copy && let Some(motion) = self.motions.get_mut(&signed.edit.firm) {
+                motion.signers.extend(signers);
+                motion.stage = Stage::Pending;
+                continue;
+            }
             let motion = Motion {
                 id: signed.edit.id(),
                 edit: Arc::new(signed.edit.clone()),

@@ -10,15 +10,15 @@ use trellis_ledger::{Commit, Genesis, Header, Ledger, MapChanges, Output, Seal, 
 use trellis_replica::{History, StorageError};
 
 use super::{
-    Archive, BundleCache, BundleId, Entry, FOLDER_LEDGERS, GENESIS, LOST, LateId, add_late_seals,
-    get, get_genesis_chunk, most_commits, unreachable,
+    Abandoned, Archive, BundleCache, BundleId, Entry, FOLDER_LEDGERS, GENESIS, LOST, LateId,
+    add_late_seals, get, get_genesis_chunk, most_commits, unreachable,
 };
 
 /// The archive as it was when this was opened. A ledger that is read twice is the same both times, or the read fails.
 pub struct ArchivedHistory {
     archive: Arc<dyn Archive>,
     genesis: Arc<Genesis>,
-    /// In order.
+    /// In order, and without those of a chain that was given up.
     bundles: Vec<BundleId>,
     late_seals: Vec<LateId>,
     commits: Vec<LateId>,
@@ -33,9 +33,12 @@ impl ArchivedHistory {
         let genesis = get(&*archive, GENESIS)?
             .and_then(|bytes| borsh::from_slice::<Genesis>(&bytes).ok())
             .filter(|genesis| genesis.check().is_ok());
+        let mut bundles = BundleId::list_all(&*archive)?;
+        let abandoned = Abandoned::list(&*archive)?;
+        bundles.retain(|id| !abandoned.contains(id));
         Ok(ArchivedHistory {
             genesis: Arc::new(genesis.ok_or_else(|| unreachable(GENESIS, LOST))?),
-            bundles: BundleId::list_all(&*archive)?,
+            bundles,
             late_seals: LateId::list_all::<Seal>(&*archive)?,
             commits: LateId::list_all::<Commit>(&*archive)?,
             cache: BundleCache::default(),
