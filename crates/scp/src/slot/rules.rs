@@ -178,8 +178,13 @@ impl Slot {
         } else {
             NodeSet::EMPTY
         };
-        self.is_externalized =
-            federation.is_quorum_of(self.config.node, &self.acceptors(value), &settled);
+        // A node that may not sign can be needed by one that it needs, and neither could then close. It counts itself once
+        // a whole quorum has sealed the value, since no acceptance that it has forgotten can then close another.
+        let (me, mut acceptors) = (self.config.node, self.acceptors(value));
+        if !self.config.may_sign && federation.holds_a_quorum(&sealers) {
+            acceptors.insert(me);
+        }
+        self.is_externalized = federation.is_quorum_of(me, &acceptors, &settled);
         self.is_externalized
     }
 
