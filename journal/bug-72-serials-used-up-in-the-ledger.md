@@ -13,3 +13,19 @@ that, and goes on with the highest serial that a ledger takes.
 
 **The cost.** A rule of apply has changed. A history in which an edit jumped to above 2^63 no longer replays, and while nodes of 0.1.0 still run, an admin
 who sent such an edit would part them from the newer ones.
+
+## In the command
+
+**How it showed.** A node reported the firm's last serial as 2^64 - 2, and `trust propose` signed the next.
+
+**The fix.** `plan` and `propose` refuse a serial above 2^63 plus 65,536 for each millisecond since 1970. That also protects a firm whose network
+still runs 0.1.0. The bound grows because a liar could name a fixed one, after which the command would refuse the true next serial.
+
+**The test.** "cannot use up the firm's serial numbers", in `tests/wallets/an_admin_signs_only_what_was_asked.test.js`, failed before and passes now.
+
+**A failed attempt.** The first bound lacked the 2^63. A thief's jump to 2^63, which a ledger takes, would have locked the firm out of the command.
+A control now makes that jump.
+
+**What is open.** The serial is still the node's word. A node that adds 100 to it can keep the signed edit back, and send it after the firm's next
+edit, at any time before its expiry. A test in the same file shows that, and is marked as expected to fail. Headers commit to the serials only
+through the hash of the whole state, so a proof needs a new route that gives that hash's parts. That has not been tried.

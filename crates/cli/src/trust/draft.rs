@@ -13,7 +13,9 @@ use super::expression;
 use super::proved::{Proved, now_ms};
 use crate::files;
 
-/// No honest serial comes near this many for each millisecond since 1970, and so none that is signed comes near 2^64. A fixed
+/// A ledger lets any edit jump to this serial, so a firm may really be here after a theft of its admin key.
+const HIGHEST_JUMP: u64 = 1 << 63;
+/// From there no serial rises by this much for each millisecond since 1970, and so none that is signed comes near 2^64. A fixed
 /// bound would not do, since a lying node could name the bound itself.
 const MAX_SERIALS_PER_MS: u64 = 1 << 16;
 
@@ -153,7 +155,7 @@ impl Draft {
         };
         let serial = node.edits().await?.next_serial(&firm);
         ensure!(
-            serial / MAX_SERIALS_PER_MS < now_ms(),
+            serial.saturating_sub(HIGHEST_JUMP) / MAX_SERIALS_PER_MS < now_ms(),
             "the node says that {firm}'s next serial is {serial}, which would leave it too few; ask another node"
         );
         // The node's time can only shorten the edit's life.
