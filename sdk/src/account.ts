@@ -21,6 +21,9 @@ export class Account {
   #listAgainAtMs = 0;
   /** Where the listing goes on. */
   #cursor: string | null = null;
+  #lastListed: Coin | undefined;
+  /** Something showed that the purse holds what the ledger does not. */
+  #isDoubted = false;
   /** The latest ledger known to have confirmed one of its payments. */
   #confirmedIn = 0;
 
@@ -41,7 +44,7 @@ export class Account {
     const takeTurn = async () => {
       for (let hasListed = false; ;) {
         const expiryMs = await this.network.expiryMs();
-        if (performance.now() >= this.#listAgainAtMs) {
+        if (this.#isDoubted || performance.now() >= this.#listAgainAtMs) {
           await this.#list();
           hasListed = true;
         }
@@ -78,7 +81,7 @@ export class Account {
     const proveOne = async ({ number, amount }: Coin) => {
       const output = await this.network.origins.prove(number);
       const isTrue = this.isOwn(output) && output.amount === amount;
-      if (!isTrue) this.#listAgainAtMs = 0;
+      if (!isTrue) this.#isDoubted = true;
       check(isTrue, "unproved", `a node has lied about this wallet's output ${number}; strike it from the list`);
     };
     for (let done = 0; done < coins.length; done += PROOFS_AT_ONCE) {
@@ -93,8 +96,7 @@ export class Account {
   }
 
   settle(reservation: Reservation, outputs: Output[], outcome: Outcome): void {
-    // A rejection shows that the purse holds something that the ledger does not.
-    if (outcome.status === "rejected") this.#listAgainAtMs = 0;
+    if (outcome.status === "rejected") this.#isDoubted = true;
     if (outcome.status !== "confirmed") return this.release(reservation);
     this.#confirmedIn = Math.max(this.#confirmedIn, outcome.ledger);
     const numbered = outputs.map((output, place) => ({ ...output, number: outcome.first_output + place }));
@@ -118,7 +120,9 @@ export class Account {
   /** Replaces the free outputs by the largest that a node lists. */
   async #list(): Promise<void> {
     this.purse.forgetFree();
-    this.#cursor = null;
+    // The node that gave a false listing would only give it again.
+    if (this.#isDoubted) this.network.nodes.moveOn();
+    [this.#cursor, this.#lastListed, this.#isDoubted, this.#listAgainAtMs] = [null, undefined, false, 0];
     await this.#listMore((await this.network.tip()).as_of);
     this.#listAgainAtMs = performance.now() + LISTING_LIFE_MS;
   }
@@ -132,9 +136,20 @@ export class Account {
       const page = await node.get<LargestOutputs>(path);
       // An old listing can cost a refusal but no money, so it will do in the end.
       check(page.as_of >= wanted || performance.now() > began + PATIENCE_MS / 2, "unavailable", "its indexes lag");
-      return page;
+      const coins = page.outputs.map(({ number, amount }) => ({ number, amount: BigInt(amount) }));
+      const [last, before] = [coins.at(-1), this.#lastListed];
+      const goesOn =
+        !last ||
+        !before ||
+        last.amount < before.amount ||
+        (last.amount === before.amount && last.number > before.number);
+      // The earlier pages are then not to be believed either, so the listing starts again at the node that answers.
+      if (!goesOn) this.#listAgainAtMs = 0;
+      check(goesOn, "unavailable", "its list of outputs goes round in a circle");
+      return { ...page, coins };
     });
-    const coins = page.outputs.map(({ number, amount }) => ({ number, amount: BigInt(amount) }));
+    const { coins } = page;
+    this.#lastListed = coins.at(-1);
     this.purse.add(coins);
     const last = page.next && coins.at(-1);
     this.purse.unlisted = last ? { total: BigInt(page.remaining), largest: last.amount } : NONE_UNLISTED;

@@ -106,6 +106,11 @@ export class Nodes {
     this.#nodes = [...this.#nodes.slice(place), ...this.#nodes.slice(0, place)];
   }
 
+  /** Has later requests begin at the next node. */
+  moveOn(): void {
+    this.prefer(this.#nodes[1 % this.#nodes.length]!.url);
+  }
+
   /**
    * The first good reply. `request` may run at several nodes at once. It gives up after some seconds, or as soon as no
    * node's error invites a retry.

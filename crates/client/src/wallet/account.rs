@@ -1,5 +1,6 @@
 //! One asset of a wallet: payers queue here for outputs, and the purse is kept in step with the nodes.
 
+use std::cmp::Reverse;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
@@ -13,7 +14,7 @@ use super::nodes::PATIENCE;
 use super::purse::{Choice, Coin, Need, Purse, Unlisted};
 use super::{Nodes, Outcome};
 use crate::ClientError;
-use crate::api::{ErrorCode, MAX_PAGE};
+use crate::api::{ErrorCode, MAX_PAGE, OutputInfo};
 
 /// Money that others paid in is noticed this often, and whenever the wallet is short.
 const LISTING_LIFE: Duration = Duration::from_secs(30);
@@ -38,6 +39,8 @@ pub(super) struct Turn {
     listed: Option<Instant>,
     /// Where the listing goes on.
     cursor: Option<String>,
+    /// The last output listed, by what the listing is in the order of.
+    last: Option<(Reverse<u64>, u64)>,
 }
 
 impl Account {
@@ -132,8 +135,11 @@ impl Account {
 
     /// Replaces the free outputs by the largest that a node lists.
     pub async fn list(&self, turn: &mut Turn, nodes: &Nodes) -> Result<(), ClientError> {
-        (turn.listed, turn.cursor) = (None, None);
-        self.doubted.store(false, SeqCst);
+        (turn.listed, turn.cursor, turn.last) = (None, None, None);
+        // The rejection may be due to a false listing, which the same node would only give again.
+        if self.doubted.swap(false, SeqCst) {
+            nodes.move_on();
+        }
         self.purse.lock().forget_free();
         self.list_more(turn, nodes).await?;
         turn.listed = Some(Instant::now());
@@ -143,7 +149,9 @@ impl Account {
     /// Adds the listing's next page to the free outputs.
     pub async fn list_more(&self, turn: &mut Turn, nodes: &Nodes) -> Result<(), ClientError> {
         let (began, confirmed_in) = (Instant::now(), self.confirmed_in.load(SeqCst));
-        let cursor = turn.cursor.as_deref();
+        let (cursor, before) = (turn.cursor.as_deref(), turn.last);
+        let place = |output: &OutputInfo| (Reverse(output.amount.0), output.number);
+        let has_circled = &AtomicBool::new(false);
         let page = nodes.ask(|node| async move {
             let page = node
                 .largest_outputs(&self.owner, self.asset, cursor, MAX_PAGE)
@@ -153,9 +161,21 @@ impl Account {
             if page.as_of < confirmed_in && began.elapsed() < PATIENCE / 2 {
                 return Err(ErrorCode::NotYet.because("the node's index lags").into());
             }
+            if page
+                .outputs
+                .last()
+                .is_some_and(|last| Some(place(last)) <= before)
+            {
+                has_circled.store(true, SeqCst);
+                return Err(node.garbled("its list of outputs goes round in a circle"));
+            }
             Ok(page)
         });
         let page = page.await?;
+        if has_circled.load(SeqCst) {
+            // The earlier pages are not to be believed either, so the listing starts again at the node that has answered.
+            turn.listed = None;
+        }
         let mut purse = self.purse.lock();
         for output in &page.outputs {
             purse.add(Coin {
@@ -168,6 +188,7 @@ impl Account {
             total: page.remaining.0,
             largest: last.amount.0,
         }));
+        turn.last = last.map(place);
         turn.cursor = page.next;
         Ok(())
     }

@@ -103,6 +103,12 @@ impl Nodes {
         Ok(newest)
     }
 
+    /// Has later requests begin at the next node.
+    pub(super) fn move_on(&self) {
+        let next = (self.0.favourite.load(Ordering::Relaxed) + 1) % self.0.clients.len();
+        self.0.favourite.store(next, Ordering::Relaxed);
+    }
+
     /// Sends the same bytes to one node after another until one gives a final answer, however long that takes. It
     /// fails only if every node refuses the request itself, as for a wrong token.
     pub async fn deliver(&self, payment: &Payment) -> Result<Outcome, ClientError> {
