@@ -1,0 +1,22 @@
+# Bug 15: an admin signed what a node said was in force
+
+**How it showed.** `trust propose --move-node` went through a node that served a map with its own key in the validator's place. The edit
+took effect, with that key.
+
+**The cause.** `--move-node`, `--charter`, `--junk` and `--set-issuer` copy what the admin leaves unnamed, and copied it from unproved
+replies. The expiry came from the node's time.
+
+**The fix.** Those four follow the map from the genesis, and take the rulebook with seals (`crates/cli/src/trust/proved.rs`). The genesis
+may come from the node, because the edit names its network by that hash, and so is void if the genesis is false. The sealed ledger must have
+closed after the command began. Otherwise a node could prove an older map, and bring back a key that had just been replaced. The node's time
+can only shorten an edit's life. `--network` pins the network, for a key that serves on two.
+
+**The test.** `tests/wallets/an_admin_signs_only_what_was_asked.test.js`: the tests of a changed key, of a motion's unnamed parts and of an
+older map failed before, and pass now.
+
+**The cost.** Those four wait for the next ledger, which is up to 8 s on an idle network, and fail on a stalled one. After a restart of the
+network they need `--restarts-in`. A machine whose clock is over 50 s ahead cannot draft them. One whose clock is slow lets the node hide a
+change that is younger than the error.
+
+**What is still the node's word.** The serial, which is the open part of bug 72, and the decision that a motion follows. A false one makes
+the motion void, unless the firms then make exactly that decision before the motion expires.
