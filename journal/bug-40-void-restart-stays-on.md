@@ -6,7 +6,7 @@ that changes nothing. Those three nodes went on needing every survivor, so when 
 **The cause.** A node worked its membership out again only when the map or the rulebook had changed. Whether a plan counts also depends on the firms'
 last decision, which such a motion changes alone.
 
-**The fix.** `Chain::append` also compares the last decision. Working the membership out after every ledger while a plan is installed would do too,
+**The fix.** `Chain::append` also compares the last decision, as part of [the occasion](bug-74-old-signatures-come-back.md). Working the membership out after every ledger while a plan is installed would do too,
 but it checks the plan's signatures, and a node that replays a long history would pay that for each ledger.
 
 **The test.** `a_motion_that_changes_nothing_voids_an_installed_restart`, in `crates/sim/tests/decisions_hold_against_one_firm.rs`.

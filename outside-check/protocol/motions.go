@@ -132,7 +132,21 @@ func (e *Edits) advance(network Hash, m inForce, batches []Batch, at moment) inF
 	return e.enact(chosen, m, at)
 }
 
+func (e *Edits) occasion() Hash {
+	var buckets []byte
+	count := uint32(0)
+	for _, firm := range slices.Sorted(maps.Keys(e.Motions)) {
+		if full := e.Motions[firm].BucketFull; full > 0 && firm != restartSponsor {
+			buckets, count = append(buckets, Encode(firm, full)...), count+1
+		}
+	}
+	return HashBytes("restart-occasion", append(Encode(e.lastDecision, count), buckets...))
+}
+
 func (e *Edits) isSuperseded(edit Edit) bool {
+	if edit.Change.Restart != nil && edit.Follows != nil && *edit.Follows == e.occasion() {
+		return false
+	}
 	return edit.Change.needsMembers() && !bytes.Equal(Encode(edit.Follows), Encode(e.lastDecision))
 }
 

@@ -26,6 +26,7 @@ type vectors struct {
 		Ledger string
 	}
 	MoreApprovals []string `json:"more_approvals"`
+	Occasion      Hash
 	Keys          []struct {
 		Public  Key
 		Address string
@@ -104,6 +105,9 @@ func TestAMotionComesBackWithMoreApprovals(t *testing.T) {
 		if err := chain.Append(raw); err != nil {
 			t.Fatalf("ledger %d is refused: %v", i+1, err)
 		}
+	}
+	if chain.Edits.occasion() != v.Occasion {
+		t.Error("these ledgers leave another occasion")
 	}
 }
 

@@ -36,6 +36,7 @@ const CHANGE_BURST: u64 = 16;
 const CHANGE_INTERVAL_MS: u64 = 60_000;
 
 const MOTIONS: Domain = Domain::new("trellis/trust-motions");
+const OCCASION: Domain = Domain::new("trellis/restart-occasion");
 
 /// An edit that a ledger has taken, and how it stands.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -148,6 +149,21 @@ impl Governance {
         self.last_decision
     }
 
+    /// What a restart should give as [`Edit::follows`]. A firm's own edits are no decisions, and can bring an earlier map
+    /// back. But each one that is scheduled moves its firm's token bucket on, so this never recurs.
+    pub fn occasion(&self) -> Hash {
+        let paid =
+            (self.motions.iter()).filter(|(_, it)| it.bucket_full_ms > 0 && !it.is_restart());
+        let buckets = BTreeMap::from_iter(paid.map(|(firm, it)| (firm, it.bucket_full_ms)));
+        OCCASION.hash_of(&(self.last_decision, buckets))
+    }
+
+    /// A restart may also name the last decision alone, as those of version 0.1.0 do.
+    fn has_superseded(&self, edit: &Edit) -> bool {
+        edit.is_superseded_by(self.last_decision)
+            && !(edit.restart().is_some() && edit.follows == Some(self.occasion()))
+    }
+
     pub(crate) fn new(map: TrustMap, rulebook: Rulebook) -> Governance {
         Governance {
             rulebook_hash: rulebook.hash(),
@@ -221,7 +237,7 @@ impl Governance {
             })
         } else if edit.expiry_ms < close_time_ms {
             Err(EditError::Expired)
-        } else if edit.is_superseded_by(self.last_decision) {
+        } else if self.has_superseded(edit) {
             Err(EditError::Superseded)
         } else {
             Ok(())
@@ -252,8 +268,7 @@ impl Governance {
 
     /// Whether the right keys signed it, for the map, the rulebook and the last decision as they stand.
     pub(crate) fn has_authority(&self, signed: &SignedEdit) -> bool {
-        !signed.edit.is_superseded_by(self.last_decision)
-            && signed.verify(&self.roster, &self.rulebook).is_ok()
+        !self.has_superseded(&signed.edit) && signed.verify(&self.roster, &self.rulebook).is_ok()
     }
 
     /// Whether a ledger that closes at `close_time_ms` would take `signed` as pending.

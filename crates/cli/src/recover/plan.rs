@@ -91,7 +91,11 @@ pub async fn run(args: &Args) -> Result<bool> {
     }
 
     let signed = restart
-        .into_edit(info.network, info.last_restart + 1, info.last_decision)
+        .into_edit(
+            info.network,
+            info.last_restart + 1,
+            info.occasion.or(info.last_decision),
+        )
         .unsigned();
     let proposal = Proposal::new(RestartFile {
         signed,

@@ -83,13 +83,13 @@ impl Proposal {
             return Ok(verdict);
         }
         let follows = match self.file.signed.edit.follows {
-            Some(decision) => format!("the firms' decision {decision}"),
+            Some(occasion) => format!("the occasion {occasion}"),
             None => "no decision of the firms".into(),
         };
         println!(
             "Restart {} of the network {}, which halted under the trust map {map}.\n\
              Its serial is {}, it follows {follows}, and it is judged for a safety margin of {safety_margin}. Nodes ignore it \
-             if its serial is used or far ahead, if their last decision is another, or if the charter's margin is higher.",
+             if its serial is used or far ahead, if their occasion is another, or if the charter's margin is higher.",
             self.id(),
             self.file.signed.edit.network,
             self.file.signed.edit.serial

@@ -29,8 +29,11 @@ pub struct RecoveryInfo {
     pub safety_margin: u32,
     /// The serial of the last restart that a ledger has taken, or 0.
     pub last_restart: u64,
-    /// The id of the firms' last decision, which a restart must follow.
+    /// The id of the firms' last decision.
     pub last_decision: Option<Hash>,
+    /// What a new restart should give as `follows`. It changes with every decision and every edit, and never recurs.
+    #[serde(default)]
+    pub occasion: Option<Hash>,
 }
 
 /// Consecutive changes of the trust map, oldest first. An empty page means that there are no more up to `as_of`.

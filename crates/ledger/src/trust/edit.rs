@@ -25,6 +25,7 @@ pub struct Edit {
     pub expiry_ms: u64,
     /// For a restart, or a change that [needs the members](Change::needs_the_members): the id of the last decision that the
     /// firms had made together when it was drafted. Their next decision voids it, so a copy that was kept back undoes no vote.
+    /// A restart gives the present occasion instead, which any firm's next edit also ends.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub follows: Option<Hash>,
     pub change: Change,

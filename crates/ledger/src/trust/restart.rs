@@ -94,8 +94,8 @@ impl Restart {
         restart
     }
 
-    /// `serial` is one more than that of the last restart that a ledger has taken, and `follows` is the firms' last
-    /// decision. Nodes keep a plan installed after it has failed, and without `follows` a later vote could revive it.
+    /// `serial` is one more than that of the last restart that a ledger has taken, and `follows` is the present
+    /// occasion. Nodes keep a plan installed after it has failed, and without `follows` later edits could revive it.
     pub fn into_edit(self, network: Hash, serial: u64, follows: Option<Hash>) -> Edit {
         Edit {
             network,

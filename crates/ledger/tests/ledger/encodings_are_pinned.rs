@@ -215,6 +215,13 @@ fn more_approvals() -> Vec<String> {
     ledgers.iter().map(|it| hex::encode(encode(it))).collect()
 }
 
+/// The occasion after the ledgers of [`more_approvals`].
+fn occasion() -> Hash {
+    let mut world = World::new();
+    crate::no_signer_can_void_a_vote::story(&mut world);
+    world.state.governance().occasion()
+}
+
 fn receipts() -> Vec<Value> {
     let entry = |(what, receipt, firm, verdict): (
         &str,
@@ -278,6 +285,7 @@ fn vectors() -> Value {
         "edits": edits(),
         "restart": restart(),
         "more_approvals": more_approvals(),
+        "occasion": occasion(),
     })
 }
 

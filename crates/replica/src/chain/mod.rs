@@ -46,17 +46,17 @@ pub(crate) struct Chain {
     membership: Membership,
     /// The map under which the tip was agreed. After a start it is the current one.
     tip_roster: Arc<Roster>,
-    /// The hash of the rulebook that `membership` was worked out under, and the firms' last decision then.
-    basis: (Hash, Option<Hash>),
+    /// The hash of the rulebook that `membership` was worked out under, and the occasion then.
+    basis: (Hash, Hash),
     /// Newest first, each with the size of its batches.
     last_ledgers: VecDeque<(Arc<Ledger>, usize)>,
     confirmations: RecentConfirmations,
     clock: LedgerClock,
 }
 
-/// An amendment can change the margin, and any decision voids an installed restart, even one that changes nothing.
-fn basis_of(state: &State) -> (Hash, Option<Hash>) {
-    (state.tip().rulebook, state.governance().last_decision())
+/// An amendment can change the margin, and any edit or decision voids an installed restart, even one that changes nothing.
+fn basis_of(state: &State) -> (Hash, Hash) {
+    (state.tip().rulebook, state.governance().occasion())
 }
 
 impl Chain {

@@ -89,7 +89,7 @@ impl World {
         let edit = restart.into_edit(
             self.chain.network,
             last.map_or(0, |last| last.edit.serial) + 1,
-            self.maps.state.governance().last_decision(),
+            Some(self.maps.state.governance().occasion()),
         );
         admins.iter().fold(edit.unsigned(), SignedEdit::signed_by)
     }

@@ -81,6 +81,19 @@ fn keys_that_an_issuer_has_replaced_do_not_return_by_a_motion_that_was_kept_back
 }
 
 #[test]
+#[should_panic(expected = "the old motion holds again")] // Expected to fail: bug 74.
+fn a_motion_that_was_kept_back_stays_void_though_the_issuer_returns_to_its_old_keys() {
+    let mut small = with_an_asset();
+    let kept_back = by_the_issuer(&small, "m10", "dee");
+    small.enact(&by_the_issuer(&small, "m09", "dee"));
+    small.enact(&by_the_issuer(&small, "m08", "cy"));
+    assert!(
+        small.check(&kept_back).is_err(),
+        "the old motion holds again"
+    );
+}
+
+#[test]
 fn nothing_that_a_thief_and_one_firm_can_do_voids_the_motion_against_them() {
     let mut small = with_an_asset();
     let seizure = Amendment::SetIssuer {

@@ -222,3 +222,31 @@ fn a_restart_waits_for_the_open_slots_even_beside_an_edit_that_need_not() {
     small.close(notices);
     assert_eq!(small.governance.changes_at(), Some(4));
 }
+
+#[test]
+fn an_abandoned_restart_stays_void_though_edits_restore_its_map() {
+    let mut small = Small::new();
+    let planned_now = |small: &Small| {
+        let occasion = Some(small.governance.occasion());
+        let edit = without_the_last(small.roster(), 1, 2).into_edit(NETWORK, 1, occasion);
+        approved(edit.unsigned(), &TOP)
+    };
+    let (abandoned, halted) = (planned_now(&small), small.roster().clone());
+    let trusts = halted.map().firm("m09").unwrap().trusts.clone();
+    let other = edit("m09", 1, trust(6, &TOP));
+    // An edit that is only pending voids nothing, or any one firm could keep a restart from ever holding.
+    small.submit(&other);
+    assert!(small.governance.can_restart(&NETWORK, &abandoned));
+
+    small.enact(&other);
+    assert_ne!(small.roster().hash(), halted.hash());
+    small.enact(&edit("m09", 2, Change::Trust(trusts)));
+    assert_eq!(small.roster().hash(), halted.hash());
+    assert!(!small.governance.can_restart(&NETWORK, &abandoned));
+    small.submit(&abandoned);
+    assert_eq!(small.stage(&abandoned), None);
+
+    let anew = planned_now(&small);
+    small.submit(&anew);
+    assert!(matches!(small.stage(&anew), Some(Stage::Enacted { .. })));
+}

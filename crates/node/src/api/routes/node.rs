@@ -73,6 +73,7 @@ pub(super) async fn recovery_info(api: Context) -> Result<Response, Failure> {
         safety_margin: governance.rulebook().charter.safety_margin,
         last_restart: taken.map_or(0, |motion| motion.edit.serial),
         last_decision: governance.last_decision(),
+        occasion: Some(governance.occasion()),
     };
     api.download_json(0, &info)
 }
