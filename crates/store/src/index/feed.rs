@@ -278,12 +278,15 @@ impl<R: Fn(Option<u64>)> Feed<R> {
             };
             let mut goal = self.shared.goal.lock();
             self.shared.changed.wait_while(&mut goal, is_idle);
-            let Some(last) = *goal else { return Ok(false) };
             drop(goal);
+            let has_room = tables.wait_for_merges()?;
+            let Some(last) = *self.shared.goal.lock() else {
+                return Ok(false);
+            };
             if is_condemned() {
                 return Err(IndexError::Unusable("a read met damage".into()));
             }
-            if !self.add_table(tables, last)? && !self.pause() {
+            if has_room && !self.add_table(tables, last)? && !self.pause() {
                 return Ok(false);
             }
         }

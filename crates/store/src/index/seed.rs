@@ -83,6 +83,7 @@ impl Seeder<'_> {
 
     fn write(&mut self) -> Result<(), IndexError> {
         (self.unwritten).sort_unstable_by_key(|(owner, output)| (*owner, output.number));
+        while !self.tables.wait_for_merges()? {}
         self.tables.add_table(|write| {
             for owned in self.unwritten.chunk_by(|a, b| a.0 == b.0) {
                 let outputs: Vec<OwnedOutput> = owned.iter().map(|(_, output)| *output).collect();

@@ -118,27 +118,23 @@ impl Tables {
         &self,
         fill: impl FnOnce(&mut WriteEntry) -> Result<(), IndexError>,
     ) -> Result<(), IndexError> {
-        self.wait_for_merges()?;
         let mut table = self.entries.start_ingestion()?;
         fill(&mut |key, value| Ok(table.write(key, value)?))?;
         Ok(table.finish()?)
     }
 
-    /// The embedded store itself takes tables without bound, also after a merge has failed and none will run again.
-    fn wait_for_merges(&self) -> Result<(), IndexError> {
-        loop {
-            // There is nothing to persist, but this is the call that fails once a merge has.
-            self.database.persist(PersistMode::Buffer)?;
-            let waiting = self.entries.l0_table_count();
-            sleep(SLOWING * waiting.min(MOST_NEW_TABLES).saturating_sub(MANY_NEW_TABLES) as u32);
-            if self.entries.l0_table_count() < MOST_NEW_TABLES {
-                return Ok(());
-            }
-            if self.database.active_compactions() == 0 {
-                // Only a write sets a merge off, and an empty one will do.
-                self.entries.start_ingestion()?.finish()?;
-            }
+    /// Waits a little if merging is behind, and returns whether another table may be added. The embedded store itself
+    /// takes tables without bound, also after a merge has failed and none will run again.
+    pub fn wait_for_merges(&self) -> Result<bool, IndexError> {
+        // There is nothing to persist, but this is the call that fails once a merge has.
+        self.database.persist(PersistMode::Buffer)?;
+        let too_many = (self.entries.l0_table_count()).saturating_sub(MANY_NEW_TABLES);
+        if too_many > 0 && self.database.active_compactions() == 0 {
+            // Only a write sets a merge off, and an empty one will do.
+            self.entries.start_ingestion()?.finish()?;
         }
+        sleep(SLOWING * too_many as u32);
+        Ok(self.entries.l0_table_count() < MOST_NEW_TABLES)
     }
 
     fn marker_at(&self, last: &Header) -> Vec<u8> {

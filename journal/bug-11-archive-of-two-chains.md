@@ -1,0 +1,17 @@
+# Bug 11: a node that gave up a chain left its archive a mixture of two
+
+**How it showed.** After a rival restart, a node began again with an empty folder and its old archive. The archive then failed its audit, and the node said nothing.
+
+**The cause.** The node put its bundles beside the old ones, and a reader took whichever began nearest before a ledger.
+
+**The fix.** Whenever a node archives ledgers, it reads every other bundle that overlaps them. If a sound one contradicts its headers, it
+logs a warning and leaves a note under `abandoned/`, for that bundle and for all that follow from it, also past its own tip. Readers pass
+those over. Notes are numbered, so a node whose chain it is can take one back. Nothing is deleted.
+
+**The tests.** `an_archive_serves_one_chain`, and "pass an audit after their node has given up a chain" in
+`tests/operating/an-archive-stands-alone-after-a-restart.test.js`.
+
+**The cost.** One more listing for each bundle, and a new kind of object, which version 0.1.0 ignores. Until the node has archived the
+first ledger at which the chains differ, the archive still serves the old chain whole. Two nodes on different chains that share an archive set each other's bundles aside.
+
+**What lost.** Refusing to archive, and telling the operator to begin a new archive. That leaves the node unarchived until someone reads its log.
