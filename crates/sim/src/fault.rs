@@ -17,6 +17,8 @@ pub enum Fault {
     },
     /// A copy of the disk is taken when the fault begins. When it ends, the machine crashes and gets that copy back.
     OldDisk(usize),
+    /// The same, but the vote mark is put back too, as by an image of the whole machine. Only a peer can expose that.
+    OldMachine(usize),
     FullDisk {
         machine: usize,
         room: u64,
@@ -116,8 +118,9 @@ pub enum Topic {
     Slot(u64),
     /// Whatever could close this slot: acceptances of its commit, and seals on its ledger or a later one.
     Decision(u64),
-    /// These three are parts of `History`.
+    /// These four are parts of `History`.
     Headers,
+    Ledgers,
     SnapshotParts,
     SkippedLedgers,
 }
@@ -151,6 +154,7 @@ impl Topic {
             (_, Message::HistoryReply(reply)) => matches!(
                 (self, &**reply),
                 (Topic::Headers, HistoryReply::Headers { .. })
+                    | (Topic::Ledgers, HistoryReply::Ledgers(_))
                     | (Topic::SnapshotParts, HistoryReply::SnapshotPart { .. })
                     | (Topic::SkippedLedgers, HistoryReply::EarlierLedgers(_))
             ),
@@ -275,6 +279,7 @@ impl FaultKind {
                 fuse: None,
                 disk: Aftermath::Empty,
             },
+            FaultKind::OldDisk if rng.percent(50) => Fault::OldMachine(machine),
             FaultKind::OldDisk => Fault::OldDisk(machine),
             FaultKind::FullDisk if noticed => Fault::FailedSync {
                 machine,

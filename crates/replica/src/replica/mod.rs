@@ -74,7 +74,7 @@ impl Replica {
             seals: Seals::new(cx),
             mempool: Mempool::new(cx, batches.iter().map(|(batch, _)| batch)),
             availability: Availability::new(cx, batches, proposals),
-            admission: Admission::default(),
+            admission: Admission::new(cx),
             liveness: Liveness::default(),
             recovery: Recovery::new(cx),
             governance: Governance::default(),
@@ -385,7 +385,7 @@ impl Replica {
             linked: roster.names(&view.peers.linked()),
             silent: roster.names(&self.liveness.silent(view)),
             present: roster.names(&view.present()),
-            restart: membership.restart.as_ref().map(|signed| signed.edit.id()),
+            restart: membership.restart.as_ref().map(|restart| restart.id),
             newest_protocol: view.config.newest_protocol,
             upgraded: roster.names(&view.upgraded()),
             passed_over: passed_over
