@@ -9,7 +9,8 @@ pub struct Config {
     /// Must be fresh at every start: the nonce of the start-up handshake comes from it.
     pub seed: [u8; 32],
     /// Lets a validator with amnesia vote from this slot on, without its fence. It may then contradict itself, and so
-    /// counts as a liar in those slots. For an operator whose network cannot go on without this node.
+    /// counts as a liar in those slots. For an operator whose network cannot go on without this node. It acts once,
+    /// and only if it was made after the node had found its loss.
     pub override_amnesia_from: Option<u64>,
     /// The newest version of the protocol that this node says it can run. It stops if the network moves past it.
     pub newest_protocol: u16,

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use trellis_ledger::{Domain, Hash, PublicKey, SecretKey, Signature};
 use trellis_quorum::NodeId;
-use trellis_scp::{Signed, Statement};
+use trellis_scp::{Certificate, Signed, Statement};
 
 const SIGNED: Domain = Domain::new("trellis/statement");
 
@@ -105,6 +105,22 @@ impl Envelope {
             statement,
             signature: Signature(signature),
         }
+    }
+
+    /// The statement in `certificate` of the node that has this key, and there has this number.
+    pub fn certified(
+        key: PublicKey,
+        node: NodeId,
+        slot: u64,
+        certificate: &Certificate,
+    ) -> Option<Envelope> {
+        let signed = certificate.statements().find(|it| it.node == node)?;
+        Some(Envelope::rejoin(
+            key,
+            slot,
+            signed.statement,
+            signed.signature,
+        ))
     }
 
     /// As SCP takes it, where its node has the number `node`.

@@ -34,6 +34,17 @@ pub struct Fork {
     pub seals: Vec<Seal>,
 }
 
+/// What ties the operator's override of amnesia to one loss of memory.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Loss {
+    /// The setting that was in place when the loss came to light, or that has been used since. It is ignored.
+    pub stale_override: Option<u64>,
+    /// The earliest slot that the node has advised for this loss.
+    pub first_named: Option<u64>,
+    /// The slot in which an override took effect.
+    pub overridden_from: Option<u64>,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum JournalEntry {
     Vote(Box<Vote>),
@@ -55,6 +66,8 @@ pub enum JournalEntry {
     Fork(Box<Fork>),
     /// A statement of this node's own that it had forgotten, as a peer showed it. An override of amnesia goes on from there.
     Forgotten(Envelope),
+    /// How the present loss of memory stands, or that it is over.
+    Loss(Option<Loss>),
 }
 
 /// All entries so far, folded together. A store can begin a new file with one of these, and drop the old.
@@ -72,6 +85,9 @@ pub struct Journal {
     /// By slot, for two windows at least: the newest of each kind.
     pub forgotten: BTreeMap<u64, Vec<Envelope>>,
     pub fork: Option<Fork>,
+    /// A store writes it after the rest, and only if there is one, so that other journals keep their first format.
+    #[borsh(skip)]
+    pub loss: Option<Loss>,
 }
 
 impl Journal {
@@ -98,7 +114,9 @@ impl Journal {
                 keep_last(&mut self.votes, 2 * MAX_WINDOW);
             }
             JournalEntry::Heard(envelope) => drop(self.heard.insert(envelope.node, envelope)),
-            JournalEntry::Amnesia => self.amnesia = true,
+            // No override that was given so far was given for this.
+            JournalEntry::Amnesia => (self.amnesia, self.loss) = (true, None),
+            JournalEntry::Loss(loss) => self.loss = loss,
             JournalEntry::Fence(slot) => (self.amnesia, self.fence) = (false, slot),
             JournalEntry::Evidence(evidence) => {
                 drop(self.evidence.insert(evidence.liar(), *evidence))

@@ -94,7 +94,7 @@ pub use halt::Halt;
 pub use history::{HistoryReply, HistoryRequest, serve};
 pub use io::{Effect, Input};
 pub use joining::Joining;
-pub use journal::{Fork, Journal, JournalEntry, Vote};
+pub use journal::{Fork, Journal, JournalEntry, Loss, Vote};
 pub use map_history::MapHistory;
 pub use message::{
     Channel, Installed, Message, OverloadReport, Ping, Region, SnapshotOffer, Undecodable,

@@ -79,6 +79,8 @@ pub struct SlotStatus {
     /// Set while the slot is stuck and the node is silent in it because it lost its vote journal. If no other validator
     /// can be brought back, this is the value to give the setting of the same name.
     pub override_amnesia_from: Option<u64>,
+    /// Set in its place if the node's votes could replace this ledger, as its log then says.
+    pub cannot_prove: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

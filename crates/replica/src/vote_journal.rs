@@ -3,10 +3,12 @@
 //! Consensus owns it. Recovery is lent it to read, and returns the entries that it wants recorded.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use trellis_ledger::{Hash, Header, PublicKey};
+use trellis_quorum::NodeId;
 
-use crate::{Envelope, Evidence, Journal, JournalEntry, Position, Vote};
+use crate::{Envelope, Evidence, Journal, JournalEntry, Loss, Position, Vote};
 
 /// Evidence is worth keeping after its liar has changed keys, but only against this many such keys.
 const MAX_RETIRED_LIARS: usize = 4;
@@ -51,6 +53,37 @@ impl VoteJournal {
     /// We sign nothing up to this slot.
     pub fn fence(&self) -> u64 {
         self.journal.fence
+    }
+
+    /// Whether a loss of memory keeps us from signing in the slot after `tip`.
+    pub fn is_silent_after(&self, tip: u64) -> bool {
+        self.has_amnesia() || self.fence() > tip
+    }
+
+    /// `None` unless we are getting over a loss of memory, and have noted the setting that was in place at the time.
+    pub fn loss(&self) -> Option<Loss> {
+        self.journal.loss
+    }
+
+    /// The slots in which an override has let us vote, although we may have forgotten votes there. The network was stuck
+    /// in the first. Before we forgot, we may have closed a window of ledgers from there on, and voted in a window after those.
+    pub fn overridden_slots(&self) -> Range<u64> {
+        let from = self.loss().and_then(|loss| loss.overridden_from);
+        from.map_or(0..0, |slot| slot..slot.saturating_add(2 * self.window))
+    }
+
+    /// The highest slot in which we remember signing a statement, or whose ledger we remember closing.
+    pub fn reach(&self) -> u64 {
+        let closed = self.journal.closed.keys().next_back();
+        self.frontier().max(closed.copied().unwrap_or(0))
+    }
+
+    /// The statements of a peer in the certificates behind our votes. `node` is its number.
+    pub fn certified(&self, key: PublicKey, node: NodeId) -> impl Iterator<Item = Envelope> {
+        self.journal.votes.iter().flat_map(move |(slot, vote)| {
+            let certificates = vote.saved.certificates.iter();
+            certificates.filter_map(move |it| Envelope::certified(key, node, *slot, it))
+        })
     }
 
     /// Each peer's newest statement.

@@ -148,6 +148,7 @@ impl Consensus {
     pub fn progress(&self, decided: Option<Hash>) -> SlotProgress {
         SlotProgress {
             due_ms: self.first().schedule.due_ms,
+            is_closed_elsewhere: false,
             is_decided: decided.is_some_and(|value| self.first().available(&value).is_some()),
         }
     }
@@ -287,6 +288,7 @@ impl Consensus {
             open_ms: view.now.steady_ms.saturating_sub(open.schedule.due_ms),
             waiting_for: roster.names(&open.scp.waiting_for()),
             override_amnesia_from: None,
+            cannot_prove: None,
         }
     }
 }

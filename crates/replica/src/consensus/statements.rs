@@ -116,7 +116,7 @@ impl Consensus {
 
     /// Begins SCP anew for `slot` from our journal, and tells it all that we have heard.
     pub fn restart_scp(&mut self, cx: &mut Context, slot: u64, may_sign: bool, seals: &SealBook) {
-        if may_sign && cx.overridden_slots().contains(&slot) {
+        if may_sign && self.journal.overridden_slots().contains(&slot) {
             self.journal.resume_forgotten(slot);
         }
         let passed_over = self.advisers.passed_over(cx, slot);
@@ -255,6 +255,21 @@ impl Consensus {
                 self.journal.record(JournalEntry::Closed(Box::new(header)));
             }
         }
+    }
+
+    /// Keeps the journal of a validator that is not voting level with its log. Its own seal on a later ledger than the
+    /// journal reaches then shows that the journal is old, and not just that the log is damaged.
+    pub fn record_tip(&mut self, view: &View) {
+        if view.membership.is_validator() && view.tip() > self.journal.reach() {
+            let tip = Box::new(view.state.tip().clone());
+            self.journal.record(JournalEntry::Closed(tip));
+        }
+    }
+
+    /// The value that a quorum has voted to commit in the slot after the tip, if we hold the certificate.
+    pub fn committed(&self) -> Option<Hash> {
+        let vote = self.first().scp.commit_certificate()?.statements().next()?;
+        vote.statement.value().map(|value| Hash(value.0))
     }
 
     /// Shows a node that has just started what it last said in each slot, in case it has forgotten.

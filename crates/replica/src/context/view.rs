@@ -50,13 +50,6 @@ impl<'a> View<'a> {
         slot..slot.saturating_add(self.window())
     }
 
-    /// The slots whose forgotten votes the operator's override of amnesia allows for. The network is stuck in the first.
-    /// Before we forgot, we may have closed a window of ledgers from there on, and voted in a window after those.
-    pub fn overridden_slots(&self) -> Range<u64> {
-        let from = self.config.override_amnesia_from;
-        from.map_or(0..0, |slot| slot..slot.saturating_add(self.windows(2)))
-    }
-
     pub fn charter(&self) -> &'a Charter {
         &self.state.rulebook().charter
     }

@@ -15,7 +15,7 @@ use super::limits::{ASK_AGAIN_MS, LINKS_UP_MS, MAX_HANDSHAKE_WAIT_MS};
 use crate::context::{Cause, Context, Cost, View};
 use crate::seal_book::SealBook;
 use crate::vote_journal::VoteJournal;
-use crate::{Halt, JournalEntry, Message, Now, RecoveryResponse};
+use crate::{Envelope, Halt, JournalEntry, Message, Now, RecoveryResponse};
 
 /// What we keep of a [`RecoveryResponse`].
 struct Response {
@@ -244,6 +244,17 @@ impl Handshake {
     }
 }
 
+/// What we hear is saved only now and then, but the certificates behind our votes are saved with them.
+fn newest_statement_of(view: &View, journal: &VoteJournal, key: PublicKey) -> Option<Envelope> {
+    let heard = journal.heard().get(&key);
+    let certified = (view.roster().validator(&key))
+        .and_then(|node| journal.certified(key, node).max_by_key(Envelope::position))
+        .filter(|it| Some(it.position()) > heard.map(Envelope::position))
+        // Under an earlier map, that number may have been another node's.
+        .filter(|it| it.is_signed(view.network));
+    certified.or_else(|| heard.cloned())
+}
+
 impl Recovery {
     /// Whether clients may be shown anything. It is false until we are as far as we can ever have been before.
     pub fn is_serving(&self, view: &View) -> bool {
@@ -355,7 +366,7 @@ impl Recovery {
             height: journal.height(cx.tip()),
             gaps: journal.gaps(cx.tip()),
             starting: !self.has_heard_quorum(),
-            heard: journal.heard().get(&requester).cloned(),
+            heard: newest_statement_of(cx, journal, requester),
             signature: Signature([0; 64]),
         };
         let response = response.signed(cx.network, &cx.config.key);

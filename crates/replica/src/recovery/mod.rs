@@ -12,6 +12,7 @@ mod limits;
 #[cfg(test)]
 #[path = "tests/no_peer_sets_the_pace.rs"]
 mod no_peer_sets_the_pace;
+mod overriding;
 mod proof;
 mod repair;
 mod resolver;
@@ -35,6 +36,7 @@ use crate::vote_journal::VoteJournal;
 use crate::{CatchUpStatus, Effect, Halt, HistoryReply, HistoryRequest, JournalEntry, Message};
 
 pub(crate) use catch_up::{LaterSeals, ReplayBudget, Replayable, SealsWanted};
+pub(crate) use overriding::Advice;
 pub(crate) use proof::Records;
 
 pub(crate) struct Recovery {
@@ -47,8 +49,10 @@ pub(crate) struct Recovery {
     header_sources: Sources,
     /// Since when we have had amnesia, with nothing left to fetch that could end it.
     unfenced_since_ms: Option<u64>,
-    /// What [`Recovery::slot_to_override`] gave when the operator was last told, and when that was.
-    advice_logged: Option<(Option<u64>, u64)>,
+    /// The last ledger that seals have shown to be closed, while amnesia kept us silent.
+    sealed_up_to: u64,
+    /// What the operator was last told, and when that was.
+    advice_logged: Option<(Advice, u64)>,
 }
 
 impl Recovery {
@@ -61,6 +65,7 @@ impl Recovery {
             sources: Sources::default(),
             header_sources: Sources::default(),
             unfenced_since_ms: None,
+            sealed_up_to: 0,
             advice_logged: None,
         }
     }
@@ -152,7 +157,7 @@ impl Recovery {
         RecoveryStatus {
             catch_up: self.catch_up_status(view),
             awaited: self.awaited_responders(view),
-            slot_to_override: self.slot_to_override(view, journal, slot),
+            advice: self.advice_to_give(view, journal, slot),
             missing_pieces: self.repair.resolver.pieces_left(),
             passed_over: passed_over
                 .flat_map(|it| it.passed_over(view.now))
@@ -167,7 +172,7 @@ pub(crate) struct RecoveryStatus {
     pub catch_up: Option<CatchUpStatus>,
     /// Until we have heard a quorum: those whose response could help.
     pub awaited: Option<NodeSet>,
-    pub slot_to_override: Option<u64>,
+    pub advice: Option<Advice>,
     /// Chunks of the genesis and damaged ledgers that we are fetching.
     pub missing_pieces: u64,
     /// The peers that we do not ask for history for now, and why.

@@ -30,7 +30,7 @@ pub(crate) struct Records<'a> {
 }
 
 /// Whether `sealers` cannot all be lying within the safety margin.
-fn include_an_honest_node(view: &View, roster: &Roster, sealers: &NodeSet) -> bool {
+pub(super) fn include_an_honest_node(view: &View, roster: &Roster, sealers: &NodeSet) -> bool {
     let firms: BTreeSet<usize> = sealers.iter().map(|node| roster.firm_index(node)).collect();
     firms.len() > view.charter().safety_margin as usize || roster.holds_a_quorum(sealers)
 }
@@ -101,12 +101,7 @@ impl Recovery {
             return view.membership.is_quorum(&sealers)
                 || self.is_quorum_by_newer_set(view.roster(), &sealers);
         }
-        // An operator who overrides amnesia from a slot has seen the network come that far. The nodes that would complete
-        // our slice may have lost their disks too. This holds even if an override from an earlier slot has ended our amnesia.
-        let overridden = view.config.override_amnesia_from;
-        let is_vouched_for = overridden.is_some_and(|slot| last.sequence < slot);
         self.is_convinced_by(view, journal, &sealers)
-            || is_vouched_for && include_an_honest_node(view, view.roster(), &sealers)
     }
 
     /// Whether a validator that does not vote in the open slot may close it on `value`, which it has seen a quorum

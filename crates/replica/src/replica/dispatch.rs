@@ -7,6 +7,7 @@ use super::Replica;
 use crate::admission::Submitter;
 use crate::chain::LAST_WINDOWS;
 use crate::context::{Cause, Cost, OVERDUE_MS};
+use crate::recovery::Records;
 use crate::seals::Received;
 use crate::{Envelope, Halt, HistoryReply, Input, JournalEntry, Message, Now, Try};
 
@@ -84,7 +85,13 @@ impl Replica {
             | Message::WantOutlined(_)
             | Message::WantDirect { .. } => availability.on_message(cx, from, message)?,
             Message::Certificate { slot, certificate } => {
-                consensus.on_certificate(cx, &from, slot, certificate)
+                let me = cx.membership.validator();
+                let ours = me.and_then(|me| Envelope::certified(cx.key, me, slot, &certificate));
+                consensus.on_certificate(cx, &from, slot, certificate);
+                let last = consensus.journal().last_vote().map(Envelope::position);
+                if let Some(ours) = ours.filter(|it| Some(it.position()) > last) {
+                    self.on_statement(&from, ours);
+                }
             }
             Message::RoundTrips(each) => consensus.on_round_trips(cx, &from, each),
             Message::WantCertificates {
@@ -161,6 +168,10 @@ impl Replica {
             | Message::Snapshots(_)
             | Message::NewerSet(_) => {
                 let has_started = matches!(message, Message::RecoveryRequest { requester, .. } if requester == from);
+                if has_started {
+                    // Before the response, which may be the last that it waits for.
+                    seals.show_own_seal(cx, from)?;
+                }
                 consensus.record(recovery.on_message(cx, consensus.journal(), from, message)?);
                 if has_started {
                     consensus.show_own_statements(cx, from);
@@ -227,7 +238,14 @@ impl Replica {
         let (hash, mut is_contradicted) = (header.hash(), false);
         for seal in seals.iter().take(MAX_NODES) {
             match self.seals.receive(cx, from, header, hash, seal) {
-                Received::New => self.consensus.on_seal(cx, header, seal),
+                Received::New => {
+                    self.consensus.on_seal(cx, header, seal);
+                    if seal.signer == cx.key {
+                        let journal = self.consensus.journal();
+                        let found = self.recovery.on_own_seal(cx, journal, header.sequence);
+                        self.consensus.record(found);
+                    }
+                }
                 Received::Contradiction(evidence) => {
                     is_contradicted = true;
                     self.consensus.weigh_evidence(cx, from, evidence)
@@ -235,6 +253,12 @@ impl Replica {
                 Received::Ignored => {}
             }
         }
+        let (seals_held, journal) = (self.seals.book(), self.consensus.journal());
+        let records = Records {
+            seals: seals_held,
+            journal,
+        };
+        self.recovery.note_later_ledger(cx, records, header);
         if is_contradicted
             && let Some(fork) =
                 self.recovery

@@ -23,7 +23,7 @@ use crate::governance::{EditNotTaken, Governance};
 use crate::liveness::Liveness;
 use crate::mempool::Mempool;
 use crate::progress::SlotProgress;
-use crate::recovery::{Records, Recovery};
+use crate::recovery::{Advice, Records, Recovery};
 use crate::seals::Seals;
 use crate::vote_journal::VoteJournal;
 use crate::{
@@ -143,15 +143,31 @@ impl Replica {
 
     /// The value that the slot after the tip may be closed on. A validator that does not vote in the slot needs seals for it too.
     fn decided_value(&self) -> Option<Hash> {
-        let (value, view) = (self.consensus.externalized()?, &self.shared.view());
+        let view = &self.shared.view();
         let needs_proof = view.membership.is_validator()
             && !self.consensus.is_voting(self.consensus.open_slots().start);
-        (!needs_proof || self.recovery.is_value_proved(view, self.records(), value))
-            .then_some(value)
+        let is_proved = |value: &Hash| {
+            !needs_proof || self.recovery.is_value_proved(view, self.records(), *value)
+        };
+        let journal = self.consensus.journal();
+        (self.consensus.externalized().filter(is_proved)).or_else(|| {
+            self.recovery
+                .vouched_value(view, journal, self.held_commit())
+        })
+    }
+
+    /// After a loss of memory: the value in the commit certificate of the slot after the tip, if a peer has closed that slot.
+    fn held_commit(&self) -> Option<Hash> {
+        let view = self.shared.view();
+        self.consensus.journal().loss()?;
+        (self.consensus.committed()).filter(|_| view.peers.highest() > view.tip())
     }
 
     fn slot_progress(&self) -> SlotProgress {
-        self.consensus.progress(self.decided_value())
+        SlotProgress {
+            is_closed_elsewhere: self.held_commit().is_some(),
+            ..self.consensus.progress(self.decided_value())
+        }
     }
 
     fn health(&self, view: &View) -> Health {
@@ -357,7 +373,11 @@ impl Replica {
         if let Some(awaited) = recovery.awaited {
             slot.waiting_for = roster.names(&awaited);
         }
-        slot.override_amnesia_from = recovery.slot_to_override;
+        match recovery.advice {
+            Some(Advice::OverrideFrom(from)) => slot.override_amnesia_from = Some(from),
+            Some(Advice::CannotProve(ledger)) => slot.cannot_prove = Some(ledger),
+            None => {}
+        }
         let passed_over = self
             .consensus
             .passed_over(view)

@@ -38,6 +38,7 @@ impl Replica {
             self.availability.repeat_region(&mut self.shared.context());
         }
         self.seals.save(&mut self.shared.context())?;
+        self.consensus.record_tip(&self.shared.view());
         self.sync()?;
         Ok(self.shared.take_effects())
     }
@@ -72,7 +73,7 @@ impl Replica {
         let cx = &mut self.shared.context();
         let overridden = self
             .recovery
-            .override_amnesia(cx, self.consensus.journal(), slot);
+            .step_override(cx, self.consensus.journal(), slot);
         self.consensus.record(overridden);
         let fence = self.recovery.step_handshake(cx, self.consensus.journal())?;
         self.consensus.record(fence);

@@ -6,7 +6,7 @@ use trellis_ledger::PublicKey;
 use trellis_quorum::{MAX_NODES, NodeSet};
 
 use super::Seals;
-use crate::context::{Context, View};
+use crate::context::{Cause, Context, Cost, View};
 use crate::vote_journal::VoteJournal;
 use crate::{Halt, Message};
 
@@ -84,6 +84,21 @@ impl Seals {
                 seals.push(self.sign(cx, &header));
             }
             cx.send(to, Message::Seals { header, seals });
+        }
+        Ok(())
+    }
+
+    /// Shows a node that has just started its own seal on our tip, unless it says that it has come as far.
+    pub fn show_own_seal(&self, cx: &mut Context, to: PublicKey) -> Result<(), Halt> {
+        if !cx.peers.has_reached(&to, cx.tip())
+            && cx.charge(&to, Cost::SIGNATURE, Cause::ThirdParty)
+        {
+            let mut seals = self.on_our_ledger(cx, cx.tip())?;
+            seals.retain(|seal| seal.signer == to);
+            if !seals.is_empty() {
+                let header = cx.state.tip().clone();
+                cx.send(to, Message::Seals { header, seals });
+            }
         }
         Ok(())
     }

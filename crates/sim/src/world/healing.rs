@@ -173,16 +173,18 @@ impl World {
         }
     }
 
-    /// The slot that the node names. One that cannot prove the newest ledger names none, and gets the slot after that.
+    /// The slot that the node names. One that says it cannot prove a ledger gets the slot after the last that the other
+    /// firms hold. One that says neither gets none.
     fn slot_to_override(&self, at: usize) -> Option<u64> {
-        let status = self.status(at)?;
-        let open = status.tip.sequence + 1..=status.tip.sequence + self.plan.charter.window();
-        let is_stuck_behind =
-            open.contains(&self.height()) && status.slot.open_ms >= 2 * OPERATOR_PATIENCE_MS;
-        status
-            .slot
-            .override_amnesia_from
-            .or(is_stuck_behind.then_some(self.height() + 1))
+        let slot = self.status(at)?.slot;
+        let held = self
+            .intertwined
+            .iter()
+            .filter_map(|it| self.replica(it.index()));
+        let last_held = held.map(|it| it.state().tip().sequence).max()?;
+        let is_held = slot.cannot_prove.is_some_and(|ledger| ledger <= last_held);
+        slot.override_amnesia_from
+            .or(is_held.then_some(last_held + 1))
     }
 
     /// One validator loses its links to some others, but keeps that to one which can relay.

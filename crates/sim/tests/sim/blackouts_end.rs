@@ -118,7 +118,7 @@ fn the_slot_after_the_intact_nodes_last_ledger_is_a_good_override_too() {
                 .min()
                 .unwrap();
             (0..5).for_each(|machine| world.override_amnesia(machine, height + 1));
-            world.restart(0..5, Aftermath::Empty);
+            world.restart(0..5, Aftermath::Kept);
             all_serve_beyond(world, height + 5)
         });
     }
@@ -299,6 +299,30 @@ fn a_later_slot_can_be_given_to_a_node_whose_first_override_was_too_early() {
                 world.run_for(5_000)?;
             }
             world.wait_for("the ledgers", |world| world.tip_of(4) >= Some(kept))
+        });
+    }
+}
+
+/// Node 4 alone holds the newest ledgers, and no seal on them but its own. The operators do only what their nodes say.
+#[test]
+fn wiped_firms_name_an_override_that_takes_them_past_the_ledgers_that_one_firm_holds() {
+    for seed in SEEDS {
+        play(spaced(five_firms(seed, [1; 5]), 500), |world| {
+            world.close_ledgers(5)?;
+            let (machines, to) = (vec![4], Topic::Seals);
+            let deafness = world.begin(Fault::Deaf { machines, to });
+            let kept = world.height() + 3;
+            world.wait_for("the ledgers", |it| it.tip_of(4) >= Some(kept))?;
+            let outage = world.begin(crash(0..5, Aftermath::Synced));
+            world.restart(0..4, Aftermath::Empty);
+            world.end(deafness);
+            world.end(outage);
+            let confirmed = world.header(kept).clone();
+            world.waive_promises();
+            override_as_advised(world, 0..4)?;
+            all_serve_beyond(world, kept + 5)?;
+            assert!((0..5).all(|at| world.header_at(at, kept) == Some(confirmed.clone())));
+            Ok(())
         });
     }
 }

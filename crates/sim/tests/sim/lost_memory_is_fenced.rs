@@ -1,7 +1,9 @@
 //! The oracles hold a node to all that it ever stated and served, on whichever disk.
 
+use trellis_ledger::Seal;
 use trellis_replica::{Message, Stage};
 use trellis_sim::liars::Lie;
+use trellis_sim::network::test_key;
 use trellis_sim::{Aftermath, Fault, Graph, Plan, RarePath, Topic, World};
 
 use crate::stage::{Scene, TWO_SEEDS, WINDOW, crash, play, play_at_both_paces, with_liars};
@@ -141,4 +143,42 @@ fn true_testimonies_from_an_earlier_start_do_not_count() {
             .for_each(|response| world.forge(6, &[0], response.clone()));
     }
     assert!(world.is_at(0, Stage::Starting));
+}
+
+/// Peers save what they hear only with every twelfth write, so after a blackout most hold nothing recent but certificates.
+#[test]
+fn an_old_machine_is_exposed_by_its_signature_in_the_certificates_of_peers_that_lost_power() {
+    for seed in 0..12 {
+        let mut plan = Plan::calm(seed, Graph::flat(3, 4));
+        plan.payment_gap_ms = None;
+        play(plan, |world| {
+            world.begin(crash([3], Aftermath::Synced));
+            world.close_ledgers(1 + seed)?;
+            world.run_for(500)?;
+            let backup = world.begin(Fault::OldMachine(0));
+            world.close_ledgers(1)?;
+            world.run_for(500)?;
+            let (said, outage) = (world.statements_of(0), crash(0..3, Aftermath::Synced));
+            let outage = world.begin(outage);
+            world.end(backup);
+            world.end(outage);
+            assert!(!world.run_until(30_000, |it| it.is_at(0, Stage::Voting))?);
+            assert_eq!(world.statements_of(0), said);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_node_that_is_shown_its_own_seal_on_a_ledger_that_it_never_had_falls_silent() {
+    play(Plan::calm(0, Graph::flat(3, 4)), |world| {
+        let state = world.replica(0).unwrap().state();
+        let mut header = state.tip().clone();
+        header.sequence += 2 * WINDOW;
+        let (sequence, network) = (header.sequence, state.network());
+        let seals = vec![Seal::sign(&network, &test_key("f0-1"), &header)];
+        world.waive_promises();
+        world.forge(1, &[0], Message::Seals { header, seals });
+        world.wait_for("its fence", |it| it.status(0).unwrap().fence >= sequence)
+    });
 }

@@ -14,6 +14,7 @@
 mod mark;
 mod sector;
 
+use borsh::BorshDeserialize;
 use trellis_ledger::PublicKey;
 use trellis_replica::{Journal, JournalEntry, StorageError};
 
@@ -223,7 +224,9 @@ impl VoteJournal {
         }
         (self.generation, self.current) = (self.generation + 1, 1 - self.current);
         (self.writes, self.check, self.end) = (0, 0, 0);
-        self.append(&trellis_ledger::encode(&(self.owner, &self.journal)))
+        let mut bytes = trellis_ledger::encode(&(self.owner, &self.journal));
+        bytes.extend(self.journal.loss.iter().flat_map(trellis_ledger::encode));
+        self.append(&bytes)
     }
 
     fn append(&mut self, bytes: &[u8]) -> Result<(), StorageError> {
@@ -291,13 +294,19 @@ fn extended(check: u32, bytes: &[u8]) -> u32 {
     hasher.finalize()
 }
 
+fn decode_first(mut bytes: &[u8]) -> Option<(PublicKey, Box<Journal>)> {
+    let (owner, mut journal) = <(PublicKey, Box<Journal>)>::deserialize(&mut bytes).ok()?;
+    if !bytes.is_empty() {
+        journal.loss = Some(borsh::from_slice(bytes).ok()?);
+    }
+    Some((owner, journal))
+}
+
 /// A write begins only after the one before was synced, so only the last can be torn.
 fn read(writes: &sector::Writes) -> Reading {
     let last = writes.keys().next_back().copied().unwrap_or(0);
     let bytes = |write| writes.get(&write).and_then(sector::Parts::join);
-    let Some((owner, mut journal)) =
-        bytes(0).and_then(|bytes| borsh::from_slice::<(PublicKey, Box<Journal>)>(&bytes).ok())
-    else {
+    let Some((owner, mut journal)) = bytes(0).and_then(|bytes| decode_first(&bytes)) else {
         return if last == 0 {
             Reading::Unborn
         } else {

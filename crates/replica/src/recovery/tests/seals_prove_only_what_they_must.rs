@@ -146,13 +146,24 @@ fn a_ledger_that_the_node_once_closed_needs_no_seals_and_its_rival_needs_a_whole
     assert!(judge.may_replay(&PEERS) && judge.may_close(&PEERS));
 }
 
+/// Two sealers may be the survivors of a restart that the node was never given.
 #[test]
-fn an_override_vouches_for_earlier_ledgers_that_an_honest_node_has_sealed() {
+fn an_override_vouches_for_earlier_ledgers_only_with_their_commit_certificates() {
     let mut judge = Judge::among(1, ALL_FIVE, ALL_FIVE);
-    judge.node.override_amnesia_from(3);
-    assert!(!judge.may_replay(&["b-1", "c-1"]));
-    judge.node.override_amnesia_from(4);
-    assert!(judge.may_replay(&["b-1", "c-1"]) && !judge.may_replay(&["b-1"]));
+    judge
+        .journal
+        .record(JournalEntry::Loss(Some(Default::default())));
+    let committed = Some(judge.next.value);
+    for (from, vouched) in [(3, None), (4, committed)] {
+        judge.node.override_amnesia_from(from);
+        assert!(!judge.may_replay(&["b-1", "c-1"]));
+        let (view, journal) = (&judge.node.view(), &judge.journal);
+        assert_eq!(
+            judge.recovery.vouched_value(view, journal, committed),
+            vouched
+        );
+        assert_eq!(judge.recovery.vouched_value(view, journal, None), None);
+    }
 }
 
 #[test]

@@ -205,3 +205,28 @@ fn a_node_takes_no_ledger_that_only_the_survivors_of_a_restart_that_it_lacks_hav
         );
     }
 }
+
+/// The survivors are more firms than the margin, and their first ledgers do not carry the restart yet.
+#[test]
+fn an_override_from_a_later_slot_takes_no_ledger_of_a_restart_that_the_node_was_not_given() {
+    let mut plan = plan(0, WINDOWS[0], &[]);
+    plan.payment_gap_ms = None;
+    play(plan, |world| {
+        world.rest_before(world.height() + 2)?;
+        let wiped = LOST.start;
+        world.begin(crash(wiped + 1..LOST.end, Aftermath::Synced));
+        let away = world.begin(crash([wiped], Aftermath::Empty));
+        world.run_for(30_000)?;
+        let halted = world.height();
+        super::install_proved(world, SURVIVORS);
+        world.wait_for("the restart", |it| has_restarted(it, 0))?;
+        world.end(away);
+        world.wait_for("its start", |it| it.tip_of(wiped).is_some())?;
+        world.run_for(5_000)?;
+        world.override_amnesia(wiped, world.height() + 1);
+        world.restart([wiped], Aftermath::Kept);
+        world.run_for(30_000)?;
+        assert_eq!(world.tip_of(wiped), Some(halted), "{}", world.account());
+        Ok(())
+    });
+}
