@@ -97,6 +97,8 @@ impl Recovery {
                 until_ms,
                 headers: VecDeque::new(),
                 lockstep: None,
+                backing: Default::default(),
+                later_keys: Default::default(),
             });
             cx.send(
                 peer,
@@ -147,6 +149,8 @@ impl Recovery {
             until_ms,
             headers: headers.into(),
             lockstep: None,
+            backing: Default::default(),
+            later_keys: Default::default(),
         });
         Some(last)
     }
