@@ -27,6 +27,8 @@ use crate::connection::{Connection, MeteredStream, Overrun};
 use crate::read_limit::{MIN_BYTES_PER_S, ReadLimit};
 
 const MAX_HEADER_BYTES: usize = 16 << 10;
+/// A streamed reply of HTTP/2 is asked for no more while this much of it waits to be sent.
+const MAX_UNSENT_BYTES: usize = 16 << 10;
 /// A connection that is still a stranger's is closed once this many newer ones are open.
 const MAX_STRANGERS: usize = 2_048;
 /// The time for a TLS handshake, and for a first request.
@@ -259,6 +261,8 @@ fn http(limits: &Limits) -> Builder<TokioExecutor> {
     http.http2()
         .max_concurrent_streams(streams)
         .max_header_list_size(MAX_HEADER_BYTES as u32)
+        // By default the library reads 400 KB ahead of each streamed reply.
+        .max_send_buf_size(MAX_UNSENT_BYTES)
         // After a pause, a node finds many requests that their client has given up on. That is no attack.
         .max_pending_accept_reset_streams(1_024)
         .auto_date_header(false);

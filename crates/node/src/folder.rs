@@ -3,6 +3,7 @@
 //! ```text
 //! lock      held while a node or a tool uses the folder
 //! label     the folder's format and network
+//! tokens    there once the API has required tokens
 //! store/    the genesis, the log, the outputs and the vote journal
 //! index/    the API's indexes, which can be rebuilt from the store
 //! ```
@@ -20,6 +21,7 @@ use trellis_store::{Disk, Folder, OpenError, Store, link_genesis, read_genesis};
 /// Changes whenever the layout of the folder or of any file in it does.
 const FORMAT: u32 = 7;
 const LABEL: &str = "label";
+const TOKENS: &str = "tokens";
 const GENESIS_CHECK_LIMIT: Duration = Duration::from_secs(60);
 
 #[derive(Debug, thiserror::Error)]
@@ -144,6 +146,11 @@ impl DataFolder {
 
     pub fn index(&self) -> PathBuf {
         self.path.join("index")
+    }
+
+    /// While this file exists, the API requires tokens, even if the configuration lists none.
+    pub(crate) fn tokens_mark(&self) -> PathBuf {
+        self.path.join(TOKENS)
     }
 
     fn lock(path: &Path) -> Result<DataFolder, FolderProblem> {

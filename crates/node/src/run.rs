@@ -44,7 +44,9 @@ pub fn run(config: NodeConfig, hooks: Hooks) -> Result<(), NodeError> {
     trellis_net::open_files::raise_limit();
     let key = key_file::read(&config.key_file)?;
     let folder = DataFolder::open(&config.data, config.network)?;
-    let tokens = Tokens::NotRequired.updated(&config.api.clients)?;
+    let mark = folder.tokens_mark();
+    let tokens = Tokens::remembered(&mark)?.updated(&config.api.clients)?;
+    tokens.remember(&mark)?;
     let node = Node {
         tokens: watch::Sender::new(tokens),
         config,
@@ -61,7 +63,7 @@ pub fn run(config: NodeConfig, hooks: Hooks) -> Result<(), NodeError> {
     let file = node.config.file.clone();
     reloader
         .handle
-        .spawn(reload_tokens(hangups, file, node.tokens.clone()));
+        .spawn(reload_tokens(hangups, file, mark, node.tokens.clone()));
     loop {
         let began = Instant::now();
         // Dropping the runtime ends the API's tasks, which hold on to the store and the port.
@@ -97,7 +99,12 @@ pub fn run(config: NodeConfig, hooks: Hooks) -> Result<(), NodeError> {
     }
 }
 
-async fn reload_tokens(mut hangups: Signal, file: Option<PathBuf>, tokens: watch::Sender<Tokens>) {
+async fn reload_tokens(
+    mut hangups: Signal,
+    file: Option<PathBuf>,
+    mark: PathBuf,
+    tokens: watch::Sender<Tokens>,
+) {
     let load = || -> Result<Tokens, Box<dyn Error>> {
         let config = NodeConfig::load(file.as_ref().ok_or("this node has no configuration file")?)?;
         Ok(tokens.borrow().updated(&config.api.clients)?)
@@ -105,6 +112,10 @@ async fn reload_tokens(mut hangups: Signal, file: Option<PathBuf>, tokens: watch
     while hangups.recv().await.is_some() {
         match load() {
             Ok(loaded) => {
+                // A disk that fails must not keep a token from being revoked.
+                if let Err(error) = loaded.remember(&mark) {
+                    tracing::error!("cannot record that the API requires tokens: {error}");
+                }
                 tokens.send_replace(loaded);
                 tracing::info!(
                     "reloaded the API's clients; other settings change only at a restart"

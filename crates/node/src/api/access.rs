@@ -10,14 +10,14 @@ use axum::response::{IntoResponse, Response};
 use hyper::body::{Body as _, Incoming};
 use parking_lot::{Mutex, MutexGuard};
 use prometheus_client::metrics::counter::Counter;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::OwnedSemaphorePermit;
 use tower::util::option_layer;
 use tower::{Layer, Service, service_fn};
 use trellis_client::api::ErrorCode;
 use trellis_net::{Connection, Overrun, Sender, Server, holding_until_sent};
 
 use super::browsers::BrowserPolicy;
-use super::budget::MAX_REQUESTS;
+use super::budget::Share;
 use super::clients::{Client, Clients};
 use super::failure::Failure;
 use super::retry_classifier::RetryClassifier;
@@ -32,7 +32,6 @@ const BYTES_PER_FIELD: usize = 32;
 pub(super) struct AccessControl {
     clients: Arc<Clients>,
     browsers: BrowserPolicy,
-    places: Arc<Semaphore>,
     requests: Counter,
     turned_away: Counter,
 }
@@ -42,6 +41,7 @@ pub(super) struct AccessControl {
 pub(crate) struct Permit(Arc<PermitState>);
 
 struct PermitState {
+    clients: Arc<Clients>,
     client: Option<Arc<Client>>,
     connection: Arc<Connection>,
     retries: Arc<Mutex<RetryClassifier>>,
@@ -52,7 +52,7 @@ struct PermitState {
 #[expect(dead_code, reason = "the permits are held only to be dropped")]
 enum Place {
     /// Among all clients' requests, and among its own client's if it has one.
-    Admitted(OwnedSemaphorePermit, Option<OwnedSemaphorePermit>),
+    Admitted(Share),
     /// Among its connection's few others, so that strangers can never crowd a client out.
     Unadmitted(OwnedSemaphorePermit),
 }
@@ -73,7 +73,6 @@ impl AccessControl {
         AccessControl {
             clients,
             browsers: BrowserPolicy::new(config),
-            places: Arc::new(Semaphore::new(MAX_REQUESTS)),
             requests,
             turned_away,
         }
@@ -130,6 +129,7 @@ impl AccessControl {
         };
         let unadmitted = || connection.unadmitted_place().map(Place::Unadmitted);
         let permit = Permit(Arc::new(PermitState {
+            clients: self.clients.clone(),
             client,
             connection: connection.clone(),
             retries: retries.clone(),
@@ -195,12 +195,7 @@ impl AccessControl {
         connection: &Connection,
         request: &Request<Incoming>,
     ) -> Result<Option<Place>, Failure> {
-        let own = client
-            .map(|client| try_acquire(&client.requests).ok_or_else(|| client.refuse_as_busy()));
-        let place = own.transpose().and_then(|own| {
-            let shared = try_acquire(&self.places).ok_or_else(Failure::busy)?;
-            Ok(Place::Admitted(shared, own))
-        });
+        let place = self.clients.budgets.request(client).map(Place::Admitted);
         if place.is_err() && !needs_token(request.uri().path()) {
             return Ok(None);
         }
@@ -215,6 +210,14 @@ impl Permit {
     /// `None` for a stranger, and on a node that needs no tokens.
     pub fn client(&self) -> Option<&Arc<Client>> {
         self.0.client.as_ref()
+    }
+
+    /// Whether the request would be refused if it came now: its token was revoked, or it had none and one is needed.
+    pub fn has_lapsed(&self) -> bool {
+        self.client().map_or_else(
+            || self.0.clients.need_tokens(),
+            |client| client.is_revoked(),
+        )
     }
 
     pub fn keep_connection(&self) {
@@ -234,16 +237,12 @@ impl Permit {
         if let Some(client) = self.client() {
             client.charge_bytes(length);
             match client.downloads.take(length) {
-                Ok(share) => downloads = Some(Arc::new(share)),
-                Err(_) => response = client.refuse_as_busy().into_response(),
+                Some(share) => downloads = Some(Arc::new(share)),
+                None => response = client.refuse_as_busy().into_response(),
             }
         }
         holding_until_sent(response, (self, downloads))
     }
-}
-
-fn try_acquire(places: &Arc<Semaphore>) -> Option<OwnedSemaphorePermit> {
-    places.clone().try_acquire_owned().ok()
 }
 
 /// The other paths are the console's own files, the OpenAPI document and the two probes: nothing about the ledger.

@@ -5,13 +5,15 @@ use std::time::Duration;
 
 use axum::extract::{FromRequest, Request};
 use axum::http::header::CONTENT_TYPE;
+use bytes::Bytes;
 use http_body_util::BodyExt;
 use hyper::body::Body;
 use serde::de::DeserializeOwned;
 use trellis_client::api::{ErrorCode, MAX_BODY_BYTES};
+use trellis_net::holding;
 
 use super::access::Permit;
-use super::budget::Budget;
+use super::budget::{Budgets, Share};
 use super::clients::Client;
 use super::context::Api;
 use super::failure::Failure;
@@ -19,15 +21,17 @@ use super::media::{BYTES, JSON};
 
 const BODY_TIME: Duration = Duration::from_secs(10);
 
-/// A request's whole body.
+/// A request's whole body. It counts against the budget for uploads for as long as it is in memory.
 pub(crate) struct Upload {
-    pub bytes: Vec<u8>,
+    pub bytes: Bytes,
     /// [`JSON`] or [`BYTES`].
     pub media_type: &'static str,
+    /// Whatever is decoded from the body, and outlasts it, must keep this.
+    pub share: Arc<Share>,
 }
 
 impl Upload {
-    pub fn json<T: DeserializeOwned>(self) -> Result<T, Failure> {
+    pub fn json<T: DeserializeOwned>(&self) -> Result<T, Failure> {
         if self.media_type != JSON {
             return Err(unsupported());
         }
@@ -68,38 +72,38 @@ impl FromRequest<Arc<Api>> for Upload {
         };
         let permit = request.extensions().get::<Permit>();
         let client = permit.and_then(Permit::client).cloned();
-        let reading = read(request.into_body(), client.as_deref(), &api.uploads);
-        let bytes = tokio::time::timeout(BODY_TIME, reading)
+        let reading = read(request.into_body(), client.as_deref(), &api.budgets);
+        let (bytes, share) = tokio::time::timeout(BODY_TIME, reading)
             .await
             .map_err(slow)??;
-        Ok(Upload { bytes, media_type })
+        Ok(Upload {
+            bytes,
+            media_type,
+            share,
+        })
     }
 }
 
 async fn read(
     mut body: axum::body::Body,
     client: Option<&Client>,
-    budget: &Budget,
-) -> Result<Vec<u8>, Failure> {
-    let (mut bytes, mut share) = (Vec::new(), budget.take(0)?);
-    let mut own_share = client.map(|client| client.uploads.take(0)).transpose()?;
+    budgets: &Budgets,
+) -> Result<(Bytes, Arc<Share>), Failure> {
+    let (mut bytes, mut share) = (Vec::new(), budgets.upload(client, 0)?);
     while bytes.len() as u64 + body.size_hint().lower().min(u32::MAX.into())
         <= MAX_BODY_BYTES as u64
     {
         let Some(frame) = body.frame().await else {
             client.inspect(|client| client.charge_bytes(bytes.len()));
-            return Ok(bytes);
+            let share = Arc::new(share);
+            return Ok((holding(bytes.into(), share.clone()), share));
         };
         let frame = frame.map_err(|_| {
             Failure::new(ErrorCode::BadRequest, "the body broke off; send it again")
         })?;
         if let Some(data) = frame.data_ref() {
-            if let Some((client, own_share)) = client.zip(own_share.as_mut()) {
-                let taken = client.uploads.take(data.len());
-                own_share.merge(taken.map_err(|_| client.refuse_as_busy())?);
-                client.read_limit.exempt(data.len());
-            }
-            share.merge(budget.take(data.len())?);
+            share.merge(budgets.upload(client, data.len())?);
+            client.inspect(|client| client.read_limit.exempt(data.len()));
             bytes.extend_from_slice(data);
         }
     }
@@ -112,4 +116,37 @@ async fn read(
 fn unsupported() -> Failure {
     let message = format!("set Content-Type to {JSON}, or to {BYTES} where the route takes that");
     Failure::new(ErrorCode::UnsupportedMediaType, message)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Metrics;
+    use crate::api::budget::UPLOAD_BYTES;
+    use crate::api::clients::Clients;
+    use crate::api_config::{ApiClient, Tokens};
+    use sha2::{Digest, Sha256};
+
+    #[tokio::test]
+    async fn a_body_counts_against_its_clients_half_for_as_long_as_any_of_it_is_kept() {
+        let entry = |name: &str| ApiClient {
+            name: name.into(),
+            token_sha256: trellis_ledger::Hash(Sha256::digest(name).into()),
+            requests_per_s: 1_000.try_into().unwrap(),
+        };
+        let tokens = Tokens::Required(vec![entry("hog"), entry("other")]);
+        let clients = Clients::new(&tokens, &Metrics::new());
+        let send = async |token| {
+            let (body, client) = (vec![0; MAX_BODY_BYTES].into(), clients.find(token));
+            let read = read(body, client.as_deref(), &clients.budgets).await;
+            read.ok().map(|(bytes, _)| bytes.slice(..1))
+        };
+        let mut kept = Vec::new();
+        for _ in 0..UPLOAD_BYTES / 2 / MAX_BODY_BYTES {
+            kept.push(send("hog").await.unwrap());
+        }
+        assert!(send("hog").await.is_none() && send("other").await.is_some());
+        kept.pop();
+        assert!(send("hog").await.is_some());
+    }
 }

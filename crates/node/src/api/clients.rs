@@ -18,7 +18,7 @@ use trellis_client::api::ErrorCode;
 use trellis_ledger::Hash;
 use trellis_net::{ReadLimit, Sender, TokenBucket};
 
-use super::budget::{Budget, DOWNLOAD_BYTES, MAX_REQUESTS, MAX_WORKERS, UPLOAD_BYTES};
+use super::budget::{Budgets, MAX_WORKERS, Quota};
 use super::failure::Failure;
 use crate::Metrics;
 use crate::api_config::{ApiClient, Tokens};
@@ -46,10 +46,10 @@ pub(crate) struct Client {
     counters: ClientMetrics<Counter>,
     pub read_limit: Arc<ReadLimit>,
     // Its shares of what all clients use: half of each, unless it is the only client. So no one token can shut out the rest.
-    pub requests: Arc<Semaphore>,
+    pub requests: Quota,
     pub workers: Arc<Semaphore>,
-    pub uploads: Budget,
-    pub downloads: Budget,
+    pub uploads: Quota,
+    pub downloads: Quota,
 }
 
 impl Client {
@@ -156,6 +156,7 @@ pub(super) struct Clients {
     /// By the hashes of their tokens, so the time that a look-up takes tells nothing about a token.
     /// `None` if no token is needed.
     by_token: RwLock<Option<HashMap<Hash, Arc<Client>>>>,
+    pub budgets: Budgets,
     metrics: ClientMetrics<ByClient>,
 }
 
@@ -163,6 +164,7 @@ impl Clients {
     pub fn new(tokens: &Tokens, metrics: &Metrics) -> Clients {
         let clients = Clients {
             by_token: RwLock::default(),
+            budgets: Budgets::default(),
             metrics: ClientMetrics::register(metrics),
         };
         clients.replace(tokens);
@@ -201,7 +203,6 @@ impl Clients {
     }
 
     fn client(&self, entry: &ApiClient, clients: usize, revoked: Arc<AtomicBool>) -> Client {
-        let share = |total: usize| total / clients.min(2);
         let units_per_s = entry.requests_per_s.get() as usize;
         Client {
             name: entry.name.clone(),
@@ -212,10 +213,10 @@ impl Clients {
             warnings: TokenBucket::new(1.0 / WARNING_GAP.as_secs_f64(), WARNING_GAP),
             counters: self.metrics.of(&entry.name),
             read_limit: Arc::new(ReadLimit::new(units_per_s * HEADER_BYTES_PER_UNIT)),
-            requests: Arc::new(Semaphore::new(share(MAX_REQUESTS))),
-            workers: Arc::new(Semaphore::new(share(MAX_WORKERS))),
-            uploads: Budget::new(share(UPLOAD_BYTES)),
-            downloads: Budget::new(share(DOWNLOAD_BYTES)),
+            requests: self.budgets.requests.quota(clients),
+            workers: Arc::new(Semaphore::new(MAX_WORKERS / clients.min(2))),
+            uploads: self.budgets.uploads.quota(clients),
+            downloads: self.budgets.downloads.quota(clients),
         }
     }
 }

@@ -22,7 +22,7 @@ use trellis_store::index::{IndexError, Reader};
 
 use super::access::Permit;
 use super::activity::ActivityLog;
-use super::budget::{Budget, DOWNLOAD_BYTES, MAX_WORKERS, UPLOAD_BYTES};
+use super::budget::{Budgets, MAX_WORKERS, Share};
 use super::caches::{CachedMargins, VerifiedSeals};
 use super::clients::Client;
 use super::failure::Failure;
@@ -50,17 +50,16 @@ pub(crate) struct Api {
     pub activity: ActivityLog,
     pub indexes: Indexes,
     pub maps: Mutex<MapHistory>,
-    pub margins: tokio::sync::Mutex<Option<CachedMargins>>,
+    pub margins: Arc<tokio::sync::Mutex<Option<CachedMargins>>>,
     pub verified_seals: VerifiedSeals,
-    pub uploads: Budget,
-    downloads: Budget,
+    pub budgets: Budgets,
     workers: Arc<Semaphore>,
     /// When the replica last answered a health check.
     last_healthy: tokio::sync::Mutex<Option<Instant>>,
 }
 
 impl Api {
-    pub fn new(handle: Handle, key: PublicKey, answers: Arc<AnswerQueue>) -> Api {
+    pub fn new(handle: Handle, key: PublicKey, answers: Arc<AnswerQueue>, budgets: Budgets) -> Api {
         let genesis = handle.genesis();
         Api {
             key,
@@ -74,8 +73,7 @@ impl Api {
             maps: Mutex::new(MapHistory::new(handle.history().clone())),
             margins: Default::default(),
             verified_seals: VerifiedSeals::default(),
-            uploads: Budget::new(UPLOAD_BYTES),
-            downloads: Budget::new(DOWNLOAD_BYTES),
+            budgets,
             workers: Arc::new(Semaphore::new(MAX_WORKERS)),
             last_healthy: Default::default(),
             handle,
@@ -115,7 +113,7 @@ impl Api {
         media_type: &'static str,
         bytes: Vec<u8>,
     ) -> Result<Response, Failure> {
-        let body = self.downloads.hold(bytes)?;
+        let body = self.budgets.downloads.hold(bytes)?;
         Ok(([(CONTENT_TYPE, media_type)], [(AS_OF_HEADER, as_of)], body).into_response())
     }
 
@@ -214,6 +212,17 @@ impl Context {
             client: None,
             ..self
         }
+    }
+
+    /// For a stream, which waits until its client is out of debt, and so must not be refused for that.
+    pub fn allowing_debt(self) -> Context {
+        self.has_begun_work.store(true, Ordering::Relaxed);
+        self
+    }
+
+    /// Room for so many bytes of a reply whose length is not known when its headers leave.
+    pub fn room_to_stream(&self, bytes: usize) -> Result<Share, Failure> {
+        self.budgets.download(self.client.as_deref(), bytes)
     }
 
     /// Runs work that blocks or takes long on a worker thread, and charges the client for its processor time.

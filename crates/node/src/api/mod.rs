@@ -71,12 +71,12 @@ pub(crate) fn start(
     let server = bind(config)?;
     let clients = Arc::new(Clients::new(&tokens.borrow_and_update(), handle.metrics()));
     let access = AccessControl::new(config, clients.clone(), handle.metrics());
+    let api = Arc::new(Api::new(handle, key, answers, clients.budgets.clone()));
     tokio::spawn(async move {
         while tokens.changed().await.is_ok() {
             clients.replace(&tokens.borrow_and_update());
         }
     });
-    let api = Arc::new(Api::new(handle, key, answers));
     let (indexed, own_config, folder) = (api.clone(), config.clone(), index_folder.to_owned());
     tokio::spawn(async move {
         let indexes = &indexed.indexes;

@@ -14,6 +14,8 @@ use crate::api::failure::Failure;
 
 /// For each of the two searches. What they have not settled by then is given as a lower bound.
 const SEARCH_TIME: Duration = Duration::from_secs(1);
+/// How long a request waits for another's search, which may itself have waited five seconds for a thread.
+const SEARCH_WAIT: Duration = Duration::from_secs(10);
 
 /// The margins of safety and liveness
 ///
@@ -23,17 +25,20 @@ const SEARCH_TIME: Duration = Duration::from_secs(1);
     responses((status = 200, description = "Counted in firms", body = Margins)))]
 pub(super) async fn margins(api: Context) -> Result<Json<Margins>, Failure> {
     let api = api.free_of_charge();
-    // It goes on if its client leaves, so that clients who come and go cannot start one search after another.
+    let held = api.handle.present_validators().await?;
+    let (as_of, roster, names) = (held.sequence, held.roster, held.value);
+    let present: NodeSet = roster
+        .validators()
+        .iter()
+        .filter(|id| names.contains(&roster.node(*id).name))
+        .collect();
+    drop(names);
+    let trust_map = roster.hash();
+    // The request itself waits, so that one which is given up leaves nothing behind.
+    let waited = tokio::time::timeout(SEARCH_WAIT, api.margins.clone().lock_owned()).await;
+    let mut last = waited.map_err(|_| Failure::busy())?;
+    // The one search goes on if its client leaves, so that clients who come and go cannot start one after another.
     let search = tokio::spawn(async move {
-        let mut last = api.margins.lock().await;
-        let held = api.handle.present_validators().await?;
-        let (as_of, roster, names) = (held.sequence, held.roster, held.value);
-        let present: NodeSet = roster
-            .validators()
-            .iter()
-            .filter(|id| names.contains(&roster.node(*id).name))
-            .collect();
-        let trust_map = roster.hash();
         let margins = match last.take_if(|cached| cached.trust_map == trust_map) {
             Some(cached) if cached.present == present => cached.margins,
             cached => {

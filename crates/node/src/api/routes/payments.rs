@@ -7,22 +7,27 @@ use axum::body::Body;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
+use bytes::Bytes;
 use futures_util::stream;
 use serde::Deserialize;
 use trellis_client::api::{
     Answer, AnswerLine, ErrorCode, MAX_SUBMIT_PAYMENTS, MAX_WAIT_MS, SubmitMany, SubmitOne,
 };
 use trellis_ledger::{Hash, Malformed, Payment, PaymentView};
+use trellis_net::holding;
 use utoipa::IntoParams;
 
 use super::RawBytes;
 use crate::api::access::Permit;
 use crate::api::body::Upload;
-use crate::api::budget::Budget;
+use crate::api::budget::Share;
 use crate::api::context::Context;
 use crate::api::failure::{Failure, InPath, InQuery};
 use crate::api::media::{Accepts, BYTES, LINES};
 use crate::api::payment_request::PaymentRequest;
+
+/// What a payment's line of a reply takes, and before that, the record of the payment and its status.
+const LINE_BYTES: usize = 256;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -58,7 +63,8 @@ pub(super) async fn submit(
     retrying: InQuery<Retrying>,
     upload: Upload,
 ) -> Result<Json<Answer>, Failure> {
-    let payments = vec![Payment::from_base64(&upload.json::<SubmitOne>()?.payment)];
+    let payments = vec![decode(&upload.json::<SubmitOne>()?.payment, &upload)];
+    drop(upload);
     charge_for(&api, &payments)?;
     let request = PaymentRequest::submit(
         &api,
@@ -85,8 +91,10 @@ pub(super) async fn submit_many(
     accepts: Accepts,
     upload: Upload,
 ) -> Result<Response, Failure> {
-    let payments = unpack(upload, &api.uploads)?;
+    let payments = unpack(upload)?;
     charge_for(&api, &payments)?;
+    // Taken beforehand, since a reply that has begun can no longer be refused.
+    let mut room = api.room_to_stream(LINE_BYTES * payments.len())?;
     let mut request = PaymentRequest::submit(
         &api,
         payments,
@@ -95,19 +103,19 @@ pub(super) async fn submit_many(
         query.0.duration(),
     );
     // The headers wait for the first lines, which are often all of them. Then the whole reply is one write.
-    let first = next_lines(&mut request).await;
+    let first = next_lines(&mut request, &mut room).await;
     let body = if request.is_over() {
         Body::from(first)
     } else {
         Body::from_stream(stream::unfold(
-            (Some(first), request),
-            async |(first, mut request)| {
+            (Some(first), request, room),
+            async |(first, mut request, mut room)| {
                 let lines = if let Some(first) = first {
                     first
                 } else {
-                    next_lines(&mut request).await
+                    next_lines(&mut request, &mut room).await
                 };
-                (!lines.is_empty()).then_some((Ok::<_, Infallible>(lines), (None, request)))
+                (!lines.is_empty()).then_some((Ok::<_, Infallible>(lines), (None, request, room)))
             },
         ))
     };
@@ -125,11 +133,17 @@ fn charge_for(api: &Context, payments: &[Result<Payment, Malformed>]) -> Result<
     client.admit_payments(payments.len(), signers.sum())
 }
 
-fn unpack(upload: Upload, budget: &Budget) -> Result<Vec<Result<Payment, Malformed>>, Failure> {
+/// The payment counts as a part of `upload` until the replica has seen it.
+fn decode(text: &str, upload: &Upload) -> Result<Payment, Malformed> {
+    let bytes = Payment::from_base64(text)?.bytes().clone();
+    Payment::parse(holding(bytes, upload.share.clone()))
+}
+
+fn unpack(upload: Upload) -> Result<Vec<Result<Payment, Malformed>>, Failure> {
     let mut payments = Vec::new();
     if upload.media_type == BYTES {
         // Under overload most are refused, so none is copied until it reaches the replica.
-        let body = budget.hold(upload.bytes)?;
+        let body = upload.bytes;
         let mut rest = &body[..];
         while !rest.is_empty() && payments.len() <= MAX_SUBMIT_PAYMENTS {
             // Past a payment that is malformed, nobody can say where the next begins, so all are refused.
@@ -148,7 +162,7 @@ fn unpack(upload: Upload, budget: &Budget) -> Result<Vec<Result<Payment, Malform
             texts
                 .iter()
                 .take(MAX_SUBMIT_PAYMENTS + 1)
-                .map(|text| Payment::from_base64(text)),
+                .map(|text| decode(text, &upload)),
         );
     }
     if payments.len() > MAX_SUBMIT_PAYMENTS {
@@ -159,13 +173,15 @@ fn unpack(upload: Upload, budget: &Budget) -> Result<Vec<Result<Payment, Malform
     Ok(payments)
 }
 
-async fn next_lines(request: &mut PaymentRequest) -> Vec<u8> {
+/// They keep their part of `room` until they have left.
+async fn next_lines(request: &mut PaymentRequest, room: &mut Share) -> Bytes {
     let replies = request.next().await;
-    let mut lines = Vec::with_capacity(224 * replies.len());
+    let share = room.split(LINE_BYTES * replies.len());
+    let mut lines = Vec::with_capacity(LINE_BYTES * replies.len());
     for (index, reply) in replies {
         reply.push_to(&mut lines, index);
     }
-    lines
+    holding(lines.into(), share)
 }
 
 /// A payment's status, by its id

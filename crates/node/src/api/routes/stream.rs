@@ -1,4 +1,5 @@
-//! The stream of ledgers. It reads from the log only as fast as the client does, so a slow client costs no memory and misses nothing.
+//! The stream of ledgers. It reads from the log only as fast as the client does, so a slow client misses nothing.
+//! What it has read ahead counts against the budget for long replies.
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -10,6 +11,7 @@ use axum::response::{IntoResponse, Response};
 use futures_util::stream;
 use serde::Deserialize;
 use trellis_client::api::LedgerInfo;
+use trellis_net::holding;
 use utoipa::IntoParams;
 
 use crate::api::access::Permit;
@@ -20,6 +22,8 @@ use crate::handle::Unavailable;
 
 const HEARTBEAT: Duration = Duration::from_secs(5);
 const LEDGERS_AT_ONCE: usize = 16;
+/// What the HTTP library needs to queue some lines, however short they are.
+const CHUNK_OVERHEAD_BYTES: usize = 256;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -43,9 +47,13 @@ pub(super) async fn stream_ledgers(
     let from = start.from.unwrap_or(api.served().await?.tip.sequence);
     let lines = stream::unfold((api, permit, from), async |(api, permit, next)| {
         permit.keep_connection();
-        let (lines, next) = lines_from(&api, next).await.ok()?;
-        let is_revoked = api.client().is_some_and(|client| client.is_revoked());
-        (!is_revoked).then_some((Ok::<_, Infallible>(lines), (api, permit, next)))
+        let (mut lines, next) = lines_from(&api, next).await.ok()?;
+        lines.shrink_to_fit();
+        let share = api
+            .room_to_stream(CHUNK_OVERHEAD_BYTES + lines.len())
+            .ok()?;
+        let lines = holding(lines.into(), share);
+        (!permit.has_lapsed()).then_some((Ok::<_, Infallible>(lines), (api, permit, next)))
     });
     Ok((
         [(CONTENT_TYPE, accepts.or_plain_text(LINES))],
@@ -79,7 +87,7 @@ async fn lines_from(api: &Context, next: u64) -> Result<(Vec<u8>, u64), Failure>
                 client.wait_and_charge(1).await;
             }
             api.clone()
-                .free_of_charge()
+                .allowing_debt()
                 .work(move |api| {
                     sequences
                         .map(|sequence| api.header(&view, sequence))

@@ -84,7 +84,7 @@ pub(super) async fn submit_edit(
     api: Context,
     upload: Upload,
 ) -> Result<Json<EditSubmitted>, Failure> {
-    let view = api.served().await?;
+    let (view, _share) = (api.served().await?, upload.share.clone());
     // Forgeries are stopped here, where they cost the replica nothing.
     let verified = api.work(move |_| {
         let signed: SignedEdit = upload.json()?;
