@@ -138,6 +138,11 @@ pub trait History: Send + Sync {
 
     fn ledger(&self, sequence: u64) -> Result<Option<Ledger>, StorageError>;
 
+    /// Whether reading this ledger, or its header or seals, may have to wait for an archive. If not, no later one does.
+    fn is_only_archived(&self, _sequence: u64) -> Result<bool, StorageError> {
+        Ok(false)
+    }
+
     /// The commit certificate that was appended with a ledger. It is not kept in archives.
     fn certificate(&self, _sequence: u64) -> Result<Option<Certificate>, StorageError> {
         Ok(None)

@@ -287,6 +287,17 @@ impl History for SharedStore {
         Ok(ledger)
     }
 
+    fn is_only_archived(&self, sequence: u64) -> Result<bool, StorageError> {
+        Ok(match self.pruned_volume(sequence) {
+            Some(_) => true,
+            None if self.catalog.bundle_of(sequence).is_none() => false,
+            None => match self.entry(sequence)? {
+                Some(entry) => self.reader.segment(entry.place.start.segment)?.is_none(),
+                None => false,
+            },
+        })
+    }
+
     fn certificate(&self, sequence: u64) -> Result<Option<Certificate>, StorageError> {
         (self.entry(sequence)?).map_or(Ok(None), |entry| self.reader.certificate(&entry))
     }
@@ -302,15 +313,7 @@ impl History for SharedStore {
 
     fn seals(&self, sequence: u64) -> Result<Vec<Seal>, StorageError> {
         let at_hand = self.seals_at_hand(sequence)?;
-        let is_pruned = match self.pruned_volume(sequence) {
-            Some(_) => true,
-            None if self.catalog.bundle_of(sequence).is_none() => false,
-            None => match self.entry(sequence)? {
-                Some(entry) => self.reader.segment(entry.place.start.segment)?.is_none(),
-                None => false,
-            },
-        };
-        if is_pruned
+        if self.is_only_archived(sequence)?
             && self.kept_seals.on(sequence).is_empty()
             && let Some(header) = self.header(sequence)?
         {
