@@ -7,6 +7,9 @@ use trellis_ledger::{Batch, Checked, Hash, Ledger, PublicKey};
 
 use crate::{Answer, Fetched, HistoryRequest, Message, SafetyCheck, SafetyResult};
 
+/// See [`Input::HistoryArriving`].
+pub const SLOW_REPLY_MS: u64 = 250;
+
 #[derive(Clone, Debug)]
 pub enum Input {
     /// `from` is the key that the link proved. It need not be in the trust map that this node knows so far.
@@ -17,6 +20,9 @@ pub enum Input {
     /// Messages on every channel can now reach this peer.
     LinkUp(PublicKey),
     LinkDown(PublicKey),
+    /// More has come of a reply of history from this peer, which has been arriving for [`SLOW_REPLY_MS`] or longer.
+    /// It is given again as often, for as long as bytes keep coming.
+    HistoryArriving(PublicKey),
     /// The outcome of [`Effect::Check`].
     Checked {
         batch: Hash,

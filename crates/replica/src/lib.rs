@@ -92,7 +92,7 @@ pub use funding::mark_funded;
 pub use governance::EditNotTaken;
 pub use halt::Halt;
 pub use history::{HistoryReply, HistoryRequest, serve};
-pub use io::{Effect, Input};
+pub use io::{Effect, Input, SLOW_REPLY_MS};
 pub use joining::Joining;
 pub use journal::{Fork, Journal, JournalEntry, Vote};
 pub use map_history::MapHistory;

@@ -11,6 +11,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use trellis_ledger::{Hash, PublicKey, SecretKey, encode};
 use trellis_replica::{Channel, WIRE_VERSION};
 
+use super::socket::{OnBytes, Socket};
 use super::tls;
 
 /// For all of it, from the first packet to the hellos.
@@ -21,7 +22,7 @@ const HELLO_BYTES: usize = 32 + 8 + 1 + 1;
 /// TLS alone would ask the kernel for 4 KiB at a time.
 const READ_BUFFER_BYTES: [usize; 3] = [4 << 10, 32 << 10, 256 << 10];
 
-pub(super) type Stream = TlsStream<BufReader<TcpStream>>;
+pub(super) type Stream = TlsStream<BufReader<Socket>>;
 
 #[derive(Debug, thiserror::Error)]
 pub(super) enum LinkError {
@@ -203,9 +204,9 @@ impl Handshaker {
 
 impl Connection {
     /// Moves the socket to the thread that calls this, and fits it to its channel.
-    pub fn move_to_this_thread(mut self) -> io::Result<Stream> {
+    pub fn move_to_this_thread(mut self, on_bytes: Option<OnBytes>) -> io::Result<Stream> {
         let reader = self.stream.get_mut().0;
-        let socket = SockRef::from(reader.get_ref()).try_clone()?;
+        let socket = SockRef::from(&reader.get_ref().tcp).try_clone()?;
         // A link's connections end together, so one of them can detect a dead peer for all.
         if self.channel == Channel::Votes {
             socket.set_tcp_keepalive(
@@ -223,20 +224,29 @@ impl Connection {
         }
         *reader = BufReader::with_capacity(
             READ_BUFFER_BYTES[self.channel as usize],
-            TcpStream::from_std(socket.into())?,
+            Socket {
+                tcp: TcpStream::from_std(socket.into())?,
+                on_bytes,
+            },
         );
         Ok(self.stream)
     }
 }
 
 /// Every read bypasses a buffer of one byte, so nothing is lost when [`Connection::move_to_this_thread`] replaces it with the real one.
-fn prepare(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
+fn prepare(socket: TcpStream) -> io::Result<BufReader<Socket>> {
     socket.set_nodelay(true)?;
     // Lanes send in bursts. The usual CUBIC closes its window between them, and after each loss, so that a batch needs
     // several round trips and misses its leader. A kernel may lack BBR, or keep it for root, and then we do without.
     #[cfg(target_os = "linux")]
     let _ = SockRef::from(&socket).set_tcp_congestion(b"bbr");
-    Ok(BufReader::with_capacity(1, socket))
+    Ok(BufReader::with_capacity(
+        1,
+        Socket {
+            tcp: socket,
+            on_bytes: None,
+        },
+    ))
 }
 
 fn proven_key(stream: &Stream) -> Result<PublicKey, LinkError> {

@@ -153,12 +153,11 @@ impl LinkManager {
         found: Option<PublicKey>,
     ) -> Option<Arc<Link>> {
         let keys = [self.key_at(address), found].into_iter().flatten();
-        keys.filter_map(|key| self.table.link(&key)).find(|link| {
-            match self.is_listed_at(&link.peer, address) {
-                true => link.origin != Origin::Detour || found == Some(link.peer) && is_seed,
-                false => is_seed,
-            }
-        })
+        let will_do = |link: &Arc<Link>| match self.is_listed_at(&link.peer, address) {
+            true => !matches!(&link.origin, Origin::Detour(seed) if seed != address),
+            false => is_seed,
+        };
+        keys.filter_map(|key| self.table.link(&key)).find(will_do)
     }
 
     /// What a link with `peer` at `address` would be, if there may be one.
@@ -172,7 +171,7 @@ impl LinkManager {
             Ok(Origin::Dialled)
         } else if is_seed && self.table.link(peer).is_none() {
             // We may be behind, and a later map may have added the seed's key, moved it or put it back.
-            Ok(Origin::Detour)
+            Ok(Origin::Detour(address.into()))
         } else if is_seed || self.is_member(peer) {
             Err(LinkError::Misplaced(*peer))
         } else {
@@ -196,9 +195,12 @@ impl LinkManager {
         if connections.iter().any(|connection| connection.peer != peer) {
             return Err(LinkError::Protocol("several nodes answer at one address"));
         }
-        // The peer has taken this for its link by now, so we must too, whatever has changed during the handshakes.
-        let origin = self.origin_at(address, is_seed, &peer);
-        self.open(connections, origin.unwrap_or(Origin::Detour));
+        let origin = match self.origin_at(address, is_seed, &peer) {
+            // Another link has come up during the handshakes. The peer may have put this one in its place already.
+            Err(_) if is_seed => Origin::Detour(address.into()),
+            origin => origin?,
+        };
+        self.open(connections, origin);
         Ok(peer)
     }
 

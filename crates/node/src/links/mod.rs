@@ -14,6 +14,7 @@ mod heartbeat;
 mod listener;
 mod manager;
 mod outbox;
+mod socket;
 mod table;
 mod tls;
 mod transport;

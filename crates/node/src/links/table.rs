@@ -9,7 +9,7 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, watch};
 use tokio::time::Instant;
 use trellis_ledger::PublicKey;
-use trellis_replica::{Channel, Input, Message};
+use trellis_replica::{Channel, Input, Message, SLOW_REPLY_MS};
 
 use super::allowance::Allowance;
 use super::outbox::{Frame, Outbox};
@@ -32,13 +32,13 @@ struct Outgoing {
     at: Instant,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(PartialEq, Eq)]
 pub(super) enum Origin {
     Accepted,
     /// At the address that the trust map lists for the peer.
     Dialled,
-    /// Dialled at a seed's address, which may be anyone's relay.
-    Detour,
+    /// Dialled at this seed's address, which may be anyone's relay.
+    Detour(String),
 }
 
 pub(super) struct Link {
@@ -50,6 +50,8 @@ pub(super) struct Link {
     outboxes: [Outbox; 3],
     /// Replies are large, so one is read into memory only for each request sent.
     history_requests: AtomicUsize,
+    /// When the reply that is arriving began to, or was last reported as slow.
+    reply_since: Mutex<Option<Instant>>,
     ended: watch::Sender<bool>,
 }
 
@@ -60,7 +62,7 @@ impl Link {
             Channel::ALL.map(Outbox::new),
             watch::Sender::new(false),
         );
-        let (has_been_member, history_requests) = Default::default();
+        let (has_been_member, history_requests, reply_since) = Default::default();
         Link {
             peer,
             origin,
@@ -68,6 +70,7 @@ impl Link {
             has_been_member,
             outboxes,
             history_requests,
+            reply_since,
             ended,
         }
     }
@@ -84,12 +87,27 @@ impl Link {
         &self.outboxes[channel as usize]
     }
 
-    pub fn take_history_request(&self) -> bool {
-        self.history_requests
-            .fetch_update(Ordering::Relaxed, Ordering::Relaxed, |count| {
-                count.checked_sub(1)
-            })
-            .is_ok()
+    pub fn awaits_reply(&self) -> bool {
+        self.history_requests.load(Ordering::Relaxed) > 0
+    }
+
+    /// The last byte has come of a reply that [`Link::awaits_reply`] allowed.
+    pub fn note_reply(&self) {
+        self.history_requests.fetch_sub(1, Ordering::Relaxed);
+        *self.reply_since.lock() = None;
+    }
+
+    /// Call it whenever bytes of history come. It is true once in each [`SLOW_REPLY_MS`] of one reply.
+    pub fn is_reply_slow(&self) -> bool {
+        if !self.awaits_reply() {
+            return false;
+        }
+        let (mut since, now) = (self.reply_since.lock(), Instant::now());
+        let is_slow = now - *since.get_or_insert(now) >= Duration::from_millis(SLOW_REPLY_MS);
+        if is_slow {
+            *since = Some(now);
+        }
+        is_slow
     }
 
     pub fn end(&self) {
@@ -220,6 +238,11 @@ impl LinkTable {
                 self.inbox.wake_if_ready();
             }
         }
+    }
+
+    pub(super) fn report_arriving(&self, from: PublicKey, place: OwnedSemaphorePermit) {
+        let item = Item::Input(Input::HistoryArriving(from));
+        self.inbox.push(item, Some(place), Urgency::Now);
     }
 
     /// Slow readers can fill the shared backlog, so a peer with nothing queued always has room for one reply.

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
+use tokio::sync::Semaphore;
 use tokio::time::Instant;
 use trellis_replica::{Channel, Message};
 
@@ -15,6 +16,7 @@ use super::compression::{COMPRESSED, decompress};
 use super::handshake::{Connection, LinkError, Stream};
 use super::heartbeat::{Traffic, heartbeat};
 use super::outbox::{Frame, LENGTH_BYTES};
+use super::socket::OnBytes;
 use super::table::{Link, LinkTable};
 
 /// Under an upload cap, peers take turns at this much each.
@@ -26,7 +28,9 @@ pub(super) async fn run_channel(
     connection: Connection,
 ) -> Result<Infallible, LinkError> {
     let channel = connection.channel;
-    let (reader, writer) = tokio::io::split(connection.move_to_this_thread()?);
+    let on_bytes =
+        (channel == Channel::History).then(|| report_slow_replies(table.clone(), link.clone()));
+    let (reader, writer) = tokio::io::split(connection.move_to_this_thread(on_bytes)?);
     let traffic = Traffic::default();
     let send_heartbeat = || {
         let frame = Frame::new(&heartbeat(), &table.me);
@@ -39,6 +43,18 @@ pub(super) async fn run_channel(
         // The other channels may rightly be idle, and a link's connections end together.
         ended = traffic.watch(send_heartbeat), if channel == Channel::Votes => ended,
     }
+}
+
+/// Tells the replica that a reply is still arriving. One such notice at most waits in the inbox.
+fn report_slow_replies(table: Arc<LinkTable>, link: Arc<Link>) -> OnBytes {
+    let place = Arc::new(Semaphore::new(1));
+    Box::new(move || {
+        if link.is_reply_slow()
+            && let Ok(place) = place.clone().try_acquire_owned()
+        {
+            table.report_arriving(link.peer, place);
+        }
+    })
 }
 
 async fn write(
@@ -105,7 +121,7 @@ async fn read(
             .add(channel, LENGTH_BYTES + length);
         table.metrics.received_messages.add(channel, 1);
         let mut body = (&mut reader).take(length as u64);
-        if channel == Channel::History && !link.take_history_request() {
+        if channel == Channel::History && !link.awaits_reply() {
             tokio::io::copy(&mut body, &mut tokio::io::sink()).await?;
             continue;
         }
@@ -116,6 +132,9 @@ async fn read(
                 return Err(LinkError::Io(std::io::ErrorKind::UnexpectedEof.into()));
             }
             traffic.note_read();
+        }
+        if channel == Channel::History {
+            link.note_reply();
         }
         let bytes = match prefix & COMPRESSED {
             0 => Some(bytes),

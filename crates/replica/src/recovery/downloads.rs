@@ -7,7 +7,7 @@ use trellis_ledger::{Batch, Header, Ledger, PublicKey};
 
 use super::limits::{
     BYTES_PER_PAYMENT, OVERTAKEN_TIMEOUT_MS, OVERTAKERS, PROMPT_LEAD, PROMPT_MS, REQUEST_BYTES,
-    REST_MS, WINDOW_BYTES, WINDOW_REQUESTS,
+    REST_MS, THIN_LEDGERS, THIN_REQUESTS_OF_ONE, WINDOW_BYTES, WINDOW_REQUESTS,
 };
 use super::sources::Sources;
 use crate::history::MAX_LEDGERS;
@@ -41,6 +41,8 @@ pub(super) struct Downloads {
     /// Those up to this one have been offered for preparing.
     offered: u64,
     prompt_lead: usize,
+    /// The end of the furthest request that was given up, whose answer may yet come.
+    given_up_below: u64,
 }
 
 impl Downloads {
@@ -53,10 +55,12 @@ impl Downloads {
         sources: &mut Sources,
         rng: &mut SeededRng,
     ) -> Vec<(PublicKey, HistoryRequest)> {
-        for (_, late) in self
-            .asked
-            .extract_if(.., |_, request| request.late_ms() <= now.steady_ms)
-        {
+        let is_late = |_: &u64, it: &mut Request| {
+            (sources.downlink).gives_up(now, it.peer, it.sent_ms, &mut it.until_ms)
+                || it.late_ms() <= now.steady_ms
+        };
+        for (from, late) in Vec::from_iter(self.asked.extract_if(.., is_late)) {
+            self.given_up_below = self.given_up_below.max(from + late.count);
             sources.timed_out(now, late.peer);
             self.prompt_lead = self.prompt_lead.saturating_sub(1);
         }
@@ -77,6 +81,11 @@ impl Downloads {
         } else {
             width * WINDOW_REQUESTS
         };
+        // A thin link must not stand idle while a request travels, even if only one peer can be asked.
+        let (of_each, most_ledgers) = match sources.downlink.is_thin(now) {
+            true => (THIN_REQUESTS_OF_ONE, THIN_LEDGERS),
+            false => (width, MAX_LEDGERS),
+        };
         let most_bytes = width as u64 * WINDOW_BYTES;
         let (mut requests, mut window_bytes, mut spans, mut index) = (Vec::new(), 0, 0, 0);
         while let Some(first) = proved
@@ -84,12 +93,12 @@ impl Downloads {
             .filter(|_| window_bytes < most_bytes && spans < most_spans)
         {
             let from = first.sequence;
-            let (count, bytes) = self.span(proved, index);
+            let (count, bytes) = self.span(proved, index, most_ledgers);
             let is_wanted = !self.ready.contains_key(&from) && !self.asked.contains_key(&from);
             if is_wanted
                 && let Some(peer) = sources.quickest(
                     now,
-                    &self.free(sources.candidates(now, peers, from + count - 1), width),
+                    &self.free(sources.candidates(now, peers, from + count - 1), of_each),
                     rng,
                 )
             {
@@ -119,7 +128,7 @@ impl Downloads {
     }
 
     /// How many ledgers from `proved[index]` on belong together, as held, asked for or wanted, and their likely size.
-    fn span(&self, proved: &VecDeque<Header>, index: usize) -> (u64, u64) {
+    fn span(&self, proved: &VecDeque<Header>, index: usize, most: u32) -> (u64, u64) {
         let from = proved[index].sequence;
         let (asked, is_ready) = (
             self.asked.get(&from).map(|request| request.count),
@@ -128,7 +137,7 @@ impl Downloads {
         let (mut count, mut bytes) = (0, 0);
         for header in proved
             .range(index..)
-            .take(asked.unwrap_or(MAX_LEDGERS.into()) as usize)
+            .take(asked.unwrap_or(most.into()) as usize)
         {
             let differs = self.asked.contains_key(&header.sequence)
                 || self.ready.contains_key(&header.sequence) != is_ready;
@@ -185,7 +194,8 @@ impl Downloads {
         let wanted_below = self
             .asked
             .last_key_value()
-            .map_or(first, |(from, request)| from + request.count);
+            .map_or(first, |(from, request)| from + request.count)
+            .max(self.given_up_below);
         // An open slot asks for its one ledger too. That answer says nothing of a longer request, whose own is still to come.
         let is_for_a_slot = matches!(&ledgers[..], [only]
             if self.asked.get(&only.header.sequence).is_some_and(|it| it.count > 1)
@@ -287,6 +297,7 @@ impl Downloads {
 
     pub fn clear(&mut self) {
         self.asked.clear();
+        self.given_up_below = 0;
         self.ready.clear();
     }
 }

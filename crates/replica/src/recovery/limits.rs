@@ -95,6 +95,21 @@ pub(super) const QUICK_ENOUGH_MS: u64 = 300;
 /// requests are out then that none would be overtaken, and one peer could keep them all for itself.
 pub(super) const ENOUGH_WARM: usize = 12;
 
+// A thin link of our own.
+
+/// Our link counts as busy with history for this long after the last bytes of a slow reply.
+pub(super) const BUSY_MS: u64 = 2_000;
+/// On a busy link, each request that was given up in vain makes the others wait this many times as long...
+pub(super) const PATIENCE_FACTOR: u64 = 4;
+/// ...up to this many times over, which is 25 minutes: a window of 96 MiB at 400 kbit/s takes about as long.
+pub(super) const MAX_PATIENCE: u32 = 5;
+/// The link then counts as thin, until no reply has been slow for this long.
+pub(super) const THIN_MS: u64 = 10_000;
+/// On a thin link a request names no more ledgers than this, so that each reply comes soon...
+pub(super) const THIN_LEDGERS: u32 = 8;
+/// ...and one peer may have this many open, so that the link does not stand idle between them.
+pub(super) const THIN_REQUESTS_OF_ONE: usize = 8;
+
 // Repairing the store.
 
 /// How often the store is asked what it lacks. Damage is found by whoever happens to read it.

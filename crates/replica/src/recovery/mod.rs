@@ -6,6 +6,7 @@
 mod a_start_waits_for_a_quorum;
 mod amnesia;
 mod catch_up;
+mod downlink;
 mod downloads;
 mod handshake;
 mod limits;
@@ -32,7 +33,9 @@ use self::sources::Sources;
 use crate::context::{Context, View};
 use crate::progress::SlotProgress;
 use crate::vote_journal::VoteJournal;
-use crate::{CatchUpStatus, Effect, Halt, HistoryReply, HistoryRequest, JournalEntry, Message};
+use crate::{
+    CatchUpStatus, Effect, Halt, HistoryReply, HistoryRequest, JournalEntry, Message, Now,
+};
 
 pub(crate) use catch_up::{LaterSeals, ReplayBudget, Replayable, SealsWanted};
 pub(crate) use proof::Records;
@@ -69,6 +72,17 @@ impl Recovery {
         self.catch_up.forget_requests_to(peer);
         self.snapshot.forget_requests_to(peer);
         self.repair.resolver.forget_requests_to(peer);
+    }
+
+    pub fn on_history_arriving(&mut self, now: Now, peer: PublicKey) {
+        self.sources.downlink.on_bytes(now, peer);
+    }
+
+    pub fn on_history_arrived(&mut self, peer: &PublicKey, reply: &HistoryReply) {
+        // One ledger alone may answer an open slot's request, with the long reply still to come.
+        if !matches!(reply, HistoryReply::Ledgers(ledgers) if ledgers.len() == 1) {
+            self.sources.downlink.on_reply(peer);
+        }
     }
 
     /// Takes a message of the handshake, of history or of snapshots. Returns what the journal must record, if anything.

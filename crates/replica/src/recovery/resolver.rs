@@ -78,10 +78,10 @@ impl<Piece: Copy + Ord> Resolver<Piece> {
         ask_for: impl Fn(Piece) -> Ask,
     ) {
         let now = cx.now;
-        for (piece, late) in self
-            .asked
-            .extract_if(.., |_, it| it.until_ms <= now.steady_ms)
-        {
+        let is_late = |_: &Piece, it: &mut Request| {
+            (sources.downlink).gives_up(now, it.peer, it.sent_ms, &mut it.until_ms)
+        };
+        for (piece, late) in Vec::from_iter(self.asked.extract_if(.., is_late)) {
             sources.timed_out(now, late.peer);
             self.waiting.push_front(piece);
         }

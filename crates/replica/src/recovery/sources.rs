@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use trellis_ledger::PublicKey;
 
+use super::downlink::Downlink;
 use super::limits::{
     BYTES_PER_SECOND, ENOUGH_WARM, MAX_COUNTED_TIMEOUTS, PASS_OVER_MS, QUICK_ENOUGH_MS,
     REQUEST_TIMEOUT_MS, REST_MS, SLOW_SOURCE_MS, WARM_MS,
@@ -37,6 +38,7 @@ pub(super) struct Sources {
     slow: Penalties,
     /// Rises with each timeout and falls with each answer, in case the slow link is our own.
     timeouts: u64,
+    pub downlink: Downlink,
 }
 
 impl Sources {
@@ -50,6 +52,7 @@ impl Sources {
     pub fn usable(&self, now: Now, peers: impl Iterator<Item = PublicKey>) -> Vec<PublicKey> {
         let absent_until =
             |peer: &PublicKey| self.absent.get(peer).map_or(0, |absence| absence.until_ms);
+        let peers = peers.filter(|peer| !self.downlink.is_overdue(now, peer));
         let (mut good, absent): (Vec<_>, Vec<_>) =
             peers.partition(|peer| absent_until(peer) <= now.steady_ms);
         let rested = |peer: &PublicKey| {
@@ -113,6 +116,7 @@ impl Sources {
     /// quickly, would be asked for all the rest.
     pub fn answered(&mut self, now: Now, peer: PublicKey, took_ms: Option<u64>) {
         self.timeouts = self.timeouts.saturating_sub(1);
+        took_ms.inspect(|took_ms| self.downlink.on_answer_in(*took_ms));
         self.warm
             .retain(|_, answer| now.steady_ms < answer.at_ms + WARM_MS);
         let is_on_trial = self.warm.remove(&peer).is_some() && self.warm.len() < ENOUGH_WARM;

@@ -20,6 +20,7 @@ impl Replica {
             }
             Input::LinkUp(peer) => self.on_link_up(peer),
             Input::LinkDown(peer) => self.on_link_down(&peer),
+            Input::HistoryArriving(peer) => self.recovery.on_history_arriving(now, peer),
             Input::SafetyChecked(result) => self.governance.on_result(&self.shared.view(), result),
             Input::Checked { batch, checked } => self.availability.on_checked(&batch, checked),
         }
@@ -291,6 +292,7 @@ impl Replica {
     }
 
     fn on_history(&mut self, from: PublicKey, reply: Box<HistoryReply>) -> Result<(), Halt> {
+        self.recovery.on_history_arrived(&from, &reply);
         if let HistoryReply::Headers { headers, seals } = *reply {
             return self.on_headers(from, headers, &seals);
         }

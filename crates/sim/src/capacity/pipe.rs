@@ -2,6 +2,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use trellis_replica::{Channel, SLOW_REPLY_MS};
+
 use super::connections::{Route, Write};
 
 /// How much of one connection's bytes pass in its turn.
@@ -21,6 +23,10 @@ pub struct Pipe {
     queues: BTreeMap<Route, VecDeque<(u64, Write)>>,
     /// The keys of `queues`, in the order of their turns.
     turns: VecDeque<Route>,
+    /// For each connection of history in `queues`, when its first write began to pass, or was last reported as slow.
+    reported_ms: BTreeMap<Route, u64>,
+    /// The connections on which more of a slow reply of history has passed, since this was last taken.
+    pub slow_replies: Vec<Route>,
 }
 
 impl Pipe {
@@ -30,6 +36,8 @@ impl Pipe {
             busy_until_ns: 0,
             queues: BTreeMap::new(),
             turns: VecDeque::new(),
+            reported_ms: BTreeMap::new(),
+            slow_replies: Vec::new(),
         }
     }
 
@@ -67,6 +75,15 @@ impl Pipe {
             let bytes = TURN_BYTES.min(queue[0].0);
             queue[0].0 -= bytes;
             let done = queue.pop_front_if(|(left, _)| *left == 0);
+            if done.is_some() {
+                self.reported_ms.remove(&route);
+            } else if route.channel == Channel::History {
+                let reported_ms = self.reported_ms.entry(route).or_insert(now_ms);
+                if *reported_ms + SLOW_REPLY_MS <= now_ms {
+                    *reported_ms = now_ms;
+                    self.slow_replies.push(route);
+                }
+            }
             passed.extend(done.map(|(_, write)| write));
             match queue.is_empty() {
                 true => _ = self.queues.remove(&route),

@@ -4,7 +4,7 @@
 use std::rc::Rc;
 
 use trellis_ledger::Batch;
-use trellis_replica::{Channel, Effect};
+use trellis_replica::{Channel, Effect, Input};
 
 use super::World;
 use crate::capacity::{Capacity, Direction, Processor, Route, Work, Write, cost};
@@ -247,7 +247,15 @@ impl World {
         let pipe = self.capacity().pipe(at, direction);
         // A change of speed leaves an event behind that is not due.
         if pipe.next_ms().is_some_and(|next_ms| next_ms <= now_ms) {
-            for write in pipe.drain(now_ms) {
+            let passed = pipe.drain(now_ms);
+            // A write enters the downlink only when it is through the uplink, but a real receiver sees its bytes all along.
+            for Route { from, to, .. } in std::mem::take(&mut pipe.slow_replies) {
+                if self.links.is_open(from.machine, to.machine) {
+                    let peer = self.machines[from.machine].public;
+                    self.input(to, Input::HistoryArriving(peer));
+                }
+            }
+            for write in passed {
                 self.leave_pipe(direction, write);
             }
             self.drain_when_due(at, direction);

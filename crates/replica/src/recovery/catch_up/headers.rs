@@ -37,6 +37,11 @@ impl Recovery {
 
     /// A run has a time in which to be proved, and more for as long as it serves for lockstep.
     fn expire_run(&mut self, cx: &mut Context) -> Option<SealsWanted> {
+        let (asked_ms, downlink) = (self.catch_up.asked_ms, &mut self.sources.downlink);
+        // Headers that are still arriving may get more time.
+        if let Some(run) = (self.catch_up.unproved.as_mut()).filter(|run| run.headers.is_empty()) {
+            downlink.gives_up(cx.now, run.peer, asked_ms, &mut run.until_ms);
+        }
         let mut run = self
             .catch_up
             .unproved
@@ -91,6 +96,7 @@ impl Recovery {
         if let Some(peer) = cx.rng.pick(&candidates) {
             let until_ms = (self.sources).backed_off_ms(cx.now, &peer, HEADERS_TIMEOUT_MS);
             self.catch_up.newer_set = None;
+            self.catch_up.asked_ms = cx.now.steady_ms;
             self.catch_up.owing_headers.insert(peer);
             self.catch_up.unproved = Some(UnprovedRun {
                 peer,

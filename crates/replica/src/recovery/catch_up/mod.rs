@@ -48,6 +48,8 @@ pub(super) struct CatchUp {
     unproved: Option<UnprovedRun>,
     /// The peers that were asked for headers and have sent none since. A late answer is as good as any.
     owing_headers: BTreeSet<PublicKey>,
+    /// When we last asked for headers.
+    asked_ms: u64,
     /// The quorum set that our firm has chosen since our tip, by a signed edit that the run's peer has shown us.
     newer_set: Option<NamedQuorumSet>,
     /// How far before its last header a run is also tried. See [`Recovery::earlier_to_prove`].

@@ -51,8 +51,12 @@ impl Fetch {
         self.snapshot.header.sequence
     }
 
-    pub fn has_stalled(&self, now: Now, search: Option<&Search>) -> bool {
+    pub fn has_stalled(&self, now: Now, search: Option<&Search>, sources: &Sources) -> bool {
         now.steady_ms >= self.last_part_ms + SNAPSHOT_STALL_MS
+            && sources
+                .downlink
+                .reprieve_ms(now, self.last_part_ms)
+                .is_none()
             || search.is_some_and(|it| it.is_withdrawn(&self.snapshot))
     }
 

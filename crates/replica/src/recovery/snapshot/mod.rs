@@ -86,7 +86,7 @@ impl Recovery {
         sync.fetch.take_if(|fetch| fetch.sequence() <= cx.tip());
         if sync
             .fetch
-            .take_if(|fetch| fetch.has_stalled(cx.now, sync.search.as_ref()))
+            .take_if(|fetch| fetch.has_stalled(cx.now, sync.search.as_ref(), &self.sources))
             .is_some()
         {
             tracing::warn!("the snapshot's parts stopped coming; replaying for now");

@@ -1,0 +1,118 @@
+//! Telling a slow peer from a thin link of our own.
+//!
+//! A request cannot be cancelled. If it is given up while its reply is still on our link, the reply to the next one queues
+//! behind that, is late too, and soon the link carries nothing but copies. But a liar can send its reply a byte at a
+//! time, so bytes that keep coming are not enough to go on waiting either.
+//!
+//! So while history is arriving, one late request is asked of another peer, as a test, and all get four times as long.
+//! A timely answer takes that back. If the second peer is as slow, the link is probably ours, and the next test comes
+//! four times as late. As soon as nothing arrives, requests time out as usual.
+
+use std::collections::BTreeMap;
+
+use trellis_ledger::PublicKey;
+
+use super::limits::{BUSY_MS, MAX_PATIENCE, PATIENCE_FACTOR, REQUEST_TIMEOUT_MS, THIN_MS};
+use crate::Now;
+
+#[derive(Default)]
+pub(super) struct Downlink {
+    /// Until when it counts as busy.
+    busy_until_ms: u64,
+    /// How many tests have gone without a timely answer.
+    patience: u32,
+    thin_until_ms: u64,
+    /// The peers that we gave up on while the link was busy, each with the time until which its reply counts as arriving.
+    overdue: BTreeMap<PublicKey, u64>,
+}
+
+impl Downlink {
+    pub fn on_bytes(&mut self, now: Now, peer: PublicKey) {
+        self.busy_until_ms = now.steady_ms + BUSY_MS;
+        if self.is_thin(now) {
+            self.thin_until_ms = now.steady_ms + THIN_MS;
+        }
+        (self.overdue.entry(peer)).and_modify(|until_ms| *until_ms = now.steady_ms + BUSY_MS);
+    }
+
+    pub fn on_reply(&mut self, peer: &PublicKey) {
+        self.overdue.remove(peer);
+    }
+
+    pub fn on_answer_in(&mut self, took_ms: u64) {
+        if took_ms <= REQUEST_TIMEOUT_MS {
+            self.patience = self.patience.saturating_sub(1);
+        }
+    }
+
+    /// For a wait that began at `since_ms` and has run out: until when it goes on, if it does.
+    pub fn reprieve_ms(&self, now: Now, since_ms: u64) -> Option<u64> {
+        let most_ms = since_ms + REQUEST_TIMEOUT_MS * PATIENCE_FACTOR.pow(self.patience);
+        Some(most_ms.min(self.busy_until_ms)).filter(|until_ms| now.steady_ms < *until_ms)
+    }
+
+    /// Whether to give up on a request to `peer`. If its time has run out and it gets more, `until_ms` moves.
+    pub fn gives_up(
+        &mut self,
+        now: Now,
+        peer: PublicKey,
+        sent_ms: u64,
+        until_ms: &mut u64,
+    ) -> bool {
+        if now.steady_ms < *until_ms {
+            return false;
+        }
+        if let Some(later_ms) = self.reprieve_ms(now, sent_ms) {
+            *until_ms = later_ms;
+            return false;
+        }
+        if now.steady_ms < self.busy_until_ms {
+            self.patience = MAX_PATIENCE.min(self.patience + 1);
+            self.thin_until_ms = now.steady_ms + THIN_MS;
+            self.overdue.retain(|_, it| now.steady_ms < *it);
+            self.overdue.insert(peer, self.busy_until_ms);
+        }
+        true
+    }
+
+    /// Whether a reply that we gave up on is still coming from `peer`. Another would only queue behind it.
+    pub fn is_overdue(&self, now: Now, peer: &PublicKey) -> bool {
+        (self.overdue.get(peer)).is_some_and(|until_ms| now.steady_ms < *until_ms)
+    }
+
+    pub fn is_thin(&self, now: Now) -> bool {
+        now.steady_ms < self.thin_until_ms
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How long a request is waited for, while its peer sends a byte now and then for so long.
+    fn wait_ms(link: &mut Downlink, sent_ms: u64, drips_ms: u64) -> u64 {
+        let (peer, mut until_ms) = (PublicKey([1; 32]), sent_ms + REQUEST_TIMEOUT_MS);
+        let gives_up = |waited_ms: &u64| {
+            let now = Now {
+                steady_ms: sent_ms + waited_ms,
+                wall_ms: 0,
+            };
+            if *waited_ms < drips_ms {
+                link.on_bytes(now, peer);
+            }
+            link.gives_up(now, peer, sent_ms, &mut until_ms)
+        };
+        (0..).step_by(250).find(gives_up).unwrap()
+    }
+
+    #[test]
+    fn a_peer_that_drips_its_reply_gets_more_time_only_until_another_answers_in_time() {
+        let link = &mut Downlink::default();
+        assert_eq!(wait_ms(link, 0, u64::MAX), 1_500);
+        assert_eq!(wait_ms(link, 10_000, u64::MAX), 6_000);
+        assert_eq!(wait_ms(link, 20_000, 0), 1_500, "a silent one gets none");
+        assert_eq!(wait_ms(link, 30_000, 5_001), 5_000 + BUSY_MS);
+        (0..2).for_each(|_| link.on_answer_in(200));
+        assert_eq!(wait_ms(link, 50_000, u64::MAX), 1_500);
+    }
+}
