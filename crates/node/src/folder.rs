@@ -4,6 +4,7 @@
 //! lock      held while a node or a tool uses the folder
 //! label     the folder's format and network
 //! tokens    there once the API has required tokens
+//! reserve   room that is kept for pruning a full disk
 //! store/    the genesis, the log, the outputs and the vote journal
 //! index/    the API's indexes, which can be rebuilt from the store
 //! ```

@@ -17,9 +17,16 @@ pub enum Fault {
     },
     /// A copy of the disk is taken when the fault begins. When it ends, the machine crashes and gets that copy back.
     OldDisk(usize),
+    /// The same, but the vote mark is put back too, as by an image of the whole machine. Only a peer can expose that.
+    OldMachine(usize),
     FullDisk {
         machine: usize,
         room: u64,
+    },
+    /// One sync of a file fails, after this many more. What it should have written stays in the cache, as if it had.
+    FailedSync {
+        machine: usize,
+        after: u64,
     },
     Damage(usize, Damage),
     /// Every machine of this machine's firm stops for good. Neither ending the fault nor healing brings them back.
@@ -78,6 +85,8 @@ pub enum Damage {
     FlippedBit,
     /// Up to a few pages read as zeros.
     BlankStretch,
+    /// One page cannot be read until it is written to.
+    BadSector,
     LostFile,
     /// Twenty flipped bits, all in the log of ledgers.
     RottenLog,
@@ -109,8 +118,9 @@ pub enum Topic {
     Slot(u64),
     /// Whatever could close this slot: acceptances of its commit, and seals on its ledger or a later one.
     Decision(u64),
-    /// These three are parts of `History`.
+    /// These four are parts of `History`.
     Headers,
+    Ledgers,
     SnapshotParts,
     SkippedLedgers,
 }
@@ -144,6 +154,7 @@ impl Topic {
             (_, Message::HistoryReply(reply)) => matches!(
                 (self, &**reply),
                 (Topic::Headers, HistoryReply::Headers { .. })
+                    | (Topic::Ledgers, HistoryReply::Ledgers(_))
                     | (Topic::SnapshotParts, HistoryReply::SnapshotPart { .. })
                     | (Topic::SkippedLedgers, HistoryReply::EarlierLedgers(_))
             ),
@@ -177,7 +188,9 @@ pub enum FaultKind {
     Departure,
     EmptyDisk,
     OldDisk,
+    /// Or a failed sync.
     FullDisk,
+    /// Or a bad sector, which is damage that the disk itself notices.
     FlippedBit,
     Rot,
     Pause,
@@ -266,11 +279,17 @@ impl FaultKind {
                 fuse: None,
                 disk: Aftermath::Empty,
             },
+            FaultKind::OldDisk if rng.percent(50) => Fault::OldMachine(machine),
             FaultKind::OldDisk => Fault::OldDisk(machine),
+            FaultKind::FullDisk if noticed => Fault::FailedSync {
+                machine,
+                after: rng.spread(1..=40) - 1,
+            },
             FaultKind::FullDisk => Fault::FullDisk {
                 machine,
                 room: rng.spread(1..=4_000) - 1,
             },
+            FaultKind::FlippedBit if noticed => Fault::Damage(machine, Damage::BadSector),
             FaultKind::FlippedBit => Fault::Damage(machine, Damage::FlippedBit),
             FaultKind::Rot => Fault::Damage(
                 machine,

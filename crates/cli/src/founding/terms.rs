@@ -80,6 +80,7 @@ impl Terms {
             chunks: Vec::new(),
         };
         genesis.check()?;
+        genesis.check_keys()?;
         // Issuing spends an output like any payment, so each issuer starts with one unit.
         let seed = |(asset, terms): (_, &Asset)| Output {
             owner: terms.issuer,
@@ -102,7 +103,7 @@ impl Terms {
                 "[[funds]] gives {owner} nothing; leave that entry out"
             );
             outputs.push(Output {
-                owner: owner.0,
+                owner: owner.0.needing_a_secret()?,
                 asset,
                 amount,
             });
@@ -142,6 +143,9 @@ impl GenesisFile {
 
     /// Why the network must not be founded, if the check that every later trust edit must pass finds a reason.
     pub fn objection(&self, limit: Duration) -> Option<String> {
+        if let Err(too_slow) = self.genesis.charter.check_pace() {
+            return Some(too_slow.to_string());
+        }
         let began = Instant::now();
         let safety = EditSafety {
             charter: &self.genesis.charter,

@@ -40,6 +40,7 @@ impl Replica {
         self.consensus
             .repeat_to(cx, peer, self.consensus.open_slots());
         self.availability.on_link_up(cx, peer);
+        self.governance.roll_call().on_link_up(cx, peer);
     }
 
     fn on_link_down(&mut self, peer: &PublicKey) {
@@ -132,6 +133,11 @@ impl Replica {
                     self.submit_edit(*signed).ok();
                 }
             }
+
+            Message::WantInstalled { restart, unheard } => {
+                (self.governance.roll_call()).answer(cx, from, restart, &unheard)
+            }
+            Message::Installed(word) => self.governance.roll_call().on_word(cx, &from, word),
 
             Message::CanRun(protocol) => self.shared.peers_mut().can_run(&from, protocol),
             Message::Ping(ping) => {
@@ -279,7 +285,9 @@ impl Replica {
         if !cx.charge(&from, cost, Cause::Sender) {
             return Ok(());
         }
-        self.consensus.on_activity(cx, slot);
+        if unheard.is_empty() {
+            self.consensus.on_activity(cx, slot);
+        }
         (self.seals).on_waiting(cx, self.consensus.journal(), from, slots.clone())?;
         self.consensus.repeat_to(cx, from, slots.clone());
         if self
