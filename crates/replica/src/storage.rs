@@ -143,6 +143,11 @@ pub trait History: Send + Sync {
 
     fn ledger(&self, sequence: u64) -> Result<Option<Ledger>, StorageError>;
 
+    /// Whether reading this ledger, or its header or seals, may have to wait for an archive. If not, no later one does.
+    fn is_only_archived(&self, _sequence: u64) -> Result<bool, StorageError> {
+        Ok(false)
+    }
+
     /// Without the archive, for whoever cannot wait until that is back. One that only the archive has is fetched from peers.
     fn ledger_at_hand(&self, sequence: u64) -> Result<Option<Ledger>, StorageError> {
         self.ledger(sequence)

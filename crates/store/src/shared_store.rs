@@ -330,6 +330,17 @@ impl History for SharedStore {
         Ok(ledger)
     }
 
+    fn is_only_archived(&self, sequence: u64) -> Result<bool, StorageError> {
+        Ok(match self.pruned_volume(sequence) {
+            Some(_) => true,
+            None if self.catalog.bundle_of(sequence).is_none() => false,
+            None => match self.entry(sequence)? {
+                Some(entry) => self.reader.segment(entry.place.start.segment)?.is_none(),
+                None => false,
+            },
+        })
+    }
+
     fn ledger_at_hand(&self, sequence: u64) -> Result<Option<Ledger>, StorageError> {
         let ledger = (self.entry(sequence)?).map_or(Ok(None), |it| self.reader.ledger(&it))?;
         let is_held = sequence > 0 && !self.is_in_gap(sequence);
@@ -355,15 +366,7 @@ impl History for SharedStore {
 
     fn seals(&self, sequence: u64) -> Result<Vec<Seal>, StorageError> {
         let at_hand = self.seals_at_hand(sequence)?;
-        let is_pruned = match self.pruned_volume(sequence) {
-            Some(_) => true,
-            None if self.catalog.bundle_of(sequence).is_none() => false,
-            None => match self.entry(sequence)? {
-                Some(entry) => self.reader.segment(entry.place.start.segment)?.is_none(),
-                None => false,
-            },
-        };
-        if is_pruned
+        if self.is_only_archived(sequence)?
             && self.kept_seals.on(sequence).is_empty()
             && let Some(header) = self.header(sequence)?
         {

@@ -63,6 +63,8 @@ pub(super) struct CatchUp {
     unproved: Option<UnprovedRun>,
     /// The peers that were asked for headers and have sent none since. A late answer is as good as any.
     owing_headers: BTreeSet<PublicKey>,
+    /// When we last asked for headers.
+    asked_ms: u64,
     /// The quorum set that our firm has chosen since our tip, by a signed edit that the run's peer has shown us.
     newer_set: Option<NamedQuorumSet>,
     linked_ahead: Option<LinkedAhead>,
