@@ -232,7 +232,7 @@ func (t *trial) blocks() {
 		if path, is := strings.CutSuffix(c.route, "/controls"); is {
 			switch id := strings.Split(path, "/")[3]; {
 			case strings.Contains(string(c.Sent), "USD"):
-				limited[id] = !t.restored(c.firm) // Restored books forget what was paid that day.
+				limited[id] = true
 			case c.sent.Blocked && c.Status == 200 && from[id] == 0:
 				from[id] = c.Ended
 			case !c.sent.Blocked && until[id] == 0:

@@ -88,6 +88,9 @@ enum Command {
         /// Say that every block and limit since the backup has been set again. A firm with compliance rules must
         #[arg(long, requires = "seen")]
         controls_set: bool,
+        /// Say that the payments which look like sweeps to a missing seed were a thief's
+        #[arg(long, requires = "seen")]
+        stolen: bool,
     },
     /// Check that nothing in the audit log has been changed or removed. Exits with 1 if it has
     Audit { config: PathBuf },
@@ -187,8 +190,12 @@ pub fn run(args: Args) -> Result<ExitCode> {
             config,
             seen,
             controls_set,
+            stolen,
         }) => {
             return in_office(&config, async |office| {
+                if let Some(code) = seen.as_ref().filter(|_| stolen) {
+                    office.declare_theft(code).await?;
+                }
                 office::resume(office, seen, controls_set).await
             });
         }

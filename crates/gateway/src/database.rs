@@ -58,6 +58,10 @@ pub enum DatabaseError {
     TooLarge(u64),
     #[error("the books have moved to PostgreSQL; set `database` to its URL")]
     Moved,
+    #[error(
+        "another gateway has started with other [compliance] rules; give this one the same, and restart it"
+    )]
+    OtherRules,
 }
 
 impl From<MigrateError> for DatabaseError {

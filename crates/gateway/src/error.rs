@@ -116,7 +116,7 @@ impl ErrorCode {
 
 impl From<DatabaseError> for ApiError {
     fn from(error: DatabaseError) -> ApiError {
-        if matches!(error, DatabaseError::Moved) {
+        if matches!(error, DatabaseError::Moved | DatabaseError::OtherRules) {
             return ErrorCode::Paused.because(error);
         }
         tracing::warn!(%error, "a request failed in the database");
@@ -139,6 +139,16 @@ pub enum SetupError {
          backup, and then add --controls-set"
     )]
     ControlsNotSet,
+    #[error(
+        "a customer's money was swept to {0}, which no seed of these books gives; put back every seed's file, and run \
+         `trellis gateway rotate`, or add --stolen if a thief made that payment"
+    )]
+    SeedMissing(String),
+    #[error(
+        "the books learned of customers or a seed after they had passed ledgers that may have paid them; run \
+         `trellis gateway rescan --after {0}`"
+    )]
+    RescanOwed(u64),
     #[error(transparent)]
     Database(#[from] DatabaseError),
     #[error(transparent)]

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use trellis_client::wallet::{Nodes, parse_amount};
@@ -23,6 +24,7 @@ use crate::money::{Assets, RATE_DECIMALS};
 const CUSTOMERS_IN_A_PAGE: usize = 2_000;
 const CHECKS_AT_ONCE: usize = 8;
 const MAX_DIFFERENCES: usize = 1_000;
+const RESUME_POLL: Duration = Duration::from_millis(200);
 
 /// Whose balances are compared with a node's.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -173,30 +175,67 @@ impl Office {
 
     /// Lets the books pay again, and says so, if `code` stands for all the alarms that there are. A firm that has
     /// compliance rules must also say that it has set again the blocks and limits which the books may have lost.
+    ///
+    /// It first waits until the books have seen what became of every payment that lost books may have signed.
     pub async fn resume(&self, code: &str, controls_set: bool) -> Result<bool, SetupError> {
-        if self.books.has_compliance() {
-            // Only the credits that are entered while an alarm stands are held for a person.
-            if !self.books.have_caught_up().await? {
-                self.books.take_back_move(code).await?;
-                return Err(SetupError::NotCaughtUp);
-            } else if !controls_set {
-                return Err(SetupError::ControlsNotSet);
-            }
-            let ledger = self.books.progress().await?.ledger;
-            self.books.credit_deferred(ledger).await?;
+        let (books, doubted_ms) = (&self.books, self.books.doubts().await?.doubted_ms);
+        // Only while an alarm stands are credits held for a person, and forgotten refunds recognised.
+        if (books.has_compliance() || doubted_ms.is_some()) && !books.have_caught_up().await? {
+            books.take_back_move(code).await?;
+            return Err(SetupError::NotCaughtUp);
+        } else if books.has_compliance() && !controls_set {
+            return Err(SetupError::ControlsNotSet);
         }
-        Ok(self.books.clear_alarms(code).await?)
+        while books.alarms().await?.code() == code && !self.has_made_good().await? {
+            if !books.have_caught_up().await? {
+                books.take_back_move(code).await?;
+                return Err(SetupError::NotCaughtUp);
+            }
+            tokio::time::sleep(RESUME_POLL).await;
+        }
+        if books.has_compliance() {
+            books
+                .credit_deferred(books.progress().await?.ledger)
+                .await?;
+        }
+        Ok(books.clear_alarms(code).await?)
     }
 
-    /// Reads the ledgers after `ledger` again, posts what the books missed in them, and returns the new entries. It ends
-    /// once it has caught up with the books.
+    /// False while only time is lacking.
+    async fn has_made_good(&self) -> Result<bool, SetupError> {
+        let close_time_ms = self.books.progress().await?.close_time_ms;
+        let doubts = self.books.doubts().await?;
+        if let Some(address) = doubts.unknown_target {
+            return Err(SetupError::SeedMissing(address));
+        } else if let Some(ledger) = doubts.rescan_after() {
+            return Err(SetupError::RescanOwed(ledger));
+        }
+        let is_settled = |signed_ms| close_time_ms > signed_ms + self.books.settling_ms();
+        Ok(doubts.doubted_ms.is_none_or(is_settled))
+    }
+
+    /// Says that the sweeps to unknown addresses, among the alarms that `code` stands for, were a thief's.
+    pub async fn declare_theft(&self, code: &str) -> Result<(), SetupError> {
+        if self.books.alarms().await?.code() == code {
+            self.books.declare_theft().await?;
+        }
+        Ok(())
+    }
+
+    /// Reads the ledgers after `ledger` again, posts what the books missed in them, and returns the new entries. It
+    /// begins earlier if the books owe that, and ends once it has caught up with them.
     pub async fn rescan(&self, ledger: u64) -> Result<Vec<Entry>, SetupError> {
+        let owed = self.books.doubts().await?.rescan_after();
+        let ledger = owed.map_or(ledger, |owed| owed.min(ledger));
         let mut rescan = Rescan::after(ledger);
         let progress = self.books.progress().await?;
         if progress.hash.is_none() || ledger >= progress.ledger {
             return Err(SetupError::Config(format!(
                 "the books have posted no ledger after {ledger}; let a gateway run first"
             )));
+        }
+        if ledger == 0 {
+            self.read_genesis(&mut rescan).await?;
         }
         loop {
             let behind = self
@@ -271,6 +310,15 @@ impl Office {
     /// From an SQLite file to the PostgreSQL database at `url`.
     pub async fn move_books(&self, url: &str) -> Result<(), SetupError> {
         self.books.move_to(&Database::new(url)?).await
+    }
+
+    async fn read_genesis(&self, rescan: &mut Rescan) -> Result<(), SetupError> {
+        for index in 0..self.books.genesis_chunks() {
+            let download = move |node: Client| async move { node.genesis_chunk(index).await };
+            let bytes = self.nodes.ask(download).await?;
+            self.books.rescan_genesis(rescan, index, &bytes).await?;
+        }
+        Ok(())
     }
 
     async fn read_again(&self, rescan: &mut Rescan, count: u64) -> Result<(), SetupError> {

@@ -176,6 +176,7 @@ async fn open_patiently(config: &Config) -> Result<Opened, SetupError> {
         let opened = open(config).await?;
         opened.books.adopt_seeds().await?;
         opened.books.audit("gateway", "started", &settings).await?;
+        (opened.books.put_rules_in_force(config.compliance.as_ref())).await?;
         Ok::<_, SetupError>(opened)
     };
     loop {

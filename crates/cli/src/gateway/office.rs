@@ -21,6 +21,9 @@ pub async fn rescan(office: &Office, after: u64) -> Result<()> {
 
 pub async fn resume(office: &Office, seen: Option<String>, controls_set: bool) -> Result<ExitCode> {
     if let Some(code) = seen {
+        println!(
+            "This waits until any payment that lost books signed is confirmed or has expired."
+        );
         if office.resume(&code, controls_set).await? {
             println!("The alarms are cleared, and the books pay again.");
             return Ok(ExitCode::SUCCESS);

@@ -97,7 +97,7 @@ pub async fn get_history(
     let limit = page.limit();
     Ok(Json(
         api.books
-            .history(&find(&api, &name).await?.id, page.cursor.as_deref(), limit)
+            .whole_history(&find(&api, &name).await?.id, page.cursor.as_deref(), limit)
             .await?,
     ))
 }

@@ -12,10 +12,11 @@ use trellis_ledger::{Domain, Hash};
 
 pub use super::rows::raise;
 use super::rows::{AlarmRow, Progress};
-use super::{Books, lock_for_posting};
+use super::{Books, doubts, lock_for_posting};
 use crate::clock::now_ms;
-use crate::database::{Cell, Result, Session};
+use crate::database::{Cell, DatabaseError, Result, Session};
 use crate::error::{ApiError, ErrorCode};
+use crate::model::Day;
 
 /// Well above the few seconds for which a network with nothing to do closes no ledger.
 const MAX_LAG_MS: u64 = 30_000;
@@ -30,6 +31,7 @@ struct StandingRow {
     progress: Progress,
     #[sqlx(try_from = "Cell")]
     ledger_ms: Option<u64>,
+    rules: Option<String>,
     has_alarm: bool,
 }
 
@@ -90,6 +92,7 @@ impl Books {
         let StandingRow {
             progress,
             ledger_ms,
+            rules,
             has_alarm,
         } = session.one(sql, vec![]).await?;
         self.note_progress(&progress);
@@ -100,6 +103,8 @@ impl Books {
             Err(ErrorCode::Paused.because(
                 "the books may be out of date, so nothing is paid until an operator has run `trellis gateway resume`",
             ))
+        } else if self.has_other_rules(rules.as_ref()) {
+            Err(DatabaseError::OtherRules.into())
         } else if progress.close_time_ms < needed_ms || progress.ledger < seen {
             Err(ErrorCode::TryLater.because(
                 "the gateway has seen no sealed ledger lately; send the same request again",
@@ -150,12 +155,14 @@ impl Books {
                 .execute("UPDATE progress SET home = $1", vec![here.as_str().into()])
                 .await?;
         }
-        raise(session, signs).await
+        suspect_restore(session, signs).await
     }
 
     pub async fn declare_restore(&self) -> Result<()> {
         let what = "An operator has said that the books were restored.";
-        raise(&mut self.database.write().await?, vec![what.into()]).await
+        let mut session = self.database.transaction().await?;
+        suspect_restore(&mut session, vec![what.into()]).await?;
+        session.commit().await
     }
 
     pub async fn alarms(&self) -> Result<Alarms> {
@@ -187,16 +194,30 @@ impl Books {
     /// Clears the alarms if `code` stands for them. Otherwise there are others by now, and it returns false.
     pub async fn clear_alarms(&self, code: &str) -> Result<bool> {
         let mut session = self.database.transaction().await?;
-        lock_for_posting(&mut session).await?;
+        let progress = lock_for_posting(&mut session).await?;
         self.lock_for_signing(&mut session, now_ms()).await?;
         let is_seen = read(&mut session).await?.code() == code;
         if is_seen {
             session.execute("DELETE FROM alarms", vec![]).await?;
             self.distrust_open_reviews(&mut session).await?;
+            if let Some(ledger) = doubts::read(&mut session).await?.doubted_ledger {
+                let today = Day::of(progress.close_time_ms);
+                self.count_unknown_spends(&mut session, ledger, today)
+                    .await?;
+            }
+            doubts::clear(&mut session).await?;
         }
         session.commit().await?;
         Ok(is_seen)
     }
+}
+
+/// Raises an alarm for each of the `signs` that the books are not the ones that were in use.
+pub(super) async fn suspect_restore(session: &mut Session, signs: Vec<String>) -> Result<()> {
+    if !signs.is_empty() {
+        doubts::note_restore(session).await?;
+    }
+    raise(session, signs).await
 }
 
 async fn read(session: &mut Session) -> Result<Alarms> {

@@ -1,21 +1,26 @@
 //! Customers, their balances and their history, and the other small things that need no lock.
 
 use std::collections::{HashMap, HashSet};
+use std::time::Duration;
 
+use tokio::time::{Instant, sleep};
 use trellis_client::api::Address;
 use trellis_ledger::AssetId;
 
-use super::Books;
 use super::freezes::frozen_among;
 use super::rows::{
     ANNOUNCEMENT_REFERENCE, Account, AnnouncementRow, CUSTOMER_ID, CustomerRow, EntryRow, Holder,
     PaymentRow, RateRow,
 };
+use super::{Books, doubts};
 use crate::database::{Cell, Param, Result, Session};
 use crate::error::{ApiError, ErrorCode};
 use crate::model::{
     Balance, CustomerDetails, Entry, HistoryPage, check_id, check_id_or_phone, is_phone,
 };
+
+const HISTORY_PATIENCE: Duration = Duration::from_secs(10);
+const HISTORY_POLL: Duration = Duration::from_millis(50);
 
 type Reply<T> = std::result::Result<T, ApiError>;
 
@@ -88,6 +93,12 @@ impl Books {
             });
         }
         let mut session = self.begin_change().await?;
+        if doubts::read(&mut session).await?.doubted_ledger.is_some() {
+            let ids = rows.iter().map(|row| &row.id).collect();
+            if session.select::<()>(CUSTOMER_ID, ids).await?.len() < rows.len() {
+                doubts::note_new_addresses(&mut session).await?;
+            }
+        }
         // A block on remittances ends only when someone says so.
         for (stated, source) in [(true, "excluded"), (false, "customers")] {
             let part = rows.iter().zip(&is_stated).filter(|(_, is)| **is == stated);
@@ -175,6 +186,31 @@ impl Books {
         Ok(rows.into_iter().map(show).collect())
     }
 
+    /// The same as `history`, for a reader that will not come back to what it has passed. A bulk deposit is entered after
+    /// later payments, so the first page waits until none up to its newest ledger is missing.
+    pub async fn whole_history(
+        &self,
+        customer: &str,
+        cursor: Option<&str>,
+        limit: usize,
+    ) -> Reply<HistoryPage> {
+        if cursor.is_some() {
+            return self.history(customer, cursor, limit).await;
+        }
+        let (ledger, deadline) = (
+            self.progress().await?.ledger,
+            Instant::now() + HISTORY_PATIENCE,
+        );
+        while self.has_deferred_up_to(ledger).await? {
+            if Instant::now() >= deadline {
+                return Err(ErrorCode::TryLater.because("bulk deposits are still being credited"));
+            }
+            sleep(HISTORY_POLL).await;
+        }
+        let end = format!("{}-0-0", ledger + 1);
+        self.history(customer, Some(&end), limit).await
+    }
+
     /// Newest first, from the entry before `cursor`.
     pub async fn history(
         &self,
@@ -197,6 +233,12 @@ impl Books {
         rows.truncate(limit);
         let entries = self.show_entries(&mut session, &rows).await?;
         Ok(HistoryPage { entries, next })
+    }
+
+    async fn has_deferred_up_to(&self, ledger: u64) -> Result<bool> {
+        let sql = "SELECT ledger FROM deferred ORDER BY first_output LIMIT 1";
+        let oldest: Option<(i64,)> = self.database.read().await?.first(sql, vec![]).await?;
+        Ok(oldest.is_some_and(|(oldest,)| oldest.unsigned_abs() <= ledger))
     }
 
     pub(super) async fn show_entries(

@@ -15,6 +15,7 @@ mod audit_log;
 mod coins;
 mod compliance;
 mod customers;
+mod doubts;
 mod freezes;
 mod inquiries;
 mod mark;
@@ -28,13 +29,14 @@ mod replay;
 mod reports;
 mod rotation;
 mod rows;
+mod rules;
 mod search;
 mod statement;
 #[cfg(test)]
 mod tests;
 
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -78,6 +80,8 @@ pub struct Books {
     started_ms: u64,
     mark: Mark,
     policy: Option<Policy>,
+    /// Stands for the rules that this gateway has put in force. An operator's command has none.
+    rules: OnceLock<String>,
     audit_log: AuditLog,
 }
 
@@ -166,6 +170,7 @@ impl Books {
         let books = Books {
             seeds: Seeds::new(owner.seed_file, owner.keys.clone()),
             policy,
+            rules: OnceLock::new(),
             audit_log: AuditLog::new(path.with_added_extension("audit")),
             database,
             keys: owner.keys,
@@ -283,7 +288,7 @@ async fn found(
     save_trust(&mut session, &opening.trust).await?;
     if mark.ledger() > 0 {
         let what = "The books are new, but this gateway has had others. Check `database`.";
-        rows::raise(&mut session, vec![what.into()]).await?;
+        alarms::suspect_restore(&mut session, vec![what.into()]).await?;
     }
     session.commit().await?;
     Ok(row)

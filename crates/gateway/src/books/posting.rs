@@ -20,7 +20,7 @@ use trellis_ledger::{AssetId, Hash, Header, Ledger, Output, Payment, PublicKey};
 use self::quarantine::Quarantine;
 pub use self::rescan::Rescan;
 use super::rows::*;
-use super::{Books, Trust, alarms, lock_for_posting, refunds, save_trust};
+use super::{Books, Trust, alarms, doubts, lock_for_posting, refunds, save_trust};
 use crate::clock::timestamp;
 use crate::database::{Cell, DatabaseError, Result, Session};
 use crate::model::{Day, EntryKind, PaymentKind, PaymentStatus};
@@ -68,6 +68,15 @@ pub struct Applied {
 }
 
 impl Applied {
+    /// Where it takes the money, if it has a sweep's shape: all that it spends goes to its second signer.
+    fn sweep_target(&self) -> Option<PublicKey> {
+        let payment = self.payment.view();
+        let is_sweep = payment.outputs().len() == 1
+            && (payment.outputs().map(|it| it.owner)).eq(payment.signers().skip(1))
+            && payment.supply_changes().len() == 0;
+        payment.signers().nth(1).filter(|_| is_sweep)
+    }
+
     /// The numbers of its outputs.
     fn outputs(&self) -> Range<u64> {
         self.first_output..self.first_output + self.payment.view().outputs().len() as u64
@@ -102,6 +111,8 @@ struct Posting<'a> {
     settled: Vec<PaymentRow>,
     events: Vec<EventRow>,
     alarms: Vec<String>,
+    /// Where unknown spends that look like sweeps took the money.
+    sweep_targets: Vec<Address>,
     days: BTreeMap<(Day, AssetId), i128>,
 }
 
@@ -143,6 +154,8 @@ impl Books {
             posting.enter(applied, Vec::new());
         }
         posting.write(&mut session, &last.header).await?;
+        let all = run.iter().flat_map(|ledger| &ledger.payments);
+        refunds::note_forgotten(&mut session, all.map(|it| &it.payment).collect()).await?;
         if let Some(trust) = trust {
             save_trust(&mut session, trust).await?;
         }
@@ -175,6 +188,7 @@ impl<'a> Posting<'a> {
             settled: Vec::new(),
             events: Vec::new(),
             alarms: Vec::new(),
+            sweep_targets: Vec::new(),
             days: BTreeMap::new(),
         })
     }
@@ -238,6 +252,11 @@ impl<'a> Posting<'a> {
             // change nothing. A rescan goes by that entry to tell that the books have its change.
             if amount == 0 && kind != EntryKind::UnknownSpend {
                 continue;
+            }
+            if kind == EntryKind::UnknownSpend {
+                self.quarantine.distrust_all(self.books);
+                self.sweep_targets
+                    .extend(applied.sweep_target().map(Address));
             }
             let mut entry = EntryRow {
                 customer,
@@ -420,6 +439,18 @@ impl<'a> Posting<'a> {
         self.quarantine.write(self.books, session).await?;
         session
             .upsert("events", &self.events, "ON CONFLICT DO NOTHING")
+            .await?;
+        let unknown = (self.entries.iter()).filter(|row| row.kind == EntryKind::UnknownSpend);
+        if let Some(first) = unknown.map(|row| row.ledger).min() {
+            doubts::note_spend_after(session, first - 1).await?;
+        }
+        let targets = (self.sweep_targets.iter()).map(|it| serde_json::json!({ "address": it }));
+        session
+            .upsert(
+                "sweep_targets",
+                &Vec::from_iter(targets),
+                "ON CONFLICT DO NOTHING",
+            )
             .await?;
         alarms::raise(session, self.alarms).await?;
         add_to_days(session, self.days).await

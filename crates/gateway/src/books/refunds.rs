@@ -2,11 +2,11 @@
 
 use std::collections::HashMap;
 
-use trellis_ledger::AssetId;
+use trellis_ledger::{AssetId, Output, Payment};
 
 use super::Books;
-use super::rows::{AnnouncementRow, EntryRow, PaymentRow};
-use crate::database::{Key, Result, Session};
+use super::rows::{ANNOUNCEMENT_REFERENCE, AnnouncementRow, EntryRow, PaymentRow};
+use crate::database::{Cell, Key, Result, Session};
 use crate::error::{ApiError, ErrorCode};
 use crate::model::{EntryKind, PaymentKind, PaymentStatus, check_text};
 use crate::money::Money;
@@ -23,6 +23,18 @@ const REFUND_RECEIVED: Key = Key {
 /// A desk's margins and a change of price may make a refund differ this much from what the sender paid. What the payee
 /// got can always be returned instead.
 const LEEWAY_PERCENT: u128 = 10;
+
+/// A refund's reference begins with this many bytes of its own.
+const OWN_REFERENCE_BYTES: usize = 16;
+
+#[derive(sqlx::FromRow)]
+struct Received {
+    reference: String,
+    #[sqlx(try_from = "Cell")]
+    asset: AssetId,
+    #[sqlx(try_from = "Cell")]
+    amount: u64,
+}
 
 type Reply<T> = std::result::Result<T, ApiError>;
 
@@ -142,6 +154,46 @@ async fn entries_returning(
     session.query(sql, params).await
 }
 
+/// While an alarm stands, takes note of the refunds among `payments`. It goes by their references and not by who signed,
+/// since the books may lack the seed of the address that paid. A refund also pays out exactly what the payee got, to the
+/// sender or to a desk, so a stranger's cent does not pass for one.
+pub(super) async fn note_forgotten(
+    session: &mut Session,
+    mut payments: Vec<&Payment>,
+) -> Result<()> {
+    payments.retain(|payment| payment.view().reference().len() > OWN_REFERENCE_BYTES);
+    let sql = "SELECT 1 FROM alarms LIMIT 1";
+    if payments.is_empty() || session.first::<()>(sql, vec![]).await?.is_none() {
+        return Ok(());
+    }
+    let mut paid_out = HashMap::<String, Vec<Output>>::new();
+    for payment in payments {
+        let returned = hex::encode(&payment.view().reference()[OWN_REFERENCE_BYTES..]);
+        (paid_out.entry(returned).or_default()).extend(payment.view().outputs());
+    }
+    let (columns, references) = ("SELECT reference, asset, amount", paid_out.keys().collect());
+    let mut received: Vec<Received> = session
+        .query_by(
+            columns,
+            ANNOUNCEMENT_REFERENCE,
+            references,
+            "AND ledger IS NOT NULL",
+        )
+        .await?;
+    received.retain(|row| {
+        let mut outputs = paid_out[&row.reference].iter();
+        outputs.any(|it| (it.asset, it.amount) == (row.asset, row.amount))
+    });
+    let rows = (received.iter()).map(|row| serde_json::json!({ "reference": row.reference }));
+    session
+        .upsert(
+            "seen_refunds",
+            &Vec::from_iter(rows),
+            "ON CONFLICT DO NOTHING",
+        )
+        .await
+}
+
 /// Whether the credit that a customer got in `ledger` under `reference` has a refund, which may still be pending.
 pub(super) async fn is_sent_back(
     session: &mut Session,
@@ -149,7 +201,8 @@ pub(super) async fn is_sent_back(
     ledger: u64,
     reference: &str,
 ) -> Result<bool> {
-    let sql = "SELECT 1 FROM payments WHERE refund_of = $1 AND status <> 'expired'";
+    let sql = "SELECT 1 FROM payments WHERE refund_of = $1 AND status <> 'expired'
+        UNION ALL SELECT 1 FROM seen_refunds WHERE reference = $1";
     if session
         .first::<()>(sql, vec![reference.into()])
         .await?

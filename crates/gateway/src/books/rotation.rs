@@ -8,7 +8,7 @@ use trellis_client::api::Address;
 use trellis_ledger::PublicKey;
 
 use super::rows::{CustomerRow, Holder, OutputRow};
-use super::{Books, lock_for_posting};
+use super::{Books, doubts, lock_for_posting};
 use crate::clock::now_ms;
 use crate::database::{Cell, Result, Session};
 use crate::error::SetupError;
@@ -104,10 +104,11 @@ impl Books {
         let (present, former): (Vec<_>, Vec<_>) = all.partition(|holder| holder.seed == newest);
         // With both locks, no payment is signed for an address that changes meanwhile, and no posting deadlocks with this.
         let mut session = self.database.transaction().await?;
-        lock_for_posting(&mut session).await?;
+        let progress = lock_for_posting(&mut session).await?;
         self.lock_for_signing(&mut session, now_ms()).await?;
         self.check_not_moved(&mut session).await?;
-        save_former(&mut session, &former).await?;
+        doubts::note_new_addresses(&mut session).await?;
+        save_former(&mut session, &former, Some(progress.ledger)).await?;
         let sql = "UPDATE customers SET address = given.address, seed = given.seed
             FROM given WHERE customers.id = given.id AND customers.seed < given.seed";
         session.execute_given("customers", &present, sql).await?;
@@ -123,7 +124,7 @@ impl Books {
     ) -> Result<()> {
         let moved = customers.iter().filter(|row| row.seed > 0);
         let former = moved.flat_map(|row| self.holders_up_to(&row.id, row.seed - 1));
-        save_former(session, &Vec::from_iter(former)).await
+        save_former(session, &Vec::from_iter(former), None).await
     }
 
     /// Outputs under `seed` that nothing holds, by rising number.
@@ -152,8 +153,20 @@ impl Books {
     }
 }
 
-async fn save_former(session: &mut Session, holders: &[Holder]) -> Result<()> {
+/// `left_at` is the books' ledger, if they have had these customers without their next addresses until now.
+async fn save_former(
+    session: &mut Session,
+    holders: &[Holder],
+    left_at: Option<u64>,
+) -> Result<()> {
+    #[derive(Serialize)]
+    struct FormerRow<'a> {
+        #[serde(flatten)]
+        holder: &'a Holder,
+        left_at: Option<u64>,
+    }
+    let rows = Vec::from_iter(holders.iter().map(|holder| FormerRow { holder, left_at }));
     session
-        .upsert("former_addresses", holders, "ON CONFLICT DO NOTHING")
+        .upsert("former_addresses", &rows, "ON CONFLICT DO NOTHING")
         .await
 }

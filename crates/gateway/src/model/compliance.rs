@@ -70,6 +70,9 @@ pub struct Review {
     pub state: ReviewState,
     /// Why it had to wait.
     pub reason: String,
+    /// It is a credit that restored books have held, and cash may have been paid out for it before. Look it up in your own
+    /// records, by its entry's `customer` and `cursor`.
+    pub found_again: bool,
     pub proposal: Proposal,
     /// The name of the token that asked for the payment. That token cannot allow it.
     pub token: Option<String>,

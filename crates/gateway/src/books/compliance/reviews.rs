@@ -116,6 +116,7 @@ impl ReviewRow {
             id: self.id.clone(),
             state: self.state,
             reason: self.reason.clone(),
+            found_again: self.reason == FOUND_AGAIN,
             proposal: serde_json::from_str(&self.proposal)?,
             token: self.token.clone(),
             idempotency_key: self.idempotency_key.clone(),
@@ -153,7 +154,7 @@ impl Books {
         rows: &[&ReviewRow],
     ) -> database::Result<()> {
         let update = "ON CONFLICT (id) DO UPDATE SET state = excluded.state, reason = excluded.reason, due_ms = excluded.due_ms,
-            decided_by = excluded.decided_by, decided_ms = excluded.decided_ms, note = excluded.note";
+            decided_by = excluded.decided_by, decided_ms = excluded.decided_ms, note = excluded.note, proposal = excluded.proposal";
         session.upsert("reviews", rows, update).await?;
         let (mut events, mut released) = (Vec::new(), Vec::new());
         for row in rows {
@@ -348,7 +349,8 @@ impl Books {
     }
 
     /// Restored books cannot know what became of the reviews that were open, so each needs a person again. A payment
-    /// may even have been made, and so is paid only if the back end sends it again. The caller holds the lock for signing.
+    /// may even have been made, and so is paid only if the back end sends it again. A credit that was refused may have
+    /// been allowed since, unless its money has left. The caller holds the lock for signing.
     pub(in crate::books) async fn distrust_open_reviews(
         &self,
         session: &mut Session,
@@ -357,10 +359,12 @@ impl Books {
             WHERE direction = 'out' AND (state = 'held' OR (state <> 'refused' AND due_ms IS NOT NULL))";
         let reason = "The books were restored, so it may have been paid or refused already. If allowed, it is paid only when it is sent again.";
         session.execute(sql, vec![reason.into()]).await?;
-        let sql = "SELECT * FROM reviews WHERE state = 'screening'";
+        let sql = "SELECT * FROM reviews WHERE state = 'screening' UNION ALL SELECT * FROM reviews WHERE state = 'refused'
+            AND EXISTS (SELECT 1 FROM outputs WHERE review = reviews.id AND held_by IS NULL)";
         let mut credits: Vec<ReviewRow> = session.query(sql, vec![]).await?;
         for row in &mut credits {
             row.hold(FOUND_AGAIN.into());
+            (row.decided_by, row.decided_ms, row.note) = (None, None, None);
         }
         self.save_reviews(session, &Vec::from_iter(&credits)).await
     }

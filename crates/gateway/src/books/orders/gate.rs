@@ -15,7 +15,7 @@ use crate::books::Books;
 use crate::books::compliance::controls;
 use crate::books::compliance::reviews::{REVIEW_ID, ReviewRow};
 use crate::books::policy::Policy;
-use crate::books::rows::CustomerRow;
+use crate::books::rows::{Account, CustomerRow};
 use crate::database::{self, Cell, Key, Session};
 use crate::error::{ApiError, ErrorCode};
 use crate::model::{Controls, Day, Direction, PaymentKind, Proposal, ReviewState, Verdict};
@@ -25,6 +25,9 @@ const SPENDER: Key = Key {
     table: "spending",
     column: "spender",
 };
+
+const REPLACE_SPENDING: &str =
+    "ON CONFLICT (spender, asset) DO UPDATE SET day = excluded.day, amount = excluded.amount";
 
 /// Money that is to leave a customer.
 pub struct Spend<'a> {
@@ -181,8 +184,9 @@ impl<'a> Gate<'a> {
         let finish = "UPDATE reviews SET due_ms = NULL FROM given WHERE reviews.id = given.id";
         session.execute_given("reviews", &finished, finish).await?;
         let spending = Vec::from_iter(self.changed_spending.iter().map(|key| &self.spending[key]));
-        let replace = "ON CONFLICT (spender, asset) DO UPDATE SET day = excluded.day, amount = excluded.amount";
-        session.upsert("spending", &spending, replace).await
+        session
+            .upsert("spending", &spending, REPLACE_SPENDING)
+            .await
     }
 
     pub fn clear(&mut self, spend: &Spend) -> Result<Cleared, Stop> {
@@ -359,6 +363,60 @@ impl<'a> Gate<'a> {
             row.hold(reason);
         }
         held(row).into()
+    }
+}
+
+impl Books {
+    /// Counts toward the limits of `day` what the ledgers after `ledger` took from customers in payments that the books did
+    /// not make. Nothing shows which token asked for those, so they count for each that has a limit. The caller holds the
+    /// lock for signing.
+    pub(in crate::books) async fn count_unknown_spends(
+        &self,
+        session: &mut Session,
+        ledger: u64,
+        day: Day,
+    ) -> database::Result<()> {
+        #[derive(sqlx::FromRow)]
+        struct Debits {
+            #[sqlx(flatten)]
+            account: Account,
+            #[sqlx(try_from = "Cell")]
+            units: i128,
+        }
+        let Some(policy) = &self.policy else {
+            return Ok(());
+        };
+        let debits = session.sum(session.either("amount < 0", "amount GLOB '-*'"));
+        let sql = format!(
+            "SELECT customer, asset, {debits} AS units FROM entries
+             WHERE kind = 'unknown_spend' AND ledger > $1 AND day = $2 GROUP BY customer, asset"
+        );
+        let params = vec![ledger.into(), day.to_string().as_str().into()];
+        let mut spent = HashMap::<(String, AssetId), u128>::new();
+        for Debits { account, units } in session.query(&sql, params).await? {
+            let tokens = policy.token_limits.keys().map(token_spender);
+            for spender in tokens.chain([customer_spender(&account.customer)]) {
+                *spent.entry((spender, account.asset)).or_default() += units.unsigned_abs();
+            }
+        }
+        spent.retain(|_, units| *units > 0);
+        let spenders = spent.keys().map(|(spender, _)| spender).collect();
+        for row in session.select::<SpendingRow>(SPENDER, spenders).await? {
+            let key = (row.spender, row.asset);
+            if row.day > day {
+                spent.remove(&key);
+            } else if row.day == day {
+                (spent.entry(key)).and_modify(|units| *units += u128::from(row.amount));
+            }
+        }
+        let to_row = |((spender, asset), units): (_, u128)| SpendingRow {
+            spender,
+            asset,
+            day,
+            amount: units.try_into().unwrap_or(u64::MAX),
+        };
+        let rows = Vec::from_iter(spent.into_iter().map(to_row));
+        session.upsert("spending", &rows, REPLACE_SPENDING).await
     }
 }
 

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde_json::json;
+use trellis_ledger::{AssetId, PublicKey};
 
 use super::{Applied, holders_of};
 use crate::books::Books;
@@ -27,20 +28,7 @@ impl Books {
                 .iter()
                 .map(|(.., it)| ((it.asset, it.owner), it.frozen)),
         );
-        let rows =
-            |frozen: bool| {
-                let chosen = last.iter().filter(|(_, is)| **is == frozen);
-                Vec::from_iter(chosen.map(
-                    |((asset, owner), _)| json!({ "asset": asset, "address": owner.address() }),
-                ))
-            };
-        session
-            .upsert("frozen", &rows(true), "ON CONFLICT DO NOTHING")
-            .await?;
-        let thaw =
-            "DELETE FROM frozen WHERE (asset, address) IN (SELECT asset, address FROM given)";
-        session.execute_given("frozen", &rows(false), thaw).await?;
-
+        save_freezes(session, &last).await?;
         let holders = holders_of(session, last.keys().map(|(_, owner)| *owner).collect()).await?;
         let events = orders.iter().filter_map(|(applied, place, order)| {
             let holder = holders.get(&order.owner)?;
@@ -67,4 +55,22 @@ impl Books {
             .upsert("events", &Vec::from_iter(events), "ON CONFLICT DO NOTHING")
             .await
     }
+}
+
+/// `last` says, for each asset and owner, whether the last order about them froze.
+pub(super) async fn save_freezes(
+    session: &mut Session,
+    last: &BTreeMap<(AssetId, PublicKey), bool>,
+) -> Result<()> {
+    let rows = |frozen: bool| {
+        let chosen = last.iter().filter(|(_, is)| **is == frozen);
+        Vec::from_iter(
+            chosen.map(|((asset, owner), _)| json!({ "asset": asset, "address": owner.address() })),
+        )
+    };
+    session
+        .upsert("frozen", &rows(true), "ON CONFLICT DO NOTHING")
+        .await?;
+    let thaw = "DELETE FROM frozen WHERE (asset, address) IN (SELECT asset, address FROM given)";
+    session.execute_given("frozen", &rows(false), thaw).await
 }

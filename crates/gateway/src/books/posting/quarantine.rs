@@ -12,7 +12,7 @@ use crate::books::Books;
 use crate::books::compliance::controls;
 use crate::books::compliance::reviews::{FOUND_AGAIN, ReviewRow, credit_review};
 use crate::books::rows::{AnnouncementRow, EntryRow, OutputRow, PaymentRow};
-use crate::database::{Result, Session};
+use crate::database::{DatabaseError, Result, Session};
 use crate::model::{Direction, EntryKind, PaymentKind, Proposal};
 
 #[derive(Default)]
@@ -32,16 +32,23 @@ impl Quarantine {
         created: &[OutputRow],
     ) -> Result<Quarantine> {
         let mut quarantine = Quarantine::default();
-        if books.policy.is_some() && !created.is_empty() {
-            let alarm = session.first::<()>("SELECT 1 FROM alarms LIMIT 1", vec![]);
-            quarantine.finds_again = alarm.await?.is_some();
+        if created.is_empty() {
+            return Ok(quarantine);
+        }
+        let sql = "SELECT rules, EXISTS (SELECT 1 FROM alarms) FROM progress";
+        let (rules, has_alarm): (Option<String>, bool) = session.one(sql, vec![]).await?;
+        if books.has_other_rules(rules.as_ref()) {
+            return Err(DatabaseError::OtherRules);
+        }
+        if books.policy.is_some() {
+            quarantine.finds_again = has_alarm;
             let customers = created.iter().map(|row| &row.customer).collect();
             quarantine.blocked_until_ms = controls::blocked_until_ms(session, customers).await?;
         }
         Ok(quarantine)
     }
 
-    /// For a rescan, which finds credits again even if there is no alarm.
+    /// For a rescan, which finds credits again even if there is no alarm, and for a posting that raises one.
     pub fn distrust_all(&mut self, books: &Books) {
         self.finds_again = books.policy.is_some();
     }

@@ -2,32 +2,47 @@
 //!
 //! The follower credits only the customers that the books have at the time. So a customer who is created again after a
 //! restore lacks whatever was paid to its address in between. So does one whose address under a new seed the books learned
-//! late. A rescan reads those ledgers once more.
+//! late. A rescan reads those ledgers once more. One that begins at the genesis also credits its outputs.
 //!
 //! It needs no seals. Each header names the hash of the one before, so the ledgers are proved once they reach the one
 //! that the books are at. Until then, nothing is written.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use serde::Serialize;
-use trellis_ledger::{Hash, PublicKey};
+use serde_json::json;
+use trellis_ledger::{AssetId, GENESIS_CHUNK_OUTPUTS, Genesis, Hash, Output, PublicKey};
 
+use super::freezes::save_freezes;
 use super::{Applied, AppliedLedger, Movement, Posting, customers_outputs, holders_of};
 use crate::books::rows::{EntryRow, Holder, OutputRow};
-use crate::books::{Books, lock_for_posting};
-use crate::database::{DatabaseError, Result, Session};
-use crate::model::Entry;
+use crate::books::{Books, doubts, lock_for_posting};
+use crate::database::{DatabaseError, Key, Result, Session};
+use crate::model::{Day, Entry, EntryKind};
+
+const FORMER_ID: Key = Key {
+    table: "former_addresses",
+    column: "id",
+};
+/// Entries begin with ledger 1, so the outputs of the genesis are entered there, at places beyond any payment's.
+const GENESIS_PLACE: u64 = 1 << 32;
 
 /// What has been found so far.
 pub struct Rescan {
+    /// The last ledger that it leaves out.
+    after: u64,
+    /// How many rescans the books owed when it began.
+    owed: Option<u64>,
     /// The last ledger that was read.
     ledger: u64,
     hash: Option<Hash>,
     /// Customers' outputs that the books never had, and those of them that have been spent.
     missed: HashMap<u64, OutputRow>,
     spent: HashMap<u64, OutputRow>,
-    /// Those that a sweep made, which the books took for money that left.
-    swept: HashSet<u64>,
+    /// Those at addresses that the books learned late, in payments of which they may have entered the rest.
+    late: HashSet<u64>,
+    /// The last order about each asset and owner. Books that began after it do not know it.
+    freezes: BTreeMap<(AssetId, PublicKey), bool>,
     /// The payments that created or spent one.
     payments: Vec<Applied>,
 }
@@ -43,11 +58,14 @@ struct EntryKey {
 impl Rescan {
     pub fn after(ledger: u64) -> Rescan {
         Rescan {
+            after: ledger,
+            owed: None,
             ledger,
             hash: None,
             missed: HashMap::new(),
             spent: HashMap::new(),
-            swept: HashSet::new(),
+            late: HashSet::new(),
+            freezes: BTreeMap::new(),
             payments: Vec::new(),
         }
     }
@@ -56,13 +74,22 @@ impl Rescan {
         self.ledger
     }
 
+    async fn begin(&mut self, session: &mut Session) -> Result<()> {
+        if self.owed.is_none() {
+            self.owed = Some(doubts::read(session).await?.owed_rescans);
+        }
+        Ok(())
+    }
+
     /// `outputs` are the customers' outputs in the payment's ledger, `signers` their keys that signed in it, and `entered` says whom the books have entries for, with an amount.
+    /// `unknown` are the customers and seeds whose addresses the books lacked when they posted that ledger.
     fn examine(
         &mut self,
         applied: Applied,
         outputs: &HashMap<u64, OutputRow>,
         signers: &HashMap<PublicKey, Holder>,
         entered: &HashMap<EntryKey, i128>,
+        unknown: &HashSet<(String, u32)>,
     ) {
         let payment = applied.payment.view();
         let spent = Vec::from_iter(
@@ -74,10 +101,9 @@ impl Rescan {
             let mut holders = payment.signers().filter_map(|key| signers.get(&key));
             holders.any(|holder| holder.id == customer)
         };
-        // All that it spends goes to its second signer.
-        let is_sweep = payment.outputs().len() == 1
-            && (payment.outputs().map(|it| it.owner)).eq(payment.signers().skip(1))
-            && payment.supply_changes().len() == 0;
+        let orders = payment.freezes().into_iter();
+        (self.freezes).extend(orders.map(|it| ((it.asset, it.owner), it.frozen)));
+        let is_sweep = applied.sweep_target().is_some();
         let mut is_of_interest = !spent.is_empty();
         for number in applied.outputs() {
             let Some(row) = outputs.get(&number) else {
@@ -87,10 +113,12 @@ impl Rescan {
             let is_own = is_signer(&row.customer)
                 && spent.iter().all(|input| input.customer != row.customer);
             let amount = entered.get(&EntryKey::of(row, &applied));
-            // A sweep lowers no balance, unless the books did not know the new address.
+            // A sweep lowers no balance, unless the books did not know the new address. That tells even books which
+            // changed their seed before they kept `left_at`.
             let is_swept = is_sweep && amount.is_some_and(|amount| *amount < 0);
-            self.swept.extend(is_swept.then_some(number));
-            if is_swept || (!is_own && amount.is_none()) {
+            let is_late = is_swept || unknown.contains(&(row.customer.clone(), row.seed));
+            self.late.extend(is_late.then_some(number));
+            if is_late || (!is_own && amount.is_none()) {
                 self.missed.insert(number, row.clone());
                 is_of_interest = true;
             }
@@ -103,7 +131,47 @@ impl Rescan {
     }
 }
 
+impl Posting<'_> {
+    /// An output of the genesis is a deposit, which has the hash of the genesis in the place of a payment's id.
+    fn enter_first_output(&mut self, row: &OutputRow) {
+        let EntryKey {
+            customer,
+            ledger,
+            place,
+        } = EntryKey::of_first_output(row);
+        let close_time_ms = self.books.genesis.close_time_ms;
+        let mut entry = EntryRow {
+            customer,
+            ledger,
+            place,
+            asset: row.asset,
+            amount: row.amount.into(),
+            kind: EntryKind::Deposit,
+            day: Day::of(close_time_ms),
+            close_time_ms,
+            ledger_payment: self.books.network,
+            payment: None,
+            review: None,
+            counterparty: None,
+            firm: None,
+            reference: String::new(),
+        };
+        *self.days.entry((entry.day, row.asset)).or_default() += entry.amount;
+        (self.quarantine).examine(self.books, &mut entry, [row].into_iter(), None, None);
+        self.report_entry(&entry);
+        self.entries.push(entry);
+    }
+}
+
 impl EntryKey {
+    fn of_first_output(row: &OutputRow) -> EntryKey {
+        EntryKey {
+            customer: row.customer.clone(),
+            ledger: 1,
+            place: GENESIS_PLACE + row.number,
+        }
+    }
+
     fn of(row: &OutputRow, applied: &Applied) -> EntryKey {
         EntryKey {
             customer: row.customer.clone(),
@@ -114,6 +182,43 @@ impl EntryKey {
 }
 
 impl Books {
+    /// How many chunks the outputs of the genesis come in.
+    pub fn genesis_chunks(&self) -> u64 {
+        self.genesis.chunks.len() as u64
+    }
+
+    /// Reads a chunk of the outputs of the genesis, for a rescan that will go on with ledger 1.
+    pub async fn rescan_genesis(
+        &self,
+        rescan: &mut Rescan,
+        index: u64,
+        bytes: &[u8],
+    ) -> Result<()> {
+        let hash = self.genesis.chunks.get(index as usize);
+        if rescan.ledger > 0 || hash != Some(&Genesis::chunk_hash(bytes)) {
+            return Err(not_the_same(0));
+        }
+        let mut session = self.database.read().await?;
+        rescan.begin(&mut session).await?;
+        let outputs = bytes.as_chunks().0.iter().map(Output::from_bytes);
+        let holders =
+            holders_of(&mut session, outputs.clone().map(|it| it.owner).collect()).await?;
+        let numbered = (index * GENESIS_CHUNK_OUTPUTS..).zip(outputs);
+        let rows = Vec::from_iter(numbered.filter_map(|(number, output)| {
+            let Holder { id, seed, .. } = holders.get(&output.owner)?.clone();
+            Some(OutputRow::free(number, (id, seed), output))
+        }));
+        let keys = Vec::from_iter(rows.iter().map(EntryKey::of_first_output));
+        let entered = entries_at(&mut session, &keys, "SELECT * FROM entries", "").await?;
+        let entered =
+            HashSet::<u64>::from_iter(entered.iter().map(|row| row.place - GENESIS_PLACE));
+        let missed = rows
+            .into_iter()
+            .filter(|row| !entered.contains(&row.number));
+        rescan.missed.extend(missed.map(|row| (row.number, row)));
+        Ok(())
+    }
+
     /// Reads the rescan's next ledger, which the books must have posted.
     pub async fn rescan(&self, rescan: &mut Rescan, ledger: AppliedLedger) -> Result<()> {
         let AppliedLedger { header, payments } = ledger;
@@ -126,6 +231,7 @@ impl Books {
         // A deposit that waits has no entry yet, and would seem to have been missed.
         self.credit_deferred(header.sequence).await?;
         let mut session = self.database.read().await?;
+        rescan.begin(&mut session).await?;
         let outputs = customers_outputs(&mut session, &Vec::from_iter(&payments)).await?;
         let outputs = HashMap::from_iter(outputs.into_iter().map(|row| (row.number, row)));
         let keys = payments.iter().flat_map(|applied| {
@@ -145,8 +251,9 @@ impl Books {
         let entered = HashMap::from_iter(entered);
         let signers = payments.iter().flat_map(|it| it.payment.view().signers());
         let signers = holders_of(&mut session, signers.collect()).await?;
+        let unknown = unknown_addresses(&mut session, &outputs, header.sequence).await?;
         for applied in payments {
-            rescan.examine(applied, &outputs, &signers, &entered);
+            rescan.examine(applied, &outputs, &signers, &entered, &unknown);
         }
         Ok(())
     }
@@ -175,6 +282,8 @@ impl Books {
             .iter()
             .flat_map(|it| it.payment.view().signers());
         posting.other_signers = holders_of(&mut session, signers.collect()).await?;
+        let first = (rescan.missed.values()).filter(|row| row.number < self.genesis.output_count);
+        first.for_each(|row| posting.enter_first_output(row));
         for applied in &rescan.payments {
             // If the books knew the customer by then, they entered the change of a missed output without the output.
             let inputs = applied
@@ -182,9 +291,9 @@ impl Books {
                 .view()
                 .inputs()
                 .filter_map(|number| rescan.spent.get(&number));
-            // And they entered a sweep without its output.
-            let swept = applied.outputs().filter(|it| rescan.swept.contains(it));
-            let rows = inputs.chain(swept.map(|number| &rescan.missed[&number]));
+            // And they entered a payment without its outputs at the addresses that they lacked.
+            let late = applied.outputs().filter(|it| rescan.late.contains(it));
+            let rows = inputs.chain(late.map(|number| &rescan.missed[&number]));
             let keys = Vec::from_iter(rows.map(|row| EntryKey::of(row, applied)));
             let partial =
                 entries_at(&mut session, &keys, "DELETE FROM entries", "RETURNING *").await?;
@@ -210,9 +319,39 @@ impl Books {
         let entries = posting.entries.iter();
         let shown = Vec::from_iter(entries.map(|row| row.show(&self.assets, None)));
         posting.write_entries(&mut session).await?;
+        save_freezes(&mut session, &rescan.freezes).await?;
+        note_late_outputs_found(&mut session, rescan).await?;
+        doubts::note_rescan(&mut session, rescan.after, rescan.owed.unwrap_or(0)).await?;
         session.commit().await?;
         Ok(Some(shown))
     }
+}
+
+/// The customers and seeds, among those of `outputs`, whose addresses the books lacked when they posted `ledger`.
+async fn unknown_addresses(
+    session: &mut Session,
+    outputs: &HashMap<u64, OutputRow>,
+    ledger: u64,
+) -> Result<HashSet<(String, u32)>> {
+    let moved = outputs.values().filter(|row| row.seed > 0);
+    let customers = moved.map(|row| &row.customer).collect();
+    let tail = format!("AND left_at >= {ledger}");
+    let left: Vec<Holder> = session
+        .query_by("SELECT *", FORMER_ID, customers, &tail)
+        .await?;
+    Ok(left.into_iter().map(|row| (row.id, row.seed + 1)).collect())
+}
+
+/// So that no other rescan of the same ledgers finds them again.
+async fn note_late_outputs_found(session: &mut Session, rescan: &Rescan) -> Result<()> {
+    let rows = rescan.late.iter().map(|number| &rescan.missed[number]);
+    let left = rows.filter_map(|row| Some((&row.customer, row.seed.checked_sub(1)?)));
+    let left = left.map(|(id, seed)| json!({ "id": id, "seed": seed, "left_at": rescan.after }));
+    let sql = "UPDATE former_addresses SET left_at = given.left_at FROM given
+        WHERE former_addresses.id = given.id AND former_addresses.seed = given.seed AND former_addresses.left_at > given.left_at";
+    session
+        .execute_given("former_addresses", &Vec::from_iter(left), sql)
+        .await
 }
 
 async fn entries_at(

@@ -136,3 +136,19 @@ async fn a_payment_that_needs_a_deposit_which_waits_is_not_refused_for_good() {
     let more = fixture.decide(Order::Pay(pay("more", 51))).await;
     assert_eq!(refusal(more), ErrorCode::InsufficientFunds);
 }
+
+#[tokio::test]
+async fn no_deposit_appears_behind_an_entry_that_a_reader_has_seen() {
+    let mut fixture = with_wages_that_wait().await;
+    fixture.deposit("ann", USD, &[1]).await;
+    let books = &fixture.books;
+    let credit = async {
+        tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+        books.credit_deferred(1).await.unwrap();
+    };
+    let (page, ()) = tokio::join!(books.whole_history("ann", None, 9), credit);
+    match page {
+        Ok(page) => assert_eq!(page.entries.len(), 2),
+        Err(error) => assert_eq!(error.code, ErrorCode::TryLater),
+    }
+}

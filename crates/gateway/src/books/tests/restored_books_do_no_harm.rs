@@ -4,9 +4,16 @@ use crate::model::Day;
 impl Fixture {
     /// Opens the books in `file` as a gateway does that starts at `started_ms`.
     pub(super) async fn reopen(&mut self, file: &str, started_ms: u64) {
+        let books = self.open(file, started_ms).await;
         let policy = self.books.policy.take();
+        self.books = Books { policy, ..books };
+        self.books.bookmark().await.unwrap();
+    }
+
+    /// As another process does.
+    pub(super) async fn open(&self, file: &str, started_ms: u64) -> Books {
         let owner = Owner {
-            compliance: policy.as_ref().map(|_| Default::default()),
+            compliance: self.books.policy.as_ref().map(|_| Default::default()),
             network: self.books.network,
             firm: "north".into(),
             keys: self.books.keys.clone(),
@@ -16,11 +23,8 @@ impl Fixture {
             last_ledger_file: self.path("last-ledger").into(),
         };
         let database = Database::new(&self.path(file)).unwrap();
-        self.books = Books::open(database, owner, std::future::pending())
-            .await
-            .unwrap();
-        self.books.policy = policy;
-        self.books.bookmark().await.unwrap();
+        let opened = Books::open(database, owner, std::future::pending());
+        opened.await.unwrap()
     }
 
     pub(super) fn path(&self, file: &str) -> String {
