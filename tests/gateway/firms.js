@@ -2,6 +2,7 @@
 
 import { randomBytes } from "node:crypto";
 import { once } from "node:events";
+import { mkdirSync } from "node:fs";
 import { appendFile, readFile, rename, writeFile } from "node:fs/promises";
 import { Agent, createServer, request } from "node:http";
 import { join } from "node:path";
@@ -88,9 +89,13 @@ export class Firm {
   constructor(site, network, name, database, options = {}) {
     const folder = options.folder ?? name;
     Object.assign(this, { site, network, name, database, options, dir: join(site.folder, folder) });
+    // It stands for the memory of the firm's machines, where a gateway keeps its witness.
+    this.memory = join(site.folder, `${folder}-memory`);
+    mkdirSync(this.memory, { recursive: true });
+    const env = { ...process.env, RUNTIME_DIRECTORY: this.memory };
     this.gateways = Array.from({ length: options.gateways ?? 1 }, (_, place) => {
       const [port, config] = [site.ports(2), join(this.dir, place ? `gateway-${place}.toml` : "gateway.toml")];
-      const gateway = new Process(site, `${folder}-gateway-${place}`, TRELLIS, ["gateway", "--stop-with-stdin", config], { detached: true });
+      const gateway = new Process(site, `${folder}-gateway-${place}`, TRELLIS, ["gateway", "--stop-with-stdin", config], { detached: true, env });
       return Object.assign(gateway, { config, port, url: `http://127.0.0.1:${port}`, partnerUrl: `http://127.0.0.1:${port + 1}` });
     });
     this.config = this.gateways[0].config;

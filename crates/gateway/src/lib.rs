@@ -22,6 +22,7 @@
 //! | `webhooks` | Delivers events, and asks the screening service |
 //! | `reviewer` | Moves along the payments and credits that are held |
 //! | `sweeper` | After a change of seed, has the money at old addresses moved to the new ones |
+//! | `watch` | Finds out whether the machine was restored from an image, before anything is paid |
 //! | `office` | Reconciles the books with the ledger, and mends them |
 //! | `books` | Every transaction and query |
 //! | `database` | What differs between PostgreSQL and SQLite |
@@ -51,6 +52,7 @@ mod seeds;
 mod service;
 mod submitter;
 mod sweeper;
+mod watch;
 mod webhooks;
 
 pub use api::openapi;

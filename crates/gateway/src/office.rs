@@ -74,13 +74,9 @@ impl Office {
         &self,
         customers: Vec<(String, CustomerDetails)>,
     ) -> Result<Vec<PublicKey>, ApiError> {
-        Ok(self
-            .books
-            .put_customers(customers)
-            .await?
-            .iter()
-            .map(|row| row.address.0)
-            .collect())
+        let rows = self.books.put_customers(customers).await?;
+        self.books.count_decision().await?;
+        Ok(rows.iter().map(|row| row.address.0).collect())
     }
 
     /// Only the assets that the customer holds.
@@ -296,6 +292,7 @@ impl Office {
     /// Moves all customers to the newest seed that has a file. Returns its number, and the gateway key that it gives.
     pub async fn rotate(&self) -> Result<(u32, PublicKey), SetupError> {
         self.books.adopt_seeds().await?;
+        self.books.count_decision().await?;
         let (seeds, newest) = (self.books.seeds().all(), self.books.seeds().newest());
         if newest == 0 {
             let next = self.books.seeds().file(1);

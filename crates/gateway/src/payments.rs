@@ -29,6 +29,7 @@ use crate::keys::Keys;
 use crate::model::*;
 use crate::money::{Assets, Money};
 use crate::partners::{Announcement, DeskQuote, LEASE_TIME, Partners, Wanted};
+use crate::watch::Watch;
 
 /// How long a payment waits for its payer's outputs to come back from earlier ones.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -40,6 +41,7 @@ pub struct Payments {
     books: Arc<Books>,
     keys: Arc<Keys>,
     intake: Intake,
+    watch: Arc<Watch>,
     feed: Feed,
     partners: Option<Arc<Partners>>,
     default_desk: Option<String>,
@@ -59,6 +61,7 @@ impl Payments {
         books: Arc<Books>,
         keys: Arc<Keys>,
         intake: Intake,
+        watch: Arc<Watch>,
         feed: Feed,
         partners: Option<Arc<Partners>>,
         default_desk: Option<String>,
@@ -67,6 +70,7 @@ impl Payments {
             books,
             keys,
             intake,
+            watch,
             feed,
             partners,
             default_desk,
@@ -112,8 +116,7 @@ impl Payments {
             particulars: None,
         });
         let decision = self.intake.decide(order, PATIENCE).await?;
-        self.outcome(payment_of(decision)?, postings, deadline)
-            .await
+        self.answer(decision, postings, deadline).await
     }
 
     pub async fn remit(
@@ -126,8 +129,7 @@ impl Payments {
         let (deadline, postings) = (Instant::now() + wait, self.feed.subscribe());
         let claim = self.claim(token, key, PaymentKind::Remittance, request)?;
         let decision = self.order_remittance(claim, request).await?;
-        self.outcome(payment_of(decision)?, postings, deadline)
-            .await
+        self.answer(decision, postings, deadline).await
     }
 
     /// Sends the request of a payment that was held, just as its back end could.
@@ -380,6 +382,20 @@ impl Payments {
         self.partners()?.quote(desk, wanted).await.map(Some)
     }
 
+    /// A final refusal is not told before a restore that lost it would be noticed.
+    async fn answer(
+        &self,
+        decision: Decision,
+        postings: Postings,
+        deadline: Instant,
+    ) -> Reply<Payment> {
+        if matches!(&decision, Decision::Refused(error) if error.unpaid) {
+            self.watch.secure().await?;
+        }
+        self.outcome(payment_of(decision)?, postings, deadline)
+            .await
+    }
+
     /// Waits until the payment is settled, or until `deadline`. `postings` must be older than `row`.
     async fn outcome(
         &self,
@@ -404,6 +420,9 @@ impl Payments {
                 // It has expired, or the feed has a gap.
                 _ => row = self.read(&row.id).await?,
             }
+        }
+        if row.status == PaymentStatus::Expired {
+            self.watch.secure().await?;
         }
         Ok(row.show(self.books.assets()))
     }

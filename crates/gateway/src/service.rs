@@ -28,6 +28,7 @@ use crate::reviewer::Reviewer;
 use crate::seeds::read_seed;
 use crate::submitter::Submitter;
 use crate::sweeper::Sweeper;
+use crate::watch::{Unsure, Watch, examine_start};
 use crate::webhooks::Webhooks;
 use crate::{Keys, Office, SetupError};
 
@@ -49,13 +50,14 @@ pub async fn open_office(config: &Config) -> Result<Office, SetupError> {
 /// Runs until it is dropped. It waits for a database that is down, and for a node if the books are new.
 pub async fn serve(config: Config) -> Result<Infallible, SetupError> {
     trellis_net::open_files::raise_limit();
+    let (opened, unsure) = open_patiently(&config).await?;
     let Opened {
         keys,
         roots_pem,
         nodes,
         books,
         trust,
-    } = open_patiently(&config).await?;
+    } = opened;
     let (metrics, feed) = (Arc::new(Metrics::new()), Feed::new(Roster::new(trust.map)));
     let http = http::client(roots_pem.as_deref())?;
     let screening_url = config
@@ -86,6 +88,8 @@ pub async fn serve(config: Config) -> Result<Infallible, SetupError> {
     );
 
     let mut tasks = JoinSet::new();
+    let watch = Arc::new(Watch::new(books.clone(), intake.clone(), feed.clone()));
+    tasks.spawn(watch.clone().run(unsure));
     tasks.spawn(Sweeper::new(books.clone(), intake.clone()).run());
     if let Some(((part, (identity, keys)), partners)) = remittances.zip(partners.clone()) {
         let desk = |customer| {
@@ -117,6 +121,7 @@ pub async fn serve(config: Config) -> Result<Infallible, SetupError> {
         books.clone(),
         keys,
         intake,
+        watch.clone(),
         feed.clone(),
         partners,
         default_desk,
@@ -136,6 +141,7 @@ pub async fn serve(config: Config) -> Result<Infallible, SetupError> {
         tokens: config.tokens.clone(),
         books: books.clone(),
         payments,
+        watch,
         office: Office::new(books.clone(), Nodes::new(nodes.clone())?),
         probe: Probe::default(),
         metrics: metrics.clone(),
@@ -158,7 +164,7 @@ pub async fn serve(config: Config) -> Result<Infallible, SetupError> {
     std::panic::resume_unwind(failure.into_panic())
 }
 
-async fn open_patiently(config: &Config) -> Result<Opened, SetupError> {
+async fn open_patiently(config: &Config) -> Result<(Opened, Option<Unsure>), SetupError> {
     // Tokens and rules change only with a start, so this is where the audit log learns of them.
     let token =
         |token: &Token| json!([token.name, hex::encode(&token.sha256.0[..4]), token.scopes]);
@@ -174,10 +180,11 @@ async fn open_patiently(config: &Config) -> Result<Opened, SetupError> {
     }
     let start = async || {
         let opened = open(config).await?;
+        let unsure = examine_start(&opened.books, &config.last_ledger_file).await?;
         opened.books.adopt_seeds().await?;
         opened.books.audit("gateway", "started", &settings).await?;
         (opened.books.put_rules_in_force(config.compliance.as_ref())).await?;
-        Ok::<_, SetupError>(opened)
+        Ok::<_, SetupError>((opened, unsure))
     };
     loop {
         match start().await {

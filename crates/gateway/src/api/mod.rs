@@ -19,7 +19,10 @@ use std::convert::Infallible;
 use std::sync::{Arc, LazyLock};
 
 use axum::Router;
+use axum::extract::Request;
+use axum::http::Method;
 use axum::http::header::CONTENT_TYPE;
+use axum::middleware::Next;
 use axum::response::Response;
 use axum::routing::get;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
@@ -111,6 +114,10 @@ impl Api {
             })
             .layer(axum::middleware::from_fn_with_state(
                 api.clone(),
+                secure_changes,
+            ))
+            .layer(axum::middleware::from_fn_with_state(
+                api.clone(),
                 compliance::audit_changes,
             ))
             .layer(axum::middleware::map_response_with_state(
@@ -123,6 +130,20 @@ impl Api {
         })
         .await
     }
+}
+
+/// Stands behind every route, so that no change is answered which a restore could lose unnoticed. A change is a `PUT`
+/// that succeeds, or a page's form that does, and so redirects.
+async fn secure_changes(api: Shared, request: Request, next: Next) -> Result<Response, ApiError> {
+    let method = request.method().clone();
+    let response = next.run(request).await;
+    let status = response.status();
+    if (method == Method::PUT && status.is_success())
+        || (method == Method::POST && status.is_redirection())
+    {
+        api.watch.secure().await?;
+    }
+    Ok(response)
 }
 
 /// What every gateway serves at `/openapi.json`.

@@ -12,12 +12,14 @@ use crate::error::ApiError;
 use crate::metrics::Metrics;
 use crate::office::Office;
 use crate::payments::Payments;
+use crate::watch::Watch;
 
 pub struct Api {
     pub firm: String,
     pub tokens: Vec<Token>,
     pub books: Arc<Books>,
     pub payments: Arc<Payments>,
+    pub watch: Arc<Watch>,
     pub office: Office,
     pub probe: Probe,
     pub metrics: Arc<Metrics>,

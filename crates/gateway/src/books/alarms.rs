@@ -5,8 +5,10 @@
 //! new. It goes on following the ledger, so that the operator sees the whole difference before clearing the alarms.
 //!
 //! There are four signs: a customer's key signed a payment that the books do not know, the books are at an earlier ledger
-//! than a gateway has seen them at, they are not in the file or the tables that they were in, or they are new although
-//! the gateway has had others. A restore may leave none of them, so the operator who makes one says so too.
+//! or decision than a gateway has seen them at, they are not in the file or the tables that they were in, or they are new
+//! although the gateway has had others. `crate::watch` sees to it that even an image of the whole machine leaves a sign.
+
+use std::sync::atomic::Ordering;
 
 use trellis_ledger::{Domain, Hash};
 
@@ -22,8 +24,8 @@ use crate::model::Day;
 const MAX_LAG_MS: u64 = 30_000;
 const ALARMS: Domain = Domain::new("trellis/gateway-alarms");
 pub(super) const MOVED: &str = "The books have moved to PostgreSQL. Set `database` to its URL, and resume here only if the move failed.";
-const STANDING: &str =
-    "SELECT progress.*, EXISTS (SELECT 1 FROM alarms) AS has_alarm FROM progress, owner";
+const STANDING: &str = "SELECT progress.*, EXISTS (SELECT 1 FROM alarms) AS has_alarm,
+    COALESCE((SELECT decisions FROM watch), 0) AS decisions FROM progress, owner";
 
 #[derive(sqlx::FromRow)]
 struct StandingRow {
@@ -33,6 +35,8 @@ struct StandingRow {
     ledger_ms: Option<u64>,
     rules: Option<String>,
     has_alarm: bool,
+    #[sqlx(try_from = "Cell")]
+    decisions: u64,
 }
 
 #[derive(sqlx::FromRow)]
@@ -88,12 +92,15 @@ impl Books {
         sql: &str,
         now_ms: u64,
     ) -> Result<Standing> {
-        let seen = self.mark.ledger();
+        let seen = self.mark.get();
+        let decisions_seen = self.decisions_seen();
+        let is_unsure = self.is_unsure.load(Ordering::Acquire);
         let StandingRow {
             progress,
             ledger_ms,
             rules,
             has_alarm,
+            decisions,
         } = session.one(sql, vec![]).await?;
         self.note_progress(&progress);
         // Books that are far behind may lack deposits, and payments signed then could expire unseen. And if they were
@@ -105,6 +112,10 @@ impl Books {
             ))
         } else if self.has_other_rules(rules.as_ref()) {
             Err(DatabaseError::OtherRules.into())
+        } else if is_unsure || decisions < decisions_seen {
+            Err(ErrorCode::TryLater.because(
+                "the gateway is making sure that its books were not restored; send the same request again",
+            ))
         } else if progress.close_time_ms < needed_ms || progress.ledger < seen {
             Err(ErrorCode::TryLater.because(
                 "the gateway has seen no sealed ledger lately; send the same request again",
@@ -127,11 +138,14 @@ impl Books {
     /// `progress` must have been committed.
     pub(super) fn note_progress(&self, progress: &Progress) {
         self.mark.advance(progress.ledger);
+        if let Some(witness) = self.witness.get() {
+            witness.ledger.advance(progress.ledger);
+        }
     }
 
     /// Raises an alarm if these are not the books that were here before. The caller holds the lock for posting, and commits.
     pub(super) async fn check_for_restore(&self, session: &mut Session) -> Result<()> {
-        let seen = self.mark.ledger();
+        let seen = self.mark.get();
         let HomeRow { home, ledger } = session
             .one("SELECT home, ledger FROM progress", vec![])
             .await?;
@@ -155,6 +169,7 @@ impl Books {
                 .execute("UPDATE progress SET home = $1", vec![here.as_str().into()])
                 .await?;
         }
+        signs.extend(self.lost_decisions(session).await?);
         suspect_restore(session, signs).await
     }
 
@@ -165,6 +180,11 @@ impl Books {
         session.commit().await
     }
 
+    pub async fn has_alarm(&self) -> Result<bool> {
+        let (mut session, sql) = (self.database.read().await?, "SELECT 1 FROM alarms LIMIT 1");
+        Ok(session.first::<()>(sql, vec![]).await?.is_some())
+    }
+
     pub async fn alarms(&self) -> Result<Alarms> {
         read(&mut self.database.read().await?).await
     }
@@ -173,7 +193,7 @@ impl Books {
     /// nothing on a new machine. A file that the books were to leave takes no ledger, so it need not have a recent one,
     /// unless it has another alarm too.
     pub async fn have_caught_up(&self) -> Result<bool> {
-        let seen = self.mark.ledger();
+        let seen = self.mark.get();
         let mut session = self.database.read().await?;
         let row: StandingRow = session.one(STANDING, vec![]).await?;
         let Alarms(raised) = read(&mut session).await?;

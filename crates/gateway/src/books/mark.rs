@@ -1,4 +1,4 @@
-//! The furthest ledger that this gateway has seen the books at.
+//! The furthest that this gateway has seen the books at: a ledger, or a count of decisions.
 //!
 //! Books cannot tell by themselves that they have been put back to an earlier state, or replaced by empty ones. So the
 //! mark is kept outside them, in a small file that outlasts the process. It is not synced: a mark that is too low only
@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 pub struct Mark {
     file: File,
-    ledger: AtomicU64,
+    furthest: AtomicU64,
 }
 
 impl Mark {
@@ -23,26 +23,26 @@ impl Mark {
         file.read_to_string(&mut text)?;
         Ok(Mark {
             file,
-            ledger: AtomicU64::new(text.trim().parse().unwrap_or(0)),
+            furthest: AtomicU64::new(text.trim().parse().unwrap_or(0)),
         })
     }
 
-    pub fn ledger(&self) -> u64 {
-        self.ledger.load(Ordering::Acquire)
+    pub fn get(&self) -> u64 {
+        self.furthest.load(Ordering::Acquire)
     }
 
-    /// The books must have committed `ledger`.
-    pub fn advance(&self, ledger: u64) {
-        if self.ledger.fetch_max(ledger, Ordering::AcqRel) < ledger {
-            self.save(ledger);
+    /// The books must have committed `number`.
+    pub fn advance(&self, number: u64) {
+        if self.furthest.fetch_max(number, Ordering::AcqRel) < number {
+            self.save(number);
         }
     }
 
-    fn save(&self, ledger: u64) {
+    fn save(&self, number: u64) {
         // The width is fixed, so that one write replaces all of it.
-        let text = format!("{ledger:20}\n");
+        let text = format!("{number:20}\n");
         if let Err(error) = self.file.write_all_at(text.as_bytes(), 0) {
-            tracing::warn!(%error, "cannot write `last_ledger_file`, so a restore may go unnoticed");
+            tracing::warn!(%error, "cannot write `last_ledger_file` or the witness, so a restore may go unnoticed");
         }
     }
 }

@@ -34,8 +34,10 @@ mod search;
 mod statement;
 #[cfg(test)]
 mod tests;
+mod witness;
 
 use std::path::PathBuf;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -60,6 +62,8 @@ pub use self::rows::{
 };
 pub use self::search::{PaymentFilter, PaymentPage};
 pub use self::statement::{Line, Period, Statement};
+pub use self::witness::BEACON;
+use self::witness::Witness;
 use crate::SetupError;
 use crate::config::Compliance;
 use crate::database::{Cell, Database, DatabaseError, Result, Session};
@@ -79,6 +83,10 @@ pub struct Books {
     has_webhook: bool,
     started_ms: u64,
     mark: Mark,
+    /// An operator's command has none.
+    witness: OnceLock<Witness>,
+    /// Whether this gateway still waits to learn that the books are no older ones.
+    is_unsure: AtomicBool,
     policy: Option<Policy>,
     /// Stands for the rules that this gateway has put in force. An operator's command has none.
     rules: OnceLock<String>,
@@ -180,6 +188,8 @@ impl Books {
             has_webhook: owner.has_webhook,
             started_ms: owner.started_ms,
             mark,
+            witness: OnceLock::new(),
+            is_unsure: AtomicBool::new(false),
         };
         books.read_seeds().await?;
         Ok(books)
@@ -286,7 +296,7 @@ async fn found(
         )
         .await?;
     save_trust(&mut session, &opening.trust).await?;
-    if mark.ledger() > 0 {
+    if mark.get() > 0 {
         let what = "The books are new, but this gateway has had others. Check `database`.";
         alarms::suspect_restore(&mut session, vec![what.into()]).await?;
     }

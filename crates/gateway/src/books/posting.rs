@@ -20,7 +20,7 @@ use trellis_ledger::{AssetId, Hash, Header, Ledger, Output, Payment, PublicKey};
 use self::quarantine::Quarantine;
 pub use self::rescan::Rescan;
 use super::rows::*;
-use super::{Books, Trust, alarms, doubts, lock_for_posting, refunds, save_trust};
+use super::{Books, Trust, alarms, doubts, lock_for_posting, refunds, save_trust, witness};
 use crate::clock::timestamp;
 use crate::database::{Cell, DatabaseError, Result, Session};
 use crate::model::{Day, EntryKind, PaymentKind, PaymentStatus};
@@ -478,6 +478,10 @@ impl<'a> Posting<'a> {
         let rows: Vec<PaymentRow> = session
             .select(PAYMENT_ID, expired.iter().map(|row| &row.id).collect())
             .await?;
+        // That a key has expired is as final as a refusal, and leaves as little on the ledger.
+        if rows.iter().any(|row| row.idempotency_key.is_some()) {
+            witness::add_one(session, "decisions").await?;
+        }
         for row in rows {
             // Not the time of `last`, which would differ if the same ledgers were posted again in other runs.
             let expired_ms = row.expires_ms;

@@ -6,7 +6,7 @@ use tokio::time::Instant;
 use trellis_client::api::Address;
 use trellis_ledger::{AssetId, Freeze, PublicKey};
 
-use super::{PATIENCE, Payments, Reply, payment_of};
+use super::{PATIENCE, Payments, Reply};
 use crate::books::{Claim, Freezing, Order};
 use crate::error::ErrorCode;
 use crate::model::{FreezeRequest, Payment, PaymentKind, check_id_or_phone, is_address};
@@ -36,8 +36,7 @@ impl Payments {
             Err(error) => Order::Refuse(claim, error),
         };
         let decision = self.intake.decide(order, PATIENCE).await?;
-        self.outcome(payment_of(decision)?, postings, deadline)
-            .await
+        self.answer(decision, postings, deadline).await
     }
 
     async fn freezing(

@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde_json::json;
 use tokio::time::Instant;
 
-use super::{Payments, Reply, payment_of};
+use super::{Payments, Reply};
 use crate::error::ErrorCode;
 use crate::model::{Payment, PaymentKind, RefundRequest, RemittanceRequest};
 
@@ -45,7 +45,6 @@ impl Payments {
             ..RemittanceRequest::default()
         };
         let decision = self.order_remittance(claim, &remittance).await?;
-        self.outcome(payment_of(decision)?, postings, deadline)
-            .await
+        self.answer(decision, postings, deadline).await
     }
 }

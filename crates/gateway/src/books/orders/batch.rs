@@ -128,6 +128,7 @@ impl<'a> Batch<'a> {
                 self.remember(&order.claim, decided)
             }
             (Order::Sweep(_), _) => Err(Stop::Blocked),
+            (Order::Mark(mark), _) => self.mark(mark.output),
             (Order::Refuse(claim, error), None) => {
                 // If another refund was paid meanwhile, that is why the partner declined this one.
                 let cause = self.refunds.check(claim).err().filter(|cause| !cause.retry);
@@ -475,7 +476,7 @@ fn spending(order: &Order) -> Option<(&str, AssetId, u128)> {
             customer, gives, ..
         }) => Some((customer, gives.asset, must_be_free(*gives))),
         Order::Freeze(order) => Some((&order.issuer.id, order.asset, 1)),
-        Order::Sweep(sweep) => Some((&sweep.customer, sweep.asset, 0)),
+        Order::Sweep(sweep) | Order::Mark(sweep) => Some((&sweep.customer, sweep.asset, 0)),
         Order::Refuse(..) => None,
     }
 }
@@ -486,7 +487,7 @@ fn reserved_inputs(order: &Order) -> &[u64] {
             reservation: Some(reservation),
             ..
         }) => &reservation.inputs,
-        Order::Sweep(sweep) => std::slice::from_ref(&sweep.output),
+        Order::Sweep(sweep) | Order::Mark(sweep) => std::slice::from_ref(&sweep.output),
         _ => &[],
     }
 }
@@ -506,6 +507,7 @@ async fn load_customers(
         | Order::Pay(Pay { from: customer, .. })
         | Order::Lease(Lease { customer, .. })
         | Order::Sweep(Sweep { customer, .. })
+        | Order::Mark(Sweep { customer, .. })
         | Order::Countersign(Countersign { customer, .. }) => vec![customer],
         Order::Freeze(order) => vec![&order.issuer.id],
         Order::Refuse(..) => vec![],

@@ -85,6 +85,8 @@ pub enum Order {
     Countersign(Countersign),
     Freeze(Freezing),
     Sweep(Sweep),
+    /// Has the beacon pay that output to itself.
+    Mark(Sweep),
 }
 
 /// An issuer's order about all the addresses of one owner.
@@ -228,7 +230,7 @@ impl Order {
             | Order::Refuse(claim, _)
             | Order::Freeze(Freezing { claim, .. })
             | Order::Countersign(Countersign { claim, .. }) => Some(claim),
-            Order::Lease(_) | Order::Sweep(_) => None,
+            Order::Lease(_) | Order::Sweep(_) | Order::Mark(_) => None,
         }
     }
 

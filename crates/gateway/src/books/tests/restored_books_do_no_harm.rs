@@ -144,6 +144,24 @@ async fn books_that_go_back_under_a_running_gateway_do_not_pay() {
     assert_eq!(fixture.pays("key").await, Err(ErrorCode::Paused));
 }
 
+/// No ledger closes between the backup and the restore, so `last_ledger_file` shows nothing.
+#[tokio::test]
+async fn books_that_have_lost_only_a_refusal_do_not_pay() {
+    let mut fixture = Fixture::new().await;
+    fixture.deposit("ann", USD, &[10]).await;
+    let witness = PathBuf::from(fixture.path("witness"));
+    fixture.books.take_witness(&witness).await.unwrap();
+    fixture.books.count_decision().await.unwrap();
+    fixture.execute("UPDATE watch SET decisions = 0").await;
+    assert_eq!(fixture.pays("key").await, Err(ErrorCode::TryLater));
+    fixture.reopen("books", 0).await;
+    fixture.books.take_witness(&witness).await.unwrap();
+    assert_eq!(fixture.pays("key").await, Err(ErrorCode::Paused));
+    assert!(fixture.may_resume().await);
+    fixture.books.tend_witness().await.unwrap();
+    assert_eq!(fixture.pays("key").await, Ok(()));
+}
+
 #[tokio::test]
 async fn a_gateway_pays_nothing_before_it_has_read_the_ledgers_up_to_its_start() {
     let mut fixture = Fixture::new().await;

@@ -1,4 +1,5 @@
-//! Payments after which the customer has all that it had: sweeps from its old addresses, and an issuer's freezes.
+//! Payments after which the customer has all that it had: sweeps from its old addresses, the beacon's marks, and an
+//! issuer's freezes.
 
 use std::collections::BTreeMap;
 
@@ -44,13 +45,21 @@ impl Batch<'_> {
         }
     }
 
+    pub(super) fn mark(&mut self, output: u64) -> Result<Decision, Stop> {
+        let is_free = (self.held_until_ms(&output)).is_some_and(|until_ms| until_ms <= self.now_ms);
+        let row = (self.named.get(&output)).filter(|row| is_free && row.review.is_none());
+        let row = row.ok_or(Stop::Blocked)?.clone();
+        self.coins.withdraw(&row);
+        self.sweep_together(vec![row])
+    }
+
     fn sweep_together(&mut self, mut rows: Vec<OutputRow>) -> Result<Decision, Stop> {
         let (owner, asset) = (self.customer(&rows[0].customer)?.clone(), rows[0].asset);
         // The new key signs too, so no money goes to a seed that the gateway lacks.
-        let keys = [
-            self.key(rows[0].seed, &owner.id)?,
-            self.key(owner.seed, &owner.id)?,
-        ];
+        let mut keys = vec![self.key(rows[0].seed, &owner.id)?];
+        if rows[0].seed != owner.seed {
+            keys.push(self.key(owner.seed, &owner.id)?);
+        }
         let account = Account::new(&owner.id, asset);
         let units = self
             .coins

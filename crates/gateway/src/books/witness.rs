@@ -1,0 +1,176 @@
+//! What a gateway has seen of the books, kept where no backup and no disk image has it.
+//!
+//! An image of a machine puts back `last_ledger_file` together with the books, and the two then agree. So a gateway also
+//! keeps a *witness* in the machine's memory. It outlasts the process, and not the machine's next start. `crate::watch`
+//! says what a gateway does without one.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering;
+
+use super::mark::Mark;
+use super::rows::OutputRow;
+use super::{Books, alarms};
+use crate::SetupError;
+use crate::clock::{now_ms, timestamp};
+use crate::database::{Cell, Result, Session};
+
+/// The customer whose payments to itself mark the books' decisions on the ledger, if the firm has given it any money.
+pub const BEACON: &str = "trellis.beacon";
+
+pub struct Witness {
+    pub(super) ledger: Mark,
+    decisions: Mark,
+}
+
+/// The table `watch`, which says what each column is.
+#[derive(Default, sqlx::FromRow)]
+pub struct WatchRow {
+    #[sqlx(try_from = "Cell")]
+    pub decisions: u64,
+    #[sqlx(try_from = "Cell")]
+    pub marked: u64,
+    #[sqlx(try_from = "Cell")]
+    pub asked: u64,
+    #[sqlx(try_from = "Cell")]
+    pub vouched: u64,
+    #[sqlx(try_from = "Cell")]
+    pub witnessed: u8,
+}
+
+impl Books {
+    /// Where the witness of the gateway with that `last_ledger_file` is. The name is new with each start of the machine, so
+    /// a folder that is on a disk by mistake does no harm, and other users cannot guess it in advance.
+    pub fn witness_path(&self, last_ledger_file: &Path) -> io::Result<PathBuf> {
+        let shared = Some(PathBuf::from("/dev/shm")).filter(|folder| folder.is_dir());
+        let given = std::env::var_os("RUNTIME_DIRECTORY").map(PathBuf::from);
+        let folder = given.or(shared).unwrap_or_else(std::env::temp_dir);
+        let boot = std::fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default();
+        let file = last_ledger_file.canonicalize()?;
+        let subject = [&self.network.0, &*boot, file.as_os_str().as_encoded_bytes()].concat();
+        Ok(folder.join(self.keys.id("trellis-witness", "witness", &subject)))
+    }
+
+    /// Opens or makes the witness at `path`, and raises an alarm if it has seen later books than these.
+    pub async fn take_witness(&self, path: &Path) -> std::result::Result<(), SetupError> {
+        let open = |path: &Path| Mark::open(path).map_err(|error| SetupError::file(path, error));
+        let decisions = open(&path.with_added_extension("decisions"))?;
+        let ledger = open(path)?;
+        self.mark.advance(ledger.get());
+        self.witness.get_or_init(|| Witness { ledger, decisions });
+        self.bookmark().await?;
+        raise_to(&mut self.database.write().await?, "witnessed", 1).await?;
+        self.set_unsure(false);
+        Ok(())
+    }
+
+    /// While it is unsure, a gateway decides nothing new.
+    pub fn set_unsure(&self, is_unsure: bool) {
+        self.is_unsure.store(is_unsure, Ordering::Release);
+    }
+
+    /// For a gateway that has no witness, and no other way to tell.
+    pub async fn suspect_image(&self) -> Result<()> {
+        let what = format!(
+            "At {}, a gateway started for the first time since its machine did, and could not tell whether that machine \
+             was restored from an image. To let it tell, give the customer {BEACON} some money.",
+            timestamp(now_ms())
+        );
+        let mut session = self.database.transaction().await?;
+        alarms::suspect_restore(&mut session, vec![what]).await?;
+        session.commit().await
+    }
+
+    pub async fn watch_row(&self) -> Result<WatchRow> {
+        read(&mut self.database.read().await?).await
+    }
+
+    /// Returns the number that `vouched` reaches once a twin has held the books to its own witness.
+    pub async fn ask_for_a_witness(&self) -> Result<u64> {
+        add_one(&mut self.database.write().await?, "asked").await
+    }
+
+    /// Keeps the witness up with a twin's decisions, and lends it to a twin that has asked.
+    pub async fn tend_witness(&self) -> Result<()> {
+        let Some(witness) = self.witness.get() else {
+            return Ok(());
+        };
+        let (seen, row) = (self.decisions_seen(), self.watch_row().await?);
+        if row.decisions < seen || row.vouched < row.asked {
+            self.bookmark().await?;
+            raise_to(&mut self.database.write().await?, "vouched", row.asked).await?;
+        }
+        witness.decisions.advance(row.decisions);
+        Ok(())
+    }
+
+    /// Counts the decisions that have been committed so far as one more, and returns its number.
+    pub async fn count_decision(&self) -> Result<u64> {
+        let seen = self.decisions_seen();
+        let mut session = self.begin_change().await?;
+        let mut count = add_one(&mut session, "decisions").await?;
+        if count <= seen {
+            alarms::suspect_restore(&mut session, vec![went_back(seen)]).await?;
+            count = seen + 1;
+            raise_to(&mut session, "decisions", count).await?;
+        }
+        session.commit().await?;
+        if let Some(witness) = self.witness.get() {
+            witness.decisions.advance(count);
+        }
+        Ok(count)
+    }
+
+    /// A payment of the beacon that was signed after that decision has been confirmed.
+    pub async fn note_marked(&self, decision: u64) -> Result<()> {
+        raise_to(&mut self.database.write().await?, "marked", decision).await
+    }
+
+    /// Some of the beacon's outputs. It leaves out those under review, and those that are being paid away.
+    pub async fn beacons_outputs(&self) -> Result<Vec<OutputRow>> {
+        let sql = "SELECT * FROM outputs WHERE customer = $1 AND review IS NULL
+            AND (held_by IS NULL OR (SELECT kind FROM payments WHERE id = held_by) = 'sweep') LIMIT 16";
+        let mut session = self.database.read().await?;
+        session.query(sql, vec![BEACON.into()]).await
+    }
+
+    pub(super) fn decisions_seen(&self) -> u64 {
+        (self.witness.get()).map_or(0, |witness| witness.decisions.get())
+    }
+
+    /// The sign of a restore, if the books lack decisions that the witness has seen. It is given only once.
+    pub(super) async fn lost_decisions(&self, session: &mut Session) -> Result<Option<String>> {
+        let seen = self.decisions_seen();
+        if read(session).await?.decisions >= seen {
+            return Ok(None);
+        }
+        raise_to(session, "decisions", seen).await?;
+        Ok(Some(went_back(seen)))
+    }
+}
+
+fn went_back(seen: u64) -> String {
+    format!("The books have lost refusals or changes that were answered, up to number {seen}.")
+}
+
+async fn read(session: &mut Session) -> Result<WatchRow> {
+    let row = session.first("SELECT * FROM watch", vec![]).await?;
+    Ok(row.unwrap_or_default())
+}
+
+pub(super) async fn add_one(session: &mut Session, column: &'static str) -> Result<u64> {
+    let sql = format!(
+        "INSERT INTO watch (id, {column}) VALUES (1, 1)
+         ON CONFLICT (id) DO UPDATE SET {column} = watch.{column} + 1 RETURNING {column}"
+    );
+    let (count,): (i64,) = session.one(&sql, vec![]).await?;
+    Ok(count.unsigned_abs())
+}
+
+async fn raise_to(session: &mut Session, column: &'static str, least: u64) -> Result<()> {
+    let sql = format!(
+        "INSERT INTO watch (id, {column}) VALUES (1, $1)
+         ON CONFLICT (id) DO UPDATE SET {column} = excluded.{column} WHERE watch.{column} < excluded.{column}"
+    );
+    session.execute(&sql, vec![least.into()]).await
+}

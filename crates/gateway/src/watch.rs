@@ -1,0 +1,208 @@
+//! Telling a gateway that was only stopped from one whose whole machine was put back from an image.
+//!
+//! Nothing on the machine's disks can tell them apart. So a gateway pays only once one of these has spoken for the books:
+//!
+//! 1. Its own *witness*, which is in the machine's memory. That covers every start but the first after the machine's.
+//! 2. A running twin's witness.
+//! 3. The ledger. A payment shows there by itself. A refusal, a block or a new customer does not, so its answer waits until
+//!    the *beacon* has paid itself. Books that have lost the decision have then lost that payment too, and meet it as an
+//!    unknown spend. This needs a beacon with some money.
+//! 4. An operator, since without any of those the gateway raises an alarm.
+
+use std::convert::Infallible;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::{Mutex, Notify, watch};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::books::{BEACON, Books, Decision, Order, Sweep};
+use crate::clock::{millis, now_ms};
+use crate::error::{ApiError, ErrorCode, SetupError};
+use crate::follower::Feed;
+use crate::intake::Intake;
+use crate::model::PaymentStatus;
+
+const PAUSE: Duration = Duration::from_millis(500);
+/// How long a gateway without a witness or a beacon gives a twin to answer.
+const TWIN_TIME: Duration = Duration::from_secs(10);
+/// How long an answer waits for the beacon's payment.
+const MARK_TIME: Duration = Duration::from_secs(10);
+
+/// A start for which a twin or the ledger has yet to speak.
+pub struct Unsure {
+    witness: PathBuf,
+    asked: u64,
+    since: Instant,
+}
+
+/// Must come before the books follow the ledger, since it may raise the alarm under which they hold credits.
+pub async fn examine_start(
+    books: &Books,
+    last_ledger_file: &Path,
+) -> Result<Option<Unsure>, SetupError> {
+    let witness = books.witness_path(last_ledger_file);
+    let witness = witness.map_err(|error| SetupError::file(last_ledger_file, error))?;
+    let has_beacon = !books.beacons_outputs().await?.is_empty();
+    if !has_beacon {
+        tracing::warn!(
+            "the customer {BEACON} has no money, so after this machine's next start the gateway may need an operator"
+        );
+    }
+    if !witness.exists() && books.watch_row().await?.witnessed != 0 {
+        let (asked, since) = (books.ask_for_a_witness().await?, Instant::now());
+        if has_beacon {
+            books.set_unsure(true);
+            return Ok(Some(Unsure {
+                witness,
+                asked,
+                since,
+            }));
+        }
+        while books.watch_row().await?.vouched < asked {
+            if since.elapsed() >= TWIN_TIME {
+                books.suspect_image().await?;
+                break;
+            }
+            sleep(PAUSE / 5).await;
+        }
+    }
+    books.take_witness(&witness).await?;
+    Ok(None)
+}
+
+pub struct Watch {
+    books: Arc<Books>,
+    intake: Intake,
+    feed: Feed,
+    /// The last count of decisions, and when it began. All that were committed before then share it (group commit).
+    counted: Mutex<Option<(Instant, u64)>>,
+    wanted: Notify,
+    /// The last decision that needs to wait for the beacon no longer.
+    marked: watch::Sender<u64>,
+}
+
+impl Watch {
+    pub fn new(books: Arc<Books>, intake: Intake, feed: Feed) -> Watch {
+        Watch {
+            books,
+            intake,
+            feed,
+            counted: Mutex::default(),
+            wanted: Notify::new(),
+            marked: watch::Sender::new(0),
+        }
+    }
+
+    /// Call it between committing a decision that the ledger cannot show, and answering. Once it has succeeded, books that
+    /// lack the decision will not pay.
+    pub async fn secure(&self) -> Result<(), ApiError> {
+        let decision = self.count().await?;
+        if !self.needs_marks().await? {
+            return Ok(());
+        }
+        let mut marked = self.marked.subscribe();
+        self.wanted.notify_one();
+        let waited = timeout(MARK_TIME, marked.wait_for(|marked| *marked >= decision)).await;
+        waited.map(drop).map_err(|_| {
+            ErrorCode::TryLater.because(format!(
+                "it is in force, but {BEACON} has not marked it on the ledger yet; send the same request again"
+            ))
+        })
+    }
+
+    async fn count(&self) -> Result<u64, ApiError> {
+        let committed = Instant::now();
+        let mut last = self.counted.lock().await;
+        if let Some((_, count)) = last.filter(|(began, _)| *began > committed) {
+            return Ok(count);
+        }
+        let (began, count) = (Instant::now(), self.books.count_decision().await?);
+        *last = Some((began, count));
+        Ok(count)
+    }
+
+    /// Books with an alarm sign nothing, and the operator must still be able to set their blocks again.
+    async fn needs_marks(&self) -> Result<bool, ApiError> {
+        if self.books.beacons_outputs().await?.is_empty() {
+            return Ok(false);
+        }
+        Ok(!self.books.has_alarm().await?)
+    }
+
+    pub async fn run(self: Arc<Watch>, mut unsure: Option<Unsure>) -> Infallible {
+        let tend = async {
+            loop {
+                if let Err(error) = self.tend(&mut unsure).await {
+                    tracing::warn!(%error, "cannot compare the books with the witness");
+                }
+                sleep(PAUSE).await;
+            }
+        };
+        let mark = async {
+            loop {
+                let mut postings = self.feed.subscribe();
+                match self.mark().await {
+                    Ok(true) => drop(timeout(PAUSE, self.wanted.notified()).await),
+                    // An error has been logged, or says that the books are not ready.
+                    Ok(false) | Err(_) => drop(timeout(PAUSE, postings.recv()).await),
+                }
+            }
+        };
+        tokio::select! {
+            never = tend => never,
+            never = mark => never,
+        }
+    }
+
+    async fn tend(&self, unsure: &mut Option<Unsure>) -> Result<(), SetupError> {
+        if let Some(start) = unsure {
+            // Lost books may have signed payments up to this start, which show only once they are applied.
+            let started_ms = now_ms().saturating_sub(millis(start.since.elapsed()));
+            let settled_ms = started_ms + self.books.settling_ms();
+            if self.books.progress().await?.close_time_ms > settled_ms
+                || self.books.watch_row().await?.vouched >= start.asked
+            {
+                self.books.take_witness(&start.witness).await?;
+                *unsure = None;
+            }
+        }
+        Ok(self.books.tend_witness().await?)
+    }
+
+    /// Has one payment of the beacon cover all decisions so far. Returns false if it must be tried again.
+    async fn mark(&self) -> Result<bool, ApiError> {
+        let row = self.books.watch_row().await?;
+        self.marked.send_replace(row.marked);
+        if row.marked >= row.decisions || !self.needs_marks().await? {
+            return Ok(true);
+        }
+        for output in self.books.beacons_outputs().await? {
+            let order = Order::Mark(Sweep {
+                customer: output.customer,
+                asset: output.asset,
+                output: output.number,
+            });
+            let decision = self.intake.decide(order, Duration::ZERO).await?;
+            if let Decision::Payment(payment) = decision
+                && self.is_confirmed(&payment.id).await?
+            {
+                self.books.note_marked(row.decisions).await?;
+                self.marked.send_replace(row.decisions);
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    async fn is_confirmed(&self, id: &str) -> Result<bool, ApiError> {
+        loop {
+            let mut postings = self.feed.subscribe();
+            match self.books.payment(id).await?.map(|row| row.status) {
+                Some(PaymentStatus::Pending) => drop(timeout(PAUSE, postings.recv()).await),
+                status => return Ok(status == Some(PaymentStatus::Confirmed)),
+            }
+        }
+    }
+}
