@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use trellis_ledger::{Batch, Genesis, Hash, Proposal, PublicKey, State};
-use trellis_replica::{History, Journal, LOOSE_BATCH_WINDOWS, Recovered, StorageError};
+use trellis_replica::{History, LOOSE_BATCH_WINDOWS, Recovered, StorageError};
 
 use crate::checkpoint::{Checkpoint, Due};
 use crate::disk::Files;
@@ -17,9 +17,6 @@ use crate::snapshots::staged_sequence;
 use crate::store::{Loose, Unsynced};
 use crate::task_queue::Task;
 use crate::{Archiver, Disk, Maintenance, Name, OpenError, Options, Store};
-
-/// A first journal is only this large. It is brought to its full size when it is opened.
-const FIRST_JOURNAL_BYTES: u64 = 4096;
 
 pub struct Opened {
     pub store: Store,
@@ -36,8 +33,7 @@ impl Store {
         if VoteJournal::exists(&files)? {
             return Err(OpenError::AlreadyUsed);
         }
-        VoteJournal::create(&files, FIRST_JOURNAL_BYTES, owner, Journal::default())?;
-        Ok(())
+        Ok(VoteJournal::found(&files, owner)?)
     }
 
     /// Everything that it returns is durable, even if the last run ended before it could sync.
@@ -53,7 +49,7 @@ impl Store {
     fn recover(disk: Arc<dyn Disk>, options: Options) -> Result<Opened, OpenError> {
         let files = Files(disk);
         // First, so that nothing is changed in a folder that turns out to be another node's.
-        let journal = VoteJournal::open(&files, options.journal_bytes, options.key.public())?;
+        let journal = VoteJournal::open(&files, &options)?;
         files.remove_drafts()?;
         let shared = Arc::new(open_shared_store(files.clone(), options)?);
         let Checkpoint {
@@ -94,9 +90,9 @@ impl Store {
         open.retain(|(proposal, _)| proposal.value.sequence > state.tip().sequence);
         // Of several for one slot, the earliest is collected last, and so stays.
         let earliest = open.iter().rev().map(|(it, at)| (it.value.sequence, *at));
-        let store = Store {
+        let mut store = Store {
             proposals: earliest.collect(),
-            wanted: wanted(&shared)?,
+            wanted: wanted(&shared, &state)?,
             shared: shared.clone(),
             log,
             first,
@@ -110,6 +106,7 @@ impl Store {
             staging: None,
             staged_for: staged_sequence(&shared.files)?,
         };
+        store.mend_outputs()?;
         let proposals = open.into_iter().map(|(proposal, _)| proposal).collect();
         let journal = store
             .journal
@@ -160,16 +157,22 @@ fn open_shared_store(files: Files, options: Options) -> Result<SharedStore, Open
     )?)
 }
 
-/// Returns the number of the last segment.
+/// Leaves nothing to be read that the disk itself lacks. Returns the number of the last segment.
+///
+/// After a sync has failed, Linux keeps the pages in its cache, counts them as written, and lets the next sync succeed.
+/// So whatever an earlier run may have failed to sync, and this one would not write again, is dropped from the cache.
 fn sync_tail(files: &Files, from: Position) -> Result<u32, StorageError> {
     let mut last = u64::from(from.segment);
     for name in files.list()? {
-        if let Name::Log(segment) = name
-            && segment >= from.segment.into()
-        {
-            files.open(name)?.map(|file| file.sync()).transpose()?;
-            last = last.max(segment);
+        match name {
+            Name::Log(segment) if segment >= from.segment.into() => {
+                files.open(name)?.map(|file| file.sync()).transpose()?;
+                last = last.max(segment);
+            }
+            Name::LedgerIndex(_) | Name::SealIndex(_) | Name::Staged(_) | Name::StagedTail => {}
+            _ => continue,
         }
+        files.open(name)?.inspect(|file| file.drop_from_cache());
     }
     files.sync_names()?;
     Ok(last as u32)
@@ -179,7 +182,7 @@ fn sync_tail(files: &Files, from: Position) -> Result<u32, StorageError> {
 fn narrowed(shared: &SharedStore, mut gaps: Gaps) -> Result<Gaps, StorageError> {
     for sequences in gaps.ranges() {
         for sequence in sequences.rev() {
-            let ledger = shared.find_ledger(sequence)?;
+            let ledger = shared.find_ledger_at_start(sequence)?;
             if !ledger.is_some_and(|ledger| gaps.fill(&ledger.header)) {
                 break;
             }
@@ -190,7 +193,7 @@ fn narrowed(shared: &SharedStore, mut gaps: Gaps) -> Result<Gaps, StorageError> 
 
 /// Applies the log's ledgers for as long as they can be read. Any beyond one that cannot stay where they are.
 fn replay(shared: &SharedStore, state: &mut State, created: &mut Created) -> Result<(), OpenError> {
-    while let Some(ledger) = shared.find_ledger(state.tip().sequence + 1)? {
+    while let Some(ledger) = shared.find_ledger_at_start(state.tip().sequence + 1)? {
         let parent = state.tip().clone();
         created.write(parent.output_count, &state.replay(&ledger)?.created)?;
         // The last run may have ended before it could make this snapshot.
@@ -225,16 +228,17 @@ fn replay(shared: &SharedStore, state: &mut State, created: &mut Created) -> Res
 }
 
 /// The pieces that an earlier run could not go on without.
-fn wanted(shared: &SharedStore) -> Result<BTreeSet<Name>, StorageError> {
+fn wanted(shared: &SharedStore, state: &State) -> Result<BTreeSet<Name>, StorageError> {
     let mut wanted = BTreeSet::new();
     for name in shared.files.list()? {
         match name {
             Name::WantedChunk(index) if index < shared.genesis.chunks.len() as u64 => {
                 shared.damage.lock().note_chunk(index);
             }
-            Name::WantedLedger(sequence)
-                if sequence <= shared.tip() && shared.ledger(sequence)?.is_none() => {}
-            Name::WantedChunk(_) | Name::WantedLedger(_) => {
+            Name::WantedOutput(number)
+                if (shared.genesis.output_count..state.tip().output_count).contains(&number)
+                    && !state.spent().is_spent(number) => {}
+            Name::WantedChunk(_) | Name::WantedOutput(_) | Name::WantedLedger(_) => {
                 shared.files.remove(name)?;
                 continue;
             }

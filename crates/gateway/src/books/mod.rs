@@ -65,6 +65,7 @@ pub use self::statement::{Line, Period, Statement};
 pub use self::witness::BEACON;
 use self::witness::Witness;
 use crate::SetupError;
+use crate::clock::Moment;
 use crate::config::Compliance;
 use crate::database::{Cell, Database, DatabaseError, Result, Session};
 use crate::keys::Keys;
@@ -81,7 +82,7 @@ pub struct Books {
     assets: Assets,
     /// Whether to record events for a webhook.
     has_webhook: bool,
-    started_ms: u64,
+    started: Moment,
     mark: Mark,
     /// An operator's command has none.
     witness: OnceLock<Witness>,
@@ -146,6 +147,7 @@ impl Books {
         owner: Owner,
         opening: impl Future<Output = std::result::Result<Opening, SetupError>>,
     ) -> std::result::Result<Books, SetupError> {
+        let started = Moment::at(owner.started_ms);
         // Before the database is looked at, so that the mark says nothing of what a twin does meanwhile.
         let path = &owner.last_ledger_file;
         let mark = Mark::open(path).map_err(|error| SetupError::file(path, error))?;
@@ -186,7 +188,7 @@ impl Books {
             genesis,
             network: owner.network,
             has_webhook: owner.has_webhook,
-            started_ms: owner.started_ms,
+            started,
             mark,
             witness: OnceLock::new(),
             is_unsure: AtomicBool::new(false),

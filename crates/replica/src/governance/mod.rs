@@ -3,15 +3,17 @@
 mod edit_queue;
 mod endorser;
 mod limits;
+mod roll_call;
 #[cfg(test)]
 mod tests;
 
-use trellis_ledger::trust::{Change, Motion, Notice, Presence, SignedEdit, Verdict};
+use trellis_ledger::trust::{Change, Motion, Notice, Presence, SignedEdit, Stage, Verdict};
 use trellis_ledger::{Amendment, Hash};
 
 use self::edit_queue::EditQueue;
 use self::endorser::Endorser;
 use self::limits::RESEND_WINDOWS;
+use self::roll_call::RollCall;
 use crate::context::{Context, View};
 use crate::{Effect, Message};
 
@@ -22,10 +24,11 @@ pub use edit_queue::EditNotTaken;
 pub(crate) struct Governance {
     queue: EditQueue,
     endorser: Endorser,
+    roll_call: RollCall,
     /// When we may next tell everyone which version of the protocol we can run.
     next_announcement_ms: u64,
-    /// The last map for which we queued the operator's restart.
-    offered_restart_under: Option<Hash>,
+    /// The last restart that we queued.
+    offered_restart: Option<Hash>,
 }
 
 impl Governance {
@@ -34,10 +37,14 @@ impl Governance {
         !self.queue.is_empty()
     }
 
+    pub fn roll_call(&mut self) -> &mut RollCall {
+        &mut self.roll_call
+    }
+
     /// The notices that should go out now, in groups that each fit a batch: each edit alone, and our endorsements.
     pub fn step(&mut self, cx: &mut Context) -> Vec<Vec<Notice>> {
         let edits = self.edits_to_send(cx).into_iter();
-        let mut groups = Vec::from_iter(edits.map(|it| vec![Notice::Edit(Box::new(it))]));
+        let mut groups = Vec::from_iter(edits.map(|it| vec![it]));
         groups.extend(Some(self.review_pending(cx)).filter(|it| !it.is_empty()));
         groups
     }
@@ -50,11 +57,10 @@ impl Governance {
     }
 
     /// The submitted edits that should go into a batch now.
-    fn edits_to_send(&mut self, view: &View) -> Vec<SignedEdit> {
-        if let Some(restart) = &view.membership.restart
-            && self.offered_restart_under.replace(view.roster().hash())
-                != Some(view.roster().hash())
-            && let Err(error) = self.queue.submit(view.state, restart.clone())
+    fn edits_to_send(&mut self, view: &View) -> Vec<Notice> {
+        if let Some(restart) = view.membership.shared_restart()
+            && self.offered_restart.replace(restart.id) != Some(restart.id)
+            && let Err(error) = self.queue.submit(view.state, restart.signed.clone())
         {
             tracing::error!(%error, "no ledger would take the restart that is installed");
         }
@@ -100,9 +106,15 @@ impl Governance {
     /// Each firm's latest edit, with this node's own verdict if it has one.
     pub fn edits(&self, view: &View) -> Vec<(Motion, Option<Verdict>)> {
         let governance = view.state.governance();
-        let motions = governance.motions().values();
-        motions
-            .map(|motion| (motion.clone(), self.endorser.verdict(governance, motion)))
-            .collect()
+        let standing = |motion: &Motion| {
+            let mut motion = motion.clone();
+            // Whoever waits here for its outcome must not be told that it is over.
+            if self.queue.will_revive(view.state, &motion.edit.firm) {
+                motion.stage = Stage::Pending;
+            }
+            let verdict = self.endorser.verdict(governance, &motion);
+            (motion, verdict)
+        };
+        governance.motions().values().map(standing).collect()
     }
 }

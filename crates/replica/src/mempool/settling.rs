@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use trellis_ledger::{Batch, Hash, Ledger, MAX_BATCH_BYTES, Payment};
+use trellis_ledger::{Batch, Checked, Hash, Ledger, MAX_BATCH_BYTES, Payment};
 
 use super::Mempool;
 use super::limits::{LOST_CROWDED_WINDOWS, LOST_MS, LOST_WINDOWS};
@@ -21,9 +21,9 @@ struct Settlement {
     wants_relays: bool,
 }
 
-/// A payment that the tip did not confirm, and that is lost or has lost an input to another.
+/// A payment that the tip did not confirm, and that is lost, has expired in the queue, or has lost an input to another.
 struct Doubtful {
-    id: Hash,
+    checked: Checked,
     payment: Payment,
     location: Location,
 }
@@ -43,12 +43,13 @@ impl Mempool {
         self.window.on_ledger(cx.now, backlog, pace);
         let (chain, now, mut failed_packers) = (cx.chain, cx.now, BTreeSet::new());
         for Doubtful {
-            id,
+            mut checked,
             payment,
             location,
         } in doubtful
         {
-            if let Some(answer) = chain.judge(&mut cx.disk, now, &payment, &id, false)? {
+            let id = checked.id();
+            if let Some(answer) = chain.judge(&mut cx.disk, now, &payment, &mut checked)? {
                 settlement.answers.push((id, answer));
                 continue;
             }
@@ -83,8 +84,11 @@ impl Mempool {
                 _ => view.windows(LOST_WINDOWS),
             };
             let is_lost = waited >= patience && view.now.steady_ms >= entry.moved_ms + LOST_MS;
-            let needs_packing = match entry.location {
-                Location::Queue => false,
+            let needs_judging = match entry.location {
+                // Only confirmed payments open the window, so expired ones at the head of the queue would hold up the rest.
+                Location::Queue => {
+                    entry.payment.view().expiry_ms() <= view.state.tip().close_time_ms
+                }
                 Location::Batch(number) => is_stale(number) || is_lost || !has_lane,
                 Location::HandedTo(_) | Location::Aside => is_lost,
             };
@@ -102,10 +106,10 @@ impl Mempool {
                         },
                     ))
                 }
-                None if !needs_packing => {}
+                None if !needs_judging => {}
                 // A watcher cannot see which batch its payment went into, but it can see its inputs go to a rival.
                 Some(Spender::Other) | None => doubtful.push(Doubtful {
-                    id: *id,
+                    checked: entry.checked,
                     payment: entry.payment.clone(),
                     location: entry.location,
                 }),
