@@ -138,11 +138,18 @@ impl Books {
         let mut created = customers_outputs(&mut session, &payments).await?;
         self.defer(&mut session, &mut payments, &mut created)
             .await?;
-        let mut posting = Posting::move_outputs(self, &mut session, &payments, created).await?;
-        for applied in payments {
-            posting.enter(applied, Vec::new());
+        let mut parts = remittances::parts(&mut session, &payments).await?;
+        while let Some(part) = parts.pop_front() {
+            let next = parts.front().map_or(u64::MAX, |next| next[0].first_output);
+            let outputs = created.drain(..created.partition_point(|row| row.number < next));
+            let mut posting =
+                Posting::move_outputs(self, &mut session, part, outputs.collect()).await?;
+            for applied in part {
+                posting.enter(applied, Vec::new());
+            }
+            let last = parts.is_empty().then_some(&last.header);
+            posting.write(&mut session, last).await?;
         }
-        posting.write(&mut session, &last.header).await?;
         if let Some(trust) = trust {
             save_trust(&mut session, trust).await?;
         }
@@ -196,21 +203,13 @@ impl<'a> Posting<'a> {
 
         let holders = Vec::from_iter(spent.iter().filter_map(|row| row.held_by.as_ref()));
         let pending: Vec<PaymentRow> = session.select(PAYMENT_ID, holders).await?;
-        let references = payments
-            .iter()
-            .map(|applied| applied.payment.view().reference());
-        let references = Vec::from_iter(
-            references
-                .filter(|bytes| !bytes.is_empty())
-                .map(hex::encode),
-        );
         let announcements: Vec<AnnouncementRow> =
-            session.select(ANNOUNCEMENT_REFERENCE, references).await?;
+            remittances::unpaid(session, "SELECT *", payments).await?;
         let returned = announcements
             .iter()
             .filter_map(|row| row.refund_of.as_ref());
         let refunded = refunds::refunded(session, returned.collect()).await?;
-        let unpaid = announcements.into_iter().filter(|row| row.ledger.is_none());
+        let unpaid = announcements.into_iter();
         Ok(Posting {
             pending: pending
                 .into_iter()
@@ -393,11 +392,14 @@ impl<'a> Posting<'a> {
             .extend(self.books.event(kind, subject, time_ms, data));
     }
 
-    async fn write(mut self, session: &mut Session, last: &Header) -> Result<()> {
+    /// `last` is the run's last header, unless another part of the run follows.
+    async fn write(mut self, session: &mut Session, last: Option<&Header>) -> Result<()> {
         session
             .delete(OUTBOX_ID, self.settled.iter().map(|row| &row.id).collect())
             .await?;
-        self.expire(session, last).await?;
+        if let Some(last) = last {
+            self.expire(session, last).await?;
+        }
         let outcome = |row: &PaymentRow| serde_json::json!({ "id": row.id, "status": row.status, "ledger": row.ledger });
         let settle = "UPDATE payments SET status = given.status, ledger = given.ledger
             FROM given WHERE payments.id = given.id";
@@ -409,8 +411,10 @@ impl<'a> Posting<'a> {
             )
             .await?;
 
-        self.end_leases(session, last).await?;
-        self.end_announcements(session, last).await?;
+        self.end_agreements(session).await?;
+        if let Some(last) = last {
+            self.forget_lapsed(session, last).await?;
+        }
         self.write_entries(session).await
     }
 
