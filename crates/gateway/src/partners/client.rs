@@ -3,10 +3,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use reqwest::header::CONTENT_TYPE;
 use serde::de::DeserializeOwned;
+use tokio::time::timeout;
 use trellis_ledger::Payment;
 
 use super::identity::{Certificate, Context, Envelope, Identity, Impostor};
@@ -18,6 +20,9 @@ use crate::error::{ApiError, ErrorCode};
 use crate::follower::Feed;
 use crate::http::MAX_PARTNER_BODY_BYTES;
 use crate::model::Payee;
+
+/// A gateway that leaves a request unanswered for this long may have hung, so later ones go to its twin first.
+const SLOW_TIME: Duration = Duration::from_secs(1);
 
 /// Why a URL gave no reply that the firm has signed.
 #[derive(Debug, thiserror::Error)]
@@ -38,7 +43,7 @@ enum NoReply {
 
 struct Partner {
     urls: Vec<String>,
-    /// The URL that last answered.
+    /// The URL that is tried first, until it fails or is slow.
     favourite: AtomicUsize,
     /// The key that it last gave, with the certificate under which it did.
     key: Mutex<Option<(EncryptionKey, Certificate)>>,
@@ -196,9 +201,20 @@ impl Partners {
             "it has no URL".to_owned(),
         );
         for place in (first..partner.urls.len()).chain(0..first) {
-            match self.post(&partner.urls[place], firm, &envelope).await {
+            let mut posted = std::pin::pin!(self.post(&partner.urls[place], firm, &envelope));
+            let prompt = timeout(SLOW_TIME, &mut posted).await;
+            if !matches!(prompt, Ok(Ok(_))) {
+                let (next, order) = ((place + 1) % partner.urls.len(), Ordering::Relaxed);
+                let _ = partner
+                    .favourite
+                    .compare_exchange(place, next, order, order);
+            }
+            let outcome = match prompt {
+                Ok(outcome) => outcome,
+                Err(_) => posted.await,
+            };
+            match outcome {
                 Ok((reply, certificate)) => {
-                    partner.favourite.store(place, Ordering::Relaxed);
                     return Ok((reply.map_err(|error| as_ours(firm, &error))?, certificate));
                 }
                 Err(error) => trouble = error.to_string(),
