@@ -63,6 +63,10 @@ pub enum DatabaseError {
     TooLarge(u64),
     #[error("the books have moved to PostgreSQL; set `database` to its URL")]
     Moved,
+    #[error(
+        "deposits in ledger {0} wait to be credited, and none of `nodes` gives that ledger; list one that holds it"
+    )]
+    LedgerNeeded(u64),
 }
 
 impl From<MigrateError> for DatabaseError {

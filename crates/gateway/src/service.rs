@@ -215,7 +215,8 @@ async fn open(config: &Config) -> Result<Opened, SetupError> {
         owner,
         opening(config, &nodes),
     )
-    .await?;
+    .await?
+    .with_nodes(nodes.clone());
     let (_, trust) = books.bookmark().await?;
     Ok(Opened {
         keys,

@@ -12,6 +12,7 @@
 mod alarms;
 mod assets;
 mod audit_log;
+mod bulk;
 mod coins;
 mod compliance;
 mod customers;
@@ -44,6 +45,7 @@ use trellis_ledger::{AssetRules, Genesis, Hash, PublicKey, Rulebook};
 
 pub use self::alarms::{Alarms, Standing};
 use self::audit_log::AuditLog;
+use self::bulk::Bulk;
 use self::mark::Mark;
 pub use self::orders::{
     Claim, Countersign, Decision, DeskLeg, Freezing, Lease, Order, Origin, Pay, Recipient,
@@ -80,6 +82,7 @@ pub struct Books {
     mark: Mark,
     policy: Option<Policy>,
     audit_log: AuditLog,
+    bulk: Bulk,
 }
 
 /// Whose books a gateway expects to find.
@@ -169,6 +172,7 @@ impl Books {
             seeds: Seeds::new(owner.seed_file, owner.keys.clone()),
             policy,
             audit_log: AuditLog::new(path.with_added_extension("audit")),
+            bulk: Bulk::default(),
             database,
             keys: owner.keys,
             assets,
@@ -180,6 +184,14 @@ impl Books {
         };
         books.read_seeds().await?;
         Ok(books)
+    }
+
+    /// Says where to download a ledger again, if a flood of deposits in it still waits.
+    pub fn with_nodes(self, nodes: Vec<trellis_client::Client>) -> Books {
+        Books {
+            bulk: Bulk::new(nodes),
+            ..self
+        }
     }
 
     pub fn seeds(&self) -> &Seeds {

@@ -50,20 +50,14 @@ impl AppliedLedger {
     }
 }
 
-#[derive(Clone, Serialize, sqlx::FromRow)]
+#[derive(Clone)]
 pub struct Applied {
-    #[sqlx(try_from = "Cell")]
     pub id: Hash,
-    #[sqlx(try_from = "Cell")]
     pub payment: Payment,
-    #[sqlx(try_from = "Cell")]
     pub first_output: u64,
-    #[sqlx(try_from = "Cell")]
     pub ledger: u64,
     /// Among the payments that its ledger applied.
-    #[sqlx(try_from = "Cell")]
     pub place: u64,
-    #[sqlx(try_from = "Cell")]
     pub close_time_ms: u64,
 }
 
