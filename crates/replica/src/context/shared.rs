@@ -123,12 +123,11 @@ impl Shared {
     pub fn link_up(&mut self, peer: PublicKey) {
         self.peers
             .link_up(self.now, peer, &self.chain.membership().roster);
-        self.outbox.rate_limits.link_up(self.now, peer);
+        self.outbox.rate_limits.prune(self.now);
     }
 
     pub fn link_down(&mut self, peer: &PublicKey) {
         self.peers.link_down(peer);
-        self.outbox.rate_limits.link_down(peer);
     }
 
     /// Applies a value that we saw agreed. [`Shared::append`] must follow.
@@ -177,6 +176,10 @@ impl Shared {
             self.peers.renumber(&self.chain.membership().roster);
         }
         Ok(ledger)
+    }
+
+    pub fn set_restart_shared(&mut self, is_shared: bool) -> bool {
+        self.chain.set_restart_shared(is_shared)
     }
 
     pub fn read_fetched_ledgers(&mut self) -> Result<(), StorageError> {

@@ -39,6 +39,7 @@ impl Replica {
         self.consensus
             .repeat_to(cx, peer, self.consensus.open_slots());
         self.availability.on_link_up(cx, peer);
+        self.governance.roll_call().on_link_up(cx, peer);
     }
 
     fn on_link_down(&mut self, peer: &PublicKey) {
@@ -120,8 +121,8 @@ impl Replica {
                     true => Submitter::Watcher,
                     false => Submitter::Client(Try::Again),
                 };
-                for (id, payment) in mempool.check_handoff(cx, &from, payments) {
-                    self.admit(payment, id, false, submitter)?;
+                for (checked, payment) in mempool.check_handoff(cx, &from, payments) {
+                    self.admit(payment, checked, submitter)?;
                 }
             }
             Message::Overload(report) => self.admission.on_report(cx, from, report),
@@ -131,6 +132,11 @@ impl Replica {
                     self.submit_edit(*signed).ok();
                 }
             }
+
+            Message::WantInstalled { restart, unheard } => {
+                (self.governance.roll_call()).answer(cx, from, restart, &unheard)
+            }
+            Message::Installed(word) => self.governance.roll_call().on_word(cx, &from, word),
 
             Message::CanRun(protocol) => self.shared.peers_mut().can_run(&from, protocol),
             Message::Ping(ping) => {
@@ -278,7 +284,9 @@ impl Replica {
         if !cx.charge(&from, cost, Cause::Sender) {
             return Ok(());
         }
-        self.consensus.on_activity(cx, slot);
+        if unheard.is_empty() {
+            self.consensus.on_activity(cx, slot);
+        }
         (self.seals).on_waiting(cx, self.consensus.journal(), from, slots.clone())?;
         self.consensus.repeat_to(cx, from, slots.clone());
         if self
