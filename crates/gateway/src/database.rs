@@ -67,6 +67,10 @@ pub enum DatabaseError {
         "another gateway has started with other [compliance] rules; give this one the same, and restart it"
     )]
     OtherRules,
+    #[error(
+        "deposits in ledger {0} wait to be credited, and none of `nodes` gives that ledger; list one that holds it"
+    )]
+    LedgerNeeded(u64),
 }
 
 impl From<MigrateError> for DatabaseError {

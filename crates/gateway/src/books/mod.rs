@@ -12,6 +12,7 @@
 mod alarms;
 mod assets;
 mod audit_log;
+mod bulk;
 mod coins;
 mod compliance;
 mod customers;
@@ -48,6 +49,7 @@ use trellis_ledger::{AssetRules, Genesis, Hash, PublicKey, Rulebook};
 
 pub use self::alarms::{Alarms, Standing};
 use self::audit_log::AuditLog;
+use self::bulk::Bulk;
 use self::mark::Mark;
 pub use self::orders::{
     Claim, Countersign, Decision, DeskLeg, Freezing, Lease, Order, Origin, Pay, Recipient,
@@ -92,6 +94,7 @@ pub struct Books {
     /// Stands for the rules that this gateway has put in force. An operator's command has none.
     rules: OnceLock<String>,
     audit_log: AuditLog,
+    bulk: Bulk,
 }
 
 /// Whose books a gateway expects to find.
@@ -182,6 +185,7 @@ impl Books {
             policy,
             rules: OnceLock::new(),
             audit_log: AuditLog::new(path.with_added_extension("audit")),
+            bulk: Bulk::default(),
             database,
             keys: owner.keys,
             assets,
@@ -195,6 +199,14 @@ impl Books {
         };
         books.read_seeds().await?;
         Ok(books)
+    }
+
+    /// Says where to download a ledger again, if a flood of deposits in it still waits.
+    pub fn with_nodes(self, nodes: Vec<trellis_client::Client>) -> Books {
+        Books {
+            bulk: Bulk::new(nodes),
+            ..self
+        }
     }
 
     pub fn seeds(&self) -> &Seeds {
