@@ -4,9 +4,16 @@ use crate::model::Day;
 impl Fixture {
     /// Opens the books in `file` as a gateway does that starts at `started_ms`.
     pub(super) async fn reopen(&mut self, file: &str, started_ms: u64) {
+        let books = self.open(file, started_ms).await;
         let policy = self.books.policy.take();
+        self.books = Books { policy, ..books };
+        self.books.bookmark().await.unwrap();
+    }
+
+    /// As another process does.
+    pub(super) async fn open(&self, file: &str, started_ms: u64) -> Books {
         let owner = Owner {
-            compliance: policy.as_ref().map(|_| Default::default()),
+            compliance: self.books.policy.as_ref().map(|_| Default::default()),
             network: self.books.network,
             firm: "north".into(),
             keys: self.books.keys.clone(),
@@ -16,11 +23,8 @@ impl Fixture {
             last_ledger_file: self.path("last-ledger").into(),
         };
         let database = Database::new(&self.path(file)).unwrap();
-        self.books = Books::open(database, owner, std::future::pending())
-            .await
-            .unwrap();
-        self.books.policy = policy;
-        self.books.bookmark().await.unwrap();
+        let opened = Books::open(database, owner, std::future::pending());
+        opened.await.unwrap()
     }
 
     pub(super) fn path(&self, file: &str) -> String {
@@ -138,6 +142,24 @@ async fn books_that_go_back_under_a_running_gateway_do_not_pay() {
     assert_eq!(fixture.pays("key").await, Err(ErrorCode::TryLater));
     fixture.books.bookmark().await.unwrap();
     assert_eq!(fixture.pays("key").await, Err(ErrorCode::Paused));
+}
+
+/// No ledger closes between the backup and the restore, so `last_ledger_file` shows nothing.
+#[tokio::test]
+async fn books_that_have_lost_only_a_refusal_do_not_pay() {
+    let mut fixture = Fixture::new().await;
+    fixture.deposit("ann", USD, &[10]).await;
+    let witness = PathBuf::from(fixture.path("witness"));
+    fixture.books.take_witness(&witness).await.unwrap();
+    fixture.books.count_decision().await.unwrap();
+    fixture.execute("UPDATE watch SET decisions = 0").await;
+    assert_eq!(fixture.pays("key").await, Err(ErrorCode::TryLater));
+    fixture.reopen("books", 0).await;
+    fixture.books.take_witness(&witness).await.unwrap();
+    assert_eq!(fixture.pays("key").await, Err(ErrorCode::Paused));
+    assert!(fixture.may_resume().await);
+    fixture.books.tend_witness().await.unwrap();
+    assert_eq!(fixture.pays("key").await, Ok(()));
 }
 
 #[tokio::test]
