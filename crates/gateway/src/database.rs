@@ -4,6 +4,7 @@
 //! sees as a table called `given`. So a transaction takes the same few round trips for a thousand payments as for one.
 
 mod cell;
+mod error;
 mod link;
 
 use std::collections::BTreeMap;
@@ -14,13 +15,14 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use serde::Serialize;
 use serde::de::IgnoredAny;
-use sqlx::migrate::{MigrateError, Migrator};
+use sqlx::migrate::Migrator;
 use sqlx::postgres::{PgConnectOptions, PgRow};
-use sqlx::sqlite::{SqliteConnectOptions, SqliteError, SqliteRow};
+use sqlx::sqlite::{SqliteConnectOptions, SqliteRow};
 use sqlx::{AssertSqlSafe, FromRow, Postgres, Sqlite};
 
 pub(crate) use self::cell::read_as;
 pub use self::cell::{Cell, WrongCell};
+pub use self::error::{DatabaseError, Result};
 use self::link::{Link, in_time, pool};
 
 /// Never change a file that has been released: sqlx refuses books that were made with another text.
@@ -44,79 +46,6 @@ const POSTGRES_SETTINGS: &str = "
     SET plan_cache_mode = force_custom_plan; SET jit = off; SET client_min_messages = warning";
 const POSTGRES_REPORT_SETTINGS: &str = "SET default_transaction_isolation = 'repeatable read'";
 const SQLITE_SETTINGS: &str = "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA foreign_keys = ON; PRAGMA cache_size = -65536";
-
-/// A broken connection, a standby that is still read-only, a conflict, a full disk or too many clients, a lock, a server
-/// that is starting or stopping, and an error of its system.
-const PASSING_SQLSTATES: [&str; 7] = ["08", "25", "40", "53", "55", "57", "58"];
-/// Busy, locked, out of memory, an error of the disk, a full disk, and a race for a lock.
-const PASSING_SQLITE_CODES: [u16; 6] = [5, 6, 7, 10, 13, 15];
-
-#[derive(Debug, thiserror::Error)]
-pub enum DatabaseError {
-    #[error("the database failed: {0}")]
-    Driver(#[from] sqlx::Error),
-    #[error("the database did not answer in time")]
-    Silent,
-    #[error("the database holds what this version does not expect: {0}")]
-    Unexpected(String),
-    #[error("{0} is too large for the database")]
-    TooLarge(u64),
-    #[error("the books have moved to PostgreSQL; set `database` to its URL")]
-    Moved,
-    #[error(
-        "another gateway has started with other [compliance] rules; give this one the same, and restart it"
-    )]
-    OtherRules,
-    #[error(
-        "deposits in ledger {0} wait to be credited, and none of `nodes` gives that ledger; list one that holds it"
-    )]
-    LedgerNeeded(u64),
-}
-
-impl From<MigrateError> for DatabaseError {
-    fn from(error: MigrateError) -> DatabaseError {
-        match error {
-            MigrateError::Execute(error) | MigrateError::ExecuteMigration(error, _) => error.into(),
-            other => DatabaseError::Unexpected(other.to_string()),
-        }
-    }
-}
-
-impl From<serde_json::Error> for DatabaseError {
-    fn from(error: serde_json::Error) -> DatabaseError {
-        DatabaseError::Unexpected(error.to_string())
-    }
-}
-
-impl DatabaseError {
-    pub fn is_duplicate(&self) -> bool {
-        matches!(self, Self::Driver(sqlx::Error::Database(error)) if error.is_unique_violation())
-    }
-
-    /// Whether it comes of the database's present state, and not of how the gateway is set up.
-    pub fn may_pass(&self) -> bool {
-        match self {
-            Self::Driver(sqlx::Error::Database(error)) => {
-                let code = error.code().unwrap_or_default();
-                if error.try_downcast_ref::<SqliteError>().is_some() {
-                    code.parse()
-                        .is_ok_and(|code: u16| PASSING_SQLITE_CODES.contains(&(code % 256)))
-                } else {
-                    PASSING_SQLSTATES
-                        .iter()
-                        .any(|class| code.starts_with(class))
-                }
-            }
-            Self::Driver(
-                sqlx::Error::Io(_) | sqlx::Error::PoolTimedOut | sqlx::Error::Protocol(_),
-            )
-            | Self::Silent => true,
-            _ => false,
-        }
-    }
-}
-
-pub type Result<T> = std::result::Result<T, DatabaseError>;
 
 /// A record that can be read from both databases, as `#[derive(sqlx::FromRow)]` makes it.
 pub trait Row: for<'r> FromRow<'r, PgRow> + for<'r> FromRow<'r, SqliteRow> + Send + Unpin {}

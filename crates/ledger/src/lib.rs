@@ -31,6 +31,7 @@ mod payment;
 mod payment_builder;
 mod proposal;
 mod receipt;
+mod rejection;
 mod replay;
 mod restarts;
 mod rulebook;
@@ -67,9 +68,9 @@ pub use proposal::{
     Advice, BatchRef, InvalidProposal, MAX_MANIFEST_BATCHES, Proposal, SlotId, Value,
 };
 pub use receipt::{Receipt, ReceiptError};
+pub use rejection::Rejection;
 pub use replay::{Diverged, Summary};
 pub use rulebook::{Amendment, AssetRules, MAX_ASSETS, Rulebook, RulebookError};
-pub use rules::Rejection;
 pub use signatures::{Checked, check_authors, check_batches, check_payments};
 pub use spent::SpentBits;
 pub use state::{MapChanges, State};

@@ -11,7 +11,7 @@ use sqlx::{Connection, Executor, SqlSafeStr};
 use sqlx_core::transaction::TransactionManager;
 use tokio::time::timeout;
 
-use super::{DatabaseError, Result};
+use super::error::{DatabaseError, Result};
 
 /// How long a request waits for a connection, and a pool for one that is given back.
 const CONNECT_TIME: Duration = Duration::from_secs(5);
