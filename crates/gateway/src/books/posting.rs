@@ -20,7 +20,7 @@ use trellis_ledger::{AssetId, Hash, Header, Ledger, Output, Payment, PublicKey};
 use self::quarantine::Quarantine;
 pub use self::rescan::Rescan;
 use super::rows::*;
-use super::{Books, Trust, alarms, lock_for_posting, refunds, save_trust};
+use super::{Books, Trust, alarms, doubts, lock_for_posting, refunds, save_trust, witness};
 use crate::clock::timestamp;
 use crate::database::{Cell, DatabaseError, Result, Session};
 use crate::model::{Day, EntryKind, PaymentKind, PaymentStatus};
@@ -50,24 +50,27 @@ impl AppliedLedger {
     }
 }
 
-#[derive(Clone, Serialize, sqlx::FromRow)]
+#[derive(Clone)]
 pub struct Applied {
-    #[sqlx(try_from = "Cell")]
     pub id: Hash,
-    #[sqlx(try_from = "Cell")]
     pub payment: Payment,
-    #[sqlx(try_from = "Cell")]
     pub first_output: u64,
-    #[sqlx(try_from = "Cell")]
     pub ledger: u64,
     /// Among the payments that its ledger applied.
-    #[sqlx(try_from = "Cell")]
     pub place: u64,
-    #[sqlx(try_from = "Cell")]
     pub close_time_ms: u64,
 }
 
 impl Applied {
+    /// Where it takes the money, if it has a sweep's shape: all that it spends goes to its second signer.
+    fn sweep_target(&self) -> Option<PublicKey> {
+        let payment = self.payment.view();
+        let is_sweep = payment.outputs().len() == 1
+            && (payment.outputs().map(|it| it.owner)).eq(payment.signers().skip(1))
+            && payment.supply_changes().len() == 0;
+        payment.signers().nth(1).filter(|_| is_sweep)
+    }
+
     /// The numbers of its outputs.
     fn outputs(&self) -> Range<u64> {
         self.first_output..self.first_output + self.payment.view().outputs().len() as u64
@@ -102,6 +105,8 @@ struct Posting<'a> {
     settled: Vec<PaymentRow>,
     events: Vec<EventRow>,
     alarms: Vec<String>,
+    /// Where unknown spends that look like sweeps took the money.
+    sweep_targets: Vec<Address>,
     days: BTreeMap<(Day, AssetId), i128>,
 }
 
@@ -138,11 +143,20 @@ impl Books {
         let mut created = customers_outputs(&mut session, &payments).await?;
         self.defer(&mut session, &mut payments, &mut created)
             .await?;
-        let mut posting = Posting::move_outputs(self, &mut session, &payments, created).await?;
-        for applied in payments {
-            posting.enter(applied, Vec::new());
+        let mut parts = remittances::parts(&mut session, &payments).await?;
+        while let Some(part) = parts.pop_front() {
+            let next = parts.front().map_or(u64::MAX, |next| next[0].first_output);
+            let outputs = created.drain(..created.partition_point(|row| row.number < next));
+            let mut posting =
+                Posting::move_outputs(self, &mut session, part, outputs.collect()).await?;
+            for applied in part {
+                posting.enter(applied, Vec::new());
+            }
+            let last = parts.is_empty().then_some(&last.header);
+            posting.write(&mut session, last).await?;
         }
-        posting.write(&mut session, &last.header).await?;
+        let all = run.iter().flat_map(|ledger| &ledger.payments);
+        refunds::note_forgotten(&mut session, all.map(|it| &it.payment).collect()).await?;
         if let Some(trust) = trust {
             save_trust(&mut session, trust).await?;
         }
@@ -175,6 +189,7 @@ impl<'a> Posting<'a> {
             settled: Vec::new(),
             events: Vec::new(),
             alarms: Vec::new(),
+            sweep_targets: Vec::new(),
             days: BTreeMap::new(),
         })
     }
@@ -196,21 +211,13 @@ impl<'a> Posting<'a> {
 
         let holders = Vec::from_iter(spent.iter().filter_map(|row| row.held_by.as_ref()));
         let pending: Vec<PaymentRow> = session.select(PAYMENT_ID, holders).await?;
-        let references = payments
-            .iter()
-            .map(|applied| applied.payment.view().reference());
-        let references = Vec::from_iter(
-            references
-                .filter(|bytes| !bytes.is_empty())
-                .map(hex::encode),
-        );
         let announcements: Vec<AnnouncementRow> =
-            session.select(ANNOUNCEMENT_REFERENCE, references).await?;
+            remittances::unpaid(session, "SELECT *", payments).await?;
         let returned = announcements
             .iter()
             .filter_map(|row| row.refund_of.as_ref());
         let refunded = refunds::refunded(session, returned.collect()).await?;
-        let unpaid = announcements.into_iter().filter(|row| row.ledger.is_none());
+        let unpaid = announcements.into_iter();
         Ok(Posting {
             pending: pending
                 .into_iter()
@@ -238,6 +245,11 @@ impl<'a> Posting<'a> {
             // change nothing. A rescan goes by that entry to tell that the books have its change.
             if amount == 0 && kind != EntryKind::UnknownSpend {
                 continue;
+            }
+            if kind == EntryKind::UnknownSpend {
+                self.quarantine.distrust_all(self.books);
+                self.sweep_targets
+                    .extend(applied.sweep_target().map(Address));
             }
             let mut entry = EntryRow {
                 customer,
@@ -393,11 +405,14 @@ impl<'a> Posting<'a> {
             .extend(self.books.event(kind, subject, time_ms, data));
     }
 
-    async fn write(mut self, session: &mut Session, last: &Header) -> Result<()> {
+    /// `last` is the run's last header, unless another part of the run follows.
+    async fn write(mut self, session: &mut Session, last: Option<&Header>) -> Result<()> {
         session
             .delete(OUTBOX_ID, self.settled.iter().map(|row| &row.id).collect())
             .await?;
-        self.expire(session, last).await?;
+        if let Some(last) = last {
+            self.expire(session, last).await?;
+        }
         let outcome = |row: &PaymentRow| serde_json::json!({ "id": row.id, "status": row.status, "ledger": row.ledger });
         let settle = "UPDATE payments SET status = given.status, ledger = given.ledger
             FROM given WHERE payments.id = given.id";
@@ -409,8 +424,10 @@ impl<'a> Posting<'a> {
             )
             .await?;
 
-        self.end_leases(session, last).await?;
-        self.end_announcements(session, last).await?;
+        self.end_agreements(session).await?;
+        if let Some(last) = last {
+            self.forget_lapsed(session, last).await?;
+        }
         self.write_entries(session).await
     }
 
@@ -420,6 +437,18 @@ impl<'a> Posting<'a> {
         self.quarantine.write(self.books, session).await?;
         session
             .upsert("events", &self.events, "ON CONFLICT DO NOTHING")
+            .await?;
+        let unknown = (self.entries.iter()).filter(|row| row.kind == EntryKind::UnknownSpend);
+        if let Some(first) = unknown.map(|row| row.ledger).min() {
+            doubts::note_spend_after(session, first - 1).await?;
+        }
+        let targets = (self.sweep_targets.iter()).map(|it| serde_json::json!({ "address": it }));
+        session
+            .upsert(
+                "sweep_targets",
+                &Vec::from_iter(targets),
+                "ON CONFLICT DO NOTHING",
+            )
             .await?;
         alarms::raise(session, self.alarms).await?;
         add_to_days(session, self.days).await
@@ -447,6 +476,10 @@ impl<'a> Posting<'a> {
         let rows: Vec<PaymentRow> = session
             .select(PAYMENT_ID, expired.iter().map(|row| &row.id).collect())
             .await?;
+        // That a key has expired is as final as a refusal, and leaves as little on the ledger.
+        if rows.iter().any(|row| row.idempotency_key.is_some()) {
+            witness::add_one(session, "decisions").await?;
+        }
         for row in rows {
             // Not the time of `last`, which would differ if the same ledgers were posted again in other runs.
             let expired_ms = row.expires_ms;
