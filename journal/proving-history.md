@@ -45,8 +45,7 @@ the nodes that remember the value can block any other.
 **What is left.**
 
 - With a whole quorum's disks lost, a newest ledger that lacks seals cannot be proved, and there is no safe override.
-- A firm that rotates its admin key while stranded, before it edits its set, signs that edit with a key that its nodes do not know yet.
-- Two *firms* that need each other, of which one loses its disk, need an override, although the rest of the network goes on.
+- Two more stalls were mended later: [a stranded firm that rotates its admin key](bug-43-keys-changed-during-a-stall.md), and [firms that need each other](bug-45-firms-that-need-each-other.md).
 
 **Two later stalls**, each about one drawn run in 10,000:
 

@@ -1,0 +1,30 @@
+# Bug 38: one withheld seal on a change of the map kept a new validator out
+
+**How it showed.** Of four firms that each need three, one lost its key and replaced it. A liar voted for that ledger and never sealed it. Two seals were all there
+would ever be, so the new validator never got past the change, and the network halted once the liar stopped. No later node or client could have followed it either.
+
+**The cause.** In a slot, a commit certificate and a few seals close a ledger. Every other reader demanded a quorum's seals.
+
+**The fix** is one rule, `Backed` in `crates/ledger/src/commit.rs`. A replay, a snapshot search, a restore, an archive's receipt, the gateway and the Rust wallet use it, and
+the SDK and the outside check are held to its 18 vectors. [The protocol](../docs/protocol.md#where-seals-are-missing) has the steps, and `proof/readers.py` the model of one slot.
+Nodes gather the certificates of a change whose seals are too few, keep them in `commits-N`, and archive them.
+
+| Option | |
+| --- | --- |
+| A certificate, and seals from more firms than the margin, as in a slot | Not built. A vote signs the value and not the header, so margin + 1 liars could pair true votes with any map. In a slot the node applies the value itself, and a reader does not. With `9 of 13` and a margin of 1, two firms could have forged history, where a fork takes five. |
+| Those seals without a certificate | Not built. The survivors of a restart are honest, and a reader that was never given it would follow them. |
+| The certificate of the last slot alone | Not built. An old quorum may have committed that slot, while survivors closed an earlier one of the same window. |
+| **The seals of all that two quorums share, and a window of certificates** | Chosen. Whoever can forge that can fork the ledger anyway. It exists if the honest validators of the old map, living or lost, are a quorum, and those that voted also seal. It needs no margin, which a wallet does not know. |
+
+**The tests.** `one_withheld_seal_does_not_keep_a_new_validator_out_for_good`, and beside it two in which clients and an emptied node follow the change while the liar never seals.
+`missing_seals_are_made_up_for.rs` in `ledger`, and `withheld_seals_stop_no_gateway.rs`. The simulator now demands progress past such a change wherever a running node keeps its commits.
+No test has real processes serve commits, or restores from an archive that needs them.
+
+**The cost.** Two new messages, and `commits` in `MapChange`, so old and new nodes cannot link. Such a change takes some kilobytes more, for good. A reader that still holds an old map can be misled
+by the retired keys of a set that could have forked that map, which is two of four, where it took three.
+
+**What is left.**
+
+- The two quorums are found greedily. In a lopsided map the search may miss a pair that exists.
+- A firm that every quorum needs can still withhold its seal on its own expulsion.
+- Certificates are kept for good only at changes of the map. A node outside the map that meets 2,048 ledgers in a row without a quorum's seals needs their certificates from a peer's log.
