@@ -4,6 +4,7 @@
 //! posted exactly once, whichever gateway gets to it first and whenever that one dies. Bulk deposits may be
 //! [`deferred`] by that transaction, and are then credited by another, which also removes them from their queue.
 
+mod announced;
 mod deferred;
 mod freezes;
 mod quarantine;
@@ -143,9 +144,12 @@ impl Books {
         let mut created = customers_outputs(&mut session, &payments).await?;
         self.defer(&mut session, &mut payments, &mut created)
             .await?;
-        let mut parts = remittances::parts(&mut session, &payments).await?;
+        let mut parts = announced::parts(&mut session, &signed(&payments)).await?;
         while let Some(part) = parts.pop_front() {
-            let next = parts.front().map_or(u64::MAX, |next| next[0].first_output);
+            let next = parts
+                .front()
+                .map_or(u64::MAX, |next| payments[next.start].first_output);
+            let part = &payments[part];
             let outputs = created.drain(..created.partition_point(|row| row.number < next));
             let mut posting =
                 Posting::move_outputs(self, &mut session, part, outputs.collect()).await?;
@@ -212,7 +216,7 @@ impl<'a> Posting<'a> {
         let holders = Vec::from_iter(spent.iter().filter_map(|row| row.held_by.as_ref()));
         let pending: Vec<PaymentRow> = session.select(PAYMENT_ID, holders).await?;
         let announcements: Vec<AnnouncementRow> =
-            remittances::unpaid(session, "SELECT *", payments).await?;
+            announced::unpaid(session, "SELECT *", &signed(payments)).await?;
         let returned = announcements
             .iter()
             .filter_map(|row| row.refund_of.as_ref());
@@ -494,6 +498,10 @@ impl<'a> Posting<'a> {
         }
         Ok(())
     }
+}
+
+fn signed<'a>(payments: &[&'a Applied]) -> Vec<&'a Payment> {
+    payments.iter().map(|applied| &applied.payment).collect()
 }
 
 /// What a signer gets is its change or a trade's price, and so no deposit.

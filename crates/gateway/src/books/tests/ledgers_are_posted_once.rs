@@ -203,3 +203,33 @@ async fn a_ledger_is_overdue_by_the_charter_that_is_in_force() {
         assert!(!is_ready(due_ms + 30_001).await, "overdue after {due_ms}");
     }
 }
+
+/// Their details are 6 MB, which a posting takes in parts.
+#[tokio::test]
+async fn a_ledger_of_long_remittances_credits_each_once() {
+    let mut fixture = Fixture::new().await;
+    let particulars = serde_json::json!({ "details": { "purpose": "x".repeat(20_000) } });
+    let mut payments = Vec::new();
+    for number in 0..300_u64 {
+        let row = AnnouncementRow {
+            reference: hex::encode(number.to_le_bytes()),
+            particulars: particulars.to_string(),
+            ..announcement("ann", GETS)
+        };
+        fixture.books.announce(&row).await.unwrap();
+        let paid = [output(fixture.address("ann"), USD, 1)];
+        payments.push(fixture.payment(&[0], &paid, &number.to_le_bytes()));
+    }
+    // The first is paid again in the last part, which is a deposit.
+    let again = [output(fixture.address("ann"), USD, 1)];
+    payments.push(fixture.payment(&[1], &again, &0_u64.to_le_bytes()));
+    fixture.post(1, &payments).await;
+    let history = fixture.books.history("ann", None, 1_000).await.unwrap();
+    let kinds = history.entries.iter().map(|entry| entry.kind);
+    let remittances = kinds.filter(|kind| *kind == crate::model::EntryKind::RemittanceReceived);
+    assert_eq!((remittances.count(), history.entries.len()), (300, 301));
+    assert_eq!(
+        fixture.books.balances("ann").await.unwrap()[0].amount,
+        "301"
+    );
+}
