@@ -23,6 +23,7 @@ No vote depends on the roll call for its safety: `proof/restart.py` already let 
 lack the file cannot go on with them. No rule can mend that in general. The others cannot tell a deserter from an honest node that has closed the slot
 and crashed, so they may only ever decide that value. It may carry the restart, for which no node may vote without its operator's consent. The way out
 is that the survivor returns with the file, or that the firms which came back install it, as `docs/operating/restart.md` says.
+A survivor that lacks the file, gives its word falsely, and votes on by the old quorums can leave the same locks; a trial of that halted at some seeds.
 Locks that version 0.1.0 has already taken also stay.
 
 **The tests.** `ledgers_close_once_every_firm_is_back_though_some_have_installed_a_restart`, `tests/operating/a-quorum-goes-on-beside-an-unfinished-restart.test.js`,

@@ -2,7 +2,7 @@
 
 use trellis_ledger::trust::SignedEdit;
 use trellis_replica::{Installed, Message, Stage};
-use trellis_scp::Claim;
+use trellis_scp::{Certificate, Claim};
 use trellis_sim::liars::Lie;
 use trellis_sim::network::test_key;
 use trellis_sim::{Aftermath, Broken, Fault, FaultId, Topic, World};
@@ -14,6 +14,16 @@ fn halt_and_plan(world: &mut World) -> Result<(FaultId, SignedEdit), Broken> {
     let lost = world.begin(crash(LOST, Aftermath::Synced));
     world.run_for(3_000)?;
     Ok((lost, propose(world, SURVIVORS).0))
+}
+
+fn certificates(world: &World, at: usize, slot: u64) -> Vec<Certificate> {
+    let open = world.replica(at).and_then(|it| it.slot(slot));
+    open.map_or(Vec::new(), |it| it.saved().certificates)
+}
+
+/// An old quorum has one signer more.
+fn is_by_the_survivors(certificate: &Certificate) -> bool {
+    certificate.statements().count() == SURVIVORS.len()
 }
 
 fn assert_the_old_map_goes_on(world: &mut World) -> Result<(), Broken> {
@@ -50,6 +60,8 @@ fn the_word_of_a_survivor_that_has_taken_the_file_out_counts_no_more() {
             world.run_for(2_000)?;
             world.install_restart(5, &signed);
             world.run_for(10_000)?;
+            let certificates = SURVIVORS.flat_map(|at| certificates(world, at, world.height() + 1));
+            assert!(!Vec::from_iter(certificates).iter().any(is_by_the_survivors));
             world.end(lost);
             assert_the_old_map_goes_on(world)
         });
@@ -84,20 +96,6 @@ fn a_survivor_that_gives_its_word_and_then_no_vote_halts_nobody() {
     }
 }
 
-#[test]
-fn a_survivor_that_gives_a_false_word_and_votes_by_the_old_quorums_halts_nobody() {
-    for seed in 0..4 {
-        let plan = plan(seed, WINDOWS[seed as usize % 2], &[(0, Lie::BadHistory)]);
-        play(plan, |world| {
-            let (lost, signed) = halt_and_plan(world)?;
-            give_a_false_word(world, &signed)?;
-            world.run_for(30_000)?;
-            world.end(lost);
-            assert_the_old_map_goes_on(world)
-        });
-    }
-}
-
 /// All have the file. Machine 0 votes until certificates of the survivors alone have locked the others, and then goes for
 /// good. The lost firms come back, and cannot accept those certificates.
 fn desert_after_voting(world: &mut World) -> Result<SignedEdit, Broken> {
@@ -106,12 +104,8 @@ fn desert_after_voting(world: &mut World) -> Result<SignedEdit, Broken> {
     let undecided = world.begin(Fault::Deaf { machines, to });
     SURVIVORS.for_each(|at| world.install_restart(at, &signed));
     let is_locked = |world: &World, at, slot| {
-        let saved = world
-            .replica(at)
-            .and_then(|it| Some(it.slot(slot)?.saved()));
-        saved.unwrap_or_default().certificates.iter().any(|it| {
-            matches!(it.claim(), Some(Claim::Prepared(_))) && it.statements().count() == 6
-        })
+        let is_lock = |it: &Certificate| matches!(it.claim(), Some(Claim::Prepared(_)));
+        (certificates(world, at, slot).iter()).any(|it| is_lock(it) && is_by_the_survivors(it))
     };
     world.wait_for("their locks", |world| {
         let mut slots = world.height() + 1..=world.height() + WINDOW;
