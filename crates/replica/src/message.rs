@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use trellis_ledger::snapshot::SealedSnapshot;
 use trellis_ledger::trust::SignedEdit;
 use trellis_ledger::{
-    Batch, Domain, Hash, Header, Payment, Proposal, PublicKey, Seal, SecretKey, Signature,
+    Batch, Commit, Domain, Hash, Header, Payment, Proposal, PublicKey, Seal, SecretKey, Signature,
 };
 use trellis_scp::{Certificate, Progress};
 
@@ -14,7 +14,7 @@ use crate::{Envelope, HistoryReply, HistoryRequest, Outline, RecoveryResponse, S
 
 /// Only nodes with the same one can link, so raising it would stop a running network. A new version of the protocol
 /// instead adds kinds of message at the end of [`Message`], and sends them only once that version is in force.
-pub const WIRE_VERSION: u16 = 11;
+pub const WIRE_VERSION: u16 = 12;
 
 /// The most batches that one [`Message::WantBatches`] is answered with.
 pub(crate) const MAX_WANTED_BATCHES: usize = 32;
@@ -171,6 +171,16 @@ pub enum Message {
     },
     /// The sender's own word, or one that it relays.
     Installed(Installed),
+    /// Asks for the commit certificates of the window that ends with this ledger, whose seals are too few.
+    WantCommits(u64),
+    /// Those of them that the sender holds, oldest first.
+    Commits(Vec<Commit>),
+    /// A quorum's seals do not satisfy the sender's quorum set. It asks what its firm and its partners have signed since `tip`.
+    WantLaterEdits {
+        tip: u64,
+    },
+    /// Their changes of keys, and the last quorum set that the receiver's firm chose, in the order in which they took effect.
+    LaterEdits(Vec<SignedEdit>),
 }
 
 /// A node's word that it has installed a restart, and acts on no other.

@@ -12,9 +12,11 @@
 mod alarms;
 mod assets;
 mod audit_log;
+mod bulk;
 mod coins;
 mod compliance;
 mod customers;
+mod doubts;
 mod freezes;
 mod inquiries;
 mod mark;
@@ -28,13 +30,16 @@ mod replay;
 mod reports;
 mod rotation;
 mod rows;
+mod rules;
 mod search;
 mod statement;
 #[cfg(test)]
 mod tests;
+mod witness;
 
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, OnceLock};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -44,6 +49,7 @@ use trellis_ledger::{AssetRules, Genesis, Hash, PublicKey, Rulebook};
 
 pub use self::alarms::{Alarms, Standing};
 use self::audit_log::AuditLog;
+use self::bulk::Bulk;
 use self::mark::Mark;
 pub use self::orders::{
     Claim, Countersign, Decision, DeskLeg, Freezing, Lease, Order, Origin, Pay, Recipient,
@@ -58,6 +64,8 @@ pub use self::rows::{
 };
 pub use self::search::{PaymentFilter, PaymentPage};
 pub use self::statement::{Line, Period, Statement};
+pub use self::witness::BEACON;
+use self::witness::Witness;
 use crate::SetupError;
 use crate::clock::Moment;
 use crate::config::Compliance;
@@ -78,8 +86,15 @@ pub struct Books {
     has_webhook: bool,
     started: Moment,
     mark: Mark,
+    /// An operator's command has none.
+    witness: OnceLock<Witness>,
+    /// Whether this gateway still waits to learn that the books are no older ones.
+    is_unsure: AtomicBool,
     policy: Option<Policy>,
+    /// Stands for the rules that this gateway has put in force. An operator's command has none.
+    rules: OnceLock<String>,
     audit_log: AuditLog,
+    bulk: Bulk,
 }
 
 /// Whose books a gateway expects to find.
@@ -168,7 +183,9 @@ impl Books {
         let books = Books {
             seeds: Seeds::new(owner.seed_file, owner.keys.clone()),
             policy,
+            rules: OnceLock::new(),
             audit_log: AuditLog::new(path.with_added_extension("audit")),
+            bulk: Bulk::default(),
             database,
             keys: owner.keys,
             assets,
@@ -177,9 +194,19 @@ impl Books {
             has_webhook: owner.has_webhook,
             started,
             mark,
+            witness: OnceLock::new(),
+            is_unsure: AtomicBool::new(false),
         };
         books.read_seeds().await?;
         Ok(books)
+    }
+
+    /// Says where to download a ledger again, if a flood of deposits in it still waits.
+    pub fn with_nodes(self, nodes: Vec<trellis_client::Client>) -> Books {
+        Books {
+            bulk: Bulk::new(nodes),
+            ..self
+        }
     }
 
     pub fn seeds(&self) -> &Seeds {
@@ -283,9 +310,9 @@ async fn found(
         )
         .await?;
     save_trust(&mut session, &opening.trust).await?;
-    if mark.ledger() > 0 {
+    if mark.get() > 0 {
         let what = "The books are new, but this gateway has had others. Check `database`.";
-        rows::raise(&mut session, vec![what.into()]).await?;
+        alarms::suspect_restore(&mut session, vec![what.into()]).await?;
     }
     session.commit().await?;
     Ok(row)

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use trellis_client::api::SealedHeader;
 use trellis_client::{Client, ClientError};
 use trellis_ledger::trust::{self, Restarts, Roster, SealedMap};
-use trellis_ledger::{Hash, Header, Rulebook, Seal};
+use trellis_ledger::{Commit, Hash, Header, MAX_WINDOW, Rulebook, Seal};
 
 use super::error::FollowError;
 use crate::books::{Progress, Trust};
@@ -57,6 +57,8 @@ impl Chain {
             sequence: trust.ledger,
             roster,
             restarts,
+            // Only commits are judged by it, and it is looked up when they are first needed.
+            window: MAX_WINDOW,
         };
         Chain {
             reader,
@@ -133,20 +135,54 @@ impl Chain {
         link: Link,
         SealedHeader { header, seals, .. }: SealedHeader,
     ) -> Result<bool, FollowError> {
-        if header.hash() != link.hash || !self.is_convinced_by(&header, &seals) {
+        let proof = match header.hash() == link.hash {
+            true if self.is_convinced_by(&header, &seals) => Some((seals, Vec::new())),
+            true => self.prove_by_commits(node, &header, &seals).await,
+            false => None,
+        };
+        let Some((seals, commits)) = proof else {
             return Ok(false);
-        }
+        };
         self.proven = link.sequence.min(self.last_kept());
         if self.beyond.take().is_some() {
             self.changes_map = false;
         } else if self.changes_map && link.sequence == self.newest() {
             let (ledger, map) = (link.sequence, node.trust_map_after(link.sequence).await?);
-            let sealed = SealedMap { header, seals, map };
+            let sealed = SealedMap {
+                header,
+                seals,
+                map,
+                commits,
+            };
             self.reader.skip_to(&sealed).map_err(ClientError::from)?;
             let map = sealed.map;
             (self.new_trust, self.changes_map) = (Some(Trust { ledger, map }), false);
         }
         Ok(true)
+    }
+
+    /// No later seals can prove a change of the map, and a liar may have withheld its own. The node's list of changes then
+    /// has the commits that make up for it.
+    async fn prove_by_commits(
+        &mut self,
+        node: &Client,
+        header: &Header,
+        seals: &[Seal],
+    ) -> Option<(Vec<Seal>, Vec<Commit>)> {
+        let roster = &self.reader.roster;
+        let claimed = seals.iter().filter_map(|it| roster.validator(&it.signer));
+        if header.trust_map == roster.hash() || !roster.cannot_do_without(&claimed.collect()) {
+            return None;
+        }
+        let listed = node.map_changes(header.sequence - 1).await.ok()?.changes;
+        let change = listed.into_iter().find(|it| it.header == *header)?;
+        if !change.commits.is_empty() {
+            let genesis = node.genesis().await.ok();
+            let genesis = genesis.filter(|it| it.hash() == self.reader.network)?;
+            self.reader.window = genesis.charter.window();
+        }
+        let is_proved = (self.reader).is_proved(header, &change.seals, &change.commits);
+        is_proved.then_some((change.seals, change.commits))
     }
 
     /// Takes out the proven ledgers up to `last`. Returns the map that it leaves, if it changed it.

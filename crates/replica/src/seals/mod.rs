@@ -3,6 +3,7 @@
 //! Seals do four jobs. They make receipts. They prove history to a node that is behind. They tell who is present. And
 //! to a node still in the slot, a seal is as good as its signer's acceptance.
 
+mod commits;
 mod limits;
 mod map_changes;
 mod serving;
@@ -186,6 +187,16 @@ impl Seals {
         self.request(cx, sequence);
         let others = cx.membership.federation.voters() - cx.membership.trusted();
         cx.send_to(others, Message::WantSeal(sequence));
+    }
+
+    /// Asks the validators of `later`, which is our map with some keys replaced, that our map does not have.
+    pub fn request_from_successors(&mut self, cx: &mut Context, sequence: u64, later: Arc<Roster>) {
+        for key in later.validators().iter().map(|node| later.key(node)) {
+            if cx.roster().validator(&key).is_none() && cx.peers.is_linked(&key) {
+                cx.send(key, Message::WantSeal(sequence));
+            }
+        }
+        self.book.want_under(sequence, Some(later));
     }
 
     /// Asks those whom we trust for their seals on a ledger.

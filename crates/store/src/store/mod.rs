@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use trellis_ledger::snapshot::Manifest;
 use trellis_ledger::{
-    Applied, Batch, Hash, Header, Ledger, MapChanges, Output, Proposal, Seal, State,
+    Applied, Batch, Commit, Hash, Header, Ledger, MapChanges, Output, Proposal, Seal, State,
 };
 use trellis_replica::{
     Certificate, History, Journal, JournalEntry, LOOSE_BATCH_WINDOWS, Missing, Storage,
@@ -205,6 +205,9 @@ impl Storage for Store {
         {
             self.write_ledger(ledger, certificate)?;
         }
+        if let Some(signed) = state.governance().change_of_keys(sequence) {
+            (self.shared.files).save(Name::ChangeOfKeys(sequence), &signed)?;
+        }
         self.close_replaced_files()?;
         self.created
             .write(self.tip.output_count, &applied.created)?;
@@ -223,6 +226,10 @@ impl Storage for Store {
             self.checkpoint(state);
         }
         Ok(())
+    }
+
+    fn keep_commits(&mut self, sequence: u64, commits: &[Commit]) -> Result<(), StorageError> {
+        self.shared.files.save(Name::Commits(sequence), &commits)
     }
 
     fn append_seals(&mut self, sequence: u64, seals: &[Seal]) -> Result<(), StorageError> {
