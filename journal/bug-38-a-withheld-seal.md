@@ -17,7 +17,7 @@ Nodes gather the certificates of a change whose seals are too few, keep them in 
 | **The seals of all that two quorums share, and a window of certificates** | Chosen. Whoever can forge that can fork the ledger anyway. It exists if the honest validators of the old map, living or lost, are a quorum, and those that voted also seal. It needs no margin, which a wallet does not know. |
 
 **The tests.** `one_withheld_seal_does_not_keep_a_new_validator_out_for_good`, and beside it two in which clients and an emptied node follow the change while the liar never seals.
-`missing_seals_are_made_up_for.rs` in `ledger`, and `withheld_seals_stop_no_gateway.rs`. The simulator now demands progress past such a change wherever a running node keeps its commits.
+`missing_seals_are_made_up_for.rs` in `ledger`, `withheld_seals_stop_no_gateway.rs`, and `the_commits_of_a_change_outlast_…` in `store`. The simulator now demands progress past such a change wherever a running node keeps its commits.
 No test has real processes serve commits, or restores from an archive that needs them.
 
 **The cost.** Two new messages, and `commits` in `MapChange`, so old and new nodes cannot link. Such a change takes some kilobytes more, for good. A reader that still holds an old map can be misled
