@@ -7,8 +7,10 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use trellis_ledger::snapshot::{Manifest, Part, Schedule, Snapshot};
+use trellis_ledger::trust::SignedEdit;
 use trellis_ledger::{
-    Applied, Batch, Genesis, Hash, Header, Ledger, MapChanges, Output, Proposal, Seal, State,
+    Applied, Batch, Commit, Genesis, Hash, Header, Ledger, MapChanges, Output, Proposal, Seal,
+    State,
 };
 
 use crate::{Certificate, Journal, JournalEntry};
@@ -55,6 +57,9 @@ pub trait Storage: Send {
 
     /// Adds to the seals of a ledger that was appended earlier. A signer's later seal replaces its earlier one.
     fn append_seals(&mut self, sequence: u64, seals: &[Seal]) -> Result<(), StorageError>;
+
+    /// Keeps for good the commits that end with ledger `sequence`, which changes the trust map, in place of any earlier ones.
+    fn keep_commits(&mut self, sequence: u64, commits: &[Commit]) -> Result<(), StorageError>;
 
     /// Makes all of the above durable, and only then visible through [`History`].
     fn sync_log(&mut self) -> Result<(), StorageError>;
@@ -138,6 +143,11 @@ pub trait History: Send + Sync {
 
     fn ledger(&self, sequence: u64) -> Result<Option<Ledger>, StorageError>;
 
+    /// Whether reading this ledger, or its header or seals, may have to wait for an archive. If not, no later one does.
+    fn is_only_archived(&self, _sequence: u64) -> Result<bool, StorageError> {
+        Ok(false)
+    }
+
     /// Without the archive, for whoever cannot wait until that is back. One that only the archive has is fetched from peers.
     fn ledger_at_hand(&self, sequence: u64) -> Result<Option<Ledger>, StorageError> {
         self.ledger(sequence)
@@ -145,6 +155,21 @@ pub trait History: Send + Sync {
 
     /// The commit certificate that was appended with a ledger. It is not kept in archives.
     fn certificate(&self, _sequence: u64) -> Result<Option<Certificate>, StorageError> {
+        Ok(None)
+    }
+
+    /// What [`Storage::keep_commits`] was given for this change of the trust map. Readers verify them.
+    fn commits(&self, _sequence: u64) -> Result<Vec<Commit>, StorageError> {
+        Ok(Vec::new())
+    }
+
+    /// Without those that only an archive has, for which the replica's own thread must never wait.
+    fn commits_at_hand(&self, sequence: u64) -> Result<Vec<Commit>, StorageError> {
+        self.commits(sequence)
+    }
+
+    /// The signed edit by which a firm changed its keys in this ledger. A node that skipped the ledger does not have it.
+    fn change_of_keys(&self, _sequence: u64) -> Result<Option<SignedEdit>, StorageError> {
         Ok(None)
     }
 

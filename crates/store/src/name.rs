@@ -24,6 +24,10 @@ pub(crate) enum Name {
     ArchiveIdentity,
     /// The seals on changes of the trust map, from segments that were pruned.
     KeptSeals,
+    /// The commit certificates that make up for missing seals on this ledger, which changed the trust map.
+    Commits(u64),
+    /// The signed edit by which a firm changed its keys in this ledger.
+    ChangeOfKeys(u64),
     /// The header of each ledger of this volume, and its place in the log.
     LedgerIndex(u64),
     /// The place of its seals.
@@ -66,6 +70,8 @@ impl Name {
             Name::Catalog(number) => ("archive-catalog", Some(number)),
             Name::ArchiveIdentity => ("archive-identity", None),
             Name::KeptSeals => ("kept-seals", None),
+            Name::Commits(number) => ("commits", Some(number)),
+            Name::ChangeOfKeys(number) => ("change-of-keys", Some(number)),
             Name::LedgerIndex(number) => ("ledger-index", Some(number)),
             Name::SealIndex(number) => ("seal-index", Some(number)),
             Name::Checkpoint(number) => ("checkpoint", Some(number)),
@@ -121,6 +127,8 @@ impl Name {
             PackedGenesis,
             Log,
             Catalog,
+            Commits,
+            ChangeOfKeys,
             LedgerIndex,
             SealIndex,
             Checkpoint,

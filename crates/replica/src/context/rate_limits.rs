@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use hashbrown::HashMap;
-use trellis_ledger::PublicKey;
+use trellis_ledger::{MAX_WINDOW, PublicKey};
 
 use super::limits::{
     BYTES_PER_TOKEN, PACKED_BYTES_PER_TOKEN, RESERVED_TOKENS, TOKEN_BURST_MS, TOKENS_PER_SECOND,
@@ -39,6 +39,8 @@ impl Cost {
             Message::Statement(_)
             | Message::Closed { .. }
             | Message::Seals { .. }
+            | Message::Commits(_)
+            | Message::LaterEdits(_)
             | Message::Pong { .. } => 0,
             // We asked for these, and they are checked against headers that we trust.
             Message::HistoryReply(_) => 0,
@@ -73,6 +75,7 @@ impl Cost {
             | Message::WantSnapshots { .. }
             | Message::WantInstalled { .. }
             | Message::Waiting { .. } => 5,
+            Message::WantCommits(_) | Message::WantLaterEdits { .. } => 5 + MAX_WINDOW,
             Message::WantCertificates { progress, .. } => 5 + progress.len() as u64,
         })
     }

@@ -7,7 +7,9 @@ use crate::availability::Decided;
 use crate::context::{Context, View};
 use crate::liveness::{Signs, Stall};
 use crate::mempool::Cut;
-use crate::recovery::{LaterSeals, Records, Recovery, ReplayBudget, Replayable, SealsWanted};
+use crate::recovery::{
+    LaterSeals, Records, Recovery, ReplayBudget, Replayable, SealsWanted, SuccessorsWanted,
+};
 use crate::seals::Seals;
 use crate::{Effect, Halt, Now};
 
@@ -38,6 +40,7 @@ impl Replica {
             self.availability.repeat_region(&mut self.shared.context());
         }
         self.seals.save(&mut self.shared.context())?;
+        self.consensus.record_tip(&self.shared.view());
         self.sync()?;
         Ok(self.shared.take_effects())
     }
@@ -72,7 +75,7 @@ impl Replica {
         let cx = &mut self.shared.context();
         let overridden = self
             .recovery
-            .override_amnesia(cx, self.consensus.journal(), slot);
+            .step_override(cx, self.consensus.journal(), slot);
         self.consensus.record(overridden);
         let fence = self.recovery.step_handshake(cx, self.consensus.journal())?;
         self.consensus.record(fence);
@@ -93,6 +96,7 @@ impl Replica {
             return Ok(());
         }
         if !self.recovery.is_replaying() {
+            self.make_up_for_seals()?;
             self.prove_headers();
         }
         if self.recovery.is_replaying() {
@@ -116,6 +120,19 @@ impl Replica {
             if let Some(SealsWanted(sequence)) = wanted {
                 self.seals.request_for_proof(cx, sequence);
             }
+        }
+        Ok(())
+    }
+
+    /// Tries the other proofs of a run whose seals are overdue.
+    fn make_up_for_seals(&mut self) -> Result<(), Halt> {
+        let (cx, seals) = (&mut self.shared.context(), self.seals.book());
+        let journal = self.consensus.journal();
+        self.recovery.step_backing(cx, Records { seals, journal })?;
+        if let Some(SuccessorsWanted { sequence, roster }) =
+            self.recovery.step_later_keys(cx, seals)
+        {
+            self.seals.request_from_successors(cx, sequence, roster);
         }
         Ok(())
     }

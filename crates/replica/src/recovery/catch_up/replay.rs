@@ -106,6 +106,8 @@ impl Recovery {
                     has_moved: false,
                     is_fallback: true,
                 }),
+                backing: Default::default(),
+                later_keys: Default::default(),
             });
             catch_up.replaying_since_ms = None;
         }
