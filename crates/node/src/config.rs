@@ -13,7 +13,7 @@ use trellis_ledger::{Hash, SecretKey};
 use trellis_store::{Archive, Folder, Options};
 
 use crate::api_config::ApiConfig;
-use crate::{ArchiveConfig, Objects};
+use crate::{ArchiveConfig, NodeError, Objects};
 
 /// While indexes forget they are written anew beside the old ones, so for a time they take up to twice their share.
 const INDEX_SHARE_DIVISOR: NonZeroU32 = NonZeroU32::new(5).unwrap();
@@ -119,8 +119,6 @@ pub enum ConfigError {
     Unwritable(#[from] toml::ser::Error),
     #[error("the seed {0:?} needs the form host:port")]
     Seed(String),
-    #[error("cannot keep the vote mark in {}: {}; set `vote_mark` to a folder that this node may write to", .0.display(), .1)]
-    VoteMark(PathBuf, std::io::Error),
 }
 
 /// What a written file says of one setting.
@@ -335,14 +333,13 @@ impl NodeConfig {
         &self,
         key: &SecretKey,
         archive: Option<&Arc<Objects>>,
-    ) -> Result<Options, ConfigError> {
+    ) -> Result<Options, NodeError> {
         // Several nodes may be given the same folder, and a key may go on to another network.
         let (path, own) = (
             self.vote_mark_folder(),
             format!("{}-{}", self.network, key.public()),
         );
-        let mark =
-            Folder::new(path.join(own)).map_err(|error| ConfigError::VoteMark(path, error))?;
+        let mark = Folder::new(path.join(own)).map_err(|error| NodeError::VoteMark(path, error))?;
         Ok(Options {
             vote_mark: Some(Arc::new(mark)),
             snapshots: Some(self.snapshots.schedule()),

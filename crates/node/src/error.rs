@@ -1,13 +1,13 @@
 //! Why a node did not start, or stopped without being asked to.
 
 use std::io;
+use std::path::PathBuf;
 
 use trellis_replica::{Halt, StorageError};
 use trellis_store::OpenError;
 
 use crate::FolderError;
 use crate::api_config::ApiConfigError;
-use crate::config::ConfigError;
 use crate::key_file::KeyFileError;
 
 #[derive(Debug, thiserror::Error)]
@@ -35,8 +35,8 @@ pub enum NodeError {
     Archive { location: String, problem: String },
     #[error(transparent)]
     Api(#[from] ApiConfigError),
-    #[error(transparent)]
-    Config(#[from] ConfigError),
+    #[error("cannot keep the vote mark in {}: {}; set `vote_mark` to a folder that this node may write to", .0.display(), .1)]
+    VoteMark(PathBuf, io::Error),
     #[error(transparent)]
     Halt(#[from] Halt),
     #[error(transparent)]
