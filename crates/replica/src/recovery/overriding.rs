@@ -31,11 +31,11 @@ pub(super) fn fresh_override(view: &View, journal: &VoteJournal) -> Option<u64> 
 }
 
 /// What the journal should say of the present loss, before any override is carried out. `None` once that is over.
-fn reviewed_loss(view: &View, journal: &VoteJournal) -> Option<Loss> {
+fn reviewed_loss(view: &View, journal: &VoteJournal, is_serving: bool) -> Option<Loss> {
     let (setting, tip) = (view.config.override_amnesia_from, view.tip());
     let is_present = journal.is_silent_after(tip)
         || journal.overridden_slots().end > tip
-        || fresh_override(view, journal).is_some_and(|slot| slot > tip + 1);
+        || !is_serving && fresh_override(view, journal).is_some_and(|slot| slot > tip + 1);
     let loss = match journal.loss() {
         // A setting that is taken out and made again is a new one.
         Some(loss) => Loss {
@@ -107,6 +107,10 @@ impl Recovery {
             return None;
         }
         let (next, known) = (view.tip() + 1, self.last_known_ledger(view, journal));
+        if self.is_convinced_by(view, journal, &view.peers.at_least(next)) {
+            // Those who are ahead can prove their ledgers, so catching up is only slow.
+            return None;
+        }
         if slot.is_closed_elsewhere && has_waited(slot.due_ms) {
             // A claim that is false only makes the slot too late, and we name another once we have come level.
             let furthest = view.chain.furthest_possible_slot(view.now);
@@ -178,7 +182,7 @@ impl Recovery {
         let level_ms = (!view.is_behind_by(FAR_WINDOWS)).then_some(view.now.steady_ms);
         self.unfenced_since_ms = self.unfenced_since_ms.or(level_ms).filter(|_| is_unfenced);
 
-        let (mut loss, mut fence) = (reviewed_loss(view, journal), None);
+        let (mut loss, mut fence) = (reviewed_loss(view, journal, self.is_serving(view)), None);
         if let Some(loss) = &mut loss {
             let (next, advice) = (view.tip() + 1, self.advice_to_give(view, journal, slot));
             if self.is_override_due(view, journal, slot) {
