@@ -80,6 +80,7 @@ impl Behind {
                 times: 1,
                 every_s: 0.0,
                 catch_up_s: None,
+                once_all_vote: false,
             },
         );
         Ok(Latecomer { node, starts_s })

@@ -12,6 +12,8 @@ pub struct Episode {
     pub until_s: f64,
     /// The checker holds each target to this, from the ledgers that it was seen to serve.
     pub catch_up_s: Option<f64>,
+    /// It begins later than `from_s` if some validator is not voting by then.
+    pub once_all_vote: bool,
 }
 
 impl Episode {

@@ -63,6 +63,7 @@ impl Schedule {
                 from_s,
                 until_s: end_s.min(from_s + fault.lasts_s()),
                 catch_up_s: fault.catch_up_s,
+                once_all_vote: fault.once_all_vote,
             };
             together.push(&episode);
             let request = schedule.trust_request(network, &episode, &mut rng)?;
@@ -163,7 +164,7 @@ impl Schedule {
             .any(|action| matches!(action, Action::Lie(_)))
     }
 
-    pub(super) fn actions_on(&self, node: usize, at_s: f64) -> impl Iterator<Item = &Action> {
+    pub(crate) fn actions_on(&self, node: usize, at_s: f64) -> impl Iterator<Item = &Action> {
         self.episodes
             .iter()
             .filter(move |episode| episode.is_on(node, at_s))

@@ -72,6 +72,7 @@ pub fn parse(text: &str, setting: &Setting, start_unix_ms: u64) -> anyhow::Resul
             from_s,
             until_s,
             catch_up_s: entry.catch_up_s,
+            once_all_vote: false,
         })
     };
     toml::from_str::<File>(text)?

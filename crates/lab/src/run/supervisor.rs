@@ -11,12 +11,12 @@ use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 use trellis_client::Client;
-use trellis_client::api::NodeStatus;
+use trellis_client::api::{NodeStatus, Stage};
 
 use super::Site;
 use super::watch::impatient_client;
 use crate::clock::{Clock, SECOND, micros, seconds};
-use crate::faults::FaultedNode;
+use crate::faults::{Episode, FaultedNode, Schedule};
 use crate::measure::{Meter, Usage, disk_mb};
 use crate::plan::Setting;
 
@@ -31,6 +31,7 @@ const LINKS_WITHIN: Duration = Duration::from_secs(10);
 /// Dropping it kills the nodes.
 pub struct Supervisor {
     nodes: Vec<Supervised>,
+    schedule: Arc<Schedule>,
 }
 
 struct Supervised {
@@ -66,6 +67,7 @@ impl Supervisor {
             })
         };
         Ok(Supervisor {
+            schedule: setting.schedule.clone(),
             nodes: setting.plan.hosts[host]
                 .nodes
                 .iter()
@@ -136,10 +138,30 @@ impl Supervisor {
         let outcomes = join_all(
             self.nodes
                 .iter()
-                .map(|supervised| supervised.inject_faults(clock, from_s)),
+                .map(|supervised| supervised.inject_faults(self, clock, from_s)),
         )
         .await;
         self.troubles(outcomes)
+    }
+
+    /// If a fault that waits for everyone's vote is to strike `node` at `at_s`, waits for the nodes that are under none then.
+    async fn await_votes(&self, node: usize, clock: Clock, at_s: f64) -> anyhow::Result<()> {
+        let waits =
+            |it: &&Episode| it.once_all_vote && it.from_s == at_s && it.targets.contains(&node);
+        let Some(episode) = self.schedule.episodes.iter().find(waits) else {
+            return Ok(());
+        };
+        let is_well = |it: &&Supervised| self.schedule.actions_on(it.node, at_s).next().is_none();
+        let votes = |status: NodeStatus| matches!(status.stage, Stage::Voting | Stage::Following);
+        for other in self.nodes.iter().filter(is_well) {
+            while !other.client.node_status().await.is_ok_and(votes) {
+                if clock.now() >= micros(episode.until_s) {
+                    bail!("its fault waited in vain for node {} to vote", other.node);
+                }
+                sleep(Duration::from_millis(100)).await;
+            }
+        }
+        Ok(())
     }
 
     /// Reads each node's meter from the start of the run until `until_s`.
@@ -193,7 +215,12 @@ impl Supervisor {
 }
 
 impl Supervised {
-    async fn inject_faults(&self, clock: Clock, from_s: f64) -> anyhow::Result<()> {
+    async fn inject_faults(
+        &self,
+        host: &Supervisor,
+        clock: Clock,
+        from_s: f64,
+    ) -> anyhow::Result<()> {
         let mut moments = self.faulted.lock().moments();
         if from_s > 0.0 {
             // A host that resumes puts its nodes under the faults that are going on, and repeats no kill.
@@ -202,6 +229,7 @@ impl Supervised {
         }
         for moment in moments {
             clock.until(micros(moment)).await;
+            host.await_votes(self.node, clock, moment).await?;
             let faulted = self.faulted.clone();
             spawn_blocking(move || faulted.lock().inject_faults(moment)).await??;
         }

@@ -259,6 +259,7 @@ fn restarts(setting: &Setting, hosts: &[Summary], told: &[Episode]) -> Vec<Episo
         from_s: at_s,
         until_s: at_s,
         catch_up_s: None,
+        once_all_vote: false,
     };
     let is_told = |restart: &Episode| {
         let is_its = |outage: &Episode| {

@@ -18,6 +18,8 @@ pub struct Fault {
     /// 0 unless it repeats.
     pub every_s: f64,
     pub catch_up_s: Option<f64>,
+    /// It is put off until no running validator of the host is still starting, catching up or fenced.
+    pub once_all_vote: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -86,6 +88,8 @@ pub(super) struct FaultEntry {
     times: Option<u32>,
     every_s: Option<f64>,
     catch_up_s: Option<f64>,
+    #[serde(default)]
+    once_all_vote: bool,
     /// Read in a second step, because serde cannot refuse unknown keys in a flattened enum.
     #[serde(flatten)]
     action: toml::Table,
@@ -159,6 +163,7 @@ impl TryFrom<FaultEntry> for Fault {
             times,
             every_s,
             catch_up_s,
+            once_all_vote,
             action,
         } = entry;
         let (times, every_s) = (times.unwrap_or(1), every_s.unwrap_or(0.0));
@@ -182,6 +187,7 @@ impl TryFrom<FaultEntry> for Fault {
             times,
             every_s,
             catch_up_s,
+            once_all_vote,
         })
     }
 }

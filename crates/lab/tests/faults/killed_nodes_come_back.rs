@@ -1,19 +1,29 @@
 use crate::run::Run;
 
+/// The lab asks each node for its last ledger this often.
+const POLL_S: f64 = 0.5;
 const AMNESIA: &str = "caught up after amnesia";
 
 /// Kills the busiest firm and one other of the top tier, so that every remaining one is needed for a quorum. After
 /// they are back, two others go down for good, so the run passes only if the first two really vote again.
 fn two_firms_come_back_with(disk: &str) -> Run {
+    let forgets = disk.contains("old") || disk.contains("empty");
     let first = format!(
         "at_s = 5, for_s = 4, catch_up_s = 30, action = 'kill', target = ['m01', 'm03'], {disk}"
     );
-    let run = Run::passes(&[
-        &first,
-        "at_s = 16, action = 'kill', target = ['m04', 'm05']",
-    ]);
+    let second = "at_s = 16, action = 'kill', target = ['m04', 'm05']";
+    let (run, down_s) = if forgets {
+        // A fence is a dozen ledgers away, however long those take, and until it is passed the network must stall.
+        let second = format!("{second}, once_all_vote = true");
+        let run = Run::passes_with_a_longer_end(&[&first, &second]);
+        let down_s = ["m04-1", "m05-1"].map(|node| run.last_served_s(node, 0.0..40.0) + POLL_S);
+        (run, down_s.into_iter().fold(16.0, f64::max))
+    } else {
+        (Run::passes(&[&first, second]), 16.0)
+    };
     assert_eq!((run.starts("m01-1"), run.starts("m03-1")), (2, 2));
-    assert!(run.confirmed_within(16.5..22.0) > 0);
+    assert!(down_s <= 34.0, "they voted again only after {down_s} s");
+    assert!(run.confirmed_within(down_s + 0.5..down_s + 6.0) > 0);
     run
 }
 

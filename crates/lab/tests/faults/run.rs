@@ -29,6 +29,11 @@ impl Run {
         )
     }
 
+    /// The last phase goes on until second 40.
+    pub fn passes_with_a_longer_end(faults: &[&str]) -> Run {
+        Run::of(&BASE.replace("duration_s = 6", "duration_s = 24"), faults)
+    }
+
     fn of(base: &str, faults: &[&str]) -> Run {
         let run = Run {
             out: tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap(),
@@ -109,7 +114,20 @@ impl Run {
         ledger.unwrap()["close_s"].as_f64().unwrap()
     }
 
+    /// The last second of a span in which the node was seen to serve.
+    pub fn last_served_s(&self, node: &str, span_s: Range<f64>) -> f64 {
+        let polls = self.answered_polls(node, span_s).into_iter();
+        polls
+            .map(|poll| seconds(&poll["heard"]))
+            .fold(0.0, f64::max)
+    }
+
     fn served(&self, node: &str, span_s: Range<f64>) -> Vec<u64> {
+        let polls = self.answered_polls(node, span_s).into_iter();
+        Vec::from_iter(polls.filter_map(|poll| poll["served"]["sequence"].as_u64()))
+    }
+
+    fn answered_polls(&self, node: &str, span_s: Range<f64>) -> Vec<Value> {
         let node = Network::parse(&fs::read_to_string(NETWORK).unwrap())
             .unwrap()
             .node_named(node)
@@ -124,9 +142,8 @@ impl Run {
             .iter()
             .filter(|poll| poll["node"] == node)
             .filter(is_within);
-        let served: Vec<u64> = polls
-            .filter_map(|poll| poll["served"]["sequence"].as_u64())
-            .collect();
+        let served = polls.filter(|poll| poll["served"]["sequence"].is_u64());
+        let served = Vec::from_iter(served.cloned());
         assert!(!served.is_empty(), "it served nothing in that span");
         served
     }

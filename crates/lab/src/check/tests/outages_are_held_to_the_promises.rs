@@ -46,6 +46,7 @@ fn from_10_to_30_s(action: Action, targets: &[usize]) -> Episode {
         from_s: 10.0,
         until_s: 30.0,
         catch_up_s: Some(10.0),
+        once_all_vote: false,
     }
 }
 
