@@ -182,3 +182,15 @@ fn a_node_that_is_shown_its_own_seal_on_a_ledger_that_it_never_had_falls_silent(
         world.wait_for("its fence", |it| it.status(0).unwrap().fence >= sequence)
     });
 }
+
+/// The three that are up are honest and a quorum. But to them this is a run in which the absent node has closed the next
+/// ledger with the forgetful one and a liar, and there any vote could fork.
+#[test]
+#[should_panic(expected = "two minutes passed without the ledgers")] // Expected to fail: bug 46.
+fn an_honest_quorum_goes_on_by_itself_though_a_member_has_lost_its_disk() {
+    play(Plan::calm(0, Graph::flat(3, 4)), |world| {
+        world.begin(crash([3], Aftermath::Synced));
+        world.restart([0], Aftermath::Empty);
+        world.close_ledgers(2 * WINDOW)
+    });
+}

@@ -269,3 +269,27 @@ fn two_firms_that_need_each_other_both_come_back_after_one_has_a_new_key() {
         });
     }
 }
+
+/// A firm stops its old key as soon as it sees the change, and a laggard may need that key's acceptance to get there.
+#[test]
+fn what_a_key_said_in_its_last_slots_is_still_relayed_after_it_has_left_the_map() {
+    play_among(0, (4, 5), &[4], |it| {
+        let (old, asker, peer) = (it.validator(4), it.validator(0), it.validator(1));
+        let key = it.world.replica(old).unwrap().last_vote().unwrap().node;
+        let changes = it.propose(Edit::Rotate(4));
+        let slot = it.await_change(changes)?;
+        it.world.close_ledgers(3)?;
+        it.world.overhear();
+        let (progress, silent) = (Vec::new(), vec![key]);
+        let request = Message::WantCertificates {
+            slot,
+            progress,
+            silent,
+        };
+        it.world.forge(asker, &[peer], request);
+        it.world.run_for(100)?;
+        let is_its = |it: &Message| matches!(it, Message::Statement(said) if said.node == key);
+        assert!(it.world.overhear().iter().any(is_its));
+        Ok(())
+    });
+}
