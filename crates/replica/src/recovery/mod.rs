@@ -6,6 +6,7 @@
 mod a_start_waits_for_a_quorum;
 mod amnesia;
 mod catch_up;
+mod downlink;
 mod downloads;
 mod handshake;
 mod limits;
@@ -33,9 +34,11 @@ use self::sources::Sources;
 use crate::context::{Context, View};
 use crate::progress::SlotProgress;
 use crate::vote_journal::VoteJournal;
-use crate::{CatchUpStatus, Effect, Halt, HistoryReply, HistoryRequest, JournalEntry, Message};
+use crate::{
+    CatchUpStatus, Effect, Halt, HistoryReply, HistoryRequest, JournalEntry, Message, Now,
+};
 
-pub(crate) use catch_up::{LaterSeals, ReplayBudget, Replayable, SealsWanted};
+pub(crate) use catch_up::{LaterSeals, ReplayBudget, Replayable, SealsWanted, SuccessorsWanted};
 pub(crate) use overriding::Advice;
 pub(crate) use proof::Records;
 
@@ -76,6 +79,17 @@ impl Recovery {
         self.repair.resolver.forget_requests_to(peer);
     }
 
+    pub fn on_history_arriving(&mut self, now: Now, peer: PublicKey) {
+        self.sources.downlink.on_bytes(now, peer);
+    }
+
+    pub fn on_history_arrived(&mut self, peer: &PublicKey, reply: &HistoryReply) {
+        // One ledger alone may answer an open slot's request, with the long reply still to come.
+        if !matches!(reply, HistoryReply::Ledgers(ledgers) if ledgers.len() == 1) {
+            self.sources.downlink.on_reply(peer);
+        }
+    }
+
     /// Takes a message of the handshake, of history or of snapshots. Returns what the journal must record, if anything.
     pub fn on_message(
         &mut self,
@@ -103,6 +117,8 @@ impl Recovery {
             Message::WantSnapshots { tip } => self.offer_snapshots(cx, from, tip)?,
             Message::Snapshots(offer) => self.on_snapshots(cx, from, *offer)?,
             Message::NewerSet(signed) => self.on_newer_set(cx, &from, *signed),
+            Message::WantLaterEdits { tip } => catch_up::send_later_edits(cx, from, tip)?,
+            Message::LaterEdits(edits) => self.on_later_edits(cx, &from, &edits),
             _ => {}
         }
         Ok(Vec::new())

@@ -21,6 +21,7 @@ impl Replica {
             }
             Input::LinkUp(peer) => self.on_link_up(peer),
             Input::LinkDown(peer) => self.on_link_down(&peer),
+            Input::HistoryArriving(peer) => self.recovery.on_history_arriving(now, peer),
             Input::SafetyChecked(result) => self.governance.on_result(&self.shared.view(), result),
             Input::Checked { batch, checked } => self.availability.on_checked(&batch, checked),
         }
@@ -70,6 +71,8 @@ impl Replica {
             | Message::WantBatches(_)
             | Message::WantOutlined(_)
             | Message::HistoryRequest(_)
+            | Message::WantCommits(_)
+            | Message::WantLaterEdits { .. }
             | Message::WantSnapshots { .. }
                 if !seals.may_read(cx, &from) => {}
 
@@ -118,6 +121,11 @@ impl Replica {
             Message::Seals { header, seals } => self.on_seals(&from, &header, &seals)?,
             Message::WantSeals(sequence) => seals.serve(cx, from, sequence)?,
             Message::WantSeal(sequence) => seals.serve_own(cx, from, sequence)?,
+            Message::WantCommits(last) => seals.serve_commits(cx, from, last)?,
+            Message::Commits(commits) => {
+                seals.on_commits(cx, &from, &commits)?;
+                recovery.on_commits(cx, &from, &commits);
+            }
             Message::Due(slot) => consensus.on_activity(cx, slot),
 
             Message::Region(region) => self.shared.peers_mut().is_in(&from, region),
@@ -166,6 +174,8 @@ impl Replica {
             | Message::HistoryRequest(_)
             | Message::WantSnapshots { .. }
             | Message::Snapshots(_)
+            | Message::WantLaterEdits { .. }
+            | Message::LaterEdits(_)
             | Message::NewerSet(_) => {
                 let has_started = matches!(message, Message::RecoveryRequest { requester, .. } if requester == from);
                 if has_started {
@@ -195,6 +205,8 @@ impl Replica {
             Message::Forwarded(_)
             | Message::WantSeals(_)
             | Message::WantSeal(_)
+            | Message::WantCommits(_)
+            | Message::WantLaterEdits { .. }
             | Message::WantSnapshots { .. } => true,
             Message::Waiting { slot, .. } => self.shared.peers().has_reached(from, *slot),
             _ => false,
@@ -323,6 +335,7 @@ impl Replica {
     }
 
     fn on_history(&mut self, from: PublicKey, reply: Box<HistoryReply>) -> Result<(), Halt> {
+        self.recovery.on_history_arrived(&from, &reply);
         if let HistoryReply::Headers { headers, seals } = *reply {
             return self.on_headers(from, headers, &seals);
         }
