@@ -207,10 +207,13 @@ impl Consensus {
     /// answers on its link, but what it said before may be all that we lack, and only other peers hold that.
     fn silent_in_slot(&self, view: &View) -> NodeSet {
         let first = self.first();
-        if first.reminders < 2
-            || first.scp.accepted().is_none()
-            || self.reminders.has_missed(first.sequence)
-        {
+        // A slot that went by without us has its first reminder at once, and seals usually end it.
+        let patience = if self.reminders.has_missed(first.sequence) {
+            3
+        } else {
+            2
+        };
+        if first.reminders < patience || first.scp.accepted().is_none() {
             return NodeSet::EMPTY;
         }
         first.scp.waiting_for() - view.peers.at_least(first.sequence)

@@ -304,9 +304,7 @@ impl Consensus {
     pub fn on_map_change(&mut self, view: &View) {
         self.placement = Default::default();
         self.far_audience = Default::default();
-        // A peer that is still in the old map's last slots may need what a key said there before it was stopped.
-        let was_member = |key: &PublicKey| view.chain.tip_roster().id(key).is_some();
-        (self.heard).forget_retired(|key| view.chain.is_member(key) || was_member(key));
+        self.heard.forget_retired(|key| view.chain.is_member(key));
         self.journal
             .forget_retired(view.tip(), |key| view.chain.is_member(key));
     }

@@ -231,10 +231,12 @@ fn an_expelled_firm_is_served_until_it_has_sealed_its_leaving_and_not_afterwards
             machines: vec![peer],
             to: Topic::Seals,
         });
-        it.await_change(changes)?;
+        let change = it.await_change(changes)?;
         it.world.close_ledgers(3)?;
         assert!(is_served(it.world)?);
         it.world.end(unsealed);
+        // If it missed its last ledger, it cannot seal that before it has fetched it.
+        (it.world).wait_for("its leaving", |world| world.tip_of(leaving) >= Some(change))?;
         it.world.close_ledgers(20 * WINDOW)?;
         assert!(!is_served(it.world)?);
         Ok(())
@@ -270,26 +272,12 @@ fn two_firms_that_need_each_other_both_come_back_after_one_has_a_new_key() {
     }
 }
 
-/// A firm stops its old key as soon as it sees the change, and a laggard may need that key's acceptance to get there.
+/// The firm stops its old key as soon as the first nodes have closed the change, and the others may still need that key's word.
 #[test]
-fn what_a_key_said_in_its_last_slots_is_still_relayed_after_it_has_left_the_map() {
-    play_among(0, (4, 5), &[4], |it| {
-        let (old, asker, peer) = (it.validator(4), it.validator(0), it.validator(1));
-        let key = it.world.replica(old).unwrap().last_vote().unwrap().node;
-        let changes = it.propose(Edit::Rotate(4));
-        let slot = it.await_change(changes)?;
-        it.world.close_ledgers(3)?;
-        it.world.overhear();
-        let (progress, silent) = (Vec::new(), vec![key]);
-        let request = Message::WantCertificates {
-            slot,
-            progress,
-            silent,
-        };
-        it.world.forge(asker, &[peer], request);
-        it.world.run_for(100)?;
-        let is_its = |it: &Message| matches!(it, Message::Statement(said) if said.node == key);
-        assert!(it.world.overhear().iter().any(is_its));
-        Ok(())
-    });
+fn a_key_is_rotated_though_another_validator_loses_its_disk_while_the_change_is_undecided() {
+    for seed in 0..24 {
+        play_among(seed, (4, 5), &[4], |it| {
+            survives(it, Edit::Rotate(4), Moment::Undecided, Blow::EmptyDisk, 0)
+        });
+    }
 }

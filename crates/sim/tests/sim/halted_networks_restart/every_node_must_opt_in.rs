@@ -213,10 +213,15 @@ fn an_override_from_a_later_slot_takes_no_ledger_of_a_restart_that_the_node_was_
     plan.payment_gap_ms = None;
     play(plan, |world| {
         world.rest_before(world.height() + 2)?;
+        // The survivors lock a value that no old quorum commits, and will close it before the restart's own ledger.
+        let (machines, to) = (Vec::from_iter(0..LOST.end), Topic::CommitVotes);
+        let deafness = world.begin(Fault::Deaf { machines, to });
+        world.run_for(10_000)?;
         let wiped = LOST.start;
         world.begin(crash(wiped + 1..LOST.end, Aftermath::Synced));
         let away = world.begin(crash([wiped], Aftermath::Empty));
-        world.run_for(30_000)?;
+        world.run_for(1_000)?;
+        world.end(deafness);
         let halted = world.height();
         super::install_proved(world, SURVIVORS);
         world.wait_for("the restart", |it| has_restarted(it, 0))?;
