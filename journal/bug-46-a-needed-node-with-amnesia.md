@@ -1,0 +1,25 @@
+# Bug 46: a needed node with amnesia halts an honest quorum
+
+This bug has several parts. Two are mended, and two stay open.
+
+**Mended: a liar kept a node from learning its fence, and the operator had to guess a future slot.** An override for a slot that the node has
+named now also acts later, as soon as the node would name another. `a_second_loss_in_the_same_stall_…` takes that path.
+
+**Mended: replacing a key while another validator lost its disk stalled four of five.** The nodes that were left behind needed the old key's
+acceptance, which those ahead still held. But they had gone into lockstep, and a node in lockstep never asked for the statements of others. It now
+does from its third reminder on. `a_key_is_rotated_though_another_validator_loses_its_disk_…` tries 24 seeds, and failed before. Our first attempt
+kept a retired key's statements for longer, and changed nothing, since they were kept already.
+
+**Open, and no fix exists: the halt itself.** Take A, B, C and D, of which three are a quorum. D is down, and A has lost its disk. To A, B and C
+this looks the same as a run in which A, B and D closed the next ledger, B lies about it, and D is slow. Any vote of A's could then fork the
+ledger, with one liar. So A must wait for D, or for an operator who spends the margin.
+`an_honest_quorum_goes_on_by_itself_though_a_member_has_lost_its_disk` shows it, and is expected to fail. The time behind the fence is already
+the least that the argument allows: one window of ledgers, which an idle network closes at once.
+
+**Open, and not tried: a laggard whose one commit certificate is damaged or pruned.** It has no test of its own yet.
+
+**The lab's tests.** `with_old_disks_…` and `with_empty_disks_…` met this halt by chance. They killed two more firms 7 s after the first two were
+back, and a busy machine had not closed a window of ledgers by then. The second kill now waits until all vote (`once_all_vote`), and payments must be
+confirmed in the same 5.5 s after it.
+
+**The cost.** A few more relayed statements for a node that is stuck in lockstep.

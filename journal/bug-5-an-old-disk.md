@@ -1,0 +1,29 @@
+# Bug 5: a node with an old disk voted and answered before it had caught up
+
+**How it showed.** A node was restarted from a snapshot of its data, while the one honest peer that had heard it since was out of reach. It
+contradicted itself, served an earlier ledger than before, and one liar forked the ledger. After a blackout it went unnoticed even though every
+peer answered.
+
+**The cause.** Only peers could expose an old disk, and they save what they hear only with every twelfth write.
+
+**The fix** has two parts.
+
+- The vote mark of [bug 4](bug-4-a-rotten-last-write.md) lies outside the data folder, so a restored folder is behind it, and has amnesia.
+- For a machine that is put back whole, peers now also show the node its statements from the certificates in their journals, and its seal on
+  their last ledger. It checks each certificate and seal that it receives for its own signature too. So that a damaged log is not taken for an
+  old disk, a validator that is not voting records its tip in the journal.
+
+**What stays open.** If the mark is put back with the journal, and no peer that holds a later signature answers, the node counts as a liar. We
+checked the review's argument that no protocol can help, and it stands: see "A node has an old disk" in `docs/safety.md`. It needs only that
+three of four go on after a blackout, and that all of the machine's state is put back. Waiting longer narrows the gap and does not close it.
+`one_liar_and_one_old_machine_do_not_fork_the_ledger` shows it, and is expected to fail. By default the mark is on the data folder's volume, so
+against snapshots of that volume it helps only if `vote_mark` is set.
+
+**The tests.** `one_liar_and_one_old_disk_…` and both `a_node_with_an_old_disk_…` failed before and pass now. `lost_memory_is_fenced` has two new
+ones, for certificates and seals. The simulator's `OldDisk` now leaves the mark, and excuses nothing. `OldMachine` puts both back, and has taken
+its place wherever a scenario needs a node that does not notice.
+
+On real processes, `old_disk_among_restarted_peers` and `old_disk_contradicts` held in one run each.
+
+**The cost.** That of bug 4, and a journal write in each turn in which a validator closes ledgers without voting. A quorum that restores its data
+folders now halts until its operators override, where it used to go on and lose payments.
