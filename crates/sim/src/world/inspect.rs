@@ -50,6 +50,13 @@ impl World {
         seals.map_or(0, |seals| seals.len())
     }
 
+    /// The bytes of the batches in one ledger, as a machine has stored it.
+    pub fn batch_bytes_at(&self, machine: usize, sequence: u64) -> usize {
+        let process = self.machines[machine].process.as_ref();
+        let ledger = process.and_then(|it| it.history.ledger(sequence).ok()?);
+        ledger.map_or(0, |it| it.batches.iter().map(Batch::size).sum())
+    }
+
     pub fn machine_count(&self) -> usize {
         self.machines.len()
     }

@@ -297,6 +297,35 @@ fn empty_batches_cannot_crowd_a_manifest() {
     });
 }
 
+/// Every node stores a ledger for good. `max_firm_bytes` bounds each, but nothing bounds how many close in a second.
+#[test]
+#[should_panic(expected = "one firm's junk")] // Expected to fail: bug 58.
+fn quicker_ledgers_let_a_firm_store_no_more_junk_than_its_ceiling_in_a_second() {
+    let plan = Plan {
+        payment_gap_ms: None,
+        large_files: true,
+        ..never_resting(plan())
+    };
+    let ceiling = plan.charter.max_firm_bytes;
+    play(plan, |world| {
+        let (first, began_ms) = (world.height() + 1, world.now_ms());
+        for number in 0..100 {
+            let batch = junk(world, LIARS[0], number, 24);
+            world.forge(LIARS[0], &HONEST, Message::Batch(batch));
+            world.run_for(50)?;
+        }
+        let stored: usize = (first..=world.height())
+            .map(|it| world.batch_bytes_at(0, it))
+            .sum();
+        let per_second = stored as u64 * 1_000 / (world.now_ms() - began_ms);
+        assert!(
+            per_second <= ceiling * 3 / 2,
+            "one firm's junk took {per_second} bytes of every disk each second"
+        );
+        Ok(())
+    });
+}
+
 fn send_bad_signature(world: &mut World, number: u64) {
     send_bad_signatures(world, number, 1);
 }
