@@ -32,6 +32,8 @@ pub(crate) struct FailedRound {
 /// What the batches of a ledger that we saw agreed say about its leader.
 pub(crate) struct BodyReview {
     pub has_left_out_much: bool,
+    /// The nodes of each firm that has a lane left out for bad signatures.
+    pub forgers: NodeSet,
     /// The batches of other firms than the leader's were here by then, allowing for forwarders. `None` if we fetched one.
     pub others_arrived_ms: Option<u64>,
 }

@@ -48,6 +48,7 @@ impl Availability {
     ) -> BodyReview {
         let review = BodyReview {
             has_left_out_much: left_out_too_much(cx, &self.pool, ledger, arrived_ms),
+            forgers: self.pool.reputation().forgers(cx),
             others_arrived_ms: others_arrived_ms(cx, &self.pool, ledger),
         };
         // Only the batches that held us up count against a lane, whether their proposal won or not. A lane that is merely

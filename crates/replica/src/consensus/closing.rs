@@ -40,6 +40,7 @@ impl Consensus {
                 self.reputation.penalize(cx, open.leader(), Offence::Slow);
             }
         }
+        self.reputation.forgers = body.forgers.iter().map(|it| cx.key_of(it)).collect();
         if let Some(leader) = proposer.filter(|_| body.has_left_out_much) {
             self.reputation.penalize(cx, leader, Offence::LeftOutMuch);
         }

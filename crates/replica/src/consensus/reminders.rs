@@ -305,7 +305,9 @@ impl Consensus {
         unheard: &[PublicKey],
     ) -> bool {
         let cost = Cost::of_passing_on(unheard.len());
+        // A subscription has every node send copies, which is more than a peer that floods us is owed.
         if unheard.is_empty()
+            || cx.peers.is_flooding(cx.now, &from)
             || cx.roster().id(&from).is_none()
             || !cx.charge(&from, cost, Cause::Sender)
         {

@@ -15,6 +15,9 @@ pub(super) struct Reputation {
     penalties: Penalties,
     /// The last of each, with our tip at the time.
     offences: BTreeMap<PublicKey, (Offence, u64)>,
+    /// The validators of firms that have a lane left out for bad signatures. As leaders they could list its batches all the
+    /// same, and have every node check them.
+    pub forgers: Vec<PublicKey>,
 }
 
 #[derive(Clone, Copy)]
@@ -69,10 +72,13 @@ impl Reputation {
         );
     }
 
-    /// The `absent`, and of the other voters those with the longest penalties. Those are of half of the firms at most, or a
+    /// The `absent`, the forgers, and of the other voters those with the longest penalties. Those are of half of the firms at most, or a
     /// liar that spoiled every honest leader's turn would lead every slot.
     pub fn avoided(&self, view: &View, absent: NodeSet) -> NodeSet {
-        let present = view.membership.federation.voters() - absent;
+        let voters = view.membership.federation.voters();
+        let forgers = self.forgers.iter().filter_map(|key| view.roster().id(key));
+        let absent = absent | voters & forgers.collect();
+        let present = voters - absent;
         let running = self.penalties.ends_after(view.tip());
         let running = running.filter_map(|(key, until)| Some((until, view.roster().id(key)?)));
         let mut penalized = Vec::from_iter(running.filter(|(_, node)| present.contains(*node)));

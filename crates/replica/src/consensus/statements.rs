@@ -34,9 +34,9 @@ impl Consensus {
         // and is checked by whoever gets it relayed, or puts it in a certificate or in evidence.
         let is_relayed = envelope.node != *from;
         if is_relayed {
-            if !cx.charge(from, Cost::SIGNATURE, Cause::ThirdParty)
-                || !envelope.is_signed(cx.network)
-            {
+            if !cx.check_relayed(from, &envelope.node, |view| {
+                envelope.is_signed(view.network)
+            }) {
                 return;
             }
             self.reminders.note_relayed(envelope.frontier());

@@ -10,6 +10,16 @@ pub(super) const UNHEARD_MS: u64 = 2 * OVERDUE_MS;
 
 /// Each peer's rate limit, in tokens. One token is about one signature check.
 pub(super) const TOKENS_PER_SECOND: u64 = 500;
+/// All the nodes of a firm together get no more than three would: this much in equal parts...
+pub(super) const FIRM_DIVIDED_TOKENS_PER_SECOND: u64 = 2 * TOKENS_PER_SECOND;
+/// ...and this much for whichever of them needs it.
+pub(super) const FIRM_COMMON_TOKENS_PER_SECOND: u64 = TOKENS_PER_SECOND;
+/// A node of our own firm may hand us all of that firm's payments. This pays for 16,000 plain ones a second.
+pub(super) const COLLEAGUE_TOKENS_PER_SECOND: u64 = 8_000;
+/// After a peer has sent us this many bad signatures of one signer...
+pub(super) const MAX_FORGERIES: u32 = 3;
+/// ...nothing more of that signer is checked from it for this long. They are forgotten after as long.
+pub(super) const FORGER_MS: u64 = 10_000;
 /// A peer's bucket holds this much time's worth of tokens.
 pub(super) const TOKEN_BURST_MS: u64 = 4_000;
 /// Work that third parties cause must leave a peer this many tokens for its own messages.

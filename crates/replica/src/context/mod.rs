@@ -7,6 +7,8 @@ mod piggyback;
 mod rate_limits;
 mod shared;
 mod subscriptions;
+#[cfg(test)]
+mod tests;
 mod view;
 
 use std::ops::Deref;
@@ -15,7 +17,7 @@ use trellis_ledger::PublicKey;
 use trellis_quorum::NodeSet;
 
 use self::piggyback::Piggyback;
-use self::rate_limits::RateLimits;
+use self::rate_limits::{Firm, RateLimits};
 use self::subscriptions::RelaySubscriptions;
 use crate::disk::Disk;
 use crate::rng::SeededRng;
@@ -123,7 +125,55 @@ impl Context<'_> {
 
     /// Whether `peer`'s rate limit allows work of this cost. If not, drop its message like one that was lost.
     pub fn charge(&mut self, peer: &PublicKey, cost: Cost, cause: Cause) -> bool {
-        *peer == self.key || (self.outbox.rate_limits).charge(self.view.now, peer, cost, cause)
+        let roster = self.view.roster();
+        let firm = roster.id(peer).map(|node| {
+            let firm = &roster.map().firms[roster.firm_index(node)];
+            Firm {
+                admin: firm.admin,
+                nodes: firm.nodes.len() as u64,
+            }
+        });
+        *peer == self.key
+            || (self.outbox.rate_limits).charge(self.view.now, peer, firm, cost, cause)
+    }
+
+    /// Whether `from` may have us check and pack payments of this cost. It may not for a while after a few bad ones.
+    pub fn charge_handoff(&mut self, from: &PublicKey, cost: Cost) -> bool {
+        let (now, limits) = (self.view.now, &mut self.outbox.rate_limits);
+        if limits.has_forged(now, from, from) {
+            return false;
+        }
+        match self.view.membership.is_colleague(from) {
+            true => limits.charge_colleague(now, from, cost),
+            false => self.charge(from, cost, Cause::ThirdParty),
+        }
+    }
+
+    /// A node checks each payment before it hands that off, so it answers for a bad one itself.
+    pub fn note_bad_handoff(&mut self, from: &PublicKey) {
+        (self.outbox.rate_limits).note_forgery(self.view.now, from, from);
+    }
+
+    /// Runs `is_signed` on something of `signer` that `from` has passed on, unless its rate limit forbids that, or it has
+    /// lately passed on bad signatures of that signer. Honest nodes pass on what a liar gave them unchecked, so a bad one
+    /// says nothing about what else they relay.
+    pub fn check_relayed(
+        &mut self,
+        from: &PublicKey,
+        signer: &PublicKey,
+        is_signed: impl FnOnce(&View) -> bool,
+    ) -> bool {
+        let now = self.view.now;
+        if self.outbox.rate_limits.has_forged(now, from, signer)
+            || !self.charge(from, Cost::SIGNATURE, Cause::ThirdParty)
+        {
+            return false;
+        }
+        let is_signed = is_signed(&self.view);
+        if !is_signed {
+            self.outbox.rate_limits.note_forgery(now, from, signer);
+        }
+        is_signed
     }
 
     /// The table of whose messages we relay to whom.

@@ -2,6 +2,9 @@
 //!
 //! A bucket belongs to the peer's key and outlasts its links. What a peer sent may be handled after its link has ended,
 //! and a new link must not bring new tokens.
+//!
+//! Nor must more keys. The nodes of a large firm each have an equal part of one allowance, and beyond that draw on a
+//! bucket that they have in common. So one of them can use its whole limit, and none can starve another.
 
 use std::collections::BTreeSet;
 
@@ -9,7 +12,9 @@ use hashbrown::HashMap;
 use trellis_ledger::PublicKey;
 
 use super::limits::{
-    BYTES_PER_TOKEN, PACKED_BYTES_PER_TOKEN, RESERVED_TOKENS, TOKEN_BURST_MS, TOKENS_PER_SECOND,
+    BYTES_PER_TOKEN, COLLEAGUE_TOKENS_PER_SECOND, FIRM_COMMON_TOKENS_PER_SECOND,
+    FIRM_DIVIDED_TOKENS_PER_SECOND, FORGER_MS, MAX_FORGERIES, PACKED_BYTES_PER_TOKEN,
+    RESERVED_TOKENS, TOKEN_BURST_MS, TOKENS_PER_SECOND,
 };
 use crate::token_bucket::TokenBucket;
 use crate::{Message, Now};
@@ -102,31 +107,139 @@ impl Cost {
     }
 }
 
+/// A peer's firm: its admin's key, and how many nodes it has.
+#[derive(Clone, Copy)]
+pub(super) struct Firm {
+    pub admin: PublicKey,
+    pub nodes: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Account {
+    Peer,
+    /// The peer's equal part of its firm's allowance.
+    PartOfFirm,
+    /// What a firm's nodes have in common, under its admin's key.
+    Firm,
+    /// The handoffs of a node of our own firm.
+    Colleague,
+}
+
 #[derive(Default)]
 pub(super) struct RateLimits {
-    buckets: HashMap<PublicKey, TokenBucket>,
+    buckets: HashMap<(PublicKey, Account), TokenBucket>,
+    /// By sender and supposed signer, how many bad signatures have come lately, and until when they count.
+    forgeries: HashMap<(PublicKey, PublicKey), (u32, u64)>,
     /// Peers whose own messages have gone over their limit since this was last taken. Nobody else can put a peer here.
     pub overrun: BTreeSet<PublicKey>,
 }
 
 impl RateLimits {
-    /// Forgets the buckets that have filled up again, which are no different from new ones.
+    /// Forgets what no longer makes a difference, such as the buckets that have filled up again.
     pub fn prune(&mut self, now: Now) {
         (self.buckets).retain(|_, bucket| !bucket.has_rested(now, TOKEN_BURST_MS));
+        (self.forgeries).retain(|_, (_, until_ms)| now.steady_ms < *until_ms);
     }
 
-    pub fn charge(&mut self, now: Now, peer: &PublicKey, Cost(tokens): Cost, cause: Cause) -> bool {
-        let bucket = self.buckets.entry(*peer).or_insert(TokenBucket::full(now));
+    fn bucket(
+        &mut self,
+        now: Now,
+        key: &PublicKey,
+        account: Account,
+        per_second: u64,
+    ) -> &mut TokenBucket {
+        let bucket = (self.buckets.entry((*key, account))).or_insert(TokenBucket::full(now));
+        bucket.refill(now, per_second, TOKEN_BURST_MS);
+        bucket
+    }
+
+    pub fn charge(
+        &mut self,
+        now: Now,
+        peer: &PublicKey,
+        firm: Option<Firm>,
+        Cost(tokens): Cost,
+        cause: Cause,
+    ) -> bool {
         let reserve = match cause {
             Cause::Sender => 0,
             Cause::Fetch => RESERVED_TOKENS / 2,
             Cause::ThirdParty => RESERVED_TOKENS,
         };
-        bucket.refill(now, TOKENS_PER_SECOND, TOKEN_BURST_MS);
-        let is_allowed = bucket.take(tokens, reserve);
-        if !is_allowed && matches!(cause, Cause::Sender) {
-            self.overrun.insert(*peer);
+        if !(self.bucket(now, peer, Account::Peer, TOKENS_PER_SECOND)).take(tokens, reserve) {
+            if matches!(cause, Cause::Sender) {
+                self.overrun.insert(*peer);
+            }
+            return false;
         }
-        is_allowed
+        let firms_limit = FIRM_COMMON_TOKENS_PER_SECOND + FIRM_DIVIDED_TOKENS_PER_SECOND;
+        let Some(firm) = firm.filter(|firm| firm.nodes * TOKENS_PER_SECOND > firms_limit) else {
+            return true;
+        };
+        let part = FIRM_DIVIDED_TOKENS_PER_SECOND / firm.nodes;
+        (self.bucket(
+            now,
+            &firm.admin,
+            Account::Firm,
+            FIRM_COMMON_TOKENS_PER_SECOND,
+        ))
+        .take(tokens, 0)
+            || (self.bucket(now, peer, Account::PartOfFirm, part))
+                .take(tokens, reserve * part / TOKENS_PER_SECOND)
+    }
+
+    pub fn charge_colleague(&mut self, now: Now, peer: &PublicKey, Cost(tokens): Cost) -> bool {
+        (self.bucket(now, peer, Account::Colleague, COLLEAGUE_TOKENS_PER_SECOND)).take(tokens, 0)
+    }
+
+    pub fn has_forged(&self, now: Now, from: &PublicKey, signer: &PublicKey) -> bool {
+        (self.forgeries.get(&(*from, *signer)))
+            .is_some_and(|(count, until_ms)| *count >= MAX_FORGERIES && now.steady_ms < *until_ms)
+    }
+
+    pub fn note_forgery(&mut self, now: Now, from: &PublicKey, signer: &PublicKey) {
+        let (count, until_ms) = self.forgeries.entry((*from, *signer)).or_default();
+        *count = if now.steady_ms < *until_ms {
+            *count + 1
+        } else {
+            1
+        };
+        *until_ms = now.steady_ms + FORGER_MS;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FIRM: Firm = Firm {
+        admin: PublicKey([9; 32]),
+        nodes: 8,
+    };
+
+    /// What each of the first so many nodes of the firm gets in a second, once it has spent its burst.
+    fn tokens_a_second(nodes: u8) -> Vec<usize> {
+        let (mut limits, mut spent) = (RateLimits::default(), Vec::new());
+        for steady_ms in [0, 1_000] {
+            let now = Now {
+                steady_ms,
+                wall_ms: 0,
+            };
+            let spend = |node| {
+                let peer = PublicKey([node; 32]);
+                let mut charge = || limits.charge(now, &peer, Some(FIRM), Cost(1), Cause::Sender);
+                (0..).take_while(|_| charge()).count()
+            };
+            spent = (0..nodes).map(spend).collect();
+        }
+        spent
+    }
+
+    #[test]
+    fn a_firm_gains_little_by_more_nodes_and_none_of_them_can_starve_another() {
+        assert_eq!(tokens_a_second(1), [500]);
+        let each = tokens_a_second(8);
+        assert!(each.iter().sum::<usize>() <= 1_500, "{each:?}");
+        assert!(each.iter().all(|tokens| *tokens >= 125), "{each:?}");
     }
 }

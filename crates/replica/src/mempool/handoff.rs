@@ -8,9 +8,11 @@ use trellis_ledger::{
 };
 
 use super::Mempool;
-use super::limits::{BYTES_PER_PACKER, NEAREST_PACKERS, PACKER_BACKOFF_WINDOWS};
+use super::limits::{
+    BYTES_PER_PACKER, HANDOFF_GROUP_SIGNATURES, NEAREST_PACKERS, PACKER_BACKOFF_WINDOWS,
+};
 use super::pending::Location;
-use crate::context::{Cause, Context, Cost, View};
+use crate::context::{Context, Cost, View};
 use crate::progress::Pace;
 use crate::{Answer, Message, TryLater};
 
@@ -141,8 +143,8 @@ impl Mempool {
         self.give_answers(cx, given_up);
     }
 
-    /// The well signed payments of a handoff. Another firm's node pays for them out of its rate limit, and
-    /// leaves half of our firm's allowance of new outputs to our own clients.
+    /// The well signed payments of a handoff. Its sender pays for them out of its rate limit. Another firm's
+    /// node leaves half of our firm's allowance of new outputs to our own clients.
     pub fn check_handoff(
         &self,
         cx: &mut Context,
@@ -152,8 +154,7 @@ impl Mempool {
         let signatures = payments.iter().map(|it| it.view().signatures().len()).sum();
         let bytes = payments.iter().map(|it| it.bytes().len()).sum();
         let is_ours = cx.membership.is_colleague(from);
-        let is_paid_for =
-            is_ours || cx.charge(from, Cost::of_packing(signatures, bytes), Cause::ThirdParty);
+        let is_paid_for = cx.charge_handoff(from, Cost::of_packing(signatures, bytes));
         if !cx.membership.is_validator() || !is_paid_for {
             return Vec::new();
         }
@@ -163,9 +164,31 @@ impl Mempool {
         if !is_ours && !cx.state.can_spare_growth(&cx.key, outputs, now_ms) {
             payments.retain(|it| it.view().outputs().len() <= it.view().inputs().len());
         }
-        let views: Vec<PaymentView> = payments.iter().map(Payment::view).collect();
-        let checked = check_payments(cx.network, &views);
-        let all = checked.into_iter().zip(payments);
-        all.filter(|(checked, _)| checked.is_signed()).collect()
+        signed_ones(cx, from, payments)
     }
+}
+
+/// It stops after the first group that has a bad signature, since those cost ten times what was paid for them.
+fn signed_ones(
+    cx: &mut Context,
+    from: &PublicKey,
+    payments: Vec<Payment>,
+) -> Vec<(Checked, Payment)> {
+    let (mut signed, mut rest) = (Vec::new(), payments.into_iter().peekable());
+    while rest.peek().is_some() {
+        let (mut group, mut signatures) = (Vec::new(), 0);
+        while let Some(payment) = rest.next_if(|_| signatures < HANDOFF_GROUP_SIGNATURES) {
+            signatures += payment.view().signatures().len();
+            group.push(payment);
+        }
+        let views: Vec<PaymentView> = group.iter().map(Payment::view).collect();
+        let checked = check_payments(cx.network, &views);
+        let is_spoiled = checked.iter().any(|it| !it.is_signed());
+        signed.extend((checked.into_iter().zip(group)).filter(|(it, _)| it.is_signed()));
+        if is_spoiled {
+            cx.note_bad_handoff(from);
+            break;
+        }
+    }
+    signed
 }

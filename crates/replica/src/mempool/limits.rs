@@ -55,3 +55,6 @@ const _: () = assert!(LOST_CROWDED_WINDOWS <= LOOSE_BATCH_WINDOWS);
 pub(super) const SLOW_PAYMENT_MS: u64 = 1_500;
 /// ...if it is among this many of the slowest that are answered together.
 pub(super) const TRACES_AT_ONCE: usize = 8;
+
+/// A handoff's signatures are checked in groups of about this many. One bad one has its whole group checked singly.
+pub(super) const HANDOFF_GROUP_SIGNATURES: usize = 256;

@@ -83,8 +83,7 @@ impl Seals {
         }
         // As with statements, the link vouches for a peer's own seal. Whoever gets it from us checks it.
         let is_vouched = is_direct
-            || cx.charge(from, Cost::SIGNATURE, Cause::ThirdParty)
-                && seal.is_for(cx.network, header);
+            || cx.check_relayed(from, &seal.signer, |view| seal.is_for(view.network, header));
         if !is_vouched {
             return Received::Ignored;
         }

@@ -170,6 +170,14 @@ impl TestNode {
         (self.shared.peers_mut()).measured(self.now, &key(peer), sent_ms, sent_ms + ms / 2);
     }
 
+    pub fn link_down(&mut self, peer: &str) {
+        self.shared.link_down(&key(peer));
+    }
+
+    pub fn link_up(&mut self, peer: &str) {
+        self.shared.link_up(key(peer));
+    }
+
     pub fn view(&self) -> View<'_> {
         self.shared.view()
     }

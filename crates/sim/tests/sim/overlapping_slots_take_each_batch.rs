@@ -136,8 +136,11 @@ fn a_batch_that_is_agreed_after_later_ones_of_its_lane_still_counts() {
 #[test]
 fn a_batch_that_was_voted_for_is_kept_until_its_slot_is_over() {
     for (seed, power_cut) in TWO_SEEDS.into_iter().zip([false, true]) {
-        play(with_a_liar(seed), |world| {
-            let slot = liars_slot(&with_a_liar(seed), world.height() + 11 * WINDOW);
+        let mut plan = with_a_liar(seed);
+        // With this margin three firms' advice is too little, so the liar keeps its turns in spite of its bad signatures.
+        plan.charter.safety_margin = 3;
+        play(plan.clone(), |world| {
+            let slot = liars_slot(&plan, world.height() + 11 * WINDOW);
             let (payment, mut spoiled) = (
                 world.sound_payment(),
                 world.sound_payment().bytes().to_vec(),

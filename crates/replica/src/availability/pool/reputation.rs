@@ -8,6 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use trellis_ledger::{Batch, PublicKey};
+use trellis_quorum::NodeSet;
 
 use super::limits::{
     DIRECT_WINDOWS, IN_FLIGHT_WINDOWS, LATE_LANE_WINDOWS, MISSES_APART_WINDOWS,
@@ -24,6 +25,8 @@ pub(in crate::availability) struct LaneReputation {
     tip: u64,
     /// Lanes that carried a bad signature since the last ledger.
     spoiled: BTreeSet<PublicKey>,
+    /// Those that are left out for that.
+    forging: BTreeSet<PublicKey>,
     late: BTreeMap<PublicKey, Lateness>,
     /// The payments of each lane that were spot-checked in this window.
     spot_checked: BTreeMap<PublicKey, usize>,
@@ -44,6 +47,15 @@ impl LaneReputation {
         self.spoiled.insert(lane);
     }
 
+    /// The nodes of each firm that has a lane left out for bad signatures, or is about to.
+    pub fn forgers(&self, view: &View) -> NodeSet {
+        let roster = view.roster();
+        let lanes = (self.forging.union(&self.spoiled)).filter_map(|lane| roster.validator(lane));
+        lanes.fold(NodeSet::EMPTY, |all, lane| {
+            all | roster.nodes_of(roster.firm_index(lane))
+        })
+    }
+
     /// Call it after each ledger that we saw agreed, with the lanes that were late in its slot.
     pub fn judge(&mut self, cx: &mut Context, late: BTreeSet<PublicKey>) {
         self.tip = cx.tip();
@@ -54,7 +66,9 @@ impl LaneReputation {
         }
         for lane in std::mem::take(&mut self.spoiled) {
             self.leave_out(cx, lane, bad_signature_windows);
+            self.forging.insert(lane);
         }
+        (self.forging).retain(|lane| self.penalties.is_running(lane, self.tip));
         // Liars alone are no blocking set. When so many are late at once, the fault is our own or the network's.
         let nodes = late.iter().filter_map(|it| cx.roster().id(it)).collect();
         if !cx.membership.is_blocking(&nodes) {

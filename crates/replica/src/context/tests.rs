@@ -1,0 +1,45 @@
+use super::limits::{FORGER_MS, MAX_FORGERIES};
+use super::{Cause, Cost};
+use crate::test_node::{ME, PEERS, TestNode, key};
+
+#[test]
+fn neither_the_end_of_a_link_nor_a_new_one_lifts_a_rate_limit() {
+    let (mut node, peer) = (TestNode::new(), key(PEERS[0]));
+    let charge = |node: &mut TestNode| node.cx().charge(&peer, Cost::SIGNATURE, Cause::Sender);
+    while charge(&mut node) {}
+    node.link_down(PEERS[0]);
+    assert!(!charge(&mut node));
+    node.link_up(PEERS[0]);
+    assert!(!charge(&mut node));
+    node.wait(1);
+    node.link_down(PEERS[0]);
+    node.link_up(PEERS[0]);
+    assert!(node.view().peers.is_flooding(node.view().now, &peer));
+}
+
+#[test]
+fn relayed_forgeries_cost_a_few_checks_and_nothing_else_that_their_relay_passes_on() {
+    let (mut node, [relay, liar, honest]) = (TestNode::new(), [0, 1, 2].map(|it| key(PEERS[it])));
+    for _ in 0..MAX_FORGERIES {
+        assert!(!node.cx().check_relayed(&relay, &liar, |_| false));
+    }
+    for _ in 0..10_000 {
+        assert!(!node.cx().check_relayed(&relay, &liar, |_| unreachable!()));
+    }
+    assert!(node.cx().check_relayed(&relay, &honest, |_| true));
+    assert!(node.cx().check_relayed(&honest, &liar, |_| true));
+    node.wait(FORGER_MS);
+    assert!(node.cx().check_relayed(&relay, &liar, |_| true));
+}
+
+#[test]
+fn the_handoffs_of_our_own_firm_have_a_limit_too() {
+    let (mut node, ours) = (TestNode::new(), key(ME));
+    let thousands = |node: &mut TestNode| {
+        let mut charge = || node.cx().charge_handoff(&ours, Cost::of_checking(1_000));
+        (0..1_000).take_while(|_| charge()).count()
+    };
+    thousands(&mut node);
+    node.wait(1_000);
+    assert_eq!(thousands(&mut node), 16);
+}
