@@ -57,6 +57,7 @@ mod vote_journal;
 
 // What the driver and other nodes see.
 mod answer;
+mod commits;
 mod config;
 mod envelope;
 mod evidence;
@@ -94,7 +95,7 @@ pub use halt::Halt;
 pub use history::{HistoryReply, HistoryRequest, serve};
 pub use io::{Effect, Input, SLOW_REPLY_MS};
 pub use joining::Joining;
-pub use journal::{Fork, Journal, JournalEntry, Vote};
+pub use journal::{Fork, Journal, JournalEntry, Loss, Vote};
 pub use map_history::MapHistory;
 pub use message::{
     Channel, Installed, Message, OverloadReport, Ping, Region, SnapshotOffer, Undecodable,

@@ -16,6 +16,8 @@ mod search;
 #[cfg(test)]
 mod tests;
 mod waiting;
+#[cfg(test)]
+mod withheld_seals_stop_no_gateway;
 
 use std::collections::HashMap;
 use std::convert::Infallible;

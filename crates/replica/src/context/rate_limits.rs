@@ -9,7 +9,7 @@
 use std::collections::BTreeSet;
 
 use hashbrown::HashMap;
-use trellis_ledger::PublicKey;
+use trellis_ledger::{MAX_WINDOW, PublicKey};
 
 use super::limits::{
     BYTES_PER_TOKEN, COLLEAGUE_TOKENS_PER_SECOND, FIRM_COMMON_TOKENS_PER_SECOND,
@@ -44,6 +44,8 @@ impl Cost {
             Message::Statement(_)
             | Message::Closed { .. }
             | Message::Seals { .. }
+            | Message::Commits(_)
+            | Message::LaterEdits(_)
             | Message::Pong { .. } => 0,
             // We asked for these, and they are checked against headers that we trust.
             Message::HistoryReply(_) => 0,
@@ -78,6 +80,7 @@ impl Cost {
             | Message::WantSnapshots { .. }
             | Message::WantInstalled { .. }
             | Message::Waiting { .. } => 5,
+            Message::WantCommits(_) | Message::WantLaterEdits { .. } => 5 + MAX_WINDOW,
             Message::WantCertificates { progress, .. } => 5 + progress.len() as u64,
         })
     }

@@ -57,6 +57,11 @@ impl World {
         ledger.map_or(0, |it| it.batches.iter().map(Batch::size).sum())
     }
 
+    /// What the machine would serve to peers and clients. `None` while it is down.
+    pub fn history(&self, machine: usize) -> Option<std::sync::Arc<dyn trellis_replica::History>> {
+        Some(self.machines[machine].process.as_ref()?.history.clone())
+    }
+
     pub fn machine_count(&self) -> usize {
         self.machines.len()
     }

@@ -103,6 +103,8 @@ impl Recovery {
                 until_ms,
                 headers: VecDeque::new(),
                 lockstep: None,
+                backing: Default::default(),
+                later_keys: Default::default(),
             });
             cx.send(
                 peer,
@@ -153,6 +155,8 @@ impl Recovery {
             until_ms,
             headers: headers.into(),
             lockstep: None,
+            backing: Default::default(),
+            later_keys: Default::default(),
         });
         Some(last)
     }

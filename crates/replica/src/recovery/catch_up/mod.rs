@@ -3,7 +3,9 @@
 //! A run ends where the trust map changes, so each is proved under the map that we already trust. That is how a node
 //! that was away walks forward to the current map.
 
+mod backing;
 mod headers;
+mod later_keys;
 mod lockstep;
 mod newer_set;
 mod replay;
@@ -13,6 +15,8 @@ use std::collections::{BTreeSet, VecDeque};
 use trellis_ledger::trust::NamedQuorumSet;
 use trellis_ledger::{Header, Ledger, PublicKey};
 
+use self::backing::Backing;
+use self::later_keys::{LaterKeys, LinkedAhead};
 use self::lockstep::Lockstep;
 use super::Recovery;
 use super::downloads::Downloads;
@@ -22,6 +26,8 @@ use crate::context::{Context, View};
 use crate::{CatchUpStatus, Message};
 
 pub(crate) use headers::SealsWanted;
+pub(crate) use later_keys::SuccessorsWanted;
+pub(super) use later_keys::send_later_edits;
 pub(crate) use lockstep::LaterSeals;
 pub(crate) use replay::{ReplayBudget, Replayable};
 
@@ -32,6 +38,8 @@ struct UnprovedRun {
     /// They follow from our tip. There are none until the peer has answered.
     headers: VecDeque<Header>,
     lockstep: Option<Lockstep>,
+    backing: Backing,
+    later_keys: LaterKeys,
 }
 
 impl UnprovedRun {
@@ -59,6 +67,7 @@ pub(super) struct CatchUp {
     asked_ms: u64,
     /// The quorum set that our firm has chosen since our tip, by a signed edit that the run's peer has shown us.
     newer_set: Option<NamedQuorumSet>,
+    linked_ahead: Option<LinkedAhead>,
     /// How far before its last header a run is also tried. See [`Recovery::earlier_to_prove`].
     step_back: usize,
     /// The headers after our tip that seals have proved.
