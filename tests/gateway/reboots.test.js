@@ -6,6 +6,7 @@ import { readFile, readdir, rm, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
 
+import { knownBug } from "../known_bugs.js";
 import { Firm } from "./firms.js";
 import { Site, eventually, sqliteFile, startNetwork, startPostgres } from "./processes.js";
 
@@ -32,19 +33,20 @@ describe("after its machine has started again", { concurrency: true }, () => {
     eventually("it has made up its mind", () => firm.send("GET", "/ready", undefined, { gateway }).then(({ status, body }) => (status === 200 ? "ready" : body.code === "paused" && "paused")));
   const pay = (firm) => firm.settle("/v1/payments", { from: "ann", to: "shop", amount: "4", asset: "USD" }, { key: "once" });
 
-  /** Makes an image of the machine, and returns the function that boots from it. */
-  async function imageOf(firm) {
+  /** Makes an image of the machine, and returns the function that boots from it. A snapshot has its memory too. */
+  async function imageOf(firm, { isSnapshot } = {}) {
     const [[gateway], { location }] = [firm.gateways, firm.database];
     await gateway.kill();
     await firm.database.execute("PRAGMA wal_checkpoint(TRUNCATE)");
-    const files = [location, ...(await filesIn(firm.dir))];
+    const files = [location, ...(await filesIn(firm.dir)), ...(isSnapshot ? await filesIn(firm.memory) : [])];
     const image = await Promise.all(files.map((file) => readFile(file)));
     gateway.start();
     await firm.ready();
     return async () => {
       await gateway.kill();
       for (const suffix of ["-wal", "-shm"]) await rm(location + suffix, { force: true });
-      await Promise.all([forget(firm), ...files.map((file, place) => writeFile(file, image[place]))]);
+      await forget(firm);
+      await Promise.all(files.map((file, place) => writeFile(file, image[place])));
       gateway.start();
     };
   }
@@ -67,6 +69,17 @@ describe("after its machine has started again", { concurrency: true }, () => {
         assert.equal(await verdict(firm), "paused");
       });
     }
+  }
+
+  for (const hasBeacon of [true, false]) {
+    // Without a beacon nothing outside the machine differs.
+    (hasBeacon ? test : knownBug(24, test))(`a snapshot with the machine's memory that lacks a refusal pays nothing, ${hasBeacon ? "with" : "without"} a beacon`, async () => {
+      const firm = await open(`snapshot-${hasBeacon}`, { hasBeacon });
+      const boot = await imageOf(firm, { isSnapshot: true });
+      await LOSSES["a refusal"](firm);
+      await boot();
+      assert.equal(await verdict(firm), "paused");
+    });
   }
 
   test("books that have lost nothing pay again by themselves, if they have a beacon", async () => {

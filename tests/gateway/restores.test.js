@@ -1,7 +1,7 @@
 // Books that are restored, copied or moved, and a twin that is behind. None may pay a key twice, or say that it did not pay.
 
 import assert from "node:assert/strict";
-import { copyFile, readFile, rm, writeFile } from "node:fs/promises";
+import { copyFile, readFile, rename, rm, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
 
@@ -50,6 +50,27 @@ describe("out-of-date books", { concurrency: true }, () => {
     await eventually("all webhooks are delivered", async () => (await firm.call("GET", "/v1/status")).pending_webhooks === 0);
     const credits = [...firm.receiver.events.values()].filter(({ type, data }) => type.endsWith(".received") && data.customer === "new");
     assert.deepEqual([credits.length, firm.receiver.faults], [1, []]);
+  });
+
+  test("they do not resume without the newest seed, nor then without a rescan", async () => {
+    const firm = new Firm(site, network, "south", await startPostgres(site, "seedless-postgres"), { folder: "seedless" });
+    await firm.setUp([]);
+    await firm.addCustomer("ann", {}, { USD: "10" });
+    const [[gateway], restore, seed] = [firm.gateways, await firm.database.dump(), join(firm.dir, "seed.key.1")];
+    await firm.changeSeed();
+    const { ledger } = await firm.settle("/v1/payments", usd("ann", "ann", "4"));
+    await gateway.kill();
+    await Promise.all([restore(), rename(seed, `${seed}.safe`)]);
+    gateway.start();
+    await eventually("it has caught up", async () => (await firm.call("GET", "/v1/status")).ledger >= ledger);
+    await assert.rejects(firm.resume(), ({ stderr }) => /no seed of these books gives/.test(stderr));
+    await rename(`${seed}.safe`, seed);
+    await trellis("gateway", "rotate", firm.config);
+    await assert.rejects(firm.resume(), ({ stderr }) => /rescan --after/.test(stderr));
+    // It reads from the backup's ledger, although the operator names a later one.
+    await trellis("gateway", "rescan", firm.config, "--after", ledger - 1);
+    await firm.resume();
+    assert.deepEqual([await firm.balances("ann"), (await firm.reconcile()).exitCode], [{ USD: "10.00" }, 0]);
   });
 
   test("restored while no gateway runs, they stop paying even if the ledger shows no spend", async () => {

@@ -56,7 +56,7 @@ mod watch;
 mod webhooks;
 
 pub use api::openapi;
-pub use books::Alarms;
+pub use books::{Alarms, BEACON};
 pub use error::{ApiError, SetupError};
 pub use keys::Keys;
 pub use model::{AuditCheck, Balance, CustomerDetails, Day, Entry, Rate, Reconciliation};

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use anyhow::{Result, ensure};
 use clap::Parser;
 use trellis_gateway::config::{Config, Remittances, Scope, Token};
-use trellis_gateway::{CustomerDetails, open_office};
+use trellis_gateway::{BEACON, CustomerDetails, Office, open_office};
 use trellis_node::key_file;
 
 use super::layout::{DevNode, Devnet, POLL, Program};
@@ -50,6 +50,7 @@ const CUSTOMERS: [Customer; 3] = [
     },
 ];
 const DESK: usize = 2;
+const BEACONS_FUNDS: [&str; 2] = ["1", "KES"];
 
 /// Makes the gateways' folders.
 pub fn found(devnet: &Devnet, ports: &[SocketAddr]) -> Result<Vec<DevNode>> {
@@ -123,16 +124,37 @@ pub async fn open_accounts(devnet: &Devnet) -> Result<()> {
         if place == DESK {
             office.set_rate("USD", "KES", "129.25", "0").await?;
         }
-        if let Some([amount, asset]) = customer.funds {
-            let key = format!("--idempotency-key=open-{}", customer.id);
-            let issue = PayArgs::parse_from(["", "mint", &address, amount, asset, &key]);
-            let reply = wallet::issue(&devnet.wallet(), &issue).await?;
-            ensure!(reply.holds, "cannot fund {}: {}", customer.id, reply.text);
-            while office.balances(customer.id).await?.is_empty() {
-                tokio::time::sleep(POLL).await;
-            }
+        if let Some(funds) = customer.funds {
+            fund(devnet, &office, customer.id, &address, funds).await?;
         }
+        // So that the gateway goes on by itself when the devnet is started again after the machine has been.
+        let beacon = office.import(vec![(BEACON.into(), CustomerDetails::default())]);
+        fund(
+            devnet,
+            &office,
+            BEACON,
+            &beacon.await?[0].address(),
+            BEACONS_FUNDS,
+        )
+        .await?;
         files::write_text(&done, "")?;
+    }
+    Ok(())
+}
+
+async fn fund(
+    devnet: &Devnet,
+    office: &Office,
+    id: &str,
+    address: &str,
+    [amount, asset]: [&str; 2],
+) -> Result<()> {
+    let key = format!("--idempotency-key=open-{address}");
+    let issue = PayArgs::parse_from(["", "mint", address, amount, asset, &key]);
+    let reply = wallet::issue(&devnet.wallet(), &issue).await?;
+    ensure!(reply.holds, "cannot fund {id}: {}", reply.text);
+    while office.balances(id).await?.is_empty() {
+        tokio::time::sleep(POLL).await;
     }
     Ok(())
 }

@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use trellis_ledger::{AssetId, Output, PublicKey};
 
+use super::awaited::Awaited;
 use super::freezes::frozen_among;
 pub use super::rows::Account;
 use super::rows::{CustomerRow, FOR_EVER, OutputRow};
@@ -114,8 +115,8 @@ pub struct Coins {
     all: HashMap<Account, Vec<OutputRow>>,
     /// All that it has, where that is more outputs than `all` takes, and those do not cover what is wanted.
     totals: HashMap<Account, u128>,
-    /// Whether bulk deposits wait to be credited. Any of them may be what a payment lacks.
-    awaits_deposits: bool,
+    /// Those that lack money, and whose customer may have a bulk deposit that waits to be credited.
+    awaiting: HashSet<Account>,
     /// For each account that began with [`MAX_INPUTS`] free outputs, the smallest amount among them.
     plenty_of: HashMap<Account, u64>,
     /// The least that a new output may hold, for the assets that have such a rule.
@@ -160,11 +161,20 @@ impl Coins {
             free.get(*account).map_or(0, |rows| sum(rows)) < **total + u128::from(change)
         };
         let short = Vec::from_iter(wanted.iter().filter(is_short).map(|(account, _)| account));
-        // Before the outputs are read again, so that a deposit which is credited meanwhile is in one of the two.
         let sql = "SELECT 1 FROM deferred LIMIT 1";
-        let awaits_deposits =
-            !short.is_empty() && session.first::<()>(sql, vec![]).await?.is_some();
-        let all = largest(session, short, FOR_EVER).await?;
+        let has_deferred = !short.is_empty() && session.first::<()>(sql, vec![]).await?.is_some();
+        let mut all = largest(session, short, FOR_EVER).await?;
+        let lacks = |(account, rows): &(&Account, &Vec<OutputRow>)| {
+            let change = least.get(&account.asset).copied().unwrap_or(0);
+            has_deferred && sum(rows) < wanted[*account] + u128::from(change)
+        };
+        let mut awaiting = HashSet::from_iter(all.iter().filter(lacks).map(|(it, _)| it.clone()));
+        if !awaiting.is_empty() {
+            // The outputs are read once more after the queue, so a deposit that is credited meanwhile is in one of the two.
+            let awaited = Awaited::load(session, FOR_EVER).await?;
+            all.extend(largest(session, awaiting.iter().collect(), FOR_EVER).await?);
+            awaiting.retain(|account| awaited.may_credit(&account.customer));
+        }
         let mut totals = HashMap::new();
         for (account, rows) in &all {
             if rows.len() == MAX_INPUTS && sum(rows) < wanted[account] {
@@ -179,7 +189,7 @@ impl Coins {
             free,
             all,
             totals,
-            awaits_deposits,
+            awaiting,
             plenty_of,
             least,
             frozen,
@@ -247,7 +257,7 @@ impl Coins {
         }
         let has_enough = (self.totals.get(account)).is_some_and(|total| *total >= units);
         Err(match self.all.get(account) {
-            _ if self.awaits_deposits => Shortage::Held,
+            _ if self.awaiting.contains(account) => Shortage::Held,
             Some(all) if sum(all) < units && has_enough => Shortage::Fragmented,
             Some(all) if sum(all) < units => Shortage::Insufficient,
             // If they were not loaded, there was enough until earlier orders of this transaction took it.
@@ -270,7 +280,10 @@ impl Coins {
         let free = self.free.entry(account.clone()).or_default();
         let Some(chosen) = choose(free, price.units, least) else {
             return Err(match self.all.get(&account) {
-                Some(all) if !self.awaits_deposits && choose(all, price.units, least).is_none() => {
+                Some(all)
+                    if !self.awaiting.contains(&account)
+                        && choose(all, price.units, least).is_none() =>
+                {
                     Shortage::BelowLeast(least)
                 }
                 _ => Shortage::Held,

@@ -7,6 +7,7 @@ use tokio::time::{Instant, sleep};
 use trellis_client::api::Address;
 use trellis_ledger::AssetId;
 
+use super::awaited::Awaited;
 use super::freezes::frozen_among;
 use super::rows::{
     ANNOUNCEMENT_REFERENCE, Account, AnnouncementRow, CUSTOMER_ID, CustomerRow, EntryRow, Holder,
@@ -20,7 +21,7 @@ use crate::model::{
 };
 
 const HISTORY_PATIENCE: Duration = Duration::from_secs(10);
-const HISTORY_POLL: Duration = Duration::from_millis(50);
+const HISTORY_POLL: Duration = Duration::from_millis(100);
 
 type Reply<T> = std::result::Result<T, ApiError>;
 
@@ -201,7 +202,7 @@ impl Books {
             self.progress().await?.ledger,
             Instant::now() + HISTORY_PATIENCE,
         );
-        while self.has_deferred_up_to(ledger).await? {
+        while self.awaits_deposit(customer, ledger).await? {
             if Instant::now() >= deadline {
                 return Err(ErrorCode::TryLater.because("bulk deposits are still being credited"));
             }
@@ -235,10 +236,9 @@ impl Books {
         Ok(HistoryPage { entries, next })
     }
 
-    async fn has_deferred_up_to(&self, ledger: u64) -> Result<bool> {
-        let sql = "SELECT ledger FROM deferred ORDER BY first_output LIMIT 1";
-        let oldest: Option<(i64,)> = self.database.read().await?.first(sql, vec![]).await?;
-        Ok(oldest.is_some_and(|(oldest,)| oldest.unsigned_abs() <= ledger))
+    async fn awaits_deposit(&self, customer: &str, ledger: u64) -> Result<bool> {
+        let awaited = Awaited::load(&mut self.database.read().await?, ledger).await?;
+        Ok(awaited.may_credit(customer))
     }
 
     pub(super) async fn show_entries(

@@ -12,6 +12,7 @@
 mod alarms;
 mod assets;
 mod audit_log;
+mod awaited;
 mod bulk;
 mod coins;
 mod compliance;

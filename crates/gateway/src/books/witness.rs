@@ -126,10 +126,12 @@ impl Books {
         raise_to(&mut self.database.write().await?, "marked", decision).await
     }
 
-    /// Some of the beacon's outputs. It leaves out those under review, and those that are being paid away.
+    /// One of the beacon's outputs in each asset, since any asset may be frozen. It leaves out those under review, and
+    /// those that are being paid away.
     pub async fn beacons_outputs(&self) -> Result<Vec<OutputRow>> {
-        let sql = "SELECT * FROM outputs WHERE customer = $1 AND review IS NULL
-            AND (held_by IS NULL OR (SELECT kind FROM payments WHERE id = held_by) = 'sweep') LIMIT 16";
+        let sql = "SELECT * FROM outputs WHERE number IN (SELECT (SELECT number FROM outputs AS own
+            WHERE customer = $1 AND own.asset = assets.asset AND review IS NULL
+            AND (held_by IS NULL OR (SELECT kind FROM payments WHERE id = held_by) = 'sweep') LIMIT 1) FROM assets)";
         let mut session = self.database.read().await?;
         session.query(sql, vec![BEACON.into()]).await
     }

@@ -152,3 +152,12 @@ async fn no_deposit_appears_behind_an_entry_that_a_reader_has_seen() {
         Err(error) => assert_eq!(error.code, ErrorCode::TryLater),
     }
 }
+
+#[tokio::test]
+async fn dust_for_another_customer_holds_up_no_refusal_and_no_history() {
+    let mut fixture = Fixture::new().await;
+    fixture.post(1, &dust(&fixture, &["desk"])).await;
+    let decision = fixture.decide(Order::Pay(pay("rent", 50))).await;
+    assert_eq!(refusal(decision), ErrorCode::InsufficientFunds);
+    assert!(fixture.books.whole_history("ann", None, 9).await.is_ok());
+}

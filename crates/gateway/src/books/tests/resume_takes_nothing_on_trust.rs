@@ -199,3 +199,24 @@ async fn a_rescan_from_the_start_credits_the_outputs_of_the_genesis_once() {
     let totals = books.day_totals(Day::of(0)).await.unwrap();
     assert!(totals.differences.is_empty());
 }
+
+/// Nothing outside the books says which customers were blocked, so `--controls-set` is only the operator's word.
+#[tokio::test]
+#[should_panic(expected = "a blocked customer paid")] // Expected to fail: bug 29.
+async fn a_block_outlasts_a_restore_although_the_operator_forgets_to_set_it_again() {
+    let mut fixture = Fixture::with_rules(false).await;
+    fixture.deposit("ann", USD, &[10]).await;
+    fixture.back_up().await;
+    let block = serde_json::from_str(r#"{ "blocked": true }"#).unwrap();
+    let set = fixture.books.set_controls("ann", &block, None, 1);
+    set.await.unwrap();
+    let mut lost = vec![fixture.close(2, &[])];
+    fixture.put_back(&lost).await;
+    fixture.wait_out(&mut lost).await;
+    fixture.resume_by_command().await;
+    let decision = fixture.decide(Order::Pay(pay("rent", 4))).await;
+    assert!(
+        !matches!(decision, Decision::Payment(_)),
+        "a blocked customer paid"
+    );
+}

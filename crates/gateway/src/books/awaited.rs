@@ -1,0 +1,29 @@
+//! Whom the bulk deposits that wait will credit. Until then such a customer's balance and history are not whole.
+
+use crate::database::{Result, Session};
+
+/// No more of the deposits are read. Behind those, any customer may have one.
+const MOST_READ: u64 = 2_000;
+
+pub struct Awaited {
+    /// Each deposit's customers, in JSON.
+    payees: Vec<(String,)>,
+}
+
+impl Awaited {
+    /// Those of the ledgers up to `ledger`.
+    pub async fn load(session: &mut Session, ledger: u64) -> Result<Awaited> {
+        let sql = "SELECT customers FROM (SELECT customers, ledger FROM deferred ORDER BY first_output LIMIT $2) AS oldest
+            WHERE ledger <= $1";
+        let params = vec![ledger.into(), MOST_READ.into()];
+        let payees = session.query(sql, params).await?;
+        Ok(Awaited { payees })
+    }
+
+    pub fn may_credit(&self, customer: &str) -> bool {
+        // An id has no character that JSON would escape.
+        let quoted = format!("\"{customer}\"");
+        self.payees.len() as u64 == MOST_READ
+            || self.payees.iter().any(|(ids,)| ids.contains(&quoted))
+    }
+}
