@@ -38,8 +38,9 @@ for (const screen of Object.keys(SCREENS)) {
     const page = await open(t, 2, screen);
     await eventually("the desk has seen the trade", async () => (await page.reload(), (await rows(page))[0].startsWith("USD 0.00 25.00")));
     assert.match(await page.getByRole("status").innerText(), /The books match the ledger/);
-    assert.deepEqual(await rows(page), ["USD 0.00 25.00 0.00 25.00 25.00 1", "KES 0.00 13,000,000.00 3,231.25 12,996,768.75 12,996,768.75 2"]);
-    assert.equal((await csv(page))[2], "KES,0.00,13000000.00,3231.25,12996768.75,12996768.75,2,0");
+    // One of the shillings is the beacon's.
+    assert.deepEqual(await rows(page), ["USD 0.00 25.00 0.00 25.00 25.00 1", "KES 0.00 13,000,001.00 3,231.25 12,996,769.75 12,996,769.75 3"]);
+    assert.equal((await csv(page))[2], "KES,0.00,13000001.00,3231.25,12996769.75,12996769.75,3,0");
     await isFitForAll(page, "office-reconciliation");
 
     await page.getByRole("link", { name: "Net positions" }).click();
