@@ -89,7 +89,7 @@ impl World {
         let edit = restart.into_edit(
             self.chain.network,
             last.map_or(0, |last| last.edit.serial) + 1,
-            self.maps.state.governance().last_decision(),
+            Some(self.maps.state.governance().occasion()),
         );
         admins.iter().fold(edit.unsigned(), SignedEdit::signed_by)
     }
@@ -292,7 +292,6 @@ impl World {
             .filter(|motion| motion.stage == Stage::Enacted { ledger: sequence });
         for motion in enacted {
             match &motion.edit.change {
-                Change::RotateAdmin(_) => _ = self.rotated_admins.insert(motion.edit.firm.clone()),
                 Change::Admit(_) => self.tally.reach(RarePath::FirmAdmitted),
                 Change::Expel(_) => self.tally.reach(RarePath::FirmExpelled),
                 Change::PutNode(node)
