@@ -11,7 +11,8 @@ later each show that a ledger was closed, and it then advises no slot up to that
 that a restart may be missing. The guides list `restarts/` among the files to back up. The simulator's operator no longer guesses: it acts
 only on a slot that the node names, or on its word that it cannot prove a ledger.
 
-Nor does a node advise anything while the peers that are ahead could prove their ledgers to it.
+Only the seals of firms that the node relies on count. At first all did, and in seed 1050 a liar outside everyone's quorum sets then kept
+the advice away for good. Nor does a node advise anything while the peers that are ahead could prove their ledgers to it.
 
 **An attempt that failed.** We first made that rule absolute. `a_peer_whose_headers_cannot_be_proved_…` then halted for good: a node can close
 a ledger on its peers' acceptances without ever holding the commit certificate, and only a vote gets a wiped node past such a ledger. So there

@@ -60,8 +60,10 @@ impl Recovery {
     pub fn note_later_ledger(&mut self, view: &View, records: Records, header: &Header) {
         if records.journal.is_silent_after(view.tip()) && header.sequence > view.tip() {
             let sealers = records.seals.sealers(header, view.roster());
+            // Any number of firms that we do not rely on may lie, and must not keep us from naming a slot.
+            let relied_on = sealers & view.membership.closure;
             if view.membership.me.is_some_and(|me| sealers.contains(me))
-                || include_an_honest_node(view, view.roster(), &sealers)
+                || include_an_honest_node(view, view.roster(), &relied_on)
             {
                 self.sealed_up_to = self.sealed_up_to.max(header.sequence);
             }

@@ -182,9 +182,7 @@ impl World {
             .iter()
             .filter_map(|it| self.replica(it.index()));
         let last_held = held.map(|it| it.state().tip().sequence).max()?;
-        let is_held = slot.cannot_prove.is_some_and(|ledger| ledger <= last_held);
-        slot.override_amnesia_from
-            .or(is_held.then_some(last_held + 1))
+        (slot.override_amnesia_from).or(slot.cannot_prove.map(|_| last_held + 1))
     }
 
     /// One validator loses its links to some others, but keeps that to one which can relay.
