@@ -134,6 +134,92 @@ An entry tells of the code as it was then. [The book](../docs/introduction.md) t
 | [time-of-the-tests](time-of-the-tests.md) | Run the tests that wait for real processes side by side, and those that compute alone |
 | [the-book](the-book.md) | Make the documents a book whose links, diagrams and tutorial are checked by tests |
 
+## Bugs
+
+One file for each bug that was found in version 0.1.0 or since: how it showed, its cause, the fix, the test and the cost. The README's
+[known issues](../README.md#known-issues) say which are still open.
+
+| Bug | What went wrong |
+| --- | --- |
+| [1](bug-1-a-skipped-check-counted-as-passed.md) | A check that was skipped counted as passed |
+| [2](bug-2-an-old-override.md) | An old override cancelled the fence of a later loss |
+| [3](bug-3-advice-that-undid-payments.md) | After a restart of the network, the advised override undid payments |
+| [4](bug-4-a-rotten-last-write.md) | A rotten last write of the vote journal passed for a torn one |
+| [5](bug-5-an-old-disk.md) | A node with an old disk voted and answered before it had caught up |
+| [6](bug-6-restore-after-a-restart.md) | A network that had been restarted could not be rebuilt from its archives |
+| [7](bug-7-list-of-tables.md) | One flipped bit in the indexes gave wrong balances, or aborted the node |
+| [8](bug-8-bad-sector.md) | One unreadable sector hid the rest of a segment, or the whole vote journal |
+| [9](bug-9-failed-sync.md) | After a failed sync, a node served as durable a ledger that its disk lacked |
+| [10](bug-10-archive-lags-behind-a-snapshot.md) | No ledger was archived while a snapshot was copied |
+| [11](bug-11-archive-of-two-chains.md) | A node that gave up a chain left its archive a mixture of two |
+| [12](bug-12-an-override-crossed-a-restart.md) | A node under an override took the ledgers of a restart that it was never given |
+| [13](bug-13-draft-pays-the-node.md) | A draft gave a signer's output to whomever the node named |
+| [14](bug-14-exchange-understated-inputs.md) | A node that understated an input made an exchange give it away |
+| [15](bug-15-edit-copies-a-false-map.md) | An admin signed what a node said was in force |
+| [16](bug-16-two-holders-of-one-lock.md) | Two programs of the SDK both got the journal's lock |
+| [17](bug-17-wallet-forgets-its-keys.md) | Damage made the Rust wallet forget idempotency keys |
+| [18](bug-18-cosigners-own-outputs.md) | A drafter could spend a co-signer's own outputs |
+| [19](bug-19-keys-of-small-order.md) | Nothing refused a key that anyone can sign for |
+| [20](bug-20-old-map-as-verified.md) | `trust show --genesis` called an old map verified |
+| [21](bug-21-sdk-rejects-a-true-receipt.md) | The SDK rejected a true receipt |
+| [22](bug-22-sign-motion-signs-blind.md) | `gateway sign-motion` signed whatever a file said |
+| [23](bug-23-wallet-folders-not-synced.md) | A wallet's folders and joint keys were not synced |
+| [24](bug-24-a-restored-image-pays-again.md) | A gateway that was restored from an image paid as if nothing were lost |
+| [25](bug-25-restored-books-refund-twice.md) | Restored books refunded twice without the newest seed or a rescan |
+| [26](bug-26-a-rescan-misses-a-part.md) | A rescan missed the part of a payment that went to a new address |
+| [27](bug-27-a-refused-credit-is-refused-again.md) | A credit that was allowed since the backup was refused again |
+| [28](bug-28-a-restore-forgets-spending.md) | A restore forgot the day's spending |
+| [29](bug-29-resume-takes-things-on-trust.md) | `resume` took the wait on trust, and restored books told old events as new |
+| [30](bug-30-a-partner-keeps-a-tenth.md) | A partner kept a tenth of a refund |
+| [31](bug-31-small-outputs-are-stuck.md) | After a change of seed, outputs below the least amount were stuck |
+| [32](bug-32-too-little-is-not-fragmented.md) | Too little money was called `too_fragmented` |
+| [33](bug-33-gaps-in-crediting.md) | Three gaps in crediting |
+| [34](bug-34-a-gateway-after-its-nodes-absence.md) | A gateway stopped for good after its own nodes were away |
+| [37](bug-37-a-claim-kept-a-laggard-behind.md) | One liar kept a returning node behind |
+| [38](bug-38-a-withheld-seal.md) | One withheld seal on a change of the map kept a new validator out |
+| [39](bug-39-half-installed-restart.md) | A half-installed restart halted the network with every firm up |
+| [40](bug-40-void-restart-stays-on.md) | A motion that changed nothing did not end an installed restart |
+| [41](bug-41-pace-without-a-bound.md) | Validators passed a `ledger_ms` that halts the network, or crashes every node |
+| [42](bug-42-an-override-that-nobody-named.md) | A halted network needed an override that its node did not name |
+| [43](bug-43-keys-changed-during-a-stall.md) | A firm that stalled alone stayed stalled after a change of keys |
+| [44](bug-44-readers-of-a-stalled-firm.md) | A firm that edited its dead partners out lost its gateway and its wallets |
+| [45](bug-45-firms-that-need-each-other.md) | Firms that need each other |
+| [46](bug-46-a-needed-node-with-amnesia.md) | A needed node with amnesia halts an honest quorum |
+| [48](bug-48-expired-payments-blocked-a-lane.md) | Expired payments blocked a lane |
+| [49](bug-49-failed-merge.md) | A failed merge of the indexes went unnoticed |
+| [50](bug-50-too-many-tables.md) | A plain restart threw away large, sound indexes |
+| [51](bug-51-damaged-output.md) | One damaged output was never mended |
+| [52](bug-52-fetching-stops-pruning.md) | A node that fetched skipped history stopped pruning |
+| [53](bug-53-archive-down.md) | While its archive was down or unmounted, a node stopped or could not start |
+| [54](bug-54-full-disk.md) | A node whose disk had filled could not prune its way out |
+| [55](bug-55-indexes-wait-for-a-gap.md) | With `fetch_history_from`, the indexes might never answer |
+| [59](bug-59-watchers-memory.md) | A watcher's memory grew by a fifth in a long run |
+| [60](bug-60-one-ledger-of-long-remittances.md) | One partner could stop a gateway's books for good, with one ledger |
+| [61](bug-61-a-silent-database.md) | A database connection that went silent hung the gateway |
+| [62](bug-62-any-firms-node.md) | A gateway could not follow the node of a firm that it does not rely on |
+| [63](bug-63-a-liars-ledgers-in-memory.md) | A lying node made a gateway hold 1.6 GB |
+| [64](bug-64-a-start-under-a-fast-clock.md) | A gateway that started under a fast clock stayed stopped |
+| [65](bug-65-a-gateway-that-cannot-start.md) | A gateway could not start with a limit in a newer asset, or after a passing error of its database |
+| [66](bug-66-wallets-stay-with-a-stalled-node.md) | Wallets stayed with a stalled node |
+| [67](bug-67-one-lie-about-the-time.md) | One lie about the time locked a wallet's money |
+| [68](bug-68-pay-waits-for-ever.md) | After a failed write, `pay` never returned |
+| [69](bug-69-drafts-below-the-least-amount.md) | Under a least amount, an issuer's drafts all expired |
+| [70](bug-70-sdk-without-bounds.md) | The SDK could not open a large journal, and read replies of any size |
+| [71](bug-71-expulsion-voided-by-its-target.md) | A firm could void its own expulsion by signing it |
+| [72](bug-72-serials-used-up-in-the-ledger.md) | One edit could use up a firm's serials |
+| [74](bug-74-old-signatures-come-back.md) | An abandoned restart, or an issuer's old motion, could become valid again |
+| [75](bug-75-old-freezes-and-old-rules.md) | New books knew no earlier freeze, and a twin kept old rules |
+| [77](bug-77-a-start-passed-for-an-overload.md) | A start passed for an overload |
+| [78](bug-78-timers-that-disagreed.md) | Needed validators left each other's rounds |
+| [80](bug-80-slow-after-a-shortage-of-bandwidth.md) | The network stays slow after a shortage of bandwidth |
+| [81](bug-81-a-liar-frames-a-leader.md) | One liar gets honest leaders passed over |
+| [82](bug-82-lying-leaders-cost-too-much.md) | Lying leaders cost more than is promised |
+| [83](bug-83-a-cut-was-found-late.md) | A node found out late that it was cut off |
+| [84](bug-84-a-node-that-drops-payments.md) | A node that dropped payments cost each of a gateway's 3.7 s |
+| [85](bug-85-payments-wait-for-dust.md) | A gateway's payments waited for dust, and its reviews for one unanswered screening |
+| [86](bug-86-receipts-from-an-archive.md) | An archive was not always enough for a receipt |
+| [87](bug-87-an-idle-network-was-kept-awake.md) | A firm that was down kept an idle network awake |
+
 ## Superseded
 
 These describe mechanisms that are gone.
