@@ -1,0 +1,21 @@
+# Bug 59: a watcher's memory grew by a fifth in a long run
+
+**This is still open. We could not make it happen again, so no test shows it.**
+
+**How it showed.** In [a run of 80 million payments](a-level-folder.md#at-two-fifths-of-the-size), the watcher went from 370 to 445 MB, and stayed there.
+
+**What we ran.** The same workload at a far smaller size, before and after the mend of [bug 49](bug-49-failed-merge.md), side by side on four busy cores:
+2,500 payments a second for four minutes, with an archive, and an index budget of 20 MB. The indexes were folded ten times. We sampled anonymous memory every ten seconds, and took no profile of the heap.
+
+| | The watcher in the last two minutes | A validator | Most files of tables |
+| --- | --- | --- | --- |
+| Before | 47 to 75 MB | 39 to 45 MB | 284 |
+| After | 61 to 131 MB | 39 to 87 MB | 319 |
+
+One run of each is too little to tell a trend from the swings, and the mend plainly saved nothing here. No merge failed, so bug 49 did not arise. We also flipped a bit in a table
+during a run. Both programs then made their indexes again, because a client's read met the damage before a merge did.
+
+With no budget and 12,000 payments a second for 200 s, the mended watcher rose to 244 MB, and fell to 142 MB when the load ended. So much of what a watcher has under load is given back.
+
+**What could hold 75 MB.** Copies of the list of tables, which now [have a bound](bug-50-too-many-tables.md). The caches of the archive's bundles and headers, which take up to 86 MB and are
+never emptied. The cache of holdings, which takes up to four million outputs. The last two have bounds, which would fit a rise that then stopped. None is shown to be the cause.
