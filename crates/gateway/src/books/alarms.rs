@@ -13,7 +13,7 @@ use std::sync::atomic::Ordering;
 use trellis_ledger::{Domain, Hash};
 
 pub use super::rows::raise;
-use super::rows::{AlarmRow, Progress};
+use super::rows::{AlarmRow, Progress, suspect_restore};
 use super::{Books, doubts, lock_for_posting};
 use crate::clock::now_ms;
 use crate::database::{Cell, DatabaseError, Result, Session};
@@ -231,14 +231,6 @@ impl Books {
         session.commit().await?;
         Ok(is_seen)
     }
-}
-
-/// Raises an alarm for each of the `signs` that the books are not the ones that were in use.
-pub(super) async fn suspect_restore(session: &mut Session, signs: Vec<String>) -> Result<()> {
-    if !signs.is_empty() {
-        doubts::note_restore(session).await?;
-    }
-    raise(session, signs).await
 }
 
 async fn read(session: &mut Session) -> Result<Alarms> {

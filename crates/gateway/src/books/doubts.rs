@@ -59,13 +59,6 @@ pub(super) async fn read(session: &mut Session) -> Result<Doubts> {
     session.one(sql, vec![]).await
 }
 
-/// The books may be a backup from their present ledger, and others may have been in use until now.
-pub(super) async fn note_restore(session: &mut Session) -> Result<()> {
-    let sql =
-        "UPDATE progress SET doubted_ms = $1, doubted_ledger = COALESCE(doubted_ledger, ledger)";
-    session.execute(sql, vec![now_ms().into()]).await
-}
-
 /// The books did not make a payment that a customer's key signed, in the ledger after `ledger`.
 pub(super) async fn note_spend_after(session: &mut Session, ledger: u64) -> Result<()> {
     let sql = "UPDATE progress SET doubted_ms = COALESCE(doubted_ms, $1),

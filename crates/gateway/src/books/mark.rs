@@ -10,6 +10,12 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+/// The marks that are kept in the machine's memory: see `books::witness`.
+pub struct Witness {
+    pub ledger: Mark,
+    pub decisions: Mark,
+}
+
 pub struct Mark {
     file: File,
     furthest: AtomicU64,

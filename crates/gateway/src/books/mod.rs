@@ -51,7 +51,7 @@ use trellis_ledger::{AssetRules, Genesis, Hash, PublicKey, Rulebook};
 pub use self::alarms::{Alarms, Standing};
 use self::audit_log::AuditLog;
 use self::bulk::Bulk;
-use self::mark::Mark;
+use self::mark::{Mark, Witness};
 pub use self::orders::{
     Claim, Countersign, Decision, DeskLeg, Freezing, Lease, Order, Origin, Pay, Recipient,
     Reservation, Reserve, Sweep,
@@ -66,7 +66,6 @@ pub use self::rows::{
 pub use self::search::{PaymentFilter, PaymentPage};
 pub use self::statement::{Line, Period, Statement};
 pub use self::witness::BEACON;
-use self::witness::Witness;
 use crate::SetupError;
 use crate::clock::Moment;
 use crate::config::Compliance;
@@ -313,7 +312,7 @@ async fn found(
     save_trust(&mut session, &opening.trust).await?;
     if mark.get() > 0 {
         let what = "The books are new, but this gateway has had others. Check `database`.";
-        alarms::suspect_restore(&mut session, vec![what.into()]).await?;
+        rows::suspect_restore(&mut session, vec![what.into()]).await?;
     }
     session.commit().await?;
     Ok(row)

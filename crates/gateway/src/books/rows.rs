@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use trellis_client::api::Address;
 use trellis_ledger::{AssetId, Hash, Header, Output};
 
+use crate::clock::now_ms;
 use crate::database::{self, Cell, Key, Session, read_as};
 use crate::error::ErrorCode;
 use crate::ivms101::Ivms101;
@@ -413,4 +414,14 @@ pub async fn raise(session: &mut Session, alarms: Vec<String>) -> database::Resu
     session
         .upsert("alarms", &rows, "ON CONFLICT DO NOTHING")
         .await
+}
+
+/// Raises an alarm for each of the `signs` that the books are a backup from their present ledger. Others may then have
+/// been in use until now.
+pub async fn suspect_restore(session: &mut Session, signs: Vec<String>) -> database::Result<()> {
+    if !signs.is_empty() {
+        let sql = "UPDATE progress SET doubted_ms = $1, doubted_ledger = COALESCE(doubted_ledger, ledger)";
+        session.execute(sql, vec![now_ms().into()]).await?;
+    }
+    raise(session, signs).await
 }

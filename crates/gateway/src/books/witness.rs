@@ -8,20 +8,15 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering;
 
-use super::mark::Mark;
-use super::rows::OutputRow;
-use super::{Books, alarms};
+use super::Books;
+use super::mark::{Mark, Witness};
+use super::rows::{OutputRow, suspect_restore};
 use crate::SetupError;
 use crate::clock::{now_ms, timestamp};
 use crate::database::{Cell, Result, Session};
 
 /// The customer whose payments to itself mark the books' decisions on the ledger, if the firm has given it any money.
 pub const BEACON: &str = "trellis.beacon";
-
-pub struct Witness {
-    pub(super) ledger: Mark,
-    decisions: Mark,
-}
 
 /// The table `watch`, which says what each column is.
 #[derive(Default, sqlx::FromRow)]
@@ -77,7 +72,7 @@ impl Books {
             timestamp(now_ms())
         );
         let mut session = self.database.transaction().await?;
-        alarms::suspect_restore(&mut session, vec![what]).await?;
+        suspect_restore(&mut session, vec![what]).await?;
         session.commit().await
     }
 
@@ -110,7 +105,7 @@ impl Books {
         let mut session = self.begin_change().await?;
         let mut count = add_one(&mut session, "decisions").await?;
         if count <= seen {
-            alarms::suspect_restore(&mut session, vec![went_back(seen)]).await?;
+            suspect_restore(&mut session, vec![went_back(seen)]).await?;
             count = seen + 1;
             raise_to(&mut session, "decisions", count).await?;
         }
