@@ -5,7 +5,6 @@
 //! recorded from a proven ledger and covers all that is credited, so no node is believed.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicUsize, Ordering};
 
 use parking_lot::Mutex;
 use trellis_client::{Client, MAX_REPLY_BYTES};
@@ -19,8 +18,8 @@ const MAX_KEPT_BYTES: usize = MAX_REPLY_BYTES;
 #[derive(Default)]
 pub struct Bulk {
     nodes: Vec<Client>,
-    /// The node that last gave a ledger.
-    favourite: AtomicUsize,
+    /// The node that last gave a ledger, and that ledger.
+    favourite: Mutex<(usize, u64)>,
     kept: Mutex<Kept>,
 }
 
@@ -72,23 +71,27 @@ impl Bulk {
         if let Some(payment) = kept.filter(|payment| payment.view().id(network) == id) {
             return Ok(payment);
         }
-        let first = self.favourite.load(Ordering::Relaxed);
+        // An honest node gives all of a ledger at once. One that doles out a payment for each question loses its place.
+        let (favourite, given) = *self.favourite.lock();
+        let first = favourite + usize::from(given == ledger);
         for place in (first..self.nodes.len()).chain(0..first) {
             if let Ok(found) = self.nodes[place].ledger(ledger).await
-                && let Some(payment) = self.keep_from(&found, network, id)
+                && let Some(payment) = self.keep_from(&found, network, (id, first_output))
             {
-                self.favourite.store(place, Ordering::Relaxed);
+                *self.favourite.lock() = (place, ledger);
                 return Ok(payment);
             }
         }
         Err(DatabaseError::LedgerNeeded(ledger))
     }
 
-    /// Returns the payment with that id, and keeps it and the bulk after it, which will be wanted next.
-    fn keep_from(&self, ledger: &Ledger, network: &Hash, id: Hash) -> Option<Payment> {
+    /// Returns the payment with that id and first output, and keeps it and the bulk after it, which will be wanted next.
+    /// Under another number it would not be found again, and be downloaded under the lock for posting.
+    fn keep_from(&self, ledger: &Ledger, network: &Hash, sought: (Hash, u64)) -> Option<Payment> {
         let bulk = ledger.applied().filter(|(it, _)| it.outputs().len() > 1);
         let mut wanted = None;
-        for (payment, first_output) in bulk.skip_while(|(it, _)| it.id(network) != id) {
+        let rest = bulk.skip_while(|(it, first)| *first != sought.1 || it.id(network) != sought.0);
+        for (payment, first_output) in rest {
             let payment = payment.to_payment();
             wanted.get_or_insert_with(|| payment.clone());
             self.keep(first_output, payment);

@@ -56,7 +56,7 @@ impl Books {
                 return Ok(());
             }
             let end = next.unsigned_abs() + BULK_OUTPUTS as u64;
-            let sql = "SELECT * FROM deferred WHERE first_output < $1 AND payment = ''";
+            let sql = "SELECT * FROM deferred WHERE first_output < $1 AND payment = '' ORDER BY first_output";
             let unwritten: Vec<DeferredRow> = reader.query(sql, vec![end.into()]).await?;
             drop(reader);
             // So that no node is waited for under the lock.
