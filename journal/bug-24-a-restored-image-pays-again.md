@@ -25,12 +25,20 @@ which concurrent requests share. The costs were not measured under load. Migrati
 more step that nothing checks. Marks made with customers' outputs would move blocked and held money. A mark kept by the nodes needs a
 majority of them for each answer.
 
+**Found in review.** Each of the three tests in `tests/gateway/beacons.test.js` failed before its mend.
+
+- The webhooks `payment.expired`, `review.held` and `review.refused` did not wait for the beacon, and what the screening service said of a
+  credit was never marked at all. So an image could lose a refusal that the back end had been told of, and raise no alarm. They now wait like
+  answers. A round of webhooks that has one takes a ledger or two longer, or 10 s while the beacon cannot pay. With no beacon it costs a commit.
+- [A new least amount stopped a firm's answers](bug-new-a-least-amount-stops-the-beacon.md).
+- The audit log said that a change had failed, if its mark was late, although it was in force. The wait is now outside the audit.
+
 **What is left.**
 
 - A snapshot that includes the machine's memory brings the witness back. Without a beacon nothing outside the machine differs, so no fix is
   possible, and `reboots.test.js` has that case as expected to fail. With one, it is found once the books have caught up, which a process
   that never stopped may be 30 s short of.
-- Books from before any gateway ran on them are taken as new, and so are empty books on a new machine.
+- Books from before any gateway ran on them are taken as new, and so are those of 0.1.0, and empty books on a new machine.
 - A twin speaks only for what it has seen, so one that was stopped before the backup vouches wrongly.
-- Webhooks and `import` do not wait for the beacon. Its payment follows them within a second or so.
+- `import` does not wait for the beacon. Its payment follows within a second or so, if a gateway runs.
 - After `resume`, forgotten keys are still the back end's to withhold. Nothing on the ledger says which key a payment had.

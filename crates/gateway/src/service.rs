@@ -29,7 +29,7 @@ use crate::seeds::read_seed;
 use crate::submitter::Submitter;
 use crate::sweeper::Sweeper;
 use crate::watch::{Unsure, Watch, examine_start};
-use crate::webhooks::Webhooks;
+use crate::webhooks::{Secure, Webhooks};
 use crate::{Keys, Office, SetupError};
 
 /// What a configuration opens.
@@ -141,7 +141,7 @@ pub async fn serve(config: Config) -> Result<Infallible, SetupError> {
         tokens: config.tokens.clone(),
         books: books.clone(),
         payments,
-        watch,
+        watch: watch.clone(),
         office: Office::new(books.clone(), Nodes::new(nodes.clone())?),
         probe: Probe::default(),
         metrics: metrics.clone(),
@@ -150,7 +150,11 @@ pub async fn serve(config: Config) -> Result<Infallible, SetupError> {
     tasks.spawn(group_commit);
     tasks.spawn(submitter.resend_overdue(books.clone(), metrics.clone()));
     if let Some(webhooks) = webhooks {
-        tasks.spawn(webhooks.deliver(books.clone(), feed.clone(), metrics.clone()));
+        let secure: Secure = Box::new(move || {
+            let watch = watch.clone();
+            Box::pin(async move { watch.secure().await.is_ok() })
+        });
+        tasks.spawn(webhooks.deliver(books.clone(), feed.clone(), metrics.clone(), secure));
     }
     tasks.spawn(
         Follower::new(books, &config.firm, config.restarts.clone(), feed, metrics).run(nodes),

@@ -17,7 +17,7 @@ use std::time::Duration;
 use tokio::sync::{Mutex, Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::books::{BEACON, Books, Decision, Order, Sweep};
+use crate::books::{BEACON, Books, Decision, Order, OutputRow, Sweep};
 use crate::clock::{millis, now_ms};
 use crate::error::{ApiError, ErrorCode, SetupError};
 use crate::follower::Feed;
@@ -35,6 +35,8 @@ pub struct Unsure {
     witness: PathBuf,
     asked: u64,
     since: Instant,
+    /// What the beacon had in these books, and so in any lost ones until it next paid.
+    beacons_outputs: Vec<OutputRow>,
 }
 
 /// Must come before the books follow the ledger, since it may raise the alarm under which they hold credits.
@@ -44,10 +46,11 @@ pub async fn examine_start(
 ) -> Result<Option<Unsure>, SetupError> {
     let witness = books.witness_path(last_ledger_file);
     let witness = witness.map_err(|error| SetupError::file(last_ledger_file, error))?;
-    let has_beacon = !books.beacons_outputs().await?.is_empty();
+    let beacons_outputs = books.beacons_outputs().await?;
+    let has_beacon = !beacons_outputs.is_empty();
     if !has_beacon {
         tracing::warn!(
-            "the customer {BEACON} has no money, so after this machine's next start the gateway may need an operator"
+            "the customer {BEACON} has no money that it can pay, so after this machine's next start the gateway may need an operator"
         );
     }
     if !witness.exists() && books.watch_row().await?.witnessed != 0 {
@@ -58,6 +61,7 @@ pub async fn examine_start(
                 witness,
                 asked,
                 since,
+                beacons_outputs,
             }));
         }
         while books.watch_row().await?.vouched < asked {
@@ -107,7 +111,8 @@ impl Watch {
         let waited = timeout(MARK_TIME, marked.wait_for(|marked| *marked >= decision)).await;
         waited.map(drop).map_err(|_| {
             ErrorCode::TryLater.because(format!(
-                "it is in force, but {BEACON} has not marked it on the ledger yet; send the same request again"
+                "it is in force, but {BEACON} has not marked it on the ledger yet; send the same request again, and if this \
+                 lasts, give that customer an asset in which it is not frozen"
             ))
         })
     }
@@ -161,9 +166,13 @@ impl Watch {
             // Lost books may have signed payments up to this start, which show only once they are applied.
             let started_ms = now_ms().saturating_sub(millis(start.since.elapsed()));
             let settled_ms = started_ms + self.books.settling_ms();
-            if self.books.progress().await?.close_time_ms > settled_ms
-                || self.books.watch_row().await?.vouched >= start.asked
-            {
+            let is_vouched = self.books.watch_row().await?.vouched >= start.asked;
+            if is_vouched || self.books.progress().await?.close_time_ms > settled_ms {
+                // Lost books left no marks once a new least amount had made that money too little.
+                let usable = self.books.large_enough(start.beacons_outputs.clone());
+                if !is_vouched && usable.await?.is_empty() {
+                    self.books.suspect_image().await?;
+                }
                 self.books.take_witness(&start.witness).await?;
                 *unsure = None;
             }

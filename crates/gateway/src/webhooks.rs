@@ -7,10 +7,11 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::{StreamExt, stream};
+use futures_util::future::BoxFuture;
+use futures_util::{FutureExt, StreamExt, stream};
 use reqwest::StatusCode;
 use reqwest::header::CONTENT_TYPE;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use standardwebhooks::{HEADER_WEBHOOK_ID, HEADER_WEBHOOK_SIGNATURE, HEADER_WEBHOOK_TIMESTAMP};
 use tokio::time::{Instant, timeout, timeout_at};
@@ -33,6 +34,11 @@ const FIRST_PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(600);
 /// Were it done in every round, two gateways whose clocks differ would call a failing receiver without a pause.
 const RECALL_EVERY: Duration = Duration::from_secs(60);
+/// The events that tell of a decision which the ledger cannot show, and on which a back end may act for good.
+const DECISIONS: [&str; 3] = ["payment.expired", "review.held", "review.refused"];
+
+/// Says whether a restore that lost the decisions so far would be noticed, once it has seen to that or given up.
+pub type Secure = Box<dyn Fn() -> BoxFuture<'static, bool> + Send + Sync>;
 
 pub struct Webhooks {
     http: reqwest::Client,
@@ -63,6 +69,7 @@ impl Webhooks {
         books: Arc<Books>,
         feed: Feed,
         metrics: Arc<Metrics>,
+        secure: Secure,
     ) -> Infallible {
         let mut recall_at = Instant::now();
         loop {
@@ -75,7 +82,7 @@ impl Webhooks {
             }
             let mut postings = feed.subscribe();
             let taken = self
-                .deliver_round(&books, &metrics)
+                .deliver_round(&books, &metrics, &secure)
                 .await
                 .unwrap_or_else(|error| {
                     tracing::warn!(%error, "cannot work on the queue of webhooks");
@@ -88,17 +95,28 @@ impl Webhooks {
     }
 
     /// Returns how many events were taken.
-    async fn deliver_round(&self, books: &Books, metrics: &Metrics) -> database::Result<usize> {
+    async fn deliver_round(
+        &self,
+        books: &Books,
+        metrics: &Metrics,
+        secure: &Secure,
+    ) -> database::Result<usize> {
         let deadline = Instant::now() + ROUND_TIME;
         let events = books
             .lease_events(now_ms(), now_ms() + millis(LEASE_TIME), EVENTS_IN_A_ROUND)
             .await?;
-        let call = |event: EventRow| async move {
-            let status = timeout_at(
-                deadline,
-                self.post(&self.url, &event.id, event.body.clone()),
-            )
-            .await;
+        // Decisions come last, so that the round's other events do not wait with them.
+        let mut events = Vec::from_iter(events.into_iter().map(|it| (is_decision(&it), it)));
+        events.sort_by_key(|(is_decision, _)| *is_decision);
+        let is_secured = &secure().shared();
+        let call = |(is_decision, event): (bool, EventRow)| async move {
+            let told = async {
+                if is_decision && !is_secured.clone().await {
+                    return None;
+                }
+                self.post(&self.url, &event.id, event.body.clone()).await
+            };
+            let status = timeout_at(deadline, told).await;
             (
                 event,
                 status.is_ok_and(|status| status.is_some_and(|(status, _)| status.is_success())),
@@ -174,4 +192,12 @@ impl Webhooks {
         }
         Some((reply.status(), start))
     }
+}
+
+fn is_decision(event: &EventRow) -> bool {
+    #[derive(Deserialize)]
+    struct Head<'a> {
+        r#type: &'a str,
+    }
+    serde_json::from_str(&event.body).is_ok_and(|head: Head| DECISIONS.contains(&head.r#type))
 }

@@ -114,11 +114,12 @@ impl Api {
             })
             .layer(axum::middleware::from_fn_with_state(
                 api.clone(),
-                secure_changes,
+                compliance::audit_changes,
             ))
+            // Outside the audit, since a change that is in force has not failed, however late its mark is.
             .layer(axum::middleware::from_fn_with_state(
                 api.clone(),
-                compliance::audit_changes,
+                secure_changes,
             ))
             .layer(axum::middleware::map_response_with_state(
                 api.clone(),

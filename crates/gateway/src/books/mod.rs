@@ -60,8 +60,8 @@ use self::policy::Policy;
 pub use self::posting::{AppliedLedger, Rescan};
 pub use self::replay::{ReplayRequest, Replayed, WebhookPage};
 pub use self::rows::{
-    AnnouncementRow, CustomerRow, EventRow, Holder, OutboxRow, Particulars, PaymentRow, Progress,
-    RateRow,
+    AnnouncementRow, CustomerRow, EventRow, Holder, OutboxRow, OutputRow, Particulars, PaymentRow,
+    Progress, RateRow,
 };
 pub use self::search::{PaymentFilter, PaymentPage};
 pub use self::statement::{Line, Period, Statement};

@@ -8,6 +8,8 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering;
 
+use trellis_ledger::AssetId;
+
 use super::Books;
 use super::mark::{Mark, Witness};
 use super::rows::{OutputRow, suspect_restore};
@@ -31,6 +33,14 @@ pub struct WatchRow {
     pub vouched: u64,
     #[sqlx(try_from = "Cell")]
     pub witnessed: u8,
+}
+
+#[derive(sqlx::FromRow)]
+struct LeastRow {
+    #[sqlx(try_from = "Cell")]
+    asset: AssetId,
+    #[sqlx(try_from = "Cell")]
+    least_amount: u64,
 }
 
 impl Books {
@@ -68,7 +78,7 @@ impl Books {
     pub async fn suspect_image(&self) -> Result<()> {
         let what = format!(
             "At {}, a gateway started for the first time since its machine did, and could not tell whether that machine \
-             was restored from an image. To let it tell, give the customer {BEACON} some money.",
+             was restored from an image. To let it tell, give the customer {BEACON} more than the least amount of an asset.",
             timestamp(now_ms())
         );
         let mut session = self.database.transaction().await?;
@@ -121,14 +131,32 @@ impl Books {
         raise_to(&mut self.database.write().await?, "marked", decision).await
     }
 
-    /// One of the beacon's outputs in each asset, since any asset may be frozen. It leaves out those under review, and
-    /// those that are being paid away.
+    /// The beacon's largest output in each asset, since any asset may be frozen. It leaves out those under review, those
+    /// that are being paid away, and those that are too small to be paid.
     pub async fn beacons_outputs(&self) -> Result<Vec<OutputRow>> {
-        let sql = "SELECT * FROM outputs WHERE number IN (SELECT (SELECT number FROM outputs AS own
-            WHERE customer = $1 AND own.asset = assets.asset AND review IS NULL
-            AND (held_by IS NULL OR (SELECT kind FROM payments WHERE id = held_by) = 'sweep') LIMIT 1) FROM assets)";
         let mut session = self.database.read().await?;
-        session.query(sql, vec![BEACON.into()]).await
+        let order = session.either("amount DESC", "length(amount) DESC, amount DESC");
+        let sql = format!(
+            "SELECT * FROM outputs WHERE number IN (SELECT (SELECT number FROM outputs AS own
+             WHERE customer = $1 AND own.asset = assets.asset AND review IS NULL
+             AND (held_by IS NULL OR (SELECT kind FROM payments WHERE id = held_by) = 'sweep')
+             ORDER BY {order} LIMIT 1) FROM assets)"
+        );
+        let outputs = session.query(&sql, vec![BEACON.into()]).await?;
+        drop(session);
+        self.large_enough(outputs).await
+    }
+
+    /// Those of `outputs` that have their asset's least amount, as the books know it now.
+    pub async fn large_enough(&self, mut outputs: Vec<OutputRow>) -> Result<Vec<OutputRow>> {
+        if !outputs.is_empty() {
+            let sql = "SELECT asset, least_amount FROM assets WHERE least_amount > 0";
+            let rules: Vec<LeastRow> = self.database.read().await?.query(sql, vec![]).await?;
+            for rule in rules {
+                outputs.retain(|row| row.asset != rule.asset || row.amount >= rule.least_amount);
+            }
+        }
+        Ok(outputs)
     }
 
     pub(super) fn decisions_seen(&self) -> u64 {
