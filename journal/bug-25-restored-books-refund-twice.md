@@ -17,3 +17,7 @@ begins early enough by itself.
 **What it cost.** One query for each posting that has a long reference. A stranger who copies a reference and the whole amount, between the
 backup and `resume`, makes that remittance count as refunded; the firm can still return the money as a payment. A back end that creates
 customers under an alarm makes another rescan necessary. Migration 0070.
+
+**What is left.** That stranger may pay itself, and so loses nothing.
+`a_stranger_who_copies_a_reference_and_its_amount_does_not_use_up_the_refund` is expected to fail. Counting only payments that a known address
+signed was set aside: books that lack a seed and have seen no sweep would then refund twice, which is worse.

@@ -17,3 +17,4 @@ wait or get `try_later`.
 
 **What is left.** The outputs of the genesis are credited only when an operator rescans, which needs a node with every ledger.
 Reconciliation shows the difference until then. What a rescan finds is entered behind what readers have passed.
+`books_that_begin_at_the_genesis_credit_its_outputs_without_a_rescan` is expected to fail.

@@ -16,6 +16,7 @@ failure was seen in review, and was not run again.
 
 **What is left.** Those 31 s hold up the firm's other payments, once for each such ledger, because the events are still written in the
 posting. Ending that takes events whose details are joined in when they are delivered.
+`a_payment_does_not_wait_for_the_details_of_remittances_to_be_written` is expected to fail.
 
 **Attempts that failed.** None was run. A limit on each partner's unpaid bytes would shorten the pause, but would refuse announcements
 that are within the documented share.

@@ -12,6 +12,7 @@ payments at once. A twin's payments do not count, or two gateways would push eac
 **What it cost.** The ids of the last eight seconds' payments, in memory. A stall of the network also moves the favourite on.
 
 **What is left.** The payments that are sent before the first is overdue still wait 2 to 3 s, once. A node that delays payments by less
-than 2 s is not noticed. Sending every payment to two nodes would end both, and double what the network carries.
+than 2 s is not noticed. Sending every payment to two nodes would end both, and double what the network carries. The last test of
+`lies_cost_little.test.js` shows the first, and is expected to fail.
 
 **Attempts that failed.** None.

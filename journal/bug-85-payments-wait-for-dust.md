@@ -23,5 +23,6 @@ The schema is the same.
 
 **What is left.** Dust that is under review is still walked past whenever its customer pays, which review measured at 86 to 290 ms for 444,000 outputs.
 A partial index would end that, at the price of one more index on every output. It was not tried.
+`an_order_does_not_wait_for_its_customers_dust_under_review_to_be_read` counts SQLite's steps, and is expected to fail.
 
 **Attempts that failed.** None.

@@ -127,6 +127,22 @@ impl Database {
         ))
     }
 
+    /// Counts the steps that SQLite takes in transactions from now on, which is their work on any machine.
+    #[cfg(test)]
+    pub async fn count_writers_steps(&self) -> std::sync::Arc<std::sync::atomic::AtomicU64> {
+        let Either::Sqlite(pool) = &self.writers else {
+            panic!("only SQLite counts its steps")
+        };
+        let steps = std::sync::Arc::new(std::sync::atomic::AtomicU64::new(0));
+        let (mut connection, counter) = (pool.acquire().await.unwrap(), steps.clone());
+        let mut handle = connection.lock_handle().await.unwrap();
+        handle.set_progress_handler(1, move || {
+            counter.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
+            true
+        });
+        steps
+    }
+
     /// For single statements that only read.
     pub async fn read(&self) -> Result<Session> {
         Session::open(&self.general, None, STATEMENT_TIME).await

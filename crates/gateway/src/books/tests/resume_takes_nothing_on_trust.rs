@@ -142,6 +142,24 @@ async fn a_stranger_who_copies_a_reference_onto_other_money_does_not_use_up_the_
     assert!(matches!(decision, Decision::Payment(_)), "{decision:?}");
 }
 
+/// Such a payment cannot be told from a refund that was signed under a seed which the books lack.
+#[tokio::test]
+#[should_panic(expected = "a stranger used up the refund")] // Expected to fail: bug 25.
+async fn a_stranger_who_copies_a_reference_and_its_amount_does_not_use_up_the_refund() {
+    let mut fixture = Fixture::new().await;
+    fixture.receive_a_remittance().await;
+    fixture.back_up().await;
+    let same = [output(PublicKey([1; 32]), GETS.asset, GETS.units)];
+    let lost = [fixture.close(2, &[fixture.payment(&[0], &same, &refunds_reference())])];
+    fixture.put_back(&lost).await;
+    assert!(fixture.may_resume().await);
+    let decision = fixture.decide(refund("first")).await;
+    assert!(
+        matches!(decision, Decision::Payment(_)),
+        "a stranger used up the refund"
+    );
+}
+
 /// The firm does not screen, so the back end paid cash as soon as the lost books reported the deposit.
 #[tokio::test]
 async fn the_review_of_a_credit_that_restored_books_find_again_says_so() {
@@ -198,6 +216,20 @@ async fn a_rescan_from_the_start_credits_the_outputs_of_the_genesis_once() {
     }
     let totals = books.day_totals(Day::of(0)).await.unwrap();
     assert!(totals.differences.is_empty());
+}
+
+#[tokio::test]
+#[should_panic(expected = "her outputs of the genesis are in no balance")] // Expected to fail: bug 33.
+async fn books_that_begin_at_the_genesis_credit_its_outputs_without_a_rescan() {
+    let mut fixture = Fixture::new().await;
+    let outputs = [output(fixture.address("ann"), USD, 7); 10];
+    fixture.books.genesis.fund(&outputs).unwrap();
+    fixture.post(1, &[]).await;
+    let balances = fixture.books.balances("ann").await.unwrap();
+    assert!(
+        balances.iter().any(|balance| balance.amount == "70"),
+        "her outputs of the genesis are in no balance"
+    );
 }
 
 /// Nothing outside the books says which customers were blocked, so `--controls-set` is only the operator's word.
