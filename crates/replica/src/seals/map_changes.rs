@@ -193,9 +193,10 @@ impl Seals {
             .map(|node| roster.node(node).key)
             .collect();
         let missing: BTreeSet<PublicKey> = &validators - &held;
+        // A peer's seal is also how it tells us that it has come this far, and one that has left says so only once.
         let to: Vec<PublicKey> = cx
             .peers
-            .keys_at_least(change.sequence)
+            .keys_at_least(0)
             .filter(|peer| missing.contains(peer))
             .collect();
         if !to.is_empty() {

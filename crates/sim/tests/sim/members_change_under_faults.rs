@@ -231,12 +231,10 @@ fn an_expelled_firm_is_served_until_it_has_sealed_its_leaving_and_not_afterwards
             machines: vec![peer],
             to: Topic::Seals,
         });
-        let change = it.await_change(changes)?;
+        it.await_change(changes)?;
         it.world.close_ledgers(3)?;
         assert!(is_served(it.world)?);
         it.world.end(unsealed);
-        // If it missed its last ledger, it cannot seal that before it has fetched it.
-        (it.world).wait_for("its leaving", |world| world.tip_of(leaving) >= Some(change))?;
         it.world.close_ledgers(20 * WINDOW)?;
         assert!(!is_served(it.world)?);
         Ok(())
