@@ -8,20 +8,15 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering;
 
-use super::mark::Mark;
-use super::rows::OutputRow;
-use super::{Books, alarms};
+use super::Books;
+use super::mark::{Mark, Witness};
+use super::rows::{OutputRow, suspect_restore};
 use crate::SetupError;
 use crate::clock::{now_ms, timestamp};
 use crate::database::{Cell, Result, Session};
 
 /// The customer whose payments to itself mark the books' decisions on the ledger, if the firm has given it any money.
 pub const BEACON: &str = "trellis.beacon";
-
-pub struct Witness {
-    pub(super) ledger: Mark,
-    decisions: Mark,
-}
 
 /// The table `watch`, which says what each column is.
 #[derive(Default, sqlx::FromRow)]
@@ -77,7 +72,7 @@ impl Books {
             timestamp(now_ms())
         );
         let mut session = self.database.transaction().await?;
-        alarms::suspect_restore(&mut session, vec![what]).await?;
+        suspect_restore(&mut session, vec![what]).await?;
         session.commit().await
     }
 
@@ -110,7 +105,7 @@ impl Books {
         let mut session = self.begin_change().await?;
         let mut count = add_one(&mut session, "decisions").await?;
         if count <= seen {
-            alarms::suspect_restore(&mut session, vec![went_back(seen)]).await?;
+            suspect_restore(&mut session, vec![went_back(seen)]).await?;
             count = seen + 1;
             raise_to(&mut session, "decisions", count).await?;
         }
@@ -126,10 +121,12 @@ impl Books {
         raise_to(&mut self.database.write().await?, "marked", decision).await
     }
 
-    /// Some of the beacon's outputs. It leaves out those under review, and those that are being paid away.
+    /// One of the beacon's outputs in each asset, since any asset may be frozen. It leaves out those under review, and
+    /// those that are being paid away.
     pub async fn beacons_outputs(&self) -> Result<Vec<OutputRow>> {
-        let sql = "SELECT * FROM outputs WHERE customer = $1 AND review IS NULL
-            AND (held_by IS NULL OR (SELECT kind FROM payments WHERE id = held_by) = 'sweep') LIMIT 16";
+        let sql = "SELECT * FROM outputs WHERE number IN (SELECT (SELECT number FROM outputs AS own
+            WHERE customer = $1 AND own.asset = assets.asset AND review IS NULL
+            AND (held_by IS NULL OR (SELECT kind FROM payments WHERE id = held_by) = 'sweep') LIMIT 1) FROM assets)";
         let mut session = self.database.read().await?;
         session.query(sql, vec![BEACON.into()]).await
     }
