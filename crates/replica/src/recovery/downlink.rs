@@ -35,13 +35,19 @@ impl Downlink {
         (self.overdue.entry(peer)).and_modify(|until_ms| *until_ms = now.steady_ms + BUSY_MS);
     }
 
+    pub fn on_short_reply(&mut self, now: Now) {
+        self.busy_until_ms = now.steady_ms + BUSY_MS;
+    }
+
     pub fn on_reply(&mut self, peer: &PublicKey) {
         self.overdue.remove(peer);
     }
 
-    pub fn on_answer_in(&mut self, took_ms: u64) {
+    pub fn on_answer_in(&mut self, now: Now, took_ms: u64) {
         if took_ms <= REQUEST_TIMEOUT_MS {
             self.patience = self.patience.saturating_sub(1);
+        } else if self.is_thin(now) {
+            self.thin_until_ms = now.steady_ms + THIN_MS;
         }
     }
 
@@ -112,7 +118,7 @@ mod tests {
         assert_eq!(wait_ms(link, 10_000, u64::MAX), 6_000);
         assert_eq!(wait_ms(link, 20_000, 0), 1_500, "a silent one gets none");
         assert_eq!(wait_ms(link, 30_000, 5_001), 5_000 + BUSY_MS);
-        (0..2).for_each(|_| link.on_answer_in(200));
+        (0..2).for_each(|_| link.on_answer_in(Now::default(), 200));
         assert_eq!(wait_ms(link, 50_000, u64::MAX), 1_500);
     }
 }

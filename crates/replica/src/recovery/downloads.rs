@@ -232,9 +232,11 @@ impl Downloads {
                 ..=PROMPT_MS => (self.prompt_lead + 1).min(2 * PROMPT_LEAD),
                 _ => self.prompt_lead.saturating_sub(1),
             };
+            // On a thin link of our own, it is mere chance which reply gets through first.
+            let is_thin = sources.downlink.is_thin(now);
             self.asked
                 .values_mut()
-                .filter(|other| other.sent_ms <= sent_ms)
+                .filter(|other| other.sent_ms <= sent_ms && !is_thin)
                 .for_each(|other| other.overtakers += 1);
         }
     }

@@ -83,7 +83,11 @@ impl Recovery {
         self.sources.downlink.on_bytes(now, peer);
     }
 
-    pub fn on_history_arrived(&mut self, peer: &PublicKey, reply: &HistoryReply) {
+    pub fn on_history_arrived(&mut self, now: Now, peer: &PublicKey, reply: &HistoryReply) {
+        // Short replies are never slow to arrive, but on a thin link others queue behind them all the same.
+        if self.sources.downlink.is_thin(now) && !matches!(reply, HistoryReply::Unavailable(_)) {
+            self.sources.downlink.on_short_reply(now);
+        }
         // One ledger alone may answer an open slot's request, with the long reply still to come.
         if !matches!(reply, HistoryReply::Ledgers(ledgers) if ledgers.len() == 1) {
             self.sources.downlink.on_reply(peer);

@@ -116,7 +116,7 @@ impl Sources {
     /// quickly, would be asked for all the rest.
     pub fn answered(&mut self, now: Now, peer: PublicKey, took_ms: Option<u64>) {
         self.timeouts = self.timeouts.saturating_sub(1);
-        took_ms.inspect(|took_ms| self.downlink.on_answer_in(*took_ms));
+        took_ms.inspect(|took_ms| self.downlink.on_answer_in(now, *took_ms));
         self.warm
             .retain(|_, answer| now.steady_ms < answer.at_ms + WARM_MS);
         let is_on_trial = self.warm.remove(&peer).is_some() && self.warm.len() < ENOUGH_WARM;

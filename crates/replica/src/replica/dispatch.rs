@@ -335,7 +335,8 @@ impl Replica {
     }
 
     fn on_history(&mut self, from: PublicKey, reply: Box<HistoryReply>) -> Result<(), Halt> {
-        self.recovery.on_history_arrived(&from, &reply);
+        self.recovery
+            .on_history_arrived(self.shared.view().now, &from, &reply);
         if let HistoryReply::Headers { headers, seals } = *reply {
             return self.on_headers(from, headers, &seals);
         }

@@ -373,7 +373,10 @@ impl Replica {
     fn step_reminders(&mut self) {
         let in_lockstep = self.recovery.is_in_lockstep();
         (self.consensus).decline_live_messages(&mut self.shared.context(), in_lockstep);
-        if !self.recovery.is_replaying() && !self.slot_progress().is_decided {
+        if !self.recovery.is_replaying()
+            && !self.slot_progress().is_decided
+            && !self.recovery.needs_link_for_headers(&self.shared.view())
+        {
             self.consensus
                 .remind_if_overdue(&mut self.shared.context(), in_lockstep);
         }

@@ -105,6 +105,14 @@ impl Recovery {
         !self.catch_up.proved.is_empty()
     }
 
+    /// Whether we are far behind, and headers are coming over a thin link. What peers would send for our open slot would
+    /// only hold those up.
+    pub fn needs_link_for_headers(&self, view: &View) -> bool {
+        self.sources.downlink.is_thin(view.now)
+            && view.is_behind_by(FAR_WINDOWS)
+            && (self.catch_up.unproved.as_ref()).is_some_and(|run| run.headers.is_empty())
+    }
+
     /// The tip has moved on by one ledger, by whichever way.
     pub fn on_ledger(&mut self, tip: &Header) {
         let catch_up = &mut self.catch_up;
