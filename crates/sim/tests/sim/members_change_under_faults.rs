@@ -231,10 +231,12 @@ fn an_expelled_firm_is_served_until_it_has_sealed_its_leaving_and_not_afterwards
             machines: vec![peer],
             to: Topic::Seals,
         });
-        it.await_change(changes)?;
+        let change = it.await_change(changes)?;
         it.world.close_ledgers(3)?;
         assert!(is_served(it.world)?);
         it.world.end(unsealed);
+        // If it missed its last ledger, it cannot seal that before it has fetched it.
+        (it.world).wait_for("its leaving", |world| world.tip_of(leaving) >= Some(change))?;
         it.world.close_ledgers(20 * WINDOW)?;
         assert!(!is_served(it.world)?);
         Ok(())
@@ -266,6 +268,16 @@ fn two_firms_that_need_each_other_both_come_back_after_one_has_a_new_key() {
             it.world.wait_for("both firms", |world| {
                 (members.iter()).all(|at| world.tip_of(*at) > Some(height + 2 * WINDOW))
             })
+        });
+    }
+}
+
+/// The firm stops its old key as soon as the first nodes have closed the change, and the others may still need that key's word.
+#[test]
+fn a_key_is_rotated_though_another_validator_loses_its_disk_while_the_change_is_undecided() {
+    for seed in 0..24 {
+        play_among(seed, (4, 5), &[4], |it| {
+            survives(it, Edit::Rotate(4), Moment::Undecided, Blow::EmptyDisk, 0)
         });
     }
 }
