@@ -6,7 +6,6 @@ use bytes::Bytes;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use trellis_net::holding;
 
-use super::clients::Client;
 use super::failure::Failure;
 
 /// Requests under way on all connections together, waiting ones and streams included.
@@ -36,20 +35,9 @@ impl Default for Budgets {
     }
 }
 
-impl Budgets {
-    pub fn upload(&self, client: Option<&Client>, bytes: usize) -> Result<Share, Failure> {
-        self.uploads
-            .share(client.map(|it| (it, &it.uploads)), bytes)
-    }
-
-    pub fn download(&self, client: Option<&Client>, bytes: usize) -> Result<Share, Failure> {
-        self.downloads
-            .share(client.map(|it| (it, &it.downloads)), bytes)
-    }
-
-    pub fn request(&self, client: Option<&Client>) -> Result<Share, Failure> {
-        self.requests.share(client.map(|it| (it, &it.requests)), 1)
-    }
+pub(crate) enum UsedUp {
+    Quota,
+    Budget,
 }
 
 /// A number of bytes, or of places. Taking more than is left fails with "try later".
@@ -70,12 +58,12 @@ impl Budget {
         self.left.clone().try_acquire_many_owned(amount).ok()
     }
 
-    fn share(&self, own: Option<(&Client, &Quota)>, amount: usize) -> Result<Share, Failure> {
+    /// Takes `amount` of this budget, and of a client's `quota` of it.
+    pub fn share(&self, quota: Option<&Quota>, amount: usize) -> Result<Share, UsedUp> {
         let shared = self.take(amount);
-        let own =
-            own.map(|(client, quota)| quota.take(amount).ok_or_else(|| client.refuse_as_busy()));
+        let own = quota.map(|quota| quota.take(amount).ok_or(UsedUp::Quota));
         let own = own.transpose()?;
-        let shared = shared.ok_or_else(Failure::busy)?;
+        let shared = shared.ok_or(UsedUp::Budget)?;
         Ok(Share { shared, own })
     }
 

@@ -18,7 +18,7 @@ use trellis_client::api::ErrorCode;
 use trellis_ledger::Hash;
 use trellis_net::{ReadLimit, Sender, TokenBucket};
 
-use super::budget::{Budgets, MAX_WORKERS, Quota};
+use super::budget::{Budget, Budgets, MAX_WORKERS, Quota, Share, UsedUp};
 use super::failure::Failure;
 use crate::Metrics;
 use crate::api_config::{ApiClient, Tokens};
@@ -149,6 +149,34 @@ impl Client {
             tracing::warn!(client = self.name.as_str(), "{what}");
         }
     }
+}
+
+impl Budgets {
+    pub fn upload(&self, client: Option<&Client>, bytes: usize) -> Result<Share, Failure> {
+        share(&self.uploads, client, |it| &it.uploads, bytes)
+    }
+
+    pub fn download(&self, client: Option<&Client>, bytes: usize) -> Result<Share, Failure> {
+        share(&self.downloads, client, |it| &it.downloads, bytes)
+    }
+
+    pub fn request(&self, client: Option<&Client>) -> Result<Share, Failure> {
+        share(&self.requests, client, |it| &it.requests, 1)
+    }
+}
+
+fn share(
+    budget: &Budget,
+    client: Option<&Client>,
+    quota: fn(&Client) -> &Quota,
+    amount: usize,
+) -> Result<Share, Failure> {
+    budget
+        .share(client.map(quota), amount)
+        .map_err(|used_up| match (used_up, client) {
+            (UsedUp::Quota, Some(client)) => client.refuse_as_busy(),
+            _ => Failure::busy(),
+        })
 }
 
 /// The current clients, which the operator can replace while the node runs.
