@@ -15,13 +15,13 @@ A check that fails cost its sender no more than one that passes, and in a handof
   nodes relay a liar's own statements unchecked, so a liar could have had its relays fined.
 - A handoff is checked in groups of 256 signatures, up to the first bad group. After three, its sender's handoffs are ignored for 10 s.
 - All the nodes of a firm get 1,500 tokens a second together: 1,000 in equal parts, and 500 in common.
-- A peer that has overrun its limit gets no new relays.
+- A peer that has overrun its limit has nothing relayed for it for 4 s.
 - Nodes advise against a firm's leaders while one of its lanes is left out for bad signatures.
 
 ## The tests
 
 The tests of `bad_signatures_cost_little`, and `payments_are_prompt_on_busy_machines_while_one_firm_floods_within_its_limits`, failed before and pass. `context/tests.rs` and
-`context/rate_limits.rs` test the accounts. The rule on new relays has no test of its own.
+`context/rate_limits.rs` test the accounts. `nor_do_such_liars_get_more_relayed_at_the_shipped_pace` failed without the rule on relays.
 
 `a_batch_that_was_voted_for_is_kept_until_its_slot_is_over` needs a liar that leads while its lane is left out. Its plan now has a margin at which no advice counts. Its
 assertions and seeds are the same.
@@ -34,6 +34,8 @@ The nodes of a firm with more than three cannot all use their whole limits at on
 
 Banning a pair at its first forgery lost a good seal that followed a bad one. Giving a firm with a bad lane the usual 1,024 ledgers without a turn kept it among
 those passed over long after its lane was back. Existing tests caught both.
+
+Refusing only a flooder's new subscriptions saved nothing, since it had subscribed before it overran its limit. They now end when it does.
 
 ## Still open
 

@@ -308,11 +308,12 @@ impl Consensus {
         unheard: &[PublicKey],
     ) -> bool {
         let cost = Cost::of_passing_on(unheard.len());
-        // A subscription has every node send copies, which is more than a peer that floods us is owed.
+        // A subscription has every node send copies, which is more than a peer that floods us is owed. It pays for asking
+        // all the same, or it could spend those tokens on other answers.
         if unheard.is_empty()
-            || cx.peers.is_flooding(cx.now, &from)
             || cx.roster().id(&from).is_none()
             || !cx.charge(&from, cost, Cause::Sender)
+            || cx.peers.is_flooding(cx.now, &from)
         {
             return false;
         }

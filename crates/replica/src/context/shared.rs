@@ -196,6 +196,7 @@ impl Shared {
         self.outbox.wake_ms = now.steady_ms + IDLE_MS;
         for peer in std::mem::take(&mut self.outbox.rate_limits.overrun) {
             self.peers.floods(&peer, now.steady_ms + TOKEN_BURST_MS);
+            self.outbox.subscriptions.cancel(&peer);
         }
     }
 

@@ -71,6 +71,11 @@ impl RelaySubscriptions {
         }
     }
 
+    /// Nothing more is relayed at `subscriber`'s wish, until it subscribes again.
+    pub(super) fn cancel(&mut self, subscriber: &PublicKey) {
+        self.budget.0.remove(subscriber);
+    }
+
     fn entry(&mut self, author: PublicKey, recipient: PublicKey) -> &mut Subscription {
         self.by_author
             .entry(author)
