@@ -11,3 +11,17 @@ and has less than 64 MB free archives and prunes before the replica starts. Sinc
 rest. By hand, we put a folder of 594 MB on a full tmpfs, with a budget of 400 MB and an empty archive. The old program freed nothing. The new one started after a second, and had 271 MB free within 25 s.
 
 **The cost.** 2 MB in each data folder. Such a start takes up to 45 s longer. A segment of an earlier run is read once more before it is pruned.
+
+**What an attack on the fix found.** The first form of it had four faults. Each has a test in `earlier_runs_are_pruned_without_loss`, which failed before its mend.
+
+- **It could destroy a ledger that was not archived.** It took the last ledger that a scan found using the segment for the last that does. But a ledger whose
+  record is damaged is closed again, far further on in the log, with the batches that it had in the old segment. Now every ledger that could have taken
+  one of the segment's batches must be archived.
+- **So could a read that failed for a while.** The segment then looked empty, and went at once. Now a segment whose scan meets a read error waits for this run's own checkpoints, as before.
+- **It could end pruning for good,** if the segment had stranded ledgers that a snapshot had since overtaken and `fetch_history_from` left out. Their
+  headers are unknown, so they counted as recent. The first header after the gap now decides.
+- **A full disk with a backlog stayed full.** With no segment archived yet, the start tried to pack the first outputs, found no room for that, and gave up before it had archived anything. Packing now comes last.
+
+That keeps a segment of an earlier run for eight windows of ledgers longer, and a full disk cannot prune past a bad sector until someone makes a little room.
+We then ran a random driver of the store for 4,000 seeds. It mixed restarts, flipped bits in the log and the outputs, snapshots, several gaps, an archive that was down, and pruning.
+No pruning lost a ledger, made a start need the archive, or stopped for good. The driver is not in the repository.

@@ -51,13 +51,8 @@ pub(crate) fn make_room(
     fs::remove_file(config.data.join(RESERVE)).ok();
     archive.interrupt_after(LONGEST);
     let opened = Store::open(disk, config.store_options(key, Some(&archive))?)?;
-    let (Some(mut archiver), mut freed) = (opened.archiver, 0) else {
+    let Some(mut archiver) = opened.archiver else {
         return Ok(());
     };
-    loop {
-        freed += archiver.prune(wanted - freed)?;
-        if freed >= wanted || !archiver.archive_next(u64::MAX)? {
-            return Ok(());
-        }
-    }
+    Ok(archiver.make_room(wanted)?)
 }

@@ -21,7 +21,7 @@ use crate::catalog::Catalog;
 use crate::damage::Damage;
 use crate::disk::Files;
 use crate::gaps::Gaps;
-use crate::log::{Index, LedgerEntry, Place, Reader, ledgers_using};
+use crate::log::{Index, LedgerEntry, Place, Reader, Users, ledgers_using};
 use crate::outputs::Layout;
 use crate::pruning::{Horizons, KeptSeals, Room};
 use crate::snapshots::HeldSnapshots;
@@ -204,7 +204,7 @@ impl SharedStore {
     }
 
     /// The ledgers that could no longer be read from the log without this segment. It reads the segment, and more.
-    pub fn ledgers_using(&self, segment: u32) -> Result<Vec<u64>, StorageError> {
+    pub fn ledgers_using(&self, segment: u32) -> Result<Users, StorageError> {
         let lifetime = LOOSE_BATCH_WINDOWS * self.genesis.charter.window() + 1;
         ledgers_using(&self.reader, &self.options.salt, segment, lifetime)
     }

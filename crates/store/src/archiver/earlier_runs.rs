@@ -10,8 +10,8 @@ use crate::shared_store::SharedStore;
 pub(super) struct EarlierRuns {
     /// What the checkpoints on disk showed when this run first pruned.
     checkpointed: Option<Option<Horizon>>,
-    /// The segment that was last asked about, and the last ledger that needs it.
-    last_user: Option<(u32, u64)>,
+    /// The segment that was last asked about, and the last ledger that may need it, if that is known.
+    last_user: Option<(u32, Option<u64>)>,
 }
 
 impl EarlierRuns {
@@ -37,11 +37,17 @@ impl EarlierRuns {
         };
         let last = match self.last_user {
             Some((known, last)) if known == segment => last,
-            _ => (shared.ledgers_using(segment)?.into_iter().max()).unwrap_or(0),
+            _ => shared.ledgers_using(segment)?.bound,
         };
         self.last_user = Some((segment, last));
+        // Only a header tells whether a start reads a ledger, and a gap has none. The first after it will do.
+        let past_gap = |last| match shared.gaps.lock().containing(last) {
+            Some(gap) => gap.snapshot.sequence.min(gap.last + 1),
+            None => last,
+        };
         // Ledgers beyond a damaged one stay where they were, and a start may replay them.
-        Ok((last <= checkpointed.last).then(|| Horizon {
+        let last = last.map(past_gap).filter(|it| *it <= checkpointed.last);
+        Ok(last.map(|last| Horizon {
             segment: segment + 1,
             last,
             gaps: checkpointed.gaps.clone(),

@@ -359,8 +359,22 @@ impl Archiver {
     /// that freed. The headers of a volume follow once none of its ledgers is left. If the log cannot give enough, the
     /// spent outputs of the genesis go too.
     pub fn prune(&mut self, bytes: u64) -> Result<u64, StorageError> {
-        let (shared, mut freed) = (self.shared.clone(), 0);
+        let shared = self.shared.clone();
         (shared.room.is_over_budget).store(bytes > 0, Ordering::Relaxed);
+        let mut freed = self.prune_log(bytes)?;
+        if freed < bytes {
+            shared.room.is_short.store(true, Ordering::Relaxed);
+            freed += self.pack_first_outputs(bytes - freed)?;
+        }
+        (shared.room.is_over_budget).store(freed < bytes, Ordering::Relaxed);
+        if bytes > 0 {
+            self.prune_volumes()?;
+        }
+        Ok(freed)
+    }
+
+    fn prune_log(&mut self, bytes: u64) -> Result<u64, StorageError> {
+        let (shared, mut freed) = (self.shared.clone(), 0);
         for name in shared.files.list()? {
             let Name::Log(segment) = name else { continue };
             let horizon = match shared.horizons.past(segment) {
@@ -374,15 +388,22 @@ impl Archiver {
             shared.files.remove(name)?;
             tracing::debug!("removed {name}, whose ledgers are in the archive");
         }
-        if freed < bytes {
-            shared.room.is_short.store(true, Ordering::Relaxed);
-            freed += self.pack_first_outputs(bytes - freed)?;
-        }
-        (shared.room.is_over_budget).store(freed < bytes, Ordering::Relaxed);
-        if bytes > 0 {
-            self.prune_volumes()?;
-        }
         Ok(freed)
+    }
+
+    /// For a disk that is full: archives and prunes in turn, until `bytes` are freed or nothing more can go.
+    pub fn make_room(&mut self, bytes: u64) -> Result<(), StorageError> {
+        let mut freed = 0;
+        loop {
+            freed += self.prune_log(bytes - freed)?;
+            if freed >= bytes {
+                return Ok(());
+            }
+            if !self.archive_next(u64::MAX)? {
+                // Packing needs room before it frees any, so it comes last.
+                return self.prune(bytes - freed).map(drop);
+            }
+        }
     }
 
     /// A volume first counts as pruned. Its files go only when both checkpoints say so.
@@ -431,7 +452,7 @@ impl Archiver {
     /// from it again. Those that do not come back count as not archived, so they stay, and are copied anew.
     fn gives_back(&self, segment: u32) -> Result<bool, StorageError> {
         let shared = &*self.shared;
-        let ledgers = shared.ledgers_using(segment)?;
+        let ledgers = shared.ledgers_using(segment)?.ledgers;
         let (ledgers, mut sound) = (BTreeSet::from_iter(ledgers), BTreeSet::<BundleId>::new());
         for &sequence in &ledgers {
             if shared.pruned_volume(sequence).is_some() || shared.is_in_gap(sequence) {

@@ -157,12 +157,13 @@ impl Handle {
     }
 
     /// With zeros for what cannot be read, so that a bad sector costs only the records that it held. Their checksums tell.
-    pub fn read_around_damage(&self, offset: u64, length: usize) -> Result<Vec<u8>, StorageError> {
-        let mut bytes = vec![0; length];
-        if !self.read(offset, &mut bytes)? {
-            self.salvage(offset, &mut bytes)?;
+    /// Returns whether the first read succeeded.
+    pub fn read_around_damage(&self, offset: u64, buffer: &mut [u8]) -> Result<bool, StorageError> {
+        let is_read = self.read(offset, buffer)?;
+        if !is_read {
+            self.salvage(offset, buffer)?;
         }
-        Ok(bytes)
+        Ok(is_read)
     }
 
     /// Reads in halves what could not be read whole. A disk may take seconds over each read that fails, so this gives up

@@ -15,7 +15,7 @@ use trellis_replica::Certificate;
 
 pub(crate) use index::Index;
 pub(crate) use reader::Reader;
-pub(crate) use scan::{Found, ledgers_using, scan};
+pub(crate) use scan::{Found, Users, ledgers_using, scan};
 pub(crate) use writer::Writer;
 
 #[derive(

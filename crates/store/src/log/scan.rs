@@ -32,19 +32,28 @@ pub(crate) fn scan(
     Ok(())
 }
 
-/// The ledgers that could no longer be read from the log without `segment`, since it has their record or one of their
-/// batches. A batch is taken within `lifetime` ledgers of being kept, or never.
+/// The ledgers that could no longer be read from the log without some segment, since it has their record or one of their
+/// batches.
+pub(crate) struct Users {
+    pub ledgers: Vec<u64>,
+    /// No later ledger uses it. This covers also one that was closed again after its record was damaged, which may lie
+    /// anywhere further on. `None` if a read failed, since what that held may come back.
+    pub bound: Option<u64>,
+}
+
+/// A batch is taken within `lifetime` ledgers of being kept, or never.
 pub(crate) fn ledgers_using(
     reader: &Reader,
     salt: &Hash,
     segment: u32,
     lifetime: u64,
-) -> Result<Vec<u64>, StorageError> {
+) -> Result<Users, StorageError> {
     let (mut ledgers, mut last_taker, mut last_seen) = (Vec::new(), 0, 0);
+    let mut is_all_read = true;
     let is_in_it = |place: &Place| place.start.segment == segment;
     for segment in segments_from(reader, segment)? {
         let start = Position { segment, offset: 0 };
-        scan_segment(reader, salt, start, &mut |place, found| {
+        is_all_read &= scan_segment(reader, salt, start, &mut |place, found| {
             match found {
                 Found::Batch { kept_at } if is_in_it(&place) => {
                     last_taker = last_taker.max(kept_at + lifetime)
@@ -63,7 +72,8 @@ pub(crate) fn ledgers_using(
             break;
         }
     }
-    Ok(ledgers)
+    let bound = is_all_read.then(|| ledgers.iter().copied().fold(last_taker, u64::max));
+    Ok(Users { ledgers, bound })
 }
 
 fn segments_from(reader: &Reader, first: u32) -> Result<Vec<u32>, StorageError> {
@@ -74,20 +84,22 @@ fn segments_from(reader: &Reader, first: u32) -> Result<Vec<u32>, StorageError> 
     Ok(numbers.filter(|number| *number >= first).collect())
 }
 
+/// Returns whether every read succeeded.
 fn scan_segment(
     reader: &Reader,
     salt: &Hash,
     mut at: Position,
     visit: &mut impl FnMut(Place, Found) -> Result<(), StorageError>,
-) -> Result<(), StorageError> {
+) -> Result<bool, StorageError> {
     let Some(segment) = reader.segment(at.segment)? else {
-        return Ok(());
+        return Ok(true);
     };
     let mut window = Window {
         size: segment.size()?.min(u32::MAX.into()),
         segment,
         offset: 0,
         bytes: Vec::new(),
+        is_all_read: true,
     };
     let name = Name::Log(at.segment.into());
     let (mut searching, mut bad_since) = (false, None);
@@ -132,7 +144,7 @@ fn scan_segment(
         }
         at.offset += place.length;
     }
-    Ok(())
+    Ok(window.is_all_read)
 }
 
 impl Found {
@@ -155,6 +167,7 @@ struct Window {
     size: u64,
     offset: u64,
     bytes: Vec<u8>,
+    is_all_read: bool,
 }
 
 impl Window {
@@ -165,7 +178,8 @@ impl Window {
         }
         if offset + length > self.offset + self.bytes.len() as u64 {
             let wanted = length.max(WINDOW_BYTES).min(self.size - offset);
-            let bytes = self.segment.read_around_damage(offset, wanted as usize)?;
+            let mut bytes = vec![0; wanted as usize];
+            self.is_all_read &= self.segment.read_around_damage(offset, &mut bytes)?;
             (self.offset, self.bytes) = (offset, bytes);
         }
         Ok(Some(

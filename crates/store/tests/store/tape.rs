@@ -23,6 +23,10 @@ struct Reel {
     bytes_read: usize,
     /// A file, and an offset in it that cannot be read.
     bad_sector: Option<(usize, usize)>,
+    /// A file of which nothing can be read.
+    unreadable: Option<usize>,
+    /// Writes fail that would make the files larger than this, all together.
+    capacity: Option<usize>,
 }
 
 #[derive(Clone)]
@@ -78,6 +82,14 @@ impl Folder {
         }
     }
 
+    fn size_of(&self, file: &usize) -> usize {
+        self.files.get(file).map_or(0, Vec::len)
+    }
+
+    fn bytes(&self) -> usize {
+        self.names.values().map(|file| self.size_of(file)).sum()
+    }
+
     fn image(&self) -> Image {
         self.names
             .iter()
@@ -121,6 +133,18 @@ impl Tape {
     pub fn spoil_sector(&self, name: &str, offset: usize) {
         let bad_sector = self.file_of(name).map(|file| (file, offset));
         self.0.lock().bad_sector = bad_sector;
+    }
+
+    /// Every read of this file fails until the next call.
+    pub fn make_unreadable(&self, name: Option<&str>) {
+        let file = name.and_then(|name| self.file_of(name));
+        self.0.lock().unreadable = file;
+    }
+
+    /// From now on the disk has this much room, and what is freed.
+    pub fn leave_room(&self, bytes: usize) {
+        let mut reel = self.0.lock();
+        reel.capacity = Some(reel.now.bytes() + bytes);
     }
 
     pub fn fill_at(&self, moment: Option<usize>) {
@@ -184,6 +208,19 @@ impl Tape {
         let mut reel = self.0.lock();
         if matches!(event, Event::Write { .. })
             && reel.full_from.is_some_and(|from| reel.events.len() >= from)
+        {
+            return Err(ErrorKind::StorageFull.into());
+        }
+        if let (
+            Event::Write {
+                file,
+                offset,
+                bytes,
+            },
+            Some(capacity),
+        ) = (&event, reel.capacity)
+            && reel.now.bytes() + (offset + bytes.len()).saturating_sub(reel.now.size_of(file))
+                > capacity
         {
             return Err(ErrorKind::StorageFull.into());
         }
@@ -264,6 +301,7 @@ impl File for Track {
         if reel
             .bad_sector
             .is_some_and(|(file, at)| file == self.1 && range.contains(&at))
+            || reel.unreadable == Some(self.1)
         {
             return Err(io::Error::from_raw_os_error(libc::EIO));
         }
