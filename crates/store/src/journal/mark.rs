@@ -44,6 +44,8 @@ impl MarkFile {
         }
         file.sync()?;
         files.sync_names()?;
+        // A mark whose sync has failed is only in the cache, and no later sync writes it.
+        file.drop_from_cache();
         let mut records = Vec::new();
         for page in 0..PAGES {
             let bytes = file.read_vec(page * PAGE_BYTES as u64, RECORD_BYTES)?;

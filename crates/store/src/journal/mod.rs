@@ -259,6 +259,8 @@ fn open_mark(options: &Options) -> Result<Option<MarkFile>, StorageError> {
 
 /// The whole file, with zeros for each page that cannot be read. Those are added to `bad_pages`.
 fn read_pages(file: &Handle, bad_pages: &mut usize) -> Result<Vec<u8>, StorageError> {
+    // After a failed sync the cache shows a write that the disk lacks, and the mark must never name that.
+    file.drop_from_cache();
     let mut content = vec![0; file.size()? as usize];
     if !file.read(0, &mut content)? {
         for (offset, page) in (0..)
