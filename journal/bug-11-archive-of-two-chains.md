@@ -15,3 +15,6 @@ those over. Notes are numbered, so a node whose chain it is can take one back. N
 first ledger at which the chains differ, the archive still serves the old chain whole. Two nodes on different chains that share an archive set each other's bundles aside.
 
 **What lost.** Refusing to archive, and telling the operator to begin a new archive. That leaves the node unarchived until someone reads its log.
+
+**What an attack on the fix found.** A bundle that is set aside may begin before the chains part. If the new node left those ledgers to its archive, by `fetch_history_from`,
+no reader got them any more. They now get a bundle of their own, which `what_both_chains_share_is_still_served_if_the_new_node_leaves_it_to_the_archive` shows.

@@ -38,6 +38,31 @@ pub(super) fn set_others_aside(
             (chain.iter().rev()).try_for_each(|id| abandoned.set(archive, id, true))?;
         }
     }
+    keep_shared_ledgers(archive, history, *ledgers.start(), listed, &abandoned)
+}
+
+/// A bundle that is set aside may begin before the chains part. The node need not have those ledgers, so any before its
+/// `first` that readers would now lack get a bundle of their own.
+fn keep_shared_ledgers(
+    archive: &dyn Archive,
+    history: &dyn History,
+    first: u64,
+    listed: &[BundleId],
+    abandoned: &Abandoned,
+) -> Result<(), StorageError> {
+    let (aside, served): (Vec<&BundleId>, Vec<_>) =
+        listed.iter().partition(|id| abandoned.contains(id));
+    let is_served = |sequence| served.iter().any(|id| id.contains(sequence));
+    for id in aside.into_iter().filter(|id| id.contains(first - 1)) {
+        if !(id.first..first).all(is_served)
+            && let Some(header) = history.header(first)?
+            && let Some(bundle) = Bundle::get(archive, *id)?
+            && (bundle.entry(first - 1)).is_some_and(|it| it.ledger.header.hash() == header.parent)
+        {
+            let shared = (id.first..first).filter_map(|sequence| bundle.entry(sequence));
+            Bundle::put(archive, &Vec::from_iter(shared.cloned()))?;
+        }
+    }
     Ok(())
 }
 

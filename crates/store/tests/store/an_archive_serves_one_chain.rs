@@ -2,12 +2,14 @@
 
 use std::sync::Arc;
 
-use trellis_replica::History;
+use trellis_replica::{History, Missing, Storage};
 use trellis_store::{ArchivedHistory, Options};
 
 use crate::archived_history_is_served::MemoryArchive;
 use crate::chain::{Chain, key};
 use crate::node::{Node, founded};
+use crate::one_damaged_output_is_soon_mended::with_snapshots;
+use crate::snapshots_replace_a_replay::fetch;
 
 /// All of these have the same first eight ledgers.
 fn branch(ledger_ms: u64) -> Chain {
@@ -57,5 +59,39 @@ fn a_chain_that_was_set_aside_is_served_again_if_its_node_comes_back_to_it() {
     for chain in [&first, &second, &first] {
         archive_anew(&archive, chain, 5, 30);
         assert_serves(&archive, chain, 30);
+    }
+}
+
+#[test]
+fn what_both_chains_share_is_still_served_if_the_new_node_leaves_it_to_the_archive() {
+    let (given_up, kept) = (branch(2), branch(3));
+    let mut source = Node::open_with(&kept, &founded(&kept), with_snapshots(1_000));
+    source.run_to(20).unwrap();
+    // Ledgers 1 to 15 are in one bundle. The new node joins by a snapshot, and fetches back to ledger 5.
+    for fetched_at_once in [1, 3, 16] {
+        let archive = Arc::<MemoryArchive>::default();
+        archive_anew(&archive, &given_up, 30, 30);
+        let options = Options {
+            archive: Some(archive.clone()),
+            ..with_snapshots(1_000)
+        };
+        let tape = founded(&kept);
+        let mut node = Node::open_with(&kept, &tape, options.clone());
+        fetch(&mut node, &*source.store.history(), 20, usize::MAX);
+        drop(node);
+        let mut node = Node::open_with(&kept, &tape, options);
+        while let [
+            Missing::Gap {
+                last: last @ 5.., ..
+            },
+        ] = node.store.missing(1).unwrap()[..]
+        {
+            let sequences = (5..=last).rev().take(fetched_at_once);
+            let ledgers = Vec::from_iter(sequences.map(|it| kept.step(it).ledger.clone()));
+            node.store.fill_gap(&ledgers).unwrap();
+            let archiver = node.archiver.as_mut().unwrap();
+            while archiver.archive_next(u64::MAX).unwrap() {}
+        }
+        assert_serves(&archive, &kept, 20);
     }
 }
