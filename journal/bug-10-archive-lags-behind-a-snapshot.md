@@ -12,3 +12,4 @@
 
 **What is left.** Parts are still copied one at a time, and a copy is given up when the node drops that snapshot. By reading, a network at its
 peak with a distant archive may therefore get no restore point. No ledger is lost by that, but a restore replays from further back.
+`an_archive_that_keeps_up_with_the_ledgers_gets_a_snapshot_however_slowly` shows that with a small store, and is expected to fail.

@@ -261,3 +261,24 @@ fn indexes_with_a_budget_start_from_a_snapshot_and_know_what_each_owner_holds() 
         assert_eq!(read.unwrap(), expected.collect());
     }
 }
+
+/// A snapshot is kept for 40 ledgers here, and has more parts than the archive takes in that time.
+#[test]
+#[should_panic(expected = "no restore point")] // Expected to fail: what is left of bug 10.
+fn an_archive_that_keeps_up_with_the_ledgers_gets_a_snapshot_however_slowly() {
+    let (chain, archive) = (Chain::new(400), Arc::<MemoryArchive>::default());
+    let mut options = options_of(&key(), &archive);
+    options.snapshots.as_mut().unwrap().chunk_outputs = 1;
+    let mut node = Node::open_with(&chain, &founded(&chain), options);
+    for last in (5..=400).step_by(5) {
+        node.run_to(last).unwrap();
+        let archiver = node.archiver.as_mut().unwrap();
+        while archiver.unarchived_ledgers() > 0 {
+            archiver.archive_next(last).unwrap();
+        }
+        archiver.archive_next(last).unwrap();
+    }
+    assert!(!archive.list("snapshots").unwrap().is_empty());
+    let points = archive.list("restore-points").unwrap();
+    assert!(!points.is_empty(), "the archive has no restore point");
+}
