@@ -18,3 +18,7 @@ wallet called itself short. The listing now starts again.
 before, and pass now. That of the Rust wallet's merges passed before too, after 22 s.
 
 **The cost.** A full disk takes a new `Wallet::open`. A wallet whose only node keeps making up outputs still tries for ever.
+
+**The same cause in the SDK.** After every node had refused a payment, its inputs stayed reserved until the program ended, even once a second call
+had learned that it expired. The wallet then called itself short, with all its money there. It now takes such a payment up again as the Rust wallet
+does. Both tests of `tests/wallets/an_error_ties_up_no_money.test.js` failed before, and pass now.

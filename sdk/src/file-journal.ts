@@ -5,7 +5,7 @@
 
 import { createHash } from "node:crypto";
 import { constants } from "node:fs";
-import { type FileHandle, open, readFile, realpath, rename } from "node:fs/promises";
+import { type FileHandle, appendFile, open, readFile, realpath, rename } from "node:fs/promises";
 import { dirname } from "node:path";
 import { TrellisError } from "./error.js";
 import { type Unlock, lock } from "./file-lock.js";
@@ -37,7 +37,10 @@ export class FileJournal implements Journal {
   ) {}
 
   static async open(given: string): Promise<FileJournal> {
-    const path = await realpath(given).catch(() => given);
+    // A link has a real path only once its file exists, and the lock must have the same name before and after.
+    const path = await appendFile(given, "", { mode: 0o600 })
+      .then(() => realpath(given))
+      .catch((error) => Promise.reject(new TrellisError("journal", `cannot use ${given}: ${error}`)));
     const unlock = await lock(path);
     let file: FileHandle | undefined;
     let lengthFile: FileHandle | undefined;

@@ -49,6 +49,8 @@ export class Wallet {
   readonly #accounts: Account[] = [];
   /** By idempotency key, while they have no outcome. */
   readonly #sending = new Map<string, Sending>();
+  /** Likewise, those that an error has left without an outcome. Their outputs are still reserved. */
+  readonly #abandoned = new Map<string, PaymentRecord>();
   readonly #offers = new Offers();
 
   private constructor(
@@ -63,15 +65,10 @@ export class Wallet {
   static async open(network: Network, key: Key, journal: Journal): Promise<Wallet> {
     const wallet = new Wallet(network, key, journal);
     for (const [name, record] of await journal.unanswered()) {
-      const account = wallet.#account(record.asset);
-      const { outputs, expiryMs } = decodePayment(base64.decode(record.payment));
       // Its inputs are better left free: spending them is the only way to make it void.
-      if (await network.isPostdated(expiryMs)) continue;
-      const own = outputs.filter((output) => account.isOwn(output));
-      const coins = record.coins.map(({ number, amount }) => ({ number, amount: BigInt(amount) }));
-      const reservation = { coins, change: own.map((output) => output.amount) };
-      account.purse.reserve(reservation);
-      wallet.#start(name, record.request, async () => ({ record, reservation }));
+      if (await network.isPostdated(decodePayment(base64.decode(record.payment)).expiryMs)) continue;
+      const signed = wallet.#reserveAgain(record);
+      wallet.#start(name, record.request, async () => signed);
     }
     return wallet;
   }
@@ -164,6 +161,27 @@ export class Wallet {
     return (this.#accounts[asset] ??= new Account(this.network, this.address, asset));
   }
 
+  #reserveAgain(record: PaymentRecord): Signed {
+    const account = this.#account(record.asset);
+    const own = decodePayment(base64.decode(record.payment)).outputs.filter((output) => account.isOwn(output));
+    const coins = record.coins.map(({ number, amount }) => ({ number, amount: BigInt(amount) }));
+    const reservation = { coins, change: own.map((output) => output.amount) };
+    account.purse.reserve(reservation);
+    return { record, reservation };
+  }
+
+  #resume(name: string, record: PaymentRecord): Sending {
+    this.#abandoned.delete(name);
+    return this.#start(name, record.request, async () => this.#reserveAgain(record));
+  }
+
+  /** Sees the abandoned payments in `asset` through, since they tie up outputs. Says whether there were any. */
+  async #resumeAll(asset: number): Promise<boolean> {
+    const abandoned = [...this.#abandoned].filter(([name, it]) => it.asset === asset && !this.#sending.has(name));
+    await Promise.all(abandoned.map(([name, record]) => this.#resume(name, record).paid));
+    return abandoned.length > 0;
+  }
+
   #once(idempotencyKey: string, verb: string, orders: Order[], sign: (request: Hex) => Promise<Signed>): Sending {
     check(idempotencyKey.length > 0, "malformed", "the idempotency key is empty");
     const [name, request] = [`order/${idempotencyKey}`, fingerprint([this.network.id, this.address, verb], orders)];
@@ -174,9 +192,12 @@ export class Wallet {
         `"${idempotencyKey}" was used for a different order; give each a key of its own`,
       );
     const sending = this.#sending.get(name);
+    const abandoned = this.#abandoned.get(name);
     if (sending) checkSame(sending.request);
+    if (abandoned) checkSame(abandoned.request);
     return (
       sending ??
+      (abandoned && this.#resume(name, abandoned)) ??
       this.#start(name, request, async () => {
         const record = await this.journal.get(name);
         if (record) checkSame(record.request);
@@ -219,7 +240,10 @@ export class Wallet {
         if (reservation) account.settle(reservation, payment.outputs, outcome);
         return { id, ...outcome };
       } catch (error) {
-        if (reservation) account.abandon(reservation);
+        if (reservation) {
+          account.abandon(reservation);
+          this.#abandoned.set(name, record);
+        }
         throw error;
       }
     };
@@ -270,10 +294,11 @@ export class Wallet {
         this.#sign(request, { payment, account, reservation }, false),
       );
     };
-    const { reservation, expiryMs } = await account.reserve(
-      { spend: sum(outputs), least, maxInputs: maxParts, maxChange: maxParts - outputs.length },
-      merge,
-    );
+    const need = { spend: sum(outputs), least, maxInputs: maxParts, maxChange: maxParts - outputs.length };
+    const { reservation, expiryMs } = await account.reserve(need, merge).catch(async (error) => {
+      if (error.kind !== "insufficient" || !(await this.#resumeAll(asset))) throw error;
+      return account.reserve(need, merge);
+    });
     try {
       return { payment: await complete(leg(reservation, expiryMs), reservation.coins), account, reservation };
     } catch (error) {

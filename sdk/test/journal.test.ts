@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { appendFile, mkdir, mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
+import { appendFile, mkdir, mkdtemp, readFile, rm, symlink, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { test } from "node:test";
 import { FileJournal } from "../src/file-journal.js";
@@ -88,4 +88,13 @@ test("of many that open a file journal at once, exactly one gets it", async (con
     await Promise.all(opened.map((journal) => journal.close()));
     assert.equal(opened.length, 1);
   }
+});
+
+test("a file journal has one user at a time, also if its path is a link to a file that is yet to be made", async (context) => {
+  const dir = await mkdtemp(`${tmpdir()}/trellis-`);
+  context.after(() => rm(dir, { recursive: true }));
+  await symlink(`${dir}/on-a-volume`, `${dir}/journal`);
+  const journal = await FileJournal.open(`${dir}/journal`);
+  const second = FileJournal.open(`${dir}/journal`).then((opened) => opened.close());
+  await assert.rejects(second, { kind: "journal" }).finally(() => journal.close());
 });
