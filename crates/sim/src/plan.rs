@@ -20,6 +20,8 @@ use crate::liars::Lie;
 pub const MOST_UNRUN: usize = 3;
 const RECANTING_PERCENT: u64 = 5;
 const HOARDING_PERCENT: u64 = 8;
+/// Of the runs that would have no liar.
+const THIEVING_PERCENT: u64 = 30;
 /// Of the runs that have liars.
 const ADAPTIVE_PERCENT: u64 = 25;
 /// The runs whose processors and links fill. The rest try more orders of events, and lose single messages.
@@ -200,7 +202,27 @@ impl Plan {
                 *conduct = Conduct::Lies(Lie::HoardSeals);
             }
         }
+        if plan.liars.is_empty() && rng.percent(THIEVING_PERCENT) {
+            plan.draw_thief(rng, &roster);
+        }
         plan
+    }
+
+    /// Any watcher or validator whose firm has another validator, if the rest of the network stays intact without it.
+    fn draw_thief(&mut self, rng: &mut SeededRng, roster: &Roster) {
+        let is_founder = |node| !self.newcomers.contains(&roster.node(node).name);
+        let all = intact(roster.fbas(), NodeSet::EMPTY);
+        let fits = |node: &NodeId| {
+            let alone = NodeSet::EMPTY.with(*node);
+            let siblings =
+                (roster.nodes_of(roster.firm_index(*node)) & roster.validators()) - alone;
+            is_founder(*node)
+                && !siblings.is_empty()
+                && (all - alone).is_subset(&intact(roster.fbas(), alone))
+        };
+        let thieves = rng.some_of(roster.fbas().nodes().iter().filter(fits), 1);
+        let conduct = Conduct::Lies(Lie::HandThefts);
+        self.liars = thieves.into_iter().map(|node| (node, conduct)).collect();
     }
 
     /// Enough for a calm network, though in some runs with little to spare.

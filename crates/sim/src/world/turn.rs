@@ -293,6 +293,15 @@ impl World {
     }
 
     fn transmit(&mut self, from: Incarnation, Outgoing { to, mut message }: Outgoing) {
+        // No client has sent what a liar hands over, and the oracle must know a payment to judge a refusal of it.
+        if let Message::Handoff(payments) = &message
+            && self.machines[from.machine].lying.is_some()
+        {
+            for payment in payments {
+                let id = payment.view().id(&self.chain.network);
+                self.answers.sent(id, payment);
+            }
+        }
         if self.tally.messages.is_multiple_of(ENCODED_ONE_IN) {
             let bytes = message.encode();
             assert!(
