@@ -15,6 +15,9 @@ wait. A colleague's edit and a colleague's signatures are checked like anyone's,
 
 **Tests.** `a_watcher_cannot_fork_its_validators.rs` and `a_leaked_node_key_moves_no_money.rs`, in the simulator.
 
+About one drawn run in twenty now has a liar that hands its own firm's validators thefts of outputs that are yet to be made, under a watcher's
+key or a sibling's (`liars/thief.rs`). With the bug put back, 11 of the 20 such runs among seeds 0 to 399 forked or applied a theft.
+
 **Cost.** One more read of the inputs, only for a payment that was taken on early. No format changed.
 
 **Not chosen.** Marking no payment of a node's own batch as funded also passes the tests, but reads every input twice.

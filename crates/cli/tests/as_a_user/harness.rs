@@ -174,10 +174,13 @@ impl Devnet {
 
     pub fn with_pace(user: &User, ports: &Ports, ledger_ms: u64) -> Devnet {
         let network = std::fs::read_to_string(in_repository("networks/quick.toml")).unwrap();
-        user.write(
-            "network.toml",
-            &network.replace("ledger_ms = 0", &format!("ledger_ms = {ledger_ms}")),
-        );
+        let network = network.replace("ledger_ms = 0", &format!("ledger_ms = {ledger_ms}"));
+        Devnet::of(user, ports, &network)
+    }
+
+    /// Any other network, given as the text of its file.
+    pub fn of(user: &User, ports: &Ports, network: &str) -> Devnet {
+        user.write("network.toml", network);
         let mut command = user.command(&format!(
             "devnet --network network.toml --port {} --for 600",
             ports.first
