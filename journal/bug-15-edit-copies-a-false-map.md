@@ -18,5 +18,4 @@ older map failed before, and pass now.
 network they need `--restarts-in`. A machine whose clock is over 50 s ahead cannot draft them. One whose clock is slow lets the node hide a
 change that is younger than the error.
 
-**What is still the node's word.** The serial, which is the open part of bug 72, and the decision that a motion follows. A false one makes
-the motion void, unless the firms then make exactly that decision before the motion expires.
+**The serial,** and the decision that a motion follows, are proved too: see [bug 72](bug-72-serials-used-up-in-the-ledger.md).

@@ -26,6 +26,17 @@ still runs 0.1.0. The bound grows because a liar could name a fixed one, after w
 **A failed attempt.** The first bound lacked the 2^63. A thief's jump to 2^63, which a ledger takes, would have locked the firm out of the command.
 A control now makes that jump.
 
-**What is open.** The serial is still the node's word. A node that adds 100 to it can keep the signed edit back, and send it after the firm's next
-edit, at any time before its expiry. A test in the same file shows that, and is marked as expected to fail. Headers commit to the serials only
-through the hash of the whole state, so a proof needs a new route that gives that hash's parts. That has not been tried.
+## An edit that was kept back
+
+**How it showed.** After those fixes the serial was still the node's word. A node that added 100 to it could keep the signed edit back, and undo
+the firm's next edit with it. It could also have a motion follow a decision that was yet to come.
+
+**The fix.** A header commits to each firm's latest edit and to the firms' last decision, through the hash of the state. The new route
+`GET /v1/trust/motions` gives the bytes under that hash, with seals, and the command takes both fields from them. The proof need not be fresh, since
+an old one only makes the edit void. It is read before the rules that a motion copies, for the same reason. Any quorum's seals do, because a
+firm may be editing its quorum set after that set has failed.
+
+**The tests.** The last three of `tests/wallets/an_admin_signs_only_what_was_asked.test.js`. The first was marked as expected to fail until then.
+
+**The cost.** A new route. Every new edit follows the map from the genesis, so after a restart of the network each needs `--restarts-in`. A node of
+0.1.0, or one that lacks a quorum's seals on its last ledger, cannot give the proof. `--unproved-serial` then takes its word, which is for one's own node.

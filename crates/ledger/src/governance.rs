@@ -478,8 +478,32 @@ impl Governance {
 
     /// Commits to everything here but the map and the rulebook.
     pub(crate) fn pending_hash(&self) -> Hash {
-        MOTIONS.hash_of(&(&self.motions, self.last_decision, self.scheduled))
+        MOTIONS.hash(&self.pending_bytes())
     }
+
+    pub(crate) fn pending_bytes(&self) -> Vec<u8> {
+        crate::encode(&(&self.motions, self.last_decision, self.scheduled))
+    }
+}
+
+/// What a new edit must follow.
+#[derive(Clone, Debug, Default)]
+pub struct Motions {
+    /// Each firm's latest edit, by the firm's name.
+    pub latest: BTreeMap<String, Motion>,
+    pub last_decision: Option<Hash>,
+}
+
+/// Reads [`Governance::pending_bytes`], if they have this hash.
+pub(crate) fn read_motions(bytes: &[u8], hash: Hash) -> Option<Motions> {
+    if MOTIONS.hash(bytes) != hash {
+        return None;
+    }
+    let (latest, last_decision, _): (_, _, Option<Scheduled>) = borsh::from_slice(bytes).ok()?;
+    Some(Motions {
+        latest,
+        last_decision,
+    })
 }
 
 fn notices(batches: &[Batch]) -> impl Iterator<Item = (PublicKey, &Notice)> {

@@ -36,6 +36,7 @@ mod replay;
 mod restarts;
 mod rulebook;
 mod rules;
+mod sealed_motions;
 mod signatures;
 mod slots;
 pub mod snapshot;

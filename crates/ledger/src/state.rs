@@ -11,10 +11,10 @@ use crate::lanes::Lanes;
 use crate::trust::{Edit, Governance, Roster, Stage};
 use crate::{
     AssetId, Domain, Frozen, Genesis, Hash, Header, MAX_WINDOW, PublicKey, Results, Rulebook,
-    SpentBits,
+    SpentBits, encode,
 };
 
-const STATE: Domain = Domain::new("trellis/state");
+pub(crate) const STATE: Domain = Domain::new("trellis/state");
 
 /// Every ledger that has changed the trust map, with the edit that did it, oldest first.
 pub type MapChanges = Arc<Vec<(Header, Edit)>>;
@@ -43,6 +43,8 @@ pub(crate) struct Books {
     pub buckets: Buckets,
     /// Empty unless an asset is freezable.
     pub frozen: Frozen,
+    /// The bytes that [`Books::commit`] last hashed.
+    pub committed: Arc<[u8]>,
 }
 
 impl Books {
@@ -54,11 +56,13 @@ impl Books {
             &self.lanes,
             self.governance.pending_hash(),
         );
-        match (self.buckets.is_empty(), self.frozen.is_empty()) {
-            (true, true) => STATE.hash_of(&always),
-            (false, true) => STATE.hash_of(&(always, &self.buckets)),
-            (_, false) => STATE.hash_of(&(always, &self.buckets, self.frozen.hashes())),
-        }
+        let bytes = match (self.buckets.is_empty(), self.frozen.is_empty()) {
+            (true, true) => encode(&always),
+            (false, true) => encode(&(always, &self.buckets)),
+            (_, false) => encode(&(always, &self.buckets, self.frozen.hashes())),
+        };
+        self.committed = bytes.into();
+        STATE.hash(&self.committed)
     }
 }
 
@@ -101,6 +105,7 @@ impl BorshDeserialize for Books {
             governance,
             buckets,
             frozen,
+            committed: Arc::default(),
         })
     }
 }
@@ -116,6 +121,7 @@ impl State {
             governance: Governance::new(genesis.map.clone(), genesis.rulebook()),
             buckets: Buckets::default(),
             frozen: Frozen::default(),
+            committed: Arc::default(),
         };
         let tip = Header {
             sequence: 0,

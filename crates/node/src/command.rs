@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use tokio::time::Instant;
-use trellis_ledger::trust::{Governance, Motion, Roster, SignedEdit, Verdict};
+use trellis_ledger::trust::{Governance, Motion, Roster, SealedMotions, SignedEdit, Verdict};
 use trellis_ledger::{Hash, Payment, PaymentView, Rejection, Rulebook, Seal, State};
 use trellis_replica::{
     Answer, EditNotTaken, Evidence, Halt, Now, OutputState, Replica, Status, Try, TryLater,
@@ -56,6 +56,8 @@ pub(crate) enum Command {
     PresentValidators(Reply<Vec<String>>),
     Evidence(Reply<Vec<Evidence>>),
     Edits(Reply<Vec<(Motion, Option<Verdict>)>>),
+    /// As yet without seals.
+    Motions(Reply<SealedMotions>),
     SubmitEdit(Box<SignedEdit>, Reply<Result<(), EditNotTaken>>),
 }
 
@@ -171,6 +173,9 @@ impl Command {
                 Ok(replica.evidence().cloned().collect())
             })?,
             Command::Edits(reply) => if_serving(replica, reply, |replica| Ok(replica.edits()))?,
+            Command::Motions(reply) => if_serving(replica, reply, |replica| {
+                Ok(SealedMotions::of(replica.state()))
+            })?,
             Command::SubmitEdit(signed, reply) => {
                 if_serving(replica, reply, |replica| Ok(replica.submit_edit(*signed)))?
             }

@@ -9,7 +9,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use tokio::sync::{Semaphore, oneshot, watch};
-use trellis_ledger::trust::{Governance, Motion, Restarts, Roster, SignedEdit, Verdict};
+use trellis_ledger::trust::{
+    Governance, Motion, Restarts, Roster, SealedMotions, SignedEdit, Verdict,
+};
 use trellis_ledger::{Frozen, Genesis, Hash, Header, Rulebook, Seal};
 use trellis_replica::{
     Answer, EditNotTaken, Evidence, History, Now, OutputState, Replica, Status, TryLater,
@@ -228,6 +230,10 @@ impl Handle {
 
     pub async fn edits(&self) -> Served<Vec<(Motion, Option<Verdict>)>> {
         self.query(Command::Edits).await
+    }
+
+    pub async fn motions(&self) -> Served<SealedMotions> {
+        self.query(Command::Motions).await
     }
 
     pub async fn submit_edit(&self, signed: SignedEdit) -> Served<Result<(), EditNotTaken>> {

@@ -10,7 +10,7 @@ use trellis_ledger::{Amendment, Hash, PublicKey, Rulebook};
 
 use super::amendment::{AssetDetails, set_charter, set_junk_rules};
 use super::expression;
-use super::proved::{Proved, now_ms};
+use super::proved::{self, Proved, now_ms};
 use crate::files;
 
 /// A ledger lets any edit jump to this serial, so a firm may really be here after a theft of its admin key.
@@ -37,6 +37,10 @@ pub struct Draft {
     /// A folder in which restarts of the network are installed, for proving the rules in force
     #[arg(long, value_name = "FOLDER", default_value = ".")]
     restarts_in: PathBuf,
+    /// Take the node's word for the firm's next serial and the firms' last decision, if it cannot prove them. Only for a node
+    /// that you trust: a liar could keep the edit back, and undo a later one with it
+    #[arg(long, conflicts_with = "edit")]
+    unproved_serial: bool,
 }
 
 #[derive(clap::Args)]
@@ -147,13 +151,14 @@ impl Draft {
             .firm
             .clone()
             .context("name the firm that asks, with --firm")?;
+        // This comes first, so that a decision which the copied rules lack makes the motion void.
+        let (serial, last_decision) = self.predecessors(node, network, &firm).await?;
         let change = if self.what.copies_from_the_network() {
             let proved = Proved::read(node, network.network, &firm, &self.restarts_in).await?;
             self.change(&firm, &proved.map, &proved.rulebook)?
         } else {
             self.change(&firm, situation.roster.map(), &network.rulebook())?
         };
-        let serial = node.edits().await?.next_serial(&firm);
         ensure!(
             serial.saturating_sub(HIGHEST_JUMP) / MAX_SERIALS_PER_MS < now_ms(),
             "the node says that {firm}'s next serial is {serial}, which would leave it too few; ask another node"
@@ -164,10 +169,28 @@ impl Draft {
             network: network.network,
             serial,
             expiry_ms: drafted_ms + u64::from(self.valid_hours) * 3_600_000,
-            follows: network.last_decision.filter(|_| change.needs_the_members()),
+            follows: last_decision.filter(|_| change.needs_the_members()),
             change,
             firm,
         })
+    }
+
+    /// The firm's next serial, and the firms' last decision.
+    async fn predecessors(
+        &self,
+        node: &Client,
+        network: &Network,
+        firm: &str,
+    ) -> Result<(u64, Option<Hash>)> {
+        if self.unproved_serial {
+            return Ok((node.edits().await?.next_serial(firm), network.last_decision));
+        }
+        let motions = proved::motions(node, network.network, &self.restarts_in).await.context(
+            "the node does not prove the firm's last serial; ask another node. If the network has been restarted, give \
+             --restarts-in. If the node is your own, and runs version 0.1.0 or lacks seals, give --unproved-serial",
+        )?;
+        let last = motions.latest.get(firm).map_or(0, |it| it.edit.serial);
+        Ok((last.saturating_add(1), motions.last_decision))
     }
 
     fn change(&self, firm: &str, map: &TrustMap, rulebook: &Rulebook) -> Result<Change> {

@@ -1,4 +1,4 @@
-//! The trust map and the rulebook in force, proved by seals, for an edit that copies some part of them.
+//! What an edit takes from the network, proved by seals: what it follows, and any part of the map or the rulebook that it copies.
 //!
 //! The genesis may come from the node itself. An edit names its network by the hash of the genesis, so one that was drafted
 //! from a false genesis is void on the real network.
@@ -7,10 +7,11 @@ use std::path::Path;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
+use trellis_client::api::ErrorCode;
 use trellis_client::wallet::{Nodes, Verifier};
 use trellis_client::{Client, restarts};
-use trellis_ledger::trust::TrustMap;
-use trellis_ledger::{Hash, Rulebook};
+use trellis_ledger::trust::{Follower, Motions, TrustMap};
+use trellis_ledger::{Genesis, Hash, Rulebook};
 
 /// An idle network closes a ledger every 8 s. The rest is for a clock that is a little ahead, and for a slow slot.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -31,11 +32,7 @@ impl Proved {
         restarts_in: &Path,
     ) -> Result<Proved> {
         let (began, began_ms) = (Instant::now(), now_ms());
-        let genesis = node.genesis().await?;
-        ensure!(
-            genesis.hash() == network && genesis.check().is_ok(),
-            "the node's genesis is not that of the network {network}; ask another node"
-        );
+        let genesis = genesis_of(node, network).await?;
         let restarts = restarts::installed(restarts_in, &network)?;
         let mut verifier = Verifier::new(&genesis, firm).with_restarts(restarts);
         let nodes = Nodes::new(vec![node.clone()])?;
@@ -58,6 +55,42 @@ impl Proved {
             PATIENCE.as_secs()
         )
     }
+}
+
+/// Each firm's latest edit and the firms' last decision, as of some ledger. An old one can only make a new edit void.
+pub async fn motions(node: &Client, network: Hash, restarts_in: &Path) -> Result<Motions> {
+    // Any quorum convinces a reader who names no firm. The firm's own may be the very thing that has failed.
+    let mut first = Follower::from_genesis(&genesis_of(node, network).await?, "");
+    first.restarts = restarts::installed(restarts_in, &network)?;
+    let (nodes, first) = (Nodes::new(vec![node.clone()])?, &first);
+    let sealed = nodes.ask(|node| async move {
+        let (sealed, mut follower) = (node.motions().await?.sealed, first.clone());
+        let header = &sealed.header;
+        node.follow_trust_map(&mut follower, header.sequence)
+            .await?;
+        if header.sequence == 0 || follower.is_convinced_by(header, &sealed.seals) {
+            Ok(sealed)
+        } else {
+            Err(ErrorCode::NotYet.because("its seals are too few").into())
+        }
+    });
+    let sealed = sealed.await?;
+    // The genesis has no seals, and no edits.
+    if sealed.header.sequence == 0 {
+        return Ok(Motions::default());
+    }
+    sealed
+        .open()
+        .context("its edits are not those of its ledger")
+}
+
+async fn genesis_of(node: &Client, network: Hash) -> Result<Genesis> {
+    let genesis = node.genesis().await?;
+    ensure!(
+        genesis.hash() == network && genesis.check().is_ok(),
+        "the node's genesis is not that of the network {network}; ask another node"
+    );
+    Ok(genesis)
 }
 
 pub fn now_ms() -> u64 {

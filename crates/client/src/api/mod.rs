@@ -30,7 +30,8 @@ pub use node::{
 };
 pub use text::{Address, Amount};
 pub use trust::{
-    EditInfo, EditList, EditState, EditSubmitted, MapChangePage, RecoveryInfo, TrustMapReply,
+    EditInfo, EditList, EditState, EditSubmitted, MapChangePage, MotionsReply, RecoveryInfo,
+    TrustMapReply,
 };
 
 /// The most payments in one request.

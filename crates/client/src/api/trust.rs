@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use trellis_ledger::Hash;
-use trellis_ledger::trust::{Edit, MapChange, Refusal, TrustMap};
+use trellis_ledger::trust::{Edit, MapChange, Refusal, SealedMotions, TrustMap};
 use utoipa::ToSchema;
 
 /// The trust map that is in force, on the node's word.
@@ -61,6 +61,15 @@ pub struct EditList {
     pub as_of: u64,
     /// At most one for each firm.
     pub edits: Vec<EditInfo>,
+}
+
+/// Each firm's latest edit and the firms' last decision, with proof.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct MotionsReply {
+    /// The ledger that the reply reflects.
+    pub as_of: u64,
+    /// Their bytes, a header that commits to them, and seals on that header.
+    pub sealed: SealedMotions,
 }
 
 /// An edit that a ledger has taken, and how it stands.

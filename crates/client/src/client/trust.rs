@@ -3,7 +3,9 @@
 use trellis_ledger::trust::{Follower, SignedEdit};
 
 use super::{Client, ClientError};
-use crate::api::{EditList, EditSubmitted, MapChangePage, RecoveryInfo, TrustMapReply};
+use crate::api::{
+    EditList, EditSubmitted, MapChangePage, MotionsReply, RecoveryInfo, TrustMapReply,
+};
 
 impl Client {
     /// The map in force, on the node's word.
@@ -24,6 +26,11 @@ impl Client {
     /// Each firm's latest edit, and how it stands.
     pub async fn edits(&self) -> Result<EditList, ClientError> {
         self.get("/v1/trust/edits").await
+    }
+
+    /// What a new edit must follow, with a proof that is still to be checked.
+    pub async fn motions(&self) -> Result<MotionsReply, ClientError> {
+        self.get("/v1/trust/motions").await
     }
 
     /// A page of the trust map's changes after ledger `after`, unchecked. [`Client::follow_trust_map`] checks them.

@@ -27,5 +27,8 @@ pub use roster::Roster;
 
 // These also know of batches and ledgers, so they are defined above this module. Users look for them here.
 pub use crate::follower::{FollowError, Follower, MapChange, SealedMap, SealedRulebook};
-pub use crate::governance::{ChosenSet, Governance, MAX_LANE_EDITS, MAX_PENDING_MS, Motion, Stage};
+pub use crate::governance::{
+    ChosenSet, Governance, MAX_LANE_EDITS, MAX_PENDING_MS, Motion, Motions, Stage,
+};
 pub use crate::restarts::Restarts;
+pub use crate::sealed_motions::SealedMotions;

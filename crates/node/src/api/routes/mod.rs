@@ -77,6 +77,7 @@ fn documented() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(trust::trust_map))
         .routes(routes!(trust::map_changes))
         .routes(routes!(trust::edits, trust::submit_edit))
+        .routes(routes!(trust::motions))
         .routes(routes!(network::network))
         .routes(routes!(network::rulebook))
         .routes(routes!(network::frozen_owners))
