@@ -11,7 +11,7 @@ firm's file, an edit or a genesis. Addresses are still read as before, no rule o
 frozen.
 
 **The test.** `keys_in_the_wrong_hands` and `tests/wallets/nothing_goes_to_a_key_that_anyone_can_sign_for.test.js`, whose three tests failed
-before and pass now. The supplied test of a payee now calls `from_payees_address`. Another compares the table with what the signature check
+before and pass now. The supplied tests fail with the check taken out. That of a payee now calls `from_payees_address`. Another compares the table with what the signature check
 says of 1,028 encodings. The gateway's test of bad input has that address as one more flaw. No test has a partner name it.
 
 **The cost.** `trellis init` refuses a genesis with such a key. A node of a network that was founded with one can still `join`.

@@ -10,7 +10,7 @@ Paying, drafting, and the SDK's `balance` and `isFrozen` begin with that. Both w
 while nothing arrives.
 
 **The test.** `tests/wallets/a_wallet_moves_on_from_a_stalled_node.test.js`. Its four tests with that node first failed before, and pass now
-in under a second. That of the Rust `Incoming`, `a_stalled_node_hides_no_payment`, was written after the fix.
+in under a second. That of the Rust `Incoming`, `a_stalled_node_hides_no_payment`, was written later, and fails with the fix taken out.
 
 **The cost.** One more request for each `balance` and `isFrozen`. While the whole network is stalled, a waiting wallet polls all its nodes
 in place of one.

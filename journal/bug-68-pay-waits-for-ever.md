@@ -13,7 +13,7 @@ a node had made up. Pages must now advance, and after a rejection the outputs ar
 **A failed attempt.** At first a circle only sent the request for that page to the next node. That node went on from the liar's cursor, and the
 wallet called itself short. The listing now starts again.
 
-**The test.** `a_wallet_outlives_a_full_disk`, which was reported to fail, passes. In
+**The test.** `a_wallet_outlives_a_full_disk` passes, and fails with the fix taken out. In
 `tests/wallets/no_listing_holds_a_wallet_for_ever.test.js`, the tests of the refused merge, of the circle and of the SDK's merges failed
 before, and pass now. That of the Rust wallet's merges passed before too, after 22 s.
 
