@@ -193,11 +193,11 @@ impl Seals {
             .map(|node| roster.node(node).key)
             .collect();
         let missing: BTreeSet<PublicKey> = &validators - &held;
-        let to: Vec<PublicKey> = cx
-            .peers
-            .keys_at_least(change.sequence)
-            .filter(|peer| missing.contains(peer))
-            .collect();
+        // One that the change has removed says only once that it got there, and that may have been lost.
+        let removed = (cx.peers.keys_at_least(0)).filter(|peer| cx.roster().id(peer).is_none());
+        let able: BTreeSet<PublicKey> =
+            (cx.peers.keys_at_least(change.sequence).chain(removed)).collect();
+        let to = Vec::from_iter(&able & &missing);
         if !to.is_empty() {
             self.book.want_under(change.sequence, change.before.clone());
 
