@@ -199,3 +199,23 @@ A second reader checked the tests that the first put back to a strict form. `p99
 | `a_node_serves_again_as_soon_as_its_peers_answer` | Its last three payments no longer spend an input of the payment that the node still holds from the cut, as in the test of a firm that is cut off. | One drew that input by chance, and the node rightly said `input_pending`. The times are the same, and all three must still be confirmed without being put off. | A reader who did not write it: as strict. Only a payment that had to be refused is no longer drawn. |
 | `a_dead_leader_holds_up_the_window_…`, `a_node_skips_ahead_with_its_disk_or_without_…` and `no_override_is_advised_that_could_replace_a_confirmed_ledger` | Their reader tightened them, as their rows above say. | The first has its rests again and more payments. The others only gained assertions and runs. | A reader who did not write it: the second and third are stricter than the forms that they replace, and the first is as strict. Its limits are the same and its rests are back, but a payment for each ledger means that a dead leader hardly meets a resting network. Two are still looser than their first forms, as their rows say: the second allows one more replayed ledger for each that closed after the node's return, and the third lets three ledgers lack their seals at the shipped pace. That three was fitted to what was seen, and is not derived. |
 | The outside check with `-mishaps`, after its first runs | It expects the words that nodes really use for a full disk and a wrong folder. Nodes with indexes get no budget. Rot under running nodes spares `label`, and only ten firms have archives. | The words were guesses. A budget lets indexes forget, so `no_index` was right. `label` is still damaged in all three ways, and its refusal hid the other damage. Ten firms are all of `small.toml`. The first schedule is unchanged. | A reader who did not write it: looser, in two ways. Sparing `label` took a fault that the nodes failed out of one step, so no run damages it together with other files. That flaw has been mended since, and the step has it back. And on `meridian.toml` ten of 45 firms have archives and six prune, where all had them and about half pruned. On `small.toml` that is as strict, but the firms that lose archives are no longer drawn by how much they are trusted. The words and the budget changed before the first commit, so only their present form could be read. The words are the nodes' own, but `belongs to` does not tell the two wrong folders apart. The documents do let a budget make indexes forget, and no node now has both. The row leaves out that a run now goes on past a stuck node in two more steps (`ea1afb57`). That is as strict, since the wait is recorded first and breaks `progress`. |
+
+## Changes that this list had left out
+
+| Test | What changed | Is it as strict? | Checked by |
+| --- | --- | --- | --- |
+| `a_batch_for_each_leader_alone_leaves_…` (`de4462a8`) | It was deleted while it failed. | No. It hid bug 82. It is back in its first form, in `strict_forms_hold.rs`, and is expected to fail. | Review, which ran the first form. |
+| `a_firm_cannot_lengthen_timeouts_…` (`90ccfeb3`, `1aa50331`) | It bounded payments' waits behind a late leader. It now bounds the time that such a leader is given, and the late pongs are forged by hand. | It no longer bounds a payment's wait, so it is looser. It hid nothing: the first form passed. | Review, which ran the first form. |
+| `the_same_liar_does_hold_slots_open_…` (`055b78ca`) | This control of `one_liar_that_watches_the_timers_…` wanted some slot to take twice the calm time. It now wants 400 ms more than that time. | It is looser wherever a calm slot takes over 400 ms, and then shows less surely that the attack bites. | Review, by reading. |
+| `ledgers_keep_taking_payments_over_links_that_are_too_thin_…` (`5ab88741`) | It was ignored, and was then removed while it failed. | Not while it was gone. It has since come back unchanged. | Review, by reading. |
+
+## Scenarios that held for one seed
+
+| Test | What changed | Why it is as strict | Checked by |
+| --- | --- | --- | --- |
+| `a_node_that_has_proved_headers_…` | The node gets no bodies until it has proved their headers. | They could come first, and then the case never arose. No assertion changed. | A reader who did not write it: as strict. It passed for ten shifts of ten, where it had failed for five of twelve. |
+| The tests of bugs 80 to 82 | They are marked as expected to fail, and two assertions gained words for the mark to match. | No bound, seed or workload changed. | A reader who did not write it: as strict, and each mark matches only its own assertion. Some held only by chance: see the next row. |
+| The four tests of `strict_forms_hold.rs` | Each plays 30 to 300 seeds, its old ones among them, and stops at the first that fails. | They are stricter. Two bugs had stopped showing for seed 0, though nothing had mended them. | Not yet. |
+| `at_the_shipped_pace_such_a_lane_is_out_for_as_many_windows` | Batches are checked without the drawn wait of up to 400 ms. | It wants the lane caught in the very next ledger, 30 ms later, which held only if no wait was drawn. The assertions are the same. | Not yet. |
+| `a_restarted_node_has_nothing_relayed_…` | The node is paused for the first 240 ms of its three seconds, until its neighbours' links are up. | With too few links for a quorum it rightly asks for relays, which is not the case that this is about. The distant link still comes up after it is level. The assertions are the same. | Not yet. |
+| `a_node_keeps_up_through_a_relay_that_needs_it` | Its plan moved into a function, which a new test shares. | Nothing else changed. | Not yet. |

@@ -73,6 +73,8 @@ pub struct Plan {
     pub hard_edits: Vec<String>,
     /// The most that one sync, one check of signatures or one maintenance task takes.
     pub work_ms: u64,
+    /// Whether a batch may wait for others before its signatures are checked. With hardware it does as in a real node.
+    pub checks_gather: bool,
     /// Whether inputs gather until the replica's next tick, as in a real node. Otherwise each begins a turn at once.
     pub ticks: bool,
     /// With `None`, work takes no time but for `work_ms`, and links carry any amount. With hardware, turns always go by
@@ -106,6 +108,7 @@ impl Plan {
             outdated: NodeSet::EMPTY,
             hard_edits: Vec::new(),
             work_ms: 2,
+            checks_gather: true,
             ticks: true,
             hardware: None,
             ledgers: 10,

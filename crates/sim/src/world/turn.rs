@@ -236,10 +236,9 @@ impl World {
             Effect::Check(batch) => {
                 self.running(at).unchecked.push(batch);
                 // A node waits for more to check together, unless it is hurried.
-                self.events.add(
-                    done_ms + self.rng.one_of([0, 50, 400]),
-                    Event::Check(incarnation),
-                );
+                let wait_ms = self.rng.one_of([0, 50, 400]) * u64::from(self.plan.checks_gather);
+                self.events
+                    .add(done_ms + wait_ms, Event::Check(incarnation));
             }
             // Ledgers that arrive just in time are never offered, so both ways are taken.
             Effect::Prepare(fetched) => fetched

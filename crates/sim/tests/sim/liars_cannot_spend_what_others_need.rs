@@ -444,6 +444,8 @@ fn at_the_shipped_pace_such_a_lane_is_out_for_as_many_windows() {
     let plan = Plan {
         payment_gap_ms: None,
         large_files: true,
+        // A ledger takes less than a check may wait, and the lane is to be caught in the very next one.
+        checks_gather: false,
         ..never_resting(plan())
     };
     play(plan, |world| {

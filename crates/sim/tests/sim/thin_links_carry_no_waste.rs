@@ -62,7 +62,12 @@ fn a_restarted_node_has_nothing_relayed_for_links_that_are_still_coming_up() {
         let away = world.begin(crash([0], Aftermath::Synced));
         world.close_ledgers(5 * WINDOW)?;
         world.end(away);
-        world.run_for(3_000)?;
+        // Its neighbours' links take up to 230 ms, in any order, and the distant one over 600.
+        world.wait_for("its start", |world| world.replica(0).is_some())?;
+        let dialling = world.begin(Fault::Pause(0));
+        world.run_for(240)?;
+        world.end(dialling);
+        world.run_for(2_760)?;
         assert!(is_within(world, 0, 1));
         world.start_meter();
         world.run_for(3_000)?;
