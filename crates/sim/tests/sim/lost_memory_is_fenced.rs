@@ -1,6 +1,7 @@
 //! The oracles hold a node to all that it ever stated and served, on whichever disk.
 
-use trellis_ledger::Seal;
+use trellis_ledger::trust::NamedQuorumSet;
+use trellis_ledger::{Header, Seal};
 use trellis_replica::{Message, Stage};
 use trellis_sim::liars::Lie;
 use trellis_sim::network::test_key;
@@ -192,5 +193,29 @@ fn an_honest_quorum_goes_on_by_itself_though_a_member_has_lost_its_disk() {
         world.begin(crash([3], Aftermath::Synced));
         world.restart([0], Aftermath::Empty);
         world.close_ledgers(2 * WINDOW)
+    });
+}
+
+/// Without a margin, one firm's seal shows that a ledger was closed. That must not go for a firm that nobody trusts.
+#[test]
+fn a_false_seal_of_a_firm_that_nobody_trusts_keeps_no_needed_node_from_its_advice() {
+    let trusts = NamedQuorumSet::of_firms(3, ["f0", "f1", "f2", "f3"]);
+    let graph = Graph::new("outsider", vec![(1, trusts); 5]);
+    let mut plan = with_liars(0, graph, &[(4, Lie::BadHistory)]);
+    (plan.charter.safety_margin, plan.payment_gap_ms) = (0, None);
+    play(plan, |world| {
+        world.begin(crash([3], Aftermath::Synced));
+        world.close_ledgers(2)?;
+        world.run_for(2_000)?;
+        let tip = world.header(world.height()).clone();
+        world.restart([0], Aftermath::Empty);
+        world.wait_for("the ledgers", |it| it.tip_of(0) == Some(tip.sequence))?;
+        let (network, sequence) = (world.slot_after(&tip).network, tip.sequence + 1);
+        let header = Header { sequence, ..tip };
+        let seal = Some(Seal::sign(&network, &test_key("f4-1"), &header));
+        world.forge(4, &[0], Message::Closed { header, seal });
+        world.wait_for("the advice", |world| {
+            world.status(0).unwrap().slot.override_amnesia_from == Some(sequence)
+        })
     });
 }
