@@ -41,6 +41,6 @@ pub(super) const RELAY_COPIES_PER_SECOND: u64 = 800;
 pub(super) const RELAY_BURST_MS: u64 = 3_000;
 
 // A full bucket must have room for third parties' work above the reserve.
-const _: () = assert!(RESERVED_TOKENS < TOKENS_PER_SECOND * TOKEN_BURST_MS / 1_000);
+const _: () = assert!(2 * RESERVED_TOKENS < TOKENS_PER_SECOND * TOKEN_BURST_MS / 1_000);
 // A node that is waiting renews its subscriptions before they lapse.
 const _: () = assert!(UNHEARD_MS < SUBSCRIPTION_MS);

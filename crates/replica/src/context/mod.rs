@@ -202,7 +202,11 @@ impl Context<'_> {
             .subscriptions
             .most_per_second(self.view.now, author);
         let cost = Cost::of_relaying(to.len(), bytes, per_second);
-        if !to.is_empty() && self.charge(from, cost, Cause::ThirdParty) {
+        let cause = match bytes {
+            0 => Cause::Chatter,
+            _ => Cause::ThirdParty,
+        };
+        if !to.is_empty() && self.charge(from, cost, cause) {
             self.emit(Effect::Send {
                 to,
                 message: message(),

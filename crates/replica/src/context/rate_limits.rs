@@ -33,6 +33,9 @@ pub(crate) enum Cause {
     /// It asks for part of a body, or answers our request for one. A lying leader can list thousands of batches, so this
     /// cannot use the very last tokens either. But slots wait for it, so it may go on where a third party's work stops.
     Fetch,
+    /// We relay a statement or a seal for it. These stop sooner than other work for third parties. Quick ledgers
+    /// bring more of them than may be relayed, and they would leave nothing for the batches that its clients wait for.
+    Chatter,
 }
 
 impl Cost {
@@ -168,6 +171,7 @@ impl RateLimits {
             Cause::Sender => 0,
             Cause::Fetch => RESERVED_TOKENS / 2,
             Cause::ThirdParty => RESERVED_TOKENS,
+            Cause::Chatter => 2 * RESERVED_TOKENS,
         };
         if !(self.bucket(now, peer, Account::Peer, TOKENS_PER_SECOND)).take(tokens, reserve) {
             if matches!(cause, Cause::Sender) {

@@ -332,8 +332,8 @@ fn one_liar_that_needs_a_dead_firm_cannot_slow_the_ledgers_by_lagging() {
     });
 }
 
-#[test]
-fn a_node_keeps_up_through_a_relay_that_needs_it() {
+/// Firms 0 and 1 close ledgers as fast as they can. Firm 2 follows them, and firm 3 follows firm 2.
+fn followers_in_a_row() -> Plan {
     let (top, follows) = (
         NamedQuorumSet::of_firms(2, ["f0", "f1"]),
         NamedQuorumSet::of_firms(1, ["f2"]),
@@ -347,7 +347,33 @@ fn a_node_keeps_up_through_a_relay_that_needs_it() {
         ..Plan::calm(0, graph)
     };
     (plan.charter.safety_margin, plan.graph.one_way_ms) = (1, vec![vec![1; 4]; 4]);
-    play(never_resting(plan), |world| {
+    never_resting(plan)
+}
+
+/// Its acceptances and seals alone are more than a relay passes on.
+#[test]
+fn a_node_behind_a_relay_gets_its_payments_through_however_quick_the_ledgers() {
+    let plan = Plan {
+        payment_gap_ms: None,
+        ..followers_in_a_row()
+    };
+    play(plan, |world| {
+        world.begin(apart(2, [0, 1], false));
+        world.run_for(20_000)?;
+        for _ in 0..20 {
+            let payment = world.sound_payment();
+            world.submit(2, payment.clone());
+            let is_confirmed =
+                |it: &World| matches!(it.last_answer(2, &payment), Some(Answer::Confirmed { .. }));
+            assert!(world.run_until(5_000, is_confirmed)?, "a payment waits");
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_node_keeps_up_through_a_relay_that_needs_it() {
+    play(followers_in_a_row(), |world| {
         // Firm 3 is never ahead of firm 2, so it has no history to give, and those ahead cannot see who holds it up.
         world.begin(apart(2, [0, 1], false));
         world.run_for(30_000)?;
