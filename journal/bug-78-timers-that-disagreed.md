@@ -15,3 +15,26 @@ timeouts behind. It changes only timers, on which safety does not rest.
 
 **An attempt that failed.** At first only a slot in its fifth round counted, since that is when the step doubles. The control of the test then failed in
 one course: slots needed 3 s, rounds allowed 1.9 s, and two slots ended in their fourth round after 9 and 11 s without teaching anyone anything.
+
+## Needed validators that begin to lag
+
+**How it showed.** With the fix above, two of five needed validators began to delay all that they sent by 300 ms, and payments still waited up to 12.8 s.
+With 500 ms they waited up to 30 s.
+
+**The cause.** The step goes by the median round trip, which two laggards of five do not move at the three others. Those left every round too early, and
+the laggards, whose own median did move, sat each one out. A hard-won slot teaches nothing until it is won.
+
+**The fix, which is partial.** The step is also at least the round trip to the slowest peer of the node's nearest slice. That is worked out ten times a second
+from the pings that are sent anyway. A peer that the node can do without has no say in it.
+
+**Tests.** `payments_are_prompt_when_two_needed_validators_begin_to_lag_by_300_ms` had waits of 9.8 to 11.6 s before. It takes two pings of a peer to learn
+of its lag, and rounds are lost until then, so waits of 4 s are still common. With 500 ms a payment often waits 5 to 6 s and now and then 10, and
+`…_by_half_a_second` is expected to fail.
+
+**Attempts that failed.** One and a quarter to twice that round trip did no better, since failed rounds then last longer. Nor did keeping the floor for 21 slots.
+
+## A bug that the first fix caused
+
+A slot's third round can itself sit out a partition. Its whole time then became the floor, the step went to its most, and for nine slots a frozen leader cost 6.5 s
+in place of 0.75. The floor is now at most nine of the steps with which the slot opened, which makes that 1.5 s.
+The test is `an_outage_in_a_slots_third_round_leaves_no_long_timeouts_behind`.

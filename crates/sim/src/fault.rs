@@ -53,6 +53,11 @@ pub enum Fault {
         loss_percent: u64,
         repeat_percent: u64,
     },
+    /// All that these machines send arrives this much later.
+    Delay {
+        machines: Vec<usize>,
+        ms: u64,
+    },
     /// The proposals that these machines send, and nothing else, arrive this much later.
     Dawdle {
         machines: Vec<usize>,

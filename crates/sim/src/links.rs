@@ -82,6 +82,9 @@ impl Links {
         for fault in faults {
             match fault {
                 _ if fault.deafens(to, message) => return [None; 2],
+                Fault::Delay { machines, ms } if machines.contains(&from) => {
+                    delays.iter_mut().flatten().for_each(|delay| *delay += ms);
+                }
                 Fault::Dawdle { machines, ms }
                     if machines.contains(&from) && Topic::Proposals.covers(message) =>
                 {

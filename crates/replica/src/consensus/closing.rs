@@ -6,6 +6,7 @@ use trellis_ledger::Ledger;
 use trellis_scp::QUICK_ROUNDS;
 
 use super::Consensus;
+use super::limits::OUTAGE_FACTOR;
 use super::open_slot::{OpenSlot, begin_scp};
 use super::reputation::Offence;
 use crate::bodies::BodyReview;
@@ -30,8 +31,12 @@ impl Consensus {
                 "a slow slot"
             );
         }
-        // A slot that took very long lacked a quorum, which is no leader's fault.
-        if is_slow && took_ms <= 3 * open.longest_sample_ms {
+        // A slot that took very long lacked a quorum, which is no leader's fault. So did those that began before it ended.
+        let is_outage = took_ms > OUTAGE_FACTOR * open.longest_sample_ms;
+        if is_outage {
+            self.outage_ended_ms = cx.now.steady_ms;
+        }
+        if is_slow && !is_outage && open.schedule.due_ms >= self.outage_ended_ms {
             for failed in 1..round.min(QUICK_ROUNDS + 1) {
                 let leader = open.scp.leader_of(failed);
                 self.reputation.penalize(cx, leader, Offence::MissedTurn);

@@ -18,7 +18,7 @@ use trellis_quorum::NodeSet;
 
 use super::limits::{
     AVERAGED_TICKS, FIRST_LATENCY_MS, LATENCY_SAMPLES, MAX_INTERVAL_MS, MAX_STEP_MS,
-    MIN_INTERVAL_MS, MOST_COUNTED_LATENESS_US,
+    MIN_INTERVAL_MS, MOST_COUNTED_LATENESS_US, SLICE_MEASURE_MS,
 };
 use crate::context::View;
 
@@ -30,6 +30,9 @@ pub(super) struct Congestion {
     spread_ms: u64,
     /// The median round trip to the voting firms that answer. Each counts once, or one with many validators could set it.
     round_trip_ms: u64,
+    /// The round trip to the slowest peer that we cannot do without, and when we worked that out.
+    slice_round_trip_ms: u64,
+    slice_measured_ms: u64,
     /// How long the last round took of a slot that needed several, and for how many more slots that counts.
     needed: Option<(u64, usize)>,
     /// A running mean of how late our ticks are.
@@ -52,6 +55,8 @@ impl Congestion {
             latency_ms: FIRST_LATENCY_MS,
             spread_ms: 0,
             round_trip_ms: 0,
+            slice_round_trip_ms: 0,
+            slice_measured_ms: 0,
             needed: None,
             lateness_us: 0,
             queue_ms: 0,
@@ -93,6 +98,28 @@ impl Congestion {
         if self.samples_ms.is_empty() && self.round_trip_ms > 0 {
             self.latency_ms = 2 * self.round_trip_ms;
         }
+    }
+
+    /// A few peers that begin to lag do not move the median, but if every slice has one, each round waits for it. A peer
+    /// that we can do without has no say in this, however it answers.
+    pub fn measure_slice(&mut self, view: &View) {
+        if view.now.steady_ms < self.slice_measured_ms + SLICE_MEASURE_MS {
+            return;
+        }
+        let mut rest = view.membership.trusted() - view.membership.only_me();
+        let measured = |node| Some((view.peers.round_trip_ms(&view.key_of(node))?, node));
+        let mut nearest = Vec::from_iter((rest & view.peers.linked()).iter().filter_map(measured));
+        nearest.sort_unstable();
+        let mut slowest_ms = 0;
+        for (ms, node) in nearest {
+            if !view.membership.is_blocking(&rest) {
+                break;
+            }
+            (slowest_ms, rest) = (ms, rest.without(node));
+        }
+        let has_slice = !view.membership.is_blocking(&rest);
+        self.slice_round_trip_ms = if has_slice { slowest_ms } else { 0 };
+        self.slice_measured_ms = view.now.steady_ms;
     }
 
     pub fn latency_ms(&self) -> u64 {
@@ -138,7 +165,7 @@ impl Congestion {
         let spread_ms = (4 * self.spread_ms).min(self.latency_ms / 4);
         let margin_ms = view.config.tuning.timeout_margin_ms.max(spread_ms);
         let latency_ms = self.needed.map_or(0, |(ms, _)| ms).max(self.latency_ms);
-        let two_delays_ms = (latency_ms / 2).max(self.round_trip_ms);
+        let two_delays_ms = (latency_ms / 2).max(self.round_trip_ms.max(self.slice_round_trip_ms));
         (two_delays_ms + margin_ms.max(self.load_ms(view)) + self.queue_ms).min(MAX_STEP_MS)
     }
 

@@ -14,6 +14,10 @@ pub(super) const FIRST_LATENCY_MS: u64 = 600;
 pub(super) const LATENCY_SAMPLES: usize = 9;
 /// A slot that comes to this round suggests that the step is too short. One failed round is more likely its leader's fault.
 pub(super) const HARD_WON_ROUND: u32 = 3;
+/// A slot that takes this many times the most that its sample may count for has lacked a quorum.
+pub(super) const OUTAGE_FACTOR: u64 = 3;
+/// How often the round trip to our nearest slice is worked out anew. Pings come as often while a peer seems late.
+pub(super) const SLICE_MEASURE_MS: u64 = 100;
 /// Measurements make the step of a timeout no longer than this. A slot that needs more doubles it by itself.
 pub(super) const MAX_STEP_MS: u64 = 6_000;
 /// Overlapping slots begin no closer together than this, however quick the links. Nobody would notice the gain.

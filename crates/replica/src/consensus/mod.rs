@@ -63,6 +63,8 @@ pub(crate) struct Consensus {
     reminders: Reminders,
     /// A whole slot has been decided since this time, so every voter that is well has been heard since.
     heard_since_ms: u64,
+    /// When we last closed a slot that had lacked a quorum.
+    outage_ended_ms: u64,
     far_audience: FarAudience,
     /// Those whose turns in the open slots have gone to the survivors of a restart.
     missing_leaders: NodeSet,
@@ -89,6 +91,7 @@ impl Consensus {
             placement: Placement::default(),
             reminders: Reminders::new(view),
             heard_since_ms: 0,
+            outage_ended_ms: 0,
             far_audience: FarAudience::default(),
             missing_leaders: NodeSet::EMPTY,
             paths: Paths::default(),
@@ -171,6 +174,10 @@ impl Consensus {
 
     pub fn on_queueing(&mut self, extra_wait_ms: u64) {
         self.congestion.on_queueing(extra_wait_ms);
+    }
+
+    pub fn measure_slice(&mut self, view: &View) {
+        self.congestion.measure_slice(view);
     }
 
     pub fn on_tick(&mut self, late: Duration) {

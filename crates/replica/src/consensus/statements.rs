@@ -8,7 +8,7 @@ use trellis_scp::{Certificate, Output, QUICK_ROUNDS, Timing, Value};
 
 use super::Consensus;
 use super::host::Host;
-use super::limits::HARD_WON_ROUND;
+use super::limits::{HARD_WON_ROUND, OUTAGE_FACTOR};
 use super::open_slot::begin_scp;
 use crate::context::{Cause, Context, Cost, View};
 use crate::seal_book::SealBook;
@@ -216,7 +216,9 @@ impl Consensus {
             let sample_ms = took_ms.min(open.longest_sample_ms);
             open.took_ms = Some(took_ms);
             let last_round_ms = (open.scp.round() >= HARD_WON_ROUND)
-                .then(|| cx.now.steady_ms - open.scp.entered_ms().max(start_ms));
+                .then(|| cx.now.steady_ms - open.scp.entered_ms().max(start_ms))
+                // That round may itself have sat out a partition.
+                .map(|ms| ms.min(OUTAGE_FACTOR * open.longest_sample_ms));
             // The first includes the wait for our peers to start.
             if self.heard_since_ms > 0 {
                 self.congestion.on_decided(sample_ms);

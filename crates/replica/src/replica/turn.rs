@@ -34,6 +34,7 @@ impl Replica {
         self.seals
             .gather_on_map_changes(&mut self.shared.context())?;
         self.step_reminders();
+        self.consensus.measure_slice(&self.shared.view());
         if self.clock_monitor.step(&mut self.shared.context()) {
             self.consensus
                 .report_round_trips(&mut self.shared.context());

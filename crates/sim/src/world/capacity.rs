@@ -269,7 +269,7 @@ impl World {
         }
         let (pair, first) = ((from.machine, to.machine), &write.parcels[0].message);
         let lags = self.faults.values();
-        let lags = lags.filter(|fault| matches!(fault, Fault::Lag { .. }));
+        let lags = lags.filter(|fault| matches!(fault, Fault::Lag { .. } | Fault::Delay { .. }));
         match self.links.delays(&mut self.rng, lags, pair, first) {
             [Some(delay_ms), _] => self.events.add(
                 self.now_ms + delay_ms,

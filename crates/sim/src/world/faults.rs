@@ -117,7 +117,8 @@ impl World {
                 self.faults.insert(id, fault.clone());
                 self.resize(machines);
             }
-            Fault::Lag { .. } | Fault::Dawdle { .. } | Fault::Deaf { .. } => {}
+            Fault::Lag { .. } | Fault::Delay { .. } | Fault::Dawdle { .. } | Fault::Deaf { .. } => {
+            }
         }
         self.faults.insert(id, fault);
         id
@@ -178,6 +179,7 @@ impl World {
             Fault::Damage(..)
             | Fault::Depart(_)
             | Fault::Lag { .. }
+            | Fault::Delay { .. }
             | Fault::Dawdle { .. }
             | Fault::Deaf { .. } => {}
         }
