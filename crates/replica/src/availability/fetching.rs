@@ -11,7 +11,8 @@ use trellis_quorum::{NodeId, NodeSet};
 
 use super::Availability;
 use super::limits::{
-    BATCHES_PER_WASTED_REQUEST, FETCH_BUDGET, GRACE_MS, LATE_MS, MAX_FETCH_WAIT_MS,
+    ATTEMPTS_BEFORE_HISTORY, BATCHES_PER_WASTED_REQUEST, FETCH_BUDGET, GRACE_MS, LATE_MS,
+    MAX_FETCH_WAIT_MS,
 };
 use super::pool::Pool;
 use crate::backoff::Backoff;
@@ -60,6 +61,7 @@ impl Budget {
 pub(super) struct Fetch {
     began_ms: u64,
     has_asked_neighbours: bool,
+    has_asked_history: bool,
     /// How often we have asked holders, and whom, since we last ran out of them.
     attempts: u32,
     asked: BTreeSet<PublicKey>,
@@ -82,6 +84,7 @@ impl Fetch {
         Fetch {
             began_ms: now_ms,
             has_asked_neighbours: !view.spreads(),
+            has_asked_history: false,
             attempts: 0,
             asked: BTreeSet::new(),
             wait_ms: 0,
@@ -161,7 +164,7 @@ fn neighbours(view: &View) -> NodeSet {
 /// Asks a peer that no longer has the slot's ledger in memory. From the third attempt any peer that has applied it
 /// will do, since one that has restarted has it only in its history too.
 fn ask_history(cx: &mut Context, from: u64, count: u32, attempts: u32) {
-    let ahead_by = if attempts < 3 {
+    let ahead_by = if attempts < ATTEMPTS_BEFORE_HISTORY {
         cx.windows(LAST_WINDOWS)
     } else {
         0
@@ -282,7 +285,8 @@ impl Availability {
             )
         };
         // No ledger can close before the oldest slot's, so that one never waits for the budget.
-        if fetch.is_due(cx, size, queue_ms) && (copies > 0 || is_oldest) {
+        let is_attempt = fetch.is_due(cx, size, queue_ms) && (copies > 0 || is_oldest);
+        if is_attempt {
             let proposer = open.bodies.get(&value).map(|it| it.proposal.value.proposer);
             let holders = holders(
                 cx,
@@ -298,19 +302,6 @@ impl Availability {
                     message,
                 });
             }
-            // Far behind, catching up may ask for the same ledgers, and can tell our answers from its own only if they hold one.
-            let is_near = !cx.is_behind_by(LAST_WINDOWS);
-            if is_oldest || is_past && is_near {
-                // The slots that wait behind the oldest come in the same reply. At one ledger a round trip, a node that
-                // gets no batches would never keep up.
-                let attempts = fetch.attempts;
-                let behind = self
-                    .slots
-                    .values()
-                    .skip(1)
-                    .take_while(|it| is_oldest && is_near && it.is_lacking());
-                ask_history(cx, slot, 1 + behind.count() as u32, attempts);
-            }
         } else if !is_past
             && !fetch.has_asked_neighbours
             && cx.is_due(fetch.began_ms + GRACE_MS + queue_ms)
@@ -320,6 +311,30 @@ impl Availability {
                 self.budget.spend(copies * size);
                 cx.send_to(neighbours(cx), requests().swap_remove(0));
             }
+        }
+        // A slot may have run up a long wait before it became the oldest, or before anyone had closed it.
+        let attempts = fetch.attempts;
+        let is_first_chance = is_oldest
+            && !fetch.has_asked_history
+            && attempts >= ATTEMPTS_BEFORE_HISTORY
+            && cx.peers.keys_at_least(slot).next().is_some();
+        if !(is_attempt || is_first_chance) {
+            return;
+        }
+        // Far behind, catching up may ask for the same ledgers, and can tell our answers from its own only if they hold one.
+        let is_near = !cx.is_behind_by(LAST_WINDOWS);
+        if is_attempt && (is_oldest || is_past && is_near)
+            || is_first_chance && is_near && self.transit.fetch_wait_ms(cx) == 0
+        {
+            fetch.has_asked_history |= is_first_chance;
+            // The slots that wait behind the oldest come in the same reply. At one ledger a round trip, a node that
+            // gets no batches would never keep up.
+            let behind = self
+                .slots
+                .values()
+                .skip(1)
+                .take_while(|it| is_oldest && is_near && it.is_lacking());
+            ask_history(cx, slot, 1 + behind.count() as u32, attempts);
         }
     }
 }

@@ -19,6 +19,8 @@ pub(super) const GRACE_MS: u64 = 2 * NEAR_MS;
 pub(super) const LATE_MS: u64 = 2 * GRACE_MS + 2 * NEAR_MS;
 /// The wait for an answer doubles with each request, up to this.
 pub(super) const MAX_FETCH_WAIT_MS: u64 = 2_000;
+/// From this request for a body on, its ledger is asked of any peer that has closed it.
+pub(super) const ATTEMPTS_BEFORE_HISTORY: u32 = 3;
 /// Requests may have been in vain for this many batches before only the oldest slot may ask for more.
 pub(super) const FETCH_BUDGET: u64 = 256;
 /// It takes this many batches that come unasked to pay for one that was asked for in vain.
