@@ -24,12 +24,15 @@ With 500 ms they waited up to 30 s.
 **The cause.** The step goes by the median round trip, which two laggards of five do not move at the three others. Those left every round too early, and
 the laggards, whose own median did move, sat each one out. A hard-won slot teaches nothing until it is won.
 
-**The fix, which is partial.** The step is also at least the round trip to the slowest peer of the node's nearest slice. That is worked out ten times a second
+**The fix, which is partial.** Where the step would not even cover the round trip to the slowest peer of the node's nearest slice, it goes by that. That is worked out ten times a second
 from the pings that are sent anyway. A peer that the node can do without has no say in it.
 
 **Tests.** `payments_are_prompt_when_two_needed_validators_begin_to_lag_by_300_ms` had waits of 9.8 to 11.6 s before. It takes two pings of a peer to learn
 of its lag, and rounds are lost until then, so waits of 4 s are still common. With 500 ms a payment often waits 5 to 6 s and now and then 10, and
 `…_by_half_a_second` is expected to fail.
+
+The control `nor_does_one_that_is_far_from_everyone` fails for about one random stream in eight, with this fix or without. On its links a slot takes 2.6 s, so one lost
+round breaks its 5 s. In the two runs that we traced, the restarted node had to fetch a batch, and some nodes skipped a leader that the others waited for. A higher floor did not help.
 
 **Attempts that failed.** One and a quarter to twice that round trip did no better, since failed rounds then last longer. Nor did keeping the floor for 21 slots.
 

@@ -219,3 +219,4 @@ A second reader checked the tests that the first put back to a strict form. `p99
 | `at_the_shipped_pace_such_a_lane_is_out_for_as_many_windows` | Batches are checked without the drawn wait of up to 400 ms. | It wants the lane caught in the very next ledger, 30 ms later, which held only if no wait was drawn. The assertions are the same. | Not yet. |
 | `a_restarted_node_has_nothing_relayed_…` | The node is paused for the first 240 ms of its three seconds, until its neighbours' links are up. | With too few links for a quorum it rightly asks for relays, which is not the case that this is about. The distant link still comes up after it is level. The assertions are the same. | Not yet. |
 | `a_node_keeps_up_through_a_relay_that_needs_it` | Its plan moved into a function, which a new test shares. | Nothing else changed. | Not yet. |
+| `an_amendment_that_comes_first_costs_one_more_plan` | Its last payment is drawn again, up to five times, if it loses an input to a drawn client's. | That one was rightly rejected. A payment must still be confirmed, and no other answer is excused. | Not yet. |

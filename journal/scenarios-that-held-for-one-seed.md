@@ -37,4 +37,4 @@ If that was lost, its seal was never gathered, and it could go on reading ledger
 
 ## Staging
 
-Two scenarios missed their aim by chance. [The list of changed tests](fault-tests-changed.md) has them.
+Three scenarios missed their aim by chance. [The list of changed tests](fault-tests-changed.md) has them.

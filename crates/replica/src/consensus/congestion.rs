@@ -165,7 +165,12 @@ impl Congestion {
         let spread_ms = (4 * self.spread_ms).min(self.latency_ms / 4);
         let margin_ms = view.config.tuning.timeout_margin_ms.max(spread_ms);
         let latency_ms = self.needed.map_or(0, |(ms, _)| ms).max(self.latency_ms);
-        let two_delays_ms = (latency_ms / 2).max(self.round_trip_ms.max(self.slice_round_trip_ms));
+        let two_delays_ms = (latency_ms / 2).max(self.round_trip_ms);
+        // The margin is there to cover a needed peer that is only a little further off than most.
+        let two_delays_ms = match self.slice_round_trip_ms {
+            ms if ms > two_delays_ms + margin_ms => ms,
+            _ => two_delays_ms,
+        };
         (two_delays_ms + margin_ms.max(self.load_ms(view)) + self.queue_ms).min(MAX_STEP_MS)
     }
 

@@ -2,9 +2,9 @@
 
 use std::ops::Range;
 
-use trellis_ledger::Amendment;
 use trellis_ledger::trust::{Change, NamedQuorumSet, RestartVerdict};
-use trellis_replica::{Answer, Stage};
+use trellis_ledger::{Amendment, Payment, Rejection};
+use trellis_replica::{Answer, Stage, TryLater};
 use trellis_sim::{Aftermath, Broken, Fault, Topic, World};
 
 use super::{
@@ -189,8 +189,23 @@ fn an_amendment_that_comes_first_costs_one_more_plan() {
                 (4..10).all(|at| has_restarted(world, at) && world.is_at(at, Stage::Voting))
             })?;
             // After so long a halt the drawn clients pause for seconds, so this test pays by itself.
-            let payment = world.sound_payment();
+            let mut payment = world.sound_payment();
             world.submit(4, payment.clone());
+            // One of theirs may have drawn the same input.
+            let has_a_rival = |world: &World, payment: &Payment| {
+                matches!(
+                    world.last_answer(4, payment),
+                    Some(Answer::Rejected(Rejection::SpentInput { .. }))
+                        | Some(Answer::TryLater(TryLater::InputPending { .. }))
+                )
+            };
+            for _ in 0..5 {
+                if !world.run_until(2_000, |world| has_a_rival(world, &payment))? {
+                    break;
+                }
+                payment = world.sound_payment();
+                world.submit(4, payment.clone());
+            }
             world.wait_for("the payment", |world| {
                 matches!(
                     world.last_answer(4, &payment),
