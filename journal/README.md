@@ -175,6 +175,8 @@ One file for each bug that was found in version 0.1.0 or since: how it showed, i
 | [32](bug-32-too-little-is-not-fragmented.md) | Too little money was called `too_fragmented` |
 | [33](bug-33-gaps-in-crediting.md) | Three gaps in crediting |
 | [34](bug-34-a-gateway-after-its-nodes-absence.md) | A gateway stopped for good after its own nodes were away |
+| [35](bug-35-a-relay-captured-links.md) | A relay at one listed address captured honest links |
+| [36](bug-36-a-closed-link-had-no-limit.md) | What a closed link had sent was checked for free |
 | [37](bug-37-a-claim-kept-a-laggard-behind.md) | One liar kept a returning node behind |
 | [38](bug-38-a-withheld-seal.md) | One withheld seal on a change of the map kept a new validator out |
 | [39](bug-39-half-installed-restart.md) | A half-installed restart halted the network with every firm up |
@@ -185,6 +187,7 @@ One file for each bug that was found in version 0.1.0 or since: how it showed, i
 | [44](bug-44-readers-of-a-stalled-firm.md) | A firm that edited its dead partners out lost its gateway and its wallets |
 | [45](bug-45-firms-that-need-each-other.md) | Firms that need each other |
 | [46](bug-46-a-needed-node-with-amnesia.md) | A needed node with amnesia halts an honest quorum |
+| [47](bug-47-a-thin-link-filled-with-copies.md) | A thin link filled with copies (mended in part) |
 | [48](bug-48-expired-payments-blocked-a-lane.md) | Expired payments blocked a lane |
 | [49](bug-49-failed-merge.md) | A failed merge of the indexes went unnoticed |
 | [50](bug-50-too-many-tables.md) | A plain restart threw away large, sound indexes |
@@ -193,6 +196,9 @@ One file for each bug that was found in version 0.1.0 or since: how it showed, i
 | [53](bug-53-archive-down.md) | While its archive was down or unmounted, a node stopped or could not start |
 | [54](bug-54-full-disk.md) | A node whose disk had filled could not prune its way out |
 | [55](bug-55-indexes-wait-for-a-gap.md) | With `fetch_history_from`, the indexes might never answer |
+| [56](bug-56-unread-streams.md) | Streams that were never read took memory without bound |
+| [57](bug-57-abandoned-requests-for-the-margins.md) | Abandoned requests for the margins piled up |
+| [58](bug-58-junk-fills-disks.md) | One lying firm can fill every disk (open) |
 | [59](bug-59-watchers-memory.md) | A watcher's memory grew by a fifth in a long run |
 | [60](bug-60-one-ledger-of-long-remittances.md) | One partner could stop a gateway's books for good, with one ledger |
 | [61](bug-61-a-silent-database.md) | A database connection that went silent hung the gateway |
@@ -207,10 +213,13 @@ One file for each bug that was found in version 0.1.0 or since: how it showed, i
 | [70](bug-70-sdk-without-bounds.md) | The SDK could not open a large journal, and read replies of any size |
 | [71](bug-71-expulsion-voided-by-its-target.md) | A firm could void its own expulsion by signing it |
 | [72](bug-72-serials-used-up-in-the-ledger.md) | One edit could use up a firm's serials |
+| [73](bug-73-the-api-fell-open.md) | A stream outlived the start of tokens, and a restart opened the API |
 | [74](bug-74-old-signatures-come-back.md) | An abandoned restart, or an issuer's old motion, could become valid again |
 | [75](bug-75-old-freezes-and-old-rules.md) | New books knew no earlier freeze, and a twin kept old rules |
+| [76](bug-76-work-outside-the-budgets.md) | Requests, handoffs and reads of history escaped their budgets (mended in part) |
 | [77](bug-77-a-start-passed-for-an-overload.md) | A start passed for an overload |
 | [78](bug-78-timers-that-disagreed.md) | Needed validators left each other's rounds |
+| [79](bug-79-floods-and-forgeries.md) | Floods and bad signatures stayed within the limits (mended in part) |
 | [80](bug-80-slow-after-a-shortage-of-bandwidth.md) | The network stays slow after a shortage of bandwidth |
 | [81](bug-81-a-liar-frames-a-leader.md) | One liar gets honest leaders passed over |
 | [82](bug-82-lying-leaders-cost-too-much.md) | Lying leaders cost more than is promised |
@@ -219,6 +228,8 @@ One file for each bug that was found in version 0.1.0 or since: how it showed, i
 | [85](bug-85-payments-wait-for-dust.md) | A gateway's payments waited for dust, and its reviews for one unanswered screening |
 | [86](bug-86-receipts-from-an-archive.md) | An archive was not always enough for a receipt |
 | [87](bug-87-an-idle-network-was-kept-awake.md) | A firm that was down kept an idle network awake |
+| [88](bug-88-catching-up-slows-the-others.md) | A node that caught up an hour nearly doubled the others' p99 |
+| [89](bug-89-no-rolling-upgrade.md) | A network of 0.1.0 cannot be upgraded node by node |
 
 ## Superseded
 

@@ -257,3 +257,43 @@ async fn send_hello(stream: &mut Stream, hello: Hello) -> io::Result<()> {
     stream.write_all(&encode(&(WIRE_VERSION, hello))).await?;
     stream.flush().await
 }
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    /// What version 0.1.0 speaks.
+    const RELEASED_WIRE_VERSION: u16 = 11;
+
+    #[tokio::test]
+    #[should_panic(expected = "the release before cannot link: Version(11)")] // Expected to fail: bug 89.
+    async fn a_node_links_with_the_release_before_it() {
+        let network = Hash([7; 32]);
+        let [old, new] =
+            [1, 2].map(|seed| Handshaker::new(network, &SecretKey::from_seed([seed; 32])).unwrap());
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        let dials = async {
+            let socket = prepare(TcpStream::connect(address).await.unwrap()).unwrap();
+            let stream = old.connector.connect(address.ip().into(), socket).await;
+            let hello = Hello {
+                network,
+                link_id: 1,
+                channel: 0,
+                welcome: true,
+            };
+            let (mut stream, bytes) = (stream.unwrap(), encode(&(RELEASED_WIRE_VERSION, hello)));
+            stream.write_all(&bytes).await.unwrap();
+            stream.flush().await.unwrap();
+            stream
+        };
+        let accepts = async {
+            let (socket, _) = listener.accept().await.unwrap();
+            new.accept(socket, |_| true).await
+        };
+        let (_stream, accepted) = tokio::join!(dials, accepts);
+        accepted.expect("the release before cannot link");
+    }
+}
