@@ -13,8 +13,12 @@ a node had made up. Pages must now advance, and after a rejection the outputs ar
 **A failed attempt.** At first a circle only sent the request for that page to the next node. That node went on from the liar's cursor, and the
 wallet called itself short. The listing now starts again.
 
-**The test.** `a_wallet_outlives_a_full_disk`, which was reported to fail, passes. In
+**The test.** `a_wallet_outlives_a_full_disk` passes, and fails with the fix taken out. In
 `tests/wallets/no_listing_holds_a_wallet_for_ever.test.js`, the tests of the refused merge, of the circle and of the SDK's merges failed
 before, and pass now. That of the Rust wallet's merges passed before too, after 22 s.
 
 **The cost.** A full disk takes a new `Wallet::open`. A wallet whose only node keeps making up outputs still tries for ever.
+
+**The same cause in the SDK.** After every node had refused a payment, its inputs stayed reserved until the program ended, even once a second call
+had learned that it expired. The wallet then called itself short, with all its money there. It now takes such a payment up again as the Rust wallet
+does. Both tests of `tests/wallets/an_error_ties_up_no_money.test.js` failed before, and pass now.
