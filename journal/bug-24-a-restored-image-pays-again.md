@@ -30,7 +30,7 @@ majority of them for each answer.
 - The webhooks `payment.expired`, `review.held` and `review.refused` did not wait for the beacon, and what the screening service said of a
   credit was never marked at all. So an image could lose a refusal that the back end had been told of, and raise no alarm. They now wait like
   answers. A round of webhooks that has one takes a ledger or two longer, or 10 s while the beacon cannot pay. With no beacon it costs a commit.
-- [A new least amount stopped a firm's answers](bug-new-a-least-amount-stops-the-beacon.md).
+- [A new least amount stopped a firm's answers](bug-90-a-least-amount-stops-the-beacon.md).
 - The audit log said that a change had failed, if its mark was late, although it was in force. The wait is now outside the audit.
 
 **What is left.**
