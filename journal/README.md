@@ -230,6 +230,8 @@ One file for each bug that was found in version 0.1.0 or since: how it showed, i
 | [87](bug-87-an-idle-network-was-kept-awake.md) | A firm that was down kept an idle network awake |
 | [88](bug-88-catching-up-slows-the-others.md) | A node that caught up an hour nearly doubled the others' p99 |
 | [89](bug-89-no-rolling-upgrade.md) | A network of 0.1.0 cannot be upgraded node by node |
+| [90](bug-90-a-least-amount-stops-the-beacon.md) | A new least amount stopped a firm's refusals and changes |
+| [91](bug-91-a-liar-doles-out-a-flood.md) | A lying node could hold up the bulk deposits that wait, and with them the books |
 
 ## Superseded
 

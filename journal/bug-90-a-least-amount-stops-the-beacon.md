@@ -1,4 +1,4 @@
-# A new least amount stopped a firm's refusals and changes
+# Bug 90: a new least amount stopped a firm's refusals and changes
 
 **How it showed.** The guide said to give the beacon a cent, and the guide's own motion against junk sets a least amount of five. After that
 motion, every `PUT` and every final refusal got `try_later`, until someone paid the beacon more. It came with the fix of

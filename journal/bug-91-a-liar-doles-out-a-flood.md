@@ -1,4 +1,4 @@
-# A lying node could hold up the bulk deposits that wait, and with them the books
+# Bug 91: a lying node could hold up the bulk deposits that wait, and with them the books
 
 **How it showed.** By reading the fix of [bug 85](bug-85-payments-wait-for-dust.md), which was never released without this one. After a restart,
 a flood's ledger is downloaded again. A node that gave the right payment under a wrong output number was asked again *under the lock for
