@@ -1,7 +1,7 @@
 # Scenarios that held only for their own seed
 
 Review ran the scenarios with the simulator's random stream shifted, by adding a multiple of 1,000,003 to the seed in `World::new`, and twenty failed for some shift.
-These were traced. Four were bugs of the node.
+These were traced. Five were bugs of the node.
 
 ## A relay passed on no batches
 
@@ -34,6 +34,14 @@ If that was lost, its seal was never gathered, and it could go on reading ledger
 
 **The fix.** Unless links are full, history is asked once as soon as such a slot is the oldest and a peer has closed it. **The test** is
 `a_forwarder_that_gets_nothing_through_costs_less_than_a_round`, unchanged, which failed for six shifts of ten. **The cost.** At most one more request for a slot whose batches have failed to come three times.
+
+## Laggards that need each other fell silent
+
+**The cause.** Their slots are slow, so they put their reminders off for up to 7 s, though only a reminder could bring what a slot lacked. After 3 s of silence the others took them
+for cut off, stopped making way, and gained up to 100 ledgers.
+
+**The fix.** A node that others have left behind, and that history does not help, reminds every 2 s. **The test** is `laggards_that_need_each_other_decline_no_live_messages_…`, unchanged,
+which had come to fail for its own seeds. It looks at one moment. Over twenty whole runs they were past its bound of 60 ledgers for 3% of the time, and are now never more than 50 behind.
 
 ## Staging
 

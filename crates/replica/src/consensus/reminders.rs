@@ -112,9 +112,15 @@ impl Consensus {
         let must_ask_at_once = open.sequence > reminders.covered_up_to
             && reminders.has_missed(open.sequence)
             && cx.is_due(first_ms);
-        if must_ask_at_once
-            || cx.is_due(open.schedule.due_ms.max(reminders.last_ms) + self.overdue_ms(cx))
-        {
+        // Slots that others have long closed, and that history will not bring, are slow because they wait for our reminders, so that is no reason to
+        // put those off. Nor would peers go on making way for a laggard that is silent for long.
+        let only_reminders_help =
+            in_lockstep || self.is_left_behind_by(cx, 1) && !cx.is_behind_by(LAST_WINDOWS);
+        let overdue_ms = match only_reminders_help {
+            true => OVERDUE_MS,
+            false => self.overdue_ms(cx),
+        };
+        if must_ask_at_once || cx.is_due(open.schedule.due_ms.max(reminders.last_ms) + overdue_ms) {
             self.slots[0].reminders += 1;
             self.remind(cx);
         } else if (self.relay_renewal_ms(cx)).is_some_and(|at_ms| cx.is_due(at_ms)) {
@@ -146,7 +152,11 @@ impl Consensus {
     /// Like [`View::is_behind_by`], but it counts those whom we hear only through a relay, and any quorum will do:
     /// those who went on may be unable to block us without a node that is as far behind as we are.
     pub fn is_left_behind(&self, view: &View) -> bool {
-        let (roster, far) = (view.roster(), view.tip() + view.windows(HEARD_WINDOWS));
+        self.is_left_behind_by(view, HEARD_WINDOWS)
+    }
+
+    fn is_left_behind_by(&self, view: &View, windows: u64) -> bool {
+        let (roster, far) = (view.roster(), view.tip() + view.windows(windows));
         let linked = view.peers.at_least(far);
         if linked.is_empty() && self.reminders.highest_relayed_slot <= far {
             return false;
