@@ -25,6 +25,7 @@ type Node struct {
 	number          int
 	// It runs as `trellis node`, since the lab does not know its key. It can only be killed and paused.
 	shipped     bool
+	bin         string
 	environment []string
 	network     *Network
 	process     *exec.Cmd
@@ -60,7 +61,7 @@ func (n *Node) Start() error {
 	process, ended := exec.Command(filepath.Join(n.network.bin, "trellis-lab"), "node", "--volatile-disk",
 		"--config", n.path("node.toml"), "--network", n.network.Path), make(chan struct{})
 	if n.shipped {
-		process = exec.Command(filepath.Join(n.network.bin, "trellis"), "node", n.path("node.toml"))
+		process = exec.Command(n.program(), "node", n.path("node.toml"))
 		process.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	}
 	process.Stderr, process.Env = log, append(os.Environ(), n.environment...)
