@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path"
 	"reflect"
@@ -318,6 +319,41 @@ func seedsFreezesAndRecordsHold(t *trial) {
 	g.confirm("POST /v1/payments#thawed", shillings)
 	g.awaitBalance("maria", "KES", "39.00")
 	g.reconciles()
+}
+
+// A webhook is replayed, and then someone changes one letter of the audit log in the database's file.
+func replaysAreTheSameAndTamperingShows(t *trial) {
+	a, _, _, _ := t.begin()
+	events := make(chan [2]string, 1000)
+	backEnd := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, q *http.Request) {
+		body, _ := io.ReadAll(q.Body)
+		events <- [2]string{q.Header.Get("Webhook-Id"), string(body)}
+	}))
+	t.undo = append(t.undo, backEnd.Close)
+	g := t.gateway(a, url(a), fmt.Sprintf("[compliance]\n[webhook]\nurl = %q\nsecret = 'whsec_b3V0c2lkZS1jaGVjay1zZWNyZXQtMDAw'\n", backEnd.URL))
+	g.open()
+	g.funded("maria", a)
+	next := func() [2]string {
+		require(within(patience, func() bool { return len(events) > 0 }), "no webhook came")
+		return <-events
+	}
+	first := next()
+	await("the webhook was replayed", func() reply { return g.call("POST /v1/webhooks/replay", object{"id": first[0]}) },
+		func(reply) bool { return len(events) > 0 })
+	again := next()
+	require(again == first, "the webhook %v was replayed as %v", first, again)
+
+	g.create("juan", object{"name": "Juan Tamperwell"})
+	require(has(g.insist("GET /v1/audit", nil), "Tamperwell"), "the audit log lacks a new customer")
+	g.kill()
+	books := g.folder + "/books.sqlite"
+	staged(within(patience, func() bool { // A command that ends in good order moves SQLite's log into the file.
+		t.trellis(g.command("audit")...)
+		return bytes.Contains(value(os.ReadFile(books)), []byte("Tamperwell"))
+	}), "the entry never reached the file")
+	must(os.WriteFile(books, bytes.ReplaceAll(value(os.ReadFile(books)), []byte("Tamperwell"), []byte("Temperwell")), 0o600))
+	said, err := t.Run("trellis", g.command("audit")...)
+	require(err != nil, "a changed audit log checks: %s", said)
 }
 
 // Customers pay 50 times a second: in peace, beside strangers at both ports and payments of dust, and in peace again.

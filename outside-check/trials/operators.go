@@ -3,10 +3,12 @@ package main
 import (
 	"bytes"
 	_ "embed"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -21,23 +23,84 @@ func aHalfInstalledRestartHaltsNothing(t *trial) {
 	t.open()
 	survivors, gone := t.Nodes[:5], t.Nodes[5:]
 	t.kill(gone...)
-	staged(within(patience, func() bool {
-		_, err := t.Run("trellis", "recover", "plan", "--out", "restart.json", "--gone", "f,g", "--node", url(survivors[0]))
-		return err == nil
-	}), "no restart could be planned")
-	for _, n := range survivors {
-		t.trellis("recover", "sign", "restart.json", "--key", n.Firm+"/admin.key")
-	}
-	for _, n := range survivors[:2] {
-		t.trellis("recover", "install", "restart.json", n.Path(""))
-		t.kill(n)
-		t.start(n)
-	}
+	unproved := t.planRestart(survivors, "f,g")
+	t.installRestart(unproved, survivors[:2]...)
 	time.Sleep(5 * time.Second) // For the survivors to vote.
 	t.start(gone...)
 	for range 4 { // The slots that were open might close before the network sticks.
 		t.progress("beside a half-installed restart", t.Nodes...)
 	}
+}
+
+// planRestart takes steps 1 and 2 of docs/operating/restart.md, and gives the options that the plan needs if it has no proof.
+func (t *trial) planRestart(survivors []*node, gone string) (unproved []string) {
+	staged(within(patience, func() bool {
+		_, err := t.Run("trellis", "recover", "plan", "--out", "restart.json", "--gone", gone, "--node", url(survivors[0]))
+		return err == nil
+	}), "no restart could be planned")
+	shown, err := t.Run("trellis", "recover", "sign", "restart.json")
+	unproved = strings.Fields(regexp.MustCompile(`--unproved \w{64}`).FindString(fmt.Sprint(shown, err)))
+	for _, n := range survivors {
+		t.trellis(append([]string{"recover", "sign", "restart.json", "--key", n.Firm + "/admin.key"}, unproved...)...)
+	}
+	return unproved
+}
+
+func (t *trial) installRestart(unproved []string, nodes ...*node) {
+	for _, n := range nodes {
+		t.trellis(append([]string{"recover", "install", "restart.json", n.Path("")}, unproved...)...)
+		t.kill(n)
+		t.start(n)
+	}
+	t.restarted = true
+}
+
+// Seven firms each need six. Five restart without two under load, with a proof, and the two then return without the file.
+func aProvedRestartLosesNothing(t *trial) {
+	t.found(layout{firms: 7, need: 6})
+	t.open()
+	survivors, gone := t.Nodes[:5], t.Nodes[5:]
+	stop := t.load(14, t.Nodes...)
+	t.advance(gone[0], 20)
+	t.kill(gone...)
+	staged(len(t.planRestart(survivors, "f,g")) == 0, "the restart has no proof")
+	t.installRestart(nil, survivors...)
+	for range 4 {
+		t.progress("after the restart", survivors...)
+	}
+	stop()
+	t.start(gone...)
+	p := t.draft(<-t.coins[usd], nil)
+	within(5*time.Second, func() bool {
+		for _, n := range gone {
+			require(t.send(n, p).Status != "confirmed", "%s crossed a restart that it was not given", n.Name)
+		}
+		return false
+	})
+	t.undo = append(t.undo, func() { testnet.Each(gone, (*node).Kill) })
+	t.Nodes = survivors
+}
+
+// Firms a and b restart without c and d. Then a loses its disk, with the restart's file, and c and d come back.
+func noAdviceUndoesARestart(t *trial) {
+	a, b, c, d := t.begin()
+	t.kill(c, d)
+	unproved := t.planRestart(t.Nodes[:2], "c,d")
+	t.installRestart(unproved, a, b)
+	last := t.advance(a, 40)
+	t.kill(a)
+	must(errors.Join(a.Wipe(), os.RemoveAll(a.Path("data-mark")), os.RemoveAll(a.Path("restarts"))))
+	t.start(a, c, d)
+	within(20*time.Second, func() bool { // A node names a slot once it has been stuck for 10 s.
+		named := status(a).Slot.Override
+		require(named == 0 || named > last, "%s advises an override from slot %d, though it has itself closed ledger %d", a.Name, named, last)
+		return false
+	})
+	testnet.Each([]*node{a, c, d}, (*node).Kill) // A node may stop when it meets a restart that it lacks.
+	t.start(a)
+	t.installRestart(unproved, a)
+	t.override(a)
+	t.Nodes = t.Nodes[:2]
 }
 
 // override follows docs/operating/lost-disk.md.

@@ -54,6 +54,8 @@ type trial struct {
 	notes []string
 	// Nodes that may be accused, because they lie or have been overridden.
 	excused []*node
+	// Whether a restart has been installed, which the chain may then carry.
+	restarted bool
 	// The owner's outputs that no payment is under way for, by asset.
 	coins [2]chan coin
 	// The ledger that was named for each confirmed payment, by its id.
@@ -333,10 +335,26 @@ func (t *trial) replay(n *node) (*protocol.Chain, [][]byte) {
 	var ledgers [][]byte
 	for chain.Tip() < tip {
 		ledgers = append(ledgers, t.fetch(n, fmt.Sprintf("/v1/ledgers/%d/raw", len(ledgers)+1)))
+		if t.restarted {
+			chain.Restarts = append(chain.Restarts, restartsIn(ledgers[len(ledgers)-1])...)
+		}
 		err := chain.Append(ledgers[len(ledgers)-1])
 		require(err == nil, "ledger %d of %s: %v", len(ledgers), n.Name, err)
 	}
 	return chain, ledgers
+}
+
+func restartsIn(raw []byte) (ids []protocol.Hash) {
+	var ledger protocol.Ledger
+	must(protocol.Decode(raw, &ledger))
+	for _, batch := range ledger.Batches {
+		for _, notice := range batch.Notices {
+			if e := notice.Edit; e != nil && e.Edit.Change.Restart != nil {
+				ids = append(ids, protocol.H("trust-edit", e.Edit))
+			}
+		}
+	}
+	return ids
 }
 
 // judge ends every trial. All nodes have one valid chain, which has every confirmed payment and nothing for the thief, and no
