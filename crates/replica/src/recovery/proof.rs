@@ -8,6 +8,8 @@
 //! 1. The sealers contain a quorum. An honest sealer is not enough, since it may have closed the ledger under a restart
 //!    that we were never given.
 //! 2. They satisfy our own quorum set. This is what protects us when more firms lie than the margin allows.
+//!
+//! Where a liar withholds its seal, commit certificates can make up for it: see [`trellis_ledger::Backed`].
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -30,7 +32,7 @@ pub(crate) struct Records<'a> {
 }
 
 /// Whether `sealers` cannot all be lying within the safety margin.
-fn include_an_honest_node(view: &View, roster: &Roster, sealers: &NodeSet) -> bool {
+pub(super) fn include_an_honest_node(view: &View, roster: &Roster, sealers: &NodeSet) -> bool {
     let firms: BTreeSet<usize> = sealers.iter().map(|node| roster.firm_index(node)).collect();
     firms.len() > view.charter().safety_margin as usize || roster.holds_a_quorum(sealers)
 }
@@ -101,12 +103,7 @@ impl Recovery {
             return view.membership.is_quorum(&sealers)
                 || self.is_quorum_by_newer_set(view.roster(), &sealers);
         }
-        // An operator who overrides amnesia from a slot has seen the network come that far. The nodes that would complete
-        // our slice may have lost their disks too. This holds even if an override from an earlier slot has ended our amnesia.
-        let overridden = view.config.override_amnesia_from;
-        let is_vouched_for = overridden.is_some_and(|slot| last.sequence < slot);
-        self.is_convinced_by(view, journal, &sealers)
-            || is_vouched_for && include_an_honest_node(view, view.roster(), &sealers)
+        self.is_convinced_by(view, journal, &sealers) || self.is_backed(last)
     }
 
     /// Whether a validator that does not vote in the open slot may close it on `value`, which it has seen a quorum

@@ -1,5 +1,6 @@
 //! What ledgers do to the things that were agreed with partners: announcements and leases.
 
+use serde_json::json;
 use trellis_ledger::Header;
 
 use super::{Applied, Posting};
@@ -44,33 +45,36 @@ impl Posting<'_> {
         }
     }
 
-    pub(super) async fn end_announcements(
-        &self,
-        session: &mut Session,
-        last: &Header,
-    ) -> Result<()> {
+    /// Marks the announcements that were paid, and ends the leases of the trades that were settled.
+    pub(super) async fn end_agreements(&self, session: &mut Session) -> Result<()> {
         let paid = Vec::from_iter(
             self.announcements
                 .values()
                 .filter(|row| row.ledger.is_some()),
         );
-        let mark = "ON CONFLICT (reference) DO UPDATE SET ledger = excluded.ledger";
-        session.upsert("announcements", &paid, mark).await?;
-        inquiries::mark_paid(session, &paid).await?;
-        let forget = "DELETE FROM announcements WHERE ledger IS NULL AND expires_ms < $1";
+        let marks = paid
+            .iter()
+            .map(|row| json!({ "reference": row.reference, "ledger": row.ledger }));
+        let mark = "UPDATE announcements SET ledger = given.ledger
+            FROM given WHERE announcements.reference = given.reference";
         session
-            .execute(forget, vec![last.close_time_ms.into()])
-            .await
-    }
-
-    /// A lease that has lapsed is kept for a late sender, until its quote must have expired.
-    pub(super) async fn end_leases(&self, session: &mut Session, last: &Header) -> Result<()> {
+            .execute_given("announcements", &Vec::from_iter(marks), mark)
+            .await?;
+        inquiries::mark_paid(session, &paid).await?;
         let trades = self
             .settled
             .iter()
             .filter(|row| row.kind == PaymentKind::Exchange);
         session
             .delete(LEASE_ID, trades.map(|row| &row.id).collect())
+            .await
+    }
+
+    /// A lease that has lapsed is kept for a late sender, until its quote must have expired.
+    pub(super) async fn forget_lapsed(&self, session: &mut Session, last: &Header) -> Result<()> {
+        let forget = "DELETE FROM announcements WHERE ledger IS NULL AND expires_ms < $1";
+        session
+            .execute(forget, vec![last.close_time_ms.into()])
             .await?;
         let long_ago_ms = last.close_time_ms.saturating_sub(self.books.lifetime_ms());
         session
