@@ -122,6 +122,11 @@ func theAPIEnforcesItsRules(t *trial) {
 	expect("a stranger, once the last token is revoked,", status(d), 401, "unauthorized", false)
 	t.kill(d)
 	t.start(d)
+	again := await("the node listened again", func() reply { return status(d) }, func(r reply) bool { return r.HTTP != 0 })
+	expect("a stranger, after a restart,", again, 401, "unauthorized", false)
+	t.kill(d)
+	must(os.Remove(d.Path("data/tokens")))
+	t.start(d)
 }
 
 // Ledgers hold about 530 long payments a second. Two firms each offer 700, and a third offers 20.
