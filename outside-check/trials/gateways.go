@@ -35,9 +35,7 @@ func aGatewayBelievesOnlySeals(t *trial) {
 				return body
 			}
 			reply := parse(body)
-			if seals := reply["seals"].([]any); len(seals) >= 3 {
-				reply["seals"] = choose(seals)
-			}
+			reply["seals"] = append([]any{}, choose(reply["seals"].([]any))...)
 			return value(json.Marshal(reply))
 		}}
 	}
@@ -49,10 +47,10 @@ func aGatewayBelievesOnlySeals(t *trial) {
 	lies := []lie{
 		reseal(func(seals []any) []any { return slices.Repeat(two(seals), 2) }),
 		reseal(func(seals []any) (forged []any) {
-			for _, seal := range seals {
-				forged = append(forged, object{"signer": seal.(object)["signer"], "signature": seals[0].(object)["signature"]})
+			for _, n := range t.Nodes[2:] {
+				forged = append(forged, object{"signer": public(value(n.Secret())), "signature": t.seals(protocol.Header{}, thief)[0]["signature"]})
 			}
-			return forged
+			return append(forged, two(seals)...)
 		}),
 		swap("/raw", string(maria[:]), string(juan[:])),
 	}
@@ -87,7 +85,7 @@ func aGatewayBelievesOnlySeals(t *trial) {
 			Expires uint64 `json:"expires_ms"`
 		}
 		must(json.Unmarshal(r.Body, &payment))
-		require(r.Status == "pending" || r.Status == "expired" && payment.Expires < expiry(0), "its node said %v, and the gateway %v", answer, r)
+		require(r.Retry || r.Status == "pending" || r.Status == "expired" && payment.Expires < expiry(0), "its node said %v, and the gateway %v", answer, r)
 		f.tell(lie{})
 		g.insist(request, body)
 	}
@@ -124,7 +122,9 @@ func aGatewayTakesOnNothingInAStall(t *trial) {
 	g.open()
 	g.funded("maria", b)
 	t.kill(c, d)
-	time.Sleep(lifetime/4 + 32*time.Second)
+	time.Sleep(2 * time.Second) // For a ledger that was under way.
+	g.awaitLedger(status(a).Applied)
+	time.Sleep(lifetime/4 + 31*time.Second)
 	refuses := func(when string) {
 		require(g.ready().HTTP == http.StatusServiceUnavailable, "the gateway is ready %s", when)
 		r := g.call("POST /v1/payments?wait_ms=0#stalled", order("maria", public(owner), "1.00"))

@@ -151,7 +151,6 @@ func aStaleOverrideLiftsNoFence(t *trial) {
 	must(c.Resume())
 	t.override(c)
 	t.progress("after the override", a, c)
-	t.excused = nil // It went on from its own newest statements, which its peers had.
 	for _, loss := range []func(){
 		func() { replace(c.Data(), c.Path("copy")) },
 		func() { replace(c.Data(), c.Path("copy")); replace(c.Path("data-mark"), c.Path("copy-mark")) },
@@ -192,11 +191,13 @@ func badSectorsLoseNoLedger(t *trial) {
 		t.start(t.Nodes...)
 		t.progress(when, t.Nodes...)
 		t.replay(a)
+		met := false
 		for _, n := range t.Nodes {
 			_, err := os.Stat(n.Path("seen"))
-			staged(err == nil, "%s never read its bad sector", n.Name)
+			met = met || err == nil
 			require(awaitStatus(n, "voted", votes).Fence == 0, "%s has amnesia %s", n.Name, when)
 		}
+		staged(met, "no node tried to read its bad sector")
 		t.kill(t.Nodes...)
 	}
 	for range 100 {

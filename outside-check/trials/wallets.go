@@ -145,7 +145,7 @@ func aWalletAcceptsOnlyWhatSealsProve(t *trial) {
 	w := t.wallet("wallet", f.url)
 	payee := keyIn(w.do("new", "payee"))
 	paid := t.pay(honest, payee, usd, 5_00)
-	w.do("receipt", paid.ID, "--out", "receipt.json")
+	require(within(patience, func() bool { _, err := w.try("receipt", paid.ID, "--out", "receipt.json"); return err == nil }), "there is no receipt")
 	text := value(os.ReadFile(filepath.Join(t.dir, "receipt.json")))
 
 	// This ledger was never closed. Its one payment gives the payee a fortune.
@@ -169,6 +169,8 @@ func aWalletAcceptsOnlyWhatSealsProve(t *trial) {
 	t.kill(t.Nodes[4])
 	t.Nodes[4] = next
 	t.start(next)
+	// The wallet can follow the change once its node has the seals on it.
+	require(within(patience, func() bool { return !verifies(forged(a, b, retired)) }), "a retired key's seal still counts")
 	staged(verifies(forged(a, b, c)), "a receipt that a quorum of the new map has sealed does not verify")
 
 	// In this map the forger's key is all that any firm needs.
@@ -233,7 +235,7 @@ func aLyingNodeTakesNoMoney(t *trial) {
 		}
 		return nil
 	}
-	must(issue())
+	staged(within(patience, func() bool { return issue() == nil }), "nothing can be issued through an honest node")
 	disown := lie{rewrite: func(_ string, body []byte) []byte {
 		return regexp.MustCompile(`"owner":"\w+"`).ReplaceAll(body, fmt.Appendf(nil, `"owner":%q`, protocol.Address(public(thief))))
 	}}
