@@ -20,6 +20,8 @@ use crate::liars::Lie;
 pub const MOST_UNRUN: usize = 3;
 const RECANTING_PERCENT: u64 = 5;
 const HOARDING_PERCENT: u64 = 8;
+/// Of the runs that would have no liar.
+const THIEVING_PERCENT: u64 = 30;
 /// Of the runs that have liars.
 const ADAPTIVE_PERCENT: u64 = 25;
 /// The runs whose processors and links fill. The rest try more orders of events, and lose single messages.
@@ -73,6 +75,8 @@ pub struct Plan {
     pub hard_edits: Vec<String>,
     /// The most that one sync, one check of signatures or one maintenance task takes.
     pub work_ms: u64,
+    /// Whether a batch may wait for others before its signatures are checked. With hardware it does as in a real node.
+    pub checks_gather: bool,
     /// Whether inputs gather until the replica's next tick, as in a real node. Otherwise each begins a turn at once.
     pub ticks: bool,
     /// With `None`, work takes no time but for `work_ms`, and links carry any amount. With hardware, turns always go by
@@ -106,6 +110,7 @@ impl Plan {
             outdated: NodeSet::EMPTY,
             hard_edits: Vec::new(),
             work_ms: 2,
+            checks_gather: true,
             ticks: true,
             hardware: None,
             ledgers: 10,
@@ -200,7 +205,27 @@ impl Plan {
                 *conduct = Conduct::Lies(Lie::HoardSeals);
             }
         }
+        if plan.liars.is_empty() && rng.percent(THIEVING_PERCENT) {
+            plan.draw_thief(rng, &roster);
+        }
         plan
+    }
+
+    /// Any watcher or validator whose firm has another validator, if the rest of the network stays intact without it.
+    fn draw_thief(&mut self, rng: &mut SeededRng, roster: &Roster) {
+        let is_founder = |node| !self.newcomers.contains(&roster.node(node).name);
+        let all = intact(roster.fbas(), NodeSet::EMPTY);
+        let fits = |node: &NodeId| {
+            let alone = NodeSet::EMPTY.with(*node);
+            let siblings =
+                (roster.nodes_of(roster.firm_index(*node)) & roster.validators()) - alone;
+            is_founder(*node)
+                && !siblings.is_empty()
+                && (all - alone).is_subset(&intact(roster.fbas(), alone))
+        };
+        let thieves = rng.some_of(roster.fbas().nodes().iter().filter(fits), 1);
+        let conduct = Conduct::Lies(Lie::HandThefts);
+        self.liars = thieves.into_iter().map(|node| (node, conduct)).collect();
     }
 
     /// Enough for a calm network, though in some runs with little to spare.

@@ -236,10 +236,9 @@ impl World {
             Effect::Check(batch) => {
                 self.running(at).unchecked.push(batch);
                 // A node waits for more to check together, unless it is hurried.
-                self.events.add(
-                    done_ms + self.rng.one_of([0, 50, 400]),
-                    Event::Check(incarnation),
-                );
+                let wait_ms = self.rng.one_of([0, 50, 400]) * u64::from(self.plan.checks_gather);
+                self.events
+                    .add(done_ms + wait_ms, Event::Check(incarnation));
             }
             // Ledgers that arrive just in time are never offered, so both ways are taken.
             Effect::Prepare(fetched) => fetched
@@ -293,6 +292,15 @@ impl World {
     }
 
     fn transmit(&mut self, from: Incarnation, Outgoing { to, mut message }: Outgoing) {
+        // No client has sent what a liar hands over, and the oracle must know a payment to judge a refusal of it.
+        if let Message::Handoff(payments) = &message
+            && self.machines[from.machine].lying.is_some()
+        {
+            for payment in payments {
+                let id = payment.view().id(&self.chain.network);
+                self.answers.sent(id, payment);
+            }
+        }
         if self.tally.messages.is_multiple_of(ENCODED_ONE_IN) {
             let bytes = message.encode();
             assert!(
