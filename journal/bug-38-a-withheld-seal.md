@@ -18,13 +18,20 @@ Nodes gather the certificates of a change whose seals are too few, keep them in 
 
 **The tests.** `one_withheld_seal_does_not_keep_a_new_validator_out_for_good`, and beside it two in which clients and an emptied node follow the change while the liar never seals.
 `missing_seals_are_made_up_for.rs` in `ledger`, `withheld_seals_stop_no_gateway.rs`, and `the_commits_of_a_change_outlast_…` in `store`. The simulator now demands progress past such a change wherever a running node keeps its commits.
-No test has real processes serve commits, or restores from an archive that needs them.
+`withheld_seals_with_real_processes.rs` has real nodes serve commits, and restores from an archive that needs them.
+
+**A hole in the first fix.** A node looked for its own commits only while it held none, and saved whatever it held. So a liar that sent every node one true commit, unasked, left each with only that one,
+and the change had no proof again. A node now takes a peer's commits only after it has read its own and asked. `a_commit_that_nobody_asked_for_…` kept 1 of 12 before. The simulator's hoarder had hidden this by
+serving its own commits, and now withholds those too.
 
 **The cost.** Two new messages, and `commits` in `MapChange`, so old and new nodes cannot link. Such a change takes some kilobytes more, for good. A reader that still holds an old map can be misled
 by the retired keys of a set that could have forked that map, which is two of four, where it took three.
 
 **What is left.**
 
+- Those retired keys. `retired_keys_that_are_no_quorum_…` is expected to fail. No signature of a third firm covers the header, so a reader cannot tell such a forgery from this bug's own case.
+  A mend would have to tie the header's map to the committed values, or at least to an edit that its admin signed. That was not tried. The fix stays, since the halt took only one liar.
+- By reading: if the lost validator dies within the change's own window, it may have been the only honest node with the certificate of an earlier slot.
 - The two quorums are found greedily. In a lopsided map the search may miss a pair that exists.
 - A firm that every quorum needs can still withhold its seal on its own expulsion.
 - Certificates are kept for good only at changes of the map. A node outside the map that meets 2,048 ledgers in a row without a quorum's seals needs their certificates from a peer's log.

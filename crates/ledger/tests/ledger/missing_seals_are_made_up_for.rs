@@ -1,6 +1,6 @@
 //! What proves a ledger when some of its seals will never exist. The cases are among the vectors, too.
 
-use trellis_ledger::trust::SealedMap;
+use trellis_ledger::trust::{Follower, Node, Role, SealedMap};
 use trellis_ledger::*;
 
 use crate::retired_keys_prove_nothing::{Case, History};
@@ -195,4 +195,20 @@ fn a_reader_keeps_none_of_the_commits_with_which_a_proof_was_padded() {
     assert_eq!(kept(after_a_new_key(&VALIDATORS, &VOTERS)), 0);
     let padded = altered(|it| it.commits.insert(0, it.commits[0].clone()));
     assert_eq!(kept(padded), WINDOW as usize);
+}
+
+/// The votes are true ones, which any member has seen. The thief has the retired keys of north and east, which are no quorum.
+#[test]
+#[should_panic(expected = "a false map was taken")] // Expected to fail: bug 38.
+fn retired_keys_that_are_no_quorum_lead_no_reader_to_a_false_map() {
+    let forged = altered(|it| {
+        let thief = Node::new("west", "west-1", Role::Validator, "x:1", &key("thief"));
+        it.map.firms.last_mut().unwrap().nodes = vec![thief];
+        it.header.trust_map = it.map.hash();
+        it.seals = seals(&it.header, &SEALERS);
+        it.commits.last_mut().unwrap().header = it.header.clone();
+    });
+    let mut reader = Follower::from_genesis(&world().genesis, "south");
+    let verdict = reader.skip_to(&forged.maps[0]);
+    assert!(verdict.is_err(), "a false map was taken");
 }

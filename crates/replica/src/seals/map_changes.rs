@@ -26,6 +26,8 @@ struct Change {
     /// The map that it was agreed under. If our log cannot tell that after a restart, we make do with today's validators.
     before: Option<Arc<Roster>>,
     commits: Commits,
+    /// Until we ask, `commits` lacks our own, and saving a peer's would put those in their place.
+    has_asked: bool,
     /// Whether we hold all its commits, or so many valid seals that nobody needs those.
     is_provable: bool,
 }
@@ -36,6 +38,7 @@ impl Change {
             sequence,
             before,
             commits: Commits::default(),
+            has_asked: false,
             is_provable: false,
         }
     }
@@ -58,14 +61,12 @@ impl Change {
         if self.is_provable {
             return Ok(());
         }
-        if self.commits.count() == 0 {
-            let mut own = cx.chain.history().commits_at_hand(self.sequence)?;
-            if own.is_empty() {
-                own = in_the_log(cx, &roster, self.sequence)?;
-            }
-            self.add_commits(cx, &cx.key.clone(), &own)?;
+        let (me, kept) = (cx.key, cx.chain.history().commits_at_hand(self.sequence)?);
+        for own in [kept, in_the_log(cx, &roster, self.sequence)?] {
+            self.add_commits(cx, &me, &own)?;
         }
         if !self.is_provable {
+            self.has_asked = true;
             Commits::request(cx, cx.peers.at_least(self.sequence), self.sequence);
         }
         Ok(())
@@ -175,7 +176,7 @@ impl Seals {
         let last = commits.last().map_or(0, |commit| commit.header.sequence);
         let window = cx.window_from(last);
         let mut lacking = self.map_changes.lacking.iter_mut();
-        let change = lacking.find(|change| window.contains(&change.sequence));
+        let change = lacking.find(|change| change.has_asked && window.contains(&change.sequence));
         change.map_or(Ok(()), |change| change.add_commits(cx, from, commits))
     }
 
