@@ -12,6 +12,11 @@ Keeping those edits in the state would have carried them into snapshots. But nod
 
 **The tests.** `a_stranded_firm_comes_back_though_…`, and the last two of `tests/operating/a-firm-that-stalled-alone-comes-back.test.js`. The simulator no longer excuses a firm that has replaced its admin key.
 
+`proof/stand_ins.py` has the model.
+
+**A hole in the first fix.** The links went by the later map alone until the tip moved. A signed edit may have lapsed, so a liar that showed one could cut a stalled node off from the very partner that it
+waited for, or stop it from listening. The links now keep every key of the node's own map. `a_change_of_keys_that_a_peer_shows_adds_links_and_takes_none_away` failed before.
+
 **The cost.** Two new messages, one small synced file for each change of keys, and a second's wait for each run of 2,048 ledgers.
 
 **What is left.** A peer has such an edit only if it applied that ledger with this version, by agreement, replay or restore. A search for a snapshot does not use these rules, so a stalled node replays.

@@ -8,9 +8,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use trellis_ledger::trust::{Change, Roster, SignedEdit, Stage};
+use trellis_ledger::trust::{Change, Node, Role, Roster, SignedEdit, Stage};
 use trellis_ledger::{Hash, Header, PublicKey};
-use trellis_quorum::NodeSet;
+use trellis_quorum::{MAX_NODES, NodeSet};
 
 use super::newer_set::is_satisfied;
 use crate::context::{Cause, Context, Cost, View};
@@ -78,7 +78,7 @@ impl Recovery {
         if roster.hash() != cx.roster().hash()
             && catch_up.linked_ahead.replace(ahead) != Some(ahead)
         {
-            cx.emit(Effect::Roster(roster.clone()));
+            cx.emit(Effect::Roster(with_the_old_keys(&roster, cx.roster())));
         }
         let sequence = last.sequence;
         (!std::mem::replace(&mut run.later_keys.has_asked_for_seals, true))
@@ -128,6 +128,21 @@ impl Recovery {
     }
 }
 
+/// The map for the links. A signed edit may have lapsed, so it must cut us off from no key of `ours`. Those that it replaces
+/// stay as watchers, whom no quorum set names.
+fn with_the_old_keys(later: &Roster, ours: &Roster) -> Arc<Roster> {
+    let mut map = later.map().clone();
+    let nodes = ours.fbas().nodes();
+    let replaced = nodes.iter().filter(|it| later.id(&ours.key(*it)).is_none());
+    for old in replaced.take(MAX_NODES - later.node_count()) {
+        map.firms[ours.firm_index(old)].nodes.push(Node {
+            role: Role::Watcher,
+            ..ours.node(old).clone()
+        });
+    }
+    Arc::new(Roster::new(map))
+}
+
 /// No edit of `firm` with a serial up to this one can take effect after our tip.
 fn used_serial(view: &View, firm: &str) -> u64 {
     let latest = view.state.governance().motions().get(firm);
@@ -168,4 +183,44 @@ pub(in crate::recovery) fn send_later_edits(
         cx.send(peer, Message::LaterEdits(edits.into_values().collect()));
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::UnprovedRun;
+    use super::*;
+    use crate::test_node::{TestNode, key, secret};
+
+    /// An edit that its admin has signed may have lapsed, and a liar can show it all the same.
+    #[test]
+    fn a_change_of_keys_that_a_peer_shows_adds_links_and_takes_none_away() {
+        let mut node = TestNode::new();
+        let mut recovery = Recovery::new(&mut node.cx());
+        recovery.catch_up.unproved = Some(UnprovedRun {
+            peer: key("b-1"),
+            until_ms: u64::MAX,
+            headers: [node.view().state.tip().clone()].into(),
+            lockstep: None,
+            backing: Default::default(),
+            later_keys: LaterKeys {
+                has_asked_for_edits: true,
+                ..LaterKeys::default()
+            },
+        });
+        let edits = ["a", "c"].map(|firm| {
+            let (name, successor) = (format!("{firm}-1"), secret(&format!("{firm} anew")));
+            let put = Node::new(firm, &name, Role::Validator, "x:1", &successor);
+            (node.edit(firm, Change::PutNode(put)).unsigned()).signed_by(&secret(firm))
+        });
+        recovery.on_later_edits(&mut node.cx(), &key("b-1"), &edits);
+        node.effects();
+        recovery.step_later_keys(&mut node.cx(), &SealBook::default());
+
+        let [Effect::Roster(linked)] = &node.effects()[..] else {
+            panic!("the links were given no map");
+        };
+        for name in ["a anew", "c anew", "a-1", "c-1"] {
+            assert!(linked.id(&key(name)).is_some(), "{name} may not link");
+        }
+    }
 }
