@@ -64,6 +64,15 @@ type mapChange struct {
 	Edit protocol.Edit
 }
 
+// isProved asks more than a reader would of a change without commits. No firm in these runs loses its partners for good, so
+// its own validators' seals need never stand in for its quorum set.
+func (j *judge) isProved(before *protocol.TrustMap, change mapChange, firm string) bool {
+	if len(change.Commits) == 0 {
+		return before.Proves(j.chain.Network, change.Header, change.Seals, firm)
+	}
+	return before.ProvesChange(j.chain.Network, change.Backed, min(change.Header.Sequence, j.chain.Genesis.Charter.Window()), firm)
+}
+
 // edits requires that no firm came to rely on itself alone, although one asked to; and that every node can lead a reader
 // from the genesis' map to the last.
 func (j *judge) edits() {
@@ -94,7 +103,7 @@ func (j *judge) edits() {
 			if sequence := change.Header.Sequence; j.isTrue(h, change.Header) && sequence > 0 {
 				before := j.chain.Maps[sequence-1]
 				own := slices.IndexFunc(before.Nodes(), func(n protocol.Placed) bool { return n.Name == h.Node })
-				j.require(TrustEdits, own >= 0 && before.ProvesChange(j.chain.Network, change.Backed, min(sequence, j.chain.Genesis.Charter.Window()), before.Nodes()[own].Firm.Name),
+				j.require(TrustEdits, own >= 0 && j.isProved(before, change, before.Nodes()[own].Firm.Name),
 					"the seals do not prove the change to the node's own firm: %v", h)
 				next := before.Changed(change.Edit)
 				j.require(TrustEdits, next != nil && next.Hash() == change.Header.TrustMap, "the edit does not lead to the map of ledger %d: %v", sequence, h)

@@ -8,7 +8,7 @@ use tokio::time::{Instant, sleep};
 use trellis_client::api::ErrorCode;
 use trellis_ledger::trust::{Follower, MapChange, Roster};
 use trellis_ledger::{Header, Seal};
-use trellis_quorum::NodeSet;
+use trellis_quorum::{NodeId, NodeSet};
 
 use super::context::{Api, Context};
 use super::failure::Failure;
@@ -41,31 +41,52 @@ pub(super) async fn enough_seals(
 pub(super) async fn prove_change(
     api: &Context,
     reader: Follower,
+    current: &Roster,
     change: &mut MapChange,
 ) -> Result<(), Failure> {
     let roster = reader.restarts.widen(&reader.roster);
-    let outcome = prove_to(api, &reader, &roster, change).await;
+    let wants_set = can_still_be_satisfied(&reader.firm, &roster, current);
+    let outcome = prove_to(api, &reader, &roster, wants_set, change).await;
     let anyone = Follower {
         firm: String::new(),
         ..reader
     };
     match outcome {
         Ok(()) => Ok(()),
-        Err(_) => prove_to(api, &anyone, &roster, change).await,
+        Err(_) => prove_to(api, &anyone, &roster, false, change).await,
     }
 }
 
+/// Whether `firm` still has the quorum set that it had in `old`, and keys that are still in use satisfy it. Seals that do so
+/// are then worth asking for, since they also convince a reader of version 0.1.0.
+fn can_still_be_satisfied(firm: &str, old: &Roster, current: &Roster) -> bool {
+    let is_in_use = |node: &NodeId| current.validator(&old.key(*node)).is_some();
+    let in_use: NodeSet = old.validators().iter().filter(is_in_use).collect();
+    let sets = old.map().firm(firm).zip(current.map().firm(firm));
+    sets.is_some_and(|(then, now)| {
+        let (then, now) = (&then.trusts, &now.trusts);
+        (then.need, then.members.len()) == (now.need, now.members.len())
+            && then.members.iter().all(|it| now.members.contains(it))
+    }) && old.convinces(firm, &in_use)
+}
+
+/// With `wants_set`, the seals of the reader's own firm do not stand in for its quorum set.
 async fn prove_to(
     api: &Context,
     reader: &Follower,
     roster: &Arc<Roster>,
+    wants_set: bool,
     change: &mut MapChange,
 ) -> Result<(), Failure> {
     let (header, needed) = (change.header.clone(), &Mutex::new(Vec::new()));
     let is_enough = move |sealers| {
+        let is_sealed = match wants_set {
+            true => roster.convinces(&reader.firm, &sealers),
+            false => reader.would_be_convinced_by(&sealers),
+        };
         let (reader, header) = (reader.clone(), header.clone());
         let find_commits = move |api: &Api| {
-            if reader.would_be_convinced_by(&sealers) {
+            if is_sealed {
                 return Ok(Some(Vec::new()));
             }
             let commits = api.history().commits(header.sequence).unwrap_or_default();

@@ -74,7 +74,7 @@ pub(super) async fn map_changes(
             restarts: view.restarts.clone(),
             window: view.rulebook.charter.window(),
         };
-        prove_change(&api, reader, change).await?;
+        prove_change(&api, reader, &view.roster, change).await?;
     }
     api.download_json(as_of, &MapChangePage { as_of, changes })
 }
