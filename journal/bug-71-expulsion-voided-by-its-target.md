@@ -17,6 +17,7 @@ reports it as pending meanwhile.
 
 **What is left.** A firm that gets hold of the file before it is sent, with enough signatures to complete a quorum by its own, can play the trick early. If
 no honest copy is sent within ten minutes, the motion must be signed again. So do not pass an expulsion to the firm that it expels.
+`a_motion_that_its_target_sent_early_and_voided_can_still_be_sent` is expected to fail. The state does not say why a motion lapsed, and to revive any motion later would let a refused one lie in wait.
 
 **The tests.** `a_firm_cannot_void_its_own_expulsion_by_signing_it` in the simulator, `no_signer_can_void_a_vote` in the ledger's tests, and the vectors'
 `more_approvals`, which the outside check replays.

@@ -100,3 +100,18 @@ fn only_a_quorums_signatures_in_the_motions_own_time_bring_it_back() {
     assert!(governance.lacks_approvals_of(now_ms, &honest));
     assert!(!governance.lacks_approvals_of(now_ms + MAX_PENDING_MS, &honest));
 }
+
+/// South gets hold of the file while its signatures are being gathered, and plays its trick long before an honest copy is sent.
+#[test]
+#[should_panic(expected = "no ledger takes the honest copy")] // Expected to fail: bug 71.
+fn a_motion_that_its_target_sent_early_and_voided_can_still_be_sent() {
+    let mut world = World::new();
+    swap_a_signature(&mut world, Vec::new());
+    let (governance, honest) = (world.state.governance(), honest_copy(&world));
+    let later_ms = world.state.tip().close_time_ms + MAX_PENDING_MS;
+    assert!(
+        (governance.check_edit(&world.network, later_ms, &honest)).is_ok()
+            || governance.lacks_approvals_of(later_ms, &honest),
+        "no ledger takes the honest copy"
+    );
+}
