@@ -68,6 +68,43 @@ fn the_word_of_a_survivor_that_has_taken_the_file_out_counts_no_more() {
     }
 }
 
+/// The liar repeats the old word all the time, so that it also arrives just as a link with that survivor comes up.
+#[test]
+fn a_withdrawn_word_counts_no_more_though_a_liar_relays_it() {
+    const LIAR: usize = 4;
+    for seed in 0..4 {
+        let plan = plan(
+            seed,
+            WINDOWS[seed as usize % 2],
+            &[(LIAR as u16, Lie::BadHistory)],
+        );
+        play(plan, |world| {
+            let (lost, signed) = halt_and_plan(world)?;
+            let word = Installed::sign(&test_key("f0-1"), signed.edit.id());
+            let repeat = |world: &mut World| {
+                (0..200).try_for_each(|_| {
+                    world.forge(LIAR, &[1, 2, 3, 5], Message::Installed(word));
+                    world.run_for(5)
+                })
+            };
+            (0..5).for_each(|at| world.install_restart(at, &signed));
+            world.run_for(5_000)?;
+            world.remove_restarts(0);
+            let away = world.begin(crash([0], Aftermath::Synced));
+            world.run_for(10_000)?;
+            world.end(away);
+            repeat(world)?;
+            world.install_restart(5, &signed);
+            repeat(world)?;
+            world.run_for(20_000)?;
+            let certificates = SURVIVORS.flat_map(|at| certificates(world, at, world.height() + 1));
+            assert!(!Vec::from_iter(certificates).iter().any(is_by_the_survivors));
+            world.end(lost);
+            assert_the_old_map_goes_on(world)
+        });
+    }
+}
+
 /// Machine 0 lacks the file, and tells the other survivors, which have it, that it has it too.
 fn give_a_false_word(world: &mut World, signed: &SignedEdit) -> Result<(), Broken> {
     (1..6).for_each(|at| world.install_restart(at, signed));
