@@ -34,6 +34,7 @@ impl Replica {
         self.seals
             .gather_on_map_changes(&mut self.shared.context())?;
         self.step_reminders();
+        self.consensus.measure_slice(&self.shared.view());
         if self.clock_monitor.step(&mut self.shared.context()) {
             self.consensus
                 .report_round_trips(&mut self.shared.context());
@@ -373,7 +374,10 @@ impl Replica {
     fn step_reminders(&mut self) {
         let in_lockstep = self.recovery.is_in_lockstep();
         (self.consensus).decline_live_messages(&mut self.shared.context(), in_lockstep);
-        if !self.recovery.is_replaying() && !self.slot_progress().is_decided {
+        if !self.recovery.is_replaying()
+            && !self.slot_progress().is_decided
+            && !self.recovery.needs_link_for_headers(&self.shared.view())
+        {
             self.consensus
                 .remind_if_overdue(&mut self.shared.context(), in_lockstep);
         }
