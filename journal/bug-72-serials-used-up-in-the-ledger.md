@@ -36,7 +36,11 @@ the firm's next edit with it. It could also have a motion follow a decision that
 an old one only makes the edit void. It is read before the rules that a motion copies, for the same reason. Any quorum's seals do, because a
 firm may be editing its quorum set after that set has failed.
 
+At first it took a whole quorum's. That brought [bug 38](bug-38-a-withheld-seal.md) back for the command: while a liar withheld its seals, a firm could not draft the
+replacement of its lost key, and `withheld_seals_with_real_processes.rs` failed every time. The seals of all that two quorums share now do, since one of those is honest.
+No commits are asked for. An honest node's serials are true ones even if it went by a restart.
+
 **The tests.** The last three of `tests/wallets/an_admin_signs_only_what_was_asked.test.js`. The first was marked as expected to fail until then.
 
 **The cost.** A new route. Every new edit follows the map from the genesis, so after a restart of the network each needs `--restarts-in`. A node of
-0.1.0, or one that lacks a quorum's seals on its last ledger, cannot give the proof. `--unproved-serial` then takes its word, which is for one's own node.
+0.1.0, or one that lacks such seals on its last ledger, cannot give the proof. `--unproved-serial` then takes its word, which is for one's own node.

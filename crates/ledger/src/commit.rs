@@ -118,7 +118,8 @@ impl Backed<'_> {
                 .last_voters(network, roster, slots)
                 .is_some_and(|voters| {
                     let starts = [self.sealers | voters, roster.validators()];
-                    (starts.into_iter()).any(|start| self.is_overlap(roster, start, &is_trusted))
+                    (starts.into_iter())
+                        .any(|start| roster.is_overlap(self.sealers, start, &is_trusted))
                 })
     }
 
@@ -132,25 +133,33 @@ impl Backed<'_> {
             && (earlier.iter()).all(|commit| commit.voters(network, roster).is_some());
         is_sound.then(|| last.voters(network, roster))?
     }
+}
+
+impl Roster {
+    /// The first half of such a proof alone. What `sealers` have sealed, an honest node has applied, though perhaps under a
+    /// restart that the reader was never given.
+    pub fn cannot_all_be_lying(&self, sealers: &NodeSet) -> bool {
+        self.cannot_do_without(sealers) && self.is_overlap(*sealers, self.validators(), |_| true)
+    }
 
     /// Whether two trusted quorums have none but sealers in common. The first is what is left of `start` once every other
     /// validator that it can spare is taken out, in the map's order. The second may have all the rest.
     fn is_overlap(
         &self,
-        roster: &Roster,
+        sealers: NodeSet,
         start: NodeSet,
         is_trusted: impl Fn(&NodeSet) -> bool,
     ) -> bool {
         let holds_one = |nodes: &NodeSet| {
-            let quorum = roster.greatest_quorum(nodes);
+            let quorum = self.greatest_quorum(nodes);
             !quorum.is_empty() && is_trusted(&quorum)
         };
         let mut first = start;
-        for node in (start - self.sealers).iter() {
+        for node in (start - sealers).iter() {
             if holds_one(&first.without(node)) {
                 first = first.without(node);
             }
         }
-        holds_one(&first) && holds_one(&(roster.validators() - (first - self.sealers)))
+        holds_one(&first) && holds_one(&(self.validators() - (first - sealers)))
     }
 }

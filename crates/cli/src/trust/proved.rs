@@ -68,7 +68,13 @@ pub async fn motions(node: &Client, network: Hash, restarts_in: &Path) -> Result
         let header = &sealed.header;
         node.follow_trust_map(&mut follower, header.sequence)
             .await?;
-        if header.sequence == 0 || follower.is_convinced_by(header, &sealed.seals) {
+        // A firm that has lost its key must be able to replace it while a liar withholds its seals.
+        let (roster, seals) = (follower.restarts.widen(&follower.roster), &sealed.seals);
+        let sealers = roster.sealers(&network, header, seals);
+        if header.sequence == 0
+            || roster.holds_a_quorum(&sealers)
+            || roster.cannot_all_be_lying(&sealers)
+        {
             Ok(sealed)
         } else {
             Err(ErrorCode::NotYet.because("its seals are too few").into())

@@ -36,6 +36,19 @@ pub(super) async fn enough_seals(
     gather(api, header, roster, is_enough).await
 }
 
+/// The same, once an honest validator must be among their signers. That needs no seal that a liar could withhold.
+pub(super) async fn an_honest_seal(
+    api: &Context,
+    header: &Header,
+    roster: &Arc<Roster>,
+) -> Result<AsOf<Vec<Seal>>, Failure> {
+    let is_enough = |sealers| {
+        let is_enough = roster.holds_a_quorum(&sealers) || roster.cannot_all_be_lying(&sealers);
+        std::future::ready(Ok(is_enough))
+    };
+    gather(api, header, roster, is_enough).await
+}
+
 /// Gives `change` the valid seals, and any commits, that prove it to `reader`, who holds the map before it. If they do not
 /// come in time, those of any quorum will do: the caller may rely on another firm, and judges for itself.
 pub(super) async fn prove_change(

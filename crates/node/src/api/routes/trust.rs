@@ -14,7 +14,7 @@ use utoipa::IntoParams;
 use crate::api::body::Upload;
 use crate::api::context::Context;
 use crate::api::failure::{Failure, InQuery};
-use crate::api::seals::{enough_seals, own_firm, prove_change};
+use crate::api::seals::{an_honest_seal, own_firm, prove_change};
 
 /// Each comes with a seal of every validator.
 const CHANGES_IN_A_PAGE: usize = 32;
@@ -136,14 +136,14 @@ pub(super) async fn edits(api: Context) -> Result<Response, Failure> {
 /// What a new edit must follow, with proof
 ///
 /// For an admin who takes no node's word for its firm's last serial, or for the firms' last decision. The seals are those of
-/// any quorum, since a firm may have to edit its quorum set because that set has failed. The genesis has none.
+/// any quorum, or of all that two quorums share, since the firm may be editing because its set has failed. The genesis has none.
 #[utoipa::path(get, path = "/v1/trust/motions", tag = "trust",
     responses((status = 200, description = "The edits' bytes, a header that commits to them, and seals", body = MotionsReply)))]
 pub(super) async fn motions(api: Context) -> Result<Response, Failure> {
     let held = api.handle.motions().await?;
     let (as_of, mut sealed) = (held.sequence, held.value);
     if as_of > 0 {
-        let seals = enough_seals(&api, &sealed.header, &held.roster, "");
+        let seals = an_honest_seal(&api, &sealed.header, &held.roster);
         sealed.seals = seals.await?.value;
     }
     api.download_json(as_of, &MotionsReply { as_of, sealed })
