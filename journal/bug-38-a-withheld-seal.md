@@ -24,6 +24,10 @@ Nodes gather the certificates of a change whose seals are too few, keep them in 
 and the change had no proof again. A node now takes a peer's commits only after it has read its own and asked. `a_commit_that_nobody_asked_for_…` kept 1 of 12 before. The simulator's hoarder had hidden this by
 serving its own commits, and now withholds those too.
 
+**A second hole.** The survivors of an installed restart counted as one of the two quorums. `proof/readers.py` assumes that any two share an honest node, and after an unproved restart they need not.
+Where every old quorum needs one firm, that firm alone could then give a false map to any reader that had the restart. Both quorums must now be the map's own.
+`an_unproved_restart_lets_no_single_firm_vouch_for_a_map` failed before. The SDK has the same change, but no test of it. A survivor that withholds its seal on a restart is now made up for only if the others are all that two old quorums share.
+
 **The cost.** Two new messages, and `commits` in `MapChange`, so old and new nodes cannot link. Such a change takes some kilobytes more, for good. A reader that still holds an old map can be misled
 by the retired keys of a set that could have forked that map, which is two of four, where it took three.
 

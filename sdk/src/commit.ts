@@ -45,7 +45,13 @@ export function votersOf(network: Hex, map: TrustMap, { header, round, votes }: 
   return largestQuorum(map, names).size > 0 ? names : undefined;
 }
 
-/** Whether no quorum can do without `sealers`, and two that satisfy the set of `firm` have nobody else in common. */
+/** Whether every quorum has one of `sealers`. */
+export function cannotDoWithout(map: TrustMap, sealers: Set<string>): boolean {
+  const others = validatorsOf(map.firms).filter(({ name }) => !sealers.has(name));
+  return largestQuorum(map, new Set(others.map(({ name }) => name))).size === 0;
+}
+
+/** Whether two quorums that satisfy the set of `firm` have none but `sealers` in common. */
 export function isOverlap(map: TrustMap, sealers: Set<string>, voters: Set<string>, firm: string): boolean {
   const all = validatorsOf(map.firms).map(({ name }) => name);
   const others = all.filter((name) => !sealers.has(name));
@@ -59,5 +65,5 @@ export function isOverlap(map: TrustMap, sealers: Set<string>, voters: Set<strin
     return isEnough(first) && isEnough(others.filter((name) => !first.includes(name)));
   };
   const starts = [others.filter((name) => voters.has(name)), others];
-  return largestQuorum(map, new Set(others)).size === 0 && starts.some(splits);
+  return starts.some(splits);
 }

@@ -2,7 +2,7 @@
 
 import { base64, hex } from "@scure/base";
 import { type Hex, type Value, decode, encode, hash, hex32, struct, u32, u64 } from "./codec.js";
-import { type Votes, isOverlap, votersOf } from "./commit.js";
+import { type Votes, cannotDoWithout, isOverlap, votersOf } from "./commit.js";
 import { check } from "./error.js";
 import { type Genesis, networkOf, windowOf } from "./genesis.js";
 import { verifies } from "./keys.js";
@@ -231,7 +231,8 @@ export class Verifier {
 
   /** Whether its commits make up for the seals that it lacks, under the newest map. */
   #isBacked(sealed: Backed): boolean {
-    const map = widened(this.#mapAfter(this.#maps.length), this.restarts);
+    const unwidened = this.#mapAfter(this.#maps.length);
+    const map = widened(unwidened, this.restarts);
     const slots = Math.min(windowOf(this.genesis), sealed.header.sequence - this.sequence);
     const commits = (sealed.commits ?? []).slice(-slots);
     const [last, sealers] = [commits.at(-1), this.#sealers(map, sealed)];
@@ -242,7 +243,9 @@ export class Verifier {
       headerHash(last.header) === headerHash(sealed.header) &&
       isChain(commits.map((commit) => commit.header)) &&
       voters.every((names) => names !== undefined) &&
-      isOverlap(map, sealers, voters.at(-1) ?? new Set(), this.#firmToSatisfy(map, sealers))
+      cannotDoWithout(map, sealers) &&
+      // The survivors of an unproved restart may share only liars with an old quorum.
+      isOverlap(unwidened, sealers, voters.at(-1) ?? new Set(), this.#firmToSatisfy(map, sealers))
     );
   }
 

@@ -144,14 +144,17 @@ impl Roster {
 
     /// Whether two trusted quorums have none but sealers in common. The first is what is left of `start` once every other
     /// validator that it can spare is taken out, in the map's order. The second may have all the rest.
+    ///
+    /// Both are quorums of the map itself. The survivors of an unproved restart may share only liars with one of those.
     fn is_overlap(
         &self,
         sealers: NodeSet,
         start: NodeSet,
         is_trusted: impl Fn(&NodeSet) -> bool,
     ) -> bool {
+        let unwidened = Roster::new(self.map().clone());
         let holds_one = |nodes: &NodeSet| {
-            let quorum = self.greatest_quorum(nodes);
+            let quorum = unwidened.greatest_quorum(nodes);
             !quorum.is_empty() && is_trusted(&quorum)
         };
         let mut first = start;

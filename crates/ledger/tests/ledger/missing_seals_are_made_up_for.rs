@@ -1,6 +1,8 @@
 //! What proves a ledger when some of its seals will never exist. The cases are among the vectors, too.
 
-use trellis_ledger::trust::{Follower, Node, Role, SealedMap};
+use trellis_ledger::trust::{
+    Follower, Member, NamedQuorumSet, Node, Restart, Restarts, Role, SealedMap,
+};
 use trellis_ledger::*;
 
 use crate::retired_keys_prove_nothing::{Case, History};
@@ -195,6 +197,35 @@ fn a_reader_keeps_none_of_the_commits_with_which_a_proof_was_padded() {
     assert_eq!(kept(after_a_new_key(&VALIDATORS, &VOTERS)), 0);
     let padded = altered(|it| it.commits.insert(0, it.commits[0].clone()));
     assert_eq!(kept(padded), WINDOW as usize);
+}
+
+/// Every quorum has north and two other firms. North and east restart without a proof, since they and the quorum of north,
+/// south and west have only north in common. One liar is within the margin, and must not lead a reader astray.
+#[test]
+fn an_unproved_restart_lets_no_single_firm_vouch_for_a_map() {
+    let mut genesis = world().genesis;
+    let others = NamedQuorumSet::of_firms(2, ["east", "south", "west"]);
+    for firm in &mut genesis.map.firms {
+        firm.trusts = NamedQuorumSet {
+            need: 2,
+            members: vec![Member::Firm("north".into()), Member::Group(others.clone())],
+        };
+    }
+    let mut reader = Follower {
+        network: world().network,
+        ..Follower::from_genesis(&genesis, "east")
+    };
+    let names = |names: [&str; 2]| names.map(String::from).into();
+    let (survivors, gone) = (names(["north", "east"]), names(["south", "west"]));
+    let restart = Restart::propose(&reader.roster, 1, survivors, gone, &|| true);
+    reader.restarts = Restarts::new(vec![restart.into_edit(reader.network, 1, None).unsigned()]);
+
+    let (north, survivors) = (&SEALERS[..3], &SEALERS);
+    let is_taken = |sealers| {
+        let sealed = &after_a_new_key(sealers, survivors).maps[0];
+        reader.is_proved(&sealed.header, &sealed.seals, &sealed.commits)
+    };
+    assert!(is_taken(survivors) && !is_taken(north));
 }
 
 /// The votes are true ones, which any member has seen. The thief has the retired keys of north and east, which are no quorum.
