@@ -12,3 +12,6 @@ headers in between in the receipt as `later`. The store and the archive's reader
 
 **The cost.** Such a receipt is longer by some 700 bytes for each header, and a node that fetched a run may have seals only on every 2,048th. A verifier of 0.1.0 rejects it.
 A payment after the archive's last sealed ledger still has no receipt until more is archived.
+
+**A test that failed by chance.** The test of a fetched ledger once found a receipt without `later`. It paid right after the node stopped, and a node that comes back collects seals within three windows of its tip.
+That is the likely cause, though the run was not traced. The payment now lies 100 ledgers from either end of the absence, with the same assertions.

@@ -11,6 +11,8 @@ describe("an archive", { concurrency: true }, () => {
   test("gives a receipt for a payment in a ledger that its node fetched without seals", async (t) => {
     const it = await found(t, 21);
     await it.stop("d-1");
+    // A node that comes back may still get the seals on the few ledgers after its own last.
+    await it.closeLedgers(100);
     const { id, ledger } = await it.pay();
     await it.closeLedgers(100);
     it.start("d-1");
