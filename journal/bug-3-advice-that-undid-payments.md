@@ -21,4 +21,10 @@ confirm those ledgers.
 
 **The test.** `tests/operating/the-advice-after-a-lost-disk-undoes-no-payment.test.js`, which failed in review and passes now.
 
+**What a second reader found.** The advice still named a closed slot if the survivors lost power just after their first ledger, before the
+holder had the other's seal. No seal of the node's existed any more, and its statements were less than a window ahead. But the holder shows it
+the survivors' certificate, with its own vote to commit. A peer's claim to a slot with such a vote is now believed.
+`a_survivor_that_lost_its_machine_names_no_slot_of_the_first_ledgers_…` failed before and passes now. In return, a liar that claims a slot in which the
+node did vote to commit turns the advice into `cannot prove ledger`, and the operator must ask the firms and give the slot by hand.
+
 **The cost.** None in speed. Peers do not send the restart itself, so the status cannot name it.

@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use trellis_ledger::{Hash, Header, PublicKey};
 use trellis_quorum::NodeId;
+use trellis_scp::Kind;
 
 use crate::{Envelope, Evidence, Journal, JournalEntry, Loss, Position, Vote};
 
@@ -146,6 +147,11 @@ impl VoteJournal {
         self.known_in(shown.slot)
             .filter(|it| it.statement.kind() == shown.statement.kind())
             .all(|it| it.position() < shown.position())
+    }
+
+    /// Whether we know that we voted to commit in `slot`, or accepted a value there.
+    pub fn has_committed_in(&self, slot: u64) -> bool {
+        (self.known_in(slot)).any(|it| matches!(it.statement.kind(), Kind::Commit | Kind::Accept))
     }
 
     /// Takes up again what peers have shown us in `slot`, so that we contradict only what nobody remembers.

@@ -126,10 +126,12 @@ impl Recovery {
         // only confirm it, and where its certificate was never kept, nothing else would get us there.
         let is_held = view.membership.is_blocking(&view.peers.at_least(known));
         let at_risk = (known >= next && !is_held).then_some(next);
-        Some(match at_risk.or_else(|| self.ledger_at_risk(view)) {
-            Some(ledger) => Advice::CannotProve(ledger),
-            None => Advice::OverrideFrom(next),
-        })
+        Some(
+            match at_risk.or_else(|| self.ledger_at_risk(view, journal)) {
+                Some(ledger) => Advice::CannotProve(ledger),
+                None => Advice::OverrideFrom(next),
+            },
+        )
     }
 
     /// The advice as the operator gets it. A stale setting may name the very slot, and would still be ignored. So a
@@ -155,7 +157,7 @@ impl Recovery {
 
     /// The first slot that a peer says it has closed, and in which we have a quorum of nodes that do not remember its
     /// value. Absent validators do not count, since an override is for when they cannot return.
-    fn ledger_at_risk(&self, view: &View) -> Option<u64> {
+    fn ledger_at_risk(&self, view: &View, journal: &VoteJournal) -> Option<u64> {
         let present = view.peers.linked() | view.membership.only_me();
         // An override frees the slots beyond the window too. Of those, the fewest nodes remember some peer's tip.
         let last_open = view.state.last_open_slot();
@@ -163,12 +165,12 @@ impl Recovery {
         (view.tip() + 1..=last_open).chain(beyond).find(|slot| {
             let closed = view.peers.at_least(*slot);
             let remembering = closed | self.handshake.responders(view, *slot, true);
-            // If a blocking set has accepted no commit in the slot then no old quorum has, and that peer is lying. Had it
-            // closed the ledger with us under a restart, it would show our own signatures.
+            // If a blocking set has accepted no commit in the slot then no old quorum has, and that peer is lying, unless
+            // it closed the ledger with us under a restart. It may then lack our seal, but it shows our vote to commit.
             let undecided = self.handshake.responders(view, *slot, false) - closed;
             !closed.is_empty()
                 && view.membership.is_quorum(&(present - remembering))
-                && !view.membership.is_blocking(&undecided)
+                && (journal.has_committed_in(*slot) || !view.membership.is_blocking(&undecided))
         })
     }
 

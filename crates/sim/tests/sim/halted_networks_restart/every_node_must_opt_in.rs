@@ -235,3 +235,40 @@ fn an_override_from_a_later_slot_takes_no_ledger_of_a_restart_that_the_node_was_
         Ok(())
     });
 }
+
+/// Two firms of four restart the network, and close a few ledgers. Both then lose power before their last seals arrive,
+/// and one loses its machine. With the two that were left out, it would be a quorum that knows nothing of those ledgers.
+#[test]
+fn a_survivor_that_lost_its_machine_names_no_slot_of_the_first_ledgers_after_the_restart() {
+    for (seed, window, ledgers) in (0..2).flat_map(|seed| {
+        [(WINDOWS[0], 1), (WINDOWS[0], 3), (WINDOWS[1], 1)].map(|it| (seed, it.0, it.1))
+    }) {
+        let mut plan = Plan::calm(seed, Graph::flat(3, 4));
+        (plan.charter.max_open_slots, plan.charter.safety_margin) = (window, 1);
+        play(plan, |world| {
+            let away = world.begin(crash(2..4, Aftermath::Synced));
+            world.run_for(10_000)?;
+            let (signed, _) = super::propose(world, 0..2);
+            (0..2).for_each(|at| world.install_restart(at, &signed));
+            let last = world.height() + ledgers;
+            world.wait_for("the ledgers", |it| it.tip_of(1) >= Some(last))?;
+            let lost = world.begin(crash([0], Aftermath::Empty));
+            world.restart([1], Aftermath::Synced);
+            world.remove_restarts(0);
+            world.end(lost);
+            world.end(away);
+            let advice = |it: &World| it.status(0)?.slot.override_amnesia_from;
+            let is_at_risk = |it: &World| advice(it).is_some_and(|slot| Some(slot) <= it.tip_of(1));
+            assert!(
+                !world.run_until(60_000, is_at_risk)?,
+                "{}it names slot {:?}, whose ledger is closed",
+                world.account(),
+                advice(world)
+            );
+            // The old quorum may have committed those ledgers before it halted, and then the node gets them.
+            let cannot_prove = world.status(0).unwrap().slot.cannot_prove;
+            assert!(cannot_prove.is_some() || world.tip_of(0) >= Some(last));
+            Ok(())
+        });
+    }
+}
