@@ -16,10 +16,14 @@ ledger, with one liar. So A must wait for D, or for an operator who spends the m
 `an_honest_quorum_goes_on_by_itself_though_a_member_has_lost_its_disk` shows it, and is expected to fail. The time behind the fence is already
 the least that the argument allows: one window of ledgers, which an idle network closes at once.
 
-**Open, and not tried: a laggard whose one commit certificate is damaged or pruned.** It has no test of its own yet.
+**Open, and not tried: a laggard whose one commit certificate is damaged or pruned.**
+`a_laggard_follows_a_survivor_whose_certificate_of_one_slot_has_rotted` shows it, and is expected to fail. The survivor fetches the damaged ledger
+again, which comes without a certificate, and its partner then leaves. A mend would fetch and store the certificate with a repaired ledger, and
+keep certificates in archives. No test shows the pruned case, since no simulated node prunes.
 
 **The lab's tests.** `with_old_disks_…` and `with_empty_disks_…` met this halt by chance. They killed two more firms 7 s after the first two were
 back, and a busy machine had not closed a window of ledgers by then. The second kill now waits until all vote (`once_all_vote`), and payments must be
-confirmed in the same 5.5 s after it.
+confirmed in the same 5.5 s after it. The limit of 7 s is now held in simulated time, on the same network, by
+`two_firms_that_have_lost_their_disks_vote_again_within_seven_seconds`.
 
 **The cost.** A few more relayed statements for a node that is stuck in lockstep.

@@ -6,7 +6,7 @@
 use trellis_scp::Kind;
 use trellis_sim::{Aftermath, Broken, Fault, FaultId, Graph, Plan, Topic, World};
 
-use crate::stage::{Scene, apart, never_resting, nodes, play};
+use crate::stage::{Scene, apart, crash, never_resting, nodes, play, spaced};
 
 fn two_of_three() -> Plan {
     let mut plan = Plan::calm(0, Graph::flat(2, 3));
@@ -58,4 +58,43 @@ fn no_power_cut_leaves_a_node_with_a_ledger_but_without_its_certificate() {
             first_firm_leaves(world, &[faults[0], faults[1], power_cut])
         });
     }
+}
+
+/// The survivor's record of one ledger rots, and it fetches that ledger again, which comes without a certificate.
+fn laggard_follows_a_survivor(is_damaged: bool) {
+    play(never_resting(spaced(two_of_three(), 500)), |world| {
+        let faults = [apart(2, [0, 1], true), deaf(1, Topic::Seals)].map(|it| world.begin(it));
+        world.close_ledgers(20)?;
+        let slot = world.height() - 5;
+        world.close_ledgers(100)?;
+        world.run_for(200)?;
+        let certificate = |world: &World| world.history(1)?.certificate(slot).unwrap();
+        let vote = certificate(world).unwrap().statements().next().unwrap();
+        let down = world.begin(crash([1], Aftermath::Synced));
+        if is_damaged {
+            assert!(world.damage_copies_of(1, &vote.signature.0) > 0);
+        }
+        world.end(down);
+        world.close_ledgers(100)?;
+        world.wait_for("the ledger", |it| it.header_at(1, slot).is_some())?;
+        assert_eq!(certificate(world).is_none(), is_damaged);
+        world.begin(Fault::Depart(0));
+        faults.into_iter().for_each(|fault| world.end(fault));
+        let height = world.height();
+        let is_level = world.run_until(120_000, |it| it.tip_of(2) >= Some(height))?;
+        assert!(is_level, "the laggard is stranded before ledger {slot}");
+        Ok(())
+    });
+}
+
+/// The control for the next.
+#[test]
+fn a_laggard_follows_a_survivor_that_has_started_again() {
+    laggard_follows_a_survivor(false);
+}
+
+#[test]
+#[should_panic(expected = "the laggard is stranded")] // Expected to fail: bug 46.
+fn a_laggard_follows_a_survivor_whose_certificate_of_one_slot_has_rotted() {
+    laggard_follows_a_survivor(true);
 }

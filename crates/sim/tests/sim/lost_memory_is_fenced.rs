@@ -4,7 +4,7 @@ use trellis_ledger::trust::NamedQuorumSet;
 use trellis_ledger::{Header, Seal};
 use trellis_replica::{Message, Stage};
 use trellis_sim::liars::Lie;
-use trellis_sim::network::test_key;
+use trellis_sim::network::{Network, test_key};
 use trellis_sim::{Aftermath, Fault, Graph, Plan, RarePath, Topic, World};
 
 use crate::stage::{Scene, TWO_SEEDS, WINDOW, crash, play, play_at_both_paces, with_liars};
@@ -218,4 +218,39 @@ fn a_false_seal_of_a_firm_that_nobody_trusts_keeps_no_needed_node_from_its_advic
             world.status(0).unwrap().slot.override_amnesia_from == Some(sequence)
         })
     });
+}
+
+/// The lab does the same to real processes, but on a machine that may be busy, so the limit on the time is held here.
+#[test]
+fn two_firms_that_have_lost_their_disks_vote_again_within_seven_seconds() {
+    let network = Network::parse(include_str!("../../../../networks/small.toml")).unwrap();
+    let firms = |firms: [usize; 2]| firms.into_iter().flat_map(|firm| network.nodes_of(firm));
+    for (seed, disk) in TWO_SEEDS
+        .into_iter()
+        .flat_map(|seed| [(seed, Aftermath::Empty), (seed, Aftermath::Kept)])
+    {
+        let mut plan = Plan::calm(seed, Graph::of_network(&network).unwrap());
+        (plan.charter, plan.payment_gap_ms) = (network.file.charter.clone(), Some(20));
+        play(plan, |world| {
+            let with_backups = firms([0, 2]).filter(|_| disk == Aftermath::Kept);
+            let backups = Vec::from_iter(with_backups.map(|at| world.begin(Fault::OldDisk(at))));
+            world.run_for(4_000)?;
+            let outage = world.begin(crash(firms([0, 2]), disk));
+            world.run_for(4_000)?;
+            backups.into_iter().for_each(|it| world.end(it));
+            world.end(outage);
+            world.run_for(7_000)?;
+            for at in firms([0, 2]) {
+                let status = world.status(at).unwrap();
+                let is_back = status.stage == Stage::Voting && status.fence > 0;
+                assert!(is_back || status.stage == Stage::Following, "{status:?}");
+            }
+            world.begin(crash(firms([3, 4]), Aftermath::Kept));
+            world.run_for(500)?;
+            let confirmed = world.tally().payments_confirmed;
+            world.run_for(5_500)?;
+            assert!(world.tally().payments_confirmed > confirmed);
+            Ok(())
+        });
+    }
 }
