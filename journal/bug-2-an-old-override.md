@@ -12,7 +12,8 @@ then stands for it. `proof/override.py` has the model, with three controls.
 
 We did not give each loss a random code for the operator to copy. It would change the setting and the API, and the operator must at times
 work out a slot by hand. What it would add is one case: a stale `node.toml` that is put back only *after* the node's first start. That counts
-as a new setting. It is void as soon as a peer shows a statement from two windows after its slot, which happens before the node may vote.
+as a new setting. It is void as soon as a peer shows a statement from two windows after its slot, which happens before the node may vote
+(`an_old_override_that_comes_back_after_the_first_start_…`).
 
 **The tests.** In `forgotten_votes_fork_nothing`, the three `…old_override…` tests of the review failed before and pass now. New are
 `…from_a_machine_that_was_put_back` and `a_second_loss_in_the_same_stall_takes_a_second_override`. Two scenarios gave the override before

@@ -23,6 +23,11 @@ against snapshots of that volume it helps only if `vote_mark` is set.
 ones, for certificates and seals. The simulator's `OldDisk` now leaves the mark, and excuses nothing. `OldMachine` puts both back, and has taken
 its place wherever a scenario needs a node that does not notice.
 
+**What a second reader found.** A witness that lost power between the sync of its log and that of its journal answered, held the ledger, and
+showed nothing: the node's vote was only in the certificate beside that ledger. A node now reads those certificates at its start, for the
+ledgers of its last window whose acceptance its journal lacks. `an_old_machine_is_exposed_by_a_witness_that_kept_the_ledger_…` failed before and
+passes now. The blows of `members_change_under_faults` had also stopped testing a disk that only peers can expose, and now include `OldMachine`.
+
 On real processes, `old_disk_among_restarted_peers` and `old_disk_contradicts` held in one run each.
 
 **The cost.** That of bug 4, and a journal write in each turn in which a validator closes ledgers without voting. A quorum that restores its data

@@ -97,6 +97,7 @@ impl Consensus {
             paths: Paths::default(),
         };
         consensus.fill_window(view);
+        consensus.hear_logged_votes(view);
         consensus
     }
 

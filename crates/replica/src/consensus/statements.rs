@@ -274,6 +274,34 @@ impl Consensus {
         vote.statement.value().map(|value| Hash(value.0))
     }
 
+    /// At a start. The log is synced before the journal, so after a power cut the certificates of our last ledgers may be
+    /// all that we hold of the votes that closed them. A voter whose machine has been put back must still be shown those.
+    pub(super) fn hear_logged_votes(&mut self, view: &View) {
+        let roster = view.chain.tip_roster();
+        for slot in (view.tip().saturating_sub(view.window()) + 1..=view.tip()).rev() {
+            // One that cannot be read is for the repair to find.
+            if self.journal.accepted_commit(slot).is_none()
+                && let Ok(Some(certificate)) = view.chain.history().certificate(slot)
+            {
+                for vote in certificate.statements() {
+                    // Under an earlier map, that number may have been nobody's, or another node's.
+                    if !roster.validators().contains(vote.node) {
+                        continue;
+                    }
+                    let key = roster.key(vote.node);
+                    let vote = Envelope::rejoin(key, slot, vote.statement, vote.signature);
+                    let held = self.journal.heard().get(&key).map(Envelope::position);
+                    if key != view.key
+                        && Some(vote.position()) > held
+                        && vote.is_signed(view.network)
+                    {
+                        self.journal.hear(vote);
+                    }
+                }
+            }
+        }
+    }
+
     /// Shows a node that has just started what it last said in each slot, in case it has forgotten.
     pub fn show_own_statements(&self, cx: &mut Context, to: PublicKey) {
         for envelope in self.heard.statements_by(&to) {

@@ -25,6 +25,7 @@ enum Blow {
     Split,
     Crash,
     OldDisk,
+    OldMachine,
     EmptyDisk,
 }
 
@@ -85,7 +86,11 @@ fn survives(
     victim: usize,
 ) -> Result<(), Broken> {
     let count = it.world.machine_count();
-    let backup = (blow == Blow::OldDisk).then(|| it.world.begin(Fault::OldDisk(victim)));
+    let backup = match blow {
+        Blow::OldDisk => Some(it.world.begin(Fault::OldDisk(victim))),
+        Blow::OldMachine => Some(it.world.begin(Fault::OldMachine(victim))),
+        _ => None,
+    };
     let changes = propose_and_reach(it, edit, moment)?;
     let fault = match blow {
         Blow::Blackout => it.world.begin(crash(0..count, Aftermath::Torn)),
@@ -96,7 +101,7 @@ fn survives(
         )),
         Blow::Crash => it.world.begin(crash([victim], Aftermath::Torn)),
         Blow::EmptyDisk => it.world.begin(crash([victim], Aftermath::Empty)),
-        Blow::OldDisk => backup.unwrap(),
+        Blow::OldDisk | Blow::OldMachine => backup.unwrap(),
     };
     for _ in 0..if backup.is_some() { 0 } else { 30 } {
         it.world.run_for(100)?;
@@ -137,8 +142,13 @@ fn survives_every_blow(edit: fn(usize) -> Edit) {
     ];
     let cases = [Pending, Undecided, FirstClose, Unsealed, NextLedger]
         .map(|moment| blows.map(|blow| (moment, blow)));
-    for (seed, (moment, blow)) in (0..).zip(cases.concat()) {
-        let forgets = matches!(blow, Blow::OldDisk | Blow::EmptyDisk);
+    let mut cases = Vec::from_iter((0..).zip(cases.concat()));
+    // Each old disk also comes with its vote mark, so that only peers can expose it.
+    for (seed, (moment, blow)) in cases.clone() {
+        cases.extend((blow == Blow::OldDisk).then_some((seed, (moment, Blow::OldMachine))));
+    }
+    for (seed, (moment, blow)) in cases {
+        let forgets = matches!(blow, Blow::OldDisk | Blow::OldMachine | Blow::EmptyDisk);
         let small = (!forgets || !uses_up_the_margin(edit(5), moment)).then_some((4, 5));
         for (need, core) in small.into_iter().chain(forgets.then_some((5, 7))) {
             println!("seed {seed}: {blow:?} at {moment:?}, on {need} of {core}");
