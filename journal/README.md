@@ -130,6 +130,8 @@ An entry tells of the code as it was then. [The book](../docs/introduction.md) t
 | [outside-check](outside-check.md) | Check real networks with a client and checker that were written from the documents alone. This has its runs and findings |
 | [peak-faults-on-the-small-network](peak-faults-on-the-small-network.md) | Warn of any turn over 750 ms, after a run failed and the logs could not show whether the disk was the cause |
 | [tests-that-failed-by-chance](tests-that-failed-by-chance.md) | Trace each flaky test to its cause before changing it. This is the list |
+| [remittances-that-were-born-expired](remittances-that-were-born-expired.md) | Sign no remittance that took over half of its lifetime to agree, which is why the campaign with restores failed now and then |
+| [scenarios-that-held-for-one-seed](scenarios-that-held-for-one-seed.md) | Trace each scenario that fails with another random stream, and mend the node or the staging, never the seed |
 | [fault-tests-changed](fault-tests-changed.md) | A fault test may be replaced only by one as strict, and someone else must check that. This is the list |
 | [time-of-the-tests](time-of-the-tests.md) | Run the tests that wait for real processes side by side, and those that compute alone |
 | [the-book](the-book.md) | Make the documents a book whose links, diagrams and tutorial are checked by tests |
@@ -230,6 +232,8 @@ One file for each bug that was found in version 0.1.0 or since: how it showed, i
 | [87](bug-87-an-idle-network-was-kept-awake.md) | A firm that was down kept an idle network awake |
 | [88](bug-88-catching-up-slows-the-others.md) | A node that caught up an hour nearly doubled the others' p99 |
 | [89](bug-89-no-rolling-upgrade.md) | A network of 0.1.0 cannot be upgraded node by node |
+| [90](bug-90-a-least-amount-stops-the-beacon.md) | A new least amount stopped a firm's refusals and changes |
+| [91](bug-91-a-liar-doles-out-a-flood.md) | A lying node could hold up the bulk deposits that wait, and with them the books |
 
 ## Superseded
 

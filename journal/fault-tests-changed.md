@@ -220,3 +220,36 @@ A second reader checked the tests that the first put back to a strict form. `p99
 | `a_restarted_node_has_nothing_relayed_…` | The node is paused for the first 240 ms of its three seconds, until its neighbours' links are up. | With too few links for a quorum it rightly asks for relays, which is not the case that this is about. The distant link still comes up after it is level. The assertions are the same. | Not yet. |
 | `a_node_keeps_up_through_a_relay_that_needs_it` | Its plan moved into a function, which a new test shares. | Nothing else changed. | Not yet. |
 | `an_amendment_that_comes_first_costs_one_more_plan` | Its last payment is drawn again, up to five times, if it loses an input to a drawn client's. | That one was rightly rejected. A payment must still be confirmed, and no other answer is excused. | Not yet. |
+
+## The fixes that followed 0.1.0
+
+Tests that were only added to, or that only follow a changed interface with the same assertions, have no row.
+
+| Test | What changed | Why it is as strict | Checked by |
+| --- | --- | --- | --- |
+| `Fault::OldDisk` and drawn runs (bug 5) | It now leaves the vote mark, and the oracles excuse nothing for it. The new `Fault::OldMachine` is what it was. Drawn runs take each half of the time. | The old fault is still drawn, in half as many runs. The other half has lost its excuse. | Not yet. |
+| `known_forks_stop_a_node` (two), `putting_every_disk_back_at_once_…`, `an_old_disk_is_exposed_by_peers_…`, the liar of `forgotten_votes_fork_nothing`, and `a_node_that_wakes_beside_a_restored_quorum_…` | They put the vote mark back with the disk. | They need a node that does not notice by itself, as before. | Not yet. |
+| The oracles of votes (bug 4) | `World::excuse_lost_votes` is gone, and so is the excuse for a blank stretch in the vote journal. | Two excuses fewer. | Not yet. |
+| The simulator's operator (bug 3) | It acts only on a slot that the node names, or on `cannot prove ledger`. It used to guess. | It now does only what the guide says. | Not yet. |
+| `the_slot_after_the_intact_nodes_last_ledger_…`, `a_slot_closes_though_all_but_the_early_voter_…` (bug 2) | They give the override after the node has started, and keep its disk. | An override that is set earlier must now do nothing. The assertions are the same. | Not yet. |
+| `an_override_vouches_for_earlier_ledgers_…` (bug 12) | It asserts the opposite. | It asserted the bug. | Not yet. |
+| The lab's `with_old_disks_…` and `with_empty_disks_…` (bug 46) | The second kill waits until all vote. The run lasts 40 s and not 22, and the 5.5 s for confirmations count from that kill. | It is not, in one respect: a node must vote within 25 s of its restart, where it had 7. | Not yet. |
+| Drawn runs: liars (bugs 37 and 38) | In 8% of runs all liars get `Lie::HoardSeals`, which withholds seals and commits. | It is the plan's last draw, so other runs keep their course. | A reader who did not write it made the lie withhold commits too, which is stricter. That addition has had no other reader. |
+| The simulator's `margins.rs` (bugs 38 and 43) | The excuse for a replaced admin key is gone. Progress past a change of the map is due wherever a running node keeps commits that prove it. | One excuse fewer, and one more case in which progress is due. | A reader who did not write it: stricter. It calls the code's own `Backed`, so it cannot notice nodes that fail to keep commits. The scenarios do. |
+| The outside check's `check/proofs.go` (bugs 38 and 44) | It took commits, or a quorum with the node's own firm, where it had demanded the firm's set. | It was not. It again demands the firm's set for every change that has no commits. One that has them is judged by the protocol's new rule. | A reader who did not write it: it was looser, since a node's own firm nearly always seals. That reader put it back, and the present form has had no other reader. |
+| `firms_that_need_each_other_keep_up_though_…` (bug 45) | It is marked as expected to fail. | Its assertion is untouched. | A reader who did not write it: as strict. |
+| `a_firm_that_is_admitted_again_…` (bug 72) | It asserts that ledgers pass over the serials 2⁶³ + 1 and 2⁶⁴ − 1, and then plays the old story at 2⁶³. | No ledger takes the old serial any more, and that is the highest that one does take. | A reader who did not write it: as strict. |
+| `the_survivors_of_a_restart_honour_an_old_quorums_certificate`, and the fuzzer's `Restart::plan` (bug 39) | `narrowed_to` became `restarting`, which widens slices and voters as a node now does. | The assertions, seeds and limits are the same. | A reader who did not write it: as strict. |
+| The simulator's `World::sign_restart` (bug 74) | A plan follows the occasion, as the command's does. | No assertion changed. | Not yet. |
+| Drawn runs: thieves (bug 1) | About one run in twenty, which had no liar, gets one with `Lie::HandThefts`. The oracle of answers is told of the payments that it hands over. | It is drawn last, so other runs keep their course. | Not yet. |
+| Drawn runs: disks (bugs 8 and 9) | Half of the flipped bits are now bad sectors, and half of the full disks failed syncs. A node may stop with `StorageError::Failed` only on a disk that has failed a sync. | The old faults are still drawn, half as often. The one new excuse is for the new fault. | A reader who did not write it: as strict or stricter. |
+| `most_segments` (bug 52) | It goes on until the gap is closed. It ended once the store asked for nothing. | A pause would have satisfied the old form. The limits are the same. | A reader who did not write it: as strict or stricter. |
+| `a_restart_during_a_long_merge_…`, and the store's `Tape` | The first is no longer ignored. On the second, a write to a bad sector heals it. | A real disk does so too. No assertion changed. | A reader who did not write it: as strict or stricter. |
+| The payee's test in `keys_in_the_wrong_hands.rs` (bug 19) | It calls `from_payees_address` in place of `from_address`. | That is what now reads a payee's address. It must be refused as before. | A reader who did not write it: as strict or stricter. |
+| `a_partner_cannot_pass_a_large_remittance_off_…` (bug 30) | A refund may be 99 to 110, where it could be 90 to 110. It also tries 98 and 99. | The range is narrower. | A reader who did not write it: stricter. |
+| `tests/gateway/devnet.test.js` (bug 24) | Its totals in KES are 1.00 and one entry higher, since the devnet funds a beacon. | They are still exact. | A reader who did not write it: as strict. |
+| `tests/gateway/firms.js` (bug 24) | Each gateway gets a `RUNTIME_DIRECTORY` in its site's folder. | No assertion changed. | A reader who did not write it: as strict. |
+| The outside check's `limits`, in `gateway/judge.go` (bug 28) | It no longer excuses the restored firm. | One excuse fewer. | A reader who did not write it: stricter. |
+| `known_stalls_end.rs` (bug 47) | Seed 37101585 moved to a test of its own, which is expected to fail. | It still runs, with the same assertions. | Not yet. |
+| `a_batch_that_was_voted_for_is_kept_…` (bug 79) | Its plan has a safety margin of 3, so that the liar still leads while its lane is left out. | The assertions and seeds are the same. | Not yet. |
+| The simulator's pipes (bug 47) | They report a slow reply of history while it arrives, as real links now do. | No oracle changed. | Not yet. |
