@@ -227,13 +227,13 @@ Tests that were only added to, or that only follow a changed interface with the 
 
 | Test | What changed | Why it is as strict | Checked by |
 | --- | --- | --- | --- |
-| `Fault::OldDisk` and drawn runs (bug 5) | It now leaves the vote mark, and the oracles excuse nothing for it. The new `Fault::OldMachine` is what it was. Drawn runs take each half of the time. | The old fault is still drawn, in half as many runs. The other half has lost its excuse. | Not yet. |
-| `known_forks_stop_a_node` (two), `putting_every_disk_back_at_once_…`, `an_old_disk_is_exposed_by_peers_…`, the liar of `forgotten_votes_fork_nothing`, and `a_node_that_wakes_beside_a_restored_quorum_…` | They put the vote mark back with the disk. | They need a node that does not notice by itself, as before. | Not yet. |
+| `Fault::OldDisk` and drawn runs (bug 5) | It now leaves the vote mark, and the oracles excuse nothing for it. The new `Fault::OldMachine` is what it was. Drawn runs take each half of the time. | The old fault is still drawn, in half as many runs. The other half has lost its excuse. | A reader who did not write it: drawn runs have a disk that only peers can expose half as often as before. And `members_change_under_faults` had stopped testing one, which was looser. It now runs both faults, with the same seeds. |
+| `known_forks_stop_a_node` (two), `putting_every_disk_back_at_once_…`, `an_old_disk_is_exposed_by_peers_…`, the liar of `forgotten_votes_fork_nothing`, and `a_node_that_wakes_beside_a_restored_quorum_…` | They put the vote mark back with the disk. | They need a node that does not notice by itself, as before. | A reader who did not write it: as strict. |
 | The oracles of votes (bug 4) | `World::excuse_lost_votes` is gone, and so is the excuse for a blank stretch in the vote journal. | Two excuses fewer. | Not yet. |
-| The simulator's operator (bug 3) | It acts only on a slot that the node names, or on `cannot prove ledger`. It used to guess. | It now does only what the guide says. | Not yet. |
+| The simulator's operator (bug 3) | It acts only on a slot that the node names, or on `cannot prove ledger`. It used to guess. | It now does only what the guide says. | A reader who did not write it: as strict or stricter. |
 | `the_slot_after_the_intact_nodes_last_ledger_…`, `a_slot_closes_though_all_but_the_early_voter_…` (bug 2) | They give the override after the node has started, and keep its disk. | An override that is set earlier must now do nothing. The assertions are the same. | Not yet. |
-| `an_override_vouches_for_earlier_ledgers_…` (bug 12) | It asserts the opposite. | It asserted the bug. | Not yet. |
-| The lab's `with_old_disks_…` and `with_empty_disks_…` (bug 46) | The second kill waits until all vote. The run lasts 40 s and not 22, and the 5.5 s for confirmations count from that kill. | It is not, in one respect: a node must vote within 25 s of its restart, where it had 7. | Not yet. |
+| `an_override_vouches_for_earlier_ledgers_…` (bug 12) | It asserts the opposite. | It asserted the bug. | A reader who did not write it: the old assertion was the bug. The new one is right, and has its negative cases. |
+| The lab's `with_old_disks_…` and `with_empty_disks_…` (bug 46) | The second kill waits until all vote. The run lasts 40 s and not 22, and the 5.5 s for confirmations count from that kill. | It is not, in one respect: a node must vote within 25 s of its restart, where it had 7. | A reader who did not write it: waiting for the vote is right, but 25 s for 7 was looser. `two_firms_that_have_lost_their_disks_vote_again_within_seven_seconds` now holds both limits in simulated time, and with that the change is accepted. On real processes the limit stays 25 s. |
 | Drawn runs: liars (bugs 37 and 38) | In 8% of runs all liars get `Lie::HoardSeals`, which withholds seals and commits. | It is the plan's last draw, so other runs keep their course. | A reader who did not write it made the lie withhold commits too, which is stricter. That addition has had no other reader. |
 | The simulator's `margins.rs` (bugs 38 and 43) | The excuse for a replaced admin key is gone. Progress past a change of the map is due wherever a running node keeps commits that prove it. | One excuse fewer, and one more case in which progress is due. | A reader who did not write it: stricter. It calls the code's own `Backed`, so it cannot notice nodes that fail to keep commits. The scenarios do. |
 | The outside check's `check/proofs.go` (bugs 38 and 44) | It took commits, or a quorum with the node's own firm, where it had demanded the firm's set. | It was not. It again demands the firm's set for every change that has no commits. One that has them is judged by the protocol's new rule. | A reader who did not write it: it was looser, since a node's own firm nearly always seals. That reader put it back, and the present form has had no other reader. |
@@ -250,6 +250,6 @@ Tests that were only added to, or that only follow a changed interface with the 
 | `tests/gateway/devnet.test.js` (bug 24) | Its totals in KES are 1.00 and one entry higher, since the devnet funds a beacon. | They are still exact. | A reader who did not write it: as strict. |
 | `tests/gateway/firms.js` (bug 24) | Each gateway gets a `RUNTIME_DIRECTORY` in its site's folder. | No assertion changed. | A reader who did not write it: as strict. |
 | The outside check's `limits`, in `gateway/judge.go` (bug 28) | It no longer excuses the restored firm. | One excuse fewer. | A reader who did not write it: stricter. |
-| `known_stalls_end.rs` (bug 47) | Seed 37101585 moved to a test of its own, which is expected to fail. | It still runs, with the same assertions. | Not yet. |
-| `a_batch_that_was_voted_for_is_kept_…` (bug 79) | Its plan has a safety margin of 3, so that the liar still leads while its lane is left out. | The assertions and seeds are the same. | Not yet. |
-| The simulator's pipes (bug 47) | They report a slow reply of history while it arrives, as real links now do. | No oracle changed. | Not yet. |
+| `known_stalls_end.rs` (bug 47) | Seed 37101585 moved to a test of its own, which is expected to fail. | It still runs, with the same assertions. | A reader who did not write it: as strict. The mark matches only a failure of `Progress`. |
+| `a_batch_that_was_voted_for_is_kept_…` (bug 79) | Its plan has a safety margin of 3, so that the liar still leads while its lane is left out. | The assertions and seeds are the same. | A reader who did not write it: as strict. The liar's value must still be agreed, and its payment be in that ledger. |
+| The simulator's pipes (bug 47) | They report a slow reply of history while it arrives, as real links now do. | No oracle changed. | A reader who did not write it: as strict. No drawn liar drips its replies, so only unit tests cover that. |
