@@ -209,18 +209,6 @@ A second reader checked the tests that the first put back to a strict form. `p99
 | `the_same_liar_does_hold_slots_open_…` (`055b78ca`) | This control of `one_liar_that_watches_the_timers_…` wanted some slot to take twice the calm time. It now wants 400 ms more than that time. | It is looser wherever a calm slot takes over 400 ms, and then shows less surely that the attack bites. | Review, by reading. |
 | `ledgers_keep_taking_payments_over_links_that_are_too_thin_…` (`5ab88741`) | It was ignored, and was then removed while it failed. | Not while it was gone. It has since come back unchanged. | Review, by reading. |
 
-## Scenarios that held for one seed
-
-| Test | What changed | Why it is as strict | Checked by |
-| --- | --- | --- | --- |
-| `a_node_that_has_proved_headers_…` | The node gets no bodies until it has proved their headers. | They could come first, and then the case never arose. No assertion changed. | A reader who did not write it: as strict. It passed for ten shifts of ten, where it had failed for five of twelve. |
-| The tests of bugs 80 to 82 | They are marked as expected to fail, and two assertions gained words for the mark to match. | No bound, seed or workload changed. | A reader who did not write it: as strict, and each mark matches only its own assertion. Some held only by chance: see the next row. |
-| The four tests of `strict_forms_hold.rs` | Each plays 30 to 300 seeds, its old ones among them, and stops at the first that fails. | They are stricter. Two bugs had stopped showing for seed 0, though nothing had mended them. | Not yet. |
-| `at_the_shipped_pace_such_a_lane_is_out_for_as_many_windows` | Batches are checked without the drawn wait of up to 400 ms. | It wants the lane caught in the very next ledger, 30 ms later, which held only if no wait was drawn. The assertions are the same. | Not yet. |
-| `a_restarted_node_has_nothing_relayed_…` | The node is paused for the first 240 ms of its three seconds, until its neighbours' links are up. | With too few links for a quorum it rightly asks for relays, which is not the case that this is about. The distant link still comes up after it is level. The assertions are the same. | Not yet. |
-| `a_node_keeps_up_through_a_relay_that_needs_it` | Its plan moved into a function, which a new test shares. | Nothing else changed. | Not yet. |
-| `an_amendment_that_comes_first_costs_one_more_plan` | Its last payment is drawn again, up to five times, if it loses an input to a drawn client's. | That one was rightly rejected. A payment must still be confirmed, and no other answer is excused. | Not yet. |
-
 ## The fixes that followed 0.1.0
 
 Tests that were only added to, or that only follow a changed interface with the same assertions, have no row.
@@ -253,3 +241,15 @@ Tests that were only added to, or that only follow a changed interface with the 
 | `known_stalls_end.rs` (bug 47) | Seed 37101585 moved to a test of its own, which is expected to fail. | It still runs, with the same assertions. | A reader who did not write it: as strict. The mark matches only a failure of `Progress`. |
 | `a_batch_that_was_voted_for_is_kept_…` (bug 79) | Its plan has a safety margin of 3, so that the liar still leads while its lane is left out. | The assertions and seeds are the same. | A reader who did not write it: as strict. The liar's value must still be agreed, and its payment be in that ledger. |
 | The simulator's pipes (bug 47) | They report a slow reply of history while it arrives, as real links now do. | No oracle changed. | A reader who did not write it: as strict. No drawn liar drips its replies, so only unit tests cover that. |
+
+## Scenarios that held for one seed
+
+| Test | What changed | Why it is as strict | Checked by |
+| --- | --- | --- | --- |
+| `a_node_that_has_proved_headers_…` | The node gets no bodies until it has proved their headers. | They could come first, and then the case never arose. No assertion changed. | A reader who did not write it: as strict. It passed for ten shifts of ten, where it had failed for five of twelve. |
+| The tests of bugs 80 to 82 | They are marked as expected to fail, and two assertions gained words for the mark to match. | No bound, seed or workload changed. | A reader who did not write it: as strict, and each mark matches only its own assertion. Some held only by chance: see the next row. |
+| The four tests of `strict_forms_hold.rs` | Each plays 30 to 300 seeds, its old ones among them, and stops at the first that fails. | They are stricter. Two bugs had stopped showing for seed 0, though nothing had mended them. | Not yet. |
+| `at_the_shipped_pace_such_a_lane_is_out_for_as_many_windows` | Batches are checked without the drawn wait of up to 400 ms. | It wants the lane caught in the very next ledger, 30 ms later, which held only if no wait was drawn. The assertions are the same. | Not yet. |
+| `a_restarted_node_has_nothing_relayed_…` | The node is paused for the first 240 ms of its three seconds, until its neighbours' links are up. | With too few links for a quorum it rightly asks for relays, which is not the case that this is about. The distant link still comes up after it is level. The assertions are the same. | Not yet. |
+| `a_node_keeps_up_through_a_relay_that_needs_it` | Its plan moved into a function, which a new test shares. | Nothing else changed. | Not yet. |
+| `an_amendment_that_comes_first_costs_one_more_plan` | Its last payment is drawn again, up to five times, if it loses an input to a drawn client's. | That one was rightly rejected. A payment must still be confirmed, and no other answer is excused. | Not yet. |
