@@ -7,13 +7,20 @@
 //! So while history is arriving, one late request is asked of another peer, as a test, and all get four times as long.
 //! A timely answer takes that back. If the second peer is as slow, the link is probably ours, and the next test comes
 //! four times as late. As soon as nothing arrives, requests time out as usual.
+//!
+//! Liars can fail one test after another. So while all who have failed may be liars, a firm counts only once, and the wait
+//! stays short.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use trellis_ledger::PublicKey;
+use trellis_quorum::NodeSet;
 
-use super::limits::{BUSY_MS, MAX_PATIENCE, PATIENCE_FACTOR, REQUEST_TIMEOUT_MS, THIN_MS};
+use super::limits::{
+    BUSY_MS, MAX_PATIENCE, PATIENCE_FACTOR, PATIENCE_WITH_LIARS, REQUEST_TIMEOUT_MS, THIN_MS,
+};
 use crate::Now;
+use crate::context::View;
 
 #[derive(Default)]
 pub(super) struct Downlink {
@@ -21,12 +28,36 @@ pub(super) struct Downlink {
     busy_until_ms: u64,
     /// How many tests have gone without a timely answer.
     patience: u32,
+    /// The peers that have failed a test since that was last none.
+    failed: BTreeSet<PublicKey>,
+    /// The nodes of their firms, unless those are too many to be all liars.
+    suspects: Option<BTreeSet<PublicKey>>,
     thin_until_ms: u64,
     /// The peers that we gave up on while the link was busy, each with the time until which its reply counts as arriving.
     overdue: BTreeMap<PublicKey, u64>,
 }
 
 impl Downlink {
+    /// Call it whenever history arrives, since only then are there tests.
+    pub fn weigh_failures(&mut self, view: &View) {
+        let roster = view.roster();
+        let known = Vec::from_iter(self.failed.iter().filter_map(|key| roster.id(key)));
+        let firms = BTreeSet::from_iter(known.iter().map(|node| roster.firm_index(*node)));
+        let nodes = (firms.iter()).fold(NodeSet::EMPTY, |all, it| all | roster.nodes_of(*it));
+        // A key that our map lacks is a seed's, which our own operator has chosen.
+        let parties = firms.len() + self.failed.len() - known.len();
+        let may_be_liars =
+            parties <= view.charter().safety_margin as usize && !roster.holds_a_quorum(&nodes);
+        let suspects = nodes.iter().map(|it| view.key_of(it));
+        let suspects = BTreeSet::from_iter(suspects.chain(self.failed.iter().copied()));
+        // With nobody else to ask, waiting loses nothing.
+        let has_others = (view.peers.keys_at_least(view.tip())).any(|it| !suspects.contains(&it));
+        self.suspects = (may_be_liars && has_others).then_some(suspects);
+        if self.suspects.is_some() {
+            self.patience = self.patience.min(PATIENCE_WITH_LIARS);
+        }
+    }
+
     pub fn on_bytes(&mut self, now: Now, peer: PublicKey) {
         self.busy_until_ms = now.steady_ms + BUSY_MS;
         if self.is_thin(now) {
@@ -46,6 +77,9 @@ impl Downlink {
     pub fn on_answer_in(&mut self, now: Now, took_ms: u64) {
         if took_ms <= REQUEST_TIMEOUT_MS {
             self.patience = self.patience.saturating_sub(1);
+            if self.patience == 0 {
+                self.failed.clear();
+            }
         } else if self.is_thin(now) {
             self.thin_until_ms = now.steady_ms + THIN_MS;
         }
@@ -73,7 +107,13 @@ impl Downlink {
             return false;
         }
         if now.steady_ms < self.busy_until_ms {
-            self.patience = MAX_PATIENCE.min(self.patience + 1);
+            let most = match &self.suspects {
+                Some(suspects) if suspects.contains(&peer) => self.patience,
+                Some(_) => PATIENCE_WITH_LIARS,
+                None => MAX_PATIENCE,
+            };
+            self.patience = most.min(self.patience + 1);
+            self.failed.insert(peer);
             self.thin_until_ms = now.steady_ms + THIN_MS;
             self.overdue.retain(|_, it| now.steady_ms < *it);
             self.overdue.insert(peer, self.busy_until_ms);

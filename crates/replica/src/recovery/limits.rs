@@ -105,6 +105,8 @@ pub(super) const BUSY_MS: u64 = 2_000;
 pub(super) const PATIENCE_FACTOR: u64 = 4;
 /// ...up to this many times over, which is 25 minutes: a window of 96 MiB at 400 kbit/s takes about as long.
 pub(super) const MAX_PATIENCE: u32 = 5;
+/// ...or to 24 s, while all who were given up on may be liars.
+pub(super) const PATIENCE_WITH_LIARS: u32 = 2;
 /// The link then counts as thin, until no reply has been slow for this long.
 pub(super) const THIN_MS: u64 = 10_000;
 /// On a thin link a request names no more ledgers than this, so that each reply comes soon...

@@ -9,6 +9,9 @@ mod catch_up;
 mod downlink;
 mod downloads;
 mod handshake;
+#[cfg(test)]
+#[path = "tests/liars_cannot_pass_for_a_thin_link.rs"]
+mod liars_cannot_pass_for_a_thin_link;
 mod limits;
 #[cfg(test)]
 #[path = "tests/no_peer_sets_the_pace.rs"]
@@ -34,9 +37,7 @@ use self::sources::Sources;
 use crate::context::{Context, View};
 use crate::progress::SlotProgress;
 use crate::vote_journal::VoteJournal;
-use crate::{
-    CatchUpStatus, Effect, Halt, HistoryReply, HistoryRequest, JournalEntry, Message, Now,
-};
+use crate::{CatchUpStatus, Effect, Halt, HistoryReply, HistoryRequest, JournalEntry, Message};
 
 pub(crate) use catch_up::{LaterSeals, ReplayBudget, Replayable, SealsWanted, SuccessorsWanted};
 pub(crate) use overriding::Advice;
@@ -79,14 +80,17 @@ impl Recovery {
         self.repair.resolver.forget_requests_to(peer);
     }
 
-    pub fn on_history_arriving(&mut self, now: Now, peer: PublicKey) {
-        self.sources.downlink.on_bytes(now, peer);
+    pub fn on_history_arriving(&mut self, view: &View, peer: PublicKey) {
+        self.sources.downlink.weigh_failures(view);
+        self.sources.downlink.on_bytes(view.now, peer);
     }
 
-    pub fn on_history_arrived(&mut self, now: Now, peer: &PublicKey, reply: &HistoryReply) {
+    pub fn on_history_arrived(&mut self, view: &View, peer: &PublicKey, reply: &HistoryReply) {
         // Short replies are never slow to arrive, but on a thin link others queue behind them all the same.
-        if self.sources.downlink.is_thin(now) && !matches!(reply, HistoryReply::Unavailable(_)) {
-            self.sources.downlink.on_short_reply(now);
+        if self.sources.downlink.is_thin(view.now) && !matches!(reply, HistoryReply::Unavailable(_))
+        {
+            self.sources.downlink.weigh_failures(view);
+            self.sources.downlink.on_short_reply(view.now);
         }
         // One ledger alone may answer an open slot's request, with the long reply still to come.
         if !matches!(reply, HistoryReply::Ledgers(ledgers) if ledgers.len() == 1) {

@@ -21,7 +21,9 @@ impl Replica {
             }
             Input::LinkUp(peer) => self.on_link_up(peer),
             Input::LinkDown(peer) => self.on_link_down(&peer),
-            Input::HistoryArriving(peer) => self.recovery.on_history_arriving(now, peer),
+            Input::HistoryArriving(peer) => {
+                self.recovery.on_history_arriving(&self.shared.view(), peer)
+            }
             Input::SafetyChecked(result) => self.governance.on_result(&self.shared.view(), result),
             Input::Checked { batch, checked } => self.availability.on_checked(&batch, checked),
         }
@@ -336,7 +338,7 @@ impl Replica {
 
     fn on_history(&mut self, from: PublicKey, reply: Box<HistoryReply>) -> Result<(), Halt> {
         self.recovery
-            .on_history_arrived(self.shared.view().now, &from, &reply);
+            .on_history_arrived(&self.shared.view(), &from, &reply);
         if let HistoryReply::Headers { headers, seals } = *reply {
             return self.on_headers(from, headers, &seals);
         }

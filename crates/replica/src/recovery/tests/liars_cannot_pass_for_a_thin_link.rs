@@ -1,0 +1,62 @@
+//! A node waits longer for history while bytes keep coming. Liars that drip their replies must gain little by that.
+
+use super::{Records, Recovery};
+use crate::progress::SlotProgress;
+use crate::seal_book::SealBook;
+use crate::test_node::{ALL_FIVE, TestNode, WINDOW, key, network_file};
+use crate::vote_journal::VoteJournal;
+use crate::{HistoryRequest, Journal, Message};
+
+/// How long a node waits for headers from each of the first seven peers that it asks. They happen to be of these firms,
+/// which have eight nodes each, and every one of them drips its reply. The charter allows for two lying firms.
+fn waits_ms(firms: &[&str]) -> Vec<u64> {
+    let others = ALL_FIVE.replace("validators = 1", "validators = 8");
+    let mut node = TestNode::of(&network_file(2, ALL_FIVE, &others));
+    let mut recovery = Recovery::new(&mut node.cx());
+    let journal = &VoteJournal::new(Some(Journal::default()), WINDOW);
+    let seals = &SealBook::default();
+    let slot = SlotProgress {
+        due_ms: 0,
+        is_decided: false,
+        is_closed_elsewhere: false,
+    };
+    let mut names = (1..=8).flat_map(|it| firms.iter().map(move |firm| format!("{firm}-{it}")));
+    let (mut dripping, mut asked_ms) = (Vec::new(), Vec::new());
+    while asked_ms.len() <= 7 {
+        if dripping.len() == asked_ms.len() {
+            let next = names.next().unwrap();
+            node.link_up(&next);
+            node.reach(&next, 10_000);
+            dripping.push(key(&next));
+        }
+        node.wait(250);
+        for peer in &dripping[..asked_ms.len()] {
+            recovery.on_history_arriving(&node.view(), *peer);
+        }
+        recovery.step_headers(&mut node.cx(), Records { seals, journal }, slot, true);
+        for sent in node.sent() {
+            if let Message::HistoryRequest(HistoryRequest::Headers { .. }) = sent.message {
+                asked_ms.push(node.view().now.steady_ms);
+            }
+        }
+    }
+    asked_ms.windows(2).map(|it| it[1] - it[0]).collect()
+}
+
+#[test]
+fn a_firm_counts_once_however_many_of_its_nodes_drip() {
+    let waits_ms = waits_ms(&["b"]);
+    assert!(waits_ms.iter().all(|ms| *ms <= 6_000), "{waits_ms:?}");
+}
+
+#[test]
+fn liars_within_the_margin_hold_a_request_for_24_seconds_at_most() {
+    let waits_ms = waits_ms(&["b", "c"]);
+    assert!(waits_ms.iter().all(|ms| *ms <= 24_000), "{waits_ms:?}");
+}
+
+#[test]
+fn when_more_firms_than_that_are_slow_the_link_is_our_own() {
+    let waits_ms = waits_ms(&["b", "c", "d"]);
+    assert!(waits_ms[6] > 1_000_000, "{waits_ms:?}");
+}
