@@ -190,7 +190,7 @@ impl RateLimits {
             Account::Firm,
             FIRM_COMMON_TOKENS_PER_SECOND,
         ))
-        .take(tokens, 0)
+        .take(tokens, reserve)
             || (self.bucket(now, peer, Account::PartOfFirm, part))
                 .take(tokens, reserve * part / TOKENS_PER_SECOND)
     }
@@ -248,5 +248,18 @@ mod tests {
         let each = tokens_a_second(8);
         assert!(each.iter().sum::<usize>() <= 1_500, "{each:?}");
         assert!(each.iter().all(|tokens| *tokens >= 125), "{each:?}");
+    }
+
+    #[test]
+    fn third_parties_leave_a_node_of_a_large_firm_as_much_for_itself_as_any_other() {
+        let mut limits = RateLimits::default();
+        let mut spend = |node, cause| {
+            let peer = PublicKey([node; 32]);
+            let mut charge = || limits.charge(Now::default(), &peer, Some(FIRM), Cost(1), cause);
+            (0..).take_while(|_| charge()).count() as u64
+        };
+        (0..8).for_each(|node| _ = spend(node, Cause::ThirdParty));
+        let left = spend(7, Cause::Sender);
+        assert!(left >= RESERVED_TOKENS, "it had {left} tokens left");
     }
 }
