@@ -75,8 +75,7 @@ impl Budget {
 
     /// For one of so many clients.
     pub fn quota(&self, clients: usize) -> Quota {
-        // With two clients, the halves already leave each its part.
-        let kept = if clients > 2 { self.total / 4 } else { 0 };
+        let kept = kept_among(clients, self.total);
         Quota {
             own: Budget::new(self.total / clients.min(2)),
             all: self.clone(),
@@ -84,6 +83,12 @@ impl Budget {
             guaranteed: kept / clients,
         }
     }
+}
+
+/// How much of `total` is kept for those of so many clients who hold no more than an equal part of that.
+pub(super) fn kept_among(clients: usize, total: usize) -> usize {
+    // With two clients, the halves already leave each its part.
+    if clients > 2 { total / 4 } else { 0 }
 }
 
 /// What one client may take of a budget: half, unless it is the only one. Two could then take all. So the last quarter

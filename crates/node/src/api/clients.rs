@@ -45,6 +45,8 @@ pub(crate) struct Client {
     warnings: TokenBucket,
     counters: ClientMetrics<Counter>,
     pub read_limit: Arc<ReadLimit>,
+    /// How many clients the node has.
+    pub among: usize,
     // Its shares of what all clients use: half of each, unless it is the only client. So no one token can shut out the rest.
     pub requests: Quota,
     pub workers: Arc<Semaphore>,
@@ -241,6 +243,7 @@ impl Clients {
             warnings: TokenBucket::new(1.0 / WARNING_GAP.as_secs_f64(), WARNING_GAP),
             counters: self.metrics.of(&entry.name),
             read_limit: Arc::new(ReadLimit::new(units_per_s * HEADER_BYTES_PER_UNIT)),
+            among: clients,
             requests: self.budgets.requests.quota(clients),
             workers: Arc::new(Semaphore::new(MAX_WORKERS / clients.min(2))),
             uploads: self.budgets.uploads.quota(clients),

@@ -91,3 +91,19 @@ fn the_seals_on_our_own_header_outlast_a_restart_and_no_others_are_offered() {
     it.seals = Seals::new(&it.node.view());
     assert!(it.offers(ME) && it.offers(honest) && !it.offers(liar));
 }
+
+/// The reads are of the disk, and votes wait meanwhile.
+#[test]
+#[should_panic(expected = "the replica read its log")] // Expected to fail: bug 76.
+fn a_peer_cannot_have_old_seals_read_on_the_replicas_thread() {
+    let Collector {
+        mut node, seals, ..
+    } = Collector::new();
+    (0..500).for_each(|_| drop(node.close(Vec::new())));
+    let before = node.seal_reads();
+    for sequence in 1..=100 {
+        (seals.serve(&mut node.cx(), key(PEERS[0]), sequence)).unwrap();
+    }
+    let reads = node.seal_reads() - before;
+    assert!(reads == 0, "the replica read its log {reads} times");
+}

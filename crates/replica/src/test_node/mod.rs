@@ -190,6 +190,11 @@ impl TestNode {
         *self.view().network
     }
 
+    /// How often the node itself has read seals from its log.
+    pub fn seal_reads(&self) -> usize {
+        self.store.seal_reads()
+    }
+
     /// Begins a turn this much later.
     pub fn wait(&mut self, ms: u64) {
         self.now.steady_ms += ms;

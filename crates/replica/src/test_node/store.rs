@@ -24,6 +24,7 @@ struct Contents {
     outputs: Vec<Output>,
     ledgers: BTreeMap<u64, Ledger>,
     seals: BTreeMap<u64, Vec<Seal>>,
+    seal_reads: usize,
     map_changes: MapChanges,
 }
 
@@ -37,6 +38,10 @@ impl MemoryStore {
             genesis: Arc::new(genesis),
             contents: Arc::new(Mutex::new(contents)),
         }
+    }
+
+    pub fn seal_reads(&self) -> usize {
+        self.contents.lock().unwrap().seal_reads
     }
 
     fn with<T>(&self, work: impl FnOnce(&mut Contents) -> T) -> Stored<T> {
@@ -170,6 +175,7 @@ impl History for MemoryStore {
     }
 
     fn seals_at_hand(&self, sequence: u64) -> Stored<Vec<Seal>> {
+        self.with(|it| it.seal_reads += 1)?;
         self.seals(sequence)
     }
 
