@@ -20,6 +20,7 @@ relay's kernel went on acknowledging.
 
 `no_member_can_come_between_two_others` is the first case, with real processes. `relays_capture_no_link` has one test for each of the three rules,
 and one that an idle link lasts. `finished_handshakes_come_first` is the test that the earlier mend of the listener's order (`cf37d7d6`) lacked.
+A second reader took the three rules out, and the first case and each rule's test failed.
 
 ## What it cost
 
@@ -29,3 +30,4 @@ another name for a listed address is replaced once. A frozen peer now loses its 
 ## What is left
 
 A proxy on the path to a peer's own address can still drop the lanes alone, or delay everything by less than 18 s. No other member can put one there.
+A seed can do the same, but only to a link with a peer whose listed address does not answer.

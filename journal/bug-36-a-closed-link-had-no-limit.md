@@ -18,6 +18,7 @@ a share of the inbox once its key has left the map. What a closed link had sent 
 
 `a_closed_link_keeps_its_rate_limit` is the first case. It passed with this mend alone, before that of bug 79, which would now hide the fault from it. So
 `neither_the_end_of_a_link_nor_a_new_one_lifts_a_rate_limit` and `a_new_link_brings_no_new_share_of_the_inbox` test the budgets themselves.
+Each failed when a second reader let a new link bring a new budget.
 
 ## What it cost
 

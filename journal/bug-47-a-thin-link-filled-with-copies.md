@@ -16,9 +16,16 @@ The links tell the replica when a reply has been arriving for 250 ms (`Input::Hi
 is still asked of another peer, after 1.5, 6, 24 s and so on, and a timely answer takes that back. Once such a test has been needed, the link counts as thin:
 requests name 8 ledgers, a peer may have 8 open, and a node that is far behind sends no reminders while it waits for headers.
 
+## A bug that this mend caused
+
+A liar can fail a test on purpose, and a firm has up to eight nodes. When its dripping nodes were drawn one after another, a node waited 2, 6, 24, 96, 384 and then 1,536 s
+for headers, where it had waited 2 s for each before. Now the wait grows beyond 24 s only once the late peers are of more firms than the safety margin, or hold a quorum, or
+there is nobody else to ask. Until then each firm counts once. `liars_cannot_pass_for_a_thin_link` showed those waits, and passes.
+
 ## The tests
 
-`a_thin_link_still_gets_a_watcher_level` and `slow_replies_are_reported`. With eight real processes behind a proxy, one run each:
+`a_thin_link_still_gets_a_watcher_level` and `slow_replies_are_reported`. Without the links' reports, the node with many peers gets no ledger in a minute.
+With eight real processes behind a proxy, one run each:
 
 | Link and load | Lacked | Sent | Outcome |
 | --- | --- | --- | --- |
@@ -30,7 +37,7 @@ requests name 8 ledgers, a peer may have 8 open, and a node that is far behind s
 
 ## What it cost
 
-Liars that drip, and are drawn one after another, hold a request for 1.5, 6 and 24 s, where each had 1.5. One that keeps dripping keeps requests short, at
+Each node of one lying firm can hold a request for 6 s by dripping, and each of several firms for 24 s, where each had 1.5. One that keeps dripping keeps requests short, at
 192 ledgers in flight. No format changed.
 
 ## What failed
@@ -41,6 +48,7 @@ a second, since short replies are never slow, and the answers to its reminders t
 ## Still open
 
 - On a busy network the node gains, but was not level within the check's bound. We think that the live votes of seven validators alone are more than 400 kbit/s, so that it
-  falls back each time that it accepts them again. That was not measured.
+  falls back each time that it accepts them again. That was not measured. In the simulator, at 18 ledgers a second, a validator stayed 25 to 583 ledgers behind for
+  150 s. `a_node_on_a_thin_link_gets_level_with_a_busy_network_and_stays_there` is expected to fail.
 - Each header travels twice. In seed 37101585 a validator closes 71 ledgers a second, which then need 454 kbit/s. A request for bodies alone would bring that to 293, but is a
   new message. `a_watcher_on_a_thin_link_gains_on_a_lone_validator_that_nearly_fills_it` is expected to fail.

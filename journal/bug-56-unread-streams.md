@@ -16,7 +16,8 @@ among its client's threads, and are charged to it.
 
 ## The tests
 
-`streams_that_a_client_has_room_for_and_never_reads_take_little_memory` failed before, and passes. No test leaves a submission's reply unread.
+`streams_that_a_client_has_room_for_and_never_reads_take_little_memory` failed before, and passes.
+`submissions_whose_replies_are_never_read_use_up_only_their_clients_half` fails if a submission takes no room.
 
 ## What it cost
 

@@ -16,6 +16,7 @@ exists. With no client listed, it warns and names the file. A setting was the ot
 ## The tests
 
 `a_stream_without_a_token_ends_once_the_node_needs_tokens` and `a_node_whose_last_token_was_revoked_still_needs_one_after_a_restart`.
+The second fails if the file is not read.
 
 ## What it cost
 

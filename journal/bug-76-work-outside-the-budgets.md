@@ -14,7 +14,7 @@ All of these were found by reading.
 ## The mend
 
 1. A body, and every payment that is decoded from it, holds both budgets until it is dropped.
-2. Among three clients or more, the last quarter of the requests, the bodies and the long replies is kept for those who hold no more than an equal part of it.
+2. Among three clients or more, the last quarter of the requests, the bodies, the long replies and the queue of payments is kept for those who hold no more than an equal part of it.
 3. Each such node may hand over 16,000 plain payments a second, and its bad signatures are treated as in [bug 79](bug-79-floods-and-forgeries.md).
 4. What may need the archive goes to a second thread.
 
@@ -22,12 +22,15 @@ All of these were found by reading.
 
 `a_body_counts_against_its_clients_half_for_as_long_as_any_of_it_is_kept`, `clients_that_take_all_they_can_leave_the_last_one_its_part`,
 `the_handoffs_of_our_own_firm_have_a_limit_too` and `a_request_that_waits_for_the_archive_holds_up_none_that_does_not`.
+The queue of payments came later, with `clients_that_queue_all_they_can_leave_the_last_one_its_part_even_for_retries`. That test, and the one of handoffs, failed when their
+rules were taken out.
 
 ## What it cost
 
 One more thread. A payment in JSON is parsed twice. A watcher that takes over 16,000 payments a second for one validator has the rest dropped there, and sends them again.
+Retries within a client's kept part are no longer refused when the queue is half full.
 
 ## Still open
 
-Two tokens whose rates are more than the node can check can still fill its queue of payments. A member can still have old seals read on the replica's thread,
-100 times a second for each node and 300 for a firm. Neither has a test yet.
+A member can still have old seals read on the replica's thread,
+100 times a second for each node and 300 for a firm. `a_peer_cannot_have_old_seals_read_on_the_replicas_thread` is expected to fail.

@@ -215,8 +215,8 @@ A second reader checked the tests that the first put back to a strict form. `p99
 | --- | --- | --- | --- |
 | `a_node_that_has_proved_headers_…` | The node gets no bodies until it has proved their headers. | They could come first, and then the case never arose. No assertion changed. | A reader who did not write it: as strict. It passed for ten shifts of ten, where it had failed for five of twelve. |
 | The tests of bugs 80 to 82 | They are marked as expected to fail, and two assertions gained words for the mark to match. | No bound, seed or workload changed. | A reader who did not write it: as strict, and each mark matches only its own assertion. Some held only by chance: see the next row. |
-| The four tests of `strict_forms_hold.rs` | Each plays 30 to 300 seeds, its old ones among them, and stops at the first that fails. | They are stricter. Two bugs had stopped showing for seed 0, though nothing had mended them. | Not yet. |
-| `at_the_shipped_pace_such_a_lane_is_out_for_as_many_windows` | Batches are checked without the drawn wait of up to 400 ms. | It wants the lane caught in the very next ledger, 30 ms later, which held only if no wait was drawn. The assertions are the same. | Not yet. |
-| `a_restarted_node_has_nothing_relayed_…` | The node is paused for the first 240 ms of its three seconds, until its neighbours' links are up. | With too few links for a quorum it rightly asks for relays, which is not the case that this is about. The distant link still comes up after it is level. The assertions are the same. | Not yet. |
-| `a_node_keeps_up_through_a_relay_that_needs_it` | Its plan moved into a function, which a new test shares. | Nothing else changed. | Not yet. |
-| `an_amendment_that_comes_first_costs_one_more_plan` | Its last payment is drawn again, up to five times, if it loses an input to a drawn client's. | That one was rightly rejected. A payment must still be confirmed, and no other answer is excused. | Not yet. |
+| The four tests of `strict_forms_hold.rs` | Each plays 30 to 300 seeds, its old ones among them, and stops at the first that fails. | They are stricter. Two bugs had stopped showing for seed 0, though nothing had mended them. | A reader who did not write it: stricter. The old seeds and bounds are all there. |
+| `at_the_shipped_pace_such_a_lane_is_out_for_as_many_windows` | Batches are checked without the drawn wait of up to 400 ms. | It wants the lane caught in the very next ledger, 30 ms later, which held only if no wait was drawn. The assertions are the same. | A reader who did not write it: as strict. The lengths of the spells are asserted exactly as before. It says nothing of how soon a node that gathers its checks catches a lane. |
+| `a_restarted_node_has_nothing_relayed_…` | The node is paused for the first 240 ms of its three seconds, until its neighbours' links are up. | With too few links for a quorum it rightly asks for relays, which is not the case that this is about. The distant link still comes up after it is level. The assertions are the same. | A reader who did not write it: as strict. With the rule for links that are coming up taken out, it fails. |
+| `a_node_keeps_up_through_a_relay_that_needs_it` | Its plan moved into a function, which a new test shares. | Nothing else changed. | A reader who did not write it: the plan is the same. |
+| `an_amendment_that_comes_first_costs_one_more_plan` | Its last payment is drawn again, up to five times, if it loses an input to a drawn client's. | That one was rightly rejected. A payment must still be confirmed, and no other answer is excused. | A reader who did not write it: as strict. It still ends only on a confirmation. |
