@@ -25,3 +25,9 @@ rest. By hand, we put a folder of 594 MB on a full tmpfs, with a budget of 400 M
 That keeps a segment of an earlier run for eight windows of ledgers longer, and a full disk cannot prune past a bad sector until someone makes a little room.
 We then ran a random driver of the store for 4,000 seeds. It mixed restarts, flipped bits in the log and the outputs, snapshots, several gaps, an archive that was down, and pruning.
 No pruning lost a ledger, made a start need the archive, or stopped for good. The driver is not in the repository.
+
+**Two faults at once could still lose a ledger.** The last check before pruning read back from the archive only those ledgers that a scan of the log saw using
+the segment. So it passed over one that was closed again far further on, or that a failing read hid. If the archive had lost that very bundle, the last copy went.
+The check now covers every archived ledger that could have taken one of the segment's batches, and after a read error also those that the index places there.
+The last two tests of `earlier_runs_are_pruned_without_loss` failed before that. It costs reading the bundles of eight more windows of ledgers for each
+segment, and the whole index for a segment with a read error.

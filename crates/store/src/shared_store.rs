@@ -2,7 +2,7 @@
 //!
 //! A reader that meets damage is told that this node does not hold the thing, and the damage is noted for repair.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -205,8 +205,31 @@ impl SharedStore {
 
     /// The ledgers that could no longer be read from the log without this segment. It reads the segment, and more.
     pub fn ledgers_using(&self, segment: u32) -> Result<Users, StorageError> {
-        let lifetime = LOOSE_BATCH_WINDOWS * self.genesis.charter.window() + 1;
-        ledgers_using(&self.reader, &self.options.salt, segment, lifetime)
+        ledgers_using(
+            &self.reader,
+            &self.options.salt,
+            segment,
+            self.batch_lifetime(),
+        )
+    }
+
+    /// The same, and those in the catalog that may use it unseen: they were closed again far further on, or a read failed.
+    pub fn ledgers_at_stake(&self, segment: u32) -> Result<BTreeSet<u64>, StorageError> {
+        let mut users = self.ledgers_using(segment)?;
+        if users.bound.is_none() {
+            (users.kept_at).extend(self.index.ledgers_in(segment..=segment + 1)?);
+        }
+        let takers = (users.kept_at.into_iter()).flat_map(|it| it..=it + self.batch_lifetime());
+        let takers = BTreeSet::from_iter(takers).into_iter().filter(|it| {
+            self.catalog.bundle_of(*it).is_some()
+                && self.pruned_volume(*it).is_none()
+                && !self.is_in_gap(*it)
+        });
+        Ok(takers.chain(users.ledgers).collect())
+    }
+
+    fn batch_lifetime(&self) -> u64 {
+        LOOSE_BATCH_WINDOWS * self.genesis.charter.window() + 1
     }
 
     /// See [`outputs::read_or_recreate`].

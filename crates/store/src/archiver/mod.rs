@@ -452,8 +452,8 @@ impl Archiver {
     /// from it again. Those that do not come back count as not archived, so they stay, and are copied anew.
     fn gives_back(&self, segment: u32) -> Result<bool, StorageError> {
         let shared = &*self.shared;
-        let ledgers = shared.ledgers_using(segment)?.ledgers;
-        let (ledgers, mut sound) = (BTreeSet::from_iter(ledgers), BTreeSet::<BundleId>::new());
+        let ledgers = shared.ledgers_at_stake(segment)?;
+        let mut sound = BTreeSet::<BundleId>::new();
         for &sequence in &ledgers {
             if shared.pruned_volume(sequence).is_some() || shared.is_in_gap(sequence) {
                 // No catalog covers it, and it may be back in the log because the archive had lost it. So it is copied here.

@@ -3,6 +3,8 @@
 //! An entry is written only once what it points at is synced. Entries themselves are synced only by a checkpoint,
 //! since a start writes those after it again.
 
+use std::ops::RangeInclusive;
+
 use trellis_replica::StorageError;
 
 use super::{Found, LedgerEntry, Place};
@@ -51,6 +53,17 @@ impl Index {
                 .get(sequence)?
                 .map_or(last, |entry| entry.place.start.segment.max(last)))
         })
+    }
+
+    /// The ledgers whose records are in these segments. It reads the whole index.
+    pub fn ledgers_in(&self, segments: RangeInclusive<u32>) -> Result<Vec<u64>, StorageError> {
+        let mut ledgers = Vec::new();
+        for volume in self.ledgers.volumes()? {
+            let entries = self.ledgers.entries_of(volume)?.into_iter();
+            let within = entries.filter(|(_, it)| segments.contains(&it.place.start.segment));
+            ledgers.extend(within.map(|(sequence, _)| sequence));
+        }
+        Ok(ledgers)
     }
 
     /// Whether a ledger of this volume, or seals on one, are in `segment` or a later one.

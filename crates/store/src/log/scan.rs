@@ -1,5 +1,7 @@
 //! Walking the log from a position to its end, past whatever is torn or damaged.
 
+use std::collections::BTreeSet;
+
 use trellis_ledger::{Hash, Proposal};
 use trellis_replica::StorageError;
 
@@ -36,6 +38,8 @@ pub(crate) fn scan(
 /// batches.
 pub(crate) struct Users {
     pub ledgers: Vec<u64>,
+    /// The ledgers that were the tip when its batches were kept.
+    pub kept_at: BTreeSet<u64>,
     /// No later ledger uses it. This covers also one that was closed again after its record was damaged, which may lie
     /// anywhere further on. `None` if a read failed, since what that held may come back.
     pub bound: Option<u64>,
@@ -49,13 +53,14 @@ pub(crate) fn ledgers_using(
     lifetime: u64,
 ) -> Result<Users, StorageError> {
     let (mut ledgers, mut last_taker, mut last_seen) = (Vec::new(), 0, 0);
-    let mut is_all_read = true;
+    let (mut is_all_read, mut tips) = (true, BTreeSet::new());
     let is_in_it = |place: &Place| place.start.segment == segment;
     for segment in segments_from(reader, segment)? {
         let start = Position { segment, offset: 0 };
         is_all_read &= scan_segment(reader, salt, start, &mut |place, found| {
             match found {
                 Found::Batch { kept_at } if is_in_it(&place) => {
+                    tips.insert(kept_at);
                     last_taker = last_taker.max(kept_at + lifetime)
                 }
                 Found::Ledger(record) => {
@@ -73,7 +78,11 @@ pub(crate) fn ledgers_using(
         }
     }
     let bound = is_all_read.then(|| ledgers.iter().copied().fold(last_taker, u64::max));
-    Ok(Users { ledgers, bound })
+    Ok(Users {
+        ledgers,
+        kept_at: tips,
+        bound,
+    })
 }
 
 fn segments_from(reader: &Reader, first: u32) -> Result<Vec<u32>, StorageError> {

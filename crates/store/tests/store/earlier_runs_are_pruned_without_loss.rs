@@ -135,3 +135,52 @@ fn a_full_disk_is_freed_though_it_has_no_room_to_pack_the_first_outputs() {
     assert_eq!(node.archiver.unwrap().make_room(32 << 10), Ok(()));
     assert!(!tape.image().contains_key(OLDEST));
 }
+
+/// Archives all, and then the archive loses those up to `last` that were not archived before.
+fn archive_and_lose_up_to(node: &mut Node, archive: &MemoryArchive, last: u64) {
+    let before = archive.bundles();
+    archive_up_to(node, last);
+    let mut lost = archive.bundles();
+    lost.retain(|name| !before.contains(name));
+    assert!(!lost.is_empty());
+    archive_up_to(node, u64::MAX);
+    (archive.objects.lock()).retain(|name, _| !lost.contains(name));
+}
+
+#[test]
+fn a_ledger_that_was_closed_again_keeps_its_batches_if_the_archive_has_lost_it() {
+    let chain = Chain::with_pace(10, 100, 60_000);
+    for damaged in 10..20 {
+        let archive = Arc::default();
+        let tape = stranded_beyond(&chain, damaged, &archive);
+        let mut node = Node::open_with(&chain, &tape, archiving(&archive));
+        node.run_to(100).unwrap();
+        archive_and_lose_up_to(&mut node, &archive, damaged);
+        prune(&mut node);
+        assert_eq!(lost_ledgers(&node), [0; 0], "ledger {damaged} was damaged");
+
+        let before = segments(&tape);
+        archive_up_to(&mut node, 100);
+        prune(&mut node);
+        assert!(segments(&tape) < before, "pruning has ended");
+    }
+}
+
+#[test]
+fn a_segment_that_cannot_be_read_for_a_while_stays_if_the_archive_has_lost_its_ledgers() {
+    let (chain, archive) = (Chain::with_pace(10, 100, 60_000), Arc::default());
+    let tape = founded(&chain);
+    let mut node = Node::open_with(&chain, &tape, archiving(&archive));
+    node.run_to(100).unwrap();
+    archive_and_lose_up_to(&mut node, &archive, 1);
+    tape.make_unreadable(Some(OLDEST));
+    prune(&mut node);
+    tape.make_unreadable(None);
+    assert_eq!(lost_ledgers(&node), [0; 0]);
+
+    // One that is never read again must not end pruning.
+    archive_up_to(&mut node, 100);
+    tape.make_unreadable(Some(OLDEST));
+    prune(&mut node);
+    assert!(!tape.image().contains_key(OLDEST));
+}
