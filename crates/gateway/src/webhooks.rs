@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::BoxFuture;
-use futures_util::{FutureExt, StreamExt, stream};
+use futures_util::{StreamExt, stream};
 use reqwest::StatusCode;
 use reqwest::header::CONTENT_TYPE;
 use serde::{Deserialize, Serialize};
@@ -25,6 +25,7 @@ use crate::model::{Event, Screening};
 use crate::{SetupError, config, database};
 
 const EVENTS_IN_A_ROUND: usize = 512;
+/// For the decisions, and as many again for the other events.
 const CALLS_AT_ONCE: usize = 64;
 /// A round ends in time to record its results before its lease on the events does.
 const ROUND_TIME: Duration = REPLY_TIME.saturating_add(Duration::from_secs(1));
@@ -95,7 +96,7 @@ impl Webhooks {
     }
 
     /// Returns how many events were taken.
-    async fn deliver_round(
+    pub async fn deliver_round(
         &self,
         books: &Books,
         metrics: &Metrics,
@@ -105,28 +106,18 @@ impl Webhooks {
         let events = books
             .lease_events(now_ms(), now_ms() + millis(LEASE_TIME), EVENTS_IN_A_ROUND)
             .await?;
-        // Decisions come last, so that the round's other events do not wait with them.
-        let mut events = Vec::from_iter(events.into_iter().map(|it| (is_decision(&it), it)));
-        events.sort_by_key(|(is_decision, _)| *is_decision);
-        let is_secured = &secure().shared();
-        let call = |(is_decision, event): (bool, EventRow)| async move {
-            let told = async {
-                if is_decision && !is_secured.clone().await {
-                    return None;
-                }
-                self.post(&self.url, &event.id, event.body.clone()).await
-            };
-            let status = timeout_at(deadline, told).await;
-            (
-                event,
-                status.is_ok_and(|status| status.is_some_and(|(status, _)| status.is_success())),
-            )
+        let (decisions, others): (Vec<_>, _) = events.into_iter().partition(is_decision);
+        let tell_decisions = async {
+            // It is dropped at the deadline, since it may be holding the books' only writer.
+            if !decisions.is_empty() && timeout_at(deadline, secure()).await != Ok(true) {
+                return Vec::from_iter(decisions.into_iter().map(|event| (event, false)));
+            }
+            self.tell(decisions, deadline).await
         };
+        // Side by side, so that the others do not wait for the beacon, nor the decisions for a slow back end.
+        let (decisions, others) = tokio::join!(tell_decisions, self.tell(others, deadline));
         let (mut taken, mut failed) = (Vec::new(), Vec::new());
-        let mut calls = stream::iter(events)
-            .map(call)
-            .buffer_unordered(CALLS_AT_ONCE);
-        while let Some((event, is_taken)) = calls.next().await {
+        for (event, is_taken) in decisions.into_iter().chain(others) {
             if is_taken {
                 taken.push(event);
             } else {
@@ -142,6 +133,17 @@ impl Webhooks {
         metrics.webhooks_failed.inc_by(failed.len() as u64);
         books.finish_events(&taken, &failed, now_ms()).await?;
         Ok(taken.len())
+    }
+
+    /// Gives each event back, with whether it was taken.
+    async fn tell(&self, events: Vec<EventRow>, deadline: Instant) -> Vec<(EventRow, bool)> {
+        let call = |event: EventRow| async move {
+            let post = self.post(&self.url, &event.id, event.body.clone());
+            let reply = timeout_at(deadline, post).await.ok().flatten();
+            (event, reply.is_some_and(|(status, _)| status.is_success()))
+        };
+        let calls = stream::iter(events).map(call);
+        calls.buffer_unordered(CALLS_AT_ONCE).collect().await
     }
 
     pub fn screens(&self) -> bool {
