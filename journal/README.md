@@ -234,6 +234,7 @@ One file for each bug that was found in version 0.1.0 or since: how it showed, i
 | [89](bug-89-no-rolling-upgrade.md) | A network of 0.1.0 cannot be upgraded node by node |
 | [90](bug-90-a-least-amount-stops-the-beacon.md) | A new least amount stopped a firm's refusals and changes |
 | [91](bug-91-a-liar-doles-out-a-flood.md) | A lying node could hold up the bulk deposits that wait, and with them the books |
+| [92](bug-92-fewer-retired-keys-mislead.md) | It takes fewer retired keys to mislead a reader that holds an old map |
 
 ## Superseded
 

@@ -33,8 +33,7 @@ by the retired keys of a set that could have forked that map, which is two of fo
 
 **What is left.**
 
-- Those retired keys. `retired_keys_that_are_no_quorum_…` is expected to fail. No signature of a third firm covers the header, so a reader cannot tell such a forgery from this bug's own case.
-  A mend would have to tie the header's map to the committed values, or at least to an edit that its admin signed. That was not tried. The fix stays, since the halt took only one liar.
+- Those retired keys, which are [bug 92](bug-92-fewer-retired-keys-mislead.md).
 - By reading: if the lost validator dies within the change's own window, it may have been the only honest node with the certificate of an earlier slot.
 - The two quorums are found greedily. In a lopsided map the search may miss a pair that exists.
 - A firm that every quorum needs can still withhold its seal on its own expulsion.

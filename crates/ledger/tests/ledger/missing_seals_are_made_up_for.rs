@@ -230,7 +230,7 @@ fn an_unproved_restart_lets_no_single_firm_vouch_for_a_map() {
 
 /// The votes are true ones, which any member has seen. The thief has the retired keys of north and east, which are no quorum.
 #[test]
-#[should_panic(expected = "a false map was taken")] // Expected to fail: bug 38.
+#[should_panic(expected = "a false map was taken")] // Expected to fail: bug 92.
 fn retired_keys_that_are_no_quorum_lead_no_reader_to_a_false_map() {
     let forged = altered(|it| {
         let thief = Node::new("west", "west-1", Role::Validator, "x:1", &key("thief"));
