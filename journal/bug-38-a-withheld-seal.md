@@ -28,6 +28,10 @@ serving its own commits, and now withholds those too.
 Where every old quorum needs one firm, that firm alone could then give a false map to any reader that had the restart. Both quorums must now be the map's own.
 `an_unproved_restart_lets_no_single_firm_vouch_for_a_map` failed before. The SDK has the same change, but no test of it. A survivor that withholds its seal on a restart is now made up for only if the others are all that two old quorums share.
 
+**A third hole.** A firm that needed five of six went on replaying ledgers while two of those were down, since the other four are all that two of its quorums share. The ledgers were true, but
+a node must wait for its chosen peers. The lab's `trust_edits_under_load` caught it. A replay now also needs the sealers and the last voters together to satisfy the node's own set, and the simulator
+demands progress past a change only then. `a_firm_waits_for_its_partners_though_commits_prove_what_the_others_close` failed before.
+
 **The cost.** Two new messages, and `commits` in `MapChange`, so old and new nodes cannot link. Such a change takes some kilobytes more, for good. A reader that still holds an old map can be misled
 by the retired keys of a set that could have forked that map, which is two of four, where it took three.
 

@@ -123,6 +123,12 @@ impl Backed<'_> {
                 })
     }
 
+    /// Those who have sealed the header, or voted to commit its value. A proof shows only that a ledger is true. A node
+    /// also waits until these satisfy its own quorum set, since it must not go on without its chosen peers.
+    pub fn participants(&self, network: &Hash, roster: &Roster) -> NodeSet {
+        self.sealers | self.last_voters(network, roster, 1).unwrap_or_default()
+    }
+
     /// Who committed the header's value, if a quorum committed that of each of the last `slots` ledgers.
     fn last_voters(&self, network: &Hash, roster: &Roster, slots: u64) -> Option<NodeSet> {
         let commits = &self.commits[self.commits.len().checked_sub(slots as usize)?..];

@@ -104,6 +104,22 @@ fn an_edit_changes_whom_its_firm_waits_for() {
     world.heal().unwrap();
 }
 
+/// The four that are up are all that two of the firm's quorums share, so their seals and commits do prove each ledger.
+#[test]
+fn a_firm_waits_for_its_partners_though_commits_prove_what_the_others_close() {
+    let mut world = started(plan(with_an_outer_firm()));
+    let signed = propose(&mut world, 7, 7, 5, &[0, 1, 2, 3, 5, 6]);
+    run_ledgers(&mut world, 5 + WINDOW);
+    assert!(is_in_force(&world, &signed));
+    world.begin(crash(&[5, 6], Aftermath::Kept));
+    run_ledgers(&mut world, 2);
+    let stuck_at = tip(&world, 7);
+    world.run_for(LONG_MS).unwrap();
+    assert!(world.height() > stuck_at + WINDOW);
+    assert_eq!(tip(&world, 7), stuck_at);
+    world.heal().unwrap();
+}
+
 #[test]
 fn of_two_edits_safe_only_alone_one_wins_though_they_come_from_both_sides_of_a_partition() {
     let mut world = started(plan(Graph::flat(5, 7)));

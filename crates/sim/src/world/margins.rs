@@ -205,7 +205,8 @@ impl World {
                 let is_trusted =
                     |it: &NodeSet| own.is_none_or(|own| before.fbas().satisfies(own, it));
                 let window = self.plan.charter.window();
-                backed.is_proved(&self.chain.network, &before, window, 0, is_trusted)
+                is_trusted(&backed.participants(&self.chain.network, &before))
+                    && backed.is_proved(&self.chain.network, &before, window, 0, is_trusted)
             };
             Some(NodeSet::from_iter(self.all_nodes().iter().filter(is_freed)))
         };

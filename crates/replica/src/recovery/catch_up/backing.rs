@@ -69,8 +69,8 @@ impl Recovery {
             commits: &commits,
         };
         let is_trusted = |it: &NodeSet| self.is_convinced_by(cx, records.journal, it);
-        let is_proved =
-            backed.is_proved(cx.network, cx.roster(), cx.window(), cx.tip(), is_trusted);
+        let is_proved = is_trusted(&backed.participants(cx.network, cx.roster()))
+            && backed.is_proved(cx.network, cx.roster(), cx.window(), cx.tip(), is_trusted);
         if is_proved && last.trust_map != cx.roster().hash() {
             // Whoever comes from this map after us needs the same proof.
             cx.disk.keep_commits(last.sequence, &commits)?;
