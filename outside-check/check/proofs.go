@@ -65,12 +65,12 @@ type mapChange struct {
 }
 
 // isProved asks more than a reader would of a change without commits. No firm in these runs loses its partners for good, so
-// its own validators' seals need never stand in for its quorum set.
+// its own validators' seals need never stand in for its quorum set. Commits that prove nothing do not lift that demand.
 func (j *judge) isProved(before *protocol.TrustMap, change mapChange, firm string) bool {
 	if len(change.Commits) == 0 {
 		return before.Proves(j.chain.Network, change.Header, change.Seals, firm)
 	}
-	return before.ProvesChange(j.chain.Network, change.Backed, min(change.Header.Sequence, j.chain.Genesis.Charter.Window()), firm)
+	return before.IsBacked(j.chain.Network, change.Backed, min(change.Header.Sequence, j.chain.Genesis.Charter.Window()), firm)
 }
 
 // edits requires that no firm came to rely on itself alone, although one asked to; and that every node can lead a reader

@@ -28,13 +28,21 @@ type Backed struct {
 
 // ProvesChange takes the steps of "Where seals are missing" in section 6. The last `slots` ledgers need their commits.
 func (m *TrustMap) ProvesChange(network Hash, b Backed, slots uint64, firm string) bool {
+	return m.convinces(m.standing(network, b, firm)) || m.IsBacked(network, b, slots, firm)
+}
+
+// standing gives the sealers, and the firm whose quorum set must be satisfied: none, if its own validators have sealed.
+func (m *TrustMap) standing(network Hash, b Backed, firm string) (Keys, string) {
 	sealers := m.sealers(network, b.Header, b.Seals)
 	if own := m.Firm(firm); own != nil && 2*len(among(own.ValidatorKeys(), sealers)) > len(own.ValidatorKeys()) {
-		firm = ""
+		return sealers, ""
 	}
-	if m.convinces(sealers, firm) {
-		return true
-	}
+	return sealers, firm
+}
+
+// IsBacked is ProvesChange, except that the commits must hold even where the seals would do without them.
+func (m *TrustMap) IsBacked(network Hash, b Backed, slots uint64, firm string) bool {
+	sealers, firm := m.standing(network, b, firm)
 	if slots == 0 || uint64(len(b.Commits)) < slots {
 		return false
 	}
