@@ -38,6 +38,9 @@ by the retired keys of a set that could have forked that map, which is two of fo
 **What is left.**
 
 - Those retired keys, which are [bug 92](bug-92-fewer-retired-keys-mislead.md).
+- The mend of the third hole strands a firm whose set was not satisfied by those who took part in a change, if a liar's withheld seal also leaves that change without a quorum's. A partner's new key
+  then counts for nothing, since `later_keys.rs` wants a quorum's seals. The node waits until a snapshot takes it past. `a_withheld_seal_does_not_keep_a_firm_from_its_partners_new_key` is expected
+  to fail, and passes without that mend. Counting the successors' seals among the participants should end it, and was not tried.
 - By reading: if the lost validator dies within the change's own window, it may have been the only honest node with the certificate of an earlier slot.
 - The two quorums are found greedily. In a lopsided map the search may miss a pair that exists.
 - A firm that every quorum needs can still withhold its seal on its own expulsion.
