@@ -217,19 +217,20 @@ Tests that were only added to, or that only follow a changed interface with the 
 | --- | --- | --- | --- |
 | `Fault::OldDisk` and drawn runs (bug 5) | It now leaves the vote mark, and the oracles excuse nothing for it. The new `Fault::OldMachine` is what it was. Drawn runs take each half of the time. | The old fault is still drawn, in half as many runs. The other half has lost its excuse. | A reader who did not write it: drawn runs have a disk that only peers can expose half as often as before. And `members_change_under_faults` had stopped testing one, which was looser. It now runs both faults, with the same seeds. |
 | `known_forks_stop_a_node` (two), `putting_every_disk_back_at_once_…`, `an_old_disk_is_exposed_by_peers_…`, the liar of `forgotten_votes_fork_nothing`, and `a_node_that_wakes_beside_a_restored_quorum_…` | They put the vote mark back with the disk. | They need a node that does not notice by itself, as before. | A reader who did not write it: as strict. |
-| The oracles of votes (bug 4) | `World::excuse_lost_votes` is gone, and so is the excuse for a blank stretch in the vote journal. | Two excuses fewer. | Not yet. |
+| The oracles of votes (bug 4) | `World::excuse_lost_votes` is gone, and so is the excuse for a blank stretch in the vote journal. | Two excuses fewer. | A reader who did not write it: stricter. Those votes now bind the node, and its scenario no longer asks for the excuse. One thing is looser, and came with bug 5: when a node starts with amnesia from a backup, all its votes count as lost, also those that the backup holds. They still bind it unless it is overridden, but nothing checks any more that its journal has them. |
 | The simulator's operator (bug 3) | It acts only on a slot that the node names, or on `cannot prove ledger`. It used to guess. | It now does only what the guide says. | A reader who did not write it: as strict or stricter. |
-| `the_slot_after_the_intact_nodes_last_ledger_…`, `a_slot_closes_though_all_but_the_early_voter_…` (bug 2) | They give the override after the node has started, and keep its disk. | An override that is set earlier must now do nothing. The assertions are the same. | Not yet. |
+| `the_slot_after_the_intact_nodes_last_ledger_…`, `a_slot_closes_though_all_but_the_early_voter_…` (bug 2) | They give the override after the node has started, and keep its disk. | An override that is set earlier must now do nothing. The assertions are the same. | A reader who did not write it: as strict. The seeds, slots and assertions are the same, and neither network has a quorum without the overrides. The first no longer empties the disks a second time, which would now rightly void the setting. |
 | `an_override_vouches_for_earlier_ledgers_…` (bug 12) | It asserts the opposite. | It asserted the bug. | A reader who did not write it: the old assertion was the bug. The new one is right, and has its negative cases. |
 | The lab's `with_old_disks_…` and `with_empty_disks_…` (bug 46) | The second kill waits until all vote. The run lasts 40 s and not 22, and the 5.5 s for confirmations count from that kill. | It is not, in one respect: a node must vote within 25 s of its restart, where it had 7. | A reader who did not write it: waiting for the vote is right, but 25 s for 7 was looser. `two_firms_that_have_lost_their_disks_vote_again_within_seven_seconds` now holds both limits in simulated time, and with that the change is accepted. On real processes the limit stays 25 s. |
-| Drawn runs: liars (bugs 37 and 38) | In 8% of runs all liars get `Lie::HoardSeals`, which withholds seals and commits. | It is the plan's last draw, so other runs keep their course. | A reader who did not write it made the lie withhold commits too, which is stricter. That addition has had no other reader. |
+| Drawn runs: liars (bugs 37 and 38) | In 8% of runs all liars get `Lie::HoardSeals`, which withholds seals and commits. | It is the plan's last draw, so other runs keep their course. | A reader who did not write it made the lie withhold commits too, which is stricter. A second reader: that is stricter, since it only drops one more message. The lie replaces those that were drawn, so the others get about 8% fewer runs. |
 | The simulator's `margins.rs` (bugs 38 and 43) | The excuse for a replaced admin key is gone. Progress past a change of the map is due wherever a running node keeps commits that prove it. | One excuse fewer, and one more case in which progress is due. | A reader who did not write it: stricter. It calls the code's own `Backed`, so it cannot notice nodes that fail to keep commits. The scenarios do. |
-| The outside check's `check/proofs.go` (bugs 38 and 44) | It took commits, or a quorum with the node's own firm, where it had demanded the firm's set. | It was not. It again demands the firm's set for every change that has no commits. One that has them is judged by the protocol's new rule. | A reader who did not write it: it was looser, since a node's own firm nearly always seals. That reader put it back, and the present form has had no other reader. |
+| The simulator's `margins.rs` again (bug 38, `ba4a7964`) | Commits make progress past a change due only if the sealers and the last voters together satisfy the node's own set. | It narrows only the case that the row above added. A node must not go on without its chosen peers. | A reader who did not write it: stricter than in 0.1.0, since commits only add to the nodes that are due, and looser than the row above. It repeats the node's own rule, and so excuses a node that this rule strands though its partners are back. `a_withheld_seal_does_not_keep_a_firm_from_its_partners_new_key` shows one, and is expected to fail. |
+| The outside check's `check/proofs.go` (bugs 38 and 44) | It took commits, or a quorum with the node's own firm, where it had demanded the firm's set. | It was not. It again demands the firm's set for every change that has no commits. One that has them is judged by the protocol's new rule. | A reader who did not write it: it was looser, since a node's own firm nearly always seals. That reader put it back. A second reader: still looser, since any commit, even a false one, let the firm's own seal stand in again. The commits must now hold. With true ones that seal still stands in, as the protocol says. This last change has had no other reader, and no doctored record shows it. |
 | `firms_that_need_each_other_keep_up_though_…` (bug 45) | It is marked as expected to fail. | Its assertion is untouched. | A reader who did not write it: as strict. |
 | `a_firm_that_is_admitted_again_…` (bug 72) | It asserts that ledgers pass over the serials 2⁶³ + 1 and 2⁶⁴ − 1, and then plays the old story at 2⁶³. | No ledger takes the old serial any more, and that is the highest that one does take. | A reader who did not write it: as strict. |
 | `the_survivors_of_a_restart_honour_an_old_quorums_certificate`, and the fuzzer's `Restart::plan` (bug 39) | `narrowed_to` became `restarting`, which widens slices and voters as a node now does. | The assertions, seeds and limits are the same. | A reader who did not write it: as strict. |
-| The simulator's `World::sign_restart` (bug 74) | A plan follows the occasion, as the command's does. | No assertion changed. | Not yet. |
-| Drawn runs: thieves (bug 1) | About one run in twenty, which had no liar, gets one with `Lie::HandThefts`. The oracle of answers is told of the payments that it hands over. | It is drawn last, so other runs keep their course. | Not yet. |
+| The simulator's `World::sign_restart` (bug 74) | A plan follows the occasion, as the command's does. | No assertion changed. | A reader who did not write it: as strict. It is what `recover plan` signs, and any edit ends an occasion, so such a plan is good for less. The simulator no longer signs the older form, which follows the last decision. |
+| Drawn runs: thieves (bug 1) | About one run in twenty, which had no liar, gets one with `Lie::HandThefts`. The oracle of answers is told of the payments that it hands over. | It is drawn last, so other runs keep their course. | A reader who did not write it: as strict in its oracles. A refusal of a theft must be true by the same rule as any other, and a thief is drawn only where all the rest stay intact. Runs with no liar at all are up to 30% fewer, and the campaigns are no longer for it. |
 | Drawn runs: disks (bugs 8 and 9) | Half of the flipped bits are now bad sectors, and half of the full disks failed syncs. A node may stop with `StorageError::Failed` only on a disk that has failed a sync. | The old faults are still drawn, half as often. The one new excuse is for the new fault. | A reader who did not write it: as strict or stricter. |
 | `most_segments` (bug 52) | It goes on until the gap is closed. It ended once the store asked for nothing. | A pause would have satisfied the old form. The limits are the same. | A reader who did not write it: as strict or stricter. |
 | `a_restart_during_a_long_merge_…`, and the store's `Tape` | The first is no longer ignored. On the second, a write to a bad sector heals it. | A real disk does so too. No assertion changed. | A reader who did not write it: as strict or stricter. |
