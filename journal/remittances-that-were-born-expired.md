@@ -21,3 +21,21 @@ at a load of about 100:
 | After | 759 of 759, 727 of 731, and 867 of 870 |
 
 **What it cost.** A partner that always takes over half a lifetime to answer can no longer be paid.
+
+## Plain payments had the same fault
+
+**How it showed.** On a busy machine, `tests/compliance/holds.test.js` once waited in vain for five held payments of one customer to be made.
+That run kept no logs, so that this was its cause is inferred. We stopped all nodes for 2.2 s at a time during that wait, and the test
+then failed in the same way in 3 runs of 3. No review was stuck. All were allowed, and their payments had expired, several of them signed
+after their expiry, by up to 3.3 s.
+
+**The cause.** A plain payment's expiry was fixed when its request arrived. It then waited up to 10 s for the screening service, and up to
+10 s for the change of its payer's earlier payments. Payments that are released together wait for each other, and in that test they last 6 s.
+
+**The fix.** Nobody has been told a plain payment's expiry before it is signed, so the transaction that signs it now sets it, as for sweeps
+and freezes. Only a remittance brings an expiry along (`Pay::agreed_expiry_ms`).
+
+**The tests.** Both of `tests/gateway/lifetimes.test.js` failed before, and pass now. `holds.test.js` is unchanged. With the same stops of the
+nodes, its concurrent part passed in 6 runs of 6.
+
+**What it cost.** A payment that had to wait can stay pending that much longer after its request.

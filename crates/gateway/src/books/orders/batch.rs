@@ -235,7 +235,11 @@ impl<'a> Batch<'a> {
             return Err(ErrorCode::TryLater.because(why).into());
         }
         let key = self.key(selection.seed, &payer.id)?;
-        let draft = draft(order, key.public(), payee, &selection, had_to_wait);
+        let expires_ms = (order.agreed_expiry_ms).unwrap_or(self.now_ms + self.books.lifetime_ms());
+        let draft = PaymentBuilder {
+            expiry_ms: expires_ms,
+            ..draft(order, key.public(), payee, &selection, had_to_wait)
+        };
         // In a plain payment the firm names the payee, so a customer may pay itself, as it does to merge its outputs.
         if order.claim.origin.kind != PaymentKind::Payment {
             let outputs = draft.outputs.iter().copied();
@@ -268,7 +272,7 @@ impl<'a> Batch<'a> {
             received_amount: received.units,
             ledger_payment,
             created_ms: self.now_ms,
-            expires_ms: order.expires_ms,
+            expires_ms,
             ledger: None,
             particulars: order.particulars.clone(),
         };
@@ -437,7 +441,6 @@ fn draft(
         amount: money.units,
     };
     let mut draft = PaymentBuilder {
-        expiry_ms: order.expires_ms,
         inputs: selection.inputs.clone(),
         signers: vec![payer],
         reference: order.reference.clone(),

@@ -139,7 +139,9 @@ pub struct Pay {
     pub payee: String,
     pub firm: Option<String>,
     pub reference: Vec<u8>,
-    pub expires_ms: u64,
+    /// The expiry, if partners have been told one. Otherwise the payment's lifetime begins when it is signed, so that
+    /// waiting for outputs or for the screening service uses none of it.
+    pub agreed_expiry_ms: Option<u64>,
     pub exchange: Option<DeskLeg>,
     pub reservation: Option<Box<Reservation>>,
     /// A remittance's, encoded.
