@@ -36,6 +36,7 @@ after their expiry, by up to 3.3 s.
 and freezes. Only a remittance brings an expiry along (`Pay::agreed_expiry_ms`).
 
 **The tests.** Both of `tests/gateway/lifetimes.test.js` failed before, and pass now. `holds.test.js` is unchanged. With the same stops of the
-nodes, its concurrent part passed in 6 runs of 6.
+nodes, the five payments were made in 6 runs of 6, on both databases. In one of those runs another of its tests did not end, since a remittance
+that was signed with 4.7 s left expired during the stops.
 
 **What it cost.** A payment that had to wait can stay pending that much longer after its request.
