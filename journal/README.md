@@ -130,7 +130,6 @@ An entry tells of the code as it was then. [The book](../docs/introduction.md) t
 | [outside-check](outside-check.md) | Check real networks with a client and checker that were written from the documents alone. This has its runs and findings |
 | [peak-faults-on-the-small-network](peak-faults-on-the-small-network.md) | Warn of any turn over 750 ms, after a run failed and the logs could not show whether the disk was the cause |
 | [tests-that-failed-by-chance](tests-that-failed-by-chance.md) | Trace each flaky test to its cause before changing it. This is the list |
-| [remittances-that-were-born-expired](remittances-that-were-born-expired.md) | Sign no remittance that took over half of its lifetime to agree, which is why the campaign with restores failed now and then |
 | [scenarios-that-held-for-one-seed](scenarios-that-held-for-one-seed.md) | Trace each scenario that fails with another random stream, and mend the node or the staging, never the seed |
 | [fault-tests-changed](fault-tests-changed.md) | A fault test may be replaced only by one as strict, and someone else must check that. This is the list |
 | [time-of-the-tests](time-of-the-tests.md) | Run the tests that wait for real processes side by side, and those that compute alone |
@@ -235,6 +234,13 @@ One file for each bug that was found in version 0.1.0 or since: how it showed, i
 | [90](bug-90-a-least-amount-stops-the-beacon.md) | A new least amount stopped a firm's refusals and changes |
 | [91](bug-91-a-liar-doles-out-a-flood.md) | A lying node could hold up the bulk deposits that wait, and with them the books |
 | [92](bug-92-fewer-retired-keys-mislead.md) | It takes fewer retired keys to mislead a reader that holds an old map |
+| [93](bug-93-a-slow-back-end-locks-the-books.md) | A slow back end could lock the books, and stop its webhooks for good |
+| [94](bug-94-payments-that-were-born-expired.md) | A gateway signed payments whose lifetime was used up |
+| [95](bug-95-a-relay-passed-on-no-batches.md) | A relay passed on no batches |
+| [96](bug-96-an-expelled-firm-was-served.md) | An expelled firm was served for 256 windows |
+| [97](bug-97-leaders-blamed-for-a-partition.md) | Honest leaders were blamed for a partition |
+| [98](bug-98-waiting-for-history.md) | A node that got no batches waited up to two seconds for each ledger |
+| [99](bug-99-laggards-fell-silent.md) | Laggards that need each other fell silent |
 
 ## Superseded
 

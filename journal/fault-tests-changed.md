@@ -225,7 +225,7 @@ Tests that were only added to, or that only follow a changed interface with the 
 | Drawn runs: liars (bugs 37 and 38) | In 8% of runs all liars get `Lie::HoardSeals`, which withholds seals and commits. | It is the plan's last draw, so other runs keep their course. | A reader who did not write it made the lie withhold commits too, which is stricter. A second reader: that is stricter, since it only drops one more message. The lie replaces those that were drawn, so the others get about 8% fewer runs. |
 | The simulator's `margins.rs` (bugs 38 and 43) | The excuse for a replaced admin key is gone. Progress past a change of the map is due wherever a running node keeps commits that prove it. | One excuse fewer, and one more case in which progress is due. | A reader who did not write it: stricter. It calls the code's own `Backed`, so it cannot notice nodes that fail to keep commits. The scenarios do. |
 | The simulator's `margins.rs` again (bug 38, `ba4a7964`) | Commits make progress past a change due only if the sealers and the last voters together satisfy the node's own set. | It narrows only the case that the row above added. A node must not go on without its chosen peers. | A reader who did not write it: stricter than in 0.1.0, since commits only add to the nodes that are due, and looser than the row above. It repeats the node's own rule, and so excuses a node that this rule strands though its partners are back. `a_withheld_seal_does_not_keep_a_firm_from_its_partners_new_key` shows one, and is expected to fail. |
-| The outside check's `check/proofs.go` (bugs 38 and 44) | It took commits, or a quorum with the node's own firm, where it had demanded the firm's set. | It was not. It again demands the firm's set for every change that has no commits. One that has them is judged by the protocol's new rule. | A reader who did not write it: it was looser, since a node's own firm nearly always seals. That reader put it back. A second reader: still looser, since any commit, even a false one, let the firm's own seal stand in again. The commits must now hold. With true ones that seal still stands in, as the protocol says. This last change has had no other reader, and no doctored record shows it. |
+| The outside check's `check/proofs.go` (bugs 38 and 44) | It took commits, or a quorum with the node's own firm, where it had demanded the firm's set. | It was not. It again demands the firm's set for every change that has no commits. One that has them is judged by the protocol's new rule. | A reader who did not write it: it was looser, since a node's own firm nearly always seals. That reader put it back. A second reader: still looser, since any commit, even a false one, let the firm's own seal stand in again. The commits must now hold. With true ones that seal still stands in, as the protocol says. A third reader: stricter, since it only takes a way to pass away. No doctored record shows it. |
 | `firms_that_need_each_other_keep_up_though_…` (bug 45) | It is marked as expected to fail. | Its assertion is untouched. | A reader who did not write it: as strict. |
 | `a_firm_that_is_admitted_again_…` (bug 72) | It asserts that ledgers pass over the serials 2⁶³ + 1 and 2⁶⁴ − 1, and then plays the old story at 2⁶³. | No ledger takes the old serial any more, and that is the highest that one does take. | A reader who did not write it: as strict. |
 | `the_survivors_of_a_restart_honour_an_old_quorums_certificate`, and the fuzzer's `Restart::plan` (bug 39) | `narrowed_to` became `restarting`, which widens slices and voters as a node now does. | The assertions, seeds and limits are the same. | A reader who did not write it: as strict. |

@@ -3,46 +3,12 @@
 Review ran the scenarios with the simulator's random stream shifted, by adding a multiple of 1,000,003 to the seed in `World::new`, and twenty failed for some shift.
 These were traced. Five were bugs of the node.
 
-## A relay passed on no batches
-
-**How it showed.** In `a_node_keeps_up_through_a_relay_that_needs_it`, a payment had no answer for two minutes while ledgers closed.
-
-**The cause.** A relay passes on 50 messages a second for a node that alone has asked for it. At 33 ledgers a second, that node's acceptances and seals are more than
-that. They took each token as it came, and its batches got none.
-
-**The fix.** Statements and seals stop being relayed sooner than batches and proposals do.
-
-**The test.** `a_node_behind_a_relay_gets_its_payments_through_however_quick_the_ledgers`. **The cost.** A burst of relayed statements is a third shorter. That also
-makes room under the bound of `nor_is_a_flood_multiplied_at_the_shipped_pace`, which had held only by chance.
-
-## An expelled firm was served for 256 windows
-
-**The cause.** A node asked for the missing seals on a change of the map only from peers that it knew to have closed that ledger. A firm that the change removes says so once.
-If that was lost, its seal was never gathered, and it could go on reading ledgers.
-
-**The fix.** A removed node is asked regardless. **The test** is `an_expelled_firm_is_served_until_…`, unchanged, which had come to fail for its own seed too.
-
-## Honest leaders were blamed for a partition
-
-**The cause.** Only a slot that took very long was excused. One that began behind it, shortly before a quorum was back, took a few seconds and counted against its leaders.
-
-**The fix.** A slot that began before such a slot had closed is excused too. **The test** is `no_leader_is_blamed_for_a_slot_that_had_no_quorum`, unchanged, which failed for five shifts of ten.
-
-## A node that got no batches waited up to two seconds for each ledger
-
-**The cause.** History was asked for a slot only together with its batches, and those requests back off. A slot had often run up a long wait before it became the oldest.
-
-**The fix.** Unless links are full, history is asked once as soon as such a slot is the oldest and a peer has closed it. **The test** is
-`a_forwarder_that_gets_nothing_through_costs_less_than_a_round`, unchanged, which failed for six shifts of ten. **The cost.** At most one more request for a slot whose batches have failed to come three times.
-
-## Laggards that need each other fell silent
-
-**The cause.** Their slots are slow, so they put their reminders off for up to 7 s, though only a reminder could bring what a slot lacked. After 3 s of silence the others took them
-for cut off, stopped making way, and gained up to 100 ledgers.
-
-**The fix.** A node that others have left behind, and that history does not help, reminds every 2 s. **The test** is `laggards_that_need_each_other_decline_no_live_messages_…`, unchanged,
-which had come to fail for its own seeds. It looks at one moment. Over twenty whole runs they were past its bound of 60 ledgers for 3% of the time, and are now never more than 50 behind.
-
-## Staging
+- [Bug 95](bug-95-a-relay-passed-on-no-batches.md): a relay passed on no batches.
+- [Bug 96](bug-96-an-expelled-firm-was-served.md): an expelled firm was served for 256 windows.
+- [Bug 97](bug-97-leaders-blamed-for-a-partition.md): honest leaders were blamed for a partition.
+- [Bug 98](bug-98-waiting-for-history.md): a node that got no batches waited up to two seconds for each ledger.
+- [Bug 99](bug-99-laggards-fell-silent.md): laggards that need each other fell silent.
 
 Three scenarios missed their aim by chance. [The list of changed tests](fault-tests-changed.md) has them.
+
+These were not traced: `a_lane_that_serves_one_leader_alone`, which is probably bug 81, `a_key_is_rotated_whatever_strikes`, the false outline, and nine that failed for one shift each.

@@ -1,4 +1,4 @@
-# Why the campaign with restores failed now and then
+# Bug 94: a gateway signed payments whose lifetime was used up
 
 `tests/gateway/faults_and_restores.test.js` wants 90% of its remittances to go through, and once got 662 of 763. That was put down to a busy machine.
 

@@ -1,4 +1,4 @@
-# A slow back end could lock the books, and stop its webhooks for good
+# Bug 93: a slow back end could lock the books, and stop its webhooks for good
 
 **How it showed.** By reading the change that has webhooks of decisions wait for the beacon ([bug 24](bug-24-a-restored-image-pays-again.md)), which was
 never released without this fix. It took a round of webhooks that had a decision and ran out of time. On SQLite nothing could then be written for 5 s, not even a
