@@ -58,3 +58,9 @@ One run of all the tests beside other work failed four. Two were defects that a 
 `with_old_disks_and_know_that_they_forgot` and `with_empty_disks_and_know_that_they_forgot` failed in a run of all the tests that shared its 32 cores with 32 simulators. Before any fault, the median payment
 took about 1.5 s there. A node with amnesia votes again only above its fence, which is up to twelve ledgers on. In the log that we read, it was ten short of that at about the time that the test killed two more firms, so the network stalled, as it must.
 No promise broke. Both passed when the step ran without the simulators. The tests were not changed, and still need a machine that closes those ledgers within seven seconds.
+
+## Ports that two steps shared
+
+A network of `tests/operating` once found another network's node at one of its addresses. Those tests had fixed ports from 29,000 on, and the lab, whose tests
+run beside them, draws its own from 23,040 to 32,000. They now begin at 17,000. The gateway's tests begin at 19,000, so that forty of their blocks fit below the lab's.
+Two of the operating tests had also been given blocks that others had. No assertion changed.

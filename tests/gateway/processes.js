@@ -41,7 +41,7 @@ export class Site {
     // PostgreSQL will not run as root, so another user has to get through.
     await chmod(site.folder, 0o755);
     // Holding the first port of a block claims it. All are below those that the system hands out. FIRST_PORT moves them.
-    for (let first = Number(process.env.FIRST_PORT ?? 21_000); !site.#nextPort; first += PORTS_IN_A_BLOCK) {
+    for (let first = Number(process.env.FIRST_PORT ?? 19_000); !site.#nextPort; first += PORTS_IN_A_BLOCK) {
       const claim = createServer().listen(first, "127.0.0.1").unref();
       if (await once(claim, "listening").then(() => true, () => false)) site.#nextPort = first + 1;
     }
