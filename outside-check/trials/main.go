@@ -38,6 +38,7 @@ var entries = []entry{
 	{"half-restart", aHalfInstalledRestartHaltsNothing, false},
 	{"restart-advice", noAdviceUndoesARestart, false},
 	{"proved-restart", aProvedRestartLosesNothing, false},
+	{"chosen-peers", aFirmGoesOnOnlyWithItsChosenPeers, false},
 	{"old-backups", aQuorumOfOldBackupsForksNothing, false},
 	{"stale-override", aStaleOverrideLiftsNoFence, false},
 	{"relay", aRelayCapturesNoLink, false},

@@ -114,6 +114,25 @@ func aWithheldSealKeepsNobodyOut(t *trial) {
 	t.start(a)
 }
 
+// Six firms each need four, and a seventh has chosen to need five of them. Two stop, so it must stall while the rest go on.
+func aFirmGoesOnOnlyWithItsChosenPeers(t *trial) {
+	t.found(layout{firms: 7, need: 4, lastNeeds: 5})
+	t.open()
+	a, absent, strict := t.Nodes[0], t.Nodes[4:6], t.Nodes[6]
+	t.kill(absent...)
+	last := t.advance(a, 1) + 12 // They may have voted in every open slot.
+	stop := t.load(2, a)
+	t.advance(a, 100)
+	within(15*time.Second, func() bool {
+		applied := status(strict).Applied
+		require(applied <= last, "%s has applied ledger %d, though it has lacked its chosen peers since %d", strict.Name, applied, last)
+		return false
+	})
+	stop()
+	t.start(absent...)
+	t.progress("once its peers were back", strict)
+}
+
 // Links take 100 ms. Firm a withholds its seals, tells a returning node that it is far ahead, and then freezes.
 func aLiarKeepsNoLaggardBehind(t *trial) {
 	t.found(layout{firms: 4, need: 3, roundTripMs: 200})

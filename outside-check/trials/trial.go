@@ -65,6 +65,8 @@ type trial struct {
 // layout is a network whose firms are named a, b, c and so on. Each has one validator, and all nodes keep indexes.
 type layout struct {
 	firms, need, coins, roundTripMs int
+	// If this is set, nobody relies on the last firm, and it needs so many of the others.
+	lastNeeds int
 	// Whether firm a has a watcher too.
 	watcher bool
 	charter map[string]int
@@ -83,8 +85,14 @@ func (t *trial) foundWith(programs string, l layout) {
 	names := strings.Split("abcdefg"[:l.firms], "")
 	text := fmt.Sprintf("[charter]\nledger_ms = 0\nsafety_margin = 1\nliveness_margin = 1\nmax_lifetime_ms = %d\n[round_trip_ms]\nwithin_region = %d\n",
 		lifetime.Milliseconds(), l.roundTripMs)
-	for _, name := range names {
-		text += fmt.Sprintf("[[firm]]\nname = %q\nvalidators = 1\ntrusts = %s\nneed = %d\n", name, value(json.Marshal(names)), l.need)
+	for i, name := range names {
+		trusts, need := names, l.need
+		if l.lastNeeds > 0 {
+			if trusts = names[:l.firms-1]; i == l.firms-1 {
+				need = l.lastNeeds
+			}
+		}
+		text += fmt.Sprintf("[[firm]]\nname = %q\nvalidators = 1\ntrusts = %s\nneed = %d\n", name, value(json.Marshal(trusts)), need)
 		if name == "a" && l.watcher {
 			text += "watchers = 1\n"
 		}
