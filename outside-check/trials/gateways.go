@@ -347,9 +347,10 @@ func replaysAreTheSameAndTamperingShows(t *trial) {
 	require(has(g.insist("GET /v1/audit", nil), "Tamperwell"), "the audit log lacks a new customer")
 	g.kill()
 	books := g.folder + "/books.sqlite"
-	staged(within(patience, func() bool { // A command that ends in good order moves SQLite's log into the file.
+	staged(within(patience, func() bool { // While SQLite has a log, that may hide what the file says. A command often removes it.
 		t.trellis(g.command("audit")...)
-		return bytes.Contains(value(os.ReadFile(books)), []byte("Tamperwell"))
+		_, err := os.Stat(books + "-wal")
+		return os.IsNotExist(err) && bytes.Contains(value(os.ReadFile(books)), []byte("Tamperwell"))
 	}), "the entry never reached the file")
 	must(os.WriteFile(books, bytes.ReplaceAll(value(os.ReadFile(books)), []byte("Tamperwell"), []byte("Temperwell")), 0o600))
 	said, err := t.Run("trellis", g.command("audit")...)
