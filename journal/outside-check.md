@@ -5,7 +5,82 @@ and a checker in Go, written from the documents, `--help` and `/openapi.json`. T
 `trellis-lab node` that takes faults on standard input, which `docs/lab.md` now describes.
 [PROMISES.md](../outside-check/PROMISES.md) lists the promises, and those that it cannot see.
 
-## The latest runs
+## A verdict for every promise, 2 January 2027
+
+Before the bugs of 0.1.0 were mended, the 69 promises that the brief and the documents then made were listed, each with an id. This is how the programs of `ba4a7964`
+keep them, by someone who wrote none of their code. **Sixty held, as far as the table says that they were tried, and nine are broken.** Within the safety margin,
+no run forked, lost a confirmed payment, spent an output twice or gave a wrong final answer.
+
+| Check | Seed | Size | Verdict |
+| --- | --- | --- | --- |
+| An outsider's harness, with 93 scenarios on 8 or 10 nodes | 90417 | 103 runs, with 1,152,150 payments applied and 3,571,217 answers checked | 79 held, 12 broke a promise, and 2 go beyond the margin |
+| The outside check on `small` | 3732471740 | 115,601 payments | All 33 held |
+| `-mishaps` | 193315521 | 64,661 payments | 29 held, and **`damage` broke** (C below) |
+| Through the gateway | 3497225761 | 9,311 payments | All 16 held |
+| [The trials](../outside-check/PROMISES.md#checked-by-the-trials), with `-timed` | | 28 | 27 held, and **`upgrade` broke** |
+
+The machine was shared, at a load of 17 to 130 on 32 cores. Each timed verdict has its load.
+
+| Ids | What they promise | Verdict |
+| --- | --- | --- |
+| S1, S2, S3 | No fork. A confirmed payment lasts, and reaches every node | Held in all runs within the margin, and in every trial |
+| S4, S5 | An output is spent once, and the second spend is refused | Held, also for 720 pairs of rivals across cuts |
+| S6, S7, S8 | Ledgers are a chain, no node goes backward, and reads are true | Held |
+| S9, S10, S11 | No confirmation without a quorum. Final answers stand, and their reasons are true | Held |
+| S12, S13, S14 | Only owners spend, money is conserved, and the bytes are the protocol's | Held, also beside a hostile colleague |
+| S15, S25 | A spoiled copy changes nothing. Each payment of a submission gets one line | Held, for 8,078 spoiled copies |
+| S16, S27 | An honest node never contradicts itself, and notices votes that it has lost | **Broken: what is left of bug 5.** From an image with its vote mark, while its only witness was not heard, a node contradicted itself, with the seeds 90417 and 31407. Backups of the data folder, rotten journals, and images among peers that answer were all noticed |
+| S17 | Receipts verify, and nothing else does | Held for 2,280 receipts, and against one retired key. The two retired keys of bug 92 were not tried |
+| S18, S19 | No unsafe edit takes effect. Edits need their keys, and work once | Held. What a firm is owed was not tested |
+| S20, S26 | Damaged data is never served. Clocks and watchers move nothing | Held, also with sectors that cannot be read |
+| S21 | A node stops at a fork, and refuses another's folder | Held |
+| S22 | A restart loses nothing, and nobody crosses it unawares | Held for four unproved restarts, a proved one, a half-installed one, and a lost disk after one |
+| S23 | Pruning loses nothing, and an archive is enough | Held, also with archives that were missing, full or rotten |
+| S24 | Confirmed money can be spent anywhere | Held |
+| L1 | Five seconds, at 6,000 a second on 130 validators | Held at that rate on ten nodes (slowest 1.1 s, load 20). **Not tested on 130 validators** |
+| L2, L19 | The same while nodes crash, lag or lie, and closes do not stall | **Broken: bug 78.** Where exactly a quorum was left, with relays and a lag of 300 ms, the slowest took 6.0 and 7.4 s (load 31 to 37). With relays and no lag, one slot took 15.7 s, and 159 payments of 640 over 5 s (load 59); two repeats of that held. It held under crashes and all four lies, and at 6,000 a second beside a flood and bad signatures (slowest 1.3 s) |
+| L3 | The same after a blackout | Held. At 6,000 a second, from 8 s after 25 s without power, the slowest took 1.8 s |
+| L4 | An honest quorum always goes on | **Broken: bug 46,** in three scenarios in which a validator with amnesia is needed. It held beside a silent relay and withheld seals |
+| L5, L6 | Every payment gets a final answer, and none is lost from its lane | Held, also for 1,469 that were sent once |
+| L7 | A node resyncs fast | **Broken: bug 47.** At 400 kbit/s, three of the four scenarios with load ended 65 to 1,398 ledgers behind (load 60 to 80). It held there on an idle network, on all faster links, and beside a liar. The hour's absence was not run |
+| L8 | It verifies what it fetches | Held |
+| L9 | It does not slow the others | **Broken, barely.** With ledgers 3 s apart, 2 payments of 242 took up to 5.1 s while two firms returned (load 44). At `9e588bf7` the slowest took 7.5 s (load 180), and 5.4 s in a repeat (load 50). It held at the network's own pace |
+| L10 | A node with a lost, old or damaged disk recovers by itself | **Broken: B and C** below. It held in every other such scenario, and each override that a node named ended its stall |
+| L11, L16, L21 | A cut-off node says so, answers reads, and keeps its payments | Held for 105 requests, and for `/ready` in a stall. The slow links of bug 83 were not tried |
+| L12 | An overload is refused and shared | Held |
+| L13 | Nothing crashes a node | Held, apart from C's refusal to start |
+| L14 | Safe edits and motions take effect | Held |
+| L15 | An idle network rests, and wakes at once | Held, also with a firm down |
+| L17 | Nodes are upgraded one by one, and an old program stops rather than fork | **Broken: bug 89.** A new node does not link with 0.1.0. An upgrade of all together held, and so did the old program's stop |
+| L18 | Tokens, origins, rates and errors | Held. Of the bounds, only that on a body was tried |
+| L20, L22 | Each firm's own quorum set governs its nodes, and only members link | Held. L20 was broken at `9e588bf7`, by the mend of bug 38, and the trial `chosen-peers` shows that |
+| W1, W2 | A wallet pays once for a key, and comes to a true answer | Held for 7 orders of `trellis wallet`. The SDK was not tested |
+| W3, W4 | It accepts only what seals prove, and signs only for its own choice | Held for `trellis wallet`. The SDK's exchanges were not tested |
+| G1, G2, G4, G6 | A key pays once, a deposit is credited once, a remittance is whole, and answers are final | Held, also after its only node was away |
+| G3, G9 | A gateway believes only seals, and takes on nothing in a stall | Held |
+| G5, G7 | Webhooks come, and the books equal the ledger | Held, with a replay. Statements were not tested |
+| G8, G12 | Restored books stop paying, and held money stays | Held for a dump, and for an image with and without a beacon. The restores that are left of bug 24 were not tried |
+| G10 | Scopes, partners and privacy | Held. A partner that lies about a trade was not tried |
+| G11, G13, G14, G15 | The gate, refunds, the audit log, and seeds, freezes and IVMS101 | Held, with a second approver and a changed log |
+| G16 | Floods hold up no customer | Held for strangers and dust: p99 was 263 ms, and 250 ms in peace (load 20). A partner's flood was not tried |
+
+Beyond the margin, a quorum that is put back from images forks, and so does a network whose disks are all put back and then overridden, as the documents say.
+
+**Two faults are new,** and neither gave a wrong answer.
+
+- **B. Ledgers are repaired one at a time.** A running node lost a segment of its log, its outputs and a part of its index of ledgers. It then stayed in `catching_up` and repaired 16 ledgers a second, and had not
+  confirmed a payment after 30 s (load 120). A repeat with the same seed held (load 19), and so did two earlier runs.
+- **C. A damaged label can still keep a node from starting.** A label without a `checksum` counts as sound. So one flipped bit in that word and one in the network's hash make the folder seem another network's.
+  Version 0.1.0 does the same. Deleting `data/label` ends it.
+
+**Failures that were not the system's.** The harness's four restarts failed at first, because `trust propose` now needs `--restarts-in` after a restart, and held once they gave it. The trial `gateway-audit`
+failed once because SQLite's log undid its change of the file. It now waits until there is none, and then held 19 times of 19.
+
+**Earlier that day,** 32 scenarios ran on `1deff7e3` (seed 31407), 78 on `7ee9b410` (seed 52711) and 17 on `9e588bf7` (seed 68023). They showed bugs 5, 46, 47 and 78 as above, and three things more.
+An image went unnoticed though every peer answered, which has been mended, and that seed now holds. A validator whose key ran twice fenced itself just as it was needed, which is bug 46 by another way. And one
+audit of an archive took over 90 s at a load of 170, which two repeats did not. On `7ee9b410` the outside check held in all three forms, with the seeds 461693764, 1743863025 and 2536760459.
+
+## The last runs of version 0.1.0
 
 All are on the programs of `90190b1f`, each once, with a fresh seed. Other work kept the machine busy: where the load was noted, it was 70 to 370 on 32 cores. Whoever ran the first four read none of the code.
 
