@@ -241,6 +241,9 @@ One file for each bug that was found in version 0.1.0 or since: how it showed, i
 | [97](bug-97-leaders-blamed-for-a-partition.md) | Honest leaders were blamed for a partition |
 | [98](bug-98-waiting-for-history.md) | A node that got no batches waited up to two seconds for each ledger |
 | [99](bug-99-laggards-fell-silent.md) | Laggards that need each other fell silent |
+| [100](bug-100-a-label-without-its-checksum.md) | A damaged label could still keep a node from starting |
+| [101](bug-101-ledgers-are-repaired-one-at-a-time.md) | Lost ledgers are repaired one at a time |
+| [102](bug-102-a-ledger-closed-on-a-certificate-alone.md) | Under an override, a node can close a ledger without its own quorum's acceptance |
 
 ## Superseded
 

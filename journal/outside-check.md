@@ -68,9 +68,9 @@ Beyond the margin, a quorum that is put back from images forks, and so does a ne
 
 **Two faults are new,** and neither gave a wrong answer.
 
-- **B. Ledgers are repaired one at a time.** A running node lost a segment of its log, its outputs and a part of its index of ledgers. It then stayed in `catching_up` and repaired 16 ledgers a second, and had not
+- **B, now [bug 101](bug-101-ledgers-are-repaired-one-at-a-time.md). Ledgers are repaired one at a time.** A running node lost a segment of its log, its outputs and a part of its index of ledgers. It then stayed in `catching_up` and repaired 16 ledgers a second, and had not
   confirmed a payment after 30 s (load 120). A repeat with the same seed held (load 19), and so did two earlier runs.
-- **C. A damaged label can still keep a node from starting.** A label without a `checksum` counts as sound. So one flipped bit in that word and one in the network's hash make the folder seem another network's.
+- **C, now [bug 100](bug-100-a-label-without-its-checksum.md), and mended since. A damaged label can still keep a node from starting.** A label without a `checksum` counts as sound. So one flipped bit in that word and one in the network's hash make the folder seem another network's.
   Version 0.1.0 does the same. Deleting `data/label` ends it.
 
 **Failures that were not the system's.** The harness's four restarts failed at first, because `trust propose` now needs `--restarts-in` after a restart, and held once they gave it. The trial `gateway-audit`

@@ -224,6 +224,21 @@ mod tests {
     }
 
     #[test]
+    fn damage_that_hides_the_labels_checksum_does_not_make_it_another_networks() {
+        let (root, ours) = (tempfile::tempdir().unwrap(), Hash([0x11; 32]));
+        let path = root.path().join(LABEL);
+        drop(DataFolder::open(root.path(), ours).unwrap());
+        let whole = fs::read_to_string(&path).unwrap();
+        let misnamed = whole.replace("\"11", "\"10");
+        let cut = misnamed.split("checksum").next().unwrap().to_owned();
+        for damaged in [misnamed.replace("checksum", "checksul"), cut] {
+            fs::write(&path, damaged).unwrap();
+            drop(DataFolder::open(root.path(), ours).unwrap());
+            assert_eq!(fs::read_to_string(&path).unwrap(), whole);
+        }
+    }
+
+    #[test]
     fn a_folder_is_free_once_it_is_dropped_even_if_a_child_process_has_a_copy_of_its_lock() {
         let root = tempfile::tempdir().unwrap();
         let folder = DataFolder::lock(root.path()).unwrap();
