@@ -70,7 +70,9 @@ impl Label {
     fn parse(bytes: &[u8]) -> Option<Label> {
         let label: Label = toml::from_slice(bytes).ok()?;
         let expected = checksum(label.format, label.network);
-        (label.checksum.is_none_or(|it| it == expected)).then_some(label)
+        // Only a label of another format may lack a checksum.
+        let is_sound = (label.checksum).map_or(label.format != FORMAT, |it| it == expected);
+        is_sound.then_some(label)
     }
 }
 
