@@ -4,6 +4,7 @@ need sqlite3 sqlite3
 need curl curl
 need jq jq
 need openssl openssl
+need faketime faketime
 # The tests start servers of their own, from $POSTGRES_BIN or else from where Debian keeps the programs.
 [[ -n ${POSTGRES_BIN:-} ]] || need pg_ctlcluster postgresql
 node_modules tests
