@@ -65,9 +65,14 @@ impl Frozen {
         }
     }
 
+    /// Stands for all who are frozen in one asset.
+    pub fn list_hash(owners: &BTreeSet<PublicKey>) -> Hash {
+        FROZEN.hash_of(owners)
+    }
+
     /// What the state's hash covers.
     pub(crate) fn hashes(&self) -> BTreeMap<AssetId, Hash> {
-        let hash = |owners: &Owners| *owners.hash.get_or_init(|| FROZEN.hash_of(&owners.keys));
+        let hash = |owners: &Owners| *owners.hash.get_or_init(|| Frozen::list_hash(&owners.keys));
         let lists = self.0.iter();
         lists
             .map(|(asset, owners)| (*asset, hash(owners)))
