@@ -33,12 +33,32 @@ majority of them for each answer.
 - [A new least amount stopped a firm's answers](bug-90-a-least-amount-stops-the-beacon.md).
 - The audit log said that a change had failed, if its mark was late, although it was in force. The wait is now outside the audit.
 
-**What is left.**
+**What that left, and its mends.** The tests are in `tests/gateway/predecessors.test.js`, `beacons.test.js` and `what_a_backup_lacks_is_noticed.rs`.
 
-- A snapshot that includes the machine's memory brings the witness back. Without a beacon nothing outside the machine differs, so no fix is
-  possible, and `reboots.test.js` has that case as expected to fail. With one, it is found once the books have caught up, which a process
-  that never stopped may be 30 s short of.
-- Books from before any gateway ran on them are taken as new, and so are those of 0.1.0, and empty books on a new machine.
-- A twin speaks only for what it has seen, so one that was stopped before the backup vouches wrongly.
-- `import` does not wait for the beacon. Its payment follows within a second or so, if a gateway runs.
-- After `resume`, forgotten keys are still the back end's to withhold. Nothing on the ledger says which key a payment had.
+| What went unnoticed | Mend | Cost |
+| --- | --- | --- |
+| Books of 0.1.0, or from before any gateway ran | Books note in which start of the machine they were made. Only in that one do they need no witness | An upgrade needs `resume` once. So do books that are imported on one machine and first run on another |
+| Empty books on a new machine | The beacon's address, and the first 256 customers, are looked up at the nodes. A payment that one has signed and the books did not make raises an alarm (`past.rs`). The signature is checked, so no node can raise a false one | Up to 257 requests to each node, once |
+| A twin that was stopped before the backup | The books list the witnesses in use (`books/twins.rs`). One that has been away speaks only together with the others, or after a twin that kept running has | A gateway that starts while a twin that ran beside it is down waits for that twin, or for the beacon. After a minute with neither it raises an alarm |
+| `import` | It waits for the beacon before it prints addresses, and counts its decision in a file beside `last_ledger_file` | With a beacon it needs a gateway that is ready |
+| A least amount that came and went | Any change of the rules that a gateway posts while it waits for the beacon raises an alarm | Other amendments in that time need an operator too |
+| A snapshot with memory, before it has caught up | A thread reads the clock every 0.3 s. A gap of 3 s counts as a start, after which the gateway needs a ledger that closed since | A ledger's time of `try_later` after a freeze, or a step of the clock |
+| A key that paid, after `resume` | The key's id salts the nonce of the payment's signature (`salted.rs`). The books keep the signatures of unknown spends, and try each new key against those of its payer and price. It gets `key_reused` | After a restore, one more query for each batch, and two hashes for each such signature. Migration 0080 |
+
+None of these costs was measured. For the last, the key could not go in the reference, which is the customer's, nor in the expiry's low bits,
+since a payment is promised its whole lifetime and a few bits would stop innocent keys.
+
+**What is left.** Take two histories that leave the same bytes on the machine and the same ledger, in one of which a key was answered `unpaid`.
+A gateway acts alike in both. So it either pays that key, or never again pays without an operator. Each of the first three has a test that is
+expected to fail.
+
+- A snapshot with the machine's memory and no beacon is such a pair (`reboots.test.js`).
+- So are empty books on a new machine with no beacon, against a firm's very first start (`predecessors.test.js`). With customers who have
+  paid, the alarm comes only once one of them is created again.
+- After `resume`, a key that was refused or expired since the backup may pay (`a_key_that_was_refused_since_the_backup_…`). The beacon shows that
+  something was refused, and not what. Only a second store for every refused key would mend it. The ledger could be that store, at three or four keys
+  for each payment of the beacon, but then a customer without money could make the firm fill ledgers. That was not built.
+- A key is recognised only with its payer and price, so not for a customer whom the books still lack, nor if it paid under 0.1.0.
+- A snapshot whose clock goes on from the snapshot's time shows no gap. With a beacon it is found once the books have caught up. What it signs until
+  then has expired already, unless the snapshot is younger than a payment's lifetime. Closing that takes a question to a node before every batch.
+- A twin that joined after the backup is not in its list of witnesses, so without a beacon one that was stopped before then still speaks alone.

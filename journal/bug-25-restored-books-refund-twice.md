@@ -18,6 +18,18 @@ begins early enough by itself.
 backup and `resume`, makes that remittance count as refunded; the firm can still return the money as a payment. A back end that creates
 customers under an alarm makes another rescan necessary. Migration 0070.
 
-**What is left.** That stranger may pay itself, and so loses nothing.
-`a_stranger_who_copies_a_reference_and_its_amount_does_not_use_up_the_refund` is expected to fail. Counting only payments that a known address
-signed was set aside: books that lack a seed and have seen no sweep would then refund twice, which is worse.
+**That fix failed against a stranger,** who may pay itself, and so loses nothing by using up a refund. Counting only payments that a known
+address signed was set aside: books that lack a seed and have seen no sweep would then refund twice, which is worse.
+
+**The second fix.** A refund that is paid under a later seed has a second signer, whose key comes from the first seed and the remittance's
+reference. All of a firm's books have the first seed, and no stranger has. Only that signer now makes a payment count as the refund, with or
+without an alarm. A refund under the first seed needs none, since its address is known and it has an entry. A code in the reference would do
+the same, but a partner of 0.1.0 would have taken such a refund for a deposit.
+
+**Its tests.** `a_stranger_who_copies_a_reference_and_its_amount_does_not_use_up_the_refund` was expected to fail, and passes unchanged.
+`a_refund_under_a_seed_that_the_books_have_no_sign_of_is_still_the_one_refund` holds the other side. `predecessors.test.js` makes such
+refunds between real gateways, with a desk and without.
+
+**What that cost.** 98 bytes or so and one more signature on those refunds. A desk now signs third if need be. One of 0.1.0 refuses, and the
+refund expires; it can then be made without an exchange. A refund that 0.1.0 made under a later seed has no second signer, and is found only
+with that seed.

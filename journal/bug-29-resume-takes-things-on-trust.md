@@ -13,7 +13,23 @@ also needs every firm's books to have caught up. A review of a credit that was f
 
 **What it cost.** `resume` takes up to 80 s by default, and needs a running gateway.
 
-**What is left.** That blocks were set again, and that `gateway.toml` is the newest, are still the operator's word: nothing outside the
-backup holds them. `a_block_outlasts_a_restore_although_the_operator_forgets_to_set_it_again` is expected to fail. Keeping the changes
-themselves in the beacon's payments was not tried. A remittance whose announcement is lost is still told again as a deposit, under its old
-`webhook-id`.
+**That left blocks and `gateway.toml` to the operator's word.** Now a *fingerprint* of 24 bytes stands for all blocks and limits, and for the
+tokens, rules and partners' names (`books/fingerprint.rs`). Each gateway keeps it in a file beside `last_ledger_file`, and each payment of the
+beacon carries it, encrypted. Books that meet a newer one raise an alarm, and `resume` refuses until theirs is the same. An operator who means
+them to differ, as when revoking a token during the incident, says `--changed-on-purpose`. Carrying the changes themselves was set aside: a
+reference has room for about three, so a bulk change would take many ledgers.
+
+**Its tests.** `a_block_outlasts_a_restore_although_the_operator_forgets_to_set_it_again` was expected to fail, and passes unchanged. Two tests
+in `predecessors.test.js` cover an image with a beacon, and a revoked token on PostgreSQL.
+
+**What that cost.** A few small statements for each change of controls, one query twice a second, and 32 bytes on the beacon's payments.
+Migration 0080. The refusal does not say which customer differs.
+
+**What is left.**
+
+- With no beacon, images of all the gateways' machines put back every copy of the fingerprint. Books that lost a block and books that lost
+  none are then the same bytes before the same ledger, so no check can tell them apart. A twin's file counts only if that twin is started before `resume`.
+- An older `gateway.toml` beside books that have lost nothing looks like an operator's edit, and is put in force.
+- A remittance whose announcement is lost is still told again as a deposit, under its old `webhook-id`. The ledger has only the announcement's
+  hash, so the payee's firm cannot mend this alone. The sender's firm could announce it again if it kept the terms and was asked, which needs a new
+  message between partners. That was not built. `a_remittance_that_came_since_the_backup_is_still_a_remittance` is expected to fail.

@@ -15,6 +15,16 @@ and `a_rescan_from_the_start_credits_the_outputs_of_the_genesis_once`. Each was 
 **What it cost.** Only the first 2,000 payments of the queue are read. While more wait, no customer gets `insufficient_funds`, and histories
 wait or get `try_later`.
 
-**What is left.** The outputs of the genesis are credited only when an operator rescans, which needs a node with every ledger.
-Reconciliation shows the difference until then. What a rescan finds is entered behind what readers have passed.
-`books_that_begin_at_the_genesis_credit_its_outputs_without_a_rescan` is expected to fail.
+**That left the genesis to an operator's rescan,** which needs a node with every ledger. Now the books keep the outputs of the genesis
+(`books/posting/genesis.rs`), from chunks whose hashes they check. Creating a customer claims its outputs, and the gateway credits them a
+moment later (`past.rs`). Meanwhile that customer's payments and history wait, as for a bulk deposit. Lost books may have spent such an
+output, so the nodes are asked. Where they differ, it counts as spent only if one shows a payment that the customer's key signed and the books
+did not make.
+
+**Its tests** are in `new_books_learn_the_past.rs`. `books_that_begin_at_the_genesis_credit_its_outputs_without_a_rescan` was expected to
+fail. It now has a node to read the genesis from, and passes.
+
+**What that cost.** A row for each output of the genesis, one more statement when customers are created, and up to 6 s at a start while a
+node hangs. Migration 0081. A gateway does not wait longer than that for the chunks, so if no node has them at first, they are credited late.
+No header proves that an output is unspent: if only liars answer, one can be left out, or one that lost books spent be credited.
+Reconciliation shows either. What is found late is still entered at its own ledger, behind what readers have passed.

@@ -13,6 +13,13 @@ Each was seen to fail with its fix taken out.
 
 **What it cost.** One small query for each posting with a credit. During a change of rules only the restarted gateways serve.
 
-**What is left.** Without a rescan, new books still know no earlier freeze: `new_books_know_of_a_freeze_from_before_they_began` is expected
-to fail. The ledger holds the frozen address itself all the same. Reading a node's list at the opening was set aside, because no seal proves
-it, and one liar could then have a customer refused for good.
+**That left earlier freezes to an operator's rescan.** Reading a node's list had been set aside, because no seal seemed to prove it. But a
+header's `state` commits to the hash of each asset's list, and `/v1/trust/motions` already gives the bytes behind it. So the gateway now takes
+those from any node, follows the headers from there to its own last ledger, and checks the node's lists against them (`past.rs`). A thaw that it
+has posted meanwhile wins. Until then it answers `try_later`.
+
+**Its tests.** `new_books_know_of_a_freeze_from_before_they_began` was expected to fail, and passes unchanged, since those books now wait. The test
+of the same name in `predecessors.test.js` has real nodes, and gets `frozen`. `a_list_of_the_frozen_undoes_no_thaw_that_the_books_have_posted_since`
+covers the merging.
+
+**What that cost.** A few requests before new books are first ready, and once for books of 0.1.0. Migration 0081.

@@ -277,7 +277,10 @@ describe("each kind of database", { concurrency: true }, () => {
         await eventually("it has caught up", async () => (await firm.call("GET", "/v1/status")).ledger >= ledger);
         assert.deepEqual(await firm.database.query(`SELECT state FROM reviews WHERE proposal LIKE '%"jay"%'`), [{ state: "held" }]);
         await assert.rejects(firm.resume(), ({ stderr }) => /--controls-set/.test(stderr));
+        await assert.rejects(firm.resume("--controls-set"), ({ stderr }) => /blocks and limits are not/.test(stderr));
+        await control(firm, "jay", { blocked: true });
         await firm.resume("--controls-set");
+        await control(firm, "jay", { blocked: false });
         assert.equal(await pay(payment("jay", "joe", "1")), "insufficient_funds");
         // The sender's firm would say `declined`, so this answer is the books' own.
         assert.equal(outcome(await refund(entry)), "already_refunded");

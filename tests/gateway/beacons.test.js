@@ -76,4 +76,21 @@ describe("a beacon", { concurrency: true }, () => {
     await running.deposit(running.customers.get(BEACON), "1", "KES");
     await eventually("the other marks again", async () => (await running.database.query("SELECT 1 FROM watch WHERE marked = decisions")).length);
   });
+
+  test("speaks for no books if a least amount has come and gone meanwhile", async () => {
+    const other = await Site.open();
+    site.onClose(() => other.close());
+    const network = await startNetwork(other, { charter: { ledger_ms: 0, max_lifetime_ms: 20_000 } });
+    const firm = new Firm(other, network, "north", sqliteFile(other, "north"));
+    await firm.setUp([]);
+    await firm.addCustomer(BEACON, {}, { KES: "0.01" });
+    await eventually("it has marked all", async () => (await firm.database.query("SELECT 1 FROM watch WHERE marked = decisions")).length);
+    await firm.gateways[0].kill();
+    for (const name of await readdir(firm.memory)) await rm(join(firm.memory, name));
+    // These books could be an image of others, which went on deciding while their beacon could not pay.
+    for (const least of [5, 0]) await network.amend("--junk", `KES=${least}`);
+    firm.gateways[0].start();
+    const verdict = () => firm.send("GET", "/ready").then(({ status, body }) => (status === 200 ? "ready" : body.code === "paused" && "paused"));
+    assert.equal(await eventually("it has made up its mind", verdict), "paused");
+  });
 });

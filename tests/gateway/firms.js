@@ -85,7 +85,7 @@ export class Firm {
   #seed = 0;
 
   /** Options: `gateways` (how many share the database), `nodes` (URLs), `remittances` and `compliance` (more lines of TOML), `screens`,
-   * `webhook` (another receiver), `certifiedBy` (a firm) and `folder`. */
+   * `webhook` (another receiver), `certifiedBy` (a firm), `seedOf` (another `Firm`) and `folder`. */
   constructor(site, network, name, database, options = {}) {
     const folder = options.folder ?? name;
     Object.assign(this, { site, network, name, database, options, dir: join(site.folder, folder) });
@@ -102,13 +102,20 @@ export class Firm {
   }
 
   async setUp(partners) {
+    await this.configure(partners);
+    for (const gateway of this.gateways) gateway.start();
+    await this.ready();
+  }
+
+  async configure(partners) {
     const { network, name, options, receiver } = this;
     const [first] = this.gateways;
     const ownFirst = network.nodes.toSorted((left, right) => (right.firm === name) - (left.firm === name));
     const nodes = (options.nodes ?? ownFirst.map(({ api }) => api)).flatMap((url) => ["--node", url]);
     const whose = ["--network", network.hash, "--firm", name];
     const printed = await trellis("gateway", "init", this.dir, ...whose, ...nodes, "--database", this.database.location, "--listen", `127.0.0.1:${first.port}`);
-    const [, key] = printed.match(/--gateway-key (\w+)/);
+    const key = (this.gatewayKey = options.seedOf?.gatewayKey ?? printed.match(/--gateway-key (\w+)/)[1]);
+    if (options.seedOf) await writeFile(join(this.dir, "seed.key"), await readFile(join(options.seedOf.dir, "seed.key")));
     const admin = join(network.dir, `admin/${options.certifiedBy ?? name}.key`);
     await trellis("gateway", "certify", ...whose, "--gateway-key", key, "--key", admin, "--out", join(this.dir, "certificate.json"));
     if (!options.webhook) await receiver.listen(this.site);
@@ -136,8 +143,6 @@ ${partners.map((firm) => `${firm.name} = ${JSON.stringify(firm.gateways.map(({ p
     for (const { config, port } of this.gateways.slice(1)) {
       await writeFile(config, settings.replace(`listen = "127.0.0.1:${first.port}"`, `listen = "127.0.0.1:${port}"`).replace(`listen = "127.0.0.1:${first.port + 1}"`, `listen = "127.0.0.1:${port + 1}"`));
     }
-    for (const gateway of this.gateways) gateway.start();
-    await this.ready();
   }
 
   async ready() {

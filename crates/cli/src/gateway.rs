@@ -91,6 +91,9 @@ enum Command {
         /// Say that the payments which look like sweeps to a missing seed were a thief's
         #[arg(long, requires = "seen")]
         stolen: bool,
+        /// Say that the blocks, limits, tokens, rules or partners are meant to differ from those that the lost books had
+        #[arg(long, requires = "seen")]
+        changed_on_purpose: bool,
     },
     /// Check that nothing in the audit log has been changed or removed. Exits with 1 if it has
     Audit { config: PathBuf },
@@ -191,10 +194,14 @@ pub fn run(args: Args) -> Result<ExitCode> {
             seen,
             controls_set,
             stolen,
+            changed_on_purpose,
         }) => {
             return in_office(&config, async |office| {
                 if let Some(code) = seen.as_ref().filter(|_| stolen) {
                     office.declare_theft(code).await?;
+                }
+                if changed_on_purpose {
+                    office.accept_changes();
                 }
                 office::resume(office, seen, controls_set).await
             });

@@ -2,6 +2,8 @@
 
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
+use parking_lot::Mutex;
+
 /// Two clocks that are read one after the other may seem to differ by this much.
 const JITTER_MS: u64 = 100;
 
@@ -25,6 +27,38 @@ impl Moment {
             return self.time_ms;
         }
         (self.time_ms + now_ms).saturating_sub(unset_ms)
+    }
+}
+
+/// Notices that the process has stood still, as it has in a snapshot of the machine's memory.
+#[derive(Default)]
+pub struct Pulse(Mutex<Beats>);
+
+#[derive(Default)]
+struct Beats {
+    last_ms: Option<u64>,
+    woke: Option<Moment>,
+}
+
+impl Pulse {
+    /// Beats must come well within this of each other.
+    pub const GAP: Duration = Duration::from_secs(3);
+
+    /// The first beat must have come for it to notice anything.
+    pub fn beat(&self, now_ms: u64) {
+        let mut beats = self.0.lock();
+        let last_ms = beats.last_ms.replace(now_ms);
+        if last_ms.is_some_and(|last_ms| now_ms > last_ms + millis(Pulse::GAP)) {
+            beats.woke = Some(Moment::at(now_ms));
+        }
+    }
+
+    /// When the process last went on after standing still. Whoever asks may be the first to run since.
+    pub fn woke_ms(&self) -> u64 {
+        if self.0.lock().last_ms.is_some() {
+            self.beat(now_ms());
+        }
+        self.0.lock().woke.as_ref().map_or(0, Moment::ms)
     }
 }
 

@@ -78,6 +78,16 @@ pub struct Compliance {
     pub token_daily_limits: BTreeMap<String, Amounts>,
 }
 
+impl Compliance {
+    /// What twins must have in common. They may reach one screening service by different URLs.
+    pub(crate) fn common(&self) -> Compliance {
+        Compliance {
+            screening_url: self.screening_url.as_ref().map(|_| String::new()),
+            ..self.clone()
+        }
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Remittances {

@@ -140,6 +140,16 @@ pub enum SetupError {
     )]
     ControlsNotSet,
     #[error(
+        "the blocks and limits are not those that the lost books had; set again each that `controls.changed` has reported \
+         since the backup, in the same words, or add --changed-on-purpose if you mean them to differ"
+    )]
+    OtherControls,
+    #[error(
+        "the tokens, rules or partners are not those that the lost books had; start a gateway with the newest \
+         gateway.toml, or add --changed-on-purpose if you mean them to differ"
+    )]
+    OtherSettings,
+    #[error(
         "a customer's money was swept to {0}, which no seed of these books gives; put back every seed's file, and run \
          `trellis gateway rotate`, or add --stolen if a thief made that payment"
     )]

@@ -73,6 +73,11 @@ impl Keys {
         &self.identity
     }
 
+    /// Signs the refund of the remittance with that reference, and nothing else. It holds no money.
+    pub(crate) fn refund_key(&self, reference: &[u8]) -> SecretKey {
+        SecretKey::from_seed(self.tag("refund key", reference).0)
+    }
+
     /// A message authentication code that only this firm's gateways can make.
     pub(crate) fn tag(&self, purpose: &str, message: &[u8]) -> Hash {
         TAG.hash_of(&(self.tag_secret, purpose, message))

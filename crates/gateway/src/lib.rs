@@ -23,6 +23,8 @@
 //! | `reviewer` | Moves along the payments and credits that are held |
 //! | `sweeper` | After a change of seed, has the money at old addresses moved to the new ones |
 //! | `watch` | Finds out whether the machine was restored from an image, before anything is paid |
+//! | `past` | Learns what came before the books: freezes, the outputs of the genesis, and other books of the same seed |
+//! | `salted` | Signs so that restored books can recognise a payment's idempotency key |
 //! | `office` | Reconciles the books with the ledger, and mends them |
 //! | `books` | Every transaction and query |
 //! | `database` | What differs between PostgreSQL and SQLite |
@@ -46,8 +48,10 @@ mod money;
 mod office;
 mod partner_api;
 mod partners;
+mod past;
 mod payments;
 mod reviewer;
+mod salted;
 mod seeds;
 mod service;
 mod submitter;

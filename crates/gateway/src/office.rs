@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -20,6 +21,7 @@ use crate::model::{
     AuditCheck, Balance, CustomerDetails, Day, Difference, Entry, Positions, Rate, Reconciliation,
 };
 use crate::money::{Assets, RATE_DECIMALS};
+use crate::watch::secure_from_outside;
 
 const CUSTOMERS_IN_A_PAGE: usize = 2_000;
 const CHECKS_AT_ONCE: usize = 8;
@@ -39,6 +41,7 @@ pub enum Coverage<'a> {
 pub struct Office {
     books: Arc<Books>,
     nodes: Nodes,
+    accepts_changes: AtomicBool,
 }
 
 /// An address's balances after some ledger, by a node's word.
@@ -49,7 +52,11 @@ struct OnLedger {
 
 impl Office {
     pub(crate) fn new(books: Arc<Books>, nodes: Nodes) -> Office {
-        Office { books, nodes }
+        Office {
+            books,
+            nodes,
+            accepts_changes: AtomicBool::new(false),
+        }
     }
 
     /// Puts what an operator is about to do in the audit log, if there is one.
@@ -69,13 +76,13 @@ impl Office {
         self.books.check_audit().await
     }
 
-    /// Creates or changes many customers at once, and returns their addresses.
+    /// Creates or changes many customers at once, and returns their addresses once a restore that lost them would be noticed.
     pub async fn import(
         &self,
         customers: Vec<(String, CustomerDetails)>,
     ) -> Result<Vec<PublicKey>, ApiError> {
         let rows = self.books.put_customers(customers).await?;
-        self.books.count_decision().await?;
+        secure_from_outside(&self.books).await?;
         Ok(rows.iter().map(|row| row.address.0).collect())
     }
 
@@ -207,7 +214,25 @@ impl Office {
             return Err(SetupError::RescanOwed(ledger));
         }
         let is_settled = |signed_ms| close_time_ms > signed_ms + self.books.settling_ms();
-        Ok(doubts.doubted_ms.is_none_or(is_settled))
+        if !doubts.doubted_ms.is_none_or(is_settled) {
+            return Ok(false);
+        }
+        // Only now have the books seen the last payment of the lost ones' beacon.
+        let unrestored = self.books.unrestored().await?;
+        if self.accepts_changes.load(Ordering::Relaxed) {
+            Ok(true)
+        } else if unrestored.settings {
+            Err(SetupError::OtherSettings)
+        } else if unrestored.controls {
+            Err(SetupError::OtherControls)
+        } else {
+            Ok(true)
+        }
+    }
+
+    /// Says that the blocks, limits or settings are meant to differ from those that the lost books had.
+    pub fn accept_changes(&self) {
+        self.accepts_changes.store(true, Ordering::Relaxed);
     }
 
     /// Says that the sweeps to unknown addresses, among the alarms that `code` stands for, were a thief's.

@@ -2,6 +2,7 @@
 //!
 //! There is no orderly shutdown, because none is needed: being killed is the only way that a gateway stops.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,7 +15,7 @@ use trellis_ledger::trust::Roster;
 
 use crate::api::{Api, Probe};
 use crate::books::{Books, Owner, Trust};
-use crate::config::{Config, Remittances, Token, read_file};
+use crate::config::{Compliance, Config, Remittances, Token, read_file};
 use crate::database::Database;
 use crate::follower::{Feed, Follower, opening};
 use crate::http::{self, Port};
@@ -23,12 +24,13 @@ use crate::metrics::Metrics;
 use crate::model::Direction;
 use crate::partner_api::{Allowance, Desk, PartnerServer, Payees};
 use crate::partners::{Certificate, DecryptionKey, Identity, Partners};
+use crate::past::Past;
 use crate::payments::Payments;
 use crate::reviewer::Reviewer;
 use crate::seeds::read_seed;
 use crate::submitter::Submitter;
 use crate::sweeper::Sweeper;
-use crate::watch::{Unsure, Watch, examine_start};
+use crate::watch::{Unsure, Watch, examine_start, keep_pulse};
 use crate::webhooks::{Secure, Webhooks};
 use crate::{Keys, Office, SetupError};
 
@@ -58,6 +60,12 @@ pub async fn serve(config: Config) -> Result<Infallible, SetupError> {
         books,
         trust,
     } = opened;
+    keep_pulse(&books);
+    let past = Past {
+        books: books.clone(),
+        nodes: nodes.clone(),
+    };
+    past.learn_first().await;
     let (metrics, feed) = (Arc::new(Metrics::new()), Feed::new(Roster::new(trust.map)));
     let http = http::client(roots_pem.as_deref())?;
     let screening_url = config
@@ -90,6 +98,7 @@ pub async fn serve(config: Config) -> Result<Infallible, SetupError> {
     let mut tasks = JoinSet::new();
     let watch = Arc::new(Watch::new(books.clone(), intake.clone(), feed.clone()));
     tasks.spawn(watch.clone().run(unsure));
+    tasks.spawn(past.run());
     tasks.spawn(Sweeper::new(books.clone(), intake.clone()).run());
     if let Some(((part, (identity, keys)), partners)) = remittances.zip(partners.clone()) {
         let desk = |customer| {
@@ -182,12 +191,19 @@ async fn open_patiently(config: &Config) -> Result<(Opened, Option<Unsure>), Set
     if let Some(url) = url {
         settings["rules"]["screening_url"] = url.origin().ascii_serialization().into();
     }
+    // What an older file would allow again. Twins may differ in the rest, and in the order of their tokens.
+    let rights = json!({
+        "tokens": BTreeSet::from_iter(config.tokens.iter().map(|it| token(it).to_string())),
+        "rules": config.compliance.as_ref().map(Compliance::common),
+        "partners": config.remittances.as_ref().map(|part| Vec::from_iter(part.partners.keys())),
+    });
     let start = async || {
         let opened = open(config).await?;
         let unsure = examine_start(&opened.books, &config.last_ledger_file).await?;
         opened.books.adopt_seeds().await?;
         opened.books.audit("gateway", "started", &settings).await?;
         (opened.books.put_rules_in_force(config.compliance.as_ref())).await?;
+        opened.books.note_settings(&rights).await?;
         Ok::<_, SetupError>((opened, unsure))
     };
     loop {

@@ -3,7 +3,8 @@
 //! Nothing on the machine's disks can tell them apart. So a gateway pays only once one of these has spoken for the books:
 //!
 //! 1. Its own *witness*, which is in the machine's memory. That covers every start but the first after the machine's.
-//! 2. A running twin's witness.
+//!    It has seen nothing while its gateway was stopped, so if there are twins, theirs must agree too.
+//! 2. The witness of a twin that has kept running.
 //! 3. The ledger. A payment shows there by itself. A refusal, a block or a new customer does not, so its answer waits until
 //!    the *beacon* has paid itself. Books that have lost the decision have then lost that payment too, and meet it as an
 //!    unknown spend. This needs a beacon with some money.
@@ -17,8 +18,8 @@ use std::time::Duration;
 use tokio::sync::{Mutex, Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::books::{BEACON, Books, Decision, Order, OutputRow, Sweep};
-use crate::clock::{millis, now_ms};
+use crate::books::{BEACON, Books, Decision, Order, Sweep};
+use crate::clock::{Pulse, millis, now_ms};
 use crate::error::{ApiError, ErrorCode, SetupError};
 use crate::follower::Feed;
 use crate::intake::Intake;
@@ -27,6 +28,8 @@ use crate::model::PaymentStatus;
 const PAUSE: Duration = Duration::from_millis(500);
 /// How long a gateway without a witness or a beacon gives a twin to answer.
 const TWIN_TIME: Duration = Duration::from_secs(10);
+/// The same for one that has its witness, and waits for twins that went down with it.
+const REUNION_TIME: Duration = Duration::from_secs(60);
 /// How long an answer waits for the beacon's payment.
 const MARK_TIME: Duration = Duration::from_secs(10);
 
@@ -35,8 +38,8 @@ pub struct Unsure {
     witness: PathBuf,
     asked: u64,
     since: Instant,
-    /// What the beacon had in these books, and so in any lost ones until it next paid.
-    beacons_outputs: Vec<OutputRow>,
+    has_witness: bool,
+    has_beacon: bool,
 }
 
 /// Must come before the books follow the ledger, since it may raise the alarm under which they hold credits.
@@ -46,34 +49,71 @@ pub async fn examine_start(
 ) -> Result<Option<Unsure>, SetupError> {
     let witness = books.witness_path(last_ledger_file);
     let witness = witness.map_err(|error| SetupError::file(last_ledger_file, error))?;
-    let beacons_outputs = books.beacons_outputs().await?;
-    let has_beacon = !beacons_outputs.is_empty();
+    // Books that no gateway has witnessed are from a time in which the beacon marked nothing.
+    let is_witnessed = books.watch_row().await?.witnessed != 0;
+    let has_beacon = is_witnessed && !books.beacons_outputs().await?.is_empty();
     if !has_beacon {
         tracing::warn!(
             "the customer {BEACON} has no money that it can pay, so after this machine's next start the gateway may need an operator"
         );
     }
-    if !witness.exists() && books.watch_row().await?.witnessed != 0 {
-        let (asked, since) = (books.ask_for_a_witness().await?, Instant::now());
-        if has_beacon {
-            books.set_unsure(true);
-            return Ok(Some(Unsure {
-                witness,
-                asked,
-                since,
-                beacons_outputs,
-            }));
+    let has_witness = witness.exists() || books.are_untouched().await?;
+    if has_witness {
+        // Unsure for now, so that it strikes no twin.
+        books.set_unsure(true, false);
+        books.take_witness(&witness).await?;
+        if !books.lacks_a_witness(i64::MAX.unsigned_abs()).await? {
+            books.set_unsure(false, false);
+            return Ok(None);
         }
-        while books.watch_row().await?.vouched < asked {
-            if since.elapsed() >= TWIN_TIME {
-                books.suspect_image().await?;
-                break;
-            }
-            sleep(PAUSE / 5).await;
+    }
+    let (asked, since) = (books.ask_for_a_witness().await?, Instant::now());
+    if has_witness || has_beacon {
+        books.set_unsure(true, has_beacon);
+        return Ok(Some(Unsure {
+            witness,
+            asked,
+            since,
+            has_witness,
+            has_beacon,
+        }));
+    }
+    while books.watch_row().await?.vouched < asked {
+        if since.elapsed() >= TWIN_TIME {
+            books.suspect_image().await?;
+            break;
         }
+        sleep(PAUSE / 5).await;
     }
     books.take_witness(&witness).await?;
     Ok(None)
+}
+
+/// Has a thread of its own beat the books' pulse for as long as they are open, so that no load passes for a standstill.
+pub fn keep_pulse(books: &Arc<Books>) {
+    let books = Arc::downgrade(books);
+    std::thread::spawn(move || {
+        while let Some(books) = books.upgrade() {
+            books.pulse().beat(now_ms());
+            drop(books);
+            std::thread::sleep(Pulse::GAP / 10);
+        }
+    });
+}
+
+/// The same as [`Watch::secure`], for an operator's command. A running gateway has the beacon pay.
+pub async fn secure_from_outside(books: &Books) -> Result<(), ApiError> {
+    let (decision, since) = (books.count_decision().await?, Instant::now());
+    while books.needs_marks().await? && books.watch_row().await?.marked < decision {
+        if since.elapsed() >= MARK_TIME {
+            return Err(ErrorCode::TryLater.because(format!(
+                "it is in force, but {BEACON} has not marked it on the ledger, so a restore could lose it unnoticed; \
+                 run the same command again while a gateway is ready"
+            )));
+        }
+        sleep(PAUSE / 10).await;
+    }
+    Ok(())
 }
 
 pub struct Watch {
@@ -103,7 +143,7 @@ impl Watch {
     /// lack the decision will not pay.
     pub async fn secure(&self) -> Result<(), ApiError> {
         let decision = self.count().await?;
-        if !self.needs_marks().await? {
+        if !self.books.needs_marks().await? {
             return Ok(());
         }
         let mut marked = self.marked.subscribe();
@@ -126,14 +166,6 @@ impl Watch {
         let (began, count) = (Instant::now(), self.books.count_decision().await?);
         *last = Some((began, count));
         Ok(count)
-    }
-
-    /// Books with an alarm sign nothing, and the operator must still be able to set their blocks again.
-    async fn needs_marks(&self) -> Result<bool, ApiError> {
-        if self.books.beacons_outputs().await?.is_empty() {
-            return Ok(false);
-        }
-        Ok(!self.books.has_alarm().await?)
     }
 
     pub async fn run(self: Arc<Watch>, mut unsure: Option<Unsure>) -> Infallible {
@@ -162,29 +194,40 @@ impl Watch {
     }
 
     async fn tend(&self, unsure: &mut Option<Unsure>) -> Result<(), SetupError> {
-        if let Some(start) = unsure {
-            // Lost books may have signed payments up to this start, which show only once they are applied.
-            let started_ms = now_ms().saturating_sub(millis(start.since.elapsed()));
-            let settled_ms = started_ms + self.books.settling_ms();
-            let is_vouched = self.books.watch_row().await?.vouched >= start.asked;
-            if is_vouched || self.books.progress().await?.close_time_ms > settled_ms {
-                // Lost books left no marks once a new least amount had made that money too little.
-                let usable = self.books.large_enough(start.beacons_outputs.clone());
-                if !is_vouched && usable.await?.is_empty() {
-                    self.books.suspect_image().await?;
-                }
-                self.books.take_witness(&start.witness).await?;
-                *unsure = None;
-            }
+        if let Some(start) = unsure
+            && self.is_spoken_for(start).await?
+        {
+            self.books.take_witness(&start.witness).await?;
+            self.books.set_unsure(false, false);
+            *unsure = None;
         }
         Ok(self.books.tend_witness().await?)
+    }
+
+    /// It is also true once an alarm has left that to an operator.
+    async fn is_spoken_for(&self, start: &Unsure) -> Result<bool, SetupError> {
+        let books = &self.books;
+        let is_vouched = books.watch_row().await?.vouched >= start.asked;
+        let have_all_spoken = start.has_witness && !books.lacks_a_witness(start.asked).await?;
+        if is_vouched || have_all_spoken || (start.has_witness && books.has_alarm().await?) {
+            return Ok(true);
+        } else if start.has_beacon {
+            // Lost books may have signed payments up to this start, which show only once they are applied.
+            let started_ms = now_ms().saturating_sub(millis(start.since.elapsed()));
+            return Ok(books.progress().await?.close_time_ms > started_ms + books.settling_ms());
+        }
+        let is_late = start.since.elapsed() >= REUNION_TIME;
+        if is_late {
+            books.suspect_absence().await?;
+        }
+        Ok(is_late)
     }
 
     /// Has one payment of the beacon cover all decisions so far. Returns false if it must be tried again.
     async fn mark(&self) -> Result<bool, ApiError> {
         let row = self.books.watch_row().await?;
         self.marked.send_replace(row.marked);
-        if row.marked >= row.decisions || !self.needs_marks().await? {
+        if row.marked >= row.decisions || !self.books.needs_marks().await? {
             return Ok(true);
         }
         for output in self.books.beacons_outputs().await? {

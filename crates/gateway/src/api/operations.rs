@@ -68,6 +68,7 @@ pub async fn status(api: &Api) -> Result<Status, ApiError> {
     let Standing {
         progress,
         readiness,
+        ..
     } = api.books.standing(now_ms()).await?;
     let backlog = api.books.backlog().await?;
     Ok(Status {

@@ -14,7 +14,7 @@ use trellis_ledger::{Domain, Hash};
 
 pub use super::rows::raise;
 use super::rows::{AlarmRow, Progress, suspect_restore};
-use super::{Books, doubts, lock_for_posting};
+use super::{Books, doubts, lock_for_posting, witness};
 use crate::clock::now_ms;
 use crate::database::{Cell, DatabaseError, Result, Session};
 use crate::error::{ApiError, ErrorCode};
@@ -25,6 +25,7 @@ const MAX_LAG_MS: u64 = 30_000;
 const ALARMS: Domain = Domain::new("trellis/gateway-alarms");
 pub(super) const MOVED: &str = "The books have moved to PostgreSQL. Set `database` to its URL, and resume here only if the move failed.";
 const STANDING: &str = "SELECT progress.*, EXISTS (SELECT 1 FROM alarms) AS has_alarm,
+    EXISTS (SELECT 1 FROM forgotten) AS has_forgotten,
     COALESCE((SELECT decisions FROM watch), 0) AS decisions FROM progress, owner";
 
 #[derive(sqlx::FromRow)]
@@ -35,6 +36,9 @@ struct StandingRow {
     ledger_ms: Option<u64>,
     rules: Option<String>,
     has_alarm: bool,
+    has_forgotten: bool,
+    #[sqlx(try_from = "Cell")]
+    knows_freezes: u8,
     #[sqlx(try_from = "Cell")]
     decisions: u64,
 }
@@ -49,6 +53,8 @@ struct HomeRow {
 /// How far the books have come, and whether anything new may be decided on them.
 pub struct Standing {
     pub progress: Progress,
+    /// Whether the books have met payments whose keys they may have forgotten.
+    pub has_forgotten: bool,
     pub readiness: std::result::Result<(), ApiError>,
 }
 
@@ -100,12 +106,15 @@ impl Books {
             ledger_ms,
             rules,
             has_alarm,
+            has_forgotten,
+            knows_freezes,
             decisions,
         } = session.one(sql, vec![]).await?;
         self.note_progress(&progress);
         // Books that are far behind may lack deposits, and payments signed then could expire unseen. And if they were
-        // restored while this gateway was down, only the ledgers up to its start can show it.
-        let needed_ms = self.lately_ms(ledger_ms, now_ms).max(self.started.ms());
+        // restored while this gateway was down or stood still, only the ledgers up to its start can show it.
+        let started_ms = self.started.ms().max(self.pulse.woke_ms());
+        let needed_ms = self.lately_ms(ledger_ms, now_ms).max(started_ms);
         let readiness = if has_alarm {
             Err(ErrorCode::Paused.because(
                 "the books may be out of date, so nothing is paid until an operator has run `trellis gateway resume`",
@@ -120,12 +129,17 @@ impl Books {
             Err(ErrorCode::TryLater.because(
                 "the gateway has seen no sealed ledger lately; send the same request again",
             ))
+        } else if knows_freezes == 0 && progress.ledger > 0 {
+            Err(ErrorCode::TryLater.because(
+                "no node has proved yet who was frozen before the books began; send the same request again",
+            ))
         } else {
             let policy = self.policy.as_ref();
             policy.map_or(Ok(()), |policy| policy.check(&self.assets))
         };
         Ok(Standing {
             progress,
+            has_forgotten,
             readiness,
         })
     }
@@ -171,6 +185,7 @@ impl Books {
                 .await?;
         }
         signs.extend(self.lost_decisions(session).await?);
+        signs.extend(self.lost_changes(session).await?);
         suspect_restore(session, signs).await
     }
 
@@ -227,6 +242,8 @@ impl Books {
                     .await?;
             }
             doubts::clear(&mut session).await?;
+            self.supersede_lost_changes(&mut session).await?;
+            witness::note_operators_word(&mut session).await?;
         }
         session.commit().await?;
         Ok(is_seen)

@@ -1,4 +1,4 @@
-//! Whom the bulk deposits that wait will credit. Until then such a customer's balance and history are not whole.
+//! Whom the bulk deposits and the outputs of the genesis that wait will credit. Until then such a customer's balance and history are not whole.
 
 use crate::database::{Result, Session};
 
@@ -16,14 +16,16 @@ impl Awaited {
         let sql = "SELECT customers FROM (SELECT customers, ledger FROM deferred ORDER BY first_output LIMIT $2) AS oldest
             WHERE ledger <= $1";
         let params = vec![ledger.into(), MOST_READ.into()];
-        let payees = session.query(sql, params).await?;
+        let first = "SELECT '\"' || customer || '\"' FROM first_outputs WHERE customer IS NOT NULL LIMIT $1";
+        let mut payees: Vec<(String,)> = session.query(first, vec![MOST_READ.into()]).await?;
+        payees.extend(session.query(sql, params).await?);
         Ok(Awaited { payees })
     }
 
     pub fn may_credit(&self, customer: &str) -> bool {
         // An id has no character that JSON would escape.
         let quoted = format!("\"{customer}\"");
-        self.payees.len() as u64 == MOST_READ
+        self.payees.len() as u64 >= MOST_READ
             || self.payees.iter().any(|(ids,)| ids.contains(&quoted))
     }
 }

@@ -161,7 +161,7 @@ impl Coins {
             free.get(*account).map_or(0, |rows| sum(rows)) < **total + u128::from(change)
         };
         let short = Vec::from_iter(wanted.iter().filter(is_short).map(|(account, _)| account));
-        let sql = "SELECT 1 FROM deferred LIMIT 1";
+        let sql = "SELECT 1 FROM deferred UNION ALL SELECT 1 FROM first_outputs WHERE customer IS NOT NULL LIMIT 1";
         let has_deferred = !short.is_empty() && session.first::<()>(sql, vec![]).await?.is_some();
         let mut all = largest(session, short, FOR_EVER).await?;
         let lacks = |(account, rows): &(&Account, &Vec<OutputRow>)| {

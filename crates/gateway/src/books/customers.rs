@@ -9,6 +9,7 @@ use trellis_ledger::AssetId;
 
 use super::awaited::Awaited;
 use super::freezes::frozen_among;
+use super::posting::claim_first_outputs;
 use super::rows::{
     ANNOUNCEMENT_REFERENCE, Account, AnnouncementRow, CUSTOMER_ID, CustomerRow, EntryRow, Holder,
     PaymentRow, RateRow,
@@ -119,6 +120,7 @@ impl Books {
             }
             written?;
         }
+        let mut addresses = Vec::new();
         if seed > 0 {
             // One that exists may not have been moved yet.
             let found: Vec<Holder> = session
@@ -129,8 +131,10 @@ impl Books {
             for row in &mut rows {
                 (row.address, row.seed) = found[&row.id];
             }
-            self.add_former_addresses(&mut session, &rows).await?;
+            addresses = self.add_former_addresses(&mut session, &rows).await?;
         }
+        addresses.extend(rows.iter().map(|row| row.address));
+        claim_first_outputs(&mut session, addresses).await?;
         session.commit().await?;
         Ok(rows)
     }

@@ -12,6 +12,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 /// The marks that are kept in the machine's memory: see `books::witness`.
 pub struct Witness {
+    /// Under which the books list it.
+    pub name: String,
     pub ledger: Mark,
     pub decisions: Mark,
 }

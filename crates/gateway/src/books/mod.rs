@@ -18,6 +18,8 @@ mod coins;
 mod compliance;
 mod customers;
 mod doubts;
+mod fingerprint;
+mod forgotten;
 mod freezes;
 mod inquiries;
 mod mark;
@@ -25,6 +27,7 @@ mod moving;
 mod orders;
 mod policy;
 mod posting;
+mod predecessors;
 mod queues;
 mod refunds;
 mod replay;
@@ -36,6 +39,7 @@ mod search;
 mod statement;
 #[cfg(test)]
 mod tests;
+mod twins;
 mod witness;
 
 use std::path::PathBuf;
@@ -51,6 +55,7 @@ use trellis_ledger::{AssetRules, Genesis, Hash, PublicKey, Rulebook};
 pub use self::alarms::{Alarms, Standing};
 use self::audit_log::AuditLog;
 use self::bulk::Bulk;
+use self::fingerprint::FingerprintFile;
 use self::mark::{Mark, Witness};
 pub use self::orders::{
     Claim, Countersign, Decision, DeskLeg, Freezing, Lease, Order, Origin, Pay, Recipient,
@@ -67,7 +72,7 @@ pub use self::search::{PaymentFilter, PaymentPage};
 pub use self::statement::{Line, Period, Statement};
 pub use self::witness::BEACON;
 use crate::SetupError;
-use crate::clock::Moment;
+use crate::clock::{Moment, Pulse};
 use crate::config::Compliance;
 use crate::database::{Cell, Database, DatabaseError, Result, Session};
 use crate::keys::Keys;
@@ -85,11 +90,17 @@ pub struct Books {
     /// Whether to record events for a webhook.
     has_webhook: bool,
     started: Moment,
+    pulse: Pulse,
     mark: Mark,
+    /// Beside that mark, for an operator's commands, which have no witness.
+    decisions_mark: Mark,
+    fingerprint_file: FingerprintFile,
     /// An operator's command has none.
     witness: OnceLock<Witness>,
     /// Whether this gateway still waits to learn that the books are no older ones.
     is_unsure: AtomicBool,
+    /// Whether it waits to learn that from the beacon.
+    asks_the_beacon: AtomicBool,
     policy: Option<Policy>,
     /// Stands for the rules that this gateway has put in force. An operator's command has none.
     rules: OnceLock<String>,
@@ -154,6 +165,12 @@ impl Books {
         // Before the database is looked at, so that the mark says nothing of what a twin does meanwhile.
         let path = &owner.last_ledger_file;
         let mark = Mark::open(path).map_err(|error| SetupError::file(path, error))?;
+        let beside = path.with_added_extension("decisions");
+        let decisions_mark =
+            Mark::open(&beside).map_err(|error| SetupError::file(&beside, error))?;
+        let beside = path.with_added_extension("fingerprint");
+        let fingerprint_file =
+            FingerprintFile::open(&beside).map_err(|error| SetupError::file(&beside, error))?;
         let found = match migrate(&database).await? {
             Some(found) => found,
             None => found(&database, &owner, &mark, opening.await?).await?,
@@ -193,7 +210,11 @@ impl Books {
             network: owner.network,
             has_webhook: owner.has_webhook,
             started,
+            pulse: Pulse::default(),
             mark,
+            decisions_mark,
+            fingerprint_file,
+            asks_the_beacon: AtomicBool::new(false),
             witness: OnceLock::new(),
             is_unsure: AtomicBool::new(false),
         };
@@ -211,6 +232,10 @@ impl Books {
 
     pub fn seeds(&self) -> &Seeds {
         &self.seeds
+    }
+
+    pub fn pulse(&self) -> &Pulse {
+        &self.pulse
     }
 
     pub fn network(&self) -> Hash {
@@ -310,6 +335,7 @@ async fn found(
         )
         .await?;
     save_trust(&mut session, &opening.trust).await?;
+    witness::note_founding(&mut session, &owner.keys).await?;
     if mark.get() > 0 {
         let what = "The books are new, but this gateway has had others. Check `database`.";
         rows::suspect_restore(&mut session, vec![what.into()]).await?;

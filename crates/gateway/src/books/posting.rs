@@ -7,6 +7,7 @@
 mod announced;
 mod deferred;
 mod freezes;
+mod genesis;
 mod quarantine;
 mod remittances;
 mod rescan;
@@ -18,8 +19,11 @@ use serde::Serialize;
 use trellis_client::api::Address;
 use trellis_ledger::{AssetId, Hash, Header, Ledger, Output, Payment, PublicKey};
 
+pub(super) use self::genesis::claim_first_outputs;
 use self::quarantine::Quarantine;
 pub use self::rescan::Rescan;
+use super::fingerprint::{self, Fingerprint};
+use super::forgotten::ForgottenRow;
 use super::rows::*;
 use super::{Books, Trust, alarms, doubts, lock_for_posting, refunds, save_trust, witness};
 use crate::clock::timestamp;
@@ -108,6 +112,9 @@ struct Posting<'a> {
     alarms: Vec<String>,
     /// Where unknown spends that look like sweeps took the money.
     sweep_targets: Vec<Address>,
+    forgotten: Vec<ForgottenRow>,
+    /// From the last payment of the beacon that the books did not make.
+    lost_fingerprint: Option<Fingerprint>,
     days: BTreeMap<(Day, AssetId), i128>,
 }
 
@@ -139,6 +146,12 @@ impl Books {
                 "ledger {next} does not follow its ledger {last}"
             )));
         }
+        if (run.iter()).any(|ledger| ledger.header.rulebook != before.rulebook) {
+            self.doubt_the_beacon(&mut session).await?;
+        }
+        if before.ledger == 0 {
+            freezes::note_all_known(&mut session).await?;
+        }
         let mut payments = Vec::from_iter(run.iter().flat_map(|ledger| &ledger.payments));
         self.post_freezes(&mut session, &payments).await?;
         let mut created = customers_outputs(&mut session, &payments).await?;
@@ -160,7 +173,12 @@ impl Books {
             posting.write(&mut session, last).await?;
         }
         let all = run.iter().flat_map(|ledger| &ledger.payments);
-        refunds::note_forgotten(&mut session, all.map(|it| &it.payment).collect()).await?;
+        refunds::note_forgotten(
+            &mut session,
+            &self.keys,
+            all.map(|it| &it.payment).collect(),
+        )
+        .await?;
         if let Some(trust) = trust {
             save_trust(&mut session, trust).await?;
         }
@@ -194,6 +212,8 @@ impl<'a> Posting<'a> {
             events: Vec::new(),
             alarms: Vec::new(),
             sweep_targets: Vec::new(),
+            forgotten: Vec::new(),
+            lost_fingerprint: None,
             days: BTreeMap::new(),
         })
     }
@@ -290,8 +310,24 @@ impl<'a> Posting<'a> {
                 self.quarantine
                     .examine(self.books, &mut entry, outputs, own, announcement);
             }
+            if kind == EntryKind::UnknownSpend {
+                self.remember(&entry, applied);
+            }
             self.report_entry(&entry);
             self.entries.push(entry);
+        }
+    }
+
+    /// Keeps what an unknown spend says of the books that made it.
+    fn remember(&mut self, entry: &EntryRow, applied: &Applied) {
+        let payment = applied.payment.view();
+        let is_beacons = entry.customer == witness::BEACON;
+        match is_beacons
+            .then(|| self.books.fingerprint_in(payment))
+            .flatten()
+        {
+            Some(found) => self.lost_fingerprint = Some(found),
+            None => self.forgotten.extend(ForgottenRow::of(entry, payment)),
         }
     }
 
@@ -454,6 +490,10 @@ impl<'a> Posting<'a> {
                 "ON CONFLICT DO NOTHING",
             )
             .await?;
+        (session.upsert("forgotten", &self.forgotten, "ON CONFLICT DO NOTHING")).await?;
+        if let Some(found) = self.lost_fingerprint {
+            fingerprint::note_lost(session, found).await?;
+        }
         alarms::raise(session, self.alarms).await?;
         add_to_days(session, self.days).await
     }

@@ -2,12 +2,13 @@
 
 use std::collections::HashMap;
 
-use trellis_ledger::{AssetId, Output, Payment};
+use trellis_ledger::{AssetId, Payment, PublicKey, SecretKey};
 
 use super::Books;
 use super::rows::{ANNOUNCEMENT_REFERENCE, AnnouncementRow, EntryRow, PaymentRow};
-use crate::database::{Cell, Key, Result, Session};
+use crate::database::{Key, Result, Session};
 use crate::error::{ApiError, ErrorCode};
+use crate::keys::Keys;
 use crate::model::{EntryKind, PaymentKind, PaymentStatus, check_text};
 use crate::money::Money;
 
@@ -26,15 +27,6 @@ const LEEWAY_PERCENT: u128 = 10;
 
 /// A refund's reference begins with this many bytes of its own.
 const OWN_REFERENCE_BYTES: usize = 16;
-
-#[derive(sqlx::FromRow)]
-struct Received {
-    reference: String,
-    #[sqlx(try_from = "Cell")]
-    asset: AssetId,
-    #[sqlx(try_from = "Cell")]
-    amount: u64,
-}
 
 type Reply<T> = std::result::Result<T, ApiError>;
 
@@ -154,37 +146,43 @@ async fn entries_returning(
     session.query(sql, params).await
 }
 
-/// While an alarm stands, takes note of the refunds among `payments`. It goes by their references and not by who signed,
-/// since the books may lack the seed of the address that paid. A refund also pays out exactly what the payee got, to the
-/// sender or to a desk, so a stranger's cent does not pass for one.
+/// The key that signs a refund beside the payee, once the firm has changed its seed. It comes from the first seed, which
+/// all of the firm's books have, so they know the refund even if they lack the seed of the address that paid.
+pub(super) fn second_signer(keys: &Keys, refunds_reference: &[u8]) -> Option<SecretKey> {
+    let returned = refunds_reference.get(OWN_REFERENCE_BYTES..)?;
+    (!returned.is_empty()).then(|| keys.refund_key(returned))
+}
+
+/// Takes note of the refunds among `payments` that have their second signer. A refund without one is a spend from an
+/// address under the first seed, and so has an entry.
 pub(super) async fn note_forgotten(
     session: &mut Session,
-    mut payments: Vec<&Payment>,
+    keys: &Keys,
+    payments: Vec<&Payment>,
 ) -> Result<()> {
-    payments.retain(|payment| payment.view().reference().len() > OWN_REFERENCE_BYTES);
-    let sql = "SELECT 1 FROM alarms LIMIT 1";
-    if payments.is_empty() || session.first::<()>(sql, vec![]).await?.is_none() {
-        return Ok(());
+    let mut signers = HashMap::<String, Vec<PublicKey>>::new();
+    for payment in payments.into_iter().map(Payment::view) {
+        let returned = payment.reference().get(OWN_REFERENCE_BYTES..);
+        if let (Some(returned @ [_, ..]), Some(second)) = (returned, payment.signers().nth(1)) {
+            signers
+                .entry(hex::encode(returned))
+                .or_default()
+                .push(second);
+        }
     }
-    let mut paid_out = HashMap::<String, Vec<Output>>::new();
-    for payment in payments {
-        let returned = hex::encode(&payment.view().reference()[OWN_REFERENCE_BYTES..]);
-        (paid_out.entry(returned).or_default()).extend(payment.view().outputs());
-    }
-    let (columns, references) = ("SELECT reference, asset, amount", paid_out.keys().collect());
-    let mut received: Vec<Received> = session
+    let mut received: Vec<(String,)> = session
         .query_by(
-            columns,
+            "SELECT reference",
             ANNOUNCEMENT_REFERENCE,
-            references,
+            signers.keys().collect(),
             "AND ledger IS NOT NULL",
         )
         .await?;
-    received.retain(|row| {
-        let mut outputs = paid_out[&row.reference].iter();
-        outputs.any(|it| (it.asset, it.amount) == (row.asset, row.amount))
+    received.retain(|(reference,)| {
+        let key = hex::decode(reference).map(|bytes| keys.refund_key(&bytes).public());
+        key.is_ok_and(|key| signers[reference].contains(&key))
     });
-    let rows = (received.iter()).map(|row| serde_json::json!({ "reference": row.reference }));
+    let rows = (received.iter()).map(|row| serde_json::json!({ "reference": row.0 }));
     session
         .upsert(
             "seen_refunds",

@@ -7,6 +7,7 @@ use serde::Serialize;
 use trellis_client::api::Address;
 use trellis_ledger::PublicKey;
 
+use super::posting::claim_first_outputs;
 use super::rows::{CustomerRow, Holder, OutputRow};
 use super::{Books, doubts, lock_for_posting};
 use crate::clock::now_ms;
@@ -112,6 +113,8 @@ impl Books {
         let sql = "UPDATE customers SET address = given.address, seed = given.seed
             FROM given WHERE customers.id = given.id AND customers.seed < given.seed";
         session.execute_given("customers", &present, sql).await?;
+        let addresses = present.iter().chain(&former).map(|holder| holder.address);
+        claim_first_outputs(&mut session, addresses.collect()).await?;
         session.commit().await?;
         Ok(true)
     }
@@ -121,10 +124,12 @@ impl Books {
         &self,
         session: &mut Session,
         customers: &[CustomerRow],
-    ) -> Result<()> {
+    ) -> Result<Vec<Address>> {
         let moved = customers.iter().filter(|row| row.seed > 0);
         let former = moved.flat_map(|row| self.holders_up_to(&row.id, row.seed - 1));
-        save_former(session, &Vec::from_iter(former), None).await
+        let former = Vec::from_iter(former);
+        save_former(session, &former, None).await?;
+        Ok(former.iter().map(|holder| holder.address).collect())
     }
 
     /// Outputs under `seed` that nothing holds, by rising number.

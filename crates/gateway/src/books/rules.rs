@@ -13,11 +13,7 @@ use crate::database::Result;
 
 impl Books {
     pub async fn put_rules_in_force(&self, config: Option<&Compliance>) -> Result<()> {
-        // Twins may reach one screening service by different URLs.
-        let rules = config.map(|rules| Compliance {
-            screening_url: rules.screening_url.as_ref().map(|_| String::new()),
-            ..rules.clone()
-        });
+        let rules = config.map(Compliance::common);
         let id = (self.keys).id("rules", "rules", json!(rules).to_string().as_bytes());
         let mut session = self.database.transaction().await?;
         lock_for_posting(&mut session).await?;

@@ -16,6 +16,7 @@ use super::rows::{OutputRow, suspect_restore};
 use crate::SetupError;
 use crate::clock::{now_ms, timestamp};
 use crate::database::{Cell, Result, Session};
+use crate::keys::Keys;
 
 /// The customer whose payments to itself mark the books' decisions on the ledger, if the firm has given it any money.
 pub const BEACON: &str = "trellis.beacon";
@@ -33,6 +34,7 @@ pub struct WatchRow {
     pub vouched: u64,
     #[sqlx(try_from = "Cell")]
     pub witnessed: u8,
+    founded_in: Option<String>,
 }
 
 #[derive(sqlx::FromRow)]
@@ -50,7 +52,7 @@ impl Books {
         let shared = Some(PathBuf::from("/dev/shm")).filter(|folder| folder.is_dir());
         let given = std::env::var_os("RUNTIME_DIRECTORY").map(PathBuf::from);
         let folder = given.or(shared).unwrap_or_else(std::env::temp_dir);
-        let boot = std::fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default();
+        let boot = boot_id();
         let file = last_ledger_file.canonicalize()?;
         let subject = [&self.network.0, &*boot, file.as_os_str().as_encoded_bytes()].concat();
         Ok(folder.join(self.keys.id("trellis-witness", "witness", &subject)))
@@ -62,23 +64,61 @@ impl Books {
         let decisions = open(&path.with_added_extension("decisions"))?;
         let ledger = open(path)?;
         self.mark.advance(ledger.get());
-        self.witness.get_or_init(|| Witness { ledger, decisions });
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
+        let name = self.keys.id("witness", "its name", name.as_bytes());
+        let witness = self.witness.get_or_init(|| Witness {
+            name,
+            ledger,
+            decisions,
+        });
         self.bookmark().await?;
-        raise_to(&mut self.database.write().await?, "witnessed", 1).await?;
-        self.set_unsure(false);
-        Ok(())
+        self.report_witness(&witness.name, 0).await?;
+        Ok(raise_to(&mut self.database.write().await?, "witnessed", 1).await?)
+    }
+
+    /// Whether no gateway can have run on these books: none has by their own account, and they were made since this
+    /// machine started, so they are not from an image. Books of version 0.1.0 have no such account.
+    pub async fn are_untouched(&self) -> Result<bool> {
+        let row = self.watch_row().await?;
+        Ok(row.witnessed == 0 && row.founded_in == Some(this_boot(&self.keys)))
     }
 
     /// While it is unsure, a gateway decides nothing new.
-    pub fn set_unsure(&self, is_unsure: bool) {
+    pub fn set_unsure(&self, is_unsure: bool, asks_the_beacon: bool) {
+        self.asks_the_beacon
+            .store(asks_the_beacon, Ordering::Release);
         self.is_unsure.store(is_unsure, Ordering::Release);
+    }
+
+    /// The books are about to post a change of the rules. A least amount may have kept the beacon from marking what lost
+    /// books decided, even if it has been lowered again.
+    pub(super) async fn doubt_the_beacon(&self, session: &mut Session) -> Result<()> {
+        if !self.asks_the_beacon.load(Ordering::Acquire) {
+            return Ok(());
+        }
+        let what = format!(
+            "The network's rules changed while no gateway was sure of the books, so {BEACON} cannot show whether they were restored."
+        );
+        suspect_restore(session, vec![what]).await
+    }
+
+    /// For a gateway whose witness has been away, and whose twins stay away.
+    pub async fn suspect_absence(&self) -> Result<()> {
+        let what = format!(
+            "At {}, a gateway had started while a twin stayed down, and could not tell whether the books have all that \
+             this twin decided. To let it tell, give the customer {BEACON} more than the least amount of an asset.",
+            timestamp(now_ms())
+        );
+        let mut session = self.database.transaction().await?;
+        suspect_restore(&mut session, vec![what]).await?;
+        session.commit().await
     }
 
     /// For a gateway that has no witness, and no other way to tell.
     pub async fn suspect_image(&self) -> Result<()> {
         let what = format!(
-            "At {}, a gateway started for the first time since its machine did, and could not tell whether that machine \
-             was restored from an image. To let it tell, give the customer {BEACON} more than the least amount of an asset.",
+            "At {}, a gateway started for the first time since its machine did, or since version 0.1.0, and could not tell \
+             whether that machine was restored from an image. To let it tell, give the customer {BEACON} more than the least amount of an asset.",
             timestamp(now_ms())
         );
         let mut session = self.database.transaction().await?;
@@ -103,10 +143,13 @@ impl Books {
         let (seen, row) = (self.decisions_seen(), self.watch_row().await?);
         if row.decisions < seen || row.vouched < row.asked {
             self.bookmark().await?;
-            raise_to(&mut self.database.write().await?, "vouched", row.asked).await?;
+            if !self.is_unsure.load(Ordering::Acquire) {
+                raise_to(&mut self.database.write().await?, "vouched", row.asked).await?;
+            }
         }
         witness.decisions.advance(row.decisions);
-        Ok(())
+        self.keep_fingerprint().await?;
+        self.report_witness(&witness.name, row.asked).await
     }
 
     /// Counts the decisions that have been committed so far as one more, and returns its number.
@@ -120,10 +163,16 @@ impl Books {
             raise_to(&mut session, "decisions", count).await?;
         }
         session.commit().await?;
+        self.decisions_mark.advance(count);
         if let Some(witness) = self.witness.get() {
             witness.decisions.advance(count);
         }
         Ok(count)
+    }
+
+    /// Books with an alarm sign nothing, and the operator must still be able to set their blocks again.
+    pub async fn needs_marks(&self) -> Result<bool> {
+        Ok(!self.beacons_outputs().await?.is_empty() && !self.has_alarm().await?)
     }
 
     /// A payment of the beacon that was signed after that decision has been confirmed.
@@ -148,7 +197,7 @@ impl Books {
     }
 
     /// Those of `outputs` that have their asset's least amount, as the books know it now.
-    pub async fn large_enough(&self, mut outputs: Vec<OutputRow>) -> Result<Vec<OutputRow>> {
+    async fn large_enough(&self, mut outputs: Vec<OutputRow>) -> Result<Vec<OutputRow>> {
         if !outputs.is_empty() {
             let sql = "SELECT asset, least_amount FROM assets WHERE least_amount > 0";
             let rules: Vec<LeastRow> = self.database.read().await?.query(sql, vec![]).await?;
@@ -160,7 +209,8 @@ impl Books {
     }
 
     pub(super) fn decisions_seen(&self) -> u64 {
-        (self.witness.get()).map_or(0, |witness| witness.decisions.get())
+        let witnessed = (self.witness.get()).map_or(0, |witness| witness.decisions.get());
+        witnessed.max(self.decisions_mark.get())
     }
 
     /// The sign of a restore, if the books lack decisions that the witness has seen. It is given only once.
@@ -172,6 +222,29 @@ impl Books {
         raise_to(session, "decisions", seen).await?;
         Ok(Some(went_back(seen)))
     }
+}
+
+pub(super) async fn note_founding(session: &mut Session, keys: &Keys) -> Result<()> {
+    let sql = "INSERT INTO watch (id, founded_in, seem_first) VALUES (1, $1, 1)";
+    session
+        .execute(sql, vec![this_boot(keys).as_str().into()])
+        .await
+}
+
+/// An operator has answered for the books, so neither absent twins nor earlier books have any more to say.
+pub(super) async fn note_operators_word(session: &mut Session) -> Result<()> {
+    session.execute("DELETE FROM witnesses", vec![]).await?;
+    session
+        .execute("UPDATE watch SET seem_first = 0", vec![])
+        .await
+}
+
+fn boot_id() -> Vec<u8> {
+    std::fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default()
+}
+
+fn this_boot(keys: &Keys) -> String {
+    keys.id("boot", "boot", &boot_id())
 }
 
 fn went_back(seen: u64) -> String {

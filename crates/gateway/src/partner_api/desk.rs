@@ -122,9 +122,11 @@ impl Desk {
         let (quote, view) = (self.recognize(firm, quote)?, payment.view());
         let id = view.id(&self.books.network());
         let sender = view.signers().zip(view.signatures()).next();
-        if view.expiry_ms() > quote.expires_ms
-            || !sender.is_some_and(|(key, signature)| key.verifies(&id, &signature))
-        {
+        // A refund may have a second signer before the desk.
+        let count = if view.signers().len() > 2 { 2 } else { 1 };
+        let is_signed = (view.signers().zip(view.signatures()).take(count))
+            .all(|(key, signature)| key.verifies(&id, &signature));
+        if view.expiry_ms() > quote.expires_ms || sender.is_none() || !is_signed {
             return Err(ErrorCode::BadRequest
                 .because("the payment outlasts the quote, or its sender has not signed it"));
         }

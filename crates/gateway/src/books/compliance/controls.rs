@@ -84,6 +84,8 @@ impl Books {
             blocked: controls.blocked.into(),
             daily_limits: json!(controls.daily_limits).to_string(),
         };
+        // This change would make restored books seem newer than the ones that they must come up to.
+        self.keep_fingerprint().await?;
         let (mut session, _) = self.begin_decision(now_ms).await?;
         if let Some(shown) = shown {
             let mut found = load(&mut session, vec![&row.customer]).await?;
@@ -97,6 +99,12 @@ impl Books {
         session
             .execute(note, vec![customer.into(), now_ms.into()])
             .await?;
+        let new = (
+            row.customer.clone(),
+            row.blocked.into(),
+            row.daily_limits.clone(),
+        );
+        self.note_controls(&mut session, &new).await?;
         let replace = "ON CONFLICT (customer) DO UPDATE SET blocked = excluded.blocked, daily_limits = excluded.daily_limits";
         session.upsert("controls", &[row], replace).await?;
         // After a restore, this is the firm's only record of the blocks that the books have lost.
@@ -110,7 +118,8 @@ impl Books {
         session
             .upsert("events", event.as_slice(), "ON CONFLICT DO NOTHING")
             .await?;
-        Ok(session.commit().await?)
+        session.commit().await?;
+        Ok(self.keep_fingerprint().await?)
     }
 
     /// A transaction during which nothing is signed.

@@ -17,12 +17,16 @@ use super::order::{
 };
 use super::refunds::Refunds;
 use crate::books::coins::{Account, Coins, Selection, Shortage};
+use crate::books::fingerprint::Fingerprint;
+use crate::books::forgotten::NewKey;
+use crate::books::refunds::second_signer;
 use crate::books::rows::*;
 use crate::books::{Books, Standing};
 use crate::database::{self, Session};
 use crate::error::{ApiError, ErrorCode};
 use crate::model::{PaymentKind, PaymentStatus, is_phone};
 use crate::money::Money;
+use crate::salted::SaltedKey;
 
 #[derive(Serialize)]
 struct Hold {
@@ -36,6 +40,10 @@ pub struct Batch<'a> {
     standing: Standing,
     now_ms: u64,
     precedents: HashMap<String, Precedent>,
+    /// The answers for keys that paid in books which have been lost, by their payments' ids.
+    forgotten: HashMap<String, ApiError>,
+    /// If the beacon is to pay.
+    fingerprint: Option<Fingerprint>,
     /// By id, and by phone number.
     customers: HashMap<String, CustomerRow>,
     coins: Coins,
@@ -74,8 +82,21 @@ impl<'a> Batch<'a> {
         let reserved = orders.iter().flat_map(|order| reserved_inputs(order));
         let numbers = Vec::from_iter(reserved.chain(leases.inputs()));
         let named: Vec<OutputRow> = session.select(OUTPUT_NUMBER, numbers).await?;
+        let mut forgotten = HashMap::new();
+        if standing.has_forgotten {
+            let keys = orders
+                .iter()
+                .filter_map(|it| new_key(books, it, &customers));
+            forgotten = books.recognise(session, &Vec::from_iter(keys)).await?;
+        }
+        let mut fingerprint = None;
+        if orders.iter().any(|order| matches!(order, Order::Mark(_))) {
+            fingerprint = Some(books.own_fingerprint(session).await?);
+        }
         Ok(Batch {
             books,
+            forgotten,
+            fingerprint,
             standing,
             now_ms,
             precedents: load_precedents(session, orders).await?,
@@ -102,6 +123,9 @@ impl<'a> Batch<'a> {
         // A key that has been used gets its answer whatever state the books are in. Nothing new is decided on doubtful
         // books, not even a refusal: it would say that a key never paid, which they may have forgotten.
         if let (None, Err(error)) = (precedent, &self.standing.readiness) {
+            return Decision::Refused(error.clone());
+        }
+        if let (None, Some(error)) = (precedent, self.forgotten.get(order.payment_id())) {
             return Decision::Refused(error.clone());
         }
         if order.claim().is_some_and(|claim| self.gate.is_taken(claim)) {
@@ -236,10 +260,19 @@ impl<'a> Batch<'a> {
         }
         let key = self.key(selection.seed, &payer.id)?;
         let expires_ms = (order.agreed_expiry_ms).unwrap_or(self.now_ms + self.books.lifetime_ms());
-        let draft = PaymentBuilder {
+        let mut draft = PaymentBuilder {
             expiry_ms: expires_ms,
             ..draft(order, key.public(), payee, &selection, had_to_wait)
         };
+        let needs_second = order.claim.refund_of().is_some() && selection.seed > 0;
+        let second = needs_second.then(|| second_signer(&self.books.keys, &order.reference));
+        let second = second.flatten();
+        if let Some(second) = &second {
+            draft.signers.insert(1, second.public());
+            if !draft.spans.is_empty() {
+                draft.spans.insert(1, draft.spans[0].clone());
+            }
+        }
         // In a plain payment the firm names the payee, so a customer may pay itself, as it does to merge its outputs.
         if order.claim.origin.kind != PaymentKind::Payment {
             let outputs = draft.outputs.iter().copied();
@@ -247,7 +280,8 @@ impl<'a> Batch<'a> {
         }
         let malformed = |error| ErrorCode::BadRequest.because(error);
         let ledger_payment = draft.id(&self.books.network).map_err(malformed)?;
-        let mut signatures = vec![key.sign(&ledger_payment)];
+        let mut signatures = vec![SaltedKey::of(&key).sign(&order.claim.id, &ledger_payment)];
+        signatures.extend(second.map(|second| second.sign(&ledger_payment)));
         // The desk fills in its own.
         signatures.extend(order.exchange.as_ref().map(|_| Signature([0; 64])));
         let signed = draft.with_signatures(&signatures).map_err(malformed)?;
@@ -482,6 +516,33 @@ fn spending(order: &Order) -> Option<(&str, AssetId, u128)> {
         Order::Sweep(sweep) | Order::Mark(sweep) => Some((&sweep.customer, sweep.asset, 0)),
         Order::Refuse(..) => None,
     }
+}
+
+/// What a payment under the order's key would have looked like, if lost books had made it.
+fn new_key<'a>(
+    books: &Books,
+    order: &'a Order,
+    customers: &'a HashMap<String, CustomerRow>,
+) -> Option<NewKey<'a>> {
+    let (Order::Reserve(Reserve { from, price, .. }) | Order::Pay(Pay { from, price, .. })) = order
+    else {
+        return None;
+    };
+    let customer = &customers.get(from)?.id;
+    let is_to_itself = match order {
+        Order::Pay(pay) => match pay.recipient {
+            Recipient::Customer => customers
+                .get(&pay.payee)
+                .is_some_and(|it| it.id == *customer),
+            Recipient::Address(address) => books.seeds.addresses(customer).contains(&address),
+        },
+        _ => false,
+    };
+    Some(NewKey {
+        id: order.payment_id(),
+        customer,
+        price: if is_to_itself { 0 } else { price.units },
+    })
 }
 
 fn reserved_inputs(order: &Order) -> &[u64] {

@@ -1,16 +1,47 @@
 //! What issuers' orders to freeze and thaw do to the books.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde_json::json;
 use trellis_ledger::{AssetId, PublicKey};
 
 use super::{Applied, holders_of};
-use crate::books::Books;
+use crate::books::{Books, Progress, lock_for_posting};
 use crate::database::{Result, Session};
 use crate::model::FreezeEvent;
 
 impl Books {
+    /// Whether the books have the freezes from before they began. Until then they decide nothing.
+    pub async fn knows_freezes(&self) -> Result<bool> {
+        knows_freezes(&mut self.database.read().await?).await
+    }
+
+    /// An asset is freezable from its beginning or never, so under the first rulebook only the genesis has a say.
+    pub fn has_never_frozen(&self, progress: &Progress) -> bool {
+        !self.genesis.assets.iter().any(|asset| asset.freezable)
+            && progress.rulebook == self.genesis.rulebook().hash()
+    }
+
+    /// `lists` say who was frozen after some ledger that the books have posted. They have every order since then.
+    pub async fn learn_freezes(
+        &self,
+        lists: &BTreeMap<AssetId, BTreeSet<PublicKey>>,
+    ) -> Result<()> {
+        let mut session = self.database.transaction().await?;
+        lock_for_posting(&mut session).await?;
+        if !knows_freezes(&mut session).await? {
+            let sql = "INSERT INTO frozen (asset, address) SELECT asset, address FROM given
+                WHERE (asset, address) NOT IN (SELECT asset, address FROM thawed) ON CONFLICT DO NOTHING";
+            for (asset, owners) in lists {
+                let row = |owner: &PublicKey| json!({ "asset": asset, "address": owner.address() });
+                let rows = Vec::from_iter(owners.iter().map(row));
+                session.execute_given("frozen", &rows, sql).await?;
+            }
+            note_all_known(&mut session).await?;
+        }
+        session.commit().await
+    }
+
     pub(super) async fn post_freezes(
         &self,
         session: &mut Session,
@@ -71,6 +102,20 @@ pub(super) async fn save_freezes(
     session
         .upsert("frozen", &rows(true), "ON CONFLICT DO NOTHING")
         .await?;
+    let note = "INSERT INTO thawed (asset, address) SELECT asset, address FROM given
+        WHERE (SELECT knows_freezes FROM progress) = 0 ON CONFLICT DO NOTHING";
+    session.execute_given("frozen", &rows(false), note).await?;
     let thaw = "DELETE FROM frozen WHERE (asset, address) IN (SELECT asset, address FROM given)";
     session.execute_given("frozen", &rows(false), thaw).await
+}
+
+async fn knows_freezes(session: &mut Session) -> Result<bool> {
+    let sql = "SELECT 1 FROM progress WHERE knows_freezes = 1";
+    Ok(session.first::<()>(sql, vec![]).await?.is_some())
+}
+
+pub(super) async fn note_all_known(session: &mut Session) -> Result<()> {
+    session.execute("DELETE FROM thawed", vec![]).await?;
+    let sql = "UPDATE progress SET knows_freezes = 1";
+    session.execute(sql, vec![]).await
 }

@@ -11,9 +11,9 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 
 use serde::Serialize;
 use serde_json::json;
-use trellis_ledger::{AssetId, GENESIS_CHUNK_OUTPUTS, Genesis, Hash, Output, PublicKey};
+use trellis_ledger::{AssetId, GENESIS_CHUNK_OUTPUTS, Hash, Output, PublicKey};
 
-use super::freezes::save_freezes;
+use super::freezes::{note_all_known, save_freezes};
 use super::{Applied, AppliedLedger, Movement, Posting, customers_outputs, holders_of};
 use crate::books::rows::{EntryRow, Holder, OutputRow};
 use crate::books::{Books, doubts, lock_for_posting};
@@ -133,7 +133,7 @@ impl Rescan {
 
 impl Posting<'_> {
     /// An output of the genesis is a deposit, which has the hash of the genesis in the place of a payment's id.
-    fn enter_first_output(&mut self, row: &OutputRow) {
+    pub(super) fn enter_first_output(&mut self, row: &OutputRow) {
         let EntryKey {
             customer,
             ledger,
@@ -194,8 +194,7 @@ impl Books {
         index: u64,
         bytes: &[u8],
     ) -> Result<()> {
-        let hash = self.genesis.chunks.get(index as usize);
-        if rescan.ledger > 0 || hash != Some(&Genesis::chunk_hash(bytes)) {
+        if rescan.ledger > 0 || !self.is_chunk(index, bytes) {
             return Err(not_the_same(0));
         }
         let mut session = self.database.read().await?;
@@ -208,10 +207,7 @@ impl Books {
             let Holder { id, seed, .. } = holders.get(&output.owner)?.clone();
             Some(OutputRow::free(number, (id, seed), output))
         }));
-        let keys = Vec::from_iter(rows.iter().map(EntryKey::of_first_output));
-        let entered = entries_at(&mut session, &keys, "SELECT * FROM entries", "").await?;
-        let entered =
-            HashSet::<u64>::from_iter(entered.iter().map(|row| row.place - GENESIS_PLACE));
+        let entered = entered_first_outputs(&mut session, &rows).await?;
         let missed = rows
             .into_iter()
             .filter(|row| !entered.contains(&row.number));
@@ -320,6 +316,9 @@ impl Books {
         let shown = Vec::from_iter(entries.map(|row| row.show(&self.assets, None)));
         posting.write_entries(&mut session).await?;
         save_freezes(&mut session, &rescan.freezes).await?;
+        if rescan.after == 0 {
+            note_all_known(&mut session).await?;
+        }
         note_late_outputs_found(&mut session, rescan).await?;
         doubts::note_rescan(&mut session, rescan.after, rescan.owed.unwrap_or(0)).await?;
         session.commit().await?;
@@ -352,6 +351,19 @@ async fn note_late_outputs_found(session: &mut Session, rescan: &Rescan) -> Resu
     session
         .execute_given("former_addresses", &Vec::from_iter(left), sql)
         .await
+}
+
+/// The numbers of those of these outputs of the genesis that have been credited.
+pub(super) async fn entered_first_outputs(
+    session: &mut Session,
+    rows: &[OutputRow],
+) -> Result<HashSet<u64>> {
+    let keys = Vec::from_iter(rows.iter().map(EntryKey::of_first_output));
+    let entered = entries_at(session, &keys, "SELECT * FROM entries", "").await?;
+    Ok(entered
+        .iter()
+        .map(|row| row.place - GENESIS_PLACE)
+        .collect())
 }
 
 async fn entries_at(

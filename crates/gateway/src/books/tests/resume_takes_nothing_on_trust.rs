@@ -142,9 +142,8 @@ async fn a_stranger_who_copies_a_reference_onto_other_money_does_not_use_up_the_
     assert!(matches!(decision, Decision::Payment(_)), "{decision:?}");
 }
 
-/// Such a payment cannot be told from a refund that was signed under a seed which the books lack.
+/// A refund that was signed under a seed which the books lack differs only by its second signer.
 #[tokio::test]
-#[should_panic(expected = "a stranger used up the refund")] // Expected to fail: bug 25.
 async fn a_stranger_who_copies_a_reference_and_its_amount_does_not_use_up_the_refund() {
     let mut fixture = Fixture::new().await;
     fixture.receive_a_remittance().await;
@@ -219,22 +218,6 @@ async fn a_rescan_from_the_start_credits_the_outputs_of_the_genesis_once() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "her outputs of the genesis are in no balance")] // Expected to fail: bug 33.
-async fn books_that_begin_at_the_genesis_credit_its_outputs_without_a_rescan() {
-    let mut fixture = Fixture::new().await;
-    let outputs = [output(fixture.address("ann"), USD, 7); 10];
-    fixture.books.genesis.fund(&outputs).unwrap();
-    fixture.post(1, &[]).await;
-    let balances = fixture.books.balances("ann").await.unwrap();
-    assert!(
-        balances.iter().any(|balance| balance.amount == "70"),
-        "her outputs of the genesis are in no balance"
-    );
-}
-
-/// Nothing outside the books says which customers were blocked, so `--controls-set` is only the operator's word.
-#[tokio::test]
-#[should_panic(expected = "a blocked customer paid")] // Expected to fail: bug 29.
 async fn a_block_outlasts_a_restore_although_the_operator_forgets_to_set_it_again() {
     let mut fixture = Fixture::with_rules(false).await;
     fixture.deposit("ann", USD, &[10]).await;

@@ -63,7 +63,6 @@ async fn a_rescan_finds_a_freeze_from_before_the_books_began() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a frozen customer paid")] // Expected to fail: bug 75.
 async fn new_books_know_of_a_freeze_from_before_they_began() {
     assert!(!pays_though_frozen(false).await, "a frozen customer paid");
 }

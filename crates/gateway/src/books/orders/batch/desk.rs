@@ -149,6 +149,7 @@ impl Batch<'_> {
 /// That the desk's signature is for the leased inputs and nothing else, and that it gets the price and its change.
 /// The payment must have no extension, whose meaning a later protocol may define. Nor may it have more outputs than
 /// the payee and the sender's change need, since the desk submits it, and its own firm answers for their growth.
+/// The desk signs last, after the sender and a refund's second signer.
 fn check_leg(order: &Countersign, leg: &DeskLeg) -> Result<(), ApiError> {
     let (payment, desk) = (order.payment.view(), leg.address.0);
     let price = Output {
@@ -161,7 +162,8 @@ fn check_leg(order: &Countersign, leg: &DeskLeg) -> Result<(), ApiError> {
     let is_as_leased = payment.supply_changes().len() == 0
         && to_others.count() as u64 <= 1 + MAX_CHANGE_OUTPUTS
         && payment.format() < JOINT_FORMAT
-        && payment.signers().skip(1).eq([desk])
+        && matches!(payment.signers().len(), 2 | 3)
+        && payment.signers().position(|key| key == desk) == Some(payment.signers().len() - 1)
         && payment.inputs_of(desk).eq(leg.inputs.iter().copied())
         && to_desk.eq(std::iter::once(price).chain(leg.change_outputs()));
     if is_as_leased {

@@ -7,6 +7,7 @@ use trellis_ledger::{Output, Payment, PaymentBuilder, SecretKey};
 
 use super::Batch;
 use crate::books::coins::{Account, MAX_INPUTS, sum};
+use crate::books::fingerprint::Fingerprint;
 use crate::books::orders::gate::{Cleared, Spend};
 use crate::books::orders::order::{Decision, Freezing, Stop};
 use crate::books::rows::{CustomerRow, OutputRow, PaymentRow};
@@ -40,7 +41,7 @@ impl Batch<'_> {
         for same in rows.chunk_by(|left, right| group(left) == group(right)) {
             for rows in in_sweeps(same, self.coins.least(same[0].asset)) {
                 // One that cannot be made now is brought up again.
-                let _ = self.sweep_together(rows);
+                let _ = self.sweep_together(rows, None);
             }
         }
     }
@@ -50,10 +51,14 @@ impl Batch<'_> {
         let row = (self.named.get(&output)).filter(|row| is_free && row.review.is_none());
         let row = row.ok_or(Stop::Blocked)?.clone();
         self.coins.withdraw(&row);
-        self.sweep_together(vec![row])
+        self.sweep_together(vec![row], self.fingerprint)
     }
 
-    fn sweep_together(&mut self, mut rows: Vec<OutputRow>) -> Result<Decision, Stop> {
+    fn sweep_together(
+        &mut self,
+        mut rows: Vec<OutputRow>,
+        carried: Option<Fingerprint>,
+    ) -> Result<Decision, Stop> {
         let (owner, asset) = (self.customer(&rows[0].customer)?.clone(), rows[0].asset);
         // The new key signs too, so no money goes to a seed that the gateway lacks.
         let mut keys = vec![self.key(rows[0].seed, &owner.id)?];
@@ -69,7 +74,11 @@ impl Batch<'_> {
             Vec::from_iter(rows.iter().map(|row| row.number)),
             Money { asset, units },
         );
-        let signed = self.sign(self.returning(&owner, &inputs, money), &keys)?;
+        let mut draft = self.returning(&owner, &inputs, money);
+        if let Some(fingerprint) = carried {
+            draft.reference = self.books.beacons_reference(fingerprint, &draft);
+        }
+        let signed = self.sign(draft, &keys)?;
         let row = self.row_of(&owner, money, &signed);
         Ok(self.record(Cleared::to_keep(money), row, signed, &inputs, None))
     }

@@ -1,0 +1,243 @@
+//! Whether restored books have their newest blocks, limits and settings again.
+//!
+//! A *fingerprint* stands for all of those in 24 bytes, and is kept in two places that no backup of the books has: a file
+//! beside `last_ledger_file` at every gateway, and the beacon's payments. Books that meet a newer one than their own note it
+//! as *lost*, and do not resume until theirs is the same.
+
+use std::fs::{File, OpenOptions};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
+use serde::Serialize;
+use serde_json::json;
+use trellis_ledger::{PaymentBuilder, PaymentView, encode};
+
+use super::Books;
+use crate::clock::now_ms;
+use crate::database::{Cell, Result, Session};
+
+const OWN: &str = "own";
+const LOST: &str = "lost";
+
+#[derive(Clone, Copy, Default, Serialize, BorshSerialize, BorshDeserialize, sqlx::FromRow)]
+pub struct Fingerprint {
+    /// It rises with each change, and follows the clock so that it does across a restore too.
+    #[sqlx(try_from = "Cell")]
+    version: u64,
+    /// The exclusive or of a digest for each customer who has a block or a limit.
+    #[sqlx(try_from = "Cell")]
+    controls: u64,
+    /// Of what `gateway.toml` allows, at the gateway that started last.
+    #[sqlx(try_from = "Cell")]
+    settings: u64,
+}
+
+/// What the books have otherwise than the lost ones had.
+#[derive(Default)]
+pub struct Unrestored {
+    pub controls: bool,
+    pub settings: bool,
+}
+
+/// Like a [`Mark`](super::mark::Mark), it is not synced and never goes back.
+pub struct FingerprintFile(Mutex<File>);
+
+impl FingerprintFile {
+    pub fn open(path: &Path) -> io::Result<FingerprintFile> {
+        let mut options = OpenOptions::new();
+        options.read(true).write(true).create(true);
+        Ok(FingerprintFile(Mutex::new(options.open(path)?)))
+    }
+
+    /// Read it before the books, which may change meanwhile.
+    pub fn get(&self) -> Fingerprint {
+        Self::read(&self.0.lock())
+    }
+
+    fn advance(&self, newer: Fingerprint) {
+        let file = self.0.lock();
+        if newer.version > Self::read(&file).version
+            && let Err(error) = file.write_all_at(&encode(&newer), 0)
+        {
+            tracing::warn!(%error, "cannot write beside `last_ledger_file`, so a restore may lose a block unnoticed");
+        }
+    }
+
+    fn read(file: &File) -> Fingerprint {
+        let mut bytes = [0; size_of::<Fingerprint>()];
+        let read = file.read_exact_at(&mut bytes, 0);
+        (read.and_then(|()| borsh::from_slice(&bytes))).unwrap_or_default()
+    }
+}
+
+impl Books {
+    /// `settings` are the parts of `gateway.toml` that say who may do what.
+    pub async fn note_settings(&self, settings: &serde_json::Value) -> Result<()> {
+        let settings = self.digest(settings);
+        let mut session = self.database.transaction().await?;
+        self.lock_for_signing(&mut session, now_ms()).await?;
+        let own = self.own_fingerprint(&mut session).await?;
+        if own.settings != settings {
+            save_change(&mut session, Fingerprint { settings, ..own }).await?;
+            // So that the beacon carries it.
+            super::witness::add_one(&mut session, "decisions").await?;
+        }
+        session.commit().await?;
+        self.keep_fingerprint().await
+    }
+
+    /// Call it before the customer's row changes, under the lock for signing.
+    pub(super) async fn note_controls(
+        &self,
+        session: &mut Session,
+        new: &(String, i64, String),
+    ) -> Result<()> {
+        let mut own = self.own_fingerprint(session).await?;
+        let sql = "SELECT customer, blocked, daily_limits FROM controls WHERE customer = $1";
+        let old = session.first(sql, vec![new.0.as_str().into()]).await?;
+        own.controls ^= self.digest_controls(old.iter().chain([new]));
+        save_change(session, own).await
+    }
+
+    /// Brings the file up to the books, or raises an alarm if it is ahead of them.
+    pub async fn keep_fingerprint(&self) -> Result<()> {
+        let kept = self.fingerprint_file.get();
+        let (own, lost) = read(&mut self.database.read().await?).await?;
+        if is_ahead(kept, own, lost) {
+            self.bookmark().await?;
+        } else if let (Some(own), None) = (own, lost) {
+            // Until the books have resumed, the file is what a second restore would go by.
+            self.fingerprint_file.advance(own);
+        }
+        Ok(())
+    }
+
+    /// The sign of a restore, if the file is ahead of the books. It is given only once.
+    pub(super) async fn lost_changes(&self, session: &mut Session) -> Result<Option<String>> {
+        let kept = self.fingerprint_file.get();
+        let (own, lost) = read(session).await?;
+        if !is_ahead(kept, own, lost) {
+            return Ok(None);
+        }
+        save(session, LOST, kept).await?;
+        let what = "The books have lost changes of blocks, of limits or of gateway.toml.";
+        Ok(Some(what.into()))
+    }
+
+    pub async fn unrestored(&self) -> Result<Unrestored> {
+        let (own, lost) = read(&mut self.database.read().await?).await?;
+        let own = own.unwrap_or_default();
+        let compare = |lost: Fingerprint| Unrestored {
+            controls: lost.controls != own.controls,
+            settings: lost.settings != own.settings,
+        };
+        Ok(lost.map(compare).unwrap_or_default())
+    }
+
+    /// The books resume, so what they have is now newer than anything that was lost.
+    pub(super) async fn supersede_lost_changes(&self, session: &mut Session) -> Result<()> {
+        if let (_, Some(lost)) = read(session).await? {
+            let own = self.own_fingerprint(session).await?;
+            let version = own.version.max(lost.version);
+            save_change(session, Fingerprint { version, ..own }).await?;
+            let sql = "DELETE FROM fingerprints WHERE whose = $1";
+            session.execute(sql, vec![LOST.into()]).await?;
+        }
+        Ok(())
+    }
+
+    /// Books of an earlier version have none recorded.
+    pub(super) async fn own_fingerprint(&self, session: &mut Session) -> Result<Fingerprint> {
+        if let (Some(own), _) = read(session).await? {
+            return Ok(own);
+        }
+        let sql = "SELECT customer, blocked, daily_limits FROM controls";
+        let rows = session.query(sql, vec![]).await?;
+        Ok(Fingerprint {
+            controls: self.digest_controls(rows.iter()),
+            ..Fingerprint::default()
+        })
+    }
+
+    /// The reference for a payment of the beacon. It is encrypted, or anyone could see when the firm blocks somebody.
+    pub(super) fn beacons_reference(&self, own: Fingerprint, draft: &PaymentBuilder) -> Vec<u8> {
+        self.padded(&encode(&(own, 0_u64)), &draft.inputs, draft.expiry_ms)
+    }
+
+    /// What a payment of the beacon says that its books had.
+    pub(super) fn fingerprint_in(&self, payment: PaymentView) -> Option<Fingerprint> {
+        let inputs = Vec::from_iter(payment.inputs());
+        let plain = self.padded(payment.reference(), &inputs, payment.expiry_ms());
+        let (found, zeros): (Fingerprint, u64) = borsh::from_slice(&plain).ok()?;
+        let fits = i64::try_from(found.version | found.controls | found.settings).is_ok();
+        (zeros == 0 && fits).then_some(found)
+    }
+
+    fn padded(&self, bytes: &[u8], inputs: &[u64], expiry_ms: u64) -> Vec<u8> {
+        let pad = self.keys.tag("beacon", &encode(&(inputs, expiry_ms))).0;
+        (bytes.iter().zip(pad).map(|(byte, pad)| byte ^ pad)).collect()
+    }
+
+    fn digest_controls<'a>(&self, rows: impl Iterator<Item = &'a (String, i64, String)>) -> u64 {
+        let set = rows.filter(|(_, blocked, limits)| *blocked != 0 || limits != "{}");
+        set.fold(0, |all, row| all ^ self.digest(&json!(row)))
+    }
+
+    /// It has 63 bits, to fit the databases' integers.
+    fn digest(&self, subject: &serde_json::Value) -> u64 {
+        let tag = self.keys.tag("fingerprint", subject.to_string().as_bytes());
+        u64::from_le_bytes(tag.0.as_chunks().0[0]) >> 1
+    }
+}
+
+/// `found` is from a payment of the beacon that the books did not make.
+pub(super) async fn note_lost(session: &mut Session, found: Fingerprint) -> Result<()> {
+    let is_news = match read(session).await? {
+        (_, Some(lost)) => found.version > lost.version,
+        (Some(own), None) => (found.controls, found.settings) != (own.controls, own.settings),
+        (None, None) => true,
+    };
+    if is_news {
+        save(session, LOST, found).await?;
+    }
+    Ok(())
+}
+
+fn is_ahead(kept: Fingerprint, own: Option<Fingerprint>, lost: Option<Fingerprint>) -> bool {
+    let known = own.into_iter().chain(lost).map(|it| it.version).max();
+    kept.version > known.unwrap_or(0)
+}
+
+#[derive(Serialize, sqlx::FromRow)]
+struct Row {
+    whose: String,
+    #[serde(flatten)]
+    #[sqlx(flatten)]
+    fingerprint: Fingerprint,
+}
+
+/// The books' own, and the lost one.
+async fn read(session: &mut Session) -> Result<(Option<Fingerprint>, Option<Fingerprint>)> {
+    let rows: Vec<Row> = session.query("SELECT * FROM fingerprints", vec![]).await?;
+    let find = |whose| rows.iter().find(|row| row.whose == whose);
+    Ok([OWN, LOST]
+        .map(|whose| find(whose).map(|row| row.fingerprint))
+        .into())
+}
+
+async fn save_change(session: &mut Session, own: Fingerprint) -> Result<()> {
+    let version = now_ms().max(own.version + 1);
+    save(session, OWN, Fingerprint { version, ..own }).await
+}
+
+async fn save(session: &mut Session, whose: &str, fingerprint: Fingerprint) -> Result<()> {
+    let (whose, replace) = (
+        whose.into(),
+        "ON CONFLICT (whose) DO UPDATE SET version = excluded.version, controls = excluded.controls, settings = excluded.settings",
+    );
+    let rows = [Row { whose, fingerprint }];
+    session.upsert("fingerprints", &rows, replace).await
+}

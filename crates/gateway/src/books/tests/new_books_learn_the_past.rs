@@ -1,0 +1,147 @@
+//! Books need no rescan to learn what the genesis gave and who is frozen, and no single node can mislead them about it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use axum::extract::Path;
+use axum::routing::get;
+use trellis_client::Client;
+use trellis_client::api::{OutputReply, OutputStatus};
+use trellis_ledger::Freeze;
+
+use super::*;
+use crate::past::Past;
+
+/// It gives `chunk` as the genesis, and says the same of every output.
+async fn node(chunk: Vec<u8>, is_spent: bool) -> Client {
+    let status = async move |Path(number): Path<u64>| {
+        let output = (number, output(stranger().public(), USD, 1)).into();
+        let status = if is_spent {
+            OutputStatus::Spent
+        } else {
+            OutputStatus::Unspent { output }
+        };
+        axum::Json(OutputReply { as_of: 99, status })
+    };
+    let router = axum::Router::new()
+        .route("/v1/genesis/chunks/0", get(async move || chunk))
+        .route("/v1/outputs/{number}", get(status));
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let node = Client::new(&listener.local_addr().unwrap().to_string()).unwrap();
+    tokio::spawn(axum::serve(listener, router).into_future());
+    node
+}
+
+impl Fixture {
+    /// The genesis gives that customer ten outputs of 7. Returns its chunk.
+    fn endow(&mut self, customer: &str) -> Vec<u8> {
+        let outputs = [output(self.address(customer), USD, 7); 10];
+        self.books.genesis.fund(&outputs).unwrap()
+    }
+
+    /// As a gateway does by itself.
+    async fn learn_from(&self, nodes: Vec<Client>) {
+        let mut books = self.open("books", 0).await;
+        books.genesis = self.books.genesis.clone();
+        let books = Arc::new(books);
+        Past { books, nodes }.inherit_all().await.unwrap();
+    }
+
+    async fn amounts(&self, customer: &str) -> Vec<String> {
+        let balances = self.books.balances(customer).await.unwrap();
+        balances.into_iter().map(|balance| balance.amount).collect()
+    }
+}
+
+#[tokio::test]
+async fn books_that_begin_at_the_genesis_credit_its_outputs_without_a_rescan() {
+    let mut fixture = Fixture::new().await;
+    let chunk = fixture.endow("ann");
+    fixture.post(1, &[]).await;
+    fixture.learn_from(vec![node(chunk, false).await]).await;
+    let balances = fixture.books.balances("ann").await.unwrap();
+    assert!(
+        balances.iter().any(|balance| balance.amount == "70"),
+        "her outputs of the genesis are in no balance"
+    );
+}
+
+#[tokio::test]
+async fn a_later_customer_gets_its_outputs_of_the_genesis_once_whatever_one_node_says() {
+    let mut fixture = Fixture::new().await;
+    let chunk = fixture.endow("late");
+    let ledger = fixture.close(1, &[]);
+    (fixture
+        .books
+        .post(std::slice::from_ref(&ledger), None)
+        .await)
+        .unwrap();
+    let nodes = vec![
+        node(chunk[42..].into(), true).await,
+        node(chunk.clone(), false).await,
+    ];
+    fixture.learn_from(nodes.clone()).await;
+    let customers = vec![("late".into(), CustomerDetails::default())];
+    fixture.books.put_customers(customers).await.unwrap();
+    let from = "late".into();
+    let early = fixture
+        .decide(Order::Pay(Pay {
+            from,
+            ..pay("rent", 4)
+        }))
+        .await;
+    assert!(matches!(early, Decision::Blocked), "{early:?}");
+
+    fixture.learn_from(nodes).await;
+    assert_eq!(fixture.amounts("late").await, ["70"]);
+    let (books, mut rescan) = (&fixture.books, Rescan::after(0));
+    books.rescan_genesis(&mut rescan, 0, &chunk).await.unwrap();
+    books.rescan(&mut rescan, ledger).await.unwrap();
+    assert!(
+        books
+            .finish_rescan(&rescan)
+            .await
+            .unwrap()
+            .unwrap()
+            .is_empty()
+    );
+    books.read_chunk(0, &chunk).await.unwrap();
+    fixture.learn_from(vec![node(chunk, false).await]).await;
+    assert_eq!(fixture.amounts("late").await, ["70"]);
+}
+
+#[tokio::test]
+async fn outputs_of_the_genesis_that_earlier_books_have_spent_are_not_credited() {
+    let mut fixture = Fixture::new().await;
+    let chunk = fixture.endow("ann");
+    fixture.post(1, &[]).await;
+    fixture.learn_from(vec![node(chunk, true).await]).await;
+    assert!(fixture.amounts("ann").await.is_empty());
+}
+
+#[tokio::test]
+async fn a_list_of_the_frozen_undoes_no_thaw_that_the_books_have_posted_since() {
+    let mut fixture = Fixture::new().await;
+    fixture.close(1, &[]);
+    fixture.execute("UPDATE progress SET ledger = 1").await;
+    let owners = ["ann", "desk"].map(|id| fixture.address(id));
+    let draft = PaymentBuilder {
+        inputs: vec![0],
+        outputs: owners.map(|owner| output(owner, USD, 10)).into(),
+        freezes: vec![Freeze {
+            asset: USD,
+            owner: owners[0],
+            frozen: false,
+        }],
+        ..Default::default()
+    };
+    let thaw = draft.sign(&fixture.books.network, &[&stranger()]).unwrap();
+    fixture.post(2, &[thaw]).await;
+    let early = fixture.decide(Order::Pay(pay("rent", 4))).await;
+    assert_eq!(refusal(early), ErrorCode::TryLater);
+
+    let lists = BTreeMap::from([(USD, BTreeSet::from(owners))]);
+    fixture.books.learn_freezes(&lists).await.unwrap();
+    assert!(fixture.books.balances("desk").await.unwrap()[0].frozen);
+    let decision = fixture.decide(Order::Pay(pay("rent", 4))).await;
+    assert!(matches!(decision, Decision::Payment(_)), "{decision:?}");
+}

@@ -1,0 +1,139 @@
+//! Restored books find out by themselves which keys have paid, and that they may lack something.
+
+use super::known_gaps_are_closed::refund;
+use super::*;
+use crate::clock::now_ms;
+
+/// Ann has 40, and has paid `order` since the backup. The books have resumed.
+async fn having_forgotten(order: Pay) -> Fixture {
+    let mut fixture = Fixture::new().await;
+    fixture.deposit("ann", USD, &[10; 4]).await;
+    fixture.back_up().await;
+    let mut lost = Vec::new();
+    fixture.confirm(Order::Pay(order), &mut lost).await;
+    fixture.put_back(&lost).await;
+    assert!(fixture.may_resume().await);
+    fixture
+}
+
+#[tokio::test]
+async fn a_key_that_restored_books_have_forgotten_does_not_pay_again() {
+    for payee in ["desk", "ann"] {
+        let order = |key| Pay {
+            recipient: Recipient::Customer,
+            payee: payee.into(),
+            ..pay(key, 4)
+        };
+        let mut fixture = having_forgotten(order("rent")).await;
+        let Decision::Refused(error) = fixture.decide(Order::Pay(order("rent"))).await else {
+            panic!("a forgotten key paid again");
+        };
+        assert_eq!(
+            (error.code, error.retry, error.unpaid),
+            (ErrorCode::KeyReused, false, false)
+        );
+        let next = fixture.decide(Order::Pay(order("next month's"))).await;
+        assert!(matches!(next, Decision::Payment(_)), "{next:?}");
+    }
+}
+
+/// It would otherwise be `unpaid`, which tells the back end to pay again.
+#[tokio::test]
+async fn a_forgotten_remittance_that_took_all_the_money_is_not_called_unpaid() {
+    let mut fixture = having_forgotten(pay("all", 40)).await;
+    let Pay {
+        claim, from, price, ..
+    } = pay("all", 40);
+    let reserve = Reserve {
+        claim,
+        from,
+        price,
+        duration_ms: LEASE_MS,
+    };
+    assert_eq!(
+        refusal(fixture.decide(Order::Reserve(reserve)).await),
+        ErrorCode::KeyReused
+    );
+}
+
+/// A refusal has no payment of its own that could carry its key.
+#[tokio::test]
+#[should_panic(expected = "a key that was `unpaid` paid")] // Expected to fail: bug 24.
+async fn a_key_that_was_refused_since_the_backup_does_not_pay_after_the_books_resume() {
+    let mut fixture = Fixture::new().await;
+    fixture.back_up().await;
+    let first = fixture.decide(Order::Pay(pay("rent", 4))).await;
+    assert_eq!(refusal(first), ErrorCode::InsufficientFunds);
+    let wages = [output(fixture.address("ann"), USD, 10)];
+    let lost = [fixture.close(1, &[fixture.payment(&[0], &wages, &[])])];
+    fixture.put_back(&lost).await;
+    assert!(fixture.may_resume().await);
+    let again = fixture.decide(Order::Pay(pay("rent", 4))).await;
+    assert!(
+        !matches!(again, Decision::Payment(_)),
+        "a key that was `unpaid` paid"
+    );
+}
+
+/// Only the two firms' books had the announcement, and the ledger has no more than its hash.
+#[tokio::test]
+#[should_panic(expected = "it is told as a deposit")] // Expected to fail: bug 29.
+async fn a_remittance_that_came_since_the_backup_is_still_a_remittance() {
+    let mut fixture = Fixture::new().await;
+    fixture.back_up().await;
+    (fixture.books.announce(&announcement("ann", GETS)).await).unwrap();
+    let paid = [output(fixture.address("ann"), GETS.asset, GETS.units)];
+    let lost = [fixture.close(1, &[fixture.payment(&[0], &paid, b"reference")])];
+    fixture.put_back(&lost).await;
+    assert_eq!(
+        fixture.history("ann").await,
+        ["RemittanceReceived 1"],
+        "it is told as a deposit"
+    );
+}
+
+/// She had spent the remittance before the change of seed, so no sweep shows that a seed is missing.
+#[tokio::test]
+async fn a_refund_under_a_seed_that_the_books_have_no_sign_of_is_still_the_one_refund() {
+    let mut fixture = Fixture::new().await;
+    fixture.receive_a_remittance().await;
+    let spend = Order::Pay(pay("rent", GETS.units));
+    fixture.confirm(spend, &mut Vec::new()).await;
+    fixture.back_up().await;
+    let wages = [output(fixture.change_seed().await, USD, 10)];
+    let mut lost = vec![fixture.close(5, &[fixture.payment(&[0], &wages, &[])])];
+    fixture.books.post(&lost, None).await.unwrap();
+    fixture.confirm(refund("first"), &mut lost).await;
+    std::fs::remove_file(fixture.books.seeds.file(1)).unwrap();
+    fixture.put_back(&lost).await;
+    assert!(fixture.may_resume().await);
+    assert_eq!(
+        refusal(fixture.decide(refund("second")).await),
+        ErrorCode::AlreadyRefunded
+    );
+}
+
+/// A snapshot of the machine's memory is a few seconds old, so the books still seem up to date.
+#[tokio::test]
+async fn a_gateway_that_has_stood_still_pays_nothing_before_it_has_read_the_ledgers_since() {
+    let mut fixture = Fixture::new().await;
+    fixture.deposit("ann", USD, &[10]).await;
+    fixture.post(now_ms() - 5_000, &[]).await;
+    fixture.books.pulse().beat(now_ms() - 5_000);
+    let early = fixture.decide(Order::Pay(pay("rent", 4))).await;
+    assert_eq!(refusal(early), ErrorCode::TryLater);
+    fixture.post(now_ms() + 600_000, &[]).await;
+    let later = fixture.decide(Order::Pay(pay("rent", 4))).await;
+    assert!(matches!(later, Decision::Payment(_)), "{later:?}");
+}
+
+#[tokio::test]
+async fn books_that_have_lost_an_import_do_not_pay_although_no_gateway_ran() {
+    let mut fixture = Fixture::new().await;
+    fixture.deposit("ann", USD, &[10]).await;
+    fixture.books.count_decision().await.unwrap();
+    fixture.execute("UPDATE watch SET decisions = 0").await;
+    fixture.reopen("books", 0).await;
+    let decision = fixture.decide(Order::Pay(pay("rent", 4))).await;
+    assert_eq!(refusal(decision), ErrorCode::Paused);
+}

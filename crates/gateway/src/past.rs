@@ -1,0 +1,267 @@
+//! What happened before the books began, and no ledger that they post will show: who is frozen, what the genesis gave
+//! their customers, and whether other books have had their seed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::{join_all, select_all};
+use tokio::time::{sleep, timeout};
+use trellis_client::Client;
+use trellis_client::api::OutputStatus;
+use trellis_ledger::{AssetId, Frozen, Hash, Header, MAX_FROZEN_OWNERS, PublicKey};
+
+use crate::books::{BEACON, Books, OutputRow};
+use crate::error::SetupError;
+
+const PAUSE: Duration = Duration::from_millis(500);
+/// How often it looks whether the books have come to a ledger.
+const POLL: Duration = Duration::from_millis(50);
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(1);
+/// How long a node that does not answer holds up a question to all of them.
+const ANSWER_TIME: Duration = Duration::from_secs(3);
+/// The same for a chunk of the genesis, or for the lists of who is frozen.
+const DOWNLOAD_TIME: Duration = Duration::from_secs(30);
+const HISTORY_ENTRIES: u32 = 100;
+const PAGE: u32 = 1_000;
+
+type Result<T> = std::result::Result<T, SetupError>;
+type FrozenLists = BTreeMap<AssetId, BTreeSet<PublicKey>>;
+
+/// What one step of a task came to.
+#[derive(PartialEq)]
+enum Step {
+    Taken,
+    NoneLeft,
+    /// No node helped.
+    Stuck,
+}
+
+pub struct Past {
+    pub books: Arc<Books>,
+    pub nodes: Vec<Client>,
+}
+
+impl Past {
+    /// What should be known before the first answer. Nodes that are down must not hold up a start, so `run` goes on with it.
+    pub async fn learn_first(&self) {
+        let examine = async {
+            if self.books.unexamined().await?.as_deref() == Some(BEACON) {
+                self.examine_one().await?;
+            }
+            Ok::<_, SetupError>(())
+        };
+        let _ = timeout(2 * ANSWER_TIME, async {
+            tokio::join!(examine, self.inherit_all())
+        })
+        .await;
+    }
+
+    /// Credits the outputs of the genesis, as far as the nodes help.
+    pub async fn inherit_all(&self) -> Result<()> {
+        while self.inherit().await? == Step::Taken {}
+        Ok(())
+    }
+
+    pub async fn run(self) -> Infallible {
+        let freezes = (self.nodes.iter()).map(|node| Box::pin(repeat(|| self.learn_freezes(node))));
+        tokio::select! {
+            (never, ..) = select_all(freezes) => never,
+            never = repeat(|| self.inherit()) => never,
+            never = repeat(|| self.examine_one()) => never,
+        }
+    }
+
+    async fn examine_one(&self) -> Result<Step> {
+        let Some(customer) = self.books.unexamined().await? else {
+            return Ok(Step::NoneLeft);
+        };
+        let Some(foreign) = self.foreign_payment(&customer).await else {
+            return Ok(Step::Stuck);
+        };
+        self.books.note_examined(&customer, foreign).await?;
+        Ok(Step::Taken)
+    }
+
+    /// A payment that the customer's key has signed and the books have not made, unless no node answers. The signature is
+    /// checked, so no node can make one up.
+    async fn foreign_payment(&self, customer: &str) -> Option<Option<Hash>> {
+        let ask = |node| timeout(ANSWER_TIME, self.foreign_payment_at(node, customer));
+        let answers = join_all(self.nodes.iter().map(ask)).await;
+        answers.into_iter().flatten().flatten().reduce(Option::or)
+    }
+
+    async fn foreign_payment_at(&self, node: &Client, customer: &str) -> Result<Option<Hash>> {
+        let network = self.books.network();
+        for address in self.books.seeds().addresses(customer) {
+            for entry in node.history(&address, None, HISTORY_ENTRIES).await?.entries {
+                let has_spent = entry.movements.iter().any(|it| it.spent.0 > 0);
+                let Some(id) = entry.payment.filter(|_| has_spent) else {
+                    continue;
+                };
+                if self.books.has_made(customer, &id).await? {
+                    continue;
+                }
+                let ledger = node.ledger(entry.ledger).await?;
+                let is_proved = ledger.applied().any(|(payment, _)| {
+                    payment.lists_signer(&address)
+                        && payment.id(&network) == id
+                        && payment.is_signed(&id)
+                });
+                return Ok(is_proved.then_some(id));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Credits some outputs of the genesis, or else reads its next chunk.
+    async fn inherit(&self) -> Result<Step> {
+        let claimed = self.books.claimed_first_outputs().await?;
+        let mut step = Step::NoneLeft;
+        if !claimed.is_empty() {
+            let ledger = self.books.progress().await?.ledger;
+            let verdicts = join_all(claimed.iter().map(|row| self.is_spent(row, ledger))).await;
+            let (mut unspent, mut spent) = (Vec::new(), Vec::new());
+            for (row, is_spent) in claimed.into_iter().zip(verdicts) {
+                match is_spent {
+                    Some(false) => unspent.push(row),
+                    Some(true) => spent.push(row.number),
+                    None => step = Step::Stuck,
+                }
+            }
+            if !(unspent.is_empty() && spent.is_empty()) {
+                self.books.settle_first_outputs(unspent, spent).await?;
+                return Ok(Step::Taken);
+            }
+        }
+        let Some(index) = self.books.unread_chunk().await? else {
+            return Ok(step);
+        };
+        let download = |node| {
+            Box::pin(async move {
+                match Client::genesis_chunk(node, index).await {
+                    Ok(bytes) if self.books.is_chunk(index, &bytes) => Ok(bytes),
+                    _ => Err(()),
+                }
+            })
+        };
+        let first = futures_util::future::select_ok(self.nodes.iter().map(download));
+        let Ok(Ok((bytes, _))) = timeout(DOWNLOAD_TIME, first).await else {
+            return Ok(Step::Stuck);
+        };
+        self.books.read_chunk(index, &bytes).await?;
+        Ok(Step::Taken)
+    }
+
+    /// Whether an output was spent in the ledgers up to the books' `ledger`, or since. Only other holders of the seed can
+    /// have done that, so where nodes differ, the one that says so must show their signature.
+    async fn is_spent(&self, row: &OutputRow, ledger: u64) -> Option<bool> {
+        if ledger == 0 {
+            return Some(false);
+        }
+        let ask = |node| timeout(ANSWER_TIME, Client::output(node, row.number));
+        let replies = join_all(self.nodes.iter().map(ask)).await;
+        let (mut is_spent, mut is_unspent) = (false, false);
+        for reply in replies.into_iter().flatten().flatten() {
+            is_spent |= reply.status == OutputStatus::Spent;
+            is_unspent |=
+                matches!(reply.status, OutputStatus::Unspent { .. }) && reply.as_of >= ledger;
+        }
+        match (is_spent, is_unspent) {
+            (true, true) => Some(
+                self.foreign_payment(&row.customer)
+                    .await
+                    .flatten()
+                    .is_some(),
+            ),
+            (false, false) => None,
+            _ => Some(is_spent),
+        }
+    }
+
+    /// Each node is asked by itself, so that a liar holds up no other.
+    async fn learn_freezes(&self, node: &Client) -> Result<Step> {
+        if self.books.knows_freezes().await? {
+            return Ok(Step::NoneLeft);
+        }
+        let progress = self.books.progress().await?;
+        let lists = if progress.hash.is_none() {
+            sleep(POLL).await;
+            return Ok(Step::Taken);
+        } else if self.books.has_never_frozen(&progress) {
+            FrozenLists::new()
+        } else {
+            match timeout(DOWNLOAD_TIME, self.proven_lists(node, progress.ledger)).await {
+                Ok(Ok(Some(lists))) => lists,
+                Ok(Err(error)) => return Err(error),
+                Ok(Ok(None)) | Err(_) => return Ok(Step::Stuck),
+            }
+        };
+        self.books.learn_freezes(&lists).await?;
+        Ok(Step::Taken)
+    }
+
+    /// Who is frozen after some ledger from `since` on. Its header commits to the lists.
+    async fn proven_lists(&self, node: &Client, since: u64) -> Result<Option<FrozenLists>> {
+        let sealed = node.motions().await?.sealed;
+        let hashes = sealed.frozen_lists();
+        let Some(hashes) = hashes.filter(|_| sealed.header.sequence >= since) else {
+            return Ok(None);
+        };
+        if !self.is_in_the_books(node, &sealed.header).await? {
+            return Ok(None);
+        }
+        let mut lists = FrozenLists::new();
+        for (asset, hash) in hashes {
+            let (owners, mut from) = (lists.entry(asset).or_default(), None);
+            while owners.len() <= MAX_FROZEN_OWNERS {
+                let page = node.frozen_owners(asset, from, PAGE).await?;
+                owners.extend(page.owners.iter().map(|address| address.0));
+                from = page.next;
+                if from.is_none() {
+                    break;
+                }
+            }
+            if Frozen::list_hash(owners) != hash {
+                return Ok(None);
+            }
+        }
+        Ok(Some(lists))
+    }
+
+    /// Waits for the books to pass the header's ledger, and follows the hashes from it to their last.
+    async fn is_in_the_books(&self, node: &Client, header: &Header) -> Result<bool> {
+        let mut progress = self.books.progress().await?;
+        while progress.ledger < header.sequence {
+            sleep(POLL).await;
+            progress = self.books.progress().await?;
+        }
+        let (mut hash, later) = (header.hash(), progress.ledger - header.sequence);
+        if later > 0 {
+            let count = u32::try_from(later).map_or(PAGE, |count| count.min(PAGE));
+            for next in node.headers(header.sequence + 1, count).await?.headers {
+                if next.parent != hash {
+                    return Ok(false);
+                }
+                hash = next.hash();
+            }
+        }
+        Ok(progress.hash == Some(hash))
+    }
+}
+
+/// A restore can undo any step, so none is the last.
+async fn repeat<F: Future<Output = Result<Step>>>(step: impl Fn() -> F) -> Infallible {
+    loop {
+        match step().await {
+            Ok(Step::Taken) => {}
+            Ok(Step::NoneLeft) => sleep(PAUSE).await,
+            Ok(Step::Stuck) => sleep(PAUSE_AFTER_FAILURE).await,
+            Err(error) => {
+                tracing::warn!(%error, "cannot learn what came before the books");
+                sleep(PAUSE_AFTER_FAILURE).await;
+            }
+        }
+    }
+}
