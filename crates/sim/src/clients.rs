@@ -1,6 +1,6 @@
 //! Wallets that send real signed payments, along with rivals, copies and bad ones.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::LazyLock;
 
 use trellis_ledger::{
@@ -31,6 +31,8 @@ pub struct Clients {
     probes: BTreeMap<usize, Probe>,
     /// The last thing that each machine said of each payment.
     told: BTreeMap<(Hash, usize), Answer>,
+    /// The payments that their clients call retries, although they may never have had an answer.
+    pub declared_retries: BTreeSet<Hash>,
 }
 
 #[derive(Default)]
@@ -110,6 +112,7 @@ impl Clients {
             sent: Vec::new(),
             probes: BTreeMap::new(),
             told: BTreeMap::new(),
+            declared_retries: BTreeSet::new(),
         }
     }
 
@@ -312,7 +315,7 @@ impl Clients {
 
     pub fn which_try(&self, id: &Hash) -> Try {
         let mut answers = self.told.range((*id, 0)..=(*id, usize::MAX));
-        if answers.next().is_some() {
+        if answers.next().is_some() || self.declared_retries.contains(id) {
             Try::Again
         } else {
             Try::First

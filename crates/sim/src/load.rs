@@ -22,6 +22,8 @@ pub struct Load {
     pub patience_ms: u64,
     /// For how long clients avoid a machine that has left one of them without an answer.
     pub avoid_ms: u64,
+    /// Whether clients say that they are trying again also when they have had no answer at all, as the lab's do.
+    pub declares_retries: bool,
     /// By machine.
     shares: Vec<u64>,
     avoided_until_ms: Vec<u64>,
@@ -109,6 +111,7 @@ impl Load {
             rate,
             patience_ms: 5_000,
             avoid_ms: 10_000,
+            declares_retries: false,
             avoided_until_ms: vec![0; shares.len()],
             shares,
             rng: SeededRng::new(seed),
@@ -139,6 +142,9 @@ impl Load {
                 let replica = world.replica(client.machine);
                 if !client.was_put_off && !replica.is_some_and(|it| it.is_overloaded()) {
                     self.avoided_until_ms[client.machine] = due_ms + self.avoid_ms;
+                }
+                if self.declares_retries {
+                    world.declare_retry(id);
                 }
                 self.send(world, id);
             }

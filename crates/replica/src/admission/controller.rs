@@ -51,6 +51,11 @@ impl Controller {
         !self.reports.is_empty()
     }
 
+    /// How long `unchecked` bytes take to check, at the rate of the last few seconds.
+    pub fn delay_ms(&self, unchecked: u64) -> u64 {
+        scaled(unchecked, 1_000, self.firms.total_rate().max(MIN_RATE))
+    }
+
     /// Returns our quota in bytes a second, if there is an overload.
     pub fn step(&mut self, cx: &mut Context, sample: Sample) -> Option<u64> {
         let our_firm = cx.roster().firm_index(cx.membership.me?);

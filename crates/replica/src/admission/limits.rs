@@ -34,5 +34,15 @@ pub(super) const MAX_PAUSE_MS: u64 = 3_000;
 /// How far back the usual rate goes, and how long an overload outlasts its last refusal. Clients shun a node as long.
 pub(super) const MEMORY_MS: u64 = 10_000;
 
+// The backlog of a stall.
+
+/// A ledger that is this much later than any rest marks a stall that leaves a backlog.
+pub(super) const LONG_STALL_MS: u64 = 4_000;
+/// The backlog's quota grows while checks wait no longer than this, which leaves new payments the rest of [`TARGET_MS`].
+pub(super) const BACKLOG_TARGET_MS: u64 = TARGET_MS / 2;
+/// What a sample leaves of that quota, while it may grow and while it must shrink.
+pub(super) const BACKLOG_GROWTH_PERCENT: u64 = 115;
+pub(super) const BACKLOG_CUT_PERCENT: u64 = 80;
+
 const _: () = assert!(LEAST_TARGET_MS < TARGET_MS && TARGET_MS < INTERVAL_MS);
 const _: () = assert!(INTERVAL_MS <= RATE_WINDOW_MS);

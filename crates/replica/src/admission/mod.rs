@@ -4,6 +4,7 @@
 //! controller, after the Rate Control Protocol (RCP). From the delay in a queue it works out the *capacity*, the rate that
 //! brings that delay to a target. It divides that among firms by max-min fairness, and our part is our *quota*.
 
+mod backlog;
 mod controller;
 mod limits;
 mod meter;
@@ -18,6 +19,7 @@ use std::collections::BTreeMap;
 
 use trellis_ledger::PublicKey;
 
+use self::backlog::Backlog;
 use self::controller::{Controller, Sample};
 use self::limits::{FULL_PERCENT, SAMPLE_MS, TOO_FAR_BEHIND_WINDOWS, TOO_OLD_MS};
 use self::quota::Quota;
@@ -25,7 +27,7 @@ use crate::context::{Context, View};
 use crate::progress::Pace;
 use crate::{OverloadReport, TryLater};
 
-/// What a client says of a payment that it sends. It matters only in an overload.
+/// What a client says of a payment that it sends. It matters only in an overload, and after a long stall.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Try {
     First,
@@ -58,6 +60,8 @@ pub(crate) struct Admission {
     controller: Controller,
     /// There is one only in an overload.
     quota: Option<Quota>,
+    /// There is one only during a long stall, and after it.
+    backlog: Option<Backlog>,
     sampled_ms: u64,
     /// Since the last sample: the bytes that we took on from clients, and whether the quota made us refuse any.
     taken: u64,
@@ -73,7 +77,8 @@ impl Admission {
     }
 
     pub fn is_overloaded(&self) -> bool {
-        self.quota.is_some()
+        let is_refusing = |it: Backlog| it.is_refusing(self.sampled_ms);
+        self.quota.is_some() || self.backlog.is_some_and(is_refusing)
     }
 
     /// Why a payment would be turned away now.
@@ -86,6 +91,14 @@ impl Admission {
 
     /// Counts a payment that was taken on, or refused for this reason.
     pub fn record(&mut self, submitter: Submitter, bytes: u64, refusal: Option<TryLater>) {
+        if let (Submitter::Client(Try::Again), Some(backlog)) = (submitter, &mut self.backlog) {
+            match refusal {
+                None => backlog.take(bytes),
+                // That is no sign that an overload goes on.
+                Some(TryLater::Overloaded) => return backlog.refuse(self.sampled_ms),
+                Some(_) => {}
+            }
+        }
         match (submitter, refusal) {
             (Submitter::Client(_), None) => {
                 self.taken += bytes;
@@ -94,7 +107,7 @@ impl Admission {
                 }
             }
             (Submitter::Client(_), Some(TryLater::Overloaded)) => {
-                self.has_refused |= self.is_overloaded()
+                self.has_refused |= self.quota.is_some()
             }
             _ => {}
         }
@@ -151,7 +164,11 @@ impl Admission {
             taken: std::mem::take(&mut self.taken),
             has_refused: std::mem::take(&mut self.has_refused),
         };
-        self.quota = match (self.quota, self.controller.step(cx, sample)) {
+        let over_ms = sample.over_ms;
+        let rate = self.controller.step(cx, sample);
+        let delay_ms = self.controller.delay_ms(unchecked);
+        self.backlog = Backlog::step(self.backlog, cx, over_ms, delay_ms);
+        self.quota = match (self.quota, rate) {
             (Some(quota), Some(rate)) => Some(quota.with_rate(now_ms, rate)),
             (None, Some(rate)) => {
                 tracing::warn!(
@@ -176,6 +193,12 @@ impl Admission {
             _ => most,
         };
         let room = most.saturating_sub(health.pending_bytes);
+        let room = match (submitter, &self.backlog) {
+            (Submitter::Client(Try::Again), Some(backlog)) => {
+                room.min(backlog.room(view.now.steady_ms))
+            }
+            _ => room,
+        };
         match (submitter, &self.quota) {
             (Submitter::Client(which), Some(quota)) => {
                 room.min(quota.room(view.now.steady_ms, which))

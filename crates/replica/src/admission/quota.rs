@@ -33,6 +33,10 @@ impl Quota {
         }
     }
 
+    pub fn rate(&self) -> u64 {
+        self.rate
+    }
+
     pub fn room(&self, now_ms: u64, which: Try) -> u64 {
         let kept = match which {
             Try::First => 0,

@@ -59,6 +59,11 @@ impl World {
         self.arrive(self.incarnation(machine), Arrival::Payment(payment));
     }
 
+    /// From now on that payment's client says that it is trying again.
+    pub fn declare_retry(&mut self, id: Hash) {
+        self.clients.declared_retries.insert(id);
+    }
+
     pub(super) fn deliver(&mut self, from: Incarnation, to: Incarnation, message: Rc<Message>) {
         // What a dead process sent may or may not have left its machine.
         if !self.is_alive(to) || (!self.is_alive(from) && self.rng.percent(50)) {

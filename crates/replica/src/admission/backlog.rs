@@ -1,0 +1,84 @@
+//! Letting the backlog of a long stall in no faster than it can be checked.
+//!
+//! All its clients try again within a few seconds, at many times the usual rate. If that became an overload, capacity
+//! would be divided equally among firms, and the busiest would refuse new payments while the others took old ones. So after
+//! such a stall retries have a quota of their own. As in TCP it starts small, and grows until a queue begins to form.
+
+use super::Try;
+use super::limits::{
+    BACKLOG_CUT_PERCENT, BACKLOG_GROWTH_PERCENT, BACKLOG_TARGET_MS, INTERVAL_MS, LONG_STALL_MS,
+    MEMORY_MS, MIN_RATE,
+};
+use super::quota::Quota;
+use super::shares::scaled;
+use crate::context::View;
+
+#[derive(Clone, Copy)]
+pub(super) struct Backlog {
+    quota: Quota,
+    /// When the stall was last seen.
+    stalled_ms: u64,
+    /// When a retry was last refused.
+    refused_ms: Option<u64>,
+}
+
+impl Backlog {
+    /// What `before` has become, `over_ms` after the last sample, if checks now wait for `delay_ms`.
+    pub fn step(before: Option<Self>, view: &View, over_ms: u64, delay_ms: u64) -> Option<Self> {
+        let now_ms = view.now.steady_ms;
+        let least = MIN_RATE / view.roster().validators().len().max(1) as u64;
+        if is_in_a_long_stall(view) {
+            let quota = before.map_or(Quota::new(now_ms, least), |it| it.quota);
+            return Some(Backlog {
+                quota: quota.with_rate(now_ms, least),
+                stalled_ms: now_ms,
+                refused_ms: before.and_then(|it| it.refused_ms),
+            });
+        }
+        let before = before?;
+        let percent = if delay_ms > BACKLOG_TARGET_MS {
+            BACKLOG_CUT_PERCENT
+        } else if before.has_refused_within(now_ms, over_ms) {
+            BACKLOG_GROWTH_PERCENT
+        } else {
+            100
+        };
+        let rate = scaled(before.quota.rate(), percent, 100).max(least);
+        let quota = before.quota.with_rate(now_ms, rate);
+        let age_ms = now_ms - before.stalled_ms;
+        // Once all that the stall held up has expired, whatever is still refused is an overload like any other.
+        let lasts = age_ms < MEMORY_MS
+            || before.has_refused_within(now_ms, MEMORY_MS)
+                && age_ms < view.charter().max_lifetime_ms;
+        lasts.then_some(Backlog { quota, ..before })
+    }
+
+    pub fn is_refusing(&self, now_ms: u64) -> bool {
+        self.has_refused_within(now_ms, INTERVAL_MS)
+    }
+
+    /// The bytes of retries that may still be taken on.
+    pub fn room(&self, now_ms: u64) -> u64 {
+        // This bucket is theirs alone, so nothing in it is kept back.
+        self.quota.room(now_ms, Try::First)
+    }
+
+    pub fn take(&mut self, bytes: u64) {
+        self.quota.take(bytes);
+    }
+
+    pub fn refuse(&mut self, now_ms: u64) {
+        self.refused_ms = Some(now_ms);
+    }
+
+    fn has_refused_within(&self, now_ms: u64, ms: u64) -> bool {
+        self.refused_ms.is_some_and(|at_ms| now_ms <= at_ms + ms)
+    }
+}
+
+/// Whether the last ledger is older than a rest or the charter's pace can explain. Before the first, nothing was held up.
+fn is_in_a_long_stall(view: &View) -> bool {
+    let (tip, now_ms) = (view.state.tip(), view.chain.clock().now_ms(view.now));
+    let usual_ms = view.config.tuning.rest_ms.max(view.charter().ledger_ms);
+    tip.sequence > 0 && now_ms.saturating_sub(tip.close_time_ms) > usual_ms + LONG_STALL_MS
+}
