@@ -200,13 +200,10 @@ export async function runCampaign(world, { remittances: count, perSecond, custom
   const start = (remittance) => (remittances.push(remittance), send(remittance));
   const chaos = injectFaults(world, seeded(seed + 1), () => isOver, faults, down);
   const lying = injectLies(world, customers, seeded(seed + 2), () => isOver, start, lies);
-  let backupsToCome = restoreCount;
-  const restoring = injectRestores(world, restoreCount, seeded(seed + 3), { remittances, send, down, backedUp: () => backupsToCome-- }).finally(() => (backupsToCome = 0));
+  const restoring = injectRestores(world, restoreCount, seeded(seed + 3), { remittances, send, down });
   const freezing = freezes ? injectFreezes(world.firms, seeded(seed + 5), () => isOver) : [];
   const reseeding = freezes && injectSeeds(world.firms, seeded(seed + 6), (1_000 * count) / perSecond);
   for (const [number, remittance] of planned.entries()) {
-    // Other faults can hold a restore up, and the last one must still have something to lose.
-    while (backupsToCome > 0 && number >= 0.9 * count) await sleep(5);
     // A back end has only so many workers.
     while (Date.now() < began + (1_000 * number) / perSecond || underWay.size >= 10 * perSecond) await sleep(5);
     start(remittance);

@@ -13,7 +13,7 @@ function isRetoldAsDeposit(first, again) {
 }
 
 /** Returns the ledgers whose payments the firm's books may have forgotten. `down` keeps other faults off its machines. */
-export async function restore(firm, random, { remittances, send, down, backedUp }) {
+export async function restore(firm, random, { remittances, send, down }) {
   const { name, network, database, gateways } = firm;
   const newest = async ({ api }) => (await (await fetch(`${api}/v1/ledgers/latest`)).json()).header;
   const tip = () => eventually("a node answers", () => Promise.any(network.nodes.map(newest)));
@@ -24,7 +24,6 @@ export async function restore(firm, random, { remittances, send, down, backedUp 
   await claim(database);
   const [after, startedBefore, open] = [(await tip()).sequence, remittances.length, unsettled()];
   const putBack = await database.dump();
-  backedUp();
   for (const gateway of gateways) await claim(gateway);
   // One that has just been started again may not be listening yet.
   await eventually(`${name} answers`, () => firm.call("GET", "/v1/status"));
