@@ -21,7 +21,7 @@ moment later (`past.rs`). Meanwhile that customer's payments and history wait, a
 output, so the nodes are asked. Where they differ, it counts as spent only if one shows a payment that the customer's key signed and the books
 did not make.
 
-**Its tests** are in `new_books_learn_the_past.rs`. `books_that_begin_at_the_genesis_credit_its_outputs_without_a_rescan` was expected to
+**Its tests** are in `the_past_needs_no_rescan.rs`. `books_that_begin_at_the_genesis_credit_its_outputs_without_a_rescan` was expected to
 fail. It now has a node to read the genesis from, and passes.
 
 **What that cost.** A row for each output of the genesis, one more statement when customers are created, and up to 6 s at a start while a

@@ -243,7 +243,7 @@ Tests that were only added to, or that only follow a changed interface with the 
 | `a_batch_that_was_voted_for_is_kept_…` (bug 79) | Its plan has a safety margin of 3, so that the liar still leads while its lane is left out. | The assertions and seeds are the same. | A reader who did not write it: as strict. The liar's value must still be agreed, and its payment be in that ledger. |
 | The simulator's pipes (bug 47) | They report a slow reply of history while it arrives, as real links now do. | No oracle changed. | A reader who did not write it: as strict. No drawn liar drips its replies, so only unit tests cover that. |
 | `restored books neither refund a second time, …` in `tests/compliance/holds.test.js` | `resume --controls-set` must now be refused while the lost block is missing. The test sets it again, resumes, and lifts it. | It has one more assertion, and all the old ones. | Not yet |
-| `books_that_begin_at_the_genesis_credit_its_outputs_without_a_rescan` | It moved to `new_books_learn_the_past.rs`, and has a node that serves the genesis to the gateway's own task. | Its books had no source for those outputs. The assertion is the same, and there is still no rescan. | Not yet |
+| `books_that_begin_at_the_genesis_credit_its_outputs_without_a_rescan` | It moved to `the_past_needs_no_rescan.rs`, and has a node that serves the genesis to the gateway's own task. | Its books had no source for those outputs. The assertion is the same, and there is still no rescan. | Not yet |
 
 ## Scenarios that held for one seed
 
