@@ -25,6 +25,17 @@ pub(super) async fn frozen_among(
     Ok(rows.into_iter().collect())
 }
 
+pub(super) async fn knows_freezes(session: &mut Session) -> Result<bool> {
+    let sql = "SELECT 1 FROM progress WHERE knows_freezes = 1";
+    Ok(session.first::<()>(sql, vec![]).await?.is_some())
+}
+
+pub(super) async fn note_all_known(session: &mut Session) -> Result<()> {
+    session.execute("DELETE FROM thawed", vec![]).await?;
+    let sql = "UPDATE progress SET knows_freezes = 1";
+    session.execute(sql, vec![]).await
+}
+
 impl Books {
     /// A customer's address that can freeze the asset by itself, under the newest seed that has one.
     pub async fn issuer_of(&self, asset: AssetId) -> Result<Option<Holder>> {

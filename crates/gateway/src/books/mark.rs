@@ -10,6 +10,8 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use crate::keys::Keys;
+
 /// The marks that are kept in the machine's memory: see `books::witness`.
 pub struct Witness {
     /// Under which the books list it.
@@ -53,4 +55,14 @@ impl Mark {
             tracing::warn!(%error, "cannot write `last_ledger_file` or the witness, so a restore may go unnoticed");
         }
     }
+}
+
+/// It is new with each start of the machine.
+pub fn boot_id() -> Vec<u8> {
+    std::fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default()
+}
+
+/// Stands for that in the books.
+pub fn this_boot(keys: &Keys) -> String {
+    keys.id("boot", "boot", &boot_id())
 }

@@ -19,6 +19,7 @@ mod compliance;
 mod customers;
 mod doubts;
 mod fingerprint;
+mod fingerprint_file;
 mod forgotten;
 mod freezes;
 mod inquiries;
@@ -55,7 +56,7 @@ use trellis_ledger::{AssetRules, Genesis, Hash, PublicKey, Rulebook};
 pub use self::alarms::{Alarms, Standing};
 use self::audit_log::AuditLog;
 use self::bulk::Bulk;
-use self::fingerprint::FingerprintFile;
+use self::fingerprint_file::FingerprintFile;
 use self::mark::{Mark, Witness};
 pub use self::orders::{
     Claim, Countersign, Decision, DeskLeg, Freezing, Lease, Order, Origin, Pay, Recipient,
@@ -335,7 +336,9 @@ async fn found(
         )
         .await?;
     save_trust(&mut session, &opening.trust).await?;
-    witness::note_founding(&mut session, &owner.keys).await?;
+    let sql = "INSERT INTO watch (id, founded_in, seem_first) VALUES (1, $1, 1)";
+    let boot = mark::this_boot(&owner.keys);
+    session.execute(sql, vec![boot.as_str().into()]).await?;
     if mark.get() > 0 {
         let what = "The books are new, but this gateway has had others. Check `database`.";
         rows::suspect_restore(&mut session, vec![what.into()]).await?;

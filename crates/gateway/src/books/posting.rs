@@ -24,6 +24,7 @@ use self::quarantine::Quarantine;
 pub use self::rescan::Rescan;
 use super::fingerprint::{self, Fingerprint};
 use super::forgotten::ForgottenRow;
+use super::freezes::note_all_known;
 use super::rows::*;
 use super::{Books, Trust, alarms, doubts, lock_for_posting, refunds, save_trust, witness};
 use crate::clock::timestamp;
@@ -150,7 +151,7 @@ impl Books {
             self.doubt_the_beacon(&mut session).await?;
         }
         if before.ledger == 0 {
-            freezes::note_all_known(&mut session).await?;
+            note_all_known(&mut session).await?;
         }
         let mut payments = Vec::from_iter(run.iter().flat_map(|ledger| &ledger.payments));
         self.post_freezes(&mut session, &payments).await?;

@@ -11,12 +11,11 @@ use std::sync::atomic::Ordering;
 use trellis_ledger::AssetId;
 
 use super::Books;
-use super::mark::{Mark, Witness};
+use super::mark::{Mark, Witness, boot_id, this_boot};
 use super::rows::{OutputRow, suspect_restore};
 use crate::SetupError;
 use crate::clock::{now_ms, timestamp};
 use crate::database::{Cell, Result, Session};
-use crate::keys::Keys;
 
 /// The customer whose payments to itself mark the books' decisions on the ledger, if the firm has given it any money.
 pub const BEACON: &str = "trellis.beacon";
@@ -224,27 +223,12 @@ impl Books {
     }
 }
 
-pub(super) async fn note_founding(session: &mut Session, keys: &Keys) -> Result<()> {
-    let sql = "INSERT INTO watch (id, founded_in, seem_first) VALUES (1, $1, 1)";
-    session
-        .execute(sql, vec![this_boot(keys).as_str().into()])
-        .await
-}
-
 /// An operator has answered for the books, so neither absent twins nor earlier books have any more to say.
 pub(super) async fn note_operators_word(session: &mut Session) -> Result<()> {
     session.execute("DELETE FROM witnesses", vec![]).await?;
     session
         .execute("UPDATE watch SET seem_first = 0", vec![])
         .await
-}
-
-fn boot_id() -> Vec<u8> {
-    std::fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default()
-}
-
-fn this_boot(keys: &Keys) -> String {
-    keys.id("boot", "boot", &boot_id())
 }
 
 fn went_back(seen: u64) -> String {

@@ -6,6 +6,7 @@ use serde_json::json;
 use trellis_ledger::{AssetId, PublicKey};
 
 use super::{Applied, holders_of};
+use crate::books::freezes::{knows_freezes, note_all_known};
 use crate::books::{Books, Progress, lock_for_posting};
 use crate::database::{Result, Session};
 use crate::model::FreezeEvent;
@@ -107,15 +108,4 @@ pub(super) async fn save_freezes(
     session.execute_given("frozen", &rows(false), note).await?;
     let thaw = "DELETE FROM frozen WHERE (asset, address) IN (SELECT asset, address FROM given)";
     session.execute_given("frozen", &rows(false), thaw).await
-}
-
-async fn knows_freezes(session: &mut Session) -> Result<bool> {
-    let sql = "SELECT 1 FROM progress WHERE knows_freezes = 1";
-    Ok(session.first::<()>(sql, vec![]).await?.is_some())
-}
-
-pub(super) async fn note_all_known(session: &mut Session) -> Result<()> {
-    session.execute("DELETE FROM thawed", vec![]).await?;
-    let sql = "UPDATE progress SET knows_freezes = 1";
-    session.execute(sql, vec![]).await
 }

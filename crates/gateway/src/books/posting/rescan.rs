@@ -13,8 +13,9 @@ use serde::Serialize;
 use serde_json::json;
 use trellis_ledger::{AssetId, GENESIS_CHUNK_OUTPUTS, Hash, Output, PublicKey};
 
-use super::freezes::{note_all_known, save_freezes};
+use super::freezes::save_freezes;
 use super::{Applied, AppliedLedger, Movement, Posting, customers_outputs, holders_of};
+use crate::books::freezes::note_all_known;
 use crate::books::rows::{EntryRow, Holder, OutputRow};
 use crate::books::{Books, doubts, lock_for_posting};
 use crate::database::{DatabaseError, Key, Result, Session};
