@@ -6,17 +6,23 @@ to post it took over 4 GB, and PostgreSQL refused a message of over 1 GiB.
 **The cause.** A posting loaded every announcement, copied each into an event, and sent all events in one statement. It then sent the
 announcements back whole, only to mark them as paid.
 
-**The fix.** A posting measures the announcements that it may pay, and works through its payments in parts of 4 MiB of them. All parts are in one
-transaction, so a ledger is still posted whole or not at all. It loads only unpaid announcements, and marks them with an update of one column.
+**The first mend** worked through a ledger's payments in parts of 4 MiB of announcements, and marked those as paid with an update of one column. The
+books then went on, but only after 31 s, in which the firm's other payments waited. The details were still copied into each event, and at a firm that
+screens into each review. On SQLite, that update also wrote each whole row again.
 
-**The test.** `tests/gateway/poison.test.js` passes: the books went on after 31 s, on a busy machine, and the gateway peaked at 143 MiB. Its
-failure was seen in review, and was not run again.
+**The fix.** A posting neither reads nor writes a remittance's details. They are in a table of their own, `particulars`, which is written together with the
+announcement. Events and reviews are stored with a bare entry, which is completed whenever it leaves the books (`books/particulars.rs`). A posting still
+works in parts, now of 4,096 payments, all in one transaction.
 
-**What it cost.** One more statement in a posting with over 256 references.
+**The tests.** `a_payment_does_not_wait_for_the_details_of_remittances_to_be_written` failed before and passes now. `particulars_hold_up_no_ledger.rs` counts
+the pages that a firm which screens writes, and checks that every event, review and history still has the details. In `tests/gateway/poison.test.js` the
+books went on after 4.6 s and peaked at 106 MiB, in one run at a load of about 100. Review had measured 4 s for as many remittances with short details.
 
-**What is left.** Those 31 s hold up the firm's other payments, once for each such ledger, because the events are still written in the
-posting. Ending that takes events whose details are joined in when they are delivered.
-`a_payment_does_not_wait_for_the_details_of_remittances_to_be_written` is expected to fail.
+**What it cost.** The first start copies the details of all announcements to the new table. A round of webhooks or reviews that has a remittance makes one
+more query. In the events of remittances and their reviews, the fields now come in alphabetical order. A `review.held` or `review.refused` of a remittance has
+another id than 0.1.0 gave it, which shows only if restored books report it again.
+
+A ledger of 34,000 separate payments to customers still takes seconds to post, whatever they carry. The guide says so under "Floods".
 
 **Attempts that failed.** None was run. A limit on each partner's unpaid bytes would shorten the pause, but would refuse announcements
 that are within the documented share.

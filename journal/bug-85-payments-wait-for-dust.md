@@ -19,10 +19,21 @@ run failed. After, it went from 170 to 290 ms, and the run passed.
 
 **What it cost.** After a restart, one of `nodes` must still hold the ledgers of a flood that waits. Until one gives it, those deposits and the bulk
 behind them stay in `pending_deposits`, and the log names the ledger. A gateway of 0.1.0 cannot credit the new rows, so twins are upgraded together.
-The schema is the same.
 
-**What is left.** Dust that is under review is still walked past whenever its customer pays, which review measured at 86 to 290 ms for 444,000 outputs.
-A partial index would end that, at the price of one more index on every output. It was not tried.
-`an_order_does_not_wait_for_its_customers_dust_under_review_to_be_read` counts SQLite's steps, and is expected to fail.
+## Dust under review
 
-**Attempts that failed.** None.
+Whenever its customer paid, coin selection walked past all of it, under the lock for signing. Review measured 86 to 290 ms for 444,000 outputs.
+
+**The fix.** The index of an account's outputs now has them in three runs: cleared, being screened, and stopped by a hold or a refusal. An order reads the
+largest of the first. If those are too few it also reads the largest of the second, and it never reads the third. Whether an output can be spent still
+follows from its `review` alone. The new column `is_stopped` only tells the last two runs apart.
+
+**The tests.** `an_order_does_not_wait_for_its_customers_dust_under_review_to_be_read` and `an_order_that_lacks_money_does_not_read_the_dust_under_review_either`
+count SQLite's steps. Both failed before and pass now.
+
+**What it cost.** The first start builds that index anew. Holding or refusing a credit writes its outputs once more. An order that lacks free money makes one more query.
+A customer who would have enough only with over 127 outputs that are still being screened now gets `insufficient_funds`, as with a held credit, and not `too_fragmented`.
+To tell those two refusals apart, the gateway still adds up all the *cleared* outputs of a customer who has over 127.
+
+**Attempts that failed.** None was run. A partial index of the cleared outputs would pass the first test only: an order that waits for its customer's change would
+still read all the dust that is held.

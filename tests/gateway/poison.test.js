@@ -14,9 +14,9 @@ import { DirectPayer } from "./direct_payer.js";
 import { Firm, http } from "./firms.js";
 import { Site, eventually, startNetwork, startPostgres, trellis } from "./processes.js";
 
-/** The default, which is also how far ahead an announcement may expire. */
-const LIFETIME_MS = 150_000;
-/** Long ones count as eight requests, so the default shares at a firm's two gateways take this many in 136 s. */
+/** How far ahead an announcement may expire. The default of 150 s is enough for the attack, but only on a machine that keeps up with the share. */
+const LIFETIME_MS = 1_800_000;
+/** Long ones count as eight requests, so the default shares at a firm's two gateways take this many in 136 s at best. */
 const REMITTANCES = 34_000;
 
 const bytes = (...parts) => Buffer.concat(parts.map((part) => Buffer.from(part)));
@@ -51,7 +51,7 @@ async function goesOnAfter(t, details) {
   const [expires_ms, payments] = [Date.now() + LIFETIME_MS - 1_000, []];
   const announceSome = async (to) => {
     await ask(to, "key");
-    while (cents.length && Date.now() < expires_ms - 8_000) {
+    while (cents.length) {
       const [cent, received] = [cents.pop(), { asset: 0, units: 1 }];
       const announce = { nonce: randomBytes(32).toString("hex"), payer: west.address, payee: "payee", received, originator: null, beneficiary: null, details, expires_ms };
       assert.ok((await ask(to, { announce })).Ok);
@@ -67,7 +67,7 @@ async function goesOnAfter(t, details) {
   const tip = async () => (await http(`${node}/v1/ledgers/latest`)).body.header;
   const { sequence } = await tip();
   await eventually("a ledger has just closed", async () => (await tip()).sequence > sequence);
-  assert.equal(payments.length, REMITTANCES, "this machine was too slow to use the partner's share");
+  assert.equal(payments.length, REMITTANCES);
   const parts = Array.from({ length: Math.ceil(payments.length / 4_000) }, (_, part) => Buffer.concat(payments.slice(4_000 * part, 4_000 * (part + 1))));
   const submit = (body) => fetch(`${node}/v1/submissions?wait_ms=15000`, { method: "POST", headers: { "content-type": "application/octet-stream" }, body });
   const lines = (await Promise.all(parts.map(async (body) => (await submit(body)).text()))).join("").trim().split("\n");
@@ -80,7 +80,7 @@ async function goesOnAfter(t, details) {
   t.diagnostic(`the gateway's memory peaked at ${Math.round((await readFile(`/proc/${gateway.pid}/status`, "utf8")).match(/VmHWM:\s+(\d+)/)[1] / 1024)} MiB, and the wait for the books was ${Date.now() - paidMs} ms`);
   const complaints = (await readFile(gateway.log, "utf8")).split("\n").filter((line) => line.includes("stopped following"));
   assert.ok(hasGoneOn, `after five minutes the books are still at ledger ${await ledger()} of ${(await tip()).sequence}, and have failed ${complaints.length} times: ${complaints.at(-1)}`);
-  await firm.receiver.expect("remittance.received", () => true);
+  assert.deepEqual((await firm.receiver.expect("remittance.received", () => true)).details, details);
   assert.equal((await firm.settle("/v1/payments", { from: "ann", to: "payee", amount: "1", asset: "USD" })).status, "confirmed");
 }
 

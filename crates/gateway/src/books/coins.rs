@@ -18,9 +18,12 @@ pub const MAX_INPUTS: usize = 127;
 /// The most outputs that change is cut into.
 pub const MAX_CHANGE_OUTPUTS: u64 = 8;
 
+/// The index of an account's outputs has them in this order, so that dust in one stage costs nothing to those who read
+/// another. It is 2 for those that wait for a person or were refused, which no order reads.
+pub(super) const STAGE: &str = "(CASE WHEN review IS NULL THEN 0 ELSE 1 + is_stopped END)";
+pub(super) const CLEARED: u8 = 0;
 /// A credit that is only being screened is worth waiting for, like the change of a pending payment.
-const WORTH_WAITING_FOR: &str =
-    "(review IS NULL OR (SELECT state FROM reviews WHERE id = review) = 'screening')";
+const SCREENING: u8 = 1;
 
 /// Why no outputs were chosen.
 #[derive(Debug, PartialEq, Eq)]
@@ -340,19 +343,23 @@ pub fn sum(rows: &[OutputRow]) -> u128 {
     rows.iter().map(|row| u128::from(row.amount)).sum()
 }
 
+/// Of the outputs that are being screened it counts no more than a payment could spend, since they cannot be merged yet.
 async fn total(session: &mut Session, account: &Account) -> Result<u128> {
     #[derive(sqlx::FromRow)]
     struct Total {
         #[sqlx(try_from = "Cell")]
         units: i128,
     }
-    let sum = session.sum(WORTH_WAITING_FOR);
-    let sql = format!("SELECT {sum} AS units FROM outputs WHERE customer = $1 AND asset = $2");
+    let whole = session.sum("true");
+    let sql = format!(
+        "SELECT {whole} AS units FROM outputs WHERE customer = $1 AND asset = $2 AND {STAGE} = {CLEARED}"
+    );
     let (customer, asset) = (account.customer.as_str(), u64::from(account.asset));
     let found: Total = session
         .one(&sql, vec![customer.into(), asset.into()])
         .await?;
-    Ok(found.units.unsigned_abs())
+    let screened = largest_in(session, vec![account], FOR_EVER, &[SCREENING]).await?;
+    Ok(found.units.unsigned_abs() + sum(&screened[account]))
 }
 
 /// For each account, its largest outputs that are free at `time_ms`, largest first.
@@ -361,27 +368,33 @@ async fn largest(
     accounts: Vec<&Account>,
     time_ms: u64,
 ) -> Result<HashMap<Account, Vec<OutputRow>>> {
-    let order = session.either("amount DESC", "length(amount) DESC, amount DESC");
-    let cleared = match time_ms {
-        FOR_EVER => WORTH_WAITING_FOR,
-        _ => "review IS NULL",
+    let stages = match time_ms {
+        FOR_EVER => &[CLEARED, SCREENING][..],
+        _ => &[CLEARED],
     };
-    let top = format!(
-        "FROM outputs WHERE customer = given.customer AND asset = given.asset AND held_until_ms <= $2 AND {cleared}
-         ORDER BY {order} LIMIT {MAX_INPUTS}"
-    );
+    largest_in(session, accounts, time_ms, stages).await
+}
+
+async fn largest_in(
+    session: &mut Session,
+    accounts: Vec<&Account>,
+    time_ms: u64,
+    stages: &[u8],
+) -> Result<HashMap<Account, Vec<OutputRow>>> {
+    let order = session.either("amount DESC", "length(amount) DESC, amount DESC");
     let sql = session.either(
         "SELECT chosen.* FROM given, LATERAL (SELECT * {top}) AS chosen",
         "SELECT chosen.* FROM given CROSS JOIN outputs AS chosen WHERE chosen.number IN (SELECT number {top})",
     );
-    let mut rows: Vec<OutputRow> = session
-        .query_given(
-            "outputs",
-            &accounts,
-            &sql.replace("{top}", &top),
-            vec![time_ms.into()],
-        )
-        .await?;
+    let mut rows = Vec::<OutputRow>::new();
+    for stage in stages {
+        let top = format!(
+            "FROM outputs WHERE customer = given.customer AND asset = given.asset AND {STAGE} = {stage} AND held_until_ms <= $2
+             ORDER BY {order} LIMIT {MAX_INPUTS}"
+        );
+        let (sql, params) = (sql.replace("{top}", &top), vec![time_ms.into()]);
+        rows.extend((session.query_given("outputs", &accounts, &sql, params)).await?);
+    }
     rows.sort_by_key(|row| std::cmp::Reverse(row.amount));
     let mut found: HashMap<_, Vec<_>> = accounts
         .into_iter()
@@ -396,5 +409,6 @@ async fn largest(
             .or_default()
             .push(row);
     }
+    (found.values_mut()).for_each(|rows| rows.truncate(MAX_INPUTS));
     Ok(found)
 }

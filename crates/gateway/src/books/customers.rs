@@ -249,9 +249,13 @@ impl Books {
         self.load_names(session, rows.iter().map(|row| row.asset).collect())
             .await?;
         let received = rows.iter().filter(|row| row.was_announced());
-        let references = Vec::from_iter(received.map(|row| &row.reference));
-        let announcements: Vec<AnnouncementRow> =
+        let references = Vec::from_iter(received.map(|row| &*row.reference));
+        let mut particulars = super::particulars::load(session, references.clone()).await?;
+        let mut announcements: Vec<AnnouncementRow> =
             session.select(ANNOUNCEMENT_REFERENCE, references).await?;
+        for row in &mut announcements {
+            row.particulars = particulars.remove(&row.reference).unwrap_or_default();
+        }
         let announcements =
             HashMap::<_, _>::from_iter(announcements.iter().map(|row| (&row.reference, row)));
         let show =
@@ -270,14 +274,6 @@ impl Books {
             .collect();
         self.load_names(&mut session, assets).await?;
         Ok(row)
-    }
-
-    /// It is committed before the sender learns where to pay, so the follower knows it before any ledger can pay it.
-    pub async fn announce(&self, announcement: &AnnouncementRow) -> Result<()> {
-        let mut session = self.database.write().await?;
-        session
-            .upsert("announcements", &[announcement], "ON CONFLICT DO NOTHING")
-            .await
     }
 
     pub async fn rates(&self) -> Result<Vec<RateRow>> {

@@ -23,6 +23,7 @@ mod inquiries;
 mod mark;
 mod moving;
 mod orders;
+mod particulars;
 mod policy;
 mod posting;
 mod queues;

@@ -4,14 +4,13 @@
 //! posted exactly once, whichever gateway gets to it first and whenever that one dies. Bulk deposits may be
 //! [`deferred`] by that transaction, and are then credited by another, which also removes them from their queue.
 
-mod announced;
 mod deferred;
 mod freezes;
 mod quarantine;
 mod remittances;
 mod rescan;
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::ops::Range;
 
 use serde::Serialize;
@@ -25,6 +24,9 @@ use super::{Books, Trust, alarms, doubts, lock_for_posting, refunds, save_trust,
 use crate::clock::timestamp;
 use crate::database::{Cell, DatabaseError, Result, Session};
 use crate::model::{Day, EntryKind, PaymentKind, PaymentStatus};
+
+/// A posting works through its payments in parts, so that no statement is huge and none is long in coming.
+const PART_PAYMENTS: usize = 4_096;
 
 /// A header, with the payments that its ledger applied.
 #[derive(Clone)]
@@ -144,12 +146,11 @@ impl Books {
         let mut created = customers_outputs(&mut session, &payments).await?;
         self.defer(&mut session, &mut payments, &mut created)
             .await?;
-        let mut parts = announced::parts(&mut session, &signed(&payments)).await?;
+        let mut parts = VecDeque::from_iter(payments.chunks(PART_PAYMENTS));
+        // Ledgers without any payments can still make some expire.
+        parts.resize(parts.len().max(1), &[]);
         while let Some(part) = parts.pop_front() {
-            let next = parts
-                .front()
-                .map_or(u64::MAX, |next| payments[next.start].first_output);
-            let part = &payments[part];
+            let next = parts.front().map_or(u64::MAX, |next| next[0].first_output);
             let outputs = created.drain(..created.partition_point(|row| row.number < next));
             let mut posting =
                 Posting::move_outputs(self, &mut session, part, outputs.collect()).await?;
@@ -215,8 +216,7 @@ impl<'a> Posting<'a> {
 
         let holders = Vec::from_iter(spent.iter().filter_map(|row| row.held_by.as_ref()));
         let pending: Vec<PaymentRow> = session.select(PAYMENT_ID, holders).await?;
-        let announcements: Vec<AnnouncementRow> =
-            announced::unpaid(session, "SELECT *", &signed(payments)).await?;
+        let announcements = remittances::unpaid(session, payments).await?;
         let returned = announcements
             .iter()
             .filter_map(|row| row.refund_of.as_ref());
@@ -498,10 +498,6 @@ impl<'a> Posting<'a> {
         }
         Ok(())
     }
-}
-
-fn signed<'a>(payments: &[&'a Applied]) -> Vec<&'a Payment> {
-    payments.iter().map(|applied| &applied.payment).collect()
 }
 
 /// What a signer gets is its change or a trade's price, and so no deposit.

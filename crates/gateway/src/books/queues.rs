@@ -47,12 +47,11 @@ impl Books {
             session.either("FOR UPDATE SKIP LOCKED", ""),
             session.either("= ANY (ARRAY (SELECT id FROM due))", "IN (SELECT id FROM due)")
         );
-        session
-            .query(
-                &sql,
-                vec![now_ms.into(), until_ms.into(), (limit as u64).into()],
-            )
-            .await
+        let params = vec![now_ms.into(), until_ms.into(), (limit as u64).into()];
+        let mut events = session.query(&sql, params).await?;
+        drop(session);
+        self.complete_events(&mut events).await?;
+        Ok(events)
     }
 
     /// Makes the events and reviews due now that were put off until after `latest_ms`, as only a wrong clock can do.

@@ -190,7 +190,7 @@ impl Particulars {
         serde_json::json!(self).to_string()
     }
 
-    fn decode(text: Option<&str>) -> Particulars {
+    pub(super) fn decode(text: Option<&str>) -> Particulars {
         text.and_then(|text| serde_json::from_str(text).ok())
             .unwrap_or_default()
     }
@@ -294,6 +294,9 @@ pub struct AnnouncementRow {
     pub asset: AssetId,
     #[sqlx(try_from = "Cell")]
     pub amount: u64,
+    /// They have a table of their own, and are empty in a row that has been read: see `books::particulars`.
+    #[serde(skip)]
+    #[sqlx(skip)]
     pub particulars: String,
     #[sqlx(try_from = "Cell")]
     pub expires_ms: u64,

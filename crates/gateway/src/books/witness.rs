@@ -11,6 +11,7 @@ use std::sync::atomic::Ordering;
 use trellis_ledger::AssetId;
 
 use super::Books;
+use super::coins::{CLEARED, STAGE};
 use super::mark::{Mark, Witness};
 use super::rows::{OutputRow, suspect_restore};
 use crate::SetupError;
@@ -138,7 +139,7 @@ impl Books {
         let order = session.either("amount DESC", "length(amount) DESC, amount DESC");
         let sql = format!(
             "SELECT * FROM outputs WHERE number IN (SELECT (SELECT number FROM outputs AS own
-             WHERE customer = $1 AND own.asset = assets.asset AND review IS NULL
+             WHERE customer = $1 AND own.asset = assets.asset AND {STAGE} = {CLEARED}
              AND (held_by IS NULL OR (SELECT kind FROM payments WHERE id = held_by) = 'sweep')
              ORDER BY {order} LIMIT 1) FROM assets)"
         );

@@ -111,6 +111,7 @@ impl ReviewRow {
         self.due_ms = (self.resends != 0).then_some(now_ms);
     }
 
+    /// A remittance's entry is bare: see `books::particulars`.
     pub fn show(&self) -> database::Result<Review> {
         Ok(Review {
             id: self.id.clone(),
@@ -180,13 +181,29 @@ impl Books {
         let release =
             "UPDATE outputs SET review = NULL FROM given WHERE outputs.review = given.review";
         session.execute_given("outputs", &released, release).await?;
+        let waiting = rows
+            .iter()
+            .filter(|row| row.direction == Direction::In && row.state != ReviewState::Allowed)
+            .map(|row| json!({ "review": row.id, "is_stopped": u8::from(row.state != ReviewState::Screening) }));
+        let stop = "UPDATE outputs SET is_stopped = given.is_stopped
+            FROM given WHERE outputs.review = given.review AND outputs.is_stopped <> given.is_stopped";
+        session
+            .execute_given("outputs", &Vec::from_iter(waiting), stop)
+            .await?;
         session
             .upsert("events", &events, "ON CONFLICT DO NOTHING")
             .await
     }
 
     pub async fn review(&self, id: &str) -> Reply<Review> {
-        Ok(find(&mut self.database.read().await?, id).await?.show()?)
+        let row = find(&mut self.database.read().await?, id).await?;
+        self.show_review(&row).await
+    }
+
+    async fn show_review(&self, row: &ReviewRow) -> Reply<Review> {
+        let mut review = row.show()?;
+        (self.complete_reviews(std::slice::from_mut(&mut review))).await?;
+        Ok(review)
     }
 
     /// From the one after the review whose id is `cursor`.
@@ -214,9 +231,12 @@ impl Books {
             "SELECT * FROM reviews WHERE state = $1 {from} ORDER BY opened_ms {order}, id {order} LIMIT $2"
         );
         let rows: Vec<ReviewRow> = session.query(&sql, params).await?;
+        drop(session);
         let shown = rows.iter().take(limit).map(ReviewRow::show);
+        let mut reviews: Vec<Review> = shown.collect::<database::Result<_>>()?;
+        self.complete_reviews(&mut reviews).await?;
         Ok(ReviewPage {
-            reviews: shown.collect::<database::Result<_>>()?,
+            reviews,
             next: (rows.len() > limit).then(|| rows[limit - 1].id.clone()),
         })
     }
@@ -237,7 +257,8 @@ impl Books {
         let mut row = find(&mut session, id).await?;
         match (row.state, row.direction, allow) {
             (ReviewState::Allowed, _, true) | (ReviewState::Refused, _, false) => {
-                return Ok(row.show()?);
+                drop(session);
+                return self.show_review(&row).await;
             }
             (ReviewState::Allowed, _, false) | (ReviewState::Refused, Direction::Out, true) => {
                 return Err(
@@ -261,7 +282,7 @@ impl Books {
         row.decide(allow, Some(token), note, now_ms);
         self.save_reviews(&mut session, &[&row]).await?;
         session.commit().await?;
-        Ok(row.show()?)
+        self.show_review(&row).await
     }
 
     /// Takes reviews that the gateway has work to do on. They fall due again at `until_ms`, in case it dies with them.
@@ -287,6 +308,7 @@ impl Books {
             direction,
         ];
         let rows: Vec<ReviewRow> = session.query(&sql, params).await?;
+        drop(session);
         let mut reviews = Vec::new();
         for row in rows {
             let review = row.show()?;
@@ -296,6 +318,7 @@ impl Books {
                 tracing::error!(review = row.id, "no token made this request");
             }
         }
+        self.complete_reviews(&mut reviews).await?;
         Ok(reviews)
     }
 

@@ -204,7 +204,7 @@ async fn a_ledger_is_overdue_by_the_charter_that_is_in_force() {
     }
 }
 
-/// Their details are 6 MB, which a posting takes in parts.
+/// Their details are 6 MB, and the ledger has so many other payments that a posting takes it in parts.
 #[tokio::test]
 async fn a_ledger_of_long_remittances_credits_each_once() {
     let mut fixture = Fixture::new().await;
@@ -220,6 +220,8 @@ async fn a_ledger_of_long_remittances_credits_each_once() {
         let paid = [output(fixture.address("ann"), USD, 1)];
         payments.push(fixture.payment(&[0], &paid, &number.to_le_bytes()));
     }
+    let other = fixture.payment(&[2], &[output(stranger().public(), USD, 1)], &[]);
+    payments.splice(150..150, vec![other; 4_096]);
     // The first is paid again in the last part, which is a deposit.
     let again = [output(fixture.address("ann"), USD, 1)];
     payments.push(fixture.payment(&[1], &again, &0_u64.to_le_bytes()));
