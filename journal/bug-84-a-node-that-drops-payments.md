@@ -11,8 +11,24 @@ payments at once. A twin's payments do not count, or two gateways would push eac
 
 **What it cost.** The ids of the last eight seconds' payments, in memory. A stall of the network also moves the favourite on.
 
-**What is left.** The payments that are sent before the first is overdue still wait 2 to 3 s, once. A node that delays payments by less
-than 2 s is not noticed. Sending every payment to two nodes would end both, and double what the network carries. The last test of
-`lies_cost_little.test.js` shows the first, and is expected to fail.
+## The first payments, and a node that only delays
 
-**Attempts that failed.** None.
+That left the payments which were sent before the first was overdue waiting for 2 to 3 s. A node that held each for less than 2 s was never noticed.
+
+**The cause.** Only time was taken as evidence, and a limit that is safe on a slow network is long.
+
+**The fix.** Up to five payments a second that have waited 0.2 s are copied to the next node, as probes (`submitter/hedges.rs`). A network that is only slow
+settles payments in about the order in which they were sent. So if a probe is settled while earlier payments still wait, those are copied at once. If they
+outnumber those that the favourite got through in that posting, it loses its place. This needs no estimate of the network's speed, which a node that delays
+from the start could spoil.
+
+**The tests.** In `lies_cost_little.test.js`, the first payment waited 2,183 ms before and under a second now, and a node that holds payments for 0.6 s kept its
+place before and loses it now. The tests of `hedges.rs` play a model of the network at several rates and speeds.
+
+**What it cost.** Where a confirmation takes over 0.2 s, each gateway sends five more payments a second. For 45 gateways that is 4% of the peak, which was not
+measured at full size. The favourite can move to a node that is honestly 0.2 s quicker. A gateway with under five payments a second copies every late one, so nothing is
+overtaken. A node that drops them then stays its favourite, and costs each 0.2 s. Payments that were not probes wait for one more confirmation, once, which on a slow
+network is more than half a second. No gateway can spare them that without copying all: until a probe has been confirmed, a drop looks just like a slow network.
+
+**Attempts that failed.** Two probes a second, and one for every 32 payments. In the model, a gateway with ten payments a second used up its savings, and a payment
+then waited 600 ms. Sending every payment to two nodes was not tried, since it would double what the network carries.

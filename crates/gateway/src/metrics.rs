@@ -51,7 +51,7 @@ impl Metrics {
             payments_resent: add(
                 all,
                 "payments_resent",
-                "Overdue payments sent again",
+                "Late or overdue payments sent again",
                 Counter::default(),
             ),
             order_batch_seconds: add(

@@ -78,7 +78,7 @@ pub async fn serve(config: Config) -> Result<Infallible, SetupError> {
     let partners = remittances.clone().map(|(part, (identity, _))| {
         Arc::new(Partners::new(identity, &part.partners, http, feed.clone()))
     });
-    let submitter = Submitter::new(nodes.clone(), partners.clone());
+    let submitter = Submitter::new(books.network(), nodes.clone(), partners.clone());
     let (intake, group_commit) = Intake::new(
         books.clone(),
         feed.clone(),
@@ -148,6 +148,7 @@ pub async fn serve(config: Config) -> Result<Infallible, SetupError> {
     };
     tasks.spawn(api.serve(Port::for_back_end(config.listen, config.tls.as_ref())?));
     tasks.spawn(group_commit);
+    tasks.spawn(submitter.clone().hedge(feed.clone(), metrics.clone()));
     tasks.spawn(submitter.resend_overdue(books.clone(), metrics.clone()));
     if let Some(webhooks) = webhooks {
         let secure: Secure = Box::new(move || {

@@ -1,7 +1,10 @@
 //! Sends signed payments: to a node, or to the desk whose signature they still lack.
 //!
 //! Each goes at once after its commit, and again from the outbox until the follower has settled it. Sending is always
-//! safe and never final, so nothing here writes to the books, and a failure needs no more than another try.
+//! safe and never final, so nothing here writes to the books, and a failure needs no more than another try. In between, some
+//! go to a second node: see [`hedges`].
+
+mod hedges;
 
 use std::collections::HashMap;
 use std::convert::Infallible;
@@ -11,12 +14,15 @@ use std::time::{Duration, Instant};
 
 use futures_util::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 use trellis_client::api::{MAX_BODY_BYTES, MAX_SUBMIT_PAYMENTS, PaymentStatus};
 use trellis_client::{Client, ClientError};
-use trellis_ledger::{MAX_PAYMENT_BYTES, Payment};
+use trellis_ledger::{Hash, MAX_PAYMENT_BYTES, Payment};
 
+use self::hedges::{Copies, Hedges};
 use crate::books::{Books, OutboxRow};
 use crate::clock::{millis, now_ms};
+use crate::follower::{Feed, Posting};
 use crate::metrics::Metrics;
 use crate::partners::Partners;
 
@@ -24,26 +30,35 @@ use crate::partners::Partners;
 const OVERDUE: Duration = Duration::from_secs(2);
 /// How long a node has to say whether it takes payments on.
 const NODE_TIME: Duration = Duration::from_secs(1);
+/// How often payments that wait are looked at, to see whether they are late.
+const RECHECK: Duration = Duration::from_millis(20);
 const DESK_CALLS_AT_ONCE: usize = 128;
 
 #[derive(Clone)]
 pub struct Submitter(Arc<Shared>);
 
 struct Shared {
+    network: Hash,
     nodes: Vec<Client>,
-    /// The node that new payments go to first. It keeps that place until it turns them away, or one is overdue.
+    /// The node that new payments go to first. It keeps that place until it turns them away, they are overtaken, or
+    /// one is overdue.
     favourite: AtomicUsize,
     /// The favourite that each recent payment went to, and when. A twin's payments say nothing of this gateway's favourite.
     entrusted: Mutex<HashMap<String, (usize, Instant)>>,
+    hedges: Mutex<Hedges>,
+    has_sent: Notify,
     partners: Option<Arc<Partners>>,
 }
 
 impl Submitter {
-    pub fn new(nodes: Vec<Client>, partners: Option<Arc<Partners>>) -> Submitter {
+    pub fn new(network: Hash, nodes: Vec<Client>, partners: Option<Arc<Partners>>) -> Submitter {
         Submitter(Arc::new(Shared {
+            network,
             nodes,
             favourite: AtomicUsize::new(0),
             entrusted: Mutex::default(),
+            hedges: Mutex::new(Hedges::new(Instant::now())),
+            has_sent: Notify::new(),
             partners,
         }))
     }
@@ -54,9 +69,42 @@ impl Submitter {
             let shared = self.0.clone();
             let favourite = shared.favourite.load(Ordering::Relaxed);
             let whole = rows.iter().filter(|row| row.quote.is_none());
-            let whole = whole.map(|row| (row.id.clone(), (favourite, Instant::now())));
+            let now = Instant::now();
+            if shared.nodes.len() > 1 {
+                let mut hedges = shared.hedges.lock();
+                for OutboxRow { signed, .. } in whole.clone() {
+                    let id = signed.view().id(&shared.network);
+                    hedges.note_sent(id, signed.clone(), favourite, now);
+                }
+                shared.has_sent.notify_one();
+            }
+            let whole = whole.map(|row| (row.id.clone(), (favourite, now)));
             shared.entrusted.lock().extend(whole);
             tokio::spawn(async move { shared.deliver(rows, favourite, false).await });
+        }
+    }
+
+    /// Gives late payments to a second node.
+    pub async fn hedge(self, feed: Feed, metrics: Arc<Metrics>) -> Infallible {
+        let (shared, mut postings) = (&self.0, feed.subscribe());
+        loop {
+            let is_idle = shared.hedges.lock().is_idle();
+            let mut copies = tokio::select! {
+                biased;
+                posting = postings.recv() => shared.note_posting(posting.as_deref().ok()),
+                () = shared.has_sent.notified(), if is_idle => continue,
+                () = tokio::time::sleep(RECHECK), if !is_idle => Copies::new(),
+            };
+            copies.extend(shared.hedges.lock().probes(Instant::now()));
+            metrics.payments_resent.inc_by(copies.len() as u64);
+            copies.sort_by_key(|(node, _)| *node);
+            for same in copies.chunk_by(|left, right| left.0 == right.0) {
+                let next = (same[0].0 + 1) % shared.nodes.len();
+                for payments in requests(same.iter().map(|(_, payment)| payment.clone())) {
+                    let shared = shared.clone();
+                    tokio::spawn(async move { shared.send_to_nodes(payments, next, true).await });
+                }
+            }
         }
     }
 
@@ -89,6 +137,22 @@ impl Submitter {
 }
 
 impl Shared {
+    /// `None` stands for a gap in the feed. Returns the payments that others have overtaken.
+    fn note_posting(&self, posting: Option<&Posting>) -> Copies {
+        let mut hedges = self.hedges.lock();
+        let Some(Posting::Ledgers { applied, .. }) = posting else {
+            hedges.forget_all();
+            return Copies::new();
+        };
+        let favourite = self.favourite.load(Ordering::Relaxed);
+        let (copies, has_lost) = hedges.settle(|id| applied.contains_key(id), favourite);
+        if has_lost {
+            let next = (favourite + 1) % self.nodes.len();
+            self.favourite.store(next, Ordering::Relaxed);
+        }
+        copies
+    }
+
     /// A node can say that it has taken payments on, and drop them. So if any of `overdue` went to the favourite, the
     /// next node takes its place, and is returned. Each payment counts once.
     fn pass_over_favourite(&self, overdue: &[OutboxRow]) -> Option<usize> {
@@ -110,7 +174,7 @@ impl Shared {
             .for_each_concurrent(DESK_CALLS_AT_ONCE, |row| self.send_to_desk(row))
             .boxed();
         let to_nodes = async {
-            for payments in requests(whole) {
+            for payments in requests(whole.into_iter().map(|row| row.signed)) {
                 self.send_to_nodes(payments, first_node, is_retry).await;
             }
         };
@@ -153,14 +217,19 @@ impl Shared {
 }
 
 /// Cuts the payments into lists that each fit in one request to a node.
-fn requests(rows: Vec<OutboxRow>) -> Vec<Vec<Payment>> {
+fn requests(payments: impl Iterator<Item = Payment>) -> Vec<Vec<Payment>> {
     let (mut lists, mut bytes) = (Vec::<Vec<Payment>>::new(), 0);
-    for row in rows {
-        let size = row.signed.bytes().len();
+    for payment in payments {
+        let size = payment.bytes().len();
         match lists.last_mut() {
-            Some(list) if bytes + MAX_PAYMENT_BYTES <= MAX_BODY_BYTES => list.push(row.signed),
+            Some(list)
+                if bytes + MAX_PAYMENT_BYTES <= MAX_BODY_BYTES
+                    && list.len() < MAX_SUBMIT_PAYMENTS =>
+            {
+                list.push(payment)
+            }
             _ => {
-                lists.push(vec![row.signed]);
+                lists.push(vec![payment]);
                 bytes = 0;
             }
         }
