@@ -14,7 +14,7 @@ use reqwest::header::CONTENT_TYPE;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use standardwebhooks::{HEADER_WEBHOOK_ID, HEADER_WEBHOOK_SIGNATURE, HEADER_WEBHOOK_TIMESTAMP};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, timeout};
 
 use crate::books::{Books, EventRow};
 use crate::clock::{millis, now_ms, timestamp};
@@ -27,8 +27,11 @@ use crate::{SetupError, config, database};
 const EVENTS_IN_A_ROUND: usize = 512;
 /// For the decisions, and as many again for the other events.
 const CALLS_AT_ONCE: usize = 64;
-/// A round ends in time to record its results before its lease on the events does.
-const ROUND_TIME: Duration = REPLY_TIME.saturating_add(Duration::from_secs(1));
+/// A round starts its calls within this time, and gives back the events that it has not come to. No call is cut short, or
+/// a back end that answers in time could be sent the same events for ever.
+const STARTING_TIME: Duration = Duration::from_secs(1);
+/// For the calls, or for the wait for the beacon. Each ends in time to be recorded before the lease on its events does.
+const ROUND_TIME: Duration = STARTING_TIME.saturating_add(REPLY_TIME);
 const LEASE_TIME: Duration = ROUND_TIME.saturating_add(Duration::from_secs(4));
 /// The pause doubles with each failure (exponential backoff).
 const FIRST_PAUSE: Duration = Duration::from_secs(1);
@@ -40,6 +43,18 @@ const DECISIONS: [&str; 3] = ["payment.expired", "review.held", "review.refused"
 
 /// Says whether a restore that lost the decisions so far would be noticed, once it has seen to that or given up.
 pub type Secure = Box<dyn Fn() -> BoxFuture<'static, bool> + Send + Sync>;
+
+enum Outcome {
+    Taken,
+    Failed,
+    Untried,
+}
+
+/// What a round has done.
+pub struct Round {
+    pub taken: usize,
+    untried: usize,
+}
 
 pub struct Webhooks {
     http: reqwest::Client,
@@ -82,65 +97,59 @@ impl Webhooks {
                 }
             }
             let mut postings = feed.subscribe();
-            let taken = self
-                .deliver_round(&books, &metrics, &secure)
-                .await
-                .unwrap_or_else(|error| {
-                    tracing::warn!(%error, "cannot work on the queue of webhooks");
-                    0
-                });
-            if taken < EVENTS_IN_A_ROUND / 2 {
+            let round = self.deliver_round(&books, &metrics, &secure).await;
+            if let Err(error) = &round {
+                tracing::warn!(%error, "cannot work on the queue of webhooks");
+            }
+            if !round.is_ok_and(|round| round.taken >= EVENTS_IN_A_ROUND / 2 || round.untried > 0) {
                 let _ = timeout(FIRST_PAUSE, postings.recv()).await;
             }
         }
     }
 
-    /// Returns how many events were taken.
     pub async fn deliver_round(
         &self,
         books: &Books,
         metrics: &Metrics,
         secure: &Secure,
-    ) -> database::Result<usize> {
-        let deadline = Instant::now() + ROUND_TIME;
+    ) -> database::Result<Round> {
         let events = books
             .lease_events(now_ms(), now_ms() + millis(LEASE_TIME), EVENTS_IN_A_ROUND)
             .await?;
         let (decisions, others): (Vec<_>, _) = events.into_iter().partition(is_decision);
         let tell_decisions = async {
-            // It is dropped at the deadline, since it may be holding the books' only writer.
-            if !decisions.is_empty() && timeout_at(deadline, secure()).await != Ok(true) {
-                return Vec::from_iter(decisions.into_iter().map(|event| (event, false)));
+            if !decisions.is_empty() {
+                // It is dropped when its time is up, since it may be holding the books' only writer.
+                if timeout(ROUND_TIME, secure()).await != Ok(true) {
+                    let outcomes = decisions.into_iter().map(|event| (event, Outcome::Failed));
+                    return record(books, metrics, outcomes.collect()).await;
+                }
+                let due_ms = now_ms() + millis(LEASE_TIME);
+                books.extend_lease(&decisions, due_ms).await?;
             }
-            self.tell(decisions, deadline).await
+            record(books, metrics, self.tell(decisions).await).await
         };
+        let tell_others = async { record(books, metrics, self.tell(others).await).await };
         // Side by side, so that the others do not wait for the beacon, nor the decisions for a slow back end.
-        let (decisions, others) = tokio::join!(tell_decisions, self.tell(others, deadline));
-        let (mut taken, mut failed) = (Vec::new(), Vec::new());
-        for (event, is_taken) in decisions.into_iter().chain(others) {
-            if is_taken {
-                taken.push(event);
-            } else {
-                let pause = FIRST_PAUSE
-                    .saturating_mul(2_u32.saturating_pow(event.attempts.saturating_sub(1)));
-                failed.push(EventRow {
-                    due_ms: now_ms() + millis(pause.min(LONGEST_PAUSE)),
-                    ..event
-                });
-            }
-        }
-        metrics.webhooks_taken.inc_by(taken.len() as u64);
-        metrics.webhooks_failed.inc_by(failed.len() as u64);
-        books.finish_events(&taken, &failed, now_ms()).await?;
-        Ok(taken.len())
+        let (decisions, others) = tokio::join!(tell_decisions, tell_others);
+        let (decisions, others) = (decisions?, others?);
+        Ok(Round {
+            taken: decisions.taken + others.taken,
+            untried: decisions.untried + others.untried,
+        })
     }
 
-    /// Gives each event back, with whether it was taken.
-    async fn tell(&self, events: Vec<EventRow>, deadline: Instant) -> Vec<(EventRow, bool)> {
+    async fn tell(&self, events: Vec<EventRow>) -> Vec<(EventRow, Outcome)> {
+        let last_start = Instant::now() + STARTING_TIME;
         let call = |event: EventRow| async move {
-            let post = self.post(&self.url, &event.id, event.body.clone());
-            let reply = timeout_at(deadline, post).await.ok().flatten();
-            (event, reply.is_some_and(|(status, _)| status.is_success()))
+            if Instant::now() > last_start {
+                return (event, Outcome::Untried);
+            }
+            // The client gives up after `REPLY_TIME`.
+            match self.post(&self.url, &event.id, event.body.clone()).await {
+                Some((status, _)) if status.is_success() => (event, Outcome::Taken),
+                _ => (event, Outcome::Failed),
+            }
         };
         let calls = stream::iter(events).map(call);
         calls.buffer_unordered(CALLS_AT_ONCE).collect().await
@@ -194,6 +203,41 @@ impl Webhooks {
         }
         Some((reply.status(), start))
     }
+}
+
+async fn record(
+    books: &Books,
+    metrics: &Metrics,
+    outcomes: Vec<(EventRow, Outcome)>,
+) -> database::Result<Round> {
+    let (mut taken, mut left, mut untried) = (Vec::new(), Vec::new(), 0);
+    for (mut event, outcome) in outcomes {
+        let earlier_attempts = event.attempts.saturating_sub(1);
+        match outcome {
+            Outcome::Taken => {
+                taken.push(event);
+                continue;
+            }
+            Outcome::Failed => {
+                let pause = FIRST_PAUSE.saturating_mul(2_u32.saturating_pow(earlier_attempts));
+                event.due_ms = now_ms() + millis(pause.min(LONGEST_PAUSE));
+            }
+            Outcome::Untried => {
+                (event.attempts, event.due_ms) = (earlier_attempts, now_ms());
+                untried += 1;
+            }
+        }
+        left.push(event);
+    }
+    metrics.webhooks_taken.inc_by(taken.len() as u64);
+    metrics
+        .webhooks_failed
+        .inc_by((left.len() - untried) as u64);
+    if !taken.is_empty() || !left.is_empty() {
+        books.finish_events(&taken, &left, now_ms()).await?;
+    }
+    let taken = taken.len();
+    Ok(Round { taken, untried })
 }
 
 fn is_decision(event: &EventRow) -> bool {

@@ -54,6 +54,14 @@ impl Books {
         Ok(events)
     }
 
+    pub async fn extend_lease(&self, events: &[EventRow], until_ms: u64) -> Result<()> {
+        let lease = |row: &EventRow| serde_json::json!({ "id": row.id, "due_ms": until_ms });
+        let leases = Vec::from_iter(events.iter().map(lease));
+        let sql = "UPDATE events SET due_ms = given.due_ms FROM given WHERE events.id = given.id";
+        let mut session = self.database.write().await?;
+        session.execute_given("events", &leases, sql).await
+    }
+
     /// Makes the events and reviews due now that were put off until after `latest_ms`, as only a wrong clock can do.
     pub async fn recall_postponed(&self, now_ms: u64, latest_ms: u64) -> Result<()> {
         let mut session = self.database.write().await?;
@@ -66,11 +74,12 @@ impl Books {
         Ok(())
     }
 
-    /// Takes the events that were `taken` out of the queue, and sets when those that `failed` are next due.
+    /// Takes the events that were `taken` out of the queue, and sets when those that are `left` are next due. One that was
+    /// not tried comes with the attempts that it had before its lease.
     pub async fn finish_events(
         &self,
         taken: &[EventRow],
-        failed: &[EventRow],
+        left: &[EventRow],
         now_ms: u64,
     ) -> Result<()> {
         let mut session = self.database.write().await?;
@@ -83,8 +92,9 @@ impl Books {
         session
             .upsert(
                 "events",
-                failed,
-                "ON CONFLICT (id) DO UPDATE SET due_ms = excluded.due_ms",
+                left,
+                "ON CONFLICT (id) DO UPDATE SET due_ms = excluded.due_ms,
+                 attempts = CASE WHEN excluded.attempts < events.attempts THEN excluded.attempts ELSE events.attempts END",
             )
             .await
     }
