@@ -40,3 +40,19 @@ nodes, the five payments were made in 6 runs of 6, on both databases. In one of 
 that was signed with 4.7 s left expired during the stops.
 
 **What it cost.** A payment that had to wait can stay pending that much longer after its request.
+
+## Three more ways
+
+An attack on these fixes found them by reading.
+
+- A remittance's time was checked when its partners had answered. It could then still wait for the intake, the screening service or a frozen gateway of its own firm.
+- That check went by the gateway's own lifetime, and not by the expiry that was agreed. A desk whose clock is slow could have a payment signed that had expired. And where
+  half a lifetime is longer than a quote lasts, the client still got a final `quote_expired` for a quote that it never saw.
+- The transaction that signs read the clock before it had waited for its connection and its lock.
+
+**The fix.** That transaction reads the clock once it has the lock, and itself refuses a remittance that has used up half of the time from its reservation to its agreed
+expiry. The answer is `partner_unavailable`, and the key and the money stay free. `quote_expired` is final only for a quote that the client gave.
+
+**The tests.** Two of `payments_get_a_chance.rs` failed before and pass now, and the third is their control. The change to `quote_expired` has no test of its own.
+
+**What it cost.** A remittance whose quote is about to expire may be told to try again, and then gets `quote_expired`.

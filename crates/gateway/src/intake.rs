@@ -115,7 +115,7 @@ impl Intake {
 async fn commit(books: &Books, batch: Vec<Job>, submitter: &Submitter, metrics: &Metrics) {
     let began = Instant::now();
     let orders = Vec::from_iter(batch.iter().map(|job| (&*job.order, job.had_to_wait)));
-    match books.decide(&orders, now_ms()).await {
+    match books.decide_by(&orders, now_ms).await {
         Ok(decided) => {
             metrics
                 .order_batch_seconds

@@ -281,18 +281,13 @@ impl Payments {
         remittance: Remittance<'_>,
         reservation: &Reservation,
     ) -> Reply<Decision> {
-        let began = Instant::now();
-        let negotiated = self.negotiate(&claim, remittance, reservation).await;
-        // Its expiry was fixed when it was quoted and announced. A partner that hung since has used that time up, and
-        // a final answer would spend the key on a payment that never had a chance.
-        let is_stale = began.elapsed() > Duration::from_millis(self.books.lifetime_ms() / 2);
-        let is_slow = || {
-            ErrorCode::PartnerUnavailable
-                .because("the partners took too long to agree it; send the same request again")
-        };
-        let error = match negotiated {
-            Ok(_) if is_stale => is_slow(),
-            Err(error) if is_stale && error.code == ErrorCode::QuoteExpired => is_slow(),
+        let has_quote = remittance.quote.is_some();
+        let error = match self.negotiate(&claim, remittance, reservation).await {
+            // The client never saw that quote, and its next try gets another.
+            Err(error) if error.code == ErrorCode::QuoteExpired && !has_quote => {
+                ErrorCode::PartnerUnavailable
+                    .because("the partners took too long to agree it; send the same request again")
+            }
             // The desk's lease must last until the desk has signed too.
             Ok(order) => return self.intake.decide(Order::Pay(order), LEASE_TIME / 2).await,
             Err(error) => error,

@@ -194,6 +194,7 @@ impl<'a> Batch<'a> {
         Ok(Decision::Reserved(Box::new(Reservation {
             sender,
             inputs,
+            made_ms: self.now_ms,
             until_ms,
             had_to_wait,
         })))
@@ -223,6 +224,14 @@ impl<'a> Batch<'a> {
                 .map(|row| (row.address.0, Some(row.id.clone())))?,
         };
         self.refunds.check(&order.claim)?;
+        // A remittance's expiry was fixed when it was quoted and announced. Whoever has hung since has used that time up,
+        // and a payment that never had a chance would spend the key.
+        if let (Some(reservation), Some(expires_ms)) = (&order.reservation, order.agreed_expiry_ms)
+            && self.now_ms > reservation.made_ms.midpoint(expires_ms).min(expires_ms)
+        {
+            let why = "it took too long to agree it with the partners; send the same request again";
+            return Err(ErrorCode::PartnerUnavailable.because(why).into());
+        }
         let cleared = self.clear(&Spend {
             claim: &order.claim,
             customer: &payer.id,

@@ -22,9 +22,15 @@ use crate::database::Result;
 impl Books {
     /// Each order comes with whether it has been blocked before. After an error, the decisions may or may not have been
     /// committed; sending the same orders again finds out.
-    pub async fn decide(&self, orders: &[(&Order, bool)], now_ms: u64) -> Result<Decided> {
+    pub async fn decide_by(
+        &self,
+        orders: &[(&Order, bool)],
+        clock: impl Fn() -> u64,
+    ) -> Result<Decided> {
         let mut session = self.database.transaction().await?;
-        let standing = self.lock_for_signing(&mut session, now_ms).await?;
+        let standing = self.lock_for_signing(&mut session, clock()).await?;
+        // The wait for the lock must not count against the payments' lifetime.
+        let now_ms = clock();
         let all = Vec::from_iter(orders.iter().map(|(order, _)| *order));
         let mut batch = Batch::load(self, &mut session, &all, standing, now_ms).await?;
         batch.sweep();
@@ -35,6 +41,11 @@ impl Books {
         let signed = batch.write(&mut session).await?;
         session.commit().await?;
         Ok(Decided { decisions, signed })
+    }
+
+    #[cfg(test)]
+    pub async fn decide(&self, orders: &[(&Order, bool)], now_ms: u64) -> Result<Decided> {
+        self.decide_by(orders, || now_ms).await
     }
 
     /// Frees the outputs of a reservation that will lead to no payment, unless another has taken them since it lapsed.

@@ -124,6 +124,7 @@ pub struct Reserve {
 pub struct Reservation {
     pub sender: CustomerRow,
     pub(super) inputs: Vec<u64>,
+    pub(super) made_ms: u64,
     pub(super) until_ms: u64,
     pub(super) had_to_wait: bool,
 }
