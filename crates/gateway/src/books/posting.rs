@@ -216,7 +216,7 @@ impl<'a> Posting<'a> {
 
         let holders = Vec::from_iter(spent.iter().filter_map(|row| row.held_by.as_ref()));
         let pending: Vec<PaymentRow> = session.select(PAYMENT_ID, holders).await?;
-        let announcements = remittances::unpaid(session, payments).await?;
+        let announcements = unpaid_announcements(session, payments).await?;
         let returned = announcements
             .iter()
             .filter_map(|row| row.refund_of.as_ref());
@@ -498,6 +498,20 @@ impl<'a> Posting<'a> {
         }
         Ok(())
     }
+}
+
+/// The announcements that `payments` may pay. Anyone can copy the reference of one that has been paid.
+async fn unpaid_announcements(
+    session: &mut Session,
+    payments: &[&Applied],
+) -> Result<Vec<AnnouncementRow>> {
+    let all = payments.iter().map(|it| it.payment.view().reference());
+    let references = Vec::from_iter(all.filter(|bytes| !bytes.is_empty()).map(hex::encode));
+    // In this form no planner reads all that are unpaid, by their own index.
+    let is_unpaid = "AND COALESCE(ledger, 0) = 0";
+    session
+        .query_by("SELECT *", ANNOUNCEMENT_REFERENCE, references, is_unpaid)
+        .await
 }
 
 /// What a signer gets is its change or a trade's price, and so no deposit.

@@ -5,7 +5,7 @@ use trellis_ledger::Header;
 
 use super::{Applied, Posting};
 use crate::books::inquiries;
-use crate::books::rows::{ANNOUNCEMENT_REFERENCE, AnnouncementRow, EntryRow, LEASE_ID};
+use crate::books::rows::{EntryRow, LEASE_ID};
 use crate::database::{Result, Session};
 use crate::model::{EntryKind, PaymentKind};
 
@@ -84,18 +84,4 @@ impl Posting<'_> {
             )
             .await
     }
-}
-
-/// The announcements that `payments` may pay. Anyone can copy the reference of one that has been paid.
-pub(super) async fn unpaid(
-    session: &mut Session,
-    payments: &[&Applied],
-) -> Result<Vec<AnnouncementRow>> {
-    let all = payments.iter().map(|it| it.payment.view().reference());
-    let references = Vec::from_iter(all.filter(|bytes| !bytes.is_empty()).map(hex::encode));
-    // In this form no planner reads all that are unpaid, by their own index.
-    let is_unpaid = "AND COALESCE(ledger, 0) = 0";
-    session
-        .query_by("SELECT *", ANNOUNCEMENT_REFERENCE, references, is_unpaid)
-        .await
 }
