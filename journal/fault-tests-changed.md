@@ -258,3 +258,4 @@ Tests that were only added to, or that only follow a changed interface with the 
 | The tests of bugs 60, 84 and 85 | They are no longer marked as expected to fail. The forger of `lies_cost_little.test.js` can also hold payments, for a new test. | They pass, with the same assertions. | Not yet |
 | `a_ledger_of_long_remittances_credits_each_once` | Its ledger also has 4,096 payments of strangers. | Parts are now cut by count, and it must still span two. The assertions are the same. | Not yet |
 | `a_round_that_runs_out_of_time_has_told_its_decision_…` | It reads the count of events taken from a field. | `deliver_round` returns more than that count now. | Not yet |
+| The gateway's `faults_and_restores.test.js` | The campaign keeps its last remittances back, two seconds' worth for each restore whose backup has yet to be taken. | On a busy machine the third restore once began after the last remittance, and so forgot no key, which the test rightly refused. Nothing waits if the restores keep up. The remittances, seeds and assertions are the same. | Not yet |

@@ -200,10 +200,14 @@ export async function runCampaign(world, { remittances: count, perSecond, custom
   const start = (remittance) => (remittances.push(remittance), send(remittance));
   const chaos = injectFaults(world, seeded(seed + 1), () => isOver, faults, down);
   const lying = injectLies(world, customers, seeded(seed + 2), () => isOver, start, lies);
-  const restoring = injectRestores(world, restoreCount, seeded(seed + 3), { remittances, send, down });
+  let backupsToCome = restoreCount;
+  const restoring = injectRestores(world, restoreCount, seeded(seed + 3), { remittances, send, down, onBackup: () => backupsToCome-- });
+  restoring.catch(() => (backupsToCome = 0));
   const freezing = freezes ? injectFreezes(world.firms, seeded(seed + 5), () => isOver) : [];
   const reseeding = freezes && injectSeeds(world.firms, seeded(seed + 6), (1_000 * count) / perSecond);
   for (const [number, remittance] of planned.entries()) {
+    // Each restore must have keys to forget, however long those before it take. So two seconds' worth are kept back for each.
+    while (count - number <= 2 * perSecond * backupsToCome) await sleep(5);
     // A back end has only so many workers.
     while (Date.now() < began + (1_000 * number) / perSecond || underWay.size >= 10 * perSecond) await sleep(5);
     start(remittance);

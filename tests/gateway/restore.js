@@ -13,7 +13,7 @@ function isRetoldAsDeposit(first, again) {
 }
 
 /** Returns the ledgers whose payments the firm's books may have forgotten. `down` keeps other faults off its machines. */
-export async function restore(firm, random, { remittances, send, down }) {
+export async function restore(firm, random, { remittances, send, down, onBackup }) {
   const { name, network, database, gateways } = firm;
   const newest = async ({ api }) => (await (await fetch(`${api}/v1/ledgers/latest`)).json()).header;
   const tip = () => eventually("a node answers", () => Promise.any(network.nodes.map(newest)));
@@ -23,6 +23,7 @@ export async function restore(firm, random, { remittances, send, down }) {
   await sleep(1_000 * random());
   await claim(database);
   const [after, startedBefore, open] = [(await tip()).sequence, remittances.length, unsettled()];
+  onBackup();
   const putBack = await database.dump();
   for (const gateway of gateways) await claim(gateway);
   // One that has just been started again may not be listening yet.
