@@ -254,3 +254,7 @@ Tests that were only added to, or that only follow a changed interface with the 
 | `a_restarted_node_has_nothing_relayed_…` | The node is paused for the first 240 ms of its three seconds, until its neighbours' links are up. | With too few links for a quorum it rightly asks for relays, which is not the case that this is about. The distant link still comes up after it is level. The assertions are the same. | A reader who did not write it: as strict. With the rule for links that are coming up taken out, it fails. |
 | `a_node_keeps_up_through_a_relay_that_needs_it` | Its plan moved into a function, which a new test shares. | Nothing else changed. | A reader who did not write it: the plan is the same. |
 | `an_amendment_that_comes_first_costs_one_more_plan` | Its last payment is drawn again, up to five times, if it loses an input to a drawn client's. | That one was rightly rejected. A payment must still be confirmed, and no other answer is excused. | A reader who did not write it: as strict. It still ends only on a confirmation. |
+| `a_motion_that_its_target_sent_early_and_voided_can_still_be_sent` (bug 71) | Its motion gives its precedent, as the command's now do. The helpers of its file take the form as an argument, and the other tests there keep the old one. | The assertion is the same, and no longer expected to fail. A motion in the old form must be treated as it was, or old history would not replay. | Not yet |
+| `by_the_issuer` in `decisions_form_a_chain.rs`, and the simulator's signing of edits (bugs 71 and 74) | Motions give their precedents. | No assertion changed. A new test holds a motion of the old form to the same. | Not yet |
+| `cannot have a motion follow a decision that is yet to come…` | The draft through the lying node must follow the same hash as one through an honest node, where it had to follow nothing. | A first motion now has a precedent too. Any effect of the lie still fails it. | Not yet |
+| The outside check's replay of motions | It knows precedents, `issuer_changes`, and the two new rules for `lapses_ms`. | It follows section 9 of the protocol, and still demands every header exactly. The old vectors are unchanged. | Not yet |

@@ -55,7 +55,9 @@ type Edits struct {
 	// Every edit that has ever been pending. It is no part of the state.
 	Taken        []Edit
 	lastDecision *Hash
-	scheduled    *scheduled
+	// By the asset's code.
+	issuerChanges map[string]Hash
+	scheduled     *scheduled
 }
 
 type scheduled struct {
@@ -86,6 +88,13 @@ func (e *Edits) hash() Hash {
 	encoded := Encode(uint32(len(e.Motions)))
 	for _, firm := range slices.Sorted(maps.Keys(e.Motions)) {
 		encoded = append(encoded, Encode(firm, *e.Motions[firm])...)
+	}
+	if len(e.issuerChanges) > 0 {
+		encoded = append(encoded, Encode(uint8(2), e.lastDecision, uint32(len(e.issuerChanges)))...)
+		for _, code := range slices.Sorted(maps.Keys(e.issuerChanges)) {
+			encoded = append(encoded, Encode(code, e.issuerChanges[code])...)
+		}
+		return HashBytes("trust-motions", append(encoded, Encode(e.scheduled)...))
 	}
 	return HashBytes("trust-motions", append(encoded, Encode(e.lastDecision, e.scheduled)...))
 }
@@ -143,11 +152,27 @@ func (e *Edits) occasion() Hash {
 	return HashBytes("restart-occasion", append(Encode(e.lastDecision, count), buckets...))
 }
 
+// issuerChange is nil unless the edit names the issuer that it replaces, and that asset has an entry.
+func (e *Edits) issuerChange(edit Edit) *Hash {
+	if edit.Change.outgoingIssuer() != nil {
+		if id, found := e.issuerChanges[edit.Change.Amend.SetIssuer.Code]; found {
+			return &id
+		}
+	}
+	return nil
+}
+
+func (e *Edits) givesItsPrecedent(edit Edit) bool {
+	return edit.Change.needsMembers() && edit.Change.Restart == nil && edit.Follows != nil &&
+		*edit.Follows == H("motion-precedent", e.lastDecision, e.issuerChange(edit))
+}
+
 func (e *Edits) isSuperseded(edit Edit) bool {
 	if edit.Change.Restart != nil && edit.Follows != nil && *edit.Follows == e.occasion() {
 		return false
 	}
-	return edit.Change.needsMembers() && !bytes.Equal(Encode(edit.Follows), Encode(e.lastDecision))
+	isOfOldForm := bytes.Equal(Encode(edit.Follows), Encode(e.lastDecision)) && e.issuerChange(edit) == nil
+	return edit.Change.needsMembers() && !isOfOldForm && !e.givesItsPrecedent(edit)
 }
 
 // lacksApprovalsOf tells whether a MoreApprovals notice is fresh.
@@ -171,6 +196,7 @@ func (e *Edits) takeEdits(network Hash, m inForce, batches []Batch, at moment) {
 					signers = append(signers, motion.Signers...)
 					slices.SortFunc(signers, compareKeys)
 					motion.Stage, motion.Signers = Stage{Pending: &struct{}{}}, slices.Compact(signers)
+					motion.Lapses = min(motion.Lapses, now+600_000)
 				}
 			}
 			if notice.Edit == nil {
@@ -240,7 +266,12 @@ func (e *Edits) enact(chosen *Motion, m inForce, at moment) inForce {
 		return m
 	}
 	if change := chosen.Edit.Change; change.Restart != nil || change.needsMembers() && m.adminsHoldAQuorum(chosen.Signers) {
-		e.lastDecision = &chosen.ID
+		e.lastDecision, e.issuerChanges = &chosen.ID, nil
+	} else if change.outgoingIssuer() != nil && e.givesItsPrecedent(chosen.Edit) {
+		if e.issuerChanges == nil {
+			e.issuerChanges = map[string]Hash{}
+		}
+		e.issuerChanges[change.Amend.SetIssuer.Code] = chosen.ID
 	}
 	chosen.end(Stage{Enacted: &at.sequence})
 	sameMap := next.Hash() == m.Hash()
@@ -249,6 +280,9 @@ func (e *Edits) enact(chosen *Motion, m inForce, at moment) inForce {
 			other.Endorsers = nil
 		}
 		if next.rules.Charter != m.rules.Charter || !next.hasNeededKeys(other.Edit, other.Signers) || e.isSuperseded(other.Edit) {
+			if next.rules.Charter == m.rules.Charter && e.givesItsPrecedent(other.Edit) {
+				other.Lapses = other.Edit.Expiry
+			}
 			other.end(lapsed)
 		}
 	}

@@ -27,6 +27,7 @@ type vectors struct {
 	}
 	MoreApprovals []string `json:"more_approvals"`
 	Occasion      Hash
+	Precedents    []string
 	Keys          []struct {
 		Public  Key
 		Address string
@@ -116,6 +117,19 @@ func TestAMotionComesBackWithMoreApprovals(t *testing.T) {
 	}
 	if chain.Edits.occasion() != v.Occasion {
 		t.Error("these ledgers leave another occasion")
+	}
+}
+
+func TestMotionsThatGiveTheirPrecedentsReplay(t *testing.T) {
+	v, chain := atGenesis(t)
+	if len(v.Precedents) == 0 {
+		t.Fatal("no ledgers")
+	}
+	for i, ledger := range v.Precedents {
+		raw, _ := hex.DecodeString(ledger)
+		if err := chain.Append(raw); err != nil {
+			t.Fatalf("ledger %d is refused: %v", i+1, err)
+		}
 	}
 }
 

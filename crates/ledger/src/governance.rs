@@ -3,9 +3,6 @@
 //! A ledger takes a signed edit as *pending*. Each validator runs the safety check on it, off the ledger's path, and endorses
 //! it for the map that it checked. Here endorsements are only counted, so no ledger depends on a solver. The edit
 //! takes effect once its endorsers contain a quorum, and every other endorsement lapses with the old map.
-//!
-//! Signatures outlive the occasion on which they were given, and whoever collects them can keep them back. So the firms'
-//! joint *decisions* form a chain: each names the one before it, and can only take effect directly after that one.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -14,6 +11,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use trellis_quorum::{NodeId, NodeSet};
 
+use crate::decisions::Decisions;
 use crate::trust::{
     Approval, Change, Edit, EditError, Notice, RESTART_SPONSOR, Roster, SignedEdit, TrustMap,
 };
@@ -45,6 +43,7 @@ pub struct Motion {
     pub edit: Arc<Edit>,
     /// The ledger that took it.
     pub taken_in: u64,
+    /// Until when it can be pending.
     pub lapses_ms: u64,
     pub stage: Stage,
     signers: BTreeSet<PublicKey>,
@@ -126,8 +125,7 @@ pub struct Governance {
     /// The signatures on each firm's latest edit. These and `chosen_sets` decide nothing here, so no header commits to them.
     approvals: BTreeMap<String, Vec<Approval>>,
     chosen_sets: BTreeMap<String, ChosenSet>,
-    /// The id of the last edit that took effect on the word of a quorum of admins, or of a restart's survivors.
-    last_decision: Option<Hash>,
+    decisions: Decisions,
     scheduled: Option<Scheduled>,
 }
 
@@ -144,9 +142,13 @@ impl Governance {
         self.scheduled.map(|scheduled| scheduled.ledger)
     }
 
-    /// What the firms' next joint edit must give as [`Edit::follows`].
     pub fn last_decision(&self) -> Option<Hash> {
-        self.last_decision
+        self.decisions.last()
+    }
+
+    /// What the firms' next motion must follow.
+    pub fn decisions(&self) -> &Decisions {
+        &self.decisions
     }
 
     /// What a restart should give as [`Edit::follows`]. A firm's own edits are no decisions, and can bring an earlier map
@@ -155,12 +157,12 @@ impl Governance {
         let paid =
             (self.motions.iter()).filter(|(_, it)| it.bucket_full_ms > 0 && !it.is_restart());
         let buckets = BTreeMap::from_iter(paid.map(|(firm, it)| (firm, it.bucket_full_ms)));
-        OCCASION.hash_of(&(self.last_decision, buckets))
+        OCCASION.hash_of(&(self.last_decision(), buckets))
     }
 
     /// A restart may also name the last decision alone, as those of version 0.1.0 do.
     fn has_superseded(&self, edit: &Edit) -> bool {
-        edit.is_superseded_by(self.last_decision)
+        self.decisions.has_superseded(edit)
             && !(edit.restart().is_some() && edit.follows == Some(self.occasion()))
     }
 
@@ -172,7 +174,7 @@ impl Governance {
             motions: BTreeMap::new(),
             approvals: BTreeMap::new(),
             chosen_sets: BTreeMap::new(),
-            last_decision: None,
+            decisions: Decisions::default(),
             scheduled: None,
         }
     }
@@ -248,7 +250,11 @@ impl Governance {
         } else if edit.expiry_ms < close_time_ms {
             Err(EditError::Expired)
         } else if self.has_superseded(edit) {
-            Err(EditError::Superseded)
+            let has_changed = self.decisions.issuer_change(&edit.change).is_some();
+            Err(match edit.change.outgoing_issuer() {
+                Some((code, _)) if has_changed => EditError::OtherIssuer(code.into()),
+                _ => EditError::Superseded,
+            })
         } else {
             Ok(())
         }
@@ -263,7 +269,7 @@ impl Governance {
                 && *motion.edit == *edit
                 && !matches!(motion.stage, Stage::Enacted { .. })
                 && close_time_ms <= motion.lapses_ms
-                && !edit.is_superseded_by(self.last_decision)
+                && !self.decisions.has_superseded(edit)
                 && (approvals.iter()).any(|it| !motion.signers.contains(&it.signer))
         })
     }
@@ -339,19 +345,18 @@ impl Governance {
             let Ok(signers) = signed.verify(&self.roster, &self.rulebook) else {
                 continue;
             };
+            let lapses_ms = close_time_ms.saturating_add(MAX_PENDING_MS);
             if is_copy && let Some(motion) = self.motions.get_mut(&signed.edit.firm) {
                 motion.signers.extend(signers);
                 motion.stage = Stage::Pending;
+                motion.lapses_ms = motion.lapses_ms.min(lapses_ms);
                 continue;
             }
             let motion = Motion {
                 id: signed.edit.id(),
                 edit: Arc::new(signed.edit.clone()),
                 taken_in: sequence,
-                lapses_ms: signed
-                    .edit
-                    .expiry_ms
-                    .min(close_time_ms.saturating_add(MAX_PENDING_MS)),
+                lapses_ms: signed.edit.expiry_ms.min(lapses_ms),
                 stage: Stage::Pending,
                 signers,
                 endorsers: BTreeSet::new(),
@@ -420,12 +425,10 @@ impl Governance {
             return motion.end(Stage::Lapsed);
         };
         // An issuer that replaces its own keys makes no decision, or it could void every motion that is being signed.
-        if motion.is_restart()
+        let is_decision = motion.is_restart()
             || motion.edit.change.needs_the_members()
-                && self.roster.admins_hold_a_quorum(&motion.signers)
-        {
-            self.last_decision = Some(motion.id);
-        }
+                && self.roster.admins_hold_a_quorum(&motion.signers);
+        (self.decisions).note_enacted(&motion.edit, motion.id, is_decision);
         motion.end(Stage::Enacted { ledger });
         if let Change::Trust(_) = motion.edit.change {
             let edit = Edit::clone(&motion.edit);
@@ -466,14 +469,21 @@ impl Governance {
     }
 
     fn lapse_unauthorized(&mut self) {
-        let (roster, rulebook) = (self.roster.clone(), self.rulebook.clone());
-        let last_decision = self.last_decision;
-        self.lapse(|motion| {
-            let authority = motion
-                .edit
-                .check_authority(&roster, &rulebook, &motion.signers);
-            authority.is_err() || motion.edit.is_superseded_by(last_decision)
-        });
+        let pending = (self.motions.values_mut()).filter(|it| it.stage == Stage::Pending);
+        for motion in pending {
+            let edit = &motion.edit;
+            let authority = edit.check_authority(&self.roster, &self.rulebook, &motion.signers);
+            if self.decisions.has_superseded(edit) {
+                motion.end(Stage::Lapsed);
+            } else if authority.is_err() {
+                // Its time was cut short, perhaps by an opponent that sent it early. So other signatures may come for as
+                // long as they could have if it had never been sent.
+                if self.decisions.is_precedent_of(edit) {
+                    motion.lapses_ms = edit.expiry_ms;
+                }
+                motion.end(Stage::Lapsed);
+            }
+        }
     }
 
     /// Commits to everything here but the map and the rulebook.
@@ -482,7 +492,7 @@ impl Governance {
     }
 
     pub(crate) fn pending_bytes(&self) -> Vec<u8> {
-        crate::encode(&(&self.motions, self.last_decision, self.scheduled))
+        crate::encode(&(&self.motions, &self.decisions, self.scheduled))
     }
 }
 
@@ -491,7 +501,7 @@ impl Governance {
 pub struct Motions {
     /// Each firm's latest edit, by the firm's name.
     pub latest: BTreeMap<String, Motion>,
-    pub last_decision: Option<Hash>,
+    pub decisions: Decisions,
 }
 
 /// Reads [`Governance::pending_bytes`], if they have this hash.
@@ -499,11 +509,8 @@ pub(crate) fn read_motions(bytes: &[u8], hash: Hash) -> Option<Motions> {
     if MOTIONS.hash(bytes) != hash {
         return None;
     }
-    let (latest, last_decision, _): (_, _, Option<Scheduled>) = borsh::from_slice(bytes).ok()?;
-    Some(Motions {
-        latest,
-        last_decision,
-    })
+    let (latest, decisions, _): (_, _, Option<Scheduled>) = borsh::from_slice(bytes).ok()?;
+    Some(Motions { latest, decisions })
 }
 
 fn notices(batches: &[Batch]) -> impl Iterator<Item = (PublicKey, &Notice)> {
@@ -520,7 +527,7 @@ impl BorshSerialize for Governance {
             &self.motions,
             &self.approvals,
             &self.chosen_sets,
-            self.last_decision,
+            &self.decisions,
             self.scheduled,
         )
             .serialize(writer)
@@ -529,14 +536,14 @@ impl BorshSerialize for Governance {
 
 impl BorshDeserialize for Governance {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Governance> {
-        let (map, rulebook, motions, approvals, chosen_sets, last_decision, scheduled) =
+        let (map, rulebook, motions, approvals, chosen_sets, decisions, scheduled) =
             <(TrustMap, Rulebook, _, _, _, _, _)>::deserialize_reader(reader)?;
         map.check().map_err(io::Error::other)?;
         Ok(Governance {
             motions,
             approvals,
             chosen_sets,
-            last_decision,
+            decisions,
             scheduled,
             ..Governance::new(map, rulebook)
         })

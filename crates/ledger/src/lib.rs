@@ -12,6 +12,7 @@ mod batch;
 mod buckets;
 mod charter;
 mod commit;
+mod decisions;
 mod follower;
 mod freeze;
 mod genesis;

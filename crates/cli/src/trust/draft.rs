@@ -5,7 +5,9 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use trellis_client::Client;
 use trellis_client::api::Network;
-use trellis_ledger::trust::{Change, Edit, Node, Presence, Role, Roster, SignedEdit, TrustMap};
+use trellis_ledger::trust::{
+    Change, Decisions, Edit, Node, Presence, Role, Roster, SignedEdit, TrustMap,
+};
 use trellis_ledger::{Amendment, Hash, PublicKey, Rulebook};
 
 use super::amendment::{AssetDetails, set_charter, set_junk_rules};
@@ -152,7 +154,7 @@ impl Draft {
             .clone()
             .context("name the firm that asks, with --firm")?;
         // This comes first, so that a decision which the copied rules lack makes the motion void.
-        let (serial, last_decision) = self.predecessors(node, network, &firm).await?;
+        let (serial, decisions) = self.predecessors(node, network, &firm).await?;
         let change = if self.what.copies_from_the_network() {
             let proved = Proved::read(node, network.network, &firm, &self.restarts_in).await?;
             self.change(&firm, &proved.map, &proved.rulebook)?
@@ -169,28 +171,32 @@ impl Draft {
             network: network.network,
             serial,
             expiry_ms: drafted_ms + u64::from(self.valid_hours) * 3_600_000,
-            follows: last_decision.filter(|_| change.needs_the_members()),
+            follows: match decisions {
+                Some(decisions) => decisions.precedent(&change),
+                // This is the only form that version 0.1.0 takes.
+                None => (network.last_decision).filter(|_| change.needs_the_members()),
+            },
             change,
             firm,
         })
     }
 
-    /// The firm's next serial, and the firms' last decision.
+    /// The firm's next serial, and the firms' decisions if those are proved.
     async fn predecessors(
         &self,
         node: &Client,
         network: &Network,
         firm: &str,
-    ) -> Result<(u64, Option<Hash>)> {
+    ) -> Result<(u64, Option<Decisions>)> {
         if self.unproved_serial {
-            return Ok((node.edits().await?.next_serial(firm), network.last_decision));
+            return Ok((node.edits().await?.next_serial(firm), None));
         }
         let motions = proved::motions(node, network.network, &self.restarts_in).await.context(
             "the node does not prove the firm's last serial; ask another node. If the network has been restarted, give \
              --restarts-in. If the node is your own, and runs version 0.1.0 or lacks seals, give --unproved-serial",
         )?;
         let last = motions.latest.get(firm).map_or(0, |it| it.edit.serial);
-        Ok((last.saturating_add(1), motions.last_decision))
+        Ok((last.saturating_add(1), Some(motions.decisions)))
     }
 
     fn change(&self, firm: &str, map: &TrustMap, rulebook: &Rulebook) -> Result<Change> {
@@ -319,8 +325,10 @@ pub fn describe(edit: &Edit) -> String {
         _ => "FOR EVER".into(),
     };
     let follows = match follows {
-        Some(decision) => {
-            format!("\nIt follows the firms' decision {decision}, and their next makes it void.")
+        Some(precedent) => {
+            format!(
+                "\nIt follows {precedent}, which stands for the firms' decisions so far. Their next makes it void."
+            )
         }
         None if change.needs_the_members() => "\nIt must be the firms' first decision.".into(),
         None => String::new(),

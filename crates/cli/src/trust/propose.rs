@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use trellis_client::Client;
 use trellis_client::api::{EditInfo, EditState};
-use trellis_ledger::trust::{Edit, MAX_PENDING_MS, Verdict};
+use trellis_ledger::trust::{Edit, MAX_PENDING_MS, SignedEdit, Verdict};
 
 use super::draft::{Draft, Situation, describe};
 use super::status::standing;
@@ -42,7 +42,11 @@ pub async fn run(args: &Args) -> Result<ExitCode> {
     let edit = &signed.edit;
     println!("{}", describe(edit));
     // Running the command again only follows an edit that a ledger has taken, whatever the safety check would say by now.
-    if node.edits().await?.find(&edit.id()).is_none() {
+    if let Some(taken) = node.edits().await?.find(&edit.id()) {
+        if edit.change.needs_the_members() && taken.state != EditState::Enacted {
+            send_signatures(&node, &situation, signed.clone()).await;
+        }
+    } else {
         if !args.unchecked {
             let verdict = situation.judge(edit);
             println!("{}", situation.explain(edit, &verdict));
@@ -83,6 +87,16 @@ pub async fn run(args: &Args) -> Result<ExitCode> {
         ),
     }
     Ok(ExitCode::FAILURE)
+}
+
+/// An opponent may have sent the motion first, with signatures that it can take back. The ledger must get ours too.
+async fn send_signatures(node: &Client, situation: &Situation, mut signed: SignedEdit) {
+    signed.drop_strays(&situation.roster);
+    if let Err(error) = node.submit_edit(&signed).await {
+        println!(
+            "A ledger has taken this motion already. The node did not take these signatures: {error}"
+        );
+    }
 }
 
 /// How the edit stands once that is clear, or else when the time is up.

@@ -40,7 +40,7 @@ impl Change {
     }
 
     /// The asset and the keys that it takes the power of issuing from, if it names them. Those may sign in the firms' place.
-    pub(super) fn outgoing_issuer(&self) -> Option<(&str, &KeySet)> {
+    pub(crate) fn outgoing_issuer(&self) -> Option<(&str, &KeySet)> {
         match self {
             Change::Amend(Amendment::SetIssuer { code, replaces, .. }) => {
                 Some((code, replaces.as_ref()?))

@@ -23,7 +23,7 @@ pub struct Edit {
     pub serial: u64,
     /// It cannot take effect in a ledger that closes later than this.
     pub expiry_ms: u64,
-    /// For a restart, or a change that [needs the members](Change::needs_the_members): the id of the last decision that the
+    /// For a restart, or a change that [needs the members](Change::needs_the_members): a hash that names the last decision that the
     /// firms had made together when it was drafted. Their next decision voids it, so a copy that was kept back undoes no vote.
     /// A restart gives the present occasion instead, which any firm's next edit also ends.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -112,10 +112,6 @@ impl Edit {
     /// Whether several firms sign it together, so that it is a link in the chain of their decisions.
     pub(crate) fn is_joint(&self) -> bool {
         self.change.needs_the_members() || self.restart().is_some()
-    }
-
-    pub(crate) fn is_superseded_by(&self, last_decision: Option<Hash>) -> bool {
-        self.is_joint() && self.follows != last_decision
     }
 
     /// Whether `signers` are all the keys that this edit needs, under the map and the rulebook that it was made for.

@@ -22,7 +22,7 @@ pub enum EditError {
     SerialTooHigh { firm: String, latest: u64 },
     #[error("the edit does not follow the firms' last decision; make it and sign it again")]
     Superseded,
-    #[error("the edit replaces other keys than those that issue {0} now; make it again")]
+    #[error("the edit was not drafted for the issuer that {0} has now; make it again")]
     OtherIssuer(String),
     #[error("{0:?} is not a firm of this network")]
     UnknownFirm(String),

@@ -26,6 +26,7 @@ pub use restart::{Doubt, RestartVerdict};
 pub use roster::Roster;
 
 // These also know of batches and ledgers, so they are defined above this module. Users look for them here.
+pub use crate::decisions::Decisions;
 pub use crate::follower::{FollowError, Follower, MapChange, SealedMap, SealedRulebook};
 pub use crate::governance::{
     ChosenSet, Governance, MAX_LANE_EDITS, MAX_PENDING_MS, Motion, Motions, Stage,

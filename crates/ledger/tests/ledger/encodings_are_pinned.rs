@@ -216,6 +216,39 @@ fn more_approvals() -> Vec<String> {
     ledgers.iter().map(|it| hex::encode(encode(it))).collect()
 }
 
+/// Other ledgers from 1 on, whose motions give their precedents. An issuer replaces its keys twice, and then an expulsion
+/// is voided and comes back after more than ten minutes.
+fn precedents() -> Vec<String> {
+    let (mut world, mut ledgers) = (World::new(), Vec::new());
+    for (serial, old, new) in [(1, "mint", "ann"), (2, "ann", "mint")] {
+        let change = Change::Amend(Amendment::SetIssuer {
+            code: "USD".into(),
+            issuer: KeySet::new(1, vec![key(new).public()]).unwrap(),
+            replaces: world.state.rulebook().issuer_of("USD").cloned(),
+        });
+        let edit = Edit {
+            network: world.network,
+            firm: "west".into(),
+            serial,
+            expiry_ms: u64::MAX,
+            follows: world.state.governance().decisions().precedent(&change),
+            change,
+        };
+        let signers = ["west", old, new].map(key);
+        ledgers.push(
+            world.endorse(
+                &signers
+                    .iter()
+                    .fold(edit.unsigned(), |it, key| it.signed_by(key)),
+            ),
+        );
+        let issuer = world.state.rulebook().issuer_of("USD").unwrap();
+        assert_eq!(issuer.keys, [key(new).public()]);
+    }
+    ledgers.extend(crate::no_signer_can_void_a_vote::late_story(&mut world));
+    ledgers.iter().map(|it| hex::encode(encode(it))).collect()
+}
+
 /// The occasion after the ledgers of [`more_approvals`].
 fn occasion() -> Hash {
     let mut world = World::new();
@@ -288,6 +321,7 @@ fn vectors() -> Value {
         "restart": restart(),
         "more_approvals": more_approvals(),
         "occasion": occasion(),
+        "precedents": precedents(),
     })
 }
 

@@ -32,6 +32,18 @@ struct Review {
     endorsed_in: Option<u64>,
 }
 
+/// Ledgers take an issuer's motion in the form of version 0.1.0, so that its history replays. But by two of those an
+/// issuer could leave its keys and return to them unnoticed, and a motion that was kept back would hold again.
+fn refusal_of_form(governance: &Governance, edit: &Hash) -> Option<Refusal> {
+    let mut pending = governance.pending().into_iter();
+    let motion = pending.find(|motion| motion.id == *edit)?;
+    (governance.decisions().would_miss(&motion.edit)).then(|| Refusal::Unusable {
+        reason: "the motion does not name the last change of its asset's issuer; draft it again with this version, \
+                 and without --unproved-serial"
+            .into(),
+    })
+}
+
 impl Endorser {
     /// The next check for each tier that is free, oldest edit first.
     pub fn next_checks(&mut self, state: &State, presence: Presence) -> Vec<SafetyCheck> {
@@ -92,6 +104,7 @@ impl Endorser {
         }: SafetyResult,
     ) {
         self.running[tier as usize] = None;
+        let verdict = refusal_of_form(state.governance(), &edit).map_or(verdict, Verdict::Refuse);
         let before = self
             .reviews
             .get(&edit)

@@ -1,5 +1,7 @@
 use trellis_ledger::trust::{Change, Edit, NamedQuorumSet, Notice, SignedEdit};
 
+use trellis_ledger::{Amendment, KeySet};
+
 use super::limits::RESEND_WINDOWS;
 use super::{EditNotTaken, Governance};
 use crate::test_node::{LIFETIME_MS, ME, TestNode, WINDOW, secret};
@@ -93,4 +95,30 @@ fn an_edit_that_could_split_the_network_is_not_endorsed() {
     let check = next_check(&mut node, &mut governance);
     governance.on_result(&node.view(), check.run(&|| true));
     assert_eq!(governance.review_pending(&mut node.cx()), []);
+}
+
+#[test]
+fn an_issuers_motion_is_endorsed_only_if_it_gives_its_precedent() {
+    for gives_it in [false, true] {
+        let (mut node, mut governance) = (TestNode::new(), Governance::default());
+        let state = node.view().state;
+        let asset = &state.rulebook().assets[0];
+        let change = Change::Amend(Amendment::SetIssuer {
+            code: asset.code.clone(),
+            issuer: KeySet::new(1, vec![secret("heir").public()]).unwrap(),
+            replaces: Some(asset.issuer.clone()),
+        });
+        let precedent = state.governance().decisions().precedent(&change);
+        let edit = Edit {
+            follows: precedent.filter(|_| gives_it),
+            ..node.edit("a", change)
+        };
+        let signers = ["a", "b", "c", "d", "e", "heir"].map(secret);
+        let signed = signers.iter().fold(edit.unsigned(), SignedEdit::signed_by);
+        take_into_ledger(&mut node, signed);
+        let check = next_check(&mut node, &mut governance);
+        governance.on_result(&node.view(), check.run(&|| true));
+        let endorsements = governance.review_pending(&mut node.cx());
+        assert_eq!(endorsements.len(), usize::from(gives_it));
+    }
 }

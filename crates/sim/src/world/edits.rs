@@ -65,12 +65,7 @@ impl World {
             firm: firm.name.clone(),
             serial,
             expiry_ms,
-            follows: self
-                .maps
-                .state
-                .governance()
-                .last_decision()
-                .filter(|_| change.needs_the_members()),
+            follows: self.maps.state.governance().decisions().precedent(&change),
             change,
         };
         self.maps.signed.insert(edit.id());

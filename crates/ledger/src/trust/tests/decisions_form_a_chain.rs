@@ -32,7 +32,8 @@ fn by_the_issuer(small: &Small, sponsor: &str, third: &str) -> SignedEdit {
         issuer: keys(2, &["ann", "ben", third]),
         replaces: small.governance.rulebook().issuer_of("USD").cloned(),
     };
-    let edit = small.motion(sponsor, 1, Change::Amend(amendment)).edit;
+    let mut edit = small.motion(sponsor, 1, Change::Amend(amendment)).edit;
+    edit.follows = small.governance.decisions().precedent(&edit.change);
     approved(edit.unsigned(), &[sponsor, "ann", "ben", third])
 }
 
@@ -81,7 +82,6 @@ fn keys_that_an_issuer_has_replaced_do_not_return_by_a_motion_that_was_kept_back
 }
 
 #[test]
-#[should_panic(expected = "the old motion holds again")] // Expected to fail: bug 74.
 fn a_motion_that_was_kept_back_stays_void_though_the_issuer_returns_to_its_old_keys() {
     let mut small = with_an_asset();
     let kept_back = by_the_issuer(&small, "m10", "dee");
@@ -91,6 +91,37 @@ fn a_motion_that_was_kept_back_stays_void_though_the_issuer_returns_to_its_old_k
         small.check(&kept_back).is_err(),
         "the old motion holds again"
     );
+}
+
+#[test]
+fn nor_does_one_in_the_old_form_and_a_checkpoint_forgets_neither() {
+    let mut small = with_an_asset();
+    let kept_back = by_the_issuer(&small, "m10", "dee");
+    let old_form = Edit {
+        follows: small.governance.last_decision(),
+        ..kept_back.edit.clone()
+    };
+    let old_form = approved(old_form.unsigned(), &["m10", "ann", "ben", "dee"]);
+    assert_eq!(small.check(&old_form), Ok(()));
+    small.enact(&by_the_issuer(&small, "m09", "dee"));
+    small.enact(&by_the_issuer(&small, "m08", "cy"));
+    small.governance = borsh::from_slice(&crate::encode(&small.governance)).unwrap();
+    for signed in [kept_back, old_form] {
+        assert_eq!(
+            small.check(&signed),
+            Err(EditError::OtherIssuer("USD".into()))
+        );
+    }
+    small.enact(&by_the_issuer(&small, "m10", "dee"));
+}
+
+#[test]
+fn an_issuers_change_of_keys_voids_no_other_motion() {
+    let mut small = with_an_asset();
+    let mut expulsion = small.motion("m01", 2, expel(&["m10"])).edit;
+    expulsion.follows = small.governance.decisions().precedent(&expulsion.change);
+    small.enact(&by_the_issuer(&small, "m09", "dee"));
+    small.enact(&approved(expulsion.unsigned(), &TOP));
 }
 
 #[test]
