@@ -1,16 +1,46 @@
-# Bug 58: one lying firm can fill every disk (open)
+# Bug 58: nothing bounded how fast one lying firm could fill every disk
 
-## How it shows
+## How it showed
 
-`max_firm_bytes` bounds a firm's bytes in one ledger, but several ledgers close each second, and by default every node keeps them all.
-`quicker_ledgers_let_a_firm_store_no_more_junk_than_its_ceiling_in_a_second` shows a firm storing more than that ceiling each second, and is expected to fail.
+`max_firm_bytes` bounded a firm's bytes in one ledger, but dozens of ledgers can close in a second, and by default every node keeps them all.
 
-## Why it is open
+## The cause
 
-No mend was built. Two were weighed.
+Every bound was for one ledger, or for memory. Reading the code showed four ways to the disk besides the ledgers that honest nodes lead:
 
-- **Honest leaders could list only so many bytes a second of each firm.** That needs no new rule, but the liar still fills the ledgers that it leads itself. And
-  the only figure at hand is `max_firm_bytes`, which as a rate is a terabyte a day at its default.
-- **The charter could have a rate, and the state a bucket for each firm,** as for the growth of outputs. A batch is stored whether or not its payments are
-  applied, so the bucket must decide whether a proposal is valid, by the state one window earlier. That is a new version of the protocol, with a new field
-  in the rulebook and in snapshots. It is the real mend.
+- A batch goes into the log when it arrives. A liar can make its junk stale with a few empty batches, and send more, so no ledger need take any.
+- A leader can have whatever it lists fetched, past every budget.
+- A leader can pad its manifest with 8,192 stale entries.
+- A firm can hand payments to the lane of every other validator.
+
+## The fix
+
+Each node keeps [three accounts for each firm](../docs/internals/overload.md#each-firms-share-of-the-disk), which time pays off at `max_firm_bytes` a second. A firm that has overdrawn one waits.
+No account decides whether a proposal is valid, so nodes need not agree on them, and a value that a quorum has voted for is always fetched. Honest lanes pace themselves, so that none of their batches is dropped.
+
+| Instead | Why not |
+| --- | --- |
+| Honest leaders list only so many bytes a second of each firm | The liar still fills the ledgers that it leads |
+| A rate in the charter and a bucket in the state, which decides whether a proposal is valid | It needs a new version of the protocol, and does not bound what reaches the log without a ledger |
+| One account for each firm, and no vote for any proposal that overdraws it | A liar could empty its account at the followers alone, and so spoil every honest leader's round |
+| A lower rate of its own, such as 1 MiB a second | One firm of a small network can send more than that honestly, and the charter would need a new field to allow it |
+
+None of those was built.
+
+## What a liar can still do
+
+It can send as much as an honest firm may, since junk can consist of valid payments. That is 90 GB a day for each MiB of `max_firm_bytes`, and so a terabyte at the
+default. Its manifests and its handoffs can each add as much at most. So the firms should set the ceiling to what the busiest of them needs, and still expel a liar. A node that
+starts again gives every firm fresh credit.
+
+## The tests
+
+`quicker_ledgers_let_a_firm_store_no_more_junk_than_its_ceiling_in_a_second` in the simulator. In the replica: `a_liar_that_leads_every_slot_stores_only_a_ceiling_of_junk_in_a_second`,
+`junk_that_no_ledger_takes_is_bounded_too`, `so_is_a_manifest_that_is_padded_with_stale_entries` and `another_firm_cannot_store_more_through_everyones_lanes_than_through_its_own`.
+`a_liars_debt_holds_up_neither_an_honest_leader_nor_a_quorum` and `a_lane_waits_instead_of_sending_what_its_peers_would_drop` guard the honest side.
+
+## The cost
+
+No format changed. A firm can send 95% of `max_firm_bytes` a second, which at the default is 59,000 plain payments, where quick ledgers used to allow more.
+A firm whose own lanes have all failed can hand one validator that rate divided by the number of validators, once ten minutes' worth is used up. Among 130 validators that is 480 plain payments a second for each.
+Speed was not measured. It adds a few look-ups for each batch.

@@ -94,7 +94,7 @@ impl Federation {
     ///
     /// Either way they have a member in each of its quorums. So in any honest quorum, the first to accept has a certificate
     /// for the rest. That would not hold if a slice of its own were enough.
-    pub(crate) fn convinces(&self, node: NodeId, others: &NodeSet) -> bool {
+    pub fn convinces(&self, node: NodeId, others: &NodeSet) -> bool {
         let mut needs = self.survivors.iter().chain([&self.slices]);
         !others.is_empty()
             && (self.holds_a_quorum(others)

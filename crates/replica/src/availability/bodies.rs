@@ -6,13 +6,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use trellis_ledger::{BatchRef, Hash, Ledger, Proposal, PublicKey};
+use trellis_ledger::{Hash, Ledger, Proposal, PublicKey};
 
 use super::Availability;
 use super::fetching::Fetch;
 use super::holdings::Holdings;
 use super::limits::{LAST_CLOSE_TIME_MS, MAX_PROPOSALS_PER_PROPOSER};
 use super::pool::{Lookup, Pool};
+use super::storing::{self, Payer};
 use crate::bodies::{BodyEvent, ProposalRequest, Want};
 use crate::context::{Context, View};
 use crate::{Effect, Halt, Message, Outline};
@@ -22,6 +23,8 @@ pub(super) struct Body {
     pub arrived_ms: u64,
     /// `None` until we hold all of it. A failure holds only until the next ledger, which may make the batch at fault stale.
     pub valid: Option<bool>,
+    /// Its leader has had credit for it. If its own last batch overdraws that, it would save nothing to keep it waiting.
+    was_affordable: bool,
     /// The pool's version when we last found it worth fetching, and the batches that it lacked then.
     lacked: Option<((u64, u64), Vec<Hash>)>,
 }
@@ -51,8 +54,8 @@ pub(super) struct SlotBodies {
     pub proposed: Option<Hash>,
     /// Our requests for what a value lacks, by its hash.
     pub fetches: BTreeMap<Hash, Fetch>,
-    /// Batches that some wanted proposal names and that we lack.
-    pub missing: BTreeSet<Hash>,
+    /// Batches that some wanted proposal names and that we lack, and who will pay for each.
+    pub missing: BTreeMap<Hash, Payer>,
     /// Batches that our neighbours could not supply in time, so that they held up our vote.
     pub late: BTreeSet<Hash>,
     pub holdings: Holdings,
@@ -75,6 +78,12 @@ impl SlotBodies {
 impl Availability {
     pub(super) fn body(&self, slot: u64, value: &Hash) -> Option<&Body> {
         self.slots.get(&slot)?.bodies.get(value)
+    }
+
+    pub(super) fn proposer_of(&self, want: &Want) -> Option<PublicKey> {
+        let body = self.body(want.slot, &want.value);
+        let proposer = body.map(|it| it.proposal.value.proposer);
+        proposer.or_else(|| self.outlines.proposer_of(&want.value))
     }
 
     /// Opens the slots that the tip allows, with what has arrived for them already.
@@ -124,6 +133,7 @@ impl Availability {
                 proposal,
                 arrived_ms,
                 valid,
+                was_affordable: false,
                 lacked: None,
             },
         );
@@ -184,17 +194,25 @@ impl Availability {
     ) -> Result<(), Halt> {
         for want in wants {
             self.verify_forwarded(cx)?;
-            self.retry_outline(cx, want.slot, &want.value);
+            let leader = self.proposer_of(want);
+            let can_afford = leader.is_none_or(|leader| storing::can_afford(cx, want, &leader));
+            if can_afford {
+                self.retry_outline(cx, want.slot, &want.value);
+            }
             let open = self.slots.get_mut(&want.slot);
             let Some(body) = open.and_then(|it| it.bodies.get_mut(&want.value)) else {
-                self.fetch(cx, want, Vec::new(), in_lockstep);
+                if can_afford {
+                    self.fetch(cx, want, Vec::new(), in_lockstep);
+                }
                 continue;
             };
-            if body.valid.is_some() {
+            body.was_affordable |= can_afford;
+            if body.valid.is_some() || !body.was_affordable {
                 continue;
             }
             match body.worth_fetching(cx, &self.pool) {
-                Some(missing) => self.fetch(cx, want, missing, in_lockstep),
+                Some(missing) if can_afford => self.fetch(cx, want, missing, in_lockstep),
+                Some(_) => {}
                 None => self.validate(cx, want.slot, want.value)?,
             }
         }
@@ -225,11 +243,11 @@ impl Availability {
             });
         body.valid = Some(is_valid);
         if is_valid {
-            cx.disk.keep_proposal(proposal)?;
+            storing::keep_proposal(cx, proposal)?;
             if cx.membership.is_validator() {
                 cx.disk.require_sync();
             }
-            pin_batches(cx, &mut self.pool, slot, &proposal.manifest)?;
+            pin_batches(cx, &mut self.pool, proposal)?;
             self.events.push(BodyEvent::Available { slot, hash });
         }
         Ok(())
@@ -310,22 +328,21 @@ fn announcement(view: &View, proposal: &Proposal) -> Message {
     }
 }
 
-/// We may be about to vote for `manifest` in `slot`. Its batches must stay until that is over, and their payments are
+/// We may be about to vote for a proposal. Its batches must stay until its slot is over, and their payments are
 /// checked while the votes go round.
 fn pin_batches(
     cx: &mut Context,
     pool: &mut Pool,
-    slot: u64,
-    manifest: &[BatchRef],
+    Proposal { value, manifest }: &Proposal,
 ) -> Result<(), Halt> {
     // A stale entry is never checked against its batch, so a liar could put any hash there.
     let state = cx.state;
     for entry in manifest.iter().filter(|entry| state.is_fresh(entry)) {
-        let Some(listed) = pool.list(cx.state, slot, &entry.hash) else {
+        let Some(listed) = pool.list(cx.state, value.sequence, &entry.hash) else {
             continue;
         };
         if listed.needs_keeping {
-            cx.disk.keep_batch(listed.batch)?;
+            storing::keep_batch(cx, listed.batch, Payer::AuthorOr(value.proposer))?;
         }
         if listed.needs_checking {
             cx.emit(Effect::Check(listed.batch.clone()));

@@ -15,6 +15,7 @@ use super::limits::{
     MAX_FETCH_WAIT_MS,
 };
 use super::pool::Pool;
+use super::storing::Payer;
 use crate::backoff::Backoff;
 use crate::bodies::Want;
 use crate::chain::LAST_WINDOWS;
@@ -218,10 +219,13 @@ impl Availability {
 
     /// Whether a wanted proposal lists this batch and we lack it. Such a batch gets past every budget of the pool.
     pub(super) fn is_missing(&self, batch: &Batch) -> bool {
-        self.slots
-            .values()
-            .any(|open| open.missing.contains(&batch.hash()))
-            || self.outlines.is_missing(batch)
+        self.payer_of_missing(batch).is_some()
+    }
+
+    pub(super) fn payer_of_missing(&self, batch: &Batch) -> Option<Payer> {
+        let mut open = self.slots.values();
+        let listed = open.find_map(|open| open.missing.get(&batch.hash()).copied());
+        listed.or_else(|| self.outlines.leader_missing(batch).map(Payer::AuthorOr))
     }
 
     /// Because missing batches get past every budget, each turn lists them afresh.
@@ -246,6 +250,7 @@ impl Availability {
             is_past,
             ..
         } = *want;
+        let proposer = self.proposer_of(want);
         let Some(open) = self.slots.get_mut(&slot) else {
             return;
         };
@@ -259,7 +264,8 @@ impl Availability {
             .outlines
             .lacking(slot, &value, is_late)
             .filter(|_| missing.is_empty());
-        open.missing.extend(&missing);
+        let payer = proposer.map_or(Payer::Author, |leader| Payer::of(cx, want, leader));
+        open.missing.extend(missing.iter().map(|it| (*it, payer)));
         open.late.extend(missing.iter().filter(|_| is_late));
 
         // A proposal counts as one batch.
@@ -287,13 +293,7 @@ impl Availability {
         // No ledger can close before the oldest slot's, so that one never waits for the budget.
         let is_attempt = fetch.is_due(cx, size, queue_ms) && (copies > 0 || is_oldest);
         if is_attempt {
-            let proposer = open.bodies.get(&value).map(|it| it.proposal.value.proposer);
-            let holders = holders(
-                cx,
-                &self.pool,
-                want,
-                proposer.or_else(|| self.outlines.proposer_of(&value)),
-            );
+            let holders = holders(cx, &self.pool, want, proposer);
             let to = fetch.attempt(cx, holders, copies.max(1));
             self.budget.spend(to.len() * size);
             for message in requests() {

@@ -18,6 +18,7 @@ mod pool;
 mod receiving;
 mod region;
 mod spreading;
+mod storing;
 #[cfg(test)]
 mod tests;
 mod transit;
@@ -36,6 +37,7 @@ use self::outlines::Outlines;
 use self::pool::{Held, Pool};
 use self::region::Survey;
 use self::spreading::Spreading;
+use self::storing::Payer;
 use self::transit::Transit;
 use crate::bodies::BodyEvent;
 use crate::context::{Context, View};
@@ -146,7 +148,7 @@ impl Availability {
         checked: Vec<Checked>,
         leaders: NodeSet,
     ) -> Result<(), Halt> {
-        cx.disk.keep_batch(&batch)?;
+        storing::keep_batch(cx, &batch, Payer::Author)?;
         self.survey.count(cx, &batch);
         // A node that fails as an author would most likely fail as a forwarder too.
         let offenders = self.pool.reputation().offenders();

@@ -50,13 +50,12 @@ impl Outlines {
         values.filter(move |value| value.sequence == slot)
     }
 
-    pub fn is_missing(&self, batch: &Batch) -> bool {
-        let mut missing = self
-            .0
-            .values()
-            .flatten()
-            .filter_map(|it| it.missing.as_ref());
-        missing.any(|ids| ids.contains(&batch.hash()))
+    /// The proposer of a wanted outline that lacks this batch.
+    pub fn leader_missing(&self, batch: &Batch) -> Option<PublicKey> {
+        self.0.iter().find_map(|((_, leader), unfilled)| {
+            let missing = unfilled.as_ref()?.missing.as_ref()?;
+            missing.contains(&batch.hash()).then_some(*leader)
+        })
     }
 
     /// Also drops the outlines of slots before `first_slot`.

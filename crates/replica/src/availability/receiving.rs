@@ -5,7 +5,8 @@ use trellis_ledger::{Batch, Hash, MAX_BATCH_BYTES, PublicKey, check_authors};
 use super::Availability;
 use super::limits::{FIRM_POOL_LEDGERS, MAX_UNVERIFIED_BATCHES, POOL_LEDGERS};
 use super::pool::Held;
-use crate::context::{Cause, Context, Cost, View};
+use super::storing::{self, Payer};
+use crate::context::{Cause, Context, Cost, Share, View};
 use crate::message::MAX_WANTED_BATCHES;
 use crate::{Effect, Halt, Message, ShortIds};
 
@@ -106,7 +107,8 @@ impl Availability {
         if asked_for {
             self.give_up_on_large_bodies(cx, &batch);
         }
-        let asked_for = asked_for && self.is_missing(&batch);
+        let payer = asked_for.then(|| self.payer_of_missing(&batch)).flatten();
+        let asked_for = payer.is_some();
         // One that a relay brings before it is needed is as good as one from its author.
         let delivered_ms = (route != Route::Indirect || !asked_for).then_some(cx.now.steady_ms);
         let arrived_ms = match route {
@@ -125,7 +127,9 @@ impl Availability {
         let lane = batch.lane();
         let is_welcome = !cx.state.is_stale(&lane, batch.number())
             && cx.config.restarts.allow_batch(&batch)
-            && (asked_for || self.has_room_for(cx, &batch));
+            && (asked_for
+                || self.has_room_for(cx, &batch)
+                    && cx.disk_shares().has_credit(cx, Share::Lanes, &lane));
         // From anyone but its author, an unchecked batch could use up that author's budget.
         if !is_welcome || route == Route::Indirect && !batch.is_signed_by_its_author(cx.network) {
             return Ok(());
@@ -137,7 +141,7 @@ impl Availability {
             cx.relay(&lane, &lane, batch.size(), || Message::Batch(batch.clone()));
         }
         self.survey.count(cx, &batch);
-        cx.disk.keep_batch(&batch)?;
+        storing::keep_batch(cx, &batch, payer.unwrap_or(Payer::Author))?;
         let check_deferred = self.pool.defers_check(&batch);
         if !check_deferred {
             cx.emit(Effect::Check(batch.clone()));

@@ -1,4 +1,4 @@
-use trellis_ledger::{Batch, Hash, MAX_BATCH_BYTES, Proposal};
+use trellis_ledger::{Batch, BatchRef, Hash, MAX_BATCH_BYTES, Proposal};
 use trellis_quorum::NodeSet;
 
 use super::Availability;
@@ -342,4 +342,160 @@ fn for_a_while_after_links_were_full_a_batch_is_not_asked_for_at_once() {
         sent.any(|it| matches!(it.message, Message::WantBatches(_)))
     };
     assert_eq!([DRAINED_MS, WARY_MS].map(asks_at_once), [false, true]);
+}
+
+const CEILING: usize = 1 << 20;
+
+/// A node whose first peer's firm would store a ceiling of junk in each ledger.
+struct Flooded {
+    it: Holder,
+    last_number: u64,
+}
+
+impl Flooded {
+    fn new() -> Flooded {
+        let mut file = network_file(0, ALL_FIVE, ALL_FIVE);
+        file.charter.max_firm_bytes = CEILING as u64;
+        Flooded {
+            it: Holder::of(TestNode::of(&file)),
+            last_number: 0,
+        }
+    }
+
+    fn junk(&mut self) -> Vec<Batch> {
+        let (network, wide) = (self.it.node.network(), self.it.node.split(0, 100));
+        let mut batch = || {
+            self.last_number += 1;
+            let (author, bytes) = (secret(PEERS[0]), wide.bytes().repeat(59));
+            Batch::sign(&network, &author, self.last_number, Vec::new(), bytes).unwrap()
+        };
+        vec![batch(), batch(), batch(), batch()]
+    }
+
+    /// Whether we would vote for `leader`'s proposal of these batches, and of `padding`, once `voters` have.
+    fn votes_for(
+        &mut self,
+        leader: &str,
+        voters: &[&str],
+        batches: &[Batch],
+        padding: &[BatchRef],
+    ) -> bool {
+        let view = self.it.node.view();
+        let listed = batches.iter().filter_map(|it| view.state.refer_to(it));
+        let manifest = padding.iter().copied().chain(listed).collect();
+        let slot = view.state.next_slot();
+        let proposal = Proposal::sign(&secret(leader), slot, view.now.wall_ms, manifest);
+        let voters = voters.iter().filter_map(|it| view.roster().id(&key(it)));
+        let wants = [Want {
+            slot: slot.sequence,
+            value: proposal.value.hash(),
+            holders: voters.collect(),
+            is_past: false,
+        }];
+        let gather = |it: &mut Holder| {
+            let cx = &mut it.node.cx();
+            it.availability.forget_missing(cx);
+            it.availability.gather(cx, &wants, false).unwrap();
+        };
+        self.it.hear(leader, Message::Proposal(proposal));
+        gather(&mut self.it);
+        for batch in batches {
+            self.it.hear(leader, Message::Batch(batch.clone()));
+        }
+        gather(&mut self.it);
+        let events = self.it.availability.take_events();
+        (events.iter()).any(|it| matches!(it, BodyEvent::Available { .. }))
+    }
+
+    /// Twenty of these take a second.
+    fn close(&mut self, batches: Vec<Batch>) {
+        self.it.node.wait(50);
+        self.it.node.close(batches);
+        self.it.availability.on_ledger(&self.it.node.view());
+    }
+
+    /// The liar leads every slot for five seconds. Returns in how many we voted for its junk.
+    fn follow_the_liar(&mut self) -> usize {
+        let mut slot = || {
+            let junk = self.junk();
+            let has_voted = self.votes_for(PEERS[0], &PEERS[..1], &junk, &[]);
+            self.close(if has_voted { junk } else { Vec::new() });
+            usize::from(has_voted)
+        };
+        (0..100).map(|_| slot()).sum()
+    }
+}
+
+#[test]
+fn a_liar_that_leads_every_slot_stores_only_a_ceiling_of_junk_in_a_second() {
+    let mut flooded = Flooded::new();
+    let [first, then] = [(); 2].map(|_| flooded.follow_the_liar());
+    assert!(first <= 11 && (4..=6).contains(&then), "{first}, {then}");
+}
+
+#[test]
+fn junk_that_no_ledger_takes_is_bounded_too() {
+    let (mut flooded, mut stored) = (Flooded::new(), 0);
+    for _ in 0..100 {
+        for batch in flooded.junk() {
+            flooded.it.hear(PEERS[0], Message::Batch(batch.clone()));
+            let held = flooded.it.availability.pool.get(&batch.hash());
+            stored += held.map_or(0, Batch::size);
+        }
+        // Empty batches of higher numbers make the junk stale, so that the pool has room again.
+        let (network, first) = (flooded.it.node.network(), flooded.last_number + 1);
+        flooded.last_number += WINDOW;
+        let empty =
+            |number| Batch::sign(&network, &secret(PEERS[0]), number, Vec::new(), Vec::new());
+        flooded.close(
+            (first..first + WINDOW)
+                .map(|it| empty(it).unwrap())
+                .collect(),
+        );
+    }
+    assert!((6 * CEILING..8 * CEILING).contains(&stored), "{stored}");
+}
+
+#[test]
+fn so_is_a_manifest_that_is_padded_with_stale_entries() {
+    let mut flooded = Flooded::new();
+    flooded.last_number = 10_000;
+    for _ in 0..WINDOW {
+        let junk = flooded.junk();
+        flooded.close(junk[..1].to_vec());
+    }
+    let lane = flooded
+        .it
+        .node
+        .view()
+        .roster()
+        .id(&key(PEERS[0]))
+        .unwrap()
+        .0;
+    let hash = Hash::default();
+    let padding = Vec::from_iter((1..=8_000).map(|number| BatchRef { lane, number, hash }));
+    let mut stored = 0;
+    for _ in 0..100 {
+        if flooded.votes_for(PEERS[0], &PEERS[..1], &[], &padding) {
+            stored += size_of_val(&padding[..]);
+        }
+        flooded.close(Vec::new());
+    }
+    assert!((6 * CEILING..8 * CEILING).contains(&stored), "{stored}");
+}
+
+#[test]
+fn a_liars_debt_holds_up_neither_an_honest_leader_nor_a_quorum() {
+    let mut flooded = Flooded::new();
+    let junk = loop {
+        let junk = flooded.junk();
+        if !flooded.votes_for(PEERS[0], &PEERS[..1], &junk, &[]) {
+            break junk;
+        }
+        flooded.close(junk);
+    };
+    assert!(flooded.votes_for(PEERS[0], &PEERS, &junk, &[]));
+    flooded.close(junk);
+    let junk = flooded.junk();
+    assert!(flooded.votes_for(PEERS[1], &PEERS[1..2], &junk, &[]));
 }

@@ -33,6 +33,13 @@ pub(crate) const MAX_RELAYED_PER_SECOND: u64 = 50;
 /// ...or this many in a slot, if that is more and their recipients asked for them. An honest validator sends about six.
 pub(super) const MAX_RELAYED_PER_SLOT: u64 = 8;
 
+/// A firm may get ahead of its share of our disk by this much time's worth.
+pub(super) const SHARE_CREDIT_MS: u64 = 2_000;
+/// A firm whose own lanes have failed hands all its payments to a few validators, so for that it has far more credit.
+pub(super) const HANDOFF_CREDIT_MS: u64 = 600_000;
+/// How much of its share our own firm uses.
+pub(super) const OWN_RATE_PERCENT: u64 = 95;
+
 /// How long a request to relay holds.
 pub(crate) const SUBSCRIPTION_MS: u64 = 20_000;
 /// The copies that we relay for all subscribers together: enough for one validator's traffic, both ways, among 130.

@@ -2,6 +2,7 @@
 //!
 //! Nothing that is queued leaves the replica until the router has synced the disk at the end of the turn.
 
+mod disk_shares;
 mod limits;
 mod piggyback;
 mod rate_limits;
@@ -16,6 +17,7 @@ use std::ops::Deref;
 use trellis_ledger::PublicKey;
 use trellis_quorum::NodeSet;
 
+use self::disk_shares::DiskShares;
 use self::piggyback::Piggyback;
 use self::rate_limits::{Firm, RateLimits};
 use self::subscriptions::RelaySubscriptions;
@@ -23,6 +25,7 @@ use crate::disk::Disk;
 use crate::rng::SeededRng;
 use crate::{Counters, Effect, Message};
 
+pub(crate) use disk_shares::Share;
 pub(crate) use limits::{MAX_RELAYED_PER_SECOND, OVERDUE_MS, SUBSCRIPTION_MS};
 pub(crate) use rate_limits::{Cause, Cost};
 pub(crate) use shared::Shared;
@@ -44,6 +47,7 @@ struct Outbox {
     /// When the next turn must come, if no input comes first.
     wake_ms: u64,
     rate_limits: RateLimits,
+    disk_shares: DiskShares,
     subscriptions: RelaySubscriptions,
 }
 
@@ -135,6 +139,15 @@ impl Context<'_> {
         });
         *peer == self.key
             || (self.outbox.rate_limits).charge(self.view.now, peer, firm, cost, cause)
+    }
+
+    pub fn disk_shares(&self) -> &DiskShares {
+        &self.outbox.disk_shares
+    }
+
+    /// Counts `bytes` that we store against the firm of `node`.
+    pub fn charge_disk(&mut self, share: Share, node: &PublicKey, bytes: usize) {
+        (self.outbox.disk_shares).charge(&self.view, share, node, bytes);
     }
 
     /// Whether `from` may have us check and pack payments of this cost. It may not for a while after a few bad ones.

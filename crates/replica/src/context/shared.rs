@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use trellis_ledger::{Applied, Batch, Checked, Ledger, Proposal, PublicKey, State, Summary};
 
+use super::disk_shares::DiskShares;
 use super::limits::{IDLE_MS, TOKEN_BURST_MS};
 use super::piggyback::Piggyback;
 use super::rate_limits::RateLimits;
@@ -56,6 +57,7 @@ impl Shared {
                 piggyback: Piggyback::default(),
                 wake_ms: now.steady_ms,
                 rate_limits: RateLimits::default(),
+                disk_shares: DiskShares::default(),
                 subscriptions: RelaySubscriptions::default(),
             },
             counters: Counters::default(),

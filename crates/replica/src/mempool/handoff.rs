@@ -12,7 +12,7 @@ use super::limits::{
     BYTES_PER_PACKER, HANDOFF_GROUP_SIGNATURES, NEAREST_PACKERS, PACKER_BACKOFF_WINDOWS,
 };
 use super::pending::Location;
-use crate::context::{Context, Cost, View};
+use crate::context::{Context, Cost, Share, View};
 use crate::progress::Pace;
 use crate::{Answer, Message, TryLater};
 
@@ -155,8 +155,12 @@ impl Mempool {
         let bytes = payments.iter().map(|it| it.bytes().len()).sum();
         let is_ours = cx.membership.is_colleague(from);
         let is_paid_for = cx.charge_handoff(from, Cost::of_packing(signatures, bytes));
-        if !cx.membership.is_validator() || !is_paid_for {
+        let has_share = is_ours || cx.disk_shares().has_credit(cx, Share::Handoffs, from);
+        if !cx.membership.is_validator() || !is_paid_for || !has_share {
             return Vec::new();
+        }
+        if !is_ours {
+            cx.charge_disk(Share::Handoffs, from, bytes);
         }
         // No ledger has counted the pending payments yet, and their bytes bound their outputs.
         let outputs = (self.pending.bytes() + bytes as u64) / OUTPUT_BYTES as u64;

@@ -58,3 +58,6 @@ pub(super) const TRACES_AT_ONCE: usize = 8;
 
 /// A handoff's signatures are checked in groups of about this many. One bad one has its whole group checked singly.
 pub(super) const HANDOFF_GROUP_SIGNATURES: usize = 256;
+
+/// A firm that has used up its share of its peers' disks sends what more it gains in about this many parts.
+pub(super) const PACED_CUTS_PER_SECOND: u64 = 16;

@@ -10,8 +10,8 @@ use trellis_ledger::{Batch, Checked, Hash, MAX_BATCH_BYTES, Payment};
 
 use super::Mempool;
 use super::limits::{
-    EARLY_CUT_MS, GATHER_MS, LARGE_CUTS_PER_SLOT, LONG_LEDGER_MS, SHORT_LEDGER_CUT_MS,
-    SMALL_BATCH_BYTES,
+    EARLY_CUT_MS, GATHER_MS, LARGE_CUTS_PER_SLOT, LONG_LEDGER_MS, PACED_CUTS_PER_SECOND,
+    SHORT_LEDGER_CUT_MS, SMALL_BATCH_BYTES,
 };
 use super::pending::Location;
 use crate::context::{Context, View};
@@ -120,9 +120,15 @@ impl Mempool {
         let at_ms = match self.has_lane(cx) {
             true if is_full => lane.cut_ms(cx, &forecast(cx)).min(gathered_ms),
             true => lane.cut_ms(cx, &forecast(cx)),
-            false => gathered_ms,
+            false => return cx.is_due(gathered_ms),
         };
-        cx.is_due(at_ms)
+        cx.is_due(at_ms.max(self.paced_ms(cx)))
+    }
+
+    /// When our firm's share of its peers' disks allows another batch. They would drop what went beyond it.
+    fn paced_ms(&self, cx: &Context) -> u64 {
+        let least = cx.charter().max_firm_bytes / PACED_CUTS_PER_SECOND;
+        (cx.disk_shares()).may_send_ms(cx, least.min(self.lane.bytes as u64))
     }
 
     /// Takes `room` bytes from the queue, and the rest of a payment, in groups that each fit a batch. It leaves out any
@@ -150,9 +156,12 @@ impl Mempool {
         groups
     }
 
-    /// Packs the queued payments into batches, as far as the window has room.
+    /// Packs the queued payments into batches, as far as the window and our firm's share have room.
     pub fn cut(&mut self, cx: &mut Context) -> Vec<Cut> {
-        let room = if self.has_lane(cx) { self.room(cx) } else { 0 };
+        let room = match self.has_lane(cx) && self.paced_ms(cx) <= cx.now.steady_ms {
+            true => self.room(cx).min(cx.disk_shares().own_room(cx).max(1)),
+            false => 0,
+        };
         let groups = self.take_queued(room).into_iter();
         groups
             .map(|group| self.cut_batch(cx, Vec::new(), &group))

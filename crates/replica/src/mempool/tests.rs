@@ -4,9 +4,9 @@ use trellis_ledger::{Amendment, Batch, Hash, JunkRules, PublicKey, Rejection, Si
 
 use super::Mempool;
 use super::limits::{LOST_MS, LOST_WINDOWS};
-use crate::context::{Cause, Cost};
+use crate::context::{Cause, Cost, Share};
 use crate::progress::Pace;
-use crate::test_node::{ME, PEERS, TestNode, WINDOW, key};
+use crate::test_node::{ALL_FIVE, ME, PEERS, TestNode, WINDOW, key, network_file};
 use crate::{Answer, Effect, TryLater};
 
 const PACE: Pace = Pace {
@@ -172,6 +172,37 @@ fn another_firm_cannot_fill_our_lane_with_payments_that_are_wide_and_cheap_to_ch
         bytes += taken.len() * wide.bytes().len();
     }
     assert!((1 << 18..1 << 20).contains(&bytes), "{bytes}");
+}
+
+/// There are five validators, and it can hand as much to each.
+#[test]
+fn another_firm_cannot_store_more_through_everyones_lanes_than_through_its_own() {
+    let (mut node, mempool) = (with_the_least_ceiling(), Mempool::default());
+    let wide = node.split(0, 100);
+    let mut second = || {
+        node.wait(1_000);
+        let taken = mempool.check_handoff(&mut node.cx(), &key(PEERS[0]), vec![wide.clone(); 60]);
+        taken.len() * wide.bytes().len()
+    };
+    (0..3_600).for_each(|_| _ = second());
+    let per_second = (0..200).map(|_| second()).sum::<usize>() / 200;
+    assert!((200_000..215_000).contains(&per_second), "{per_second}");
+}
+
+fn with_the_least_ceiling() -> TestNode {
+    let mut file = network_file(1, ALL_FIVE, ALL_FIVE);
+    file.charter.max_firm_bytes = 1 << 20;
+    TestNode::of(&file)
+}
+
+#[test]
+fn a_lane_waits_instead_of_sending_what_its_peers_would_drop() {
+    let mut it = WithPending::new();
+    let ceiling = it.node.view().charter().max_firm_bytes as usize;
+    it.node.cx().charge_disk(Share::Lanes, &key(ME), ceiling);
+    assert!(it.cut().is_none());
+    it.node.wait(60);
+    assert!(it.cut().is_some());
 }
 
 impl WithPending {

@@ -297,9 +297,8 @@ fn empty_batches_cannot_crowd_a_manifest() {
     });
 }
 
-/// Every node stores a ledger for good. `max_firm_bytes` bounds each, but nothing bounds how many close in a second.
+/// Every node stores a ledger for good. `max_firm_bytes` bounds each, and many close in a second.
 #[test]
-#[should_panic(expected = "one firm's junk")] // Expected to fail: bug 58.
 fn quicker_ledgers_let_a_firm_store_no_more_junk_than_its_ceiling_in_a_second() {
     let plan = Plan {
         payment_gap_ms: None,
