@@ -25,7 +25,7 @@ No account decides whether a proposal is valid, so nodes need not agree on them,
 | One account for each firm, and no vote for any proposal that overdraws it | A liar could empty its account at the followers alone, and so spoil every honest leader's round |
 | A lower rate of its own, such as 1 MiB a second | One firm of a small network can send more than that honestly, and the charter would need a new field to allow it |
 
-None of those was built.
+None of those was built. Our first try made a body wait even when its own last batch had overdrawn the account. Nodes then stored a leader's batches, and never voted for them.
 
 ## What a liar can still do
 
@@ -37,10 +37,11 @@ starts again gives every firm fresh credit.
 
 `quicker_ledgers_let_a_firm_store_no_more_junk_than_its_ceiling_in_a_second` in the simulator. In the replica: `a_liar_that_leads_every_slot_stores_only_a_ceiling_of_junk_in_a_second`,
 `junk_that_no_ledger_takes_is_bounded_too`, `so_is_a_manifest_that_is_padded_with_stale_entries` and `another_firm_cannot_store_more_through_everyones_lanes_than_through_its_own`.
-`a_liars_debt_holds_up_neither_an_honest_leader_nor_a_quorum` and `a_lane_waits_instead_of_sending_what_its_peers_would_drop` guard the honest side.
+`a_liars_debt_holds_up_neither_an_honest_leader_nor_a_quorum`, `a_lane_waits_instead_of_sending_what_its_peers_would_drop` and the simulator's
+`an_honest_firm_that_rushes_gets_its_whole_share_and_has_no_batch_dropped` guard the honest side.
 
 ## The cost
 
-No format changed. A firm can send 95% of `max_firm_bytes` a second, which at the default is 59,000 plain payments, where quick ledgers used to allow more.
+No format changed. A firm can send 95% of `max_firm_bytes` a second, which at the default is 59,000 plain payments, where quick ledgers used to allow more. The highest rate that we have measured, 192,000 a second, was 48,000 for each firm.
 A firm whose own lanes have all failed can hand one validator that rate divided by the number of validators, once ten minutes' worth is used up. Among 130 validators that is 480 plain payments a second for each.
 Speed was not measured. It adds a few look-ups for each batch.

@@ -314,3 +314,32 @@ fn a_rush_ends_even_where_short_ledgers_leave_distant_validators_behind() {
         Ok(())
     });
 }
+
+/// Here ledgers are quick, so it is the firm's share of its peers' disks that holds it back.
+#[test]
+fn an_honest_firm_that_rushes_gets_its_whole_share_and_has_no_batch_dropped() {
+    let mut plan = Plan {
+        large_files: true,
+        ..plan()
+    };
+    plan.charter.ledger_ms = 0;
+    play(plan, |world| {
+        let mut clients = Clients {
+            firms: 1,
+            ..Clients::new(world)?
+        };
+        let mut refused = clients.send(world, 10, 50, 0)?;
+        let (first, began_ms) = (world.height() + 1, world.now_ms());
+        refused += clients.send(world, 20, 50, 0)?;
+        let ledgers = first..=world.height();
+        let taken: usize = ledgers.map(|it| world.batch_bytes_at(1, it)).sum();
+        let per_second = taken as u64 * 1_000 / (world.now_ms() - began_ms);
+        assert!((850_000..1_150_000).contains(&per_second), "{per_second}");
+        assert!(refused > 0);
+        for status in (0..FIRMS).map(|machine| world.status(machine).unwrap()) {
+            assert_eq!(status.counters.batches_fetched, 0);
+            assert!(status.passed_over.is_empty());
+        }
+        Ok(())
+    });
+}
