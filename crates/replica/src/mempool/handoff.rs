@@ -144,7 +144,7 @@ impl Mempool {
     }
 
     /// The well signed payments of a handoff. Its sender pays for them out of its rate limit. Another firm's
-    /// node leaves half of our firm's allowance of new outputs to our own clients.
+    /// node leaves half of our firm's allowance of new outputs, and of its room on disks, to our own clients.
     pub fn check_handoff(
         &self,
         cx: &mut Context,
@@ -155,7 +155,8 @@ impl Mempool {
         let bytes = payments.iter().map(|it| it.bytes().len()).sum();
         let is_ours = cx.membership.is_colleague(from);
         let is_paid_for = cx.charge_handoff(from, Cost::of_packing(signatures, bytes));
-        let has_share = is_ours || cx.disk_shares().has_credit(cx, Share::Handoffs, from);
+        let has_share = is_ours
+            || cx.disk_shares().has_credit(cx, Share::Handoffs, from) && self.can_spare_share(cx);
         if !cx.membership.is_validator() || !is_paid_for || !has_share {
             return Vec::new();
         }

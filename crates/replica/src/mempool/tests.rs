@@ -189,6 +189,20 @@ fn another_firm_cannot_store_more_through_everyones_lanes_than_through_its_own()
     assert!((200_000..215_000).contains(&per_second), "{per_second}");
 }
 
+#[test]
+fn nor_can_it_use_up_the_share_that_our_own_clients_need() {
+    let (mut node, mempool) = (with_the_least_ceiling(), Mempool::default());
+    let wide = node.split(0, 100);
+    for _ in 0..100 {
+        let cx = &mut node.cx();
+        let taken = mempool.check_handoff(cx, &key(PEERS[0]), vec![wide.clone(); 10]);
+        cx.charge_disk(Share::Lanes, &key(ME), taken.len() * wide.bytes().len());
+    }
+    let cx = node.cx();
+    let room = cx.disk_shares().own_room(&cx);
+    assert!((450_000..550_000).contains(&room), "{room}");
+}
+
 fn with_the_least_ceiling() -> TestNode {
     let mut file = network_file(1, ALL_FIVE, ALL_FIVE);
     file.charter.max_firm_bytes = 1 << 20;
