@@ -259,3 +259,7 @@ Tests that were only added to, or that only follow a changed interface with the 
 | `a_ledger_of_long_remittances_credits_each_once` | Its ledger also has 4,096 payments of strangers. | Parts are now cut by count, and it must still span two. The assertions are the same. | Not yet |
 | `a_round_that_runs_out_of_time_has_told_its_decision_…` | It reads the count of events taken from a field. | `deliver_round` returns more than that count now. | Not yet |
 | The gateway's `faults_and_restores.test.js` | The campaign keeps its last remittances back, two seconds' worth for each restore whose backup has yet to be taken. | On a busy machine the third restore once began after the last remittance, and so forgot no key, which the test rightly refused. Nothing waits if the restores keep up. The remittances, seeds and assertions are the same. | Not yet |
+| `a_motion_that_its_target_sent_early_and_voided_can_still_be_sent` (bug 71) | Its motion gives its precedent, as the command's now do. The helpers of its file take the form as an argument, and the other tests there keep the old one. | The assertion is the same, and no longer expected to fail. A motion in the old form must be treated as it was, or old history would not replay. | Not yet |
+| `by_the_issuer` in `decisions_form_a_chain.rs`, and the simulator's signing of edits (bugs 71 and 74) | Motions give their precedents. | No assertion changed. A new test holds a motion of the old form to the same. | Not yet |
+| `cannot have a motion follow a decision that is yet to come…` | The draft through the lying node must follow the same hash as one through an honest node, where it had to follow nothing. | A first motion now has a precedent too. Any effect of the lie still fails it. | Not yet |
+| The outside check's replay of motions | It knows precedents, `issuer_changes`, and the two new rules for `lapses_ms`. | It follows section 9 of the protocol, and still demands every header exactly. The old vectors are unchanged. | Not yet |
