@@ -111,7 +111,7 @@ pub enum Missing {
         sequence: u64,
         header: Hash,
     },
-    /// Ledgers that a snapshot skipped, with the hash of the last one's header.
+    /// Ledgers that a snapshot skipped or that were lost with their headers, with the hash of the last one's header.
     Gap {
         first: u64,
         last: u64,

@@ -253,6 +253,13 @@ impl SharedStore {
         self.gaps.lock().containing(sequence).is_some()
     }
 
+    /// Whether the index should have this ledger, which is not past the tip, and does not.
+    pub fn has_lost_entry(&self, sequence: u64) -> Result<bool, StorageError> {
+        Ok(!self.is_in_gap(sequence)
+            && self.pruned_volume(sequence).is_none()
+            && self.index.ledgers.get(sequence)?.is_none())
+    }
+
     /// Of the headers in a gap or a pruned volume, the folder has the `last`, and those that changed the trust map.
     fn kept_header(&self, last: &Header, sequence: u64) -> Option<Header> {
         let changes = self.map_changes.lock().1.clone();

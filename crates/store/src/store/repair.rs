@@ -1,11 +1,16 @@
 //! What a store does about an output that it cannot read, and what it asks its peers for.
 
+use std::ops::RangeInclusive;
+
 use trellis_ledger::{GENESIS_CHUNK_OUTPUTS, Hash, Output, State};
 use trellis_replica::{History, Missing, Storage, StorageError, is_read_at_start};
 
 use crate::gaps::Gap;
 use crate::outputs::{Lacking, Reach, recreate};
 use crate::{Name, Store};
+
+/// How many ledgers that are lost with their headers are asked for at a time.
+const MAX_LOST_RUN: usize = 1_024;
 
 impl Store {
     /// Takes the output from the log instead, and puts its file right.
@@ -120,7 +125,18 @@ impl Store {
                 damage.ledgers.iter().rev().take(limit).copied().collect(),
             )
         };
-        for sequence in ledgers.into_iter().take(limit - missing.len()) {
+        let lost_run = self.newest_lost_run(&ledgers)?;
+        if let Some(run) = lost_run.clone().filter(|_| missing.len() < limit) {
+            let (first, last) = run.into_inner();
+            missing.extend((self.header_hash(last)?).map(|header| Missing::Gap {
+                first,
+                last,
+                header,
+            }));
+        }
+        let is_alone = |it: &u64| lost_run.as_ref().is_none_or(|run| !run.contains(it));
+        let ledgers = ledgers.into_iter().filter(is_alone);
+        for sequence in ledgers.take(limit - missing.len()) {
             missing.extend(
                 self.header_hash(sequence)?
                     .map(|header| Missing::Ledger { sequence, header }),
@@ -134,6 +150,34 @@ impl Store {
             missing.extend(run.map_or_else(|| self.gap_to_fill(), |run| Ok(Some(run)))?);
         }
         Ok(missing)
+    }
+
+    /// The end of the newest run of ledgers that the index has lost too. Each header is known only from the one after it, so
+    /// they are fetched as a gap is. `damaged` are newest first.
+    fn newest_lost_run(
+        &self,
+        damaged: &[u64],
+    ) -> Result<Option<RangeInclusive<u64>>, StorageError> {
+        let furthest = |sequences: &mut dyn Iterator<Item = u64>| {
+            let mut furthest = None;
+            for sequence in sequences {
+                if !self.shared.has_lost_entry(sequence)? {
+                    break;
+                }
+                furthest = Some(sequence);
+            }
+            Ok::<_, StorageError>(furthest)
+        };
+        for &sequence in damaged {
+            if let Some(last) = furthest(&mut (sequence..=self.shared.tip()))? {
+                // So that the next scan need not look for the end again.
+                self.shared.damage.lock().ledgers.insert(last);
+                if let Some(first) = furthest(&mut (1..last).rev().take(MAX_LOST_RUN - 1))? {
+                    return Ok(Some(first..=last));
+                }
+            }
+        }
+        Ok(None)
     }
 
     /// The ledgers to fetch, newest first, if this one was skipped, or if its header is in an archive that is down.

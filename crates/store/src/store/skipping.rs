@@ -116,6 +116,7 @@ impl Store {
         self.sync_log()?;
         for ledger in ledgers {
             self.shared.gaps.lock().fill(&ledger.header);
+            (self.shared.damage.lock().ledgers).remove(&ledger.header.sequence);
         }
         let Some(oldest) = ledgers.last().map(|ledger| &ledger.header) else {
             return Ok(());

@@ -1,3 +1,4 @@
+use trellis_ledger::encode;
 use trellis_replica::{Missing, Storage, StorageError};
 
 use crate::chain::Chain;
@@ -219,5 +220,35 @@ fn a_lost_segment_is_found_though_nobody_reads_it() {
         node.run_to(node.tip() + 1).unwrap();
     }
     assert!(node.mend().len() > 1);
+    node.assert_whole();
+}
+
+/// Each lost header is known only from the one after it, so asking for one at a time takes a round trip for each.
+#[test]
+fn ledgers_that_are_lost_with_their_headers_are_asked_for_many_at_once() {
+    let chain = Chain::new(200);
+    let mut image = finished(&chain).image();
+    let header = encode(&chain.step(100).ledger.header);
+    let has_it = |bytes: &[u8]| bytes.windows(header.len()).any(|it| it == header);
+    let files_of = |kind: &str| {
+        let of_kind = image.iter().filter(|(name, _)| name.starts_with(kind));
+        let earlier = of_kind.take_while(|(_, bytes)| !has_it(bytes));
+        Vec::from_iter(earlier.map(|(name, _)| name.clone()))
+    };
+    let lost = [files_of("log"), files_of("ledger")].concat();
+    image.retain(|name, _| !lost.contains(name) && !name.starts_with("packed"));
+    let mut node = Node::open(&chain, &Tape::of(image));
+    assert_eq!(node.tip(), chain.tip());
+    assert_eq!(node.store.history().header(40), Ok(None));
+    node.finish_maintenance();
+    let is_whole_run =
+        |it: &Missing| matches!(it, Missing::Gap { first: 1, last, .. } if *last >= 95);
+    let missing = node.store.missing(100).unwrap();
+    assert!(missing.iter().any(is_whole_run), "it asks for {missing:?}");
+    // These peers send seven ledgers in a reply.
+    let replies = node.mend().len();
+    assert!(replies <= 20, "it took {replies} replies");
+    (1..=chain.tip()).for_each(|it| drop(node.store.history().ledger(it)));
+    node.mend();
     node.assert_whole();
 }
