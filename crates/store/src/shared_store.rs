@@ -44,6 +44,8 @@ pub(crate) struct SharedStore {
     pub kept_seals: KeptSeals,
     pub damage: Mutex<Damage>,
     pub gaps: Mutex<Gaps>,
+    /// The first of some ledgers that `fetch_history_from` leaves out, and that the archive has only of another chain.
+    pub wanted_by_archive: Mutex<Option<u64>>,
     pub snapshots: HeldSnapshots,
     pub queue: TaskQueue,
     pub readers: outputs::Readers,
@@ -87,6 +89,7 @@ impl SharedStore {
             room: Room::default(),
             damage: Mutex::default(),
             gaps: Mutex::default(),
+            wanted_by_archive: Mutex::default(),
             snapshots: HeldSnapshots::default(),
             queue: TaskQueue::default(),
             tip: AtomicU64::new(0),

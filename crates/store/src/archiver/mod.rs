@@ -17,7 +17,7 @@ use trellis_ledger::{Batch, Seal, encode};
 use trellis_replica::{History, StorageError, is_read_at_start};
 
 use self::earlier_runs::EarlierRuns;
-use self::other_chains::set_others_aside;
+use self::other_chains::{first_to_replace, set_others_aside};
 use self::snapshots::SnapshotCopier;
 use self::volumes::Volumes;
 use crate::Name;
@@ -45,6 +45,8 @@ pub struct Archiver {
     archived_seals: BTreeSet<LateId>,
     /// Whether this run has seen that the archive lists the headers of every pruned volume.
     has_listed_volumes: bool,
+    /// The last ledgers of the gaps that are left to the archive, when it was last compared with them.
+    compared_gaps: Vec<u64>,
     snapshots: SnapshotCopier,
     earlier_runs: EarlierRuns,
 }
@@ -58,6 +60,7 @@ impl Archiver {
             identity: None,
             archived_seals: BTreeSet::new(),
             has_listed_volumes: false,
+            compared_gaps: Vec::new(),
             snapshots: SnapshotCopier::default(),
             earlier_runs: EarlierRuns::default(),
         })
@@ -135,7 +138,40 @@ impl Archiver {
 
     /// Archives a little more, with no ledger after `last`. Returns whether there was anything.
     pub fn archive_next(&mut self, last: u64) -> Result<bool, StorageError> {
-        Ok(self.archive_ledgers(last)? || self.archive_seals()? || self.archive_snapshot()?)
+        if self.archive_ledgers(last)? {
+            return Ok(true);
+        }
+        self.compare_left_out_ledgers()?;
+        Ok(self.archive_seals()? || self.archive_snapshot()?)
+    }
+
+    /// Has the node fetch those that `fetch_history_from` leaves to an archive which has them only of another chain.
+    fn compare_left_out_ledgers(&mut self) -> Result<(), StorageError> {
+        let mut gaps = self.shared.gaps.lock().all().to_vec();
+        // Until the ledger after a gap is archived, the bundles that it replaces are not set aside.
+        let is_next_archived = |last: u64| {
+            self.shared.catalog.bundle_of(last + 1).is_some()
+                || self.shared.pruned_volume(last + 1).is_some()
+        };
+        let from = self.shared.options.fetch_history_from;
+        gaps.retain(|gap| gap.last < from && is_next_archived(gap.last));
+        let ends = Vec::from_iter(gaps.iter().map(|gap| gap.last));
+        if ends != self.compared_gaps {
+            let mut wanted = None;
+            for gap in &gaps {
+                wanted = first_to_replace(&*self.archive, gap)?.or(wanted);
+            }
+            self.identify()?;
+            if let Some(first) = wanted {
+                tracing::warn!(
+                    first,
+                    "the archive has ledgers of another chain where this node has none; fetching them from peers"
+                );
+            }
+            *self.shared.wanted_by_archive.lock() = wanted;
+            self.compared_gaps = ends;
+        }
+        Ok(())
     }
 
     fn archive_snapshot(&mut self) -> Result<bool, StorageError> {

@@ -6,6 +6,7 @@ use std::ops::RangeInclusive;
 use trellis_replica::{History, StorageError};
 
 use crate::archive::{Abandoned, Archive, Bundle, BundleId};
+use crate::gaps::Gap;
 
 /// Makes the archive's readers get `ledgers`, which are in the bundle `ours`, as `history` has them. `listed` are the
 /// bundles near them.
@@ -39,6 +40,28 @@ pub(super) fn set_others_aside(
         }
     }
     keep_shared_ledgers(archive, history, *ledgers.start(), listed, &abandoned)
+}
+
+/// A node that lacks the ledgers of `gap` cannot tell where in it two chains part. So if the archive has the last of them,
+/// but readers would not get the node's own, it must fetch more: back to the ledger that this returns.
+pub(super) fn first_to_replace(
+    archive: &dyn Archive,
+    gap: &Gap,
+) -> Result<Option<u64>, StorageError> {
+    let abandoned = Abandoned::list(archive)?;
+    let (mut first, mut is_ours_served, mut is_other_served) = (None, false, false);
+    for id in BundleId::list_near(archive, gap.last)? {
+        if id.contains(gap.last)
+            && let Some(bundle) = Bundle::get(archive, id)?
+        {
+            let entry = bundle.entry(gap.last);
+            let is_ours = entry.is_some_and(|it| it.ledger.header.hash() == gap.last_hash);
+            is_ours_served |= is_ours && !abandoned.contains(&id);
+            is_other_served |= !is_ours && !abandoned.contains(&id);
+            first.get_or_insert(id.first.max(gap.first));
+        }
+    }
+    Ok(first.filter(|_| is_other_served || !is_ours_served))
 }
 
 /// A bundle that is set aside may begin before the chains part. The node need not have those ledgers, so any before its

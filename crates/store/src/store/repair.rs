@@ -208,7 +208,14 @@ impl Store {
         }
         let is_recent = self.shared.pruned_volume(gap.last + 1).is_none()
             && is_read_at_start(&*self.shared, gap.last + 1, self.shared.tip())?;
-        Ok(is_recent.then(|| part_of(&gap, gap.first)))
+        if is_recent {
+            return Ok(Some(part_of(&gap, gap.first)));
+        }
+        let (wanted, gaps) = (
+            *self.shared.wanted_by_archive.lock(),
+            self.shared.gaps.lock(),
+        );
+        Ok(wanted.and_then(|first| Some(part_of(gaps.containing(first)?, first))))
     }
 
     /// If the next header is lost too, asking for it notes that, and so a run of them is mended from its end.

@@ -95,3 +95,36 @@ fn what_both_chains_share_is_still_served_if_the_new_node_leaves_it_to_the_archi
         assert_serves(&archive, &kept, 20);
     }
 }
+
+#[test]
+fn a_node_that_would_leave_the_split_to_the_archive_fetches_back_to_it_and_no_further() {
+    let (mut given_up, mut kept) = (Chain::new(8), Chain::new(8));
+    (given_up.ledger_ms, kept.ledger_ms) = (60_002, 60_003);
+    for _ in 8..60 {
+        given_up.extend();
+        kept.extend();
+    }
+    let mut source = Node::open_with(&kept, &founded(&kept), with_snapshots(1_000));
+    source.run_to(40).unwrap();
+    // The other chain ends just before the node's first ledger, or has it at the start or in the middle of a bundle.
+    for (other_tip, first) in [(19, 20), (30, 11), (30, 16), (30, 23), (50, 23)] {
+        let archive = Arc::<MemoryArchive>::default();
+        archive_anew(&archive, &given_up, 5, other_tip);
+        let options = Options {
+            archive: Some(archive.clone()),
+            fetch_history_from: first,
+            ..with_snapshots(1_000)
+        };
+        let tape = founded(&kept);
+        let mut node = Node::open_with(&kept, &tape, options.clone());
+        fetch(&mut node, &*source.store.history(), 40, usize::MAX);
+        drop(node);
+        let mut node = Node::open_with(&kept, &tape, options);
+        while !node.mend().is_empty() {
+            let archiver = node.archiver.as_mut().unwrap();
+            while archiver.archive_next(u64::MAX).unwrap() {}
+        }
+        assert_serves(&archive, &kept, 40);
+        assert_eq!(node.store.history().gaps(), [1..=5]);
+    }
+}
