@@ -454,8 +454,7 @@ impl History for SharedStore {
     }
 
     fn snapshots(&self) -> Vec<Snapshot> {
-        let held = self.snapshots.up_to(self.tip());
-        held.iter().map(|held| held.snapshot.clone()).collect()
+        self.snapshots.offered(self.tip())
     }
 
     fn snapshot_part(&self, sequence: u64, part: Part) -> Result<Option<Vec<u8>>, StorageError> {

@@ -400,6 +400,7 @@ impl Archiver {
         let mut freed = self.prune_log(bytes)?;
         if freed < bytes {
             shared.room.is_short.store(true, Ordering::Relaxed);
+            shared.snapshots.keep_for_copy(&shared.files, None)?;
             freed += self.pack_first_outputs(bytes - freed)?;
         }
         (shared.room.is_over_budget).store(freed < bytes, Ordering::Relaxed);

@@ -1,6 +1,7 @@
 //! Copying a snapshot to the archive now and then, so that a restore need not replay from the genesis.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use trellis_ledger::Header;
 use trellis_ledger::snapshot::Part;
@@ -31,6 +32,15 @@ fn progress(header: &Header) -> u64 {
 impl SnapshotCopier {
     /// Copies one more part, of a snapshot that follows no later ledger than `archived`. Returns whether there was any.
     pub fn copy_next(&mut self, volumes: &Volumes, archived: u64) -> Result<bool, StorageError> {
+        let (has_copied, shared) = (self.copy_part(volumes, archived)?, volumes.shared);
+        // A copy may take longer than a snapshot is kept otherwise. But the disk budget comes first.
+        let has_room = !shared.room.is_over_budget.load(Ordering::Relaxed);
+        let copying = self.copying.as_ref().filter(|_| has_room);
+        (shared.snapshots).keep_for_copy(&shared.files, copying.map(|it| it.0.sequence()))?;
+        Ok(has_copied)
+    }
+
+    fn copy_part(&mut self, volumes: &Volumes, archived: u64) -> Result<bool, StorageError> {
         let Volumes { shared, archive } = *volumes;
         if self.copying.is_none() {
             self.begin(volumes, archived)?;

@@ -14,6 +14,8 @@ use crate::disk::Files;
 
 /// The one before the newest is kept, so that a peer has a whole interval in which to fetch it.
 const KEPT: usize = 2;
+/// An older one stays while it is being copied to the archive, until more than this many are made without the copy gaining.
+const PATIENCE_FOR_A_COPY: u32 = 2;
 /// Where the state begins in the file: after the format's version.
 const STATE_OFFSET: u64 = 1;
 
@@ -92,9 +94,16 @@ impl HeldSnapshot {
     }
 }
 
-/// Newest first.
 #[derive(Default)]
-pub(crate) struct HeldSnapshots(Mutex<Vec<Arc<HeldSnapshot>>>);
+pub(crate) struct HeldSnapshots(Mutex<Held>);
+
+#[derive(Default)]
+struct Held {
+    /// Newest first.
+    all: Vec<Arc<HeldSnapshot>>,
+    /// The one that is being copied to the archive, and how many were made since the copy last gained.
+    copied: Option<(u64, u32)>,
+}
 
 impl HeldSnapshots {
     /// Damaged ones are removed.
@@ -116,24 +125,44 @@ impl HeldSnapshots {
         self.insert(files, HeldSnapshot::new(file))
     }
 
-    fn insert(&self, files: &Files, held: HeldSnapshot) -> Result<(), StorageError> {
-        let dropped: Vec<_> = {
-            let mut all = self.0.lock();
-            all.retain(|other| other.sequence() != held.sequence());
-            let place = all.partition_point(|other| other.sequence() > held.sequence());
-            all.insert(place, Arc::new(held));
-            let kept = KEPT.min(all.len());
-            all.split_off(kept)
+    fn insert(&self, files: &Files, new: HeldSnapshot) -> Result<(), StorageError> {
+        self.change(files, |Held { all, copied }| {
+            all.retain(|other| other.sequence() != new.sequence());
+            let place = all.partition_point(|other| other.sequence() > new.sequence());
+            all.insert(place, Arc::new(new));
+            *copied = copied.map(|(sequence, made)| (sequence, made + 1));
+            copied.take_if(|(_, made)| *made > PATIENCE_FOR_A_COPY);
+        })
+    }
+
+    /// Keeps this snapshot, and so its outputs, for a while longer. `None` lets go of the last one.
+    pub fn keep_for_copy(&self, files: &Files, sequence: Option<u64>) -> Result<(), StorageError> {
+        self.change(files, |held| held.copied = sequence.map(|it| (it, 0)))
+    }
+
+    /// Afterwards it drops those that are no longer kept.
+    fn change(&self, files: &Files, change: impl FnOnce(&mut Held)) -> Result<(), StorageError> {
+        let dropped = {
+            let held = &mut *self.0.lock();
+            change(held);
+            let (older, copied) = (KEPT.min(held.all.len()).., held.copied.map(|it| it.0));
+            Vec::from_iter((held.all).extract_if(older, |it| Some(it.sequence()) != copied))
         };
         dropped
             .iter()
             .try_for_each(|old| files.erase(Name::Snapshot(old.sequence())))
     }
 
+    /// Those that peers are told of. One that is kept only for the archive may go at any moment.
+    pub fn offered(&self, tip: u64) -> Vec<Snapshot> {
+        let newest = self.up_to(tip).into_iter().take(KEPT);
+        newest.map(|held| held.snapshot.clone()).collect()
+    }
+
     /// Those that follow no later ledger than `tip`.
     pub fn up_to(&self, tip: u64) -> Vec<Arc<HeldSnapshot>> {
-        let all = self.0.lock();
-        let reached = all.iter().filter(|held| held.sequence() <= tip);
+        let held = self.0.lock();
+        let reached = held.all.iter().filter(|held| held.sequence() <= tip);
         reached.cloned().collect()
     }
 }

@@ -264,7 +264,6 @@ fn indexes_with_a_budget_start_from_a_snapshot_and_know_what_each_owner_holds() 
 
 /// A snapshot is kept for 40 ledgers here, and has more parts than the archive takes in that time.
 #[test]
-#[should_panic(expected = "no restore point")] // Expected to fail: what is left of bug 10.
 fn an_archive_that_keeps_up_with_the_ledgers_gets_a_snapshot_however_slowly() {
     let (chain, archive) = (Chain::new(400), Arc::<MemoryArchive>::default());
     let mut options = options_of(&key(), &archive);
@@ -281,4 +280,34 @@ fn an_archive_that_keeps_up_with_the_ledgers_gets_a_snapshot_however_slowly() {
     assert!(!archive.list("snapshots").unwrap().is_empty());
     let points = archive.list("restore-points").unwrap();
     assert!(!points.is_empty(), "the archive has no restore point");
+}
+
+#[test]
+fn a_snapshot_is_kept_for_the_archive_only_while_its_copy_gains_and_the_folder_has_room() {
+    let chain = Chain::new(200);
+    for is_short_of_room in [false, true] {
+        let (archive, tape) = (Arc::<MemoryArchive>::default(), founded(&chain));
+        let mut options = options_of(&key(), &archive);
+        options.snapshots.as_mut().unwrap().chunk_outputs = 1;
+        let mut node = Node::open_with(&chain, &tape, options);
+        let is_kept = || tape.image().contains_key("snapshot-00000020");
+        for last in [20, 40, 60, 80] {
+            node.run_to(last).unwrap();
+            let archiver = node.archiver.as_mut().unwrap();
+            while archiver.unarchived_ledgers() > 0 {
+                archiver.archive_next(last).unwrap();
+            }
+            archiver.archive_next(last).unwrap();
+        }
+        assert!(is_kept(), "{:?}", tape.image().keys());
+        assert_eq!(node.store.history().snapshots().len(), 2);
+        if is_short_of_room {
+            node.archiver.as_mut().unwrap().prune(u64::MAX).unwrap();
+        } else {
+            node.run_to(140).unwrap();
+        }
+        assert!(!is_kept());
+        assert!(!run_to(&mut node, 200));
+        node.assert_whole();
+    }
 }
