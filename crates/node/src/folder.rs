@@ -15,6 +15,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use rustix::io::Errno;
 use serde::Deserialize;
 use trellis_ledger::{GenesisError, Hash, PublicKey};
 use trellis_store::{Disk, Folder, OpenError, Store, link_genesis, read_genesis};
@@ -70,8 +71,10 @@ impl Label {
     fn parse(bytes: &[u8]) -> Option<Label> {
         let label: Label = toml::from_slice(bytes).ok()?;
         let expected = checksum(label.format, label.network);
-        // Only a label of another format may lack a checksum.
-        let is_sound = (label.checksum).map_or(label.format != FORMAT, |it| it == expected);
+        // Only a label of another format may lack a checksum, and it would not have the digits of this format's.
+        let ours = checksum(FORMAT, label.network).to_string();
+        let is_foreign = label.format != FORMAT && !str::from_utf8(bytes).ok()?.contains(&ours);
+        let is_sound = label.checksum.map_or(is_foreign, |it| it == expected);
         is_sound.then_some(label)
     }
 }
@@ -172,6 +175,7 @@ impl DataFolder {
     fn check_label(&self, wanted: Hash) -> Result<(), FolderProblem> {
         let label = match fs::read(self.path.join(LABEL)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+            Err(error) if Errno::from_io_error(&error) == Some(Errno::IO) => None,
             read => Label::parse(&read?),
         };
         let found = match &label {
@@ -238,6 +242,33 @@ mod tests {
             drop(DataFolder::open(root.path(), ours).unwrap());
             assert_eq!(fs::read_to_string(&path).unwrap(), whole);
         }
+    }
+
+    #[test]
+    fn damage_to_both_the_format_and_the_checksums_name_does_not_make_it_another_programs() {
+        let (root, ours) = (tempfile::tempdir().unwrap(), Hash([0x11; 32]));
+        let path = root.path().join(LABEL);
+        drop(DataFolder::open(root.path(), ours).unwrap());
+        let whole = fs::read_to_string(&path).unwrap();
+        for name in ["checksul", "#hecksum"] {
+            let damaged = whole.replacen('7', "6", 1).replace("checksum", name);
+            fs::write(&path, damaged).unwrap();
+            drop(DataFolder::open(root.path(), ours).unwrap());
+            assert_eq!(fs::read_to_string(&path).unwrap(), whole);
+        }
+        fs::write(&path, format!("format = 8\nnetwork = \"{ours}\"\n")).unwrap();
+        let problem = DataFolder::open(root.path(), ours).map(drop).unwrap_err();
+        assert!(matches!(problem.problem, FolderProblem::Format(8)));
+    }
+
+    #[test]
+    fn a_label_on_a_bad_sector_is_written_anew() {
+        let (root, ours) = (tempfile::tempdir().unwrap(), Hash([0x11; 32]));
+        let path = root.path().join(LABEL);
+        // Reading the start of this file fails as a bad sector does.
+        std::os::unix::fs::symlink("/proc/self/mem", &path).unwrap();
+        drop(DataFolder::open(root.path(), ours).unwrap());
+        assert!(Label::parse(&fs::read(&path).unwrap()).is_some());
     }
 
     #[test]

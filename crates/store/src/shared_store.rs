@@ -220,7 +220,13 @@ impl SharedStore {
     pub fn ledgers_at_stake(&self, segment: u32) -> Result<BTreeSet<u64>, StorageError> {
         let mut users = self.ledgers_using(segment)?;
         if users.bound.is_none() {
-            (users.kept_at).extend(self.index.ledgers_in(segment..=segment + 1)?);
+            let placed = self.index.ledgers_in(segment..=segment + 1)?;
+            // One of a pruned volume is in no catalog, and may be here because the archive has lost it.
+            let given_back = placed
+                .iter()
+                .filter(|it| self.pruned_volume(**it).is_some());
+            users.ledgers.extend(given_back);
+            users.kept_at.extend(placed);
         }
         let takers = (users.kept_at.into_iter()).flat_map(|it| it..=it + self.batch_lifetime());
         let takers = BTreeSet::from_iter(takers).into_iter().filter(|it| {

@@ -184,3 +184,38 @@ fn a_segment_that_cannot_be_read_for_a_while_stays_if_the_archive_has_lost_its_l
     prune(&mut node);
     assert!(!tape.image().contains_key(OLDEST));
 }
+
+#[test]
+fn a_pruned_ledger_that_peers_gave_back_stays_while_its_segment_cannot_be_read() {
+    let (chain, archive) = (Chain::with_pace(10, 200, 60_000), Arc::default());
+    let tape = founded(&chain);
+    let mut node = Node::open_with(&chain, &tape, archiving(&archive));
+    node.run_to(100).unwrap();
+    archive_up_to(&mut node, 100);
+    prune(&mut node);
+    // Checkpoints then say that its volume is pruned.
+    node.run_to(120).unwrap();
+    let first_bundle = archive.bundles().remove(0);
+    archive.objects.lock().remove(&first_bundle);
+    drop(node);
+    let mut node = Node::open_with(&chain, &tape, archiving(&archive));
+    assert_eq!(lost_ledgers(&node).first(), Some(&1));
+    node.mend();
+    node.run_to(200).unwrap();
+    archive_up_to(&mut node, 200);
+
+    let header = encode(&chain.step(1).ledger.header);
+    let has_it = |log: &[u8]| log.windows(header.len()).any(|it| it == header);
+    let mut logs = tape
+        .image()
+        .into_iter()
+        .filter(|it| it.0.starts_with("log"));
+    let (name, _) = logs.find(|(_, log)| has_it(log)).unwrap();
+    tape.make_unreadable(Some(&name));
+    prune(&mut node);
+    tape.make_unreadable(None);
+    assert_eq!(lost_ledgers(&node), [0; 0]);
+    node.mend();
+    prune(&mut node);
+    assert!(!tape.image().contains_key(&name), "pruning has ended");
+}
