@@ -1,5 +1,7 @@
 //! The options of a run in which one validator begins far behind, and what they do to its workload.
 
+use std::path::PathBuf;
+
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +16,7 @@ const ALONE_S: f64 = 30.0;
 pub const VOTING_BOUND_S: f64 = 60.0;
 pub const COMPLETE_BOUND_S: f64 = 180.0;
 pub const CORES: usize = 2;
+const MAX_SLOWDOWN: f64 = 1.1;
 
 #[derive(Clone, Debug, clap::Args, Serialize, Deserialize)]
 pub struct Behind {
@@ -29,6 +32,12 @@ pub struct Behind {
     /// Which validator it is [default: the last]
     #[arg(long, value_name = "NAME")]
     pub latecomer: Option<String>,
+    /// Put its data under this folder, so that its writes do not go to the disk that the others share
+    #[arg(long, value_name = "DIR")]
+    pub latecomer_in: Option<PathBuf>,
+    /// It is a miss if the healthy nodes' p99 grows by more than this factor while it catches up
+    #[arg(long, value_name = "FACTOR", default_value_t = MAX_SLOWDOWN)]
+    pub max_slowdown: f64,
 }
 
 #[derive(Clone, Copy, Debug, clap::ValueEnum, Serialize, Deserialize)]

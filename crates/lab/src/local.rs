@@ -14,7 +14,7 @@ use crate::clock::{Clock, unix_ms};
 use crate::measure::signature_floor_us;
 use crate::plan::{Host, Options, Plan, Setting};
 use crate::report::BadInput;
-use crate::run::{Ports, Site, Summary, Supervisor, interruptible, play, remove_folder};
+use crate::run::{Ports, Site, Summary, Supervisor, interruptible, play};
 use crate::verdict;
 
 const START_WITHIN: Duration = Duration::from_secs(120);
@@ -107,7 +107,7 @@ pub fn run(
     if keep {
         record.map(|record| record.write(&out)).transpose()?;
     } else if report.passed {
-        remove_folder(&site.folder)?;
+        site.remove(&setting)?;
     }
     verdict::print(&report);
     report.write(&out)

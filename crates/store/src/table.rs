@@ -17,7 +17,7 @@ pub(crate) struct Table<T> {
     /// How many numbers a volume has.
     span: u64,
     width: usize,
-    /// The lock also keeps a reader from seeing half of a write.
+    /// Every write holds it, and the thread that votes writes. So a reader does not hold it while it waits for the disk.
     writing: RwLock<Writing>,
     entry: PhantomData<T>,
 }
@@ -27,6 +27,8 @@ struct Writing {
     /// The file that was last written to. Nearly all reads and writes are of that one, so it stays open.
     last: Option<Handle>,
     unsynced: BTreeSet<u64>,
+    /// How many writes there have been.
+    count: u64,
 }
 
 impl<T: BorshSerialize + BorshDeserialize> Table<T> {
@@ -61,10 +63,23 @@ impl<T: BorshSerialize + BorshDeserialize> Table<T> {
 
     /// `None` if it was never written, or is damaged.
     pub fn get(&self, number: u64) -> Result<Option<T>, StorageError> {
-        let (writing, name) = (self.writing.read(), (self.name)(number / self.span));
-        match &writing.last {
-            Some(last) if last.name() == name => self.read(last, number),
-            _ => (self.files.open(name)?).map_or(Ok(None), |file| self.read(&file, number)),
+        let name = (self.name)(number / self.span);
+        let (last, writes) = {
+            let writing = self.writing.read();
+            let last = writing.last.as_ref().filter(|last| last.name() == name);
+            (last.cloned(), writing.count)
+        };
+        let Some(file) = last.map_or_else(|| self.files.open(name), |it| Ok(Some(it)))? else {
+            return Ok(None);
+        };
+        if let Some(entry) = self.read(&file, number)? {
+            return Ok(Some(entry));
+        }
+        // It may have seen half of a write. By now the page is in the cache.
+        let writing = self.writing.read();
+        match writing.count == writes {
+            true => Ok(None),
+            false => self.read(&file, number),
         }
     }
 
@@ -109,6 +124,7 @@ impl<T: BorshSerialize + BorshDeserialize> Table<T> {
         assert_eq!(bytes.len(), self.width, "a table's entries have one size");
         let (mut writing, volume) = (self.writing.write(), number / self.span);
         writing.unsynced.insert(volume);
+        writing.count += 1;
         let name = (self.name)(volume);
         let last = writing.last.take().filter(|last| last.name() == name);
         let file = last.map_or_else(|| self.files.open_or_create(name), Ok)?;

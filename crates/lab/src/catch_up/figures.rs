@@ -112,12 +112,24 @@ impl Figures {
         };
         let (healthy_p99_before_s, healthy_p99_during_s) =
             (p99_s(0.0..starts_s), p99_s(starts_s..starts_s + took_s));
-        Some(Figures {
+        let figures = Figures {
             behind,
             arrival,
             healthy_p99_before_s,
             healthy_p99_during_s,
-        })
+        };
+        figures.judge_slowdown(findings);
+        Some(figures)
+    }
+
+    fn judge_slowdown(&self, findings: &mut Findings) {
+        let (before_s, during_s) = (self.healthy_p99_before_s, self.healthy_p99_during_s);
+        let most = self.behind.max_slowdown;
+        if during_s > most * before_s {
+            findings.miss(format!(
+                "the healthy nodes' p99 went from {before_s:.3} to {during_s:.3} s, which is over {most} times as long"
+            ));
+        }
     }
 
     pub fn print(&self) {
@@ -141,5 +153,35 @@ impl Figures {
             "  the healthy nodes' p99: {:.2} s before, {:.2} s meanwhile; they share the prepared history by hard link",
             self.healthy_p99_before_s, self.healthy_p99_during_s
         );
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::Parser;
+
+    use super::*;
+
+    #[derive(Parser)]
+    struct Command {
+        #[command(flatten)]
+        behind: Behind,
+    }
+
+    #[test]
+    fn a_run_fails_if_the_healthy_nodes_p99_grows_by_more_than_a_tenth() {
+        let Command { behind } = Command::parse_from(["catch-up", "--ledgers=1", "--payments=1"]);
+        let passes = [0.70, 0.80, 0.81, 1.33].map(|healthy_p99_during_s| {
+            let figures = Figures {
+                behind: behind.clone(),
+                arrival: Arrival::default(),
+                healthy_p99_before_s: 0.73,
+                healthy_p99_during_s,
+            };
+            let mut findings = Findings::default();
+            figures.judge_slowdown(&mut findings);
+            findings.is_clean()
+        });
+        assert_eq!(passes, [true, true, false, false]);
     }
 }

@@ -19,7 +19,7 @@ use tokio::signal::unix::{SignalKind, signal};
 pub use clients::{carry, load_of};
 pub use editor::EditOutcome;
 pub use ports::Ports;
-pub use site::{Site, remove_folder};
+pub use site::Site;
 pub use summary::{ClientSummary, LedgerDigest, Summary};
 pub use supervisor::Supervisor;
 

@@ -68,6 +68,15 @@ impl Site {
         Ok(self)
     }
 
+    /// Removes all that the nodes have written.
+    pub fn remove(&self, setting: &Setting) -> std::io::Result<()> {
+        if let Some((apart, late)) = latecomers_folder(setting)?.zip(setting.schedule.latecomer) {
+            remove_folder(&apart.join(setting.network.name(late.node)))?;
+            _ = fs::remove_dir(apart);
+        }
+        remove_folder(&self.folder)
+    }
+
     pub fn config(&self, setting: &Setting, node: usize) -> PathBuf {
         self.folder
             .join(setting.network.name(node))
@@ -190,6 +199,13 @@ impl Site {
             config.snapshots.every_ledgers = ledgers;
         }
         config.disk.fetch_history_from = NonZeroU64::new(setting.first_ledger() + 1);
+        if let Some(apart) = latecomers_folder(setting)?
+            && setting.schedule.is_latecomer(node)
+        {
+            config.data = apart.join(name).join(&config.data);
+            remove_folder(&apart.join(name))?;
+            fs::create_dir_all(apart.join(name))?;
+        }
         fs::create_dir(&home)?;
         key_file::write(&home.join(&config.key_file), &test_key(name))?;
         config.save(&self.config(setting, node))?;
@@ -209,6 +225,13 @@ impl Site {
     }
 }
 
+/// Where a latecomer's data goes, if not beside the others'.
+fn latecomers_folder(setting: &Setting) -> std::io::Result<Option<PathBuf>> {
+    let parent = (setting.plan.behind.as_ref()).and_then(|it| it.latecomer_in.as_ref());
+    let folder = parent.map(|parent| std::path::absolute(parent.join(FOLDER)));
+    folder.transpose()
+}
+
 /// Syncs a file or folder, and its name.
 fn sync(path: &Path) -> std::io::Result<()> {
     path.ancestors()
@@ -216,7 +239,7 @@ fn sync(path: &Path) -> std::io::Result<()> {
         .try_for_each(|path| File::open(path)?.sync_all())
 }
 
-pub fn remove_folder(folder: &Path) -> std::io::Result<()> {
+fn remove_folder(folder: &Path) -> std::io::Result<()> {
     fs::remove_dir_all(folder).or_else(|error| {
         if error.kind() == ErrorKind::NotFound {
             Ok(())

@@ -16,6 +16,8 @@ const LEDGERS: u64 = 300;
 /// Three chunks of first outputs, and more ledgers than one request or one checkpoint takes.
 fn catch_up(more: &str, folder: &Path) {
     let run = "catch-up --network networks/small.toml --workload workloads/smoke.toml --out DIR";
+    // A p99 of a few seconds' payments on a shared machine is mostly noise.
+    let run = format!("{run} --max-slowdown 1000");
     expect_exit(
         0,
         &format!("{run} --time 0.75 --wallets 2 --ledgers {LEDGERS} --payments 20000 {more}"),
@@ -39,6 +41,21 @@ fn catch_up(more: &str, folder: &Path) {
 #[test]
 fn from_an_empty_disk() {
     catch_up("--disk empty", tempfile::tempdir().unwrap().path());
+}
+
+#[test]
+fn with_its_data_on_another_disk() {
+    let [folder, apart] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let more = format!(
+        "--disk empty --keep --latecomer-in {}",
+        apart.path().display()
+    );
+    catch_up(&more, folder.path());
+    let has_a_log = |parent: &Path| {
+        let home = parent.join("trellis-lab-data").join(LATECOMER);
+        home.join("data/store/log-00000001").exists()
+    };
+    assert!(has_a_log(apart.path()) && !has_a_log(folder.path()));
 }
 
 #[test]
