@@ -60,6 +60,8 @@ impl Maintenance {
                 checkpoint.save(&shared.files, &shared.index, &outputs)?;
                 shared.queue.note_checkpoint_saved();
                 shared.count_unspent(&checkpoint.state);
+                shared.bundles.on_checkpoint();
+                shared.volumes.on_checkpoint();
                 if shared.options.archive.is_some() {
                     shared.horizons.add(Horizon {
                         segment: checkpoint.tail.segment,

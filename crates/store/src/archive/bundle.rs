@@ -1,13 +1,12 @@
 //! The objects that hold ledgers, those that hold seals which came later, and those that hold what a stopped node had for its open slots.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use parking_lot::Mutex;
 use trellis_ledger::{Batch, Domain, Hash, Header, Ledger, Proposal, Seal, encode};
 use trellis_replica::StorageError;
 
+use super::recent::Recent;
 use super::{Archive, get, list, put_and_verify};
 
 /// The first byte of each of these objects. It changes whenever their layout does.
@@ -132,24 +131,26 @@ pub(super) fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Option<T> {
     borsh::from_slice(bytes.strip_prefix(&[FORMAT])?).ok()
 }
 
-/// The bundles that were last read, newest first.
+/// The bundles that were last read.
 #[derive(Default)]
-pub(crate) struct BundleCache(Mutex<VecDeque<Arc<Bundle>>>);
+pub(crate) struct BundleCache(Recent<Bundle, CACHED_BUNDLES>);
 
 impl BundleCache {
+    pub fn on_checkpoint(&self) {
+        self.0.on_checkpoint();
+    }
+
     pub fn get(
         &self,
         archive: &dyn Archive,
         id: BundleId,
     ) -> Result<Option<Arc<Bundle>>, StorageError> {
-        if let Some(cached) = self.0.lock().iter().find(|bundle| bundle.id == id) {
-            return Ok(Some(cached.clone()));
+        if let Some(cached) = self.0.find(|bundle| bundle.id == id) {
+            return Ok(Some(cached));
         }
         let bundle = Bundle::get(archive, id)?.map(Arc::new);
         if let Some(bundle) = &bundle {
-            let mut cached = self.0.lock();
-            cached.push_front(bundle.clone());
-            cached.truncate(CACHED_BUNDLES);
+            self.0.add(bundle.clone());
         }
         Ok(bundle)
     }
@@ -162,15 +163,15 @@ impl BundleCache {
         hash: Hash,
         look: impl FnOnce(&Entry) -> T,
     ) -> Result<Option<T>, StorageError> {
-        let has_it = |bundle: &Arc<Bundle>| {
+        let has_it = |bundle: &Bundle| {
             (bundle.entry(sequence)).is_some_and(|it| it.ledger.header.hash() == hash)
         };
-        let mut found = self.0.lock().iter().find(|it| has_it(it)).cloned();
+        let mut found = self.0.find(has_it);
         if found.is_none() {
             let mut listed = BundleId::list_near(archive, sequence)?;
             listed.retain(|id| id.contains(sequence));
             while let Some(id) = listed.pop().filter(|_| found.is_none()) {
-                found = self.get(archive, id)?.filter(has_it);
+                found = self.get(archive, id)?.filter(|it| has_it(it));
             }
         }
         Ok(found.and_then(|bundle| bundle.entry(sequence).map(look)))

@@ -7,6 +7,7 @@ mod abandoned;
 mod bundle;
 mod history;
 mod late;
+mod recent;
 mod volume;
 
 use std::io;

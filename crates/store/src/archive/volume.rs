@@ -1,6 +1,6 @@
 //! The objects that hold headers alone, so that a node can drop its own copies.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -10,6 +10,7 @@ use trellis_ledger::{Header, encode};
 use trellis_replica::StorageError;
 
 use super::bundle::{FORMAT, decode};
+use super::recent::Recent;
 use super::{Archive, get, list, put_and_verify};
 
 const HEADERS: &str = "headers";
@@ -58,8 +59,8 @@ impl Volume {
 
 #[derive(Default)]
 pub(crate) struct VolumeCache {
-    /// The headers that were last read, newest first.
-    read: Mutex<VecDeque<Arc<Vec<Header>>>>,
+    /// The headers that were last read.
+    read: Recent<Vec<Header>, CACHED_VOLUMES>,
     /// The last one that a reader could not wait for, or did not get.
     wanted: Mutex<Option<Volume>>,
 }
@@ -75,10 +76,9 @@ impl VolumeCache {
     }
 
     fn cached(&self, volume: &Volume) -> Option<Arc<Vec<Header>>> {
-        let is_it = |headers: &&Arc<Vec<Header>>| {
+        self.read.find(|headers| {
             headers[0].sequence == volume.first && headers.last() == Some(&volume.last)
-        };
-        self.read.lock().iter().find(is_it).cloned()
+        })
     }
 
     /// `None` if they are gone or damaged.
@@ -92,11 +92,13 @@ impl VolumeCache {
         }
         let headers = volume.get(archive)?.map(Arc::new);
         if let Some(headers) = &headers {
-            let mut read = self.read.lock();
-            read.push_front(headers.clone());
-            read.truncate(CACHED_VOLUMES);
+            self.read.add(headers.clone());
         }
         Ok(headers)
+    }
+
+    pub fn on_checkpoint(&self) {
+        self.read.on_checkpoint();
     }
 
     pub fn take_wanted(&self) -> Option<Volume> {

@@ -1,0 +1,106 @@
+//! The live heap of a store with indexes, an archive and a budget, as a watcher has them. This is a program of its own,
+//! since it counts every allocation.
+
+#[allow(dead_code)]
+#[path = "store/chain.rs"]
+mod chain;
+
+use std::alloc::System;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::mpsc::channel;
+use std::{fs, io};
+
+use stats_alloc::{INSTRUMENTED_SYSTEM, StatsAlloc};
+use trellis_replica::Storage;
+use trellis_store::index::Index;
+use trellis_store::{Archive, Folder, Opened, Options, Store, write_genesis};
+
+use crate::chain::{Chain, key};
+
+#[global_allocator]
+static HEAP: &StatsAlloc<System> = &INSTRUMENTED_SYSTEM;
+
+const VOLUME: u64 = 128;
+
+fn live_bytes() -> isize {
+    let stats = HEAP.stats();
+    stats.bytes_allocated as isize - stats.bytes_deallocated as isize
+}
+
+/// It is on the disk, so that it takes no heap.
+struct FolderArchive(PathBuf);
+
+impl Archive for FolderArchive {
+    fn put(&self, object: &str, bytes: Vec<u8>) -> io::Result<()> {
+        fs::write(self.0.join(object.replace('/', "+")), bytes)
+    }
+
+    fn get(&self, object: &str) -> io::Result<Option<Vec<u8>>> {
+        Ok(fs::read(self.0.join(object.replace('/', "+"))).ok())
+    }
+
+    fn list(&self, folder: &str) -> io::Result<Vec<String>> {
+        let entries = fs::read_dir(&self.0)?.flatten();
+        let names = entries.map(|it| it.file_name().to_string_lossy().replace('+', "/"));
+        Ok(names.filter(|it| it.starts_with(folder)).collect())
+    }
+}
+
+/// Appends this many volumes of ledgers, and archives and prunes all that it can after each.
+fn go_on(opened: &mut Opened, chain: &Chain, volumes: u64) {
+    let Opened {
+        store,
+        maintenance,
+        archiver,
+        ..
+    } = opened;
+    let tip = store.history().tip();
+    for sequence in tip + 1..=tip + volumes * VOLUME {
+        let step = chain.step(sequence);
+        (store.append_ledger(&step.ledger, None, &step.applied, &step.state)).unwrap();
+        if sequence % 16 == 0 {
+            store.sync_log().unwrap();
+            while maintenance.run_one() {}
+        }
+        if let Some(archiver) = archiver.as_mut().filter(|_| sequence % VOLUME == 0) {
+            while archiver.archive_next(sequence - 1).unwrap() {}
+            archiver.prune(u64::MAX).unwrap();
+        }
+    }
+}
+
+/// Indexes fall behind while they are folded. If the log is pruned meanwhile, they read those ledgers from the archive.
+#[test]
+fn what_indexes_that_were_behind_read_from_the_archive_does_not_stay_in_memory() {
+    let chain = Chain::with_pace(10, 12 * VOLUME, 60_000);
+    let [store, archive, indexes] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+    let disk = Arc::new(Folder::new(store.path()).unwrap());
+    write_genesis(disk.clone(), &chain.genesis, &chain.first_outputs).unwrap();
+    Store::init(disk.clone(), key().public()).unwrap();
+    let options = Options {
+        archive: Some(Arc::new(FolderArchive(archive.path().into()))),
+        log_segment_bytes: 64 << 10,
+        checkpoint_ledgers: 16,
+        segment_outputs: 1_024,
+        volume_ledgers: VOLUME,
+        ..Options::tiny(&key())
+    };
+    let opened = &mut Store::open(disk, options).unwrap();
+    go_on(opened, &chain, 6);
+    let before = live_bytes();
+
+    let (history, (report, reports)) = (opened.store.history(), channel());
+    let tip = history.tip();
+    let index = Index::start(indexes.path(), history, None, move |it| _ = report.send(it));
+    index.as_ref().unwrap().extend_to(tip);
+    assert!(reports.iter().any(|it| it == Some(tip)));
+    drop(index);
+    let taken = live_bytes() - before;
+    assert!(taken > 500_000, "reading took only {taken} bytes");
+
+    go_on(opened, &chain, 6);
+    let kept = live_bytes() - before;
+    println!("reading took {taken} bytes, and {kept} were kept");
+    assert!(kept < taken / 10, "it keeps {kept} of {taken} bytes");
+}
