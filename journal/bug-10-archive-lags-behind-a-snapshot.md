@@ -10,6 +10,9 @@
 
 **The cost.** A snapshot's copy is longer by the time that those ledgers take.
 
-**What is left.** Parts are still copied one at a time, and a copy is given up when the node drops that snapshot. By reading, a network at its
-peak with a distant archive may therefore get no restore point. No ledger is lost by that, but a restore replays from further back.
-`an_archive_that_keeps_up_with_the_ledgers_gets_a_snapshot_however_slowly` shows that with a small store, and is expected to fail.
+**A slow archive then still got no restore point.** A copy was given up when the node dropped that snapshot, two intervals after making it. Now the node keeps the snapshot that is
+being copied, and compaction keeps its outputs. It lets go if three snapshots are made without the copy gaining a part, or if pruning cannot meet the disk budget. Peers are still offered only the newest two.
+`an_archive_that_keeps_up_with_the_ledgers_gets_a_snapshot_however_slowly` and `a_snapshot_is_kept_for_the_archive_only_while_its_copy_gains_and_the_folder_has_room` failed before, and pass.
+
+That costs the room of a third snapshot, and of the outputs that are spent during the copy. A folder whose budget has no room for those gets a restore point only if the copy
+takes under two intervals, as before. A restart begins the copy again with the newest snapshot.

@@ -18,3 +18,11 @@ first ledger at which the chains differ, the archive still serves the old chain 
 
 **What an attack on the fix found.** A bundle that is set aside may begin before the chains part. If the new node left those ledgers to its archive, by `fetch_history_from`,
 no reader got them any more. They now get a bundle of their own, which `what_both_chains_share_is_still_served_if_the_new_node_leaves_it_to_the_archive` shows.
+
+**The split could also lie before the node's first ledger.** With `fetch_history_from` past the split, the node had no header to compare with the earlier bundles. It was worse than
+we had thought from reading: readers still got the other chain's ledgers between the split and the node's first. Now the archiver compares the archive with the hash of the last ledger
+that is left out. If readers would get another, or none although a bundle has one, the node fetches back to the start of that bundle, and compares again.
+`a_node_that_would_leave_the_split_to_the_archive_fetches_back_to_it_and_no_further` failed before with "ledger 9 is of another chain", and passes.
+
+That costs reading one bundle at each start, and fetching the ledgers from the split on, whatever `fetch_history_from` says. If the archive ends before the last ledger that is left out,
+there is nothing to compare. It then has a hole, at which an audit fails.

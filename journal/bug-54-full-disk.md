@@ -31,3 +31,7 @@ the segment. So it passed over one that was closed again far further on, or that
 The check now covers every archived ledger that could have taken one of the segment's batches, and after a read error also those that the index places there.
 The last two tests of `earlier_runs_are_pruned_without_loss` failed before that. It costs reading the bundles of eight more windows of ledgers for each
 segment, and the whole index for a segment with a read error.
+
+**An attack on that found one more pair.** The check left out the ledgers of pruned volumes, which no catalog covers. Such a ledger is back in the log if the archive has lost it and peers gave it back.
+If a read of its segment then failed for a while, the segment went without the ledger being copied again. After a read error, the check now takes those from the index too.
+`a_pruned_ledger_that_peers_gave_back_stays_while_its_segment_cannot_be_read` lost two ledgers before, and passes.

@@ -1,6 +1,6 @@
 # Bug 59: a watcher's memory grew by a fifth in a long run
 
-**This is still open. We could not make it happen again, so no test shows it.**
+**Memory that was never given back is found and mended. That it was this rise is likely, but the long run has not been repeated.**
 
 **How it showed.** In [a run of 80 million payments](a-level-folder.md#at-two-fifths-of-the-size), the watcher went from 370 to 445 MB, and stayed there.
 
@@ -19,3 +19,14 @@ With no budget and 12,000 payments a second for 200 s, the mended watcher rose t
 
 **What could hold 75 MB.** Copies of the list of tables, which now [have a bound](bug-50-too-many-tables.md). The caches of the archive's bundles and headers, which take up to 86 MB and are
 never emptied. The cache of holdings, which takes up to four million outputs. The last two have bounds, which would fit a rise that then stopped. None is shown to be the cause.
+
+**What counting the heap showed.** `memory_is_given_back.rs` counts every allocation of a store with an archive, which prunes all that it can. Indexes that had fallen behind the pruned log
+read it from the archive, which took 1,123,134 bytes. After 768 more ledgers, 1,130,886 were still held, by the caches of bundles and of headers. At full size those take up to 86 MB.
+
+That fits the long run. Its watcher was so short of room that it kept little of its log. After each fold the indexes go back to where the fold began, and if that is pruned by then, they read the archive.
+Validators have no indexes, and never read it. The rise was one step of 75 MB, and stayed.
+
+**The fix.** A bundle or a volume of headers leaves the cache once nobody has used it for 16 checkpoints, which is a minute or more. The test failed before, and passes: 16,376 bytes are left, and those include
+what the 768 ledgers added to the lists of pruned volumes.
+
+**The cost.** Whoever reads old history less often than that waits for the archive each time. The tests use one more library, `stats_alloc`.

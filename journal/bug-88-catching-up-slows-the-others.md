@@ -1,7 +1,20 @@
 # Bug 88: a node that caught up an hour nearly doubled the others' p99
 
-**Still open. No fix has been tried.**
+**One cause is mended. Whether it was the one that showed is not known until the run is repeated.**
 
 **How it showed.** In one run of `trellis-lab catch-up` with 1,200 ledgers and 20 million payments, the healthy nodes' p99 was 0.73 s before the latecomer started, and 1.33 s while it caught up.
+The nodes shared one disk, to which the latecomer wrote gigabytes, so it may have been the machine.
 
-**The cause** is not traced. The nodes shared one disk, so it may be the machine. Three runs with the latecomer's folder on another disk would tell.
+**A cause in the node,** found by reading. Whoever read the index of ledgers or of seals held its lock while it opened the file and read the entry. The thread that votes needs that lock
+for every ledger. History is served by a thread of low priority, from files that may not be in the cache. So a ledger could wait for that thread's disk, or for its turn at a core.
+
+**The fix.** A reader takes the lock only to get the open file. If it finds no sound entry and there has been a write meanwhile, it reads again under the lock, from the cache.
+
+**The test.** `a_node_closes_ledgers_while_any_read_for_a_latecomer_is_under_way` makes each use of the disk for ledgers, seals, chunks and snapshots last until the node has closed another ledger. So it does not depend on timing.
+It failed before at the very first read, and passes.
+
+**The lab** now fails a run in which the healthy nodes' p99 grows by more than 1.1 times, and `--latecomer-in DIR` puts the latecomer's data on another disk.
+
+**The cost.** None that we know of.
+
+**Seen by reading, and not changed.** A latecomer checks and syncs up to 6 MB of skipped ledgers in one turn. If it leads slots or forwards batches meanwhile, others wait for that turn. In the run above it did neither.
