@@ -44,6 +44,8 @@ pub(crate) struct SharedStore {
     pub kept_seals: KeptSeals,
     pub damage: Mutex<Damage>,
     pub gaps: Mutex<Gaps>,
+    /// The first of some ledgers that `fetch_history_from` leaves out, and that the archive has only of another chain.
+    pub wanted_by_archive: Mutex<Option<u64>>,
     pub snapshots: HeldSnapshots,
     pub queue: TaskQueue,
     pub readers: outputs::Readers,
@@ -87,6 +89,7 @@ impl SharedStore {
             room: Room::default(),
             damage: Mutex::default(),
             gaps: Mutex::default(),
+            wanted_by_archive: Mutex::default(),
             snapshots: HeldSnapshots::default(),
             queue: TaskQueue::default(),
             tip: AtomicU64::new(0),
@@ -217,7 +220,13 @@ impl SharedStore {
     pub fn ledgers_at_stake(&self, segment: u32) -> Result<BTreeSet<u64>, StorageError> {
         let mut users = self.ledgers_using(segment)?;
         if users.bound.is_none() {
-            (users.kept_at).extend(self.index.ledgers_in(segment..=segment + 1)?);
+            let placed = self.index.ledgers_in(segment..=segment + 1)?;
+            // One of a pruned volume is in no catalog, and may be here because the archive has lost it.
+            let given_back = placed
+                .iter()
+                .filter(|it| self.pruned_volume(**it).is_some());
+            users.ledgers.extend(given_back);
+            users.kept_at.extend(placed);
         }
         let takers = (users.kept_at.into_iter()).flat_map(|it| it..=it + self.batch_lifetime());
         let takers = BTreeSet::from_iter(takers).into_iter().filter(|it| {
@@ -251,6 +260,13 @@ impl SharedStore {
 
     pub fn is_in_gap(&self, sequence: u64) -> bool {
         self.gaps.lock().containing(sequence).is_some()
+    }
+
+    /// Whether the index should have this ledger, which is not past the tip, and does not.
+    pub fn has_lost_entry(&self, sequence: u64) -> Result<bool, StorageError> {
+        Ok(!self.is_in_gap(sequence)
+            && self.pruned_volume(sequence).is_none()
+            && self.index.ledgers.get(sequence)?.is_none())
     }
 
     /// Of the headers in a gap or a pruned volume, the folder has the `last`, and those that changed the trust map.
@@ -444,8 +460,7 @@ impl History for SharedStore {
     }
 
     fn snapshots(&self) -> Vec<Snapshot> {
-        let held = self.snapshots.up_to(self.tip());
-        held.iter().map(|held| held.snapshot.clone()).collect()
+        self.snapshots.offered(self.tip())
     }
 
     fn snapshot_part(&self, sequence: u64, part: Part) -> Result<Option<Vec<u8>>, StorageError> {

@@ -26,6 +26,7 @@ mod inquiries;
 mod mark;
 mod moving;
 mod orders;
+mod particulars;
 mod policy;
 mod posting;
 mod predecessors;
