@@ -1,13 +1,31 @@
-# Bug 102: under an override, a node can close a ledger without its own quorum's acceptance
+# Bug 102: under an override, a node closed a ledger without its own quorum's acceptance
 
-**Still open. The fix of [bug 42](bug-42-an-override-that-nobody-named.md) caused it, and no fix has been tried yet.**
+**Mended.** The fix of [bug 42](bug-42-an-override-that-nobody-named.md) had caused it.
 
 **How it showed.** In simulator seed 61005660, the one failure in 10,000 fresh seeds, a node with amnesia at ledger 20 advised an override from slot 21,342. With that override it closed ledger 22, which no node had closed,
-and which no quorum of its own had accepted. It was not yet serving. `a_node_under_an_override_is_not_the_first_to_close_a_ledger_without_its_quorum` is expected to fail.
+and which no quorum of its own had accepted.
 
-**The cause,** by reading. The slot that a node names goes by the highest ledger that any peer claims, and that run has a liar. Below the named slot, `vouched_value` closes a slot on any quorum's commit certificate.
-No other value can then be decided, so within the safety margin this is no fork. But the node's safety then rests on that certificate, and not on its own quorum.
+**The cause.** The slot that a node names goes by the highest ledger that any peer claims, and that run has a liar. Below the named slot, the node closed a slot on any quorum's commit certificate.
+Within the safety margin that is no fork, but it rested on the certificate, and not on the node's own quorum.
 
-**Why the fix of bug 42 stays.** Without it such a network halts for good, or its operator guesses a slot, and a wrong guess can undo payments.
+**The fix.** The certificate alone closes nothing. Below the named slot there are now two ways on.
 
-**What to try.** Close a slot in this way only if a validator that the node relies on has sealed it, and let no outsider's claim set the slot that is named.
+- The node *signs an acceptance* of the certified value, and rule 4 closes the slot as ever. So four wiped firms and the one that holds a ledger agree on it again. SCP needs no new rule, since a node
+  that holds a commit certificate signs nothing else. `no_wedge.py` has that step, and shows that it is the only value that the node can have accepted before. The statement's serial begins at 2^31, so that it does not share
+  a position with a forgotten one, which would be evidence against the node.
+- Its quorum under that map may be gone for good. Then it takes the certificate together with the seals of more firms than the margin, among those that it relies on. One of them is honest, and has closed the slot.
+
+**The first attempt** stalled two scenarios of `blackouts_end`, and the seed. Validators that had kept their disks would not sign before a quorum had given them a height, which nodes with amnesia cannot give, and those now waited
+for their acceptance. So a node with a whole journal also accepts a certified value once a quorum of its own has responded at all, and six seconds have passed. And two holders that had stopped at different ledgers had no header with both
+their seals, so a seal on any header of the run now counts.
+
+**What was turned down,** both by reasoning.
+
+- *The seal of one validator that the node relies on.* The liar can be that validator. The directed test has it so.
+- *Letting no outsider's claim set the named slot.* An outsider may really be the last to hold a ledger. The node would then name a slot that is closed, vote in it, and could undo its payments. A slot that is too late
+  is the safe mistake, and now costs at most a second override. So a liar can still make a node name a far slot.
+
+**The tests.** `an_override_from_a_far_slot_closes_no_ledger_on_a_certificate_and_a_liars_seal` stages it at four seeds, and failed before with the `Quorum` oracle. `a_node_under_an_override_is_not_the_first_to_close_a_ledger_without_its_quorum` is the seed.
+
+**The cost.** Availability. Wiped nodes get past such ledgers only once a quorum of them has its override, and not one by one. A node whose quorum under an old map is gone, and which finds the seals of no more firms than the margin, now stays
+behind that ledger. It cannot tell that case from the attack. No format changed.

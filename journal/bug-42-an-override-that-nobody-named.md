@@ -7,7 +7,7 @@ slot. And after four firms of five came back from backups, the guide's override 
 needed the seals of more firms than the margin.
 
 **The fix.** A stuck node that holds the commit certificate of its open slot, which a peer has closed, names the slot after the last ledger that
-any peer claims. It needs no quorum of links for that. Under that override the certificate is enough. A false claim only makes the slot too late,
+any peer claims. It needs no quorum of links for that. Under that override the certificate was enough, until [bug 102](bug-102-a-ledger-closed-on-a-certificate-alone.md). A false claim only makes the slot too late,
 and the node names another once it is level.
 
 **The tests.** `wiped_firms_name_an_override_that_takes_them_past_…` is new. It fails if the node names no later slot.

@@ -254,3 +254,5 @@ Tests that were only added to, or that only follow a changed interface with the 
 | `a_restarted_node_has_nothing_relayed_…` | The node is paused for the first 240 ms of its three seconds, until its neighbours' links are up. | With too few links for a quorum it rightly asks for relays, which is not the case that this is about. The distant link still comes up after it is level. The assertions are the same. | A reader who did not write it: as strict. With the rule for links that are coming up taken out, it fails. |
 | `a_node_keeps_up_through_a_relay_that_needs_it` | Its plan moved into a function, which a new test shares. | Nothing else changed. | A reader who did not write it: the plan is the same. |
 | `an_amendment_that_comes_first_costs_one_more_plan` | Its last payment is drawn again, up to five times, if it loses an input to a drawn client's. | That one was rightly rejected. A payment must still be confirmed, and no other answer is excused. | A reader who did not write it: as strict. It still ends only on a confirmation. |
+| `an_override_vouches_for_earlier_ledgers_…`, and `a_node_under_an_override_is_not_the_first_…` (bug 102) | The first follows the new interface, which takes seals as well. The second has lost its mark. | It now also demands that one seal or none is too few. A missing certificate can no longer be passed in, so that line went. The seed is the same. | Not yet |
+| The oracle of durability, at a start from a backup | The votes that a backup holds count as lost only on a machine whose disk was ever damaged. | Stricter. Since bug 5, nothing had checked that a restored journal has the votes from before its backup. | Not yet |

@@ -14,6 +14,9 @@ use crate::{Envelope, Evidence, Journal, JournalEntry, Loss, Position, Vote};
 /// Evidence is worth keeping after its liar has changed keys, but only against this many such keys.
 const MAX_RETIRED_LIARS: usize = 4;
 
+/// In a slot where we may have forgotten statements, serials begin here. Two statements at one position would convict us.
+const FIRST_SERIAL_AFTER_A_LOSS: u32 = 1 << 31;
+
 pub(crate) struct VoteJournal {
     journal: Journal,
     /// How many slots may be open at once.
@@ -106,7 +109,7 @@ impl VoteJournal {
 
     /// The position of our next statement, if that is in `slot`.
     pub fn next_position(&self, slot: u64) -> Position {
-        match self.last_vote().map(Envelope::position) {
+        let mut next = match self.last_vote().map(Envelope::position) {
             Some(last) if last.frontier >= slot => Position {
                 serial: last.serial + 1,
                 ..last
@@ -115,7 +118,11 @@ impl VoteJournal {
                 frontier: slot,
                 serial: 0,
             },
+        };
+        if !self.is_complete_for(slot) {
+            next.serial = next.serial.max(FIRST_SERIAL_AFTER_A_LOSS);
         }
+        next
     }
 
     pub fn accepted_commit(&self, slot: u64) -> Option<trellis_scp::Value> {
@@ -185,7 +192,7 @@ impl VoteJournal {
     }
 
     /// We had applied this ledger, or the frontier's slot would not have been open.
-    fn once_applied(&self) -> u64 {
+    pub fn once_applied(&self) -> u64 {
         self.frontier().saturating_sub(self.window)
     }
 

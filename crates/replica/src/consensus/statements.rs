@@ -123,6 +123,8 @@ impl Consensus {
         let mut scp = begin_scp(cx, slot, may_sign, passed_over, &self.journal);
         self.heard.show(cx, slot, &mut scp);
         let open = self.slot_mut(slot);
+        // We may be allowed to sign only because we hold it.
+        scp.keep_commit_certificate_of(&open.scp);
         (open.scp, open.may_sign, open.proposed) = (scp, may_sign, None);
         for (header, seal) in seals.on(slot) {
             self.on_seal(cx, header, &seal);

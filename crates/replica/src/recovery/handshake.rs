@@ -285,6 +285,15 @@ impl Recovery {
             .has_quorum_for(me, &(heard | sealers), &sealers)
     }
 
+    /// Whether a quorum of our own has responded, if only to say that it has lost its memory, and the rest have had their
+    /// time. Those with amnesia give no height until they are past the slots that were decided, for which they may need
+    /// our acceptance.
+    pub fn has_responses(&self, view: &View) -> bool {
+        let heard = view.roster().validators() - self.handshake.unheard(view);
+        view.now.steady_ms >= self.handshake.began_ms + MAX_HANDSHAKE_WAIT_MS
+            && view.membership.is_quorum(&heard)
+    }
+
     /// Until we have heard a quorum: those whose response could help.
     pub(super) fn awaited_responders(&self, view: &View) -> Option<NodeSet> {
         (!self.has_heard_quorum()).then(|| self.handshake.unheard(view) & view.membership.closure)

@@ -77,19 +77,24 @@ impl Recovery {
         ledger.max(self.sealed_up_to)
     }
 
-    /// The value of the slot after the tip, if the operator's override from a later slot lets us close it.
-    ///
-    /// Those whose seals would prove it may have lost their disks too. But a commit certificate shows that no other value
-    /// can be decided, and being a whole quorum's, that the ledger is not one of a restart that we were never given.
-    pub fn vouched_value(
-        &self,
-        view: &View,
-        journal: &VoteJournal,
-        committed: Option<Hash>,
-    ) -> Option<Hash> {
+    /// Whether the operator's override from a later slot lets us accept `committed`, the value in the commit certificate of
+    /// the slot after the tip. Those whose seals would prove that ledger may have lost their disks too, so that it must be
+    /// agreed again. The certificate shows that no other value can have been decided.
+    pub fn may_accept_again(&self, view: &View, journal: &VoteJournal, committed: Hash) -> bool {
         let slot = view.tip() + 1;
-        let is_vouched_for = fresh_override(view, journal).is_some_and(|from| slot < from);
-        committed.filter(|value| is_vouched_for && !journal.contradicts(slot, *value))
+        fresh_override(view, journal).is_some_and(|from| slot < from)
+            && !journal.contradicts(slot, committed)
+    }
+
+    /// Whether we may also close that slot without a quorum of our own, which may be gone since the map has changed. It takes
+    /// an honest node that has closed it, since a liar can claim any ledger, and so make us name a slot that is far ahead.
+    /// The certificate, being a whole quorum's, shows that the ledger is not one of a restart that we were never given.
+    pub fn is_vouched_for(&self, view: &View, records: Records, committed: Hash) -> bool {
+        let sealers = (records.seals).sealers_of_value(view.tip() + 1, committed, view.roster())
+            | self.sealers_of_run(view, records.seals, committed);
+        let relied_on = sealers & view.membership.closure;
+        self.may_accept_again(view, records.journal, committed)
+            && include_an_honest_node(view, view.roster(), &relied_on)
     }
 
     /// There is none until we have been stuck for a while, nor if an override would not help. The open slot need not be
@@ -114,7 +119,8 @@ impl Recovery {
             return None;
         }
         if slot.is_closed_elsewhere && has_waited(slot.due_ms) {
-            // A claim that is false only makes the slot too late, and we name another once we have come level.
+            // Anyone's claim counts, since a slot that is too early could undo a ledger. One that is too late closes nothing
+            // that is not closed anyway, and we name another once we have come level.
             let furthest = view.chain.furthest_possible_slot(view.now);
             let claimed = view.peers.highest().min(furthest);
             return Some(Advice::OverrideFrom(claimed.max(known).max(next) + 1));

@@ -149,11 +149,9 @@ impl Replica {
         let is_proved = |value: &Hash| {
             !needs_proof || self.recovery.is_value_proved(view, self.records(), *value)
         };
-        let journal = self.consensus.journal();
-        (self.consensus.externalized().filter(is_proved)).or_else(|| {
-            self.recovery
-                .vouched_value(view, journal, self.held_commit())
-        })
+        let is_vouched_for = |it: &Hash| self.recovery.is_vouched_for(view, self.records(), *it);
+        (self.consensus.externalized().filter(is_proved))
+            .or_else(|| self.held_commit().filter(is_vouched_for))
     }
 
     /// After a loss of memory: the value in the commit certificate of the slot after the tip, if a peer has closed that slot.
@@ -284,6 +282,24 @@ impl Replica {
         let view = &self.shared.view();
         self.recovery.lets_us_vote_in(view, self.seals.book(), slot)
             && self.consensus.may_vote(view, slot)
+    }
+
+    fn may_sign_in(&self, slot: u64) -> bool {
+        self.may_vote_in(slot) || slot == self.consensus.open_slots().start && self.may_accept()
+    }
+
+    /// Whether we may sign in the slot after the tip because we hold its commit certificate. SCP then signs only an
+    /// acceptance. That takes an override from a later slot, or peers that are waiting under one.
+    fn may_accept(&self) -> bool {
+        let (view, journal) = (&self.shared.view(), self.consensus.journal());
+        let slot = view.tip() + 1;
+        if self.consensus.may_vote(view, slot) {
+            return self.consensus.committed().is_some() && self.recovery.has_responses(view);
+        }
+        let is_allowed = |value| self.recovery.may_accept_again(view, journal, value);
+        self.held_commit().is_some_and(is_allowed)
+            && view.membership.is_validator()
+            && slot > journal.once_applied()
     }
 
     /// How long after the beginning of a turn the driver should let inputs gather. It follows the pace of slots, so the

@@ -189,7 +189,7 @@ impl Replica {
             return Ok(None);
         }
         for slot in self.consensus.open_slots() {
-            if self.consensus.is_voting(slot) != self.may_vote_in(slot) {
+            if self.consensus.is_voting(slot) != self.may_sign_in(slot) {
                 self.restart_scp(slot);
             }
         }
@@ -229,7 +229,7 @@ impl Replica {
     }
 
     fn restart_scp(&mut self, slot: u64) {
-        let (voting, seals) = (self.may_vote_in(slot), self.seals.book());
+        let (voting, seals) = (self.may_sign_in(slot), self.seals.book());
         self.consensus
             .restart_scp(&mut self.shared.context(), slot, voting, seals);
     }

@@ -146,6 +146,13 @@ impl Slot {
         }
     }
 
+    /// For a slot that is begun anew, in the place of `earlier`.
+    pub fn keep_commit_certificate_of(&mut self, earlier: &Slot) {
+        if let Some(certificate) = earlier.commit_certificate() {
+            self.certificates.admit(certificate.clone());
+        }
+    }
+
     /// `node` has sealed a ledger with this value, so it has externalized it.
     pub fn receive_seal(&mut self, node: NodeId, value: Value) {
         if self.config.federation.knows(node) && node != self.config.node {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use trellis_ledger::{Header, PublicKey};
+use trellis_ledger::{Hash, Header, PublicKey};
 use trellis_quorum::NodeSet;
 
 use super::{Beginning, UnprovedRun};
@@ -12,6 +12,7 @@ use crate::progress::SlotProgress;
 use crate::recovery::Recovery;
 use crate::recovery::limits::{FAR_WINDOWS, HEADERS_TIMEOUT_MS, SLOT_PATIENCE_MS};
 use crate::recovery::proof::Records;
+use crate::seal_book::SealBook;
 use crate::{HistoryRequest, Message};
 
 /// Peers should be asked for their seals on the ledger of this sequence.
@@ -199,6 +200,26 @@ impl Recovery {
         counts.into_iter().rev().find(|count| {
             sealers = sealers | records.seals.sealers(&headers[count - 1], view.roster());
             self.is_proved(view, records.journal, headers, *count, sealers)
+        })
+    }
+
+    /// Those who have sealed some header of the run, if that gives the slot after the tip this `value`.
+    pub(in crate::recovery) fn sealers_of_run(
+        &self,
+        view: &View,
+        seals: &SealBook,
+        value: Hash,
+    ) -> NodeSet {
+        let Some(UnprovedRun { headers, .. }) = &self.catch_up.unproved else {
+            return NodeSet::EMPTY;
+        };
+        if headers.front().is_none_or(|first| first.value != value) {
+            return NodeSet::EMPTY;
+        }
+        let header_at = |end: &u64| headers.get(end.checked_sub(view.tip() + 1)? as usize);
+        let sealed = seals.proving().iter().filter_map(header_at);
+        sealed.fold(NodeSet::EMPTY, |all, it| {
+            all | seals.sealers(it, view.roster())
         })
     }
 

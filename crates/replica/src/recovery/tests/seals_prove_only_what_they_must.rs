@@ -154,16 +154,19 @@ fn an_override_vouches_for_earlier_ledgers_only_with_their_commit_certificates()
     judge
         .journal
         .record(JournalEntry::Loss(Some(Default::default())));
-    let committed = Some(judge.next.value);
-    for (from, vouched) in [(3, None), (4, committed)] {
+    let committed = judge.next.value;
+    for (from, is_later) in [(3, false), (4, true)] {
         judge.node.override_amnesia_from(from);
         assert!(!judge.may_replay(&["b-1", "c-1"]));
-        let (view, journal) = (&judge.node.view(), &judge.journal);
-        assert_eq!(
-            judge.recovery.vouched_value(view, journal, committed),
-            vouched
-        );
-        assert_eq!(judge.recovery.vouched_value(view, journal, None), None);
+        let (view, recovery) = (&judge.node.view(), &judge.recovery);
+        let is_vouched_for_by = |sealers| {
+            let book = judge.book(&judge.next, sealers);
+            recovery.is_vouched_for(view, judge.records(&book), committed)
+        };
+        assert_eq!(is_vouched_for_by(&["b-1", "c-1"]), is_later);
+        assert!(!is_vouched_for_by(&["b-1"]) && !is_vouched_for_by(&[]));
+        let may_accept = recovery.may_accept_again(view, &judge.journal, committed);
+        assert_eq!(may_accept, is_later);
     }
 }
 
