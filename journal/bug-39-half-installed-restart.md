@@ -19,15 +19,37 @@ alone. It needed every survivor to externalize. And it put the restart into its 
 
 No vote depends on the roll call for its safety: `proof/restart.py` already let a node use either kind of quorum at any time. `proof/roll_call.py` has the new rule.
 
-**What is left.** If all the survivors have the file, and one votes until the others are locked and then deserts or takes the file out, the firms that
-lack the file cannot go on with them. No rule can mend that in general. The others cannot tell a deserter from an honest node that has closed the slot
-and crashed, so they may only ever decide that value. It may carry the restart, for which no node may vote without its operator's consent. The way out
-is that the survivor returns with the file, or that the firms which came back install it, as `docs/operating/restart.md` says.
-A survivor that lacks the file, gives its word falsely, and votes on by the old quorums can leave the same locks; a trial of that halted at some seeds.
-Locks that version 0.1.0 has already taken also stay.
+**A second fix: locks on a value that carries no restart.** A survivor could give its word falsely, or desert, after the others were locked by a certificate of the survivors alone. The firms that came back could not take that
+certificate, and so never found the value justified, although nothing in it needed their consent. Now a node also votes for its leader's value if those who have voted for it in this round *convince* it: they block it, and are of more firms than the
+margin. One of them is honest, and so the value is justified. It must still hold the body, and find it valid. `proof/no_wedge.py` has the step, with a control.
+That alone was not enough: the returning firms did not even reach the survivors' round, since a request counts toward no round up to that of its lock. So a waiting node now also skips to the round that a convincing set has requested, if one of them has such a lock.
+The model has always allowed any request at any time.
+Fewer survivors than a blocking set do not convince it. That would need more trust in the margin than any other rule has.
+
+**What is left.** The survivors are locked on a value that *carries* the restart, and one of them deserts. No rule can mend this in general, if these three things are to hold:
+
+1. Survivors that all follow a restart come to close a ledger that enacts it, while the other firms are away.
+2. No two honest nodes close different ledgers in a slot, however slow a link is.
+3. No node votes for a restart, or applies one, without its operator's consent.
+
+Take a run in which, by 1, survivor D is the first to close such a ledger, in slot n. Stop it just before that. Hold back all that D sends from then on, and let the lost firms return without the file. In one continuation D closes the ledger and then crashes.
+In another it deserts without closing it. All the others see the same in both. By 2 they may close no other ledger n, and by 3 the firms that returned may not close this one. So they close none. Nothing here depends on rounds or locks,
+so it holds for any rules. The other survivors cannot always go on alone either, since a plan may name no more of them than it takes to meet every old quorum in an honest node.
+
+These ways around it were looked at, by reasoning alone:
+
+| Idea | Why it does not help |
+| --- | --- |
+| Keep the values free of the restart until the survivors have closed a ledger together. | It would turn our test green, since that deserts in the first slots. But some slot must carry the restart, and D deserts in that one. |
+| Show the returning firms the survivors' certificate, as a reason to vote for the restart. | That gives up 3. Firms that can only halt the network today could then expel the rest. |
+| Let the returning firms close the ledger, but treat the restart in it as void. | Then D, which has enacted it, runs slot n + 1 under another map, and it is a fork one ledger later. |
+| Let an old quorum overrule a lock of the survivors, as long as none of them has accepted. | The argument does not forbid this, and our test stops at that stage. But D may hold a commit certificate, and show it later. Two values would then have one, and honest nodes could accept different values, and be stuck for good. Readers of commit certificates also count on there being one. And a liar would just desert one message later. |
+
+So our test stops one step short of what the argument rules out, but to pass it in earnest would cost the promise of `no_wedge.py`. The way out is that the survivor returns with the file, or that the firms which came back
+install it, as `docs/operating/restart.md` says. Locks that version 0.1.0 has already taken on a restart also stay.
 
 **The tests.** `ledgers_close_once_every_firm_is_back_though_some_have_installed_a_restart`, `tests/operating/a-quorum-goes-on-beside-an-unfinished-restart.test.js`,
-and `halted_networks_restart::unfinished_ones_halt_nobody`. There, `a_survivor_that_votes_and_then_deserts_halts_nobody` is expected to fail.
+and `halted_networks_restart::unfinished_ones_halt_nobody`. There, `a_survivor_that_gives_its_word_and_locks_the_others_on_a_plain_value_halts_nobody` failed before the second fix, and `a_survivor_that_votes_and_then_deserts_halts_nobody` is expected to fail.
 
 **The cost.** Two new kinds of message, sent only while a restart is installed, so all its survivors must run this version. A restart begins one round
 trip later, and the turns of a firm that is linked but will not vote now cost a round each until it is in force.

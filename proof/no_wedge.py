@@ -72,6 +72,11 @@ def steps(x, pick, keeps):
         "prepare": (
             And(acts, is_open, is_first_vote, is_justified(x, round, value, quorum, lock, since, keeps)),
             dict(prepare=grown(x.prepare, node, round, value), left=enters)),
+        # The peer may have gone by a certificate of a restart's survivors, which this node would not take.
+        "prepare on a peer's word": (
+            And(acts, is_open, is_first_vote, keeps("an honest node's vote to prepare", honest(peer)),
+                Implies(honest(peer), x.prepare(peer, round, value))),
+            dict(prepare=grown(x.prepare, node, round, value), left=enters)),
         "certify prepared": (
             all_honest_in(quorum, lambda it: x.prepare(it, round, value)),
             dict(prepared=grown(x.prepared, round, value))),
@@ -131,5 +136,6 @@ CONTROLS = {
     "no vote in a round that was left": f"prepare, certify prepared, request, commit, certify committed, accept, {DECIDE}",
     "a prepare certificate": "commit, certify committed, accept, commit, certify committed, accept",
     "a commit certificate": f"prepare, certify prepared, accept, request, {DECIDE}",
+    "an honest node's vote to prepare": f"{DECIDE}, prepare on a peer's word, certify prepared, commit, certify committed, accept",
     "an honest node's word": f"{DECIDE}, take a peer's word",
 }

@@ -9,6 +9,9 @@ use crate::{
     Audience, Ballot, Host, Kind, Output, Path, QUICK_ROUNDS, Statement, Timing, Validity, Value,
 };
 
+/// No stall lasts for this many rounds. The bound keeps liars who merely block a node from taking it to the last round.
+const MAX_SKIPPED_ROUNDS: u32 = 1 << 16;
+
 impl Slot {
     /// Runs the rules until nothing changes, and returns what there is to send. What has arrived is counted first, and
     /// may spare a timer that is due.
@@ -22,6 +25,7 @@ impl Slot {
                 || self.has_started(now_ms, timing) && self.nominate(host)
                 || self.vote_to_prepare(host)
                 || self.join_request(host)
+                || self.skip_past_locks(host)
                 || self.time_out(now_ms, timing, host))
         {}
         std::mem::take(&mut self.outputs)
@@ -117,11 +121,21 @@ impl Slot {
     /// Rule 1 for the others.
     fn vote_to_prepare(&mut self, host: &mut impl Host) -> bool {
         let nominated = self.nominated().filter(|_| self.may_prepare());
-        let Some(value) = nominated.filter(|it| self.is_justified(*it, host)) else {
+        let is_allowed = |it: &Value| self.is_justified(*it, host) || self.is_attested(*it, host);
+        let Some(value) = nominated.filter(is_allowed) else {
             return false;
         };
         self.say(Statement::Prepare(self.ballot(value)), self.voters(), host);
         true
+    }
+
+    /// Whether those who have voted for `value` in our round convince us that it is justified. The survivors of a restart
+    /// can be locked by a certificate that we would not take, and could otherwise never vote with us again in this slot.
+    fn is_attested(&self, value: Value, host: &impl Host) -> bool {
+        let vote = Statement::Prepare(self.ballot(value));
+        let voters = || self.tally(Kind::Prepare).those(|it| *it == vote);
+        host.validity(value) == Validity::Valid
+            && (self.config.federation).convinces(self.config.node, &voters())
     }
 
     /// Rule 2. It needs no body, since the signers of the certificate hold that.
@@ -216,6 +230,29 @@ impl Slot {
             self.request(self.round + 1, host);
         }
         is_joining
+    }
+
+    /// Rule 5: a request does not count toward a round that is no later than its lock. The lock's certificate would take us
+    /// there, but we take none that the survivors of a restart have made. So while we wait, we skip to the highest round that
+    /// a convincing set has requested, if one of them has such a lock.
+    fn skip_past_locks(&mut self, host: &mut impl Host) -> bool {
+        let (requests, ours) = (self.tally(Kind::Request), self.requested());
+        if !self.is_in_rounds() || ours == self.round {
+            return false;
+        }
+        let is_locked = |it: &Statement| matches!(*it, Statement::Request { locked_in, .. } if locked_in >= ours);
+        let locked = requests.those(is_locked);
+        let rounds = (locked.iter()).filter_map(|node| Some(requests.said_by(node)?.round()));
+        let is_convincing = |round: &u32| {
+            let ahead = requests.those(|it| it.round() >= *round);
+            self.config.federation.convinces(self.config.node, &ahead)
+        };
+        let rounds = rounds.filter(|round| round - self.round <= MAX_SKIPPED_ROUNDS);
+        let Some(round) = rounds.filter(is_convincing).max() else {
+            return false;
+        };
+        self.request(round, host);
+        true
     }
 
     /// Rule 5: gives up on our round. With a commit certificate we need no other round, and pass that on instead.

@@ -64,6 +64,27 @@ fn a_later_round_needs_a_value_prepared_since_the_highest_lock() {
 }
 
 #[test]
+fn the_votes_of_a_blocking_set_stand_in_for_a_certificate_but_not_for_the_body_or_the_clock() {
+    for (held, timely) in [(u32::MAX, u32::MAX), (0, u32::MAX), (u32::MAX, 0)] {
+        let mut node = Bench::new();
+        (node.bodies.held, node.bodies.timely) = (held, timely);
+        node.show(certificate(&[1, 2, 3], request(3, 2)));
+        assert_eq!(node.hear(&[3], prepare(3, X)), []);
+        assert_eq!(node.hear(&[1], prepare(2, X)), []);
+        let said = node.hear(&[2], prepare(3, X));
+        assert_eq!(said.contains(&prepare(3, X)), held & timely != 0);
+    }
+}
+
+#[test]
+fn a_waiting_node_skips_past_the_locks_of_a_blocking_set_but_no_further_than_all_of_it() {
+    let mut node = Bench::new();
+    assert_eq!(node.wait(), [request(2, 0)]);
+    assert_eq!(node.hear(&[1], request(900, 899)), []);
+    assert_eq!(node.hear(&[2], request(6, 5)), [request(6, 0)]);
+}
+
+#[test]
 fn a_lock_gives_way_to_a_quorum_that_has_none() {
     let mut node = Bench::locked();
     assert_eq!(node.hear(&[1, 2, 3], request(2, 0)), [request(2, 1)]);

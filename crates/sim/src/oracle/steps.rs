@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use trellis_ledger::trust::{Restart, Roster};
 use trellis_quorum::{Fbas, NodeId, NodeSet};
-use trellis_scp::{Ballot, Statement, Value};
+use trellis_scp::{Ballot, Kind, Statement, Value};
 
 use super::{Verdict, ensure};
 
@@ -69,10 +69,13 @@ impl Steps {
         };
         let is_allowed = match statement {
             Statement::Request { round, locked_in } => {
-                (round == 2 || it.is_requested(round - 1, u32::MAX))
+                let is_as_far = |it: Statement| it.kind() == Kind::Request && it.round() >= round;
+                (round == 2 || it.is_requested(round - 1, u32::MAX) || it.has_word(node, is_as_far))
                     && (locked_in == 0 || it.prepared().any(|it| it.round == locked_in))
             }
-            Statement::Prepare(ballot) => it.is_justified(ballot),
+            Statement::Prepare(ballot) => {
+                it.is_justified(ballot) || it.has_word(node, |it| it == statement)
+            }
             Statement::Commit(ballot) => it.is_certified(Statement::Prepare(ballot)),
             Statement::Accept(value) => sealed == Some(value) || it.may_accept(node, value),
         };
@@ -127,24 +130,22 @@ impl Slot<'_> {
         round == 1 || self.is_requested(round, earlier.map(|it| it.round).max().unwrap_or(0))
     }
 
-    /// It takes a commit certificate, or the word of an honest node. Beyond the margin liars can pass for one, if they
-    /// block the node. Any survivor of a restart blocks it.
+    /// It takes a commit certificate, or the word of others.
     fn may_accept(&self, node: NodeId, value: Value) -> bool {
         let is_commit = |it: &&Statement| matches!(it, Statement::Commit(it) if it.value == value);
-        let peers = self
-            .those(|it| it == Statement::Accept(value))
-            .without(node);
+        let mut commits = self.signers.keys().filter(is_commit);
+        commits.any(|it| self.is_certified(*it))
+            || self.has_word(node, |it| it == Statement::Accept(value))
+    }
+
+    /// Whether another honest node has signed a statement that passes `test`. Beyond the margin liars can pass for one, if they block the node.
+    /// Any survivor of a restart blocks it.
+    fn has_word(&self, node: NodeId, test: impl Fn(Statement) -> bool) -> bool {
         let (rules, liars) = (self.rules, &self.liars);
         let is_deceived = || {
             rules.roster.parties().among(liars).len() > rules.safety_margin
                 && (rules.quorums.blocks(node, liars) || !self.restarts.is_empty())
         };
-        !peers.is_empty()
-            || self
-                .signers
-                .keys()
-                .filter(is_commit)
-                .any(|it| self.is_certified(*it))
-            || is_deceived()
+        !self.those(test).without(node).is_empty() || is_deceived()
     }
 }
