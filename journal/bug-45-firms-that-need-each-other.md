@@ -8,8 +8,20 @@ assumption is that of the fence. The test is `firms_that_need_each_other_come_ba
 
 Letting the fenced node sign an acceptance would not have done. It has forgotten its serials too, so it could have convicted itself.
 
-**The second is open,** and `firms_that_need_each_other_keep_up_though_…` is expected to fail. No fix was built. Each slot takes the two a trip between them, and the rest close ledgers faster than that.
+**The second is mended too.** Each slot took the two a trip between them, and the rest closed ledgers faster than that. Now a validator in lockstep *pledges* to accept the values of its run, up to 256 slots
+past its tip, once a whole quorum has sealed the run's last header (`consensus/pledges.rs`). Its partner counts that as its acceptance in rule 4, and in no other rule. Each node still signs its acceptance in each slot, and applies each ledger itself.
 
-- Slowing the others down for them gives a brake to as few firms as may be lying.
-- Taking any quorum's seals takes away what they chose their quorum sets for.
-- What should work is a pledge, in one statement, to accept a whole run. It must be in the vote journal, and it reaches far past the tip, so the fence needs a new proof. See [lockstep](lockstep.md).
+- The pledge is journaled before it leaves, and the node accepts no other value in those slots. So `no_fork.py` holds unchanged, for any number of liars. The height that a node reports covers its pledges.
+- The fence needs no more room, which [lockstep](lockstep.md) had feared. A pledged ledger is already closed, so a forgotten pledge can only be for the one value that its slot has. `proof/pledge.py` shows that, and its
+  controls fork without the quorum's seals, or without quorums that meet. The second is a real limit, and it is the fence's own assumption. It takes liars that are a whole quorum, and a lost journal as well.
+- A pledge is not signed, and is never relayed. A node drops a peer's pledges when their link ends. So partners that have no link of their own still go slot by slot.
+
+The first version sent each pledge once. When one partner then went down again, the other was up to 256 ledgers ahead of it, and both crawled. Now a pledge is repeated to a peer that says it is waiting,
+and a node in lockstep asks for the seals on its partner's tip, and replays that far. `firms_that_need_each_other_get_level_though_one_crashes_among_its_pledges` failed without these.
+
+Two other ways were turned down. Slowing the others down gives a brake to as few firms as may be lying. Taking any quorum's seals takes away what the firms chose their quorum sets for.
+
+**The tests.** `firms_that_need_each_other_keep_up_though_they_are_no_more_than_the_margin` fell behind by 209 ledgers every 20 s, and now passes. `a_node_that_has_pledged_a_value_accepts_no_other` and
+`a_pledge_binds_its_node_and_counts_toward_its_height` hold a node to its word.
+
+**The cost.** One new message of up to 8 KB, sent only in lockstep, and a new entry in the vote journal, which 0.1.0 cannot read. A node holds up to 512 pledged values of each validator.

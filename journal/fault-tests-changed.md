@@ -257,3 +257,4 @@ Tests that were only added to, or that only follow a changed interface with the 
 | `an_override_vouches_for_earlier_ledgers_…`, and `a_node_under_an_override_is_not_the_first_…` (bug 102) | The first follows the new interface, which takes seals as well. The second has lost its mark. | It now also demands that one seal or none is too few. A missing certificate can no longer be passed in, so that line went. The seed is the same. | Not yet |
 | The oracle of durability, at a start from a backup | The votes that a backup holds count as lost only on a machine whose disk was ever damaged. | Stricter. Since bug 5, nothing had checked that a restored journal has the votes from before its backup. | Not yet |
 | The oracle of steps (bug 39) | A vote to prepare is also allowed if another honest node has cast the same, and a request if one has requested that round or a later, or if liars beyond the margin block the node. | It follows the new step of `no_wedge.py`, by the test that acceptances already had. Within the margin, the first honest vote for a ballot, or request for a round, must be justified as before. | Not yet |
+| `firms_that_need_each_other_keep_up_though_…`, and the `Quorum` and `Consistency` oracles (bug 45) | The test has lost its mark. A pledge counts as an acceptance, and each pledged value must be that of a closed ledger. Deafness to acceptances covers pledges. | The test is otherwise untouched. A pledge that counts for a slot's first closing is itself a failure, unless the liars are a quorum. | Not yet |

@@ -43,5 +43,5 @@ These are four seeds of `it_does_not_outrun_them_…`, for two minutes each:
 | **three** | 32 to 37 | 50 to 84 | 1,412 to 1,544 | Kept |
 | two | 7 | 43 to 50 | 1,714 to 1,730 | A distant peer tells its tip only once in a window, so a small delay might slow a healthy network. That was not measured |
 
-**What is left.** Validators of no more firms than the margin, who need each other and are further apart than a ledger takes, still
-cannot keep up.
+Validators of no more firms than the margin, who need each other and are further apart than a ledger takes, still could not keep
+up. The pledge was built for them after all: see [bug 45](bug-45-firms-that-need-each-other.md).

@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use trellis_ledger::{Header, MAX_WINDOW, PublicKey, Seal};
+use trellis_ledger::{Hash, Header, MAX_WINDOW, PublicKey, Seal};
 use trellis_scp::Saved;
 
-use crate::{Envelope, Evidence};
+use crate::pledge::MAX_PLEDGED_SLOTS;
+use crate::{Envelope, Evidence, Pledge};
 
 /// The newest statement that this node signed in a slot, and what SCP needs to go on from it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -68,6 +69,7 @@ pub enum JournalEntry {
     Forgotten(Envelope),
     /// How the present loss of memory stands, or that it is over.
     Loss(Option<Loss>),
+    Pledge(Pledge),
 }
 
 /// All entries so far, folded together. A store can begin a new file with one of these, and drop the old.
@@ -88,6 +90,9 @@ pub struct Journal {
     /// A store writes it after the rest, and only if there is one, so that other journals keep their first format.
     #[borsh(skip)]
     pub loss: Option<Loss>,
+    /// By slot, for as many as one pledge can cover. A store writes these too only if there are any.
+    #[borsh(skip)]
+    pub pledged: BTreeMap<u64, Hash>,
 }
 
 impl Journal {
@@ -110,6 +115,8 @@ impl Journal {
             JournalEntry::Vote(vote) => {
                 self.forgotten
                     .retain(|slot, _| slot.saturating_add(MAX_WINDOW) > vote.envelope.slot);
+                self.pledged
+                    .retain(|slot, _| slot.saturating_add(MAX_WINDOW) > vote.envelope.slot);
                 self.votes.insert(vote.envelope.slot, *vote);
                 keep_last(&mut self.votes, 2 * MAX_WINDOW);
             }
@@ -117,6 +124,10 @@ impl Journal {
             // No override that was given so far was given for this.
             JournalEntry::Amnesia => (self.amnesia, self.loss) = (true, None),
             JournalEntry::Loss(loss) => self.loss = loss,
+            JournalEntry::Pledge(pledge) => {
+                self.pledged.extend(pledge.slots());
+                keep_last(&mut self.pledged, MAX_PLEDGED_SLOTS);
+            }
             JournalEntry::Fence(slot) => (self.amnesia, self.fence) = (false, slot),
             JournalEntry::Evidence(evidence) => {
                 drop(self.evidence.insert(evidence.liar(), *evidence))

@@ -49,6 +49,7 @@ mod bodies;
 mod context;
 mod disk;
 mod peers;
+mod pledge;
 mod progress;
 mod rng;
 mod seal_book;
@@ -103,6 +104,7 @@ pub use message::{
 };
 pub use now::Now;
 pub use outline::{Outline, ShortIds};
+pub use pledge::Pledge;
 pub use recovery_response::RecoveryResponse;
 pub use replica::Replica;
 pub use safety_check::{CheckTier, SafetyCheck, SafetyResult};

@@ -10,7 +10,7 @@ use trellis_ledger::{
 };
 use trellis_scp::{Certificate, Progress};
 
-use crate::{Envelope, HistoryReply, HistoryRequest, Outline, RecoveryResponse, ShortIds};
+use crate::{Envelope, HistoryReply, HistoryRequest, Outline, Pledge, RecoveryResponse, ShortIds};
 
 /// Only nodes with the same one can link, so raising it would stop a running network. A new version of the protocol
 /// instead adds kinds of message at the end of [`Message`], and sends them only once that version is in force.
@@ -181,6 +181,8 @@ pub enum Message {
     },
     /// Their changes of keys, and the last quorum set that the receiver's firm chose, in the order in which they took effect.
     LaterEdits(Vec<SignedEdit>),
+    /// The sender's own, for those who need it and are behind with it.
+    Pledge(Pledge),
 }
 
 /// A node's word that it has installed a restart, and acts on no other.

@@ -9,6 +9,7 @@ use trellis_ledger::{Hash, Header, PublicKey};
 use trellis_quorum::NodeId;
 use trellis_scp::Kind;
 
+use crate::pledge::MAX_PLEDGED_SLOTS;
 use crate::{Envelope, Evidence, Journal, JournalEntry, Loss, Position, Vote};
 
 /// Evidence is worth keeping after its liar has changed keys, but only against this many such keys.
@@ -129,6 +130,15 @@ impl VoteJournal {
         self.vote_in(slot)?.saved.accepted()
     }
 
+    pub fn pledged(&self, slot: u64) -> Option<Hash> {
+        self.journal.pledged.get(&slot).copied()
+    }
+
+    /// The highest slot of a pledge that we still hold, or 0.
+    pub fn last_pledged(&self) -> u64 {
+        (self.journal.pledged.last_key_value()).map_or(0, |(slot, _)| *slot)
+    }
+
     /// The header of a ledger that we had applied lately, whether or not our log still has it.
     pub fn closed(&self, sequence: u64) -> Option<&Header> {
         self.journal.closed.get(&sequence)
@@ -179,10 +189,11 @@ impl VoteJournal {
         }
     }
 
-    /// Whether we have accepted or closed another value in `slot`.
+    /// Whether we have accepted, pledged or closed another value in `slot`.
     pub fn contradicts(&self, slot: u64, value: Hash) -> bool {
         self.accepted_commit(slot)
             .is_some_and(|ours| ours.0 != value.0)
+            || self.pledged(slot).is_some_and(|ours| ours != value)
             || self.closed(slot).is_some_and(|ours| ours.value != value)
     }
 
@@ -191,9 +202,10 @@ impl VoteJournal {
         self.journal.votes.keys().next_back().copied().unwrap_or(0)
     }
 
-    /// We had applied this ledger, or the frontier's slot would not have been open.
+    /// We had applied this ledger, or the frontier's slot would not have been open, or our last pledge not have reached so far.
     pub fn once_applied(&self) -> u64 {
-        self.frontier().saturating_sub(self.window)
+        let by_pledge = self.last_pledged().saturating_sub(MAX_PLEDGED_SLOTS);
+        self.frontier().saturating_sub(self.window).max(by_pledge)
     }
 
     /// Whether the journal holds all that we have said in `slot`.
@@ -211,14 +223,15 @@ impl VoteJournal {
             .rev()
             .copied()
             .find(|slot| self.accepted_commit(*slot).is_some());
-        let height = tip.max(self.once_applied()).max(accepted.unwrap_or(0));
+        let accepted = accepted.unwrap_or(0).max(self.last_pledged());
+        let height = tip.max(self.once_applied()).max(accepted);
         Some(height).filter(|height| !self.has_amnesia() && *height >= self.fence())
     }
 
     /// The slots below our height in which we have neither accepted a commit nor applied a ledger.
     pub fn gaps(&self, tip: u64) -> Vec<u64> {
         (tip.max(self.once_applied()) + 1..self.height(tip).unwrap_or(0))
-            .filter(|slot| self.accepted_commit(*slot).is_none())
+            .filter(|slot| self.accepted_commit(*slot).is_none() && self.pledged(*slot).is_none())
             .collect()
     }
 

@@ -155,7 +155,8 @@ impl Topic {
                 Topic::Decision(slot),
                 Message::Closed { header, .. } | Message::Seals { header, .. },
             ) => header.sequence >= slot,
-            (Topic::Decision(_), Message::HistoryReply(_)) => true,
+            (Topic::Decision(_), Message::HistoryReply(_))
+            | (Topic::Decision(_) | Topic::AcceptedCommits, Message::Pledge(_)) => true,
             (_, Message::HistoryReply(reply)) => matches!(
                 (self, &**reply),
                 (Topic::Headers, HistoryReply::Headers { .. })

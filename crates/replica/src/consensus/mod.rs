@@ -21,6 +21,7 @@ mod limits;
 mod open_slot;
 mod pacing;
 mod placement;
+mod pledges;
 mod proposals;
 mod reminders;
 mod reputation;
@@ -43,6 +44,7 @@ use self::heard::Heard;
 use self::open_slot::OpenSlot;
 use self::pacing::Pacer;
 use self::placement::Placement;
+use self::pledges::Pledges;
 use self::reminders::Reminders;
 use self::reputation::Reputation;
 use crate::context::{Context, View};
@@ -55,6 +57,7 @@ pub(crate) struct Consensus {
     slots: VecDeque<OpenSlot>,
     journal: VoteJournal,
     heard: Heard,
+    pledges: Pledges,
     pacer: Pacer,
     congestion: Congestion,
     advisers: Advisers,
@@ -84,6 +87,7 @@ impl Consensus {
             slots: VecDeque::new(),
             journal,
             heard,
+            pledges: Pledges::default(),
             pacer: Pacer::new(view, advised_ms),
             congestion,
             advisers,

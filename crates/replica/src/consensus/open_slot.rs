@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use trellis_ledger::Hash;
 use trellis_quorum::{NodeId, NodeSet};
-use trellis_scp::{Saved, Slot};
+use trellis_scp::{Saved, Slot, Value};
 
 use super::leaders::leaders;
 use super::pacing::Schedule;
@@ -81,8 +81,10 @@ pub(super) fn begin_scp(
         leaders: leaders(view, slot, passed_over),
     };
     let nothing = Saved::default();
-    Slot::new(
-        config,
-        journal.vote_in(slot).map_or(&nothing, |it| &it.saved),
-    )
+    let saved = journal.vote_in(slot).map_or(&nothing, |it| &it.saved);
+    let mut scp = Slot::new(config, saved);
+    if let Some(value) = journal.pledged(slot) {
+        scp.bind_to(Value(value.0));
+    }
+    scp
 }

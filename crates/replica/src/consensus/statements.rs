@@ -122,6 +122,7 @@ impl Consensus {
         let passed_over = self.advisers.passed_over(cx, slot);
         let mut scp = begin_scp(cx, slot, may_sign, passed_over, &self.journal);
         self.heard.show(cx, slot, &mut scp);
+        self.pledges.show(cx, slot, &mut scp);
         let open = self.slot_mut(slot);
         // We may be allowed to sign only because we hold it.
         scp.keep_commit_certificate_of(&open.scp);

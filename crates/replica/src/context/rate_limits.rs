@@ -82,6 +82,7 @@ impl Cost {
             | Message::WantSeals(_)
             | Message::WantSnapshots { .. }
             | Message::WantInstalled { .. }
+            | Message::Pledge(_)
             | Message::Waiting { .. } => 5,
             Message::WantCommits(_) | Message::WantLaterEdits { .. } => 5 + MAX_WINDOW,
             Message::WantCertificates { progress, .. } => 5 + progress.len() as u64,

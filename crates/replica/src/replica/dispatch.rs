@@ -48,6 +48,7 @@ impl Replica {
 
     fn on_link_down(&mut self, peer: &PublicKey) {
         self.shared.link_down(peer);
+        self.consensus.forget_pledges_of(peer);
         self.liveness.on_link_down(peer);
         self.recovery.on_link_down(peer);
         self.availability.on_link_down(peer);
@@ -98,6 +99,7 @@ impl Replica {
                     self.on_statement(&from, ours);
                 }
             }
+            Message::Pledge(pledge) => consensus.on_pledge(cx, from, &pledge),
             Message::RoundTrips(each) => consensus.on_round_trips(cx, &from, each),
             Message::WantCertificates {
                 slot,
@@ -327,6 +329,7 @@ impl Replica {
         }
         (self.seals).on_waiting(cx, self.consensus.journal(), from, slots.clone())?;
         self.consensus.repeat_to(cx, from, slots.clone());
+        self.consensus.repeat_pledge(cx, from, slot);
         if self
             .consensus
             .relay_unheard(cx, from, slots.clone(), unheard)

@@ -118,7 +118,8 @@ impl Replica {
             let wanted = self
                 .recovery
                 .step_headers(cx, records, slot, is_left_behind);
-            if let Some(SealsWanted(sequence)) = wanted {
+            for SealsWanted(sequence) in wanted {
+                self.seals.collect_proof_of(sequence);
                 self.seals.request_for_proof(cx, sequence);
             }
         }
@@ -201,8 +202,12 @@ impl Replica {
         if let Some(LaterSeals { value, sealers }) =
             self.recovery.later_seals(cx, self.seals.book())
         {
-            self.consensus
-                .count_as_externalized(self.consensus.open_slots().start, sealers, value);
+            let next = self.consensus.open_slots().start;
+            self.consensus.count_as_externalized(next, sealers, value);
+            if self.may_vote_in(next) {
+                let cx = &mut self.shared.context();
+                (self.consensus).pledge(cx, sealers, self.recovery.values_of_run());
+            }
         }
         for slot in self.consensus.open_slots() {
             if let Some(decided) = self.step_slot(slot)? {

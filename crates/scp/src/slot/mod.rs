@@ -69,6 +69,9 @@ pub struct Slot {
     tallies: [Tally; 4],
     /// Those who have externalized, by value.
     sealed: BTreeMap<Value, NodeSet>,
+    /// Those who have pledged to accept a value, and the value that we have pledged ourselves.
+    pledged: BTreeMap<Value, NodeSet>,
+    bound_to: Option<Value>,
     certificates: Certificates,
     /// The highest round that we have entered.
     round: u32,
@@ -89,6 +92,8 @@ impl Slot {
             config,
             tallies: Default::default(),
             sealed: BTreeMap::new(),
+            pledged: BTreeMap::new(),
+            bound_to: None,
             certificates: Certificates::default(),
             round: 1,
             timer: Timer::default(),
@@ -158,6 +163,18 @@ impl Slot {
         if self.config.federation.knows(node) && node != self.config.node {
             self.sealed.entry(value).or_default().insert(node);
         }
+    }
+
+    /// `node` has pledged to accept this value. That counts toward our quorum, but convinces us of nothing.
+    pub fn receive_pledge(&mut self, node: NodeId, value: Value) {
+        if self.config.federation.knows(node) && node != self.config.node {
+            self.pledged.entry(value).or_default().insert(node);
+        }
+    }
+
+    /// We have pledged this value, and so accept no other.
+    pub fn bind_to(&mut self, value: Value) {
+        self.bound_to = Some(value);
     }
 
     /// Whether it is our turn to nominate a new value, once the slot has started.

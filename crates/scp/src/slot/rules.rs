@@ -163,7 +163,8 @@ impl Slot {
             let mut claimed = accepted.chain(self.sealed.keys().copied());
             claimed.find(|it| federation.convinces(me, &self.acceptors(*it)))
         };
-        let Some(value) = certified.or_else(vouched) else {
+        let keeps_pledge = |value: &Value| self.bound_to.is_none_or(|it| it == *value);
+        let Some(value) = certified.or_else(vouched).filter(keeps_pledge) else {
             return false;
         };
         if certified.is_none() {
@@ -194,7 +195,8 @@ impl Slot {
         };
         // A node that may not sign can be needed by one that it needs, and neither could then close. It counts itself once
         // a whole quorum has sealed the value, since no acceptance that it has forgotten can then close another.
-        let (me, mut acceptors) = (self.config.node, self.acceptors(value));
+        let pledged = self.pledged.get(&value).copied().unwrap_or_default();
+        let (me, mut acceptors) = (self.config.node, self.acceptors(value) | pledged);
         if !self.config.may_sign && federation.holds_a_quorum(&sealers) {
             acceptors.insert(me);
         }

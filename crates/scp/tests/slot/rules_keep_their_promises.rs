@@ -22,6 +22,25 @@ fn a_good_slot_takes_three_statements() {
 }
 
 #[test]
+fn a_pledge_counts_as_an_acceptance_toward_a_quorum_but_convinces_nobody() {
+    let mut node = Bench::new();
+    (1..3).for_each(|peer| node.slot.receive_pledge(NodeId(peer), X));
+    node.slot.receive_pledge(NodeId(3), Y);
+    assert_eq!(node.advance(), []);
+    let said = node.show(certificate(&[1, 2, 3], commit(1, X)));
+    assert_eq!((said, node.slot.externalized()), (vec![Accept(X)], Some(X)));
+}
+
+#[test]
+fn a_node_that_has_pledged_a_value_accepts_no_other() {
+    let mut node = Bench::new();
+    node.slot.bind_to(X);
+    assert_eq!(node.hear(&[1, 2, 3], Accept(Y)), []);
+    assert_eq!(node.show(certificate(&[1, 2, 3], commit(1, Y))), []);
+    assert_eq!(node.slot.accepted(), None);
+}
+
+#[test]
 fn a_node_prepares_only_its_leaders_value_and_only_one_in_a_round() {
     let mut node = Bench::new();
     assert_eq!(node.hear(&[2, 3], prepare(1, Y)), []);

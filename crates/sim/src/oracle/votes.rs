@@ -1,6 +1,6 @@
 //! Everything that one honest validator has stated, over all of its lives and disks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use trellis_ledger::MAX_WINDOW;
 use trellis_replica::{Envelope, Journal, Position};
@@ -16,6 +16,8 @@ pub struct Votes {
     count: u64,
     /// By slot, all that has reached its journal, whether or not it has left.
     signed: BTreeMap<u64, Vec<Said>>,
+    /// The values that it has pledged, with their slots.
+    pledged: BTreeSet<(u64, Value)>,
     /// In this life, a peer has shown it a statement that its old disk knows nothing of.
     exposed: bool,
     /// Where its journal ended when this life began.
@@ -136,6 +138,11 @@ impl Votes {
     pub fn accepted_commit(&self, slot: u64, value: Value) -> bool {
         let mut said = self.said.get(&slot).into_iter().flatten();
         said.any(|said| said.envelope.statement.accepted() == Some(value))
+            || self.pledged.contains(&(slot, value))
+    }
+
+    pub fn pledge(&mut self, slot: u64, value: Value) {
+        self.pledged.insert((slot, value));
     }
 
     pub fn lose(&mut self) {

@@ -4,8 +4,8 @@ use trellis_ledger::trust::{Change, Member, NamedQuorumSet};
 use trellis_ledger::{Hash, Header, Ledger};
 use trellis_quorum::{NodeId, NodeSet};
 use trellis_replica::{
-    Answer, Counters, Effect, Envelope, Halt, History, HistoryRequest, Input, Message, Recovered,
-    Stage,
+    Answer, Counters, Effect, Envelope, Halt, History, HistoryRequest, Input, Message, Pledge,
+    Recovered, Stage,
 };
 use trellis_scp::Value;
 
@@ -178,6 +178,10 @@ impl World {
                     Agreement,
                     "it fetches a snapshot of ledger {sequence} that no honest node has signed"
                 ),
+                Effect::Send {
+                    message: Message::Pledge(pledge),
+                    ..
+                } => self.check_pledge(at, pledge)?,
                 Effect::Answers(answers) => {
                     answers
                         .iter()
@@ -185,6 +189,23 @@ impl World {
                 }
                 _ => {}
             }
+        }
+        Ok(())
+    }
+
+    /// A node pledges only what a quorum has sealed, so an intertwined node has closed it unless the rest are a quorum.
+    fn check_pledge(&mut self, at: usize, pledge: &Pledge) -> Verdict {
+        let unreliable = self.unprotected();
+        let may_be_deceived = (self.past_maps.iter())
+            .any(|map| !(map.fbas.greatest_quorum(&unreliable, &NodeSet::EMPTY)).is_empty());
+        for (slot, value) in pledge.slots() {
+            let closed = self.chain.headers.get(slot as usize).map(|it| it.value);
+            ensure!(
+                closed == Some(value) || may_be_deceived,
+                Consistency,
+                "it pledged {value:?} in slot {slot}, which has closed {closed:?}"
+            );
+            self.machines[at].record.votes.pledge(slot, Value(value.0));
         }
         Ok(())
     }

@@ -225,6 +225,9 @@ impl VoteJournal {
         (self.generation, self.current) = (self.generation + 1, 1 - self.current);
         (self.writes, self.check, self.end) = (0, 0, 0);
         let mut bytes = trellis_ledger::encode(&(self.owner, &self.journal));
+        if !self.journal.pledged.is_empty() {
+            bytes.extend(trellis_ledger::encode(&(PLEDGED, &self.journal.pledged)));
+        }
         bytes.extend(self.journal.loss.iter().flat_map(trellis_ledger::encode));
         self.append(&bytes)
     }
@@ -296,8 +299,14 @@ fn extended(check: u32, bytes: &[u8]) -> u32 {
     hasher.finalize()
 }
 
+/// In a generation's first write, the pledges come after this byte. The loss, which may follow, begins with 0 or 1.
+const PLEDGED: u8 = 2;
+
 fn decode_first(mut bytes: &[u8]) -> Option<(PublicKey, Box<Journal>)> {
     let (owner, mut journal) = <(PublicKey, Box<Journal>)>::deserialize(&mut bytes).ok()?;
+    if bytes.first() == Some(&PLEDGED) {
+        (_, journal.pledged) = <(u8, _)>::deserialize(&mut bytes).ok()?;
+    }
     if !bytes.is_empty() {
         journal.loss = Some(borsh::from_slice(bytes).ok()?);
     }

@@ -1,5 +1,5 @@
-use trellis_ledger::{PublicKey, SecretKey};
-use trellis_replica::{Evidence, Journal, JournalEntry, Storage};
+use trellis_ledger::{Hash, PublicKey, SecretKey};
+use trellis_replica::{Evidence, Journal, JournalEntry, Loss, Pledge, Storage};
 use trellis_store::{OpenError, Options, Store};
 
 use crate::chain::{Chain, key};
@@ -62,6 +62,26 @@ fn a_crash_leaves_the_last_synced_journal_or_the_next() {
                     .any(|(_, allowed)| *allowed == journal),
                 "{moment}, {crash:?}"
             );
+        }
+    }
+}
+
+/// Both come after the rest of the journal in a generation's first write, and each start begins a generation.
+#[test]
+fn pledges_and_a_loss_outlast_any_number_of_starts() {
+    let chain = Chain::new(1);
+    let values = vec![Hash([2; 32]); 256];
+    let pledge = JournalEntry::Pledge(Pledge { first: 2, values });
+    let loss = JournalEntry::Loss(Some(Loss::default()));
+    let both = [pledge, loss];
+    for entries in [&both[..1], &both[1..], &both] {
+        let (tape, mut journal) = (founded(&chain), Journal::default());
+        entries.iter().for_each(|it| journal.apply(it.clone()));
+        let mut node = Node::open(&chain, &tape);
+        node.store.write_journal(entries).unwrap();
+        drop(node);
+        for _ in 0..3 {
+            assert_eq!(found(&chain, &tape).as_ref(), Some(&journal));
         }
     }
 }

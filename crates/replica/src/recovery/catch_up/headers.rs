@@ -27,13 +27,14 @@ impl Recovery {
         records: Records,
         slot: SlotProgress,
         is_left_behind: bool,
-    ) -> Option<SealsWanted> {
+    ) -> Vec<SealsWanted> {
         let wanted = self.expire_run(cx);
         if self.catch_up.unproved.is_none() && self.needs_headers(cx, slot, is_left_behind) {
             self.ask_for_headers(cx);
         }
         self.step_lockstep(cx, records);
-        wanted
+        let part = self.provable_part(cx, records).map(SealsWanted);
+        part.into_iter().chain(wanted).collect()
     }
 
     /// A run has a time in which to be proved, and more for as long as it serves for lockstep.

@@ -5,8 +5,8 @@
 //! before it, so one run of headers speaks for all its slots, and their bodies can be fetched ahead. What is left for
 //! each slot is one statement from each of those who are behind.
 //!
-//! Even that is slower than a quorum that is close together, with ledgers back to back. So those ahead slow down: see
-//! the pacing of slots in consensus.
+//! Even that is slower than a quorum that is close together, with ledgers back to back. So those who are behind pledge to
+//! accept many slots at once, and if they are too many to be lying, those ahead also slow down. Consensus does both.
 
 use trellis_ledger::{Hash, Ledger};
 use trellis_quorum::NodeSet;
@@ -15,6 +15,7 @@ use super::UnprovedRun;
 use crate::context::{Context, View};
 use crate::recovery::Recovery;
 use crate::recovery::downloads::Downloads;
+use crate::recovery::limits::FAR_WINDOWS;
 use crate::recovery::proof::Records;
 use crate::seal_book::SealBook;
 
@@ -26,6 +27,8 @@ pub(super) struct Lockstep {
     pub has_moved: bool,
     /// The run was proved, but its bodies did not come, so we went back to agreeing on each slot.
     pub is_fallback: bool,
+    /// The run's deadline when we last looked for a part of it that seals could prove.
+    pub looked_until_ms: u64,
 }
 
 /// What the sealers of a run's last header have thereby said of the open slot.
@@ -79,6 +82,23 @@ impl Recovery {
             && !self.is_convinced_by(view, records.journal, &able)
     }
 
+    /// A peer that we need may have got far along the run by pledges that we never had, or have lost. Its seal then proves the
+    /// run up to its tip. Returns the furthest such ledger, once each time that the run's deadline is put off.
+    pub(super) fn provable_part(&mut self, view: &View, records: Records) -> Option<u64> {
+        let run = self.catch_up.unproved.as_mut()?;
+        let looked_ms = &mut run.lockstep.as_mut()?.looked_until_ms;
+        if std::mem::replace(looked_ms, run.until_ms) == run.until_ms {
+            return None;
+        }
+        let far = view.tip() + view.windows(FAR_WINDOWS)..run.headers.back()?.sequence;
+        let would_prove = |tip: &u64| {
+            let sealers = view.peers.at_least(*tip) & view.roster().validators();
+            self.is_convinced_by(view, records.journal, &sealers)
+        };
+        let tips = view.peers.tips().filter(|tip| far.contains(tip));
+        tips.filter(would_prove).max()
+    }
+
     /// `None` unless we are in lockstep.
     pub fn later_seals(&self, view: &View, seals: &SealBook) -> Option<LaterSeals> {
         let run = self
@@ -90,6 +110,16 @@ impl Recovery {
             value: run.headers.front()?.value,
             sealers: seals.sealers(run.headers.back()?, view.roster()),
         })
+    }
+
+    /// The values of the slots after the tip, as far as the run goes that [`Recovery::later_seals`] speaks of.
+    pub fn values_of_run(&self) -> impl ExactSizeIterator<Item = Hash> {
+        let headers = self
+            .catch_up
+            .unproved
+            .as_ref()
+            .map(|run| run.headers.iter());
+        headers.unwrap_or_default().map(|header| header.value)
     }
 
     /// Those who have sealed `slot` or the run's last header, if that slot is the next in lockstep.

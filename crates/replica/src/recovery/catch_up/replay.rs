@@ -105,6 +105,7 @@ impl Recovery {
                     downloads,
                     has_moved: false,
                     is_fallback: true,
+                    looked_until_ms: 0,
                 }),
                 backing: Default::default(),
                 later_keys: Default::default(),

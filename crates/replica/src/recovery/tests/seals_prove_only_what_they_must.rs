@@ -268,3 +268,19 @@ fn a_fork_is_proved_by_seals_that_would_prove_the_rival_ledger() {
         }
     }
 }
+
+#[test]
+fn a_pledge_binds_its_node_and_counts_toward_its_height() {
+    let mut judge = Judge::with_a_small_slice(1);
+    let values = vec![Hash([4; 32]); 40];
+    (judge.journal).record(JournalEntry::Pledge(crate::Pledge { first: 3, values }));
+    assert!(!judge.may_close(&["b-1", "c-1"]) && judge.may_close(&PEERS));
+    assert_eq!(judge.journal.height(2), Some(42));
+    assert_eq!(judge.journal.gaps(2), []);
+
+    // The journal lets the oldest go. Should the log then lose their ledgers, the node signs nothing in those slots.
+    let values = vec![Hash([5; 32]); 256];
+    (judge.journal).record(JournalEntry::Pledge(crate::Pledge { first: 43, values }));
+    assert_eq!(judge.journal.pledged(42), None);
+    assert!(!judge.journal.is_complete_for(42) && judge.journal.is_complete_for(43));
+}
