@@ -44,7 +44,7 @@ impl Consensus {
         let (tip, membership) = (cx.tip(), cx.membership);
         let reach = MAX_PLEDGED_SLOTS.min(values.len() as u64);
         let pledged = self.journal.last_pledged().saturating_sub(tip);
-        let behind = membership.audience & cx.peers.linked() - cx.peers.at_least(tip + reach);
+        let behind = (membership.audience & cx.peers.linked()) - cx.peers.at_least(tip + reach);
         let is_of_use = reach > pledged.max(cx.window())
             && pledged <= MAX_PLEDGED_SLOTS / 2
             && !(behind & membership.closure).is_empty();

@@ -276,7 +276,7 @@ fn a_pledge_binds_its_node_and_counts_toward_its_height() {
     (judge.journal).record(JournalEntry::Pledge(crate::Pledge { first: 3, values }));
     assert!(!judge.may_close(&["b-1", "c-1"]) && judge.may_close(&PEERS));
     assert_eq!(judge.journal.height(2), Some(42));
-    assert_eq!(judge.journal.gaps(2), []);
+    assert!(judge.journal.gaps(2).is_empty());
 
     // The journal lets the oldest go. Should the log then lose their ledgers, the node signs nothing in those slots.
     let values = vec![Hash([5; 32]); 256];
