@@ -1,11 +1,13 @@
 # Bug 38: one withheld seal on a change of the map kept a new validator out
 
+**Mended.** The rule of the first fix has since been replaced by that of [bug 92](bug-92-fewer-retired-keys-mislead.md), and the last parts of this page say how things stand.
+
 **How it showed.** Of four firms that each need three, one lost its key and replaced it. A liar voted for that ledger and never sealed it. Two seals were all there
 would ever be, so the new validator never got past the change, and the network halted once the liar stopped. No later node or client could have followed it either.
 
 **The cause.** In a slot, a commit certificate and a few seals close a ledger. Every other reader demanded a quorum's seals.
 
-**The fix** is one rule, `Backed` in `crates/ledger/src/commit.rs`. A replay, a snapshot search, a restore, an archive's receipt, the gateway and the Rust wallet use it, and
+**The first fix** was one rule, `Backed` in `crates/ledger/src/commit.rs`. A replay, a snapshot search, a restore, an archive's receipt, the gateway and the Rust wallet use it, and
 the SDK and the outside check are held to its 18 vectors. [The protocol](../docs/protocol.md#where-seals-are-missing) has the steps, and `proof/readers.py` the model of one slot.
 Nodes gather the certificates of a change whose seals are too few, keep them in `commits-N`, and archive them.
 
@@ -14,7 +16,7 @@ Nodes gather the certificates of a change whose seals are too few, keep them in 
 | A certificate, and seals from more firms than the margin, as in a slot | Not built. A vote signs the value and not the header, so margin + 1 liars could pair true votes with any map. In a slot the node applies the value itself, and a reader does not. With `9 of 13` and a margin of 1, two firms could have forged history, where a fork takes five. |
 | Those seals without a certificate | Not built. The survivors of a restart are honest, and a reader that was never given it would follow them. |
 | The certificate of the last slot alone | Not built. An old quorum may have committed that slot, while survivors closed an earlier one of the same window. |
-| **The seals of all that two quorums share, and a window of certificates** | Chosen. Whoever can forge that can fork the ledger anyway. It exists if the honest validators of the old map, living or lost, are a quorum, and those that voted also seal. It needs no margin, which a wallet does not know. |
+| **The seals of all that two quorums share, and a window of certificates** | Chosen at first. Whoever can forge that can fork the ledger anyway. It exists if the honest validators of the old map, living or lost, are a quorum, and those that voted also seal. It needs no margin, which a wallet does not know. |
 
 **The tests.** `one_withheld_seal_does_not_keep_a_new_validator_out_for_good`, and beside it two in which clients and an emptied node follow the change while the liar never seals.
 `missing_seals_are_made_up_for.rs` in `ledger`, `withheld_seals_stop_no_gateway.rs`, and `the_commits_of_a_change_outlast_…` in `store`. The simulator now demands progress past such a change wherever a running node keeps its commits.
@@ -32,16 +34,19 @@ Where every old quorum needs one firm, that firm alone could then give a false m
 a node must wait for its chosen peers. The lab's `trust_edits_under_load` caught it. A replay now also needs the sealers and the last voters together to satisfy the node's own set, and the simulator
 demands progress past a change only then. `a_firm_waits_for_its_partners_though_commits_prove_what_the_others_close` failed before.
 
-**The cost.** Two new messages, and `commits` in `MapChange`, so old and new nodes cannot link. Such a change takes some kilobytes more, for good. A reader that still holds an old map can be misled
-by the retired keys of a set that could have forked that map, which is two of four, where it took three.
+**The mend of the third hole stranded a firm** whose set was not satisfied by those who took part in a change, if a withheld seal also left that change without a quorum's. A partner's new key
+counted for nothing, since `later_keys.rs` wanted a quorum's seals. It now takes a quorum's commit too, and counts the voters, the sealers and the successors together toward the firm's set.
+`a_withheld_seal_does_not_keep_a_firm_from_its_partners_new_key` was expected to fail, and now passes. The simulator demands progress in that case too.
 
-**What is left.**
+**The other points that were left,** now that one certificate proves a change by itself:
 
-- Those retired keys, which are [bug 92](bug-92-fewer-retired-keys-mislead.md).
-- The mend of the third hole strands a firm whose set was not satisfied by those who took part in a change, if a liar's withheld seal also leaves that change without a quorum's. A partner's new key
-  then counts for nothing, since `later_keys.rs` wants a quorum's seals. The node waits until a snapshot takes it past. `a_withheld_seal_does_not_keep_a_firm_from_its_partners_new_key` is expected
-  to fail, and passes without that mend. Counting the successors' seals among the participants should end it, and was not tried.
-- By reading: if the lost validator dies within the change's own window, it may have been the only honest node with the certificate of an earlier slot.
-- The two quorums are found greedily. In a lopsided map the search may miss a pair that exists.
-- A firm that every quorum needs can still withhold its seal on its own expulsion.
-- Certificates are kept for good only at changes of the map. A node outside the map that meets 2,048 ledgers in a row without a quorum's seals needs their certificates from a peer's log.
+- The certificates of the window's earlier slots are no longer needed, so it does not matter who held them.
+- A firm that every quorum needs gains nothing by withholding its seal on its own expulsion, since its vote proves that. The vector "a commit needs no seal beside it" shows the readers' side.
+- A node outside the map that meets thousands of ledgers without a quorum's seals goes by any later certificate, so peers may have pruned the others: see [bug 46](bug-46-a-needed-node-with-amnesia.md).
+  `nor_does_it_where_thousands_of_ledgers_before_the_change_lack_that_seal_too` has 4,200 of them.
+- The two quorums are still found greedily, but only for a reader that is no node, and whose own set neither the voters, the sealers nor its own firm's seals satisfy. If the search misses, that reader waits for its own firm's seal.
+
+**The cost.** Two new messages, and `commits` in `MapChange`, so old and new nodes cannot link. Such a change takes some kilobytes more, for good.
+
+**What it assumes.** Some node that lasts got the certificate of the change's slot. A node can also close a slot on its peers' acceptances, so one that is lost for good within that very slot could be the only honest one that had it.
+That was found by reading, and has no test.

@@ -1,6 +1,6 @@
 # Bug 46: a needed node with amnesia halts an honest quorum
 
-This bug has several parts. Two are mended, and two stay open.
+This bug has several parts. Three are mended, and one stays open.
 
 **Mended: a liar kept a node from learning its fence, and the operator had to guess a future slot.** An override for a slot that the node has
 named now also acts later, as soon as the node would name another. `a_second_loss_in_the_same_stall_…` takes that path.
@@ -16,14 +16,15 @@ ledger, with one liar. So A must wait for D, or for an operator who spends the m
 `an_honest_quorum_goes_on_by_itself_though_a_member_has_lost_its_disk` shows it, and is expected to fail. The time behind the fence is already
 the least that the argument allows: one window of ledgers, which an idle network closes at once.
 
-**Open, and not tried: a laggard whose one commit certificate is damaged or pruned.**
-`a_laggard_follows_a_survivor_whose_certificate_of_one_slot_has_rotted` shows it, and is expected to fail. The survivor fetches the damaged ledger
-again, which comes without a certificate, and its partner then leaves. A mend would fetch and store the certificate with a repaired ledger, and
-keep certificates in archives. No test shows the pruned case, since no simulated node prunes.
+**Mended: a laggard whose one commit certificate was damaged or pruned.** The survivor fetched the damaged ledger again, which comes without a certificate, and its partner then left.
+Since [bug 92](bug-92-fewer-retired-keys-mislead.md), most values name the header one window before them. So a laggard replays up to that on one recent certificate, and needs each slot's own only for the last window,
+which is never pruned. If the certificates at the end of its run of 2,048 headers are gone too, the run grows until it reaches one that is not, up to four million headers.
+`a_laggard_follows_a_survivor_whose_certificate_of_one_slot_has_rotted` was expected to fail, and now passes. No simulated node prunes, so in `a_laggard_follows_a_survivor_that_has_pruned_thousands_of_certificates`
+the laggard is deaf to the old certificates instead. Our first attempt fetched a repaired ledger's certificate from peers and kept it. That passed the first test, did nothing for pruning, and was taken out again.
 
 **The lab's tests.** `with_old_disks_…` and `with_empty_disks_…` met this halt by chance. They killed two more firms 7 s after the first two were
 back, and a busy machine had not closed a window of ledgers by then. The second kill now waits until all vote (`once_all_vote`), and payments must be
 confirmed in the same 5.5 s after it. The limit of 7 s is now held in simulated time, on the same network, by
 `two_firms_that_have_lost_their_disks_vote_again_within_seven_seconds`.
 
-**The cost.** A few more relayed statements for a node that is stuck in lockstep.
+**The cost.** A few more relayed statements for a node that is stuck in lockstep. A run that grows takes 256 bytes for each header.

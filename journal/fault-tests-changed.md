@@ -254,3 +254,9 @@ Tests that were only added to, or that only follow a changed interface with the 
 | `a_restarted_node_has_nothing_relayed_…` | The node is paused for the first 240 ms of its three seconds, until its neighbours' links are up. | With too few links for a quorum it rightly asks for relays, which is not the case that this is about. The distant link still comes up after it is level. The assertions are the same. | A reader who did not write it: as strict. With the rule for links that are coming up taken out, it fails. |
 | `a_node_keeps_up_through_a_relay_that_needs_it` | Its plan moved into a function, which a new test shares. | Nothing else changed. | A reader who did not write it: the plan is the same. |
 | `an_amendment_that_comes_first_costs_one_more_plan` | Its last payment is drawn again, up to five times, if it loses an input to a drawn client's. | That one was rightly rejected. A payment must still be confirmed, and no other answer is excused. | A reader who did not write it: as strict. It still ends only on a confirmation. |
+| `missing_seals_are_made_up_for.rs` and its vectors (bug 92) | The proofs have one commit whose value names its header, in place of a window. The cases about a window and about the sealers' overlap went with that rule, and forgeries on true votes came in. A reader keeps one commit. In the test of an unproved restart, the single firm now alters the header. | What is now taken without seals is signed by a quorum. Every forgery that was refused still is, and the test of bug 92 has its assertion unchanged. | Not yet |
+| `withheld_seals_stop_no_gateway.rs` (bug 92) | Its header's value names that header. | No assertion changed. | Not yet |
+| `a_commit_that_nobody_asked_for_…` (bug 92) | A node must keep the commit that names the change's header, in place of a window of them. | That is now the whole proof. The new key must still vote. | Not yet |
+| `stall_before_change` in `overlapping_slots_lose_nothing.rs` (bug 92) | While an earlier slot is held, the last slot with a vote is the one before the change. | The slot of a change now opens only once it is the first. It asserts as exactly which slot has a vote and which has none. | Not yet |
+| `freed_by_commits` in the simulator's `margins.rs` (bugs 38 and 92) | It goes by the new proof, and counts a partner's later key. | It demands progress of more nodes, and no longer asks for an overlap of sealers. | Not yet |
+| `proof/readers.py`, and the outside check's `IsBacked` (bug 92) | Both follow the new rule. | The model keeps its promise under a weaker assumption, with four controls. | Not yet |

@@ -1,54 +1,50 @@
-"""A reader that takes a header on seals takes the true one, even where liars withheld some of the seals.
+"""A reader that takes a header on a commit certificate takes the true one, unless a whole quorum's keys are in the wrong hands.
 
-A header is what a value leads to. Votes sign only the value, so liars can pair true votes with a header of their own. And
-the survivors of a restart that the reader was never given are honest, and seal headers that no quorum has closed.
-This model has one slot. A reader asks for the commits of a whole window, since that many slots may have been open at a halt.
+A header is what a value leads to. Votes sign only the value, so the value of a ledger that changes the map also names that header.
+Other values name the header one window before, and the same argument holds with that as `result_of`.
+Here `honest` means that nobody else has the node's key, then or later. So this asks much less than agreement does: only that each
+quorum has one such node, and not that any two share one. no_wedge.py shows that, while they do, only one value is committed.
 """
-from z3 import And, Const, DeclareSort, Exists, ForAll, Function, Implies, Not, Or
+from z3 import And, BoolSort, Const, DeclareSort, Exists, ForAll, Function, Implies
 
 from checker import grown
-from quorums import MEMBER, N, NO, Node, Nodes, P, Q, V, Value, W, all_honest_in, honest, member, share_an_honest_node
+from quorums import N, NO, Node, Nodes, Q, V, Value, all_honest_in, honest, share_an_honest_node
 
 Header = DeclareSort("Header")
 H = Const("H", Header)
-# Every `Nodes` is a quorum of the reader's map. A header names its value, and only one header follows from a value.
-value_of = Function("value_of", Header, Value)
+# Every `Nodes` is a quorum of the reader's map. Anyone can make a value that names any header.
+names = Function("names", Value, Header, BoolSort())
 result_of = Function("result_of", Value, Header)
 
 STATE = {
-    # The votes to commit of one round. no_wedge.py shows that other rounds commit no other value.
+    "prepared": ([Node, Value], NO),
     "committed": ([Node, Value], NO),
-    "sealed": ([Node, Header], NO),
-    "believed": ([Header], NO),
+    "believed": ([Value, Header], NO),
 }
 
 
 def assumptions(keeps):
-    return [ForAll([Q, P], share_an_honest_node(Q, P))]
+    return [keeps("no quorum's keys are all in the wrong hands", ForAll([Q], share_an_honest_node(Q, Q)))]
 
 
-def in_controls():
-    return [ForAll([V], value_of(result_of(V)) == V)]
+def is_right(value):
+    return ForAll([H], Implies(names(value, H), H == result_of(value)))
 
 
 def steps(x, pick, keeps):
-    node, value, header = pick("node", Node), pick("value", Value), pick("header", Header)
-    voters, one, other = (pick(name, Nodes) for name in ("voters", "one", "other"))
-    sealer = pick("sealer", Node)
-
-    def has_sealed(it):
-        return Or(Not(honest(it)), x.sealed(it, header))
-
-    overlap = ForAll([MEMBER], Implies(And(member(MEMBER, one), member(MEMBER, other)), has_sealed(MEMBER)))
+    node, value, header, quorum = pick("node", Node), pick("value", Value), pick("header", Header), pick("quorum", Nodes)
+    has_prepared = all_honest_in(quorum, lambda it: x.prepared(it, value))
+    prepares = dict(prepared=grown(x.prepared, node, value))
     return {
-        "commit": (And(honest(node), ForAll([V], Not(x.committed(node, V)))), dict(committed=grown(x.committed, node, value))),
-        # For any value at all, since the node may have closed it under a restart.
-        "seal": (And(honest(node), value_of(result_of(value)) == value), dict(sealed=grown(x.sealed, node, result_of(value)))),
+        "prepare": (And(honest(node), keeps("a voter works the header out for itself", is_right(value))), prepares),
+        # In a later round, on a prepare certificate, and with no check of its own.
+        "carry over": (And(honest(node), has_prepared), prepares),
+        "commit": (And(honest(node), has_prepared), dict(committed=grown(x.committed, node, value))),
         "believe": (
             And(
-                keeps("seals by all that two quorums share", overlap, And(member(sealer, voters), has_sealed(sealer))),
-                keeps("a quorum's votes to commit", all_honest_in(voters, lambda it: x.committed(it, value_of(header))))),
-            dict(believed=grown(x.believed, header))),
+                keeps("the value names the header", names(value, header)),
+                keeps("a quorum's votes to commit", all_honest_in(quorum, lambda it: x.committed(it, value)))),
+            dict(believed=grown(x.believed, value, header))),
     }
 
 
@@ -58,21 +54,23 @@ def is_committed(x, value):
 
 def invariant(x):
     return [
-        ForAll([N, V, W], Implies(And(x.committed(N, V), x.committed(N, W)), V == W)),
-        ForAll([N, H], Implies(x.sealed(N, H), H == result_of(value_of(H)))),
-        ForAll([H], Implies(x.believed(H), And(H == result_of(value_of(H)), is_committed(x, value_of(H))))),
+        ForAll([N, V], Implies(x.prepared(N, V), is_right(V))),
+        ForAll([N, V], Implies(x.committed(N, V), is_right(V))),
+        ForAll([V, H], Implies(x.believed(V, H), And(H == result_of(V), is_committed(x, V)))),
     ]
 
 
 def promises(x):
     header, value = Const("header", Header), Const("value", Value)
     return {
-        "a believed header is that of the value which a quorum committed":
-            Implies(And(x.believed(header), is_committed(x, value)), header == result_of(value)),
+        "a believed header is that of a value which a quorum committed":
+            Implies(x.believed(value, header), And(header == result_of(value), is_committed(x, value))),
     }
 
 
 CONTROLS = {
-    "seals by all that two quorums share": "commit, believe",
-    "a quorum's votes to commit": "commit, seal, believe",
+    "no quorum's keys are all in the wrong hands": "believe",
+    "a voter works the header out for itself": "prepare, commit, believe",
+    "the value names the header": "prepare, commit, believe",
+    "a quorum's votes to commit": "believe",
 }

@@ -70,7 +70,7 @@ func (j *judge) isProved(before *protocol.TrustMap, change mapChange, firm strin
 	if len(change.Commits) == 0 {
 		return before.Proves(j.chain.Network, change.Header, change.Seals, firm)
 	}
-	return before.IsBacked(j.chain.Network, change.Backed, min(change.Header.Sequence, j.chain.Genesis.Charter.Window()), firm)
+	return before.IsBacked(j.chain.Network, change.Backed, firm)
 }
 
 // edits requires that no firm came to rely on itself alone, although one asked to; and that every node can lead a reader

@@ -39,6 +39,9 @@ func encode(out []byte, v reflect.Value) []byte {
 		}
 		return encode(append(out, 1), v.Elem())
 	case reflect.Struct:
+		if value, ok := v.Interface().(Value); ok {
+			return append(out, value.encoded()...)
+		}
 		_, isChoice := v.Interface().(choice)
 		for i := range v.NumField() {
 			if !isChoice {
@@ -112,7 +115,9 @@ func (r *reader) decode(v reflect.Value) {
 			r.failed = true
 		}
 	case reflect.Struct:
-		if _, isChoice := v.Interface().(choice); !isChoice {
+		if value, ok := v.Addr().Interface().(*Value); ok {
+			value.read(r)
+		} else if _, isChoice := v.Interface().(choice); !isChoice {
 			for i := range v.NumField() {
 				r.decode(v.Field(i))
 			}

@@ -151,13 +151,12 @@ func (c *Chain) Append(raw []byte) error {
 func (c *Chain) admitValue(ledger *Ledger) error {
 	v, parent := ledger.Value, c.Headers[c.Tip()]
 	_, byValidator := c.Maps[c.Tip()].Validators()[v.Proposer]
-	signed := H("value-signed", v.Network, v.TrustMap, v.Sequence, v.CloseTime, v.Interval, v.Avoid, v.Manifest, v.Proposer)
 	switch {
 	case v.Network != c.Network || v.Sequence != parent.Sequence+1 || v.TrustMap != parent.TrustMap:
 		return errors.New("its value does not follow the header before")
 	case len(v.Avoid) > len(c.Maps[c.Tip()].Nodes()):
 		return errors.New("its value advises against more nodes than there are")
-	case !byValidator || !Verify(v.Proposer, signed, v.Signature):
+	case !byValidator || !v.isSigned():
 		return errors.New("no validator signed its value")
 	case v.Manifest != H("manifest", ledger.Manifest) || len(ledger.Manifest) > 8192:
 		return errors.New("its manifest is not that of its value, or is too long")
@@ -288,7 +287,7 @@ func (c *Chain) header(parent Header, ledger *Ledger) (Header, error) {
 	if c.Maps[n] != c.Maps[n-1] {
 		trustMap = c.Maps[n].Hash()
 	}
-	return Header{n, parent.Hash(), H("value", ledger.Value), c.CloseTimeOf(ledger.Value), H("results", ledger.Results),
+	return Header{n, parent.Hash(), ledger.Value.Hash(), c.CloseTimeOf(ledger.Value), H("results", ledger.Results),
 		uint32(len(leaves)), merkleRoot(leaves), HashBytes("outputs", EndToEnd(c.Outputs[parent.OutputCount:])),
 		uint64(len(c.Outputs)), state, trustMap, c.Rulebooks[n].Hash()}, err
 }

@@ -1,9 +1,6 @@
 package protocol
 
-import (
-	"maps"
-	"slices"
-)
+import "maps"
 
 const commitTag uint8 = 2
 
@@ -17,6 +14,7 @@ type Commit struct {
 		Serial    uint32
 		Signature Signature
 	}
+	Inner Hash
 }
 
 // Backed is a header that names a new map, with its seals and with the commits that may make up for missing ones.
@@ -26,9 +24,9 @@ type Backed struct {
 	Commits []Commit
 }
 
-// ProvesChange takes the steps of "Where seals are missing" in section 6. The last `slots` ledgers need their commits.
-func (m *TrustMap) ProvesChange(network Hash, b Backed, slots uint64, firm string) bool {
-	return m.convinces(m.standing(network, b, firm)) || m.IsBacked(network, b, slots, firm)
+// ProvesChange takes the steps of "Where seals are missing" in section 6.
+func (m *TrustMap) ProvesChange(network Hash, b Backed, firm string) bool {
+	return m.convinces(m.standing(network, b, firm)) || m.IsBacked(network, b, firm)
 }
 
 // standing gives the sealers, and the firm whose quorum set must be satisfied: none, if its own validators have sealed.
@@ -40,21 +38,19 @@ func (m *TrustMap) standing(network Hash, b Backed, firm string) (Keys, string) 
 	return sealers, firm
 }
 
-// IsBacked is ProvesChange, except that the commits must hold even where the seals would do without them.
-func (m *TrustMap) IsBacked(network Hash, b Backed, slots uint64, firm string) bool {
-	sealers, firm := m.standing(network, b, firm)
-	if slots == 0 || uint64(len(b.Commits)) < slots {
+// IsBacked is ProvesChange, except that the commit must hold even where the seals would do without it.
+func (m *TrustMap) IsBacked(network Hash, b Backed, firm string) bool {
+	if len(b.Commits) == 0 {
 		return false
 	}
-	var headers []Header
-	var voters Keys
-	for _, commit := range b.Commits[uint64(len(b.Commits))-slots:] {
-		if voters = m.voters(network, commit); voters == nil {
-			return false
-		}
-		headers = append(headers, commit.Header)
+	commit := b.Commits[len(b.Commits)-1]
+	witnesses := m.voters(network, commit)
+	if witnesses == nil || commit.Header != b.Header || H("value-with-outcome", commit.Inner, b.Header.Outcome()) != b.Header.Value {
+		return false
 	}
-	return isChain(headers) && headers[len(headers)-1] == b.Header && m.isOverlap(sealers, voters, firm)
+	sealers, firm := m.standing(network, b, firm)
+	maps.Copy(witnesses, sealers)
+	return m.convinces(witnesses, firm) || m.isOverlap(witnesses, firm)
 }
 
 // voters is nil unless they are a quorum, each votes once, and every signature holds.
@@ -73,32 +69,22 @@ func (m *TrustMap) voters(network Hash, c Commit) Keys {
 	return voters
 }
 
-func (m *TrustMap) isOverlap(sealers, voters Keys, firm string) bool {
-	var order []Key
-	others := Keys{}
+func (m *TrustMap) isOverlap(witnesses Keys, firm string) bool {
+	first, second := Keys{}, maps.Clone(witnesses)
+	for key := range m.Validators() {
+		first[key] = true
+	}
 	for _, node := range m.Nodes() {
-		if node.Role == Validator && !sealers[node.Key] {
-			order, others[node.Key] = append(order, node.Key), true
+		if !first[node.Key] || witnesses[node.Key] {
+			continue
+		}
+		if delete(first, node.Key); m.convinces(first, firm) {
+			second[node.Key] = true
+		} else {
+			first[node.Key] = true
 		}
 	}
-	isEnough := func(keys Keys) bool {
-		all := maps.Clone(sealers)
-		maps.Copy(all, keys)
-		return m.convinces(all, firm)
-	}
-	splits := func(first Keys) bool {
-		second := Keys{}
-		for _, key := range order {
-			had := first[key]
-			if delete(first, key); had && !isEnough(first) {
-				first[key] = true
-			} else {
-				second[key] = true
-			}
-		}
-		return isEnough(first) && isEnough(second)
-	}
-	return len(m.LargestQuorum(others)) == 0 && slices.ContainsFunc([]Keys{among(others, voters), maps.Clone(others)}, splits)
+	return m.convinces(first, firm) && m.convinces(second, firm)
 }
 
 func among(keys, those Keys) Keys {

@@ -55,6 +55,43 @@ type Value struct {
 	Manifest  Hash
 	Proposer  Key
 	Signature Signature
+	// It is no `Option`: the top bit of the encoded Sequence says that it follows.
+	Outcome *Hash
+}
+
+const hasOutcome = 1 << 63
+
+func (v Value) encoded() []byte {
+	sequence, outcome := v.Sequence, []byte(nil)
+	if v.Outcome != nil {
+		sequence, outcome = sequence|hasOutcome, v.Outcome[:]
+	}
+	return append(Encode(v.Network, v.TrustMap, sequence, v.CloseTime, v.Interval, v.Avoid, v.Manifest, v.Proposer, v.Signature), outcome...)
+}
+
+func (v *Value) read(r *reader) {
+	for _, field := range []any{&v.Network, &v.TrustMap, &v.Sequence, &v.CloseTime, &v.Interval, &v.Avoid, &v.Manifest, &v.Proposer, &v.Signature} {
+		r.read(field)
+	}
+	if v.Sequence&hasOutcome != 0 {
+		v.Sequence, v.Outcome = v.Sequence&^hasOutcome, new(Hash)
+		r.read(v.Outcome)
+	}
+}
+
+func (v Value) Hash() Hash {
+	if v.Outcome == nil {
+		return H("value", v)
+	}
+	return H("value-with-outcome", H("value", v), *v.Outcome)
+}
+
+func (v Value) isSigned() bool {
+	fields := []any{v.Network, v.TrustMap, v.Sequence, v.CloseTime, v.Interval, v.Avoid, v.Manifest, v.Proposer}
+	if v.Outcome != nil {
+		fields = append(fields, *v.Outcome)
+	}
+	return Verify(v.Proposer, H("value-signed", fields...), v.Signature)
 }
 
 // Entry lists a batch in a manifest. Lane is a node's number in the trust map.
@@ -100,6 +137,12 @@ type Header struct {
 }
 
 func (h Header) Hash() Hash { return H("header", h) }
+
+// Outcome is all of the header but its value.
+func (h Header) Outcome() Hash {
+	h.Value = Hash{}
+	return H("outcome", h)
+}
 
 // Signed is a seal, or the approval of an edit.
 type Signed struct {

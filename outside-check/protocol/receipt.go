@@ -101,13 +101,13 @@ type Proof struct {
 }
 
 // Verify checks the file for a reader whose newest map is `m`, which ledger `since` left.
-func (p *Proof) Verify(network Hash, m *TrustMap, since, window uint64, firm string) (Hash, error) {
+func (p *Proof) Verify(network Hash, m *TrustMap, since uint64, firm string) (Hash, error) {
 	last := since
 	for _, next := range p.Maps {
 		if next.Header.Sequence <= since {
 			continue
 		}
-		if next.Header.Sequence <= last || !m.ProvesChange(network, next.Backed, min(window, next.Header.Sequence-last), firm) ||
+		if next.Header.Sequence <= last || !m.ProvesChange(network, next.Backed, firm) ||
 			next.Map.Hash() != next.Header.TrustMap || !next.Map.wellFormed() {
 			return Hash{}, fmt.Errorf("the map of ledger %d is not proved", next.Header.Sequence)
 		}

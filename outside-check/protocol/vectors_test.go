@@ -50,6 +50,7 @@ type vectors struct {
 	}
 	MissingSeals struct {
 		Genesis string
+		Ledger  string
 		Proofs  []struct {
 			What, Firm string
 			Proof      Proof
@@ -155,7 +156,7 @@ func TestTheVectorsAgreeWithTheText(t *testing.T) {
 		if len(p.Known) > 0 {
 			newest = p.Known[len(p.Known)-1]
 		}
-		if _, err := p.Proof.Verify(v.Genesis.Hash, &newest.Map, newest.Header.Sequence, genesis.Charter.Window(), p.Firm); (err == nil) != p.Valid {
+		if _, err := p.Proof.Verify(v.Genesis.Hash, &newest.Map, newest.Header.Sequence, p.Firm); (err == nil) != p.Valid {
 			t.Errorf("proof: %s: %v", p.What, err)
 		}
 	}
@@ -173,8 +174,15 @@ func TestMissingSealsAreMadeUpForByTheText(t *testing.T) {
 	if bytes, _ := hex.DecodeString(v.MissingSeals.Genesis); Decode(bytes, &genesis) != nil || len(v.MissingSeals.Proofs) == 0 {
 		t.Fatal("no genesis, or no proofs")
 	}
+	var l Ledger
+	if bytes, _ := hex.DecodeString(v.MissingSeals.Ledger); Decode(bytes, &l) != nil || l.Value.Outcome == nil {
+		t.Fatal("no ledger whose value names an outcome")
+	}
+	if l.Value.Hash() != l.Header.Value || *l.Value.Outcome != l.Header.Outcome() || !l.Value.isSigned() {
+		t.Error("the value does not name its header")
+	}
 	for _, p := range v.MissingSeals.Proofs {
-		if _, err := p.Proof.Verify(H("genesis", genesis), &genesis.Map, 0, genesis.Charter.Window(), p.Firm); (err == nil) != p.Valid {
+		if _, err := p.Proof.Verify(H("genesis", genesis), &genesis.Map, 0, p.Firm); (err == nil) != p.Valid {
 			t.Errorf("%s: %v", p.What, err)
 		}
 	}

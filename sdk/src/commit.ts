@@ -45,25 +45,15 @@ export function votersOf(network: Hex, map: TrustMap, { header, round, votes }: 
   return largestQuorum(map, names).size > 0 ? names : undefined;
 }
 
-/** Whether every quorum has one of `sealers`. */
-export function cannotDoWithout(map: TrustMap, sealers: Set<string>): boolean {
-  const others = validatorsOf(map.firms).filter(({ name }) => !sealers.has(name));
-  return largestQuorum(map, new Set(others.map(({ name }) => name))).size === 0;
-}
-
-/** Whether two quorums that satisfy the set of `firm` have none but `sealers` in common. */
-export function isOverlap(map: TrustMap, sealers: Set<string>, voters: Set<string>, firm: string): boolean {
+/** Whether two quorums that satisfy the set of `firm` have none but `shared` in common. */
+export function isOverlap(map: TrustMap, shared: Set<string>, firm: string): boolean {
   const all = validatorsOf(map.firms).map(({ name }) => name);
-  const others = all.filter((name) => !sealers.has(name));
-  const isEnough = (names: string[]) => convinces(map, new Set([...sealers, ...names]), firm);
-  const splits = (start: string[]) => {
-    let first = start;
-    for (const spare of start) {
-      const fewer = first.filter((name) => name !== spare);
-      if (isEnough(fewer)) first = fewer;
-    }
-    return isEnough(first) && isEnough(others.filter((name) => !first.includes(name)));
-  };
-  const starts = [others.filter((name) => voters.has(name)), others];
-  return starts.some(splits);
+  const others = all.filter((name) => !shared.has(name));
+  const isEnough = (names: string[]) => convinces(map, new Set([...shared, ...names]), firm);
+  let first = others;
+  for (const spare of others) {
+    const fewer = first.filter((name) => name !== spare);
+    if (isEnough(fewer)) first = fewer;
+  }
+  return isEnough(first) && isEnough(others.filter((name) => !first.includes(name)));
 }

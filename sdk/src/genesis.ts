@@ -16,11 +16,6 @@ const genesis = struct({
 
 export type Genesis = Value<typeof genesis>;
 
-/** How many slots may be open at once. It never changes. */
-export function windowOf({ charter }: Genesis): number {
-  return Math.max(1, Math.min(charter.max_open_slots, Math.floor(1000 / charter.ledger_ms)));
-}
-
 /** From the bytes that a node serves at /v1/genesis. */
 export function decodeGenesis(bytes: Uint8Array): Genesis {
   return decode(genesis, bytes);

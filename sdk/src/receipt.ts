@@ -2,9 +2,9 @@
 
 import { base64, hex } from "@scure/base";
 import { type Hex, type Value, decode, encode, hash, hex32, struct, u32, u64 } from "./codec.js";
-import { type Votes, cannotDoWithout, isOverlap, votersOf } from "./commit.js";
+import { type Votes, isOverlap, votersOf } from "./commit.js";
 import { check } from "./error.js";
-import { type Genesis, networkOf, windowOf } from "./genesis.js";
+import { type Genesis, networkOf } from "./genesis.js";
 import { verifies } from "./keys.js";
 import { type Payment, decodePayment, paymentId } from "./payment.js";
 import { type Rulebook, canonical, rulebookHash } from "./rulebook.js";
@@ -35,6 +35,7 @@ const header = struct({
   trust_map: hex32,
   rulebook: hex32,
 });
+const withOutcome = struct({ inner: hex32, outcome: hex32 });
 const leaf = struct({ id: hex32, firstOutput: u64 });
 const sealed = struct({ network: hex32, sequence: u64, header: hex32 });
 
@@ -47,10 +48,12 @@ interface Sealed {
 
 interface Commit extends Votes {
   header: Header;
+  /** The inner hash of a value that names its outcome. It ties the rest of the header to the votes. */
+  inner?: Hex;
 }
 
 interface Backed extends Sealed {
-  /** Where the seals are too few: the commit certificates of the window that ends with this ledger, oldest first. */
+  /** Where the seals are too few: this ledger's commit certificate, alone or as the last. */
   commits?: Commit[];
 }
 
@@ -200,7 +203,7 @@ export class Verifier {
     };
     const { sequence, trust_map } = sealed.header;
     const isSealed = this.#isSealed(count, sealed, this.restarts);
-    if (!isSealed) sealed.commits = (given.commits ?? []).slice(-windowOf(this.genesis)).map(plainCommit);
+    if (!isSealed) sealed.commits = (given.commits ?? []).slice(-1).map(plainCommit);
     const follows =
       sequence > this.sequence && mapHash(sealed.map) === trust_map && (isSealed || this.#isBacked(sealed));
     check(follows, "unproved", `the trust map given for ledger ${sequence} does not follow from the one in hand`);
@@ -229,24 +232,17 @@ export class Verifier {
     return convinces(map, sealers, this.#firmToSatisfy(map, sealers));
   }
 
-  /** Whether its commits make up for the seals that it lacks, under the newest map. */
+  /** Whether its commit makes up for the seals that it lacks, under the newest map. */
   #isBacked(sealed: Backed): boolean {
     const unwidened = this.#mapAfter(this.#maps.length);
     const map = widened(unwidened, this.restarts);
-    const slots = Math.min(windowOf(this.genesis), sealed.header.sequence - this.sequence);
-    const commits = (sealed.commits ?? []).slice(-slots);
-    const [last, sealers] = [commits.at(-1), this.#sealers(map, sealed)];
-    const voters = commits.map((commit) => votersOf(this.#network, map, commit));
-    return (
-      last !== undefined &&
-      commits.length === slots &&
-      headerHash(last.header) === headerHash(sealed.header) &&
-      isChain(commits.map((commit) => commit.header)) &&
-      voters.every((names) => names !== undefined) &&
-      cannotDoWithout(map, sealers) &&
-      // The survivors of an unproved restart may share only liars with an old quorum.
-      isOverlap(unwidened, sealers, voters.at(-1) ?? new Set(), this.#firmToSatisfy(map, sealers))
-    );
+    const commit = sealed.commits?.at(-1);
+    if (!commit || headerHash(commit.header) !== headerHash(sealed.header) || !namesItsHeader(commit)) return false;
+    const [voters, sealers] = [votersOf(this.#network, map, commit), this.#sealers(map, sealed)];
+    if (!voters) return false;
+    const [witnesses, firm] = [new Set([...sealers, ...voters]), this.#firmToSatisfy(map, sealers)];
+    // The survivors of an unproved restart may share only liars with an old quorum.
+    return convinces(map, witnesses, firm) || isOverlap(unwidened, witnesses, firm);
   }
 
   /** None, if the firm's own validators have sealed: it may have edited out partners that will never seal again. */
@@ -269,10 +265,16 @@ function isChain(headers: Header[]): boolean {
   return headers.slice(1).every(({ parent }, place) => parent === hashes[place]);
 }
 
+/** Whether the value that its votes sign names all of its header. */
+function namesItsHeader({ header: fields, inner }: Commit): boolean {
+  const outcome = hash("outcome", encode(header, { ...fields, value: "00".repeat(32) }));
+  return inner?.length === 64 && hash("value-with-outcome", encode(withOutcome, { inner, outcome })) === fields.value;
+}
+
 /** Without any field that no signature covers. */
 function plainCommit(given: Commit): Commit {
   const votes = given.votes.map(({ signer, lead, serial, signature }) => ({ signer, lead, serial, signature }));
-  return { header: decode(header, encode(header, given.header)), round: given.round, votes };
+  return { header: decode(header, encode(header, given.header)), round: given.round, votes, inner: given.inner ?? "" };
 }
 
 /** Where a connection keeps its `Verifier`'s maps between runs. Use one for each network. */

@@ -1,20 +1,19 @@
 //! Proving a ledger although some of the quorum that closed it withhold their seals.
 //!
 //! A liar can vote for a ledger and never seal it. If the others needed its vote, no quorum's seals exist, and for a ledger
-//! that changes the trust map no later seals can stand in. What the liar cannot withhold is its vote to commit. But a vote
-//! signs only the slot's value, and not the header that the value leads to. So such a proof has two halves:
+//! that changes the trust map no later seals can stand in. What the liar cannot withhold is its vote to commit. A vote signs
+//! only the slot's value. So the value of such a ledger also names the header that it leads to, and an honest validator
+//! prepares it only once it has worked that header out for itself. The commit certificate is then as good as a quorum's
+//! seals, and takes as many keys to forge. `proof/readers.py` checks the argument.
 //!
-//! 1. The sealers are all that two of the reader's quorums have in common, and no quorum can do without them. If they were
-//!    all lying, they could fork the ledger anyway. So one is honest, and the header is the one that it applied.
-//! 2. A quorum has voted to commit each value of the last window. So that honest sealer did not go by a restart that the
-//!    reader was never given.
-//!
-//! With four firms that each need three, that takes the seals of two. `proof/readers.py` checks the argument.
+//! Other values name the header one window before them, which every voter has applied. A node that is behind goes by those
+//! for as long as a liar that everyone needs seals nothing.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use trellis_quorum::NodeSet;
 
+use crate::proposal::WITH_OUTCOME;
 use crate::trust::Roster;
 use crate::{Domain, Hash, Header, PublicKey, SecretKey, Signature};
 
@@ -30,6 +29,9 @@ pub struct Commit {
     pub header: Header,
     pub round: u32,
     pub votes: Vec<CommitVote>,
+    /// The inner hash of a value that names an outcome. It ties the named header to the votes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub inner: Option<Hash>,
 }
 
 /// One validator's vote to commit. `lead` and `serial` give its place among that validator's statements.
@@ -51,6 +53,7 @@ impl Commit {
             header: header.clone(),
             round: 1,
             votes: Vec::new(),
+            inner: None,
         };
         for (serial, key) in (0..).zip(voters) {
             let mut vote = CommitVote {
@@ -76,6 +79,17 @@ impl Commit {
         (is_quorum && self.votes.iter().all(is_signed)).then_some(voters)
     }
 
+    /// Whether the value that its votes sign names all of its header.
+    pub fn names_its_header(&self) -> bool {
+        (self.inner).is_some_and(|inner| self.header.value_naming_it(inner) == self.header.value)
+    }
+
+    /// Whether that value names `earlier`, the header one window before it.
+    pub fn names_earlier(&self, earlier: &Header) -> bool {
+        let value = |inner| WITH_OUTCOME.hash_of(&(inner, earlier.hash()));
+        self.inner.map(value) == Some(self.header.value)
+    }
+
     fn digest(&self, network: &Hash, vote: &CommitVote) -> Hash {
         let (slot, statement) = (
             self.header.sequence,
@@ -92,83 +106,65 @@ impl Commit {
     }
 }
 
-/// A header that its sealers do not prove by themselves, with the commits that may make up for the missing seals.
+/// A header that its sealers do not prove by themselves, with the commit that may make up for the missing seals.
 pub struct Backed<'a> {
     pub header: &'a Header,
     /// Those whose seals on it have been verified.
     pub sealers: NodeSet,
-    /// Of consecutive ledgers, oldest first. The last is the header's own.
+    /// Only the last counts, and it must be the header's own.
     pub commits: &'a [Commit],
 }
 
 impl Backed<'_> {
-    /// Whether it is proved under `roster` to a reader who already trusts ledger `since`. `is_trusted` says whether a quorum
-    /// satisfies that reader's own quorum set.
+    /// Whether it is proved under `roster`. `is_trusted` says whether a quorum satisfies the reader's own quorum set.
+    ///
+    /// A partner that the reader needs may have been lost before the ledger. It is then enough that two quorums which
+    /// do satisfy the reader have only witnesses in common, since those could fork its ledger anyway.
     pub fn is_proved(
         &self,
         network: &Hash,
         roster: &Roster,
-        window: u64,
-        since: u64,
         is_trusted: impl Fn(&NodeSet) -> bool,
     ) -> bool {
-        let slots = self.header.sequence.saturating_sub(since).min(window);
-        roster.cannot_do_without(&self.sealers)
-            && self
-                .last_voters(network, roster, slots)
-                .is_some_and(|voters| {
-                    let starts = [self.sealers | voters, roster.validators()];
-                    (starts.into_iter())
-                        .any(|start| roster.is_overlap(self.sealers, start, &is_trusted))
-                })
+        self.witnesses(network, roster).is_some_and(|witnesses| {
+            is_trusted(&roster.greatest_quorum(&witnesses))
+                || roster.is_overlap(witnesses, is_trusted)
+        })
     }
 
-    /// Those who have sealed the header, or voted to commit its value. A proof shows only that a ledger is true. A node
-    /// also waits until these satisfy its own quorum set, since it must not go on without its chosen peers.
-    pub fn participants(&self, network: &Hash, roster: &Roster) -> NodeSet {
-        self.sealers | self.last_voters(network, roster, 1).unwrap_or_default()
-    }
-
-    /// Who committed the header's value, if a quorum committed that of each of the last `slots` ledgers.
-    fn last_voters(&self, network: &Hash, roster: &Roster, slots: u64) -> Option<NodeSet> {
-        let commits = &self.commits[self.commits.len().checked_sub(slots as usize)?..];
-        let (last, earlier) = commits.split_last()?;
-        let is_chain = (commits.windows(2)).all(|it| it[1].header.parent == it[0].header.hash());
-        let is_sound = last.header == *self.header
-            && is_chain
-            && (earlier.iter()).all(|commit| commit.voters(network, roster).is_some());
-        is_sound.then(|| last.voters(network, roster))?
+    /// Those who have sealed the header or voted to commit it, if the voters are a quorum. That shows only that the ledger
+    /// is true. A node also waits until these satisfy its own quorum set, since it must not go on without its chosen peers.
+    pub fn witnesses(&self, network: &Hash, roster: &Roster) -> Option<NodeSet> {
+        let commit = self.commits.last();
+        let commit = commit.filter(|it| it.header == *self.header && it.names_its_header())?;
+        Some(self.sealers | commit.voters(network, roster)?)
     }
 }
 
 impl Roster {
-    /// The first half of such a proof alone. What `sealers` have sealed, an honest node has applied, though perhaps under a
-    /// restart that the reader was never given.
+    /// Whether `sealers` could fork the ledger if they were all lying. Within the safety margin an honest node has then
+    /// applied what they sealed, though perhaps under a restart that the reader was never given. That is no proof, since
+    /// they may be fewer than a quorum.
     pub fn cannot_all_be_lying(&self, sealers: &NodeSet) -> bool {
-        self.cannot_do_without(sealers) && self.is_overlap(*sealers, self.validators(), |_| true)
+        self.cannot_do_without(sealers) && self.is_overlap(*sealers, |_| true)
     }
 
-    /// Whether two trusted quorums have none but sealers in common. The first is what is left of `start` once every other
-    /// validator that it can spare is taken out, in the map's order. The second may have all the rest.
+    /// Whether two trusted quorums have none but `shared` in common. The first is what is left once every other validator
+    /// that it can spare is taken out, in the map's order. The second may have all the rest.
     ///
     /// Both are quorums of the map itself. The survivors of an unproved restart may share only liars with one of those.
-    fn is_overlap(
-        &self,
-        sealers: NodeSet,
-        start: NodeSet,
-        is_trusted: impl Fn(&NodeSet) -> bool,
-    ) -> bool {
+    fn is_overlap(&self, shared: NodeSet, is_trusted: impl Fn(&NodeSet) -> bool) -> bool {
         let unwidened = Roster::new(self.map().clone());
         let holds_one = |nodes: &NodeSet| {
             let quorum = unwidened.greatest_quorum(nodes);
             !quorum.is_empty() && is_trusted(&quorum)
         };
-        let mut first = start;
-        for node in (start - sealers).iter() {
+        let mut first = self.validators();
+        for node in (first - shared).iter() {
             if holds_one(&first.without(node)) {
                 first = first.without(node);
             }
         }
-        holds_one(&first) && holds_one(&(self.validators() - (first - sealers)))
+        holds_one(&first) && holds_one(&(self.validators() - (first - shared)))
     }
 }

@@ -20,7 +20,7 @@ pub struct MapChange {
     pub header: Header,
     pub edit: Edit,
     pub seals: Vec<Seal>,
-    /// Where the seals are too few: the commit certificates of the window that ends with this ledger, oldest first.
+    /// Where the seals are too few: this ledger's commit certificate, alone or as the last.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub commits: Vec<Commit>,
 }
@@ -31,7 +31,7 @@ pub struct SealedMap {
     pub header: Header,
     pub seals: Vec<Seal>,
     pub map: TrustMap,
-    /// Where the seals are too few: the commit certificates of the window that ends with this ledger, oldest first.
+    /// Where the seals are too few: this ledger's commit certificate, alone or as the last.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub commits: Vec<Commit>,
 }
@@ -55,8 +55,6 @@ pub struct Follower {
     pub roster: Arc<Roster>,
     /// It follows no restart of the network but these.
     pub restarts: Restarts,
-    /// The charter's, which never changes.
-    pub window: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -89,7 +87,6 @@ impl Follower {
             sequence: 0,
             roster: Roster::new(genesis.map.clone()).into(),
             restarts: Restarts::default(),
-            window: genesis.charter.window(),
         }
     }
 
@@ -101,7 +98,6 @@ impl Follower {
             sequence: state.tip().sequence,
             roster: state.roster().clone(),
             restarts: restarts.clone(),
-            window: state.window(),
         }
     }
 
@@ -173,13 +169,7 @@ impl Follower {
             commits,
         };
         let is_trusted = |quorum: &NodeSet| self.trusts(&roster, quorum, &sealers);
-        backed.is_proved(
-            &self.network,
-            &roster,
-            self.window,
-            self.sequence,
-            is_trusted,
-        )
+        backed.is_proved(&self.network, &roster, is_trusted)
     }
 
     pub fn would_be_convinced_by(&self, sealers: &NodeSet) -> bool {

@@ -144,6 +144,21 @@ impl Governance {
         self.scheduled.map(|scheduled| scheduled.ledger)
     }
 
+    /// Whether an edit of the map is pending, or could be made so again by more approvals. Only such an edit, or a restart,
+    /// can change the map in the next window of ledgers, since honest validators endorse none that no ledger has taken.
+    pub fn has_live_edit_of_the_map(&self, close_time_ms: u64) -> bool {
+        self.motions.values().any(|motion| {
+            let is_live = match motion.stage {
+                Stage::Pending => true,
+                Stage::Lapsed => {
+                    motion.edit.change.needs_the_members() && close_time_ms <= motion.lapses_ms
+                }
+                Stage::Enacted { .. } => false,
+            };
+            is_live && !matches!(motion.edit.change, Change::Amend(_))
+        })
+    }
+
     /// What the firms' next joint edit must give as [`Edit::follows`].
     pub fn last_decision(&self) -> Option<Hash> {
         self.last_decision

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Domain, Hash, PublicKey, SecretKey, Signature};
 
 const HEADER: Domain = Domain::new("trellis/header");
+const OUTCOME: Domain = Domain::new("trellis/outcome");
 const SEAL: Domain = Domain::new("trellis/seal");
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -38,6 +39,14 @@ pub struct Header {
 impl Header {
     pub fn hash(&self) -> Hash {
         HEADER.hash_of(self)
+    }
+
+    /// The hash of all of it but its value, so that the value can name this in turn.
+    pub fn outcome(&self) -> Hash {
+        OUTCOME.hash_of(&Header {
+            value: Hash::default(),
+            ..self.clone()
+        })
     }
 
     /// What a seal on this header signs.

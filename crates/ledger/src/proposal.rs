@@ -3,6 +3,8 @@
 //! Several slots are open at once, so a proposal cannot name the ledger before it, and may list batches that an
 //! earlier slot turns out to take first. Those are *stale* by the time that it is applied, and are skipped.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
@@ -13,6 +15,9 @@ pub const MAX_MANIFEST_BATCHES: usize = 8192;
 const MANIFEST: Domain = Domain::new("trellis/manifest");
 const SIGNED: Domain = Domain::new("trellis/value-signed");
 const VALUE: Domain = Domain::new("trellis/value");
+pub(crate) const WITH_OUTCOME: Domain = Domain::new("trellis/value-with-outcome");
+/// Set in the encoded `sequence` of a value that ends with an outcome. Values of version 0.1.0 so keep their bytes.
+const HAS_OUTCOME: u64 = 1 << 63;
 
 /// What a value is bound to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,7 +49,7 @@ pub struct Advice {
     pub avoid: Vec<u16>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Value {
     pub network: Hash,
     pub trust_map: Hash,
@@ -55,11 +60,58 @@ pub struct Value {
     pub manifest: Hash,
     pub proposer: PublicKey,
     pub signature: Signature,
+    /// Names a header. Voters check it, so their votes prove that header. If the value's ledger changes the trust map, this is
+    /// that ledger's own [`Header::outcome`]. Otherwise it may be the hash of the header one window before.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub outcome: Option<Hash>,
+}
+
+impl BorshSerialize for Value {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let sequence = self.sequence | self.outcome.map_or(0, |_| HAS_OUTCOME);
+        let slot = (self.network, self.trust_map, sequence);
+        let rest = (self.close_time_ms, &self.advice, self.manifest);
+        borsh::to_writer(&mut *writer, &(slot, rest, self.proposer, self.signature))?;
+        (self.outcome).map_or(Ok(()), |outcome| borsh::to_writer(writer, &outcome))
+    }
+}
+
+impl BorshDeserialize for Value {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Value> {
+        let (network, trust_map, sequence) = <(_, _, u64)>::deserialize_reader(reader)?;
+        let (close_time_ms, advice, manifest, proposer, signature) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let outcome = (sequence & HAS_OUTCOME != 0).then(|| Hash::deserialize_reader(reader));
+        Ok(Value {
+            network,
+            trust_map,
+            sequence: sequence & !HAS_OUTCOME,
+            close_time_ms,
+            advice,
+            manifest,
+            proposer,
+            signature,
+            outcome: outcome.transpose()?,
+        })
+    }
+}
+
+impl Header {
+    /// The hash of a value that has this inner hash, and names this header's outcome.
+    pub fn value_naming_it(&self, inner: Hash) -> Hash {
+        WITH_OUTCOME.hash_of(&(inner, self.outcome()))
+    }
 }
 
 impl Value {
     pub fn hash(&self) -> Hash {
-        VALUE.hash_of(self)
+        let inner = VALUE.hash_of(self);
+        (self.outcome).map_or(inner, |outcome| WITH_OUTCOME.hash_of(&(inner, outcome)))
+    }
+
+    /// If it names an outcome: all that a reader needs of it to see that it does. See [`Header::value_naming_it`].
+    pub fn inner_hash(&self) -> Option<Hash> {
+        self.outcome.map(|_| VALUE.hash_of(self))
     }
 
     pub fn slot(&self) -> SlotId {
@@ -86,7 +138,7 @@ impl Value {
             proposer,
             ..
         } = self;
-        SIGNED.hash_of(&(
+        let fields = (
             network,
             trust_map,
             sequence,
@@ -94,7 +146,11 @@ impl Value {
             advice,
             manifest,
             proposer,
-        ))
+        );
+        match self.outcome {
+            None => SIGNED.hash_of(&fields),
+            Some(outcome) => SIGNED.hash_of(&(fields, outcome)),
+        }
     }
 }
 
@@ -148,9 +204,17 @@ impl Proposal {
             manifest: MANIFEST.hash_of(&manifest),
             proposer: proposer.public(),
             signature: Signature([0; 64]),
+            outcome: None,
         };
         value.signature = proposer.sign(&value.signed_digest());
         Proposal { value, manifest }
+    }
+
+    /// The same proposal, which also names an outcome.
+    pub fn naming(mut self, outcome: Hash, proposer: &SecretKey) -> Proposal {
+        self.value.outcome = Some(outcome);
+        self.value.signature = proposer.sign(&self.value.signed_digest());
+        self
     }
 
     /// Whether the manifest is the one that the value names.

@@ -24,6 +24,15 @@ impl State {
             .max(self.tip().close_time_ms.saturating_add(1))
     }
 
+    /// Whether the next ledger changes the trust map, if `value` is agreed for it. `batches` are its fresh ones.
+    pub fn would_change_map(&self, value: &Value, batches: &[Batch]) -> bool {
+        let (mut governance, close_time_ms) =
+            (self.governance().clone(), self.close_time_of(value));
+        let sequence = self.tip().sequence + 1;
+        governance.apply(&self.network, sequence, close_time_ms, batches, self.window);
+        governance.roster().hash() != self.tip().trust_map
+    }
+
     /// How a manifest names `batch`. `None` if its author is not a validator.
     pub fn refer_to(&self, batch: &Batch) -> Option<BatchRef> {
         let lane = self.roster().validator(&batch.lane())?.0;

@@ -150,11 +150,8 @@ impl Verifier {
         sealed.seals.retain(|seal| {
             before.roster.validator(&seal.signer).is_some() && signers.insert(seal.signer)
         });
-        let needed = match before.is_convinced_by(&sealed.header, &sealed.seals) {
-            true => 0,
-            false => (sealed.header.sequence - before.sequence).min(before.window),
-        };
-        let needless = sealed.commits.len().saturating_sub(needed as usize);
+        let needed = usize::from(!before.is_convinced_by(&sealed.header, &sealed.seals));
+        let needless = sealed.commits.len().saturating_sub(needed);
         sealed.commits.drain(..needless);
         if let Some(all_but_last) = self.maps.len().checked_sub(1)
             && self

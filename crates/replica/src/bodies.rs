@@ -21,6 +21,8 @@ pub(crate) struct ProposalRequest {
     pub slot: u64,
     pub close_time_ms: u64,
     pub advice: Advice,
+    /// For the value to name, unless its ledger changes the trust map.
+    pub earlier_outcome: Option<Hash>,
 }
 
 /// A round is about to end, and we still lack its leader's body.
@@ -47,4 +49,7 @@ pub(crate) enum BodyEvent {
     /// The whole body is here, is valid, and will be synced before anything leaves this node. Its close time has not
     /// been compared with any clock. It always follows the `Proposed` of the same value.
     Available { slot: u64, hash: Hash },
+    /// In a slot that may change the trust map: the value names the outcome of its ledger if that does, and otherwise an
+    /// ordinary one. It always follows `Available`.
+    RightOutcome { slot: u64, hash: Hash },
 }

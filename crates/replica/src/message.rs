@@ -171,9 +171,9 @@ pub enum Message {
     },
     /// The sender's own word, or one that it relays.
     Installed(Installed),
-    /// Asks for the commit certificates of the window that ends with this ledger, whose seals are too few.
+    /// Asks for the commit certificate of this ledger.
     WantCommits(u64),
-    /// Those of them that the sender holds, oldest first.
+    /// That one, perhaps after an earlier one whose value names an outcome.
     Commits(Vec<Commit>),
     /// A quorum's seals do not satisfy the sender's quorum set. It asks what its firm and its partners have signed since `tip`.
     WantLaterEdits {

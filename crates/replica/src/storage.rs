@@ -10,7 +10,7 @@ use trellis_ledger::snapshot::{Manifest, Part, Schedule, Snapshot};
 use trellis_ledger::trust::SignedEdit;
 use trellis_ledger::{
     Applied, Batch, Commit, Genesis, Hash, Header, Ledger, MapChanges, Output, Proposal, Seal,
-    State,
+    State, Value,
 };
 
 use crate::{Certificate, Journal, JournalEntry};
@@ -58,7 +58,7 @@ pub trait Storage: Send {
     /// Adds to the seals of a ledger that was appended earlier. A signer's later seal replaces its earlier one.
     fn append_seals(&mut self, sequence: u64, seals: &[Seal]) -> Result<(), StorageError>;
 
-    /// Keeps for good the commits that end with ledger `sequence`, which changes the trust map, in place of any earlier ones.
+    /// Keeps for good the commit of ledger `sequence`, which changes the trust map, in place of any earlier ones.
     fn keep_commits(&mut self, sequence: u64, commits: &[Commit]) -> Result<(), StorageError>;
 
     /// Makes all of the above durable, and only then visible through [`History`].
@@ -156,6 +156,11 @@ pub trait History: Send + Sync {
     /// The commit certificate that was appended with a ledger. It is not kept in archives.
     fn certificate(&self, _sequence: u64) -> Result<Option<Certificate>, StorageError> {
         Ok(None)
+    }
+
+    /// A ledger's value, without reading its batches, and without the archive.
+    fn value_at_hand(&self, sequence: u64) -> Result<Option<Value>, StorageError> {
+        Ok(self.ledger_at_hand(sequence)?.map(|it| it.proposal.value))
     }
 
     /// What [`Storage::keep_commits`] was given for this change of the trust map. Readers verify them.

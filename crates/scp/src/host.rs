@@ -18,8 +18,8 @@ pub trait Host {
 pub enum Validity {
     /// We lack the value's body, or it breaks a rule.
     Unusable,
-    /// The body is valid and on disk, but its close time is ahead of our clock. That bars only a new value. One with a
-    /// prepare certificate has passed a quorum's clocks, and may be the only value that the slot can still decide.
+    /// The body is valid and on disk, but its close time is ahead of our clock, or we have not found its outcome right. That
+    /// bars only a new value. One with a prepare certificate has passed a quorum's checks, and may be the only value that the slot can still decide.
     Early,
     Valid,
 }

@@ -123,6 +123,8 @@ pub enum Topic {
     Slot(u64),
     /// Whatever could close this slot: acceptances of its commit, and seals on its ledger or a later one.
     Decision(u64),
+    /// The certificates of the slots up to this one, as if every peer had pruned those.
+    CertificatesUpTo(u64),
     /// These four are parts of `History`.
     Headers,
     Ledgers,
@@ -148,6 +150,10 @@ impl Topic {
             | (Topic::History, Message::HistoryReply(_)) => true,
             (Topic::Slot(slot), Message::Statement(said)) => said.slot == slot,
             (Topic::Slot(slot), Message::Certificate { slot: its, .. }) => *its == slot,
+            (Topic::CertificatesUpTo(last), Message::Certificate { slot, .. }) => *slot <= last,
+            (Topic::CertificatesUpTo(last), Message::Commits(commits)) => {
+                commits.iter().any(|it| it.header.sequence <= last)
+            }
             (Topic::Decision(slot), Message::Statement(said)) => {
                 said.slot == slot && Topic::AcceptedCommits.covers(message)
             }

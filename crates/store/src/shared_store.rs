@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use parking_lot::Mutex;
 use trellis_ledger::snapshot::{Part, Schedule, Snapshot};
 use trellis_ledger::trust::SignedEdit;
-use trellis_ledger::{Commit, Genesis, Header, Ledger, MapChanges, Output, Seal, State};
+use trellis_ledger::{Commit, Genesis, Header, Ledger, MapChanges, Output, Seal, State, Value};
 use trellis_replica::{Certificate, History, LOOSE_BATCH_WINDOWS, StorageError};
 
 use crate::archive::{
@@ -375,6 +375,10 @@ impl History for SharedStore {
 
     fn certificate(&self, sequence: u64) -> Result<Option<Certificate>, StorageError> {
         (self.entry(sequence)?).map_or(Ok(None), |entry| self.reader.certificate(&entry))
+    }
+
+    fn value_at_hand(&self, sequence: u64) -> Result<Option<Value>, StorageError> {
+        (self.entry(sequence)?).map_or(Ok(None), |entry| self.reader.value(&entry))
     }
 
     fn stranded_ledger(&self, sequence: u64) -> Result<Option<Ledger>, StorageError> {

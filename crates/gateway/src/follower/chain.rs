@@ -11,7 +11,7 @@ use std::sync::Arc;
 use trellis_client::api::SealedHeader;
 use trellis_client::{Client, ClientError};
 use trellis_ledger::trust::{self, Restarts, Roster, SealedMap};
-use trellis_ledger::{Commit, Hash, Header, MAX_WINDOW, Rulebook, Seal};
+use trellis_ledger::{Commit, Hash, Header, Rulebook, Seal};
 
 use super::error::FollowError;
 use crate::books::{Progress, Trust};
@@ -57,8 +57,6 @@ impl Chain {
             sequence: trust.ledger,
             roster,
             restarts,
-            // Only commits are judged by it, and it is looked up when they are first needed.
-            window: MAX_WINDOW,
         };
         Chain {
             reader,
@@ -137,7 +135,7 @@ impl Chain {
     ) -> Result<bool, FollowError> {
         let proof = match header.hash() == link.hash {
             true if self.is_convinced_by(&header, &seals) => Some((seals, Vec::new())),
-            true => self.prove_by_commits(node, &header, &seals).await,
+            true => self.prove_by_commits(node, &header).await,
             false => None,
         };
         let Some((seals, commits)) = proof else {
@@ -162,25 +160,17 @@ impl Chain {
     }
 
     /// No later seals can prove a change of the map, and a liar may have withheld its own. The node's list of changes then
-    /// has the commits that make up for it.
+    /// has the commit that makes up for it.
     async fn prove_by_commits(
-        &mut self,
+        &self,
         node: &Client,
         header: &Header,
-        seals: &[Seal],
     ) -> Option<(Vec<Seal>, Vec<Commit>)> {
-        let roster = &self.reader.roster;
-        let claimed = seals.iter().filter_map(|it| roster.validator(&it.signer));
-        if header.trust_map == roster.hash() || !roster.cannot_do_without(&claimed.collect()) {
+        if header.trust_map == self.reader.roster.hash() {
             return None;
         }
         let listed = node.map_changes(header.sequence - 1).await.ok()?.changes;
         let change = listed.into_iter().find(|it| it.header == *header)?;
-        if !change.commits.is_empty() {
-            let genesis = node.genesis().await.ok();
-            let genesis = genesis.filter(|it| it.hash() == self.reader.network)?;
-            self.reader.window = genesis.charter.window();
-        }
         let is_proved = (self.reader).is_proved(header, &change.seals, &change.commits);
         is_proved.then_some((change.seals, change.commits))
     }

@@ -59,18 +59,23 @@ async fn is_followed(voters: &[SecretKey]) -> bool {
         change: Change::PutNode(validator("d", 20)),
     };
     let map = edit.applied_to(&genesis.map).unwrap();
-    let header = Header {
+    let mut header = Header {
         sequence: 1,
         parent: first.hash(),
         trust_map: map.hash(),
         ..first.clone()
     };
+    let inner = first.hash();
+    header.value = header.value_naming_it(inner);
     let seals = Vec::from([1, 2].map(|it| Seal::sign(&network, &key(it), &header)));
     let changes = vec![MapChange {
         header: header.clone(),
         edit,
         seals: seals.clone(),
-        commits: vec![Commit::sign(&network, voters, &header)],
+        commits: vec![Commit {
+            inner: Some(inner),
+            ..Commit::sign(&network, voters, &header)
+        }],
     }];
 
     let (as_of, hash, bytes) = (1, map.hash(), encode(&genesis));

@@ -282,6 +282,7 @@ fn vectors() -> Value {
         "proofs": proofs(retired_keys_prove_nothing::cases()),
         "missing_seals": {
             "genesis": hex::encode(encode(&missing_seals_are_made_up_for::world().genesis)),
+            "ledger": hex::encode(encode(&missing_seals_are_made_up_for::ledger_with_an_outcome())),
             "proofs": proofs(missing_seals_are_made_up_for::cases()),
         },
         "edits": edits(),

@@ -27,9 +27,15 @@ fn seals(header: &Header, names: &[&str]) -> Vec<Seal> {
     )
 }
 
+/// It stands for the rest of a value, which no reader sees.
+const INNER: Hash = Hash([7; 32]);
+
 fn commit(header: &Header, names: &[&str]) -> Commit {
     let keys = Vec::from_iter(names.iter().map(|it| key(it)));
-    Commit::sign(&world().network, &keys, header)
+    Commit {
+        inner: Some(INNER),
+        ..Commit::sign(&world().network, &keys, header)
+    }
 }
 
 fn child_of(parent: &Header) -> Header {
@@ -41,21 +47,16 @@ fn child_of(parent: &Header) -> Header {
     }
 }
 
-/// South replaces its key, in a ledger that `sealers` seal and whose whole window `voters` commit. The receipt is sealed
-/// by all who are in the map after that.
+/// South replaces its key, in a ledger that `sealers` seal and `voters` commit. The receipt is sealed by all who are in the
+/// map after that.
 fn after_a_new_key(sealers: &[&str], voters: &[&str]) -> Proof {
     let mut history = History::of(world());
     history.rotate("south");
-    let mut headers = vec![history.changes[0].header.clone()];
-    for _ in 1..WINDOW {
-        headers.push(child_of(headers.last().unwrap()));
-    }
-    let header = headers.last().unwrap().clone();
+    let mut header = history.changes[0].header.clone();
+    header.value = header.value_naming_it(INNER);
     let sealed = SealedMap {
         seals: seals(&header, sealers),
-        commits: Vec::from_iter(
-            (headers.iter().filter(|_| !voters.is_empty())).map(|it| commit(it, voters)),
-        ),
+        commits: Vec::from_iter((!voters.is_empty()).then(|| commit(&header, voters))),
         map: history.map.clone(),
         header,
     };
@@ -68,6 +69,36 @@ fn after_a_new_key(sealers: &[&str], voters: &[&str]) -> Proof {
 fn altered(alter: impl FnOnce(&mut SealedMap)) -> Proof {
     let mut proof = after_a_new_key(&SEALERS, &VOTERS);
     alter(&mut proof.maps[0]);
+    proof
+}
+
+/// What a thief of the sealers' keys can make of the true votes.
+fn forged(alter: impl FnOnce(&mut SealedMap)) -> Proof {
+    altered(|it| {
+        alter(it);
+        it.seals = seals(&it.header, &SEALERS);
+        it.commits[0].header = it.header.clone();
+    })
+}
+
+/// Puts an earlier map before the proof's, in which west needs east, and also north-1 or itself.
+fn where_west_needs_one_of_two(mut proof: Proof) -> Proof {
+    let mut map = world().genesis.map;
+    let mut trusts = NamedQuorumSet::of_firms(2, ["east", "west"]);
+    trusts.members.push(Member::Validator("north-1".into()));
+    map.firms.last_mut().unwrap().trusts = trusts;
+    let header = Header {
+        sequence: 5,
+        trust_map: map.hash(),
+        ..proof.maps[0].header.clone()
+    };
+    let earlier = SealedMap {
+        seals: seals(&header, &VALIDATORS),
+        commits: Vec::new(),
+        header,
+        map,
+    };
+    proof.maps.insert(0, earlier);
     proof
 }
 
@@ -94,55 +125,76 @@ pub fn cases() -> Vec<Case> {
     let with_west = [&without_north_1[..], &["west-1"]].concat();
     vec![
         case(
-            "commits make up for a withheld seal",
+            "a commit makes up for a withheld seal",
             "south",
             altered(|_| ()),
             true,
         ),
         fails("those seals alone do not", after_a_new_key(&SEALERS, &[])),
-        fails(
-            "nor do commits beside one firm's seals",
-            after_a_new_key(&NORTH, &VOTERS),
+        case(
+            "a commit needs no seal beside it",
+            "south",
+            after_a_new_key(&[], &VOTERS),
+            true,
         ),
         fails(
-            "nor the commits of the sealers alone",
+            "but it needs a quorum's votes",
             after_a_new_key(&SEALERS, &SEALERS),
         ),
         fails(
-            "nor seals that two quorums need not share",
-            after_a_new_key(&["north-1", "west-1"], &VOTERS),
+            "and seals are no votes",
+            after_a_new_key(&["west-1"], &SEALERS),
         ),
         case(
-            "nor seals that two quorums of a stricter firm need not share",
+            "a stricter firm takes the votes of all that two of its quorums share",
             "west",
-            after_a_new_key(&["north-2", "north-3", "east-1"], &VOTERS),
+            where_west_needs_one_of_two(after_a_new_key(&[], &without_north_1)),
+            true,
+        ),
+        case(
+            "but not votes that lack a validator whom all its quorums share",
+            "west",
+            after_a_new_key(&[], &without_north_1),
             false,
         ),
         fails(
-            "each slot of the window needs its commit",
-            altered(|it| _ = it.commits.remove(0)),
-        ),
-        fails(
-            "and a quorum in it",
-            altered(|it| it.commits[0] = commit(&it.commits[0].header, &SEALERS)),
-        ),
-        fails(
             "a forged vote spoils a commit",
-            altered(|it| it.commits[1].votes[0].serial += 1),
+            altered(|it| it.commits[0].votes[0].serial += 1),
         ),
         fails(
             "so does a vote that is given twice",
+            altered(|it| it.commits[0] = commit(&it.header, &[&VOTERS[..], &NORTH].concat())),
+        ),
+        fails(
+            "the commit must be of the header",
+            altered(|it| it.commits[0] = commit(&child_of(&it.header), &VOTERS)),
+        ),
+        fails(
+            "and must give its value's inner hash",
+            altered(|it| it.commits[0].inner = None),
+        ),
+        fails(
+            "the votes for a value that names no outcome prove no header",
             altered(|it| {
-                it.commits[1] = commit(&it.commits[1].header, &[&VOTERS[..], &NORTH].concat())
+                it.header.value = INNER;
+                (it.seals, it.commits[0]) =
+                    (seals(&it.header, &SEALERS), commit(&it.header, &VOTERS));
             }),
         ),
         fails(
-            "the commits must be of the header's own ancestors",
-            altered(|it| it.commits[0].header.close_time_ms += 1),
+            "true votes prove no other history before the change",
+            forged(|it| it.header.parent = INNER),
         ),
         fails(
-            "and the last must be of the header",
-            altered(|it| it.commits[2].header.close_time_ms += 1),
+            "nor other payments in it",
+            forged(|it| it.header.confirmed = INNER),
+        ),
+        fails(
+            "nor another map",
+            forged(|it| {
+                it.map.firms[0].admin = key("thief").public();
+                it.header.trust_map = it.map.hash();
+            }),
         ),
         case(
             "a quorum that does not satisfy a firm's set proves no change to it",
@@ -196,7 +248,7 @@ fn a_reader_keeps_none_of_the_commits_with_which_a_proof_was_padded() {
     };
     assert_eq!(kept(after_a_new_key(&VALIDATORS, &VOTERS)), 0);
     let padded = altered(|it| it.commits.insert(0, it.commits[0].clone()));
-    assert_eq!(kept(padded), WINDOW as usize);
+    assert_eq!(kept(padded), 1);
 }
 
 /// Every quorum has north and two other firms. North and east restart without a proof, since they and the quorum of north,
@@ -221,16 +273,21 @@ fn an_unproved_restart_lets_no_single_firm_vouch_for_a_map() {
     reader.restarts = Restarts::new(vec![restart.into_edit(reader.network, 1, None).unsigned()]);
 
     let (north, survivors) = (&SEALERS[..3], &SEALERS);
-    let is_taken = |sealers| {
-        let sealed = &after_a_new_key(sealers, survivors).maps[0];
+    let is_taken = |proof: Proof| {
+        let sealed = &proof.maps[0];
         reader.is_proved(&sealed.header, &sealed.seals, &sealed.commits)
     };
-    assert!(is_taken(survivors) && !is_taken(north));
+    let mut by_north = after_a_new_key(north, survivors);
+    let sealed = &mut by_north.maps[0];
+    sealed.header.trust_map = INNER;
+    (sealed.seals, sealed.commits[0].header) =
+        (seals(&sealed.header, north), sealed.header.clone());
+    assert!(is_taken(after_a_new_key(survivors, survivors)));
+    assert!(!is_taken(by_north) && !is_taken(after_a_new_key(north, north)));
 }
 
 /// The votes are true ones, which any member has seen. The thief has the retired keys of north and east, which are no quorum.
 #[test]
-#[should_panic(expected = "a false map was taken")] // Expected to fail: bug 92.
 fn retired_keys_that_are_no_quorum_lead_no_reader_to_a_false_map() {
     let forged = altered(|it| {
         let thief = Node::new("west", "west-1", Role::Validator, "x:1", &key("thief"));
@@ -242,4 +299,34 @@ fn retired_keys_that_are_no_quorum_lead_no_reader_to_a_false_map() {
     let mut reader = Follower::from_genesis(&world().genesis, "south");
     let verdict = reader.skip_to(&forged.maps[0]);
     assert!(verdict.is_err(), "a false map was taken");
+}
+
+/// A ledger whose value names its outcome. It enacts no edit, since readers never ask whether one was due.
+pub fn ledger_with_an_outcome() -> Ledger {
+    let (mut world, proposer) = (world(), key("east-1"));
+    let batches = vec![world.batch("east-1", Vec::new(), &world.three_payments()[..1])];
+    let draft = world.state.propose(&proposer, FOUNDED_MS + 1, &batches);
+    let foreseen = self::world().apply(draft.clone(), batches.clone()).header;
+    world.apply(draft.naming(foreseen.outcome(), &proposer), batches)
+}
+
+#[test]
+fn a_value_can_name_the_header_that_it_leads_to() {
+    let Ledger {
+        header, proposal, ..
+    } = ledger_with_an_outcome();
+    let value = proposal.value;
+    assert_eq!(
+        header.value_naming_it(value.inner_hash().unwrap()),
+        header.value
+    );
+    assert_eq!(borsh::from_slice::<Value>(&encode(&value)).unwrap(), value);
+    let signs = |outcome| {
+        Value {
+            outcome,
+            ..value.clone()
+        }
+        .is_signed()
+    };
+    assert!(signs(value.outcome) && !signs(None) && !signs(Some(INNER)));
 }

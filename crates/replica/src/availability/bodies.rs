@@ -12,6 +12,7 @@ use super::Availability;
 use super::fetching::Fetch;
 use super::holdings::Holdings;
 use super::limits::{LAST_CLOSE_TIME_MS, MAX_PROPOSALS_PER_PROPOSER};
+use super::outcomes::{Foreseen, foresee};
 use super::pool::{Lookup, Pool};
 use crate::bodies::{BodyEvent, ProposalRequest, Want};
 use crate::context::{Context, View};
@@ -22,6 +23,8 @@ pub(super) struct Body {
     pub arrived_ms: u64,
     /// `None` until we hold all of it. A failure holds only until the next ledger, which may make the batch at fault stale.
     pub valid: Option<bool>,
+    /// Whether we have compared the outcome that its value names, or that it names none, with what it leads to.
+    pub is_judged: bool,
     /// The pool's version when we last found it worth fetching, and the batches that it lacked then.
     lacked: Option<((u64, u64), Vec<Hash>)>,
 }
@@ -49,6 +52,8 @@ pub(super) struct SlotBodies {
     pub bodies: BTreeMap<Hash, Body>,
     /// The value of our own proposal.
     pub proposed: Option<Hash>,
+    /// The manifest that we will propose once its payments are checked, and we can name its outcome.
+    draft: Option<Vec<BatchRef>>,
     /// Our requests for what a value lacks, by its hash.
     pub fetches: BTreeMap<Hash, Fetch>,
     /// Batches that some wanted proposal names and that we lack.
@@ -79,7 +84,7 @@ impl Availability {
 
     /// Opens the slots that the tip allows, with what has arrived for them already.
     pub(super) fn fill_window(&mut self, view: &View) {
-        for slot in view.tip() + 1 + self.slots.len() as u64..=view.state.last_open_slot() {
+        for slot in view.tip() + 1 + self.slots.len() as u64..=view.last_slot_to_open() {
             self.slots.insert(slot, SlotBodies::default());
             let early = self
                 .early
@@ -124,6 +129,7 @@ impl Availability {
                 proposal,
                 arrived_ms,
                 valid,
+                is_judged: false,
                 lacked: None,
             },
         );
@@ -235,10 +241,17 @@ impl Availability {
         Ok(())
     }
 
-    /// Makes our proposal for an open slot, validates it like any other, and sends it to everyone. Returns its value.
-    pub fn propose(&mut self, cx: &mut Context, request: ProposalRequest) -> Result<Hash, Halt> {
+    /// Makes our proposal for an open slot, validates it like any other, and sends it to everyone. Returns its value, unless
+    /// that has to wait for checks of signatures.
+    pub fn propose(
+        &mut self,
+        cx: &mut Context,
+        request: ProposalRequest,
+    ) -> Result<Option<Hash>, Halt> {
         self.verify_forwarded(cx)?;
-        let proposal = self.sign_proposal(cx, &request);
+        let Some(proposal) = self.sign_proposal(cx, &request)? else {
+            return Ok(None);
+        };
         let (slot, hash) = (request.slot, proposal.value.hash());
         let message = announcement(cx, &proposal);
         self.admit(cx, proposal);
@@ -252,22 +265,49 @@ impl Availability {
                 .and_modify(|open| open.proposed = Some(hash));
             cx.broadcast(message);
         }
-        Ok(hash)
+        Ok(Some(hash))
     }
 
-    fn sign_proposal(&mut self, cx: &mut Context, request: &ProposalRequest) -> Proposal {
-        let (slot, tie_break) = (request.slot, cx.rng.next_u64());
-        let stops = self.slots[&slot]
-            .holdings
-            .first_scarce_batches(cx, &self.pool);
-        let pool = self.pool.authenticate(cx.network);
-        Proposal::sign_with_advice(
+    fn sign_proposal(
+        &mut self,
+        cx: &mut Context,
+        request: &ProposalRequest,
+    ) -> Result<Option<Proposal>, Halt> {
+        let slot = request.slot;
+        let draft = self.slots.get_mut(&slot).and_then(|open| open.draft.take());
+        let is_new = draft.is_none();
+        let manifest = draft.unwrap_or_else(|| self.choose_batches(cx, slot));
+        let proposal = Proposal::sign_with_advice(
             &cx.config.key,
             cx.state.slot(slot),
             request.close_time_ms,
             request.advice.clone(),
-            pool.choose(cx.state, cx.charter(), slot, &stops, tie_break),
-        )
+            manifest,
+        );
+        Ok(match foresee(cx, &self.pool, &proposal)? {
+            Foreseen::SameMap => Some(match request.earlier_outcome {
+                Some(outcome) => proposal.naming(outcome, &cx.config.key),
+                None => proposal,
+            }),
+            Foreseen::Change(outcome) => Some(proposal.naming(outcome, &cx.config.key)),
+            Foreseen::NotYet => {
+                if is_new {
+                    pin_batches(cx, &mut self.pool, slot, &proposal.manifest)?;
+                }
+                let open = self.slots.entry(slot);
+                open.and_modify(|open| open.draft = Some(proposal.manifest));
+                None
+            }
+        })
+    }
+
+    fn choose_batches(&mut self, cx: &mut Context, slot: u64) -> Vec<BatchRef> {
+        let tie_break = cx.rng.next_u64();
+        let stops = self.slots[&slot]
+            .holdings
+            .first_scarce_batches(cx, &self.pool);
+        let pool = self.pool.authenticate(cx.network);
+        pool.choose(cx.state, cx.charter(), slot, &stops, tie_break)
     }
 
     /// Sends one peer again what we have proposed in those of `slots` that are open.

@@ -13,6 +13,7 @@ mod fetching;
 mod forwarding;
 mod holdings;
 mod limits;
+mod outcomes;
 mod outlines;
 mod pool;
 mod receiving;

@@ -88,7 +88,7 @@ impl Consensus {
     }
 
     pub(super) fn fill_window(&mut self, view: &View) -> Range<u64> {
-        let opened = view.tip() + 1 + self.slots.len() as u64..view.state.last_open_slot() + 1;
+        let opened = view.tip() + 1 + self.slots.len() as u64..view.last_slot_to_open() + 1;
         for sequence in opened.clone() {
             let passed_over = self.advisers.passed_over(view, sequence);
             let scp = begin_scp(view, sequence, false, passed_over, &self.journal);

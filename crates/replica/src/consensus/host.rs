@@ -40,7 +40,7 @@ impl trellis_scp::Host for Host<'_> {
             .filter(|it| it.is_available)
         {
             None => Validity::Unusable,
-            Some(it) if self.view.is_timely(&it.value) => Validity::Valid,
+            Some(it) if it.is_fit(&self.view) => Validity::Valid,
             Some(_) => Validity::Early,
         }
     }

@@ -17,6 +17,14 @@ pub(super) struct Proposed {
     pub proposed_ms: u64,
     /// Whether its body is here, and valid.
     pub is_available: bool,
+    has_right_outcome: bool,
+}
+
+impl Proposed {
+    /// Whether we may be among the first to vote for it, once its body is here.
+    pub fn is_fit(&self, view: &View) -> bool {
+        view.is_timely(&self.value) && self.has_right_outcome
+    }
 }
 
 impl OpenSlot {
@@ -57,6 +65,7 @@ impl Consensus {
                         value,
                         arrived_ms,
                         is_available: false,
+                        has_right_outcome: false,
                     });
                 }
             }
@@ -64,6 +73,14 @@ impl Consensus {
                 let open = self.find_mut(slot);
                 if let Some(it) = open.and_then(|it| it.proposals.get_mut(&hash)) {
                     it.is_available = true;
+                    it.has_right_outcome |=
+                        !view.may_change_map_in(slot) && view.has_ordinary_outcome(&it.value);
+                }
+            }
+            BodyEvent::RightOutcome { slot, hash } => {
+                let open = self.find_mut(slot);
+                if let Some(it) = open.and_then(|it| it.proposals.get_mut(&hash)) {
+                    it.has_right_outcome = true;
                 }
             }
         }
@@ -101,6 +118,8 @@ impl Consensus {
             ProposalRequest {
                 slot,
                 close_time_ms: view.chain.clock().now_ms(view.now),
+                // A voter that has come by a snapshot may lack that header, so later rounds do without.
+                earlier_outcome: (view.earlier_outcome(slot)).filter(|_| open.scp.round() == 1),
                 advice: Advice {
                     interval_ms: self.congestion.aim_ms(view) as u32,
                     avoid: avoided.iter().map(|node| node.0).collect(),

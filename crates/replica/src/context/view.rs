@@ -50,6 +50,33 @@ impl<'a> View<'a> {
         slot..slot.saturating_add(self.window())
     }
 
+    /// Whether the ledger of this open slot may change the trust map. Only the last one's can.
+    pub fn may_change_map_in(&self, slot: u64) -> bool {
+        let (governance, tip) = (self.state.governance(), self.state.tip());
+        slot == self.state.last_open_slot()
+            && (governance.has_live_edit_of_the_map(tip.close_time_ms)
+                || self.config.restarts.of_map(tip.trust_map).next().is_some())
+    }
+
+    /// The last slot that we take part in. The value of a ledger that changes the trust map names its header, which can be
+    /// worked out only from the ledger before. So a slot that may do so waits until it is the first.
+    pub fn last_slot_to_open(&self) -> u64 {
+        let last = self.state.last_open_slot();
+        last - u64::from(last > self.tip() + 1 && self.may_change_map_in(last))
+    }
+
+    /// What the value of an open slot may name if its ledger leaves the map as it is: the hash of the header one window before.
+    pub fn earlier_outcome(&self, slot: u64) -> Option<Hash> {
+        // One that cannot be read is for the repair to find.
+        let header = self.chain.header(slot.checked_sub(self.window())?).ok()??;
+        Some(header.hash())
+    }
+
+    /// Whether `value` is fit for a ledger that leaves the map as it is.
+    pub fn has_ordinary_outcome(&self, value: &Value) -> bool {
+        value.outcome.is_none() || value.outcome == self.earlier_outcome(value.sequence)
+    }
+
     pub fn charter(&self) -> &'a Charter {
         &self.state.rulebook().charter
     }

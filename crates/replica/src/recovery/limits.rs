@@ -25,6 +25,8 @@ pub(super) const FAR_WINDOWS: u64 = LAST_WINDOWS;
 pub(super) const SLOT_PATIENCE_MS: u64 = 1_500;
 /// How long a peer gets to send headers, and then how long seals get to prove them.
 pub(super) const HEADERS_TIMEOUT_MS: u64 = 2_000;
+/// How far a run may grow on its way to a commit that peers still have. That is five days at ten ledgers a second, and 1 GiB.
+pub(super) const MAX_RUN_HEADERS: usize = 1 << 22;
 /// How many signed edits a stalled node is sent, and follows, at a time.
 pub(super) const MAX_LATER_EDITS: usize = 64;
 

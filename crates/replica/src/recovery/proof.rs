@@ -9,7 +9,7 @@
 //!    that we were never given.
 //! 2. They satisfy our own quorum set. This is what protects us when more firms lie than the margin allows.
 //!
-//! Where a liar withholds its seal, commit certificates can make up for it: see [`trellis_ledger::Backed`].
+//! Where a liar withholds its seal, a commit certificate makes up for it: see [`trellis_ledger::Backed`].
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -103,7 +103,7 @@ impl Recovery {
             return view.membership.is_quorum(&sealers)
                 || self.is_quorum_by_newer_set(view.roster(), &sealers);
         }
-        self.is_convinced_by(view, journal, &sealers) || self.is_backed(last)
+        self.is_convinced_by(view, journal, &sealers) || self.is_backed(last.sequence)
     }
 
     /// Whether a validator that does not vote in the open slot may close it on `value`, which it has seen a quorum

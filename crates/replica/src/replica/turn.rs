@@ -129,7 +129,7 @@ impl Replica {
     fn make_up_for_seals(&mut self) -> Result<(), Halt> {
         let (cx, seals) = (&mut self.shared.context(), self.seals.book());
         let journal = self.consensus.journal();
-        self.recovery.step_backing(cx, Records { seals, journal })?;
+        self.recovery.step_backing(cx, Records { seals, journal });
         if let Some(SuccessorsWanted { sequence, roster }) =
             self.recovery.step_later_keys(cx, seals)
         {
@@ -215,7 +215,7 @@ impl Replica {
     fn step_slot(&mut self, slot: u64) -> Result<Option<Decided>, Halt> {
         loop {
             self.consensus.advance_scp(&mut self.shared.context(), slot);
-            if !(self.gather_bodies(slot)? || self.propose(slot)?) {
+            if !(self.gather_bodies(slot)? || self.judge_outcomes(slot)? || self.propose(slot)?) {
                 break;
             }
         }
@@ -258,6 +258,14 @@ impl Replica {
         )
     }
 
+    /// Returns whether consensus can now vote for another value.
+    fn judge_outcomes(&mut self, slot: u64) -> Result<bool, Halt> {
+        let is_news = self.consensus.is_voting(slot)
+            && (self.availability).judge_outcomes(&mut self.shared.context(), slot)?;
+        self.pass_on_body_events();
+        Ok(is_news)
+    }
+
     /// Returns whether we proposed.
     fn propose(&mut self, slot: u64) -> Result<bool, Halt> {
         let cx = &mut self.shared.context();
@@ -269,9 +277,10 @@ impl Replica {
             let cuts = self.mempool.cut(cx);
             self.publish(cuts)?;
         }
-        let value = self
-            .availability
-            .propose(&mut self.shared.context(), request)?;
+        let cx = &mut self.shared.context();
+        let Some(value) = self.availability.propose(cx, request)? else {
+            return Ok(false);
+        };
         self.pass_on_body_events();
         self.consensus.on_own_proposal(slot, value);
         Ok(true)

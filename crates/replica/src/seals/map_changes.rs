@@ -4,8 +4,8 @@
 //! map needs that proof for ever. Seals are sent once and reach the disk after their ledger, so a crash or a broken link
 //! can leave a node with few, and the keys that could seal it again may be retired by the next few edits.
 //!
-//! A liar may never give its seal. While those in hand do not convince every firm, we therefore also gather the commit
-//! certificates that make up for it, and keep them for good.
+//! A liar may never give its seal. While those in hand do not convince every firm, we therefore also look for the
+//! commit certificate that makes up for it, and keep that for good.
 
 use std::cell::LazyCell;
 use std::collections::{BTreeSet, VecDeque};
@@ -15,9 +15,8 @@ use trellis_ledger::trust::Roster;
 use trellis_ledger::{Commit, PublicKey, Seal};
 
 use super::Seals;
-use super::commits::{in_the_log, last_headers};
 use super::limits::{GATHERING_INTERVAL_MS, GATHERING_WINDOWS, MAX_GATHERED_CHANGES};
-use crate::commits::Commits;
+use crate::commits;
 use crate::context::{Context, View};
 use crate::{Effect, Halt, Message};
 
@@ -25,11 +24,8 @@ struct Change {
     sequence: u64,
     /// The map that it was agreed under. If our log cannot tell that after a restart, we make do with today's validators.
     before: Option<Arc<Roster>>,
-    commits: Commits,
-    /// Until we ask, `commits` lacks our own, and saving a peer's would put those in their place.
-    has_asked: bool,
-    /// Whether we hold all its commits, or so many valid seals that nobody needs those.
-    is_provable: bool,
+    /// Whether we hold its commit, or so many valid seals that nobody needs that.
+    is_settled: bool,
 }
 
 impl Change {
@@ -37,9 +33,7 @@ impl Change {
         Change {
             sequence,
             before,
-            commits: Commits::default(),
-            has_asked: false,
-            is_provable: false,
+            is_settled: false,
         }
     }
 
@@ -56,39 +50,41 @@ impl Change {
         // The link vouched for some of these, and a liar may have sent a bad signature of its own.
         let sealers = roster.sealers(cx.network, &header, seals);
         let roster = cx.config.restarts.widen(roster);
-        self.is_provable =
-            (roster.map().firms.iter()).all(|it| roster.convinces(&it.name, &sealers));
-        if self.is_provable {
+        let history = cx.chain.history();
+        self.is_settled = (roster.map().firms.iter())
+            .all(|it| roster.convinces(&it.name, &sealers))
+            || (history.commits_at_hand(self.sequence)?.last())
+                .is_some_and(Commit::names_its_header);
+        if self.is_settled {
             return Ok(());
         }
-        let (me, kept) = (cx.key, cx.chain.history().commits_at_hand(self.sequence)?);
-        for own in [kept, in_the_log(cx, &roster, self.sequence)?] {
-            self.add_commits(cx, &me, &own)?;
+        if let Some(own) = commits::in_the_log(cx, &roster, header)? {
+            self.add_commit(cx, &cx.key.clone(), &own)?;
         }
-        if !self.is_provable {
-            self.has_asked = true;
-            Commits::request(cx, cx.peers.at_least(self.sequence), self.sequence);
+        if !self.is_settled {
+            commits::request(cx, cx.peers.at_least(self.sequence), self.sequence);
         }
         Ok(())
     }
 
-    fn add_commits(
+    fn add_commit(
         &mut self,
         cx: &mut Context,
         from: &PublicKey,
-        offered: &[Commit],
+        commit: &Commit,
     ) -> Result<(), Halt> {
-        let Some(before) = self.before.as_ref().filter(|_| !self.is_provable) else {
+        let Some(before) = self.before.as_ref().filter(|_| !self.is_settled) else {
             return Ok(());
         };
-        let (roster, wanted) = (
-            cx.config.restarts.widen(before),
-            last_headers(cx, self.sequence)?,
-        );
-        if self.commits.receive(cx, from, &roster, &wanted, offered) {
+        let roster = cx.config.restarts.widen(before);
+        let is_ours = cx.chain.header(self.sequence)?.as_ref() == Some(&commit.header);
+        if is_ours
+            && commit.names_its_header()
+            && commits::voters(cx, from, &roster, commit).is_some()
+        {
             cx.disk
-                .keep_commits(self.sequence, &self.commits.to_vec())?;
-            self.is_provable = self.commits.count() as u64 == cx.window().min(self.sequence);
+                .keep_commits(self.sequence, std::slice::from_ref(commit))?;
+            self.is_settled = true;
         }
         Ok(())
     }
@@ -173,17 +169,18 @@ impl Seals {
         from: &PublicKey,
         commits: &[Commit],
     ) -> Result<(), Halt> {
-        let last = commits.last().map_or(0, |commit| commit.header.sequence);
-        let window = cx.window_from(last);
+        let Some(commit) = commits.last() else {
+            return Ok(());
+        };
         let mut lacking = self.map_changes.lacking.iter_mut();
-        let change = lacking.find(|change| change.has_asked && window.contains(&change.sequence));
-        change.map_or(Ok(()), |change| change.add_commits(cx, from, commits))
+        let change = lacking.find(|change| change.sequence == commit.header.sequence);
+        change.map_or(Ok(()), |change| change.add_commit(cx, from, commit))
     }
 
     /// Returns whether anything is missing.
     fn request_missing(&mut self, cx: &mut Context, change: &mut Change) -> Result<bool, Halt> {
         let seals = self.on_our_ledger(cx, change.sequence)?;
-        if let Some(before) = change.before.clone().filter(|_| !change.is_provable) {
+        if let Some(before) = change.before.clone().filter(|_| !change.is_settled) {
             change.gather_commits(cx, &before, &seals)?;
         }
         let held: BTreeSet<PublicKey> = seals.iter().map(|seal| seal.signer).collect();
@@ -205,6 +202,6 @@ impl Seals {
             let message = Message::WantSeal(change.sequence);
             cx.emit(Effect::Send { to, message });
         }
-        Ok(!missing.is_empty() || change.before.is_some() && !change.is_provable)
+        Ok(!missing.is_empty() || change.before.is_some() && !change.is_settled)
     }
 }

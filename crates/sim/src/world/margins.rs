@@ -186,13 +186,17 @@ impl World {
         map.members.iter().filter(is_freed).collect()
     }
 
-    /// The nodes that get past ledger `change` although the liars withhold their seals on it, by the commits that some
+    /// The nodes that get past ledger `change` although the liars withhold their seals on it, by the commit that some
     /// running node among `holders` keeps.
     fn freed_by_commits(&self, holders: NodeSet, change: u64, sealed: NodeSet) -> NodeSet {
         let freed_by = |holder: NodeId| {
             let history = self.history(holder.index())?;
             let commits = history.commits(change).ok().filter(|it| !it.is_empty())?;
-            let before = Roster::new(MapHistory::new(history).map_after(change - 1).ok()??);
+            let before = Roster::new(
+                MapHistory::new(history.clone())
+                    .map_after(change - 1)
+                    .ok()??,
+            );
             let backed = Backed {
                 header: self.header(change),
                 sealers: (sealed.iter())
@@ -200,13 +204,17 @@ impl World {
                     .collect(),
                 commits: &commits,
             };
+            let witnesses = backed.witnesses(&self.chain.network, &before)?;
+            // A partner's later key seals old ledgers too, and counts under the name that it has taken over.
+            let later = Roster::new(MapHistory::new(history).map_after(change).ok()??);
+            let successors =
+                (holders.iter()).filter_map(|it| later.validator(&self.roster.key(it)));
+            let names = later.names(&successors.collect());
+            let is_succeeded = |it: &NodeId| names.contains(&before.node(*it).name);
+            let able = witnesses | before.validators().iter().filter(is_succeeded).collect();
             let is_freed = |node: &NodeId| {
                 let own = before.id(&self.roster.key(*node));
-                let is_trusted =
-                    |it: &NodeSet| own.is_none_or(|own| before.fbas().satisfies(own, it));
-                let window = self.plan.charter.window();
-                is_trusted(&backed.participants(&self.chain.network, &before))
-                    && backed.is_proved(&self.chain.network, &before, window, 0, is_trusted)
+                own.is_none_or(|own| before.fbas().satisfies(own, &able))
             };
             Some(NodeSet::from_iter(self.all_nodes().iter().filter(is_freed)))
         };

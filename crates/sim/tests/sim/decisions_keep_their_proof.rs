@@ -61,6 +61,7 @@ fn no_power_cut_leaves_a_node_with_a_ledger_but_without_its_certificate() {
 }
 
 /// The survivor's record of one ledger rots, and it fetches that ledger again, which comes without a certificate.
+/// A later slot's certificate must then do.
 fn laggard_follows_a_survivor(is_damaged: bool) {
     play(never_resting(spaced(two_of_three(), 500)), |world| {
         let faults = [apart(2, [0, 1], true), deaf(1, Topic::Seals)].map(|it| world.begin(it));
@@ -94,7 +95,24 @@ fn a_laggard_follows_a_survivor_that_has_started_again() {
 }
 
 #[test]
-#[should_panic(expected = "the laggard is stranded")] // Expected to fail: bug 46.
 fn a_laggard_follows_a_survivor_whose_certificate_of_one_slot_has_rotted() {
     laggard_follows_a_survivor(true);
+}
+
+/// No simulated node prunes, so the laggard is deaf to the old certificates instead. They reach further than a run of headers.
+#[test]
+fn a_laggard_follows_a_survivor_that_has_pruned_thousands_of_certificates() {
+    play(never_resting(two_of_three()), |world| {
+        let faults = [apart(2, [0, 1], true), deaf(1, Topic::Seals)].map(|it| world.begin(it));
+        for _ in 0..43 {
+            world.close_ledgers(100)?;
+        }
+        world.begin(deaf(2, Topic::CertificatesUpTo(world.height() - 50)));
+        world.begin(Fault::Depart(0));
+        faults.into_iter().for_each(|fault| world.end(fault));
+        let height = world.height();
+        let is_level = world.run_until(120_000, |it| it.tip_of(2) > Some(height))?;
+        assert!(is_level, "the laggard is stranded at {:?}", world.tip_of(2));
+        Ok(())
+    });
 }

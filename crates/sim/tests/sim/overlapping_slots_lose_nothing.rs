@@ -257,11 +257,13 @@ fn stall_before_change(world: &mut World, offset: u64) -> Result<(u64, FaultId),
     held.into_values().for_each(|fault| world.end(fault));
     world.run_for(4_000)?;
     assert_eq!(world.height(), change - offset - 1);
-    assert!(has_voted(world, 0, change));
+    // The slot of the change itself opens only once it is the first.
+    let last = change - u64::from(offset > 0);
+    assert!(has_voted(world, 0, last));
     assert!(
         !everyone
             .into_iter()
-            .any(|machine| has_voted(world, machine, change + 1))
+            .any(|machine| has_voted(world, machine, last + 1))
     );
     Ok((change, stall))
 }

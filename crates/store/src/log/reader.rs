@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use borsh::BorshDeserialize;
-use trellis_ledger::{Batch, Ledger, Seal};
+use trellis_ledger::{Batch, Ledger, Seal, Value};
 use trellis_replica::{Certificate, StorageError};
 
 use super::{Kind, LedgerEntry, LedgerRecord, Place, SealsRecord, frame};
@@ -42,6 +42,11 @@ impl Reader {
     pub fn certificate(&self, entry: &LedgerEntry) -> Result<Option<Certificate>, StorageError> {
         let record = self.record::<LedgerRecord>(Kind::Ledger, entry.place)?;
         Ok(record.and_then(|record| record.certificate))
+    }
+
+    pub fn value(&self, entry: &LedgerEntry) -> Result<Option<Value>, StorageError> {
+        let record = self.record::<LedgerRecord>(Kind::Ledger, entry.place)?;
+        Ok(record.map(|record| record.proposal.value))
     }
 
     /// Each signer's last seal, as far back as the chain can be read.

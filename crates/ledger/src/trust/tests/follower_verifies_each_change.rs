@@ -60,7 +60,6 @@ fn rotate_every_key(small: &mut Small) -> Vec<MapChange> {
 
 fn follower(small: &Small) -> Follower {
     Follower {
-        window: 1,
         restarts: Restarts::default(),
         network: NETWORK,
         firm: "m09".into(),

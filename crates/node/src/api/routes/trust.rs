@@ -73,7 +73,6 @@ pub(super) async fn map_changes(
             sequence: 0,
             roster,
             restarts: view.restarts.clone(),
-            window: view.rulebook.charter.window(),
         };
         prove_change(&api, reader, &view.roster, change).await?;
     }

@@ -17,6 +17,30 @@ use crate::{HistoryRequest, Message};
 /// Peers should be asked for their seals on the ledger of this sequence.
 pub(crate) struct SealsWanted(pub u64);
 
+/// Whether `headers` are no more than a reply may have, follow from `first`, and all closed under the map of our tip.
+fn follow_from(first: &Header, headers: &[Header], view: &View) -> bool {
+    let mut pairs = [first].into_iter().chain(headers).zip(headers);
+    headers.len() <= MAX_HEADERS
+        && pairs.all(|(parent, header)| {
+            header.sequence == parent.sequence + 1
+                && header.parent == parent.hash()
+                && parent.trust_map == view.state.tip().trust_map
+        })
+}
+
+impl UnprovedRun {
+    /// Returns the run's new last header, if `more` follow from its old one.
+    fn grow(&mut self, view: &View, more: Vec<Header>) -> Option<Header> {
+        let last = more.last()?.clone();
+        follow_from(self.headers.back()?, &more, view).then(|| {
+            self.headers.extend(more);
+            self.until_ms = view.now.steady_ms + HEADERS_TIMEOUT_MS;
+            (self.backing, self.later_keys) = Default::default();
+            last
+        })
+    }
+}
+
 impl Recovery {
     /// Asks a peer for headers if we seem to be behind, and gives up on a run that was not proved in time. A run that
     /// seals cannot prove may be followed in lockstep.
@@ -121,6 +145,12 @@ impl Recovery {
         from: PublicKey,
         mut headers: Vec<Header>,
     ) -> Option<Header> {
+        if let Some(run) = &mut self.catch_up.unproved
+            && run.peer == from
+            && run.backing.wants_more
+        {
+            return run.grow(cx, headers);
+        }
         let has_a_run =
             (self.catch_up.unproved.as_ref()).is_some_and(|run| !run.headers.is_empty());
         if !self.catch_up.owing_headers.remove(&from) || has_a_run || self.is_replaying() {
@@ -131,20 +161,11 @@ impl Recovery {
         // The open slot may have closed since we asked.
         headers.retain(|header| header.sequence > tip.sequence);
         let last = headers.last()?.clone();
-        let is_linked = [tip]
-            .into_iter()
-            .chain(&headers)
-            .zip(&headers)
-            .all(|(parent, header)| {
-                header.sequence == parent.sequence + 1
-                    && header.parent == parent.hash()
-                    && parent.trust_map == tip.trust_map
-            });
         if headers[0].parent != tip.hash() {
             // One of us may be on a fork, which the seals on its version of our tip would prove.
             cx.send(from, Message::WantSeals(tip.sequence));
         }
-        if !is_linked || headers.len() > MAX_HEADERS {
+        if !follow_from(tip, &headers, cx) {
             self.sources
                 .pass_over(cx.now, from, "its headers do not follow from ours");
             return None;
@@ -183,14 +204,11 @@ impl Recovery {
     pub(in crate::recovery) fn proved_count(&self, view: &View, records: Records) -> Option<usize> {
         let is_fallback =
             |run: &UnprovedRun| run.lockstep.as_ref().is_some_and(|it| it.is_fallback);
-        let headers = &self
-            .catch_up
-            .unproved
-            .as_ref()
-            .filter(|run| !is_fallback(run))?
-            .headers;
+        let run = (self.catch_up.unproved.as_ref()).filter(|run| !is_fallback(run))?;
+        let headers = &run.headers;
         let remembered = records.journal.closed_after(view.tip());
         let ends = records.seals.proving().iter().chain(remembered);
+        let ends = ends.chain(&run.backing.proved);
         let counts = ends.map(|end| end.saturating_sub(view.tip()) as usize);
         let counts = BTreeSet::from_iter(counts.filter(|it| (1..=headers.len()).contains(it)));
         // A seal vouches for all the ancestors of its header. So peers that stopped at different ledgers, and hold no

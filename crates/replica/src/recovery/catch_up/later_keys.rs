@@ -3,13 +3,13 @@
 //! A partner's dead validator will never seal the ledgers that we lack, but its successor seals any of them on request. And
 //! our firm may have signed its newer quorum set with an admin key that our map does not know. Each such change is signed by
 //! the firm's own admin, so we can follow it from our map whoever delivers it, just as with a newer set. The later keys count
-//! only toward our own quorum set. A quorum of the map that we hold must have sealed the run all the same.
+//! only toward our own quorum set. A quorum of the map that we hold must have sealed or committed the run all the same.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use trellis_ledger::trust::{Change, Node, Role, Roster, SignedEdit, Stage};
-use trellis_ledger::{Hash, Header, PublicKey};
+use trellis_ledger::{Hash, PublicKey};
 use trellis_quorum::{MAX_NODES, NodeSet};
 
 use super::newer_set::is_satisfied;
@@ -54,10 +54,14 @@ impl Recovery {
         let (me, run) = (cx.membership.me?, catch_up.unproved.as_mut()?);
         let last = run.headers.back().filter(|_| run.peer != cx.key)?;
         let sealers = seals.sealers(last, cx.roster());
+        let (end, witnesses) = match run.backing.committed {
+            Some(it) if !cx.roster().holds_a_quorum(&sealers) => (it.sequence, sealers | it.voters),
+            _ => (last.sequence, sealers),
+        };
         let Some(roster) = run.later_keys.roster.clone() else {
             if !run.later_keys.has_asked_for_edits
                 && cx.is_due(run.seals_overdue_ms())
-                && cx.roster().holds_a_quorum(&sealers)
+                && cx.roster().holds_a_quorum(&witnesses)
             {
                 run.later_keys.has_asked_for_edits = true;
                 cx.send(run.peer, Message::WantLaterEdits { tip: cx.tip() });
@@ -65,10 +69,9 @@ impl Recovery {
             return None;
         };
         let set = (catch_up.newer_set.as_ref()).unwrap_or(&cx.roster().firm(me).trusts);
-        if cx.roster().holds_a_quorum(&sealers)
-            && is_satisfied(set, &roster, &later_sealers(cx, seals, last, &roster))
-        {
-            run.backing.is_proved = true;
+        let later = seals.sealers(last, &roster) | by_name(cx, &witnesses, &roster);
+        if cx.roster().holds_a_quorum(&witnesses) && is_satisfied(set, &roster, &later) {
+            run.backing.proved = Some(end);
             return None;
         }
         let ahead = LinkedAhead {
@@ -151,11 +154,11 @@ fn used_serial(view: &View, firm: &str) -> u64 {
     })
 }
 
-/// The validators of `later` that have sealed `header`, under the key that it gives them or under the one in our map.
-fn later_sealers(view: &View, seals: &SealBook, header: &Header, later: &Roster) -> NodeSet {
-    let names = view.roster().names(&seals.sealers(header, view.roster()));
-    let by_name = (later.validators().iter()).filter(|it| names.contains(&later.node(*it).name));
-    seals.sealers(header, later) | by_name.collect()
+/// The validators of `later` that have the names of `nodes`, which our map numbers.
+fn by_name(view: &View, nodes: &NodeSet, later: &Roster) -> NodeSet {
+    let names = view.roster().names(nodes);
+    let named = (later.validators().iter()).filter(|it| names.contains(&later.node(*it).name));
+    named.collect()
 }
 
 /// `peer` is stuck at ledger `tip`.

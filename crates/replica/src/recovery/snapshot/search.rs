@@ -176,8 +176,8 @@ impl Search {
             commits,
         };
         let is_trusted = |nodes: &NodeSet| convinces(cx, membership, journal, nodes);
-        let (is_sealed, window) = (is_trusted(&backed.sealers), cx.window());
-        let is_proved = is_sealed || backed.is_proved(cx.network, roster, window, 0, is_trusted);
+        let is_sealed = is_trusted(&backed.sealers);
+        let is_proved = is_sealed || backed.is_proved(cx.network, roster, is_trusted);
         let Some(map) = edit.leading_to(roster.map(), header).filter(|_| is_proved) else {
             return Ok(false);
         };
@@ -187,7 +187,7 @@ impl Search {
         // Whoever comes from an older map after us needs the same proof.
         cx.disk.append_seals(header.sequence, &seals)?;
         if !is_sealed {
-            let verified = &commits[commits.len().saturating_sub(window as usize)..];
+            let verified = &commits[commits.len() - 1..];
             cx.disk.keep_commits(header.sequence, verified)?;
         }
         self.later_map = Some(LaterMap {
