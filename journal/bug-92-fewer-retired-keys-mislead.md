@@ -29,7 +29,7 @@ No reader counts fewer than a quorum any more. The ledger's rules are as they we
 with forgeries of the map, of the history and of the payments. `no_leader_gets_a_value_agreed_that_names_the_wrong_outcome` has a liar lead changes with a false outcome or none, with a window of 12 and of 1.
 `proof/readers.py` now assumes only that each quorum has one key that is never in the wrong hands.
 
-**The cost.** A value is 32 bytes longer, and its leader signs twice. While an edit of the map is pending, or a restart of the present map is installed, one slot fewer is open. The slot of a change
+**The cost.** A value is 32 bytes longer, and its leader signs twice. While an edit of the map is pending or could be revived by more approvals, or a restart of the present map is installed, one slot fewer is open. The slot of a change
 waits for the one before it and for its payments' checks, and each voter applies it twice. None of this was measured. A checker must read the new form of a value. Readers of 0.1.0 still take seals as they did.
 
 **What has no such proof.** A change that 0.1.0 agreed, or whose value was already locked at the upgrade or at a halt, names no outcome. It needs a quorum's seals, as it did in 0.1.0.
