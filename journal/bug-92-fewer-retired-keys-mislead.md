@@ -15,7 +15,7 @@ covered the header. So a reader could not tell a forgery from a true change whos
 - Otherwise a leader of the first round names the header one window before, which every voter has applied.
 
 An honest validator prepares no new value that names a wrong header, or that changes the map without naming one. So one commit certificate proves a header as a quorum's seals would.
-No reader counts fewer than a quorum any more. The ledger's rules are as they were, and old values keep their bytes.
+No map, ledger or receipt is taken on fewer than a quorum's signatures any more. Only the serials from which `trellis trust` drafts an edit still are, as [bug 72](bug-72-serials-used-up-in-the-ledger.md) explains. The ledger's rules are as they were, and old values keep their bytes.
 
 | Option | |
 | --- | --- |
@@ -26,7 +26,7 @@ No reader counts fewer than a quorum any more. The ledger's rules are as they we
 | **An outcome in changes, and an earlier header in other values** | Chosen. |
 
 **The tests.** `retired_keys_that_are_no_quorum_lead_no_reader_to_a_false_map` was expected to fail, and now passes. The vectors `missing_seals` hold the SDK and the outside check to the rule,
-with forgeries of the map, of the history and of the payments. `no_leader_gets_a_value_agreed_that_names_the_wrong_outcome` has a liar lead changes with a false outcome or none, with a window of 12 and of 1.
+with forgeries of the map, of the history and of the payments. `no_leader_gets_a_value_agreed_that_names_the_wrong_outcome` has a liar lead changes with a false outcome or none, with a window of 12 and of 1. It fails if voters leave their check out.
 `proof/readers.py` now assumes only that each quorum has one key that is never in the wrong hands.
 
 **The cost.** A value is 32 bytes longer, and its leader signs twice. While an edit of the map is pending or could be revived by more approvals, or a restart of the present map is installed, one slot fewer is open. The slot of a change
