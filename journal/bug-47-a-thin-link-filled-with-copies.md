@@ -1,4 +1,4 @@
-# Bug 47: a thin link filled with copies (mended in part)
+# Bug 47: a thin link filled with copies
 
 ## How it showed
 
@@ -45,10 +45,31 @@ Each node of one lying firm can hold a request for 6 s by dripping, and each of 
 Two open requests of 48 ledgers left seed 36539149 about 130 behind for good. Counting only slow replies as progress left a real watcher 1,060 behind at 20 ledgers
 a second, since short replies are never slow, and the answers to its reminders took the link from its headers.
 
-## Still open
+## What was left, and its mend
 
-- On a busy network the node gains, but was not level within the check's bound. We think that the live votes of seven validators alone are more than 400 kbit/s, so that it
-  falls back each time that it accepts them again. That was not measured. In the simulator, at 18 ledgers a second, a validator stayed 25 to 583 ledgers behind for
-  150 s. `a_node_on_a_thin_link_gets_level_with_a_busy_network_and_stays_there` is expected to fail.
-- Each header travels twice. In seed 37101585 a validator closes 71 ledgers a second, which then need 454 kbit/s. A request for bodies alone would bring that to 293, but is a
-  new message. `a_watcher_on_a_thin_link_gains_on_a_lone_validator_that_nearly_fills_it` is expected to fail.
+**Each header travelled twice.** In seed 37101585 a lone validator closes about 60 ledgers a second, which took 454 kbit/s of its watcher's 400. A node whose replies have lately been slow now
+asks for `Bodies`, which are ledgers without their headers, and for a `HeaderRun`, in which each header has only what differs from its parent. On a thin link a request names 16 ledgers, and a peer may have 14 open.
+`a_watcher_on_a_thin_link_gains_on_a_lone_validator_that_nearly_fills_it` failed before, and passes.
+
+**The votes alone were more than the link.** At 18 ledgers a second, a validator behind 400 kbit/s got through the live messages of only 8. So it fell back each time that it got level.
+Now, after one such relapse, it *trails* (`recovery/catch_up/trailing.rs`): it goes on declining live messages, and fetches each few ledgers as soon as they are sealed. It asks for their bodies while it waits for the seals,
+but only of the headers' sender, whom alone a false header could get blamed. It tells nobody of its tip, so that it gets no turns as a leader. Nothing changes in what proves a ledger.
+In four simulated runs of two minutes it was then at most 16 ledgers behind, and mostly 5 to 13. `a_node_on_a_thin_link_gets_level_with_a_busy_network_and_stays_there` failed before, and passes.
+
+**A node that was level when its link got thin never noticed.** Its peers' tips came as late as their votes, so it seemed to keep up, and was 940 ledgers behind after 90 s. Now it also trails if its pings to a blocking set
+take 5 s longer than they can, and the ledgers' times show that the network was three windows ahead 5 s ago. In two runs it was 500 behind at worst, and level 50 s after its link got thin.
+`a_validator_that_trails_votes_again_once_its_link_is_wide` and `a_validator_that_trails_votes_again_as_soon_as_the_network_needs_it` begin that way, and failed without this.
+
+None of this has been run with real processes.
+
+### What that cost
+
+There are two new requests, each with its reply. A node that trails does not vote. If the network comes to need it, that takes it up to 1.5 s to notice. Once its link is wide again, it votes within about 6 s.
+It takes any link of 1.2 Mbit/s for wide enough. So where the votes need more than that, a link between the two is still too thin for a node to stay level.
+
+### What failed
+
+- Bodies without headers were not enough for that seed. The node fetches headers and bodies in turn, and the headers alone took half of its time.
+- Asking each peer only for its own seal, while trailing, set off lockstep as soon as a blocking set had answered. Its reminders filled the link again, so a node that trails does not enter it.
+- One quick probe ended a spell of trailing on a link that was still thin, so it takes three in a row.
+- Fetching the bodies only after the seals left the node up to 18 ledgers behind, which is a whole second.

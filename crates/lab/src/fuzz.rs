@@ -134,6 +134,7 @@ fn use_message(message: Message) {
         Message::Edit(signed) => use_edit(&signed),
         Message::HistoryReply(reply) => match *reply {
             HistoryReply::Genesis(genesis) => _ = genesis.check(),
+            HistoryReply::HeaderRun { run, .. } => _ = run.headers(),
             HistoryReply::Ledgers(ledgers) => ledgers.iter().for_each(use_ledger),
             _ => {}
         },

@@ -79,8 +79,10 @@ fn may_need_archive(history: &dyn History, request: HistoryRequest) -> bool {
     let earliest = match request {
         HistoryRequest::Genesis | HistoryRequest::SnapshotPart { .. } => return false,
         HistoryRequest::GenesisChunk(_) | HistoryRequest::MapChanges { .. } => return true,
-        HistoryRequest::Headers { from } => from.saturating_sub(1),
-        HistoryRequest::Ledgers { from, .. } => from,
+        HistoryRequest::Headers { from } | HistoryRequest::HeaderRun { from } => {
+            from.saturating_sub(1)
+        }
+        HistoryRequest::Ledgers { from, .. } | HistoryRequest::Bodies { from, .. } => from,
         HistoryRequest::EarlierLedgers { first, .. } => first,
     };
     // The genesis's header is always at hand, whatever has become of the ledgers after it.

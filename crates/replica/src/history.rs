@@ -3,12 +3,11 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use trellis_ledger::snapshot::Part;
 use trellis_ledger::trust::MapChange;
-use trellis_ledger::{Batch, Genesis, Header, Ledger, Seal};
+use trellis_ledger::{Batch, Genesis, Header, Ledger, Proposal, Results, Seal};
 
-use crate::{History, StorageError};
+pub(crate) use crate::header_run::MAX_HEADERS;
+use crate::{HeaderRun, History, StorageError};
 
-/// The most headers in one reply, and so the most that a node holds unproven.
-pub(crate) const MAX_HEADERS: usize = 2048;
 /// A node with one distant peer gets this many in a round trip, which must be more than can close in that time.
 pub(crate) const MAX_LEDGERS: u32 = 256;
 /// Each comes with every validator's seal, which the receiver must check.
@@ -42,6 +41,15 @@ pub enum HistoryRequest {
         sequence: u64,
         part: Part,
     },
+    /// Like `Ledgers`, from a node that has their headers and a thin link. A header is over half of an empty ledger.
+    Bodies {
+        from: u64,
+        count: u32,
+    },
+    /// Like `Headers`, from a node on a thin link.
+    HeaderRun {
+        from: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -66,6 +74,44 @@ pub enum HistoryReply {
         part: Part,
         bytes: Vec<u8>,
     },
+    /// Of consecutive ledgers, perhaps fewer than were asked for.
+    Bodies {
+        from: u64,
+        bodies: Vec<LedgerBody>,
+    },
+    /// The same as `Headers`, in less room.
+    HeaderRun {
+        run: Box<HeaderRun>,
+        seals: Vec<Seal>,
+    },
+}
+
+/// A ledger without its header.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LedgerBody {
+    pub proposal: Proposal,
+    pub batches: Vec<Batch>,
+    pub results: Results,
+}
+
+impl LedgerBody {
+    fn of(ledger: Ledger) -> LedgerBody {
+        LedgerBody {
+            proposal: ledger.proposal,
+            batches: ledger.batches,
+            results: ledger.results,
+        }
+    }
+
+    /// Nothing is checked here.
+    pub(crate) fn under(self, header: Header) -> Ledger {
+        Ledger {
+            header,
+            proposal: self.proposal,
+            batches: self.batches,
+            results: self.results,
+        }
+    }
 }
 
 pub fn serve(history: &dyn History, request: HistoryRequest) -> Result<HistoryReply, StorageError> {
@@ -74,10 +120,25 @@ pub fn serve(history: &dyn History, request: HistoryRequest) -> Result<HistoryRe
         HistoryRequest::GenesisChunk(index) => history
             .genesis_chunk(index)?
             .map(|bytes| HistoryReply::GenesisChunk(index, bytes)),
-        HistoryRequest::Headers { from } => headers(history, from)?,
+        HistoryRequest::Headers { from } => {
+            headers(history, from)?.map(|(headers, seals)| HistoryReply::Headers { headers, seals })
+        }
+        HistoryRequest::HeaderRun { from } => {
+            headers(history, from)?.and_then(|(headers, seals)| {
+                let run = Box::new(HeaderRun::of(&headers)?);
+                Some(HistoryReply::HeaderRun { run, seals })
+            })
+        }
         HistoryRequest::Ledgers { from, count } => {
             let sequences = (from..=u64::MAX).take(count.min(MAX_LEDGERS) as usize);
             ledgers(history, sequences, FULL_REPLY_BYTES)?.map(HistoryReply::Ledgers)
+        }
+        HistoryRequest::Bodies { from, count } => {
+            let sequences = (from..=u64::MAX).take(count.min(MAX_LEDGERS) as usize);
+            ledgers(history, sequences, FULL_REPLY_BYTES)?.map(|ledgers| HistoryReply::Bodies {
+                from,
+                bodies: ledgers.into_iter().map(LedgerBody::of).collect(),
+            })
         }
         HistoryRequest::EarlierLedgers { first, last } => {
             let sequences = (first..=last).rev().take(MAX_HEADERS);
@@ -95,7 +156,10 @@ pub fn serve(history: &dyn History, request: HistoryRequest) -> Result<HistoryRe
     Ok(reply.unwrap_or(HistoryReply::Unavailable(request)))
 }
 
-fn headers(history: &dyn History, from: u64) -> Result<Option<HistoryReply>, StorageError> {
+/// Headers, and seals on the last.
+type Sealed = (Vec<Header>, Vec<Seal>);
+
+fn headers(history: &dyn History, from: u64) -> Result<Option<Sealed>, StorageError> {
     let Some(parent) = history.header(from.saturating_sub(1))? else {
         return Ok(None);
     };
@@ -114,7 +178,7 @@ fn headers(history: &dyn History, from: u64) -> Result<Option<HistoryReply>, Sto
         return Ok(None);
     };
     let seals = history.seals(last.sequence)?;
-    Ok(Some(HistoryReply::Headers { headers, seals }))
+    Ok(Some((headers, seals)))
 }
 
 fn ledgers(

@@ -74,6 +74,7 @@ mod storage;
 // Work that runs apart from the replica.
 mod fetched;
 mod funding;
+mod header_run;
 mod history;
 mod joining;
 mod map_history;
@@ -92,7 +93,8 @@ pub use fetched::Fetched;
 pub use funding::mark_funded;
 pub use governance::EditNotTaken;
 pub use halt::Halt;
-pub use history::{HistoryReply, HistoryRequest, serve};
+pub use header_run::HeaderRun;
+pub use history::{HistoryReply, HistoryRequest, LedgerBody, serve};
 pub use io::{Effect, Input, SLOW_REPLY_MS};
 pub use joining::Joining;
 pub use journal::{Fork, Journal, JournalEntry, Loss, Vote};

@@ -191,6 +191,20 @@ impl Peers {
             .min_by_key(|sample| sample.one_way_ms)
     }
 
+    /// Those whose last round trip was this much longer than their shortest.
+    pub fn delayed_by(&self, delay_ms: u64) -> NodeSet {
+        self.those(|peer| {
+            let least_ms = peer.least_one_way_ms.saturating_add(delay_ms / 2);
+            peer.samples[0].is_some_and(|it| it.one_way_ms >= least_ms)
+        })
+    }
+
+    /// The length of the link, however busy it is now. It is 0 until that has been measured.
+    pub fn least_round_trip_ms(&self, key: &PublicKey) -> u64 {
+        let least_ms = self.by_key.get(key).map(|peer| peer.least_one_way_ms);
+        least_ms.and_then(|it| it.checked_mul(2)).unwrap_or(0)
+    }
+
     /// What our wall clock showed when the peer's showed `their_ms`.
     pub fn by_our_clock(&self, key: &PublicKey, their_ms: u64) -> u64 {
         their_ms.saturating_sub_signed(

@@ -158,9 +158,13 @@ impl Topic {
             (Topic::Decision(_), Message::HistoryReply(_)) => true,
             (_, Message::HistoryReply(reply)) => matches!(
                 (self, &**reply),
-                (Topic::Headers, HistoryReply::Headers { .. })
-                    | (Topic::Ledgers, HistoryReply::Ledgers(_))
-                    | (Topic::SnapshotParts, HistoryReply::SnapshotPart { .. })
+                (
+                    Topic::Headers,
+                    HistoryReply::Headers { .. } | HistoryReply::HeaderRun { .. }
+                ) | (
+                    Topic::Ledgers,
+                    HistoryReply::Ledgers(_) | HistoryReply::Bodies { .. }
+                ) | (Topic::SnapshotParts, HistoryReply::SnapshotPart { .. })
                     | (Topic::SkippedLedgers, HistoryReply::EarlierLedgers(_))
             ),
             (Topic::PrepareVotes | Topic::CommitVotes | Topic::AcceptedCommits, _) => {

@@ -96,6 +96,13 @@ impl fmt::Display for Summary<'_> {
                         seals.len()
                     )
                 }
+                HistoryReply::HeaderRun { run, seals } => {
+                    let last = run.clone().headers().pop().map(|it| it.sequence);
+                    write!(f, "HeaderRun up to {last:?}, {} seals", seals.len())
+                }
+                HistoryReply::Bodies { from, bodies } => {
+                    write!(f, "{} Bodies from {from}", bodies.len())
+                }
                 HistoryReply::Ledgers(ledgers) => {
                     write!(
                         f,

@@ -126,6 +126,11 @@ impl Downlink {
         (self.overdue.get(peer)).is_some_and(|until_ms| now.steady_ms < *until_ms)
     }
 
+    /// Whether some reply has lately been slow to arrive. That costs nothing to believe, so it needs no test.
+    pub fn is_slow(&self, now: Now) -> bool {
+        self.is_thin(now) || self.busy_until_ms > 0 && now.steady_ms < self.busy_until_ms + THIN_MS
+    }
+
     pub fn is_thin(&self, now: Now) -> bool {
         now.steady_ms < self.thin_until_ms
     }

@@ -43,9 +43,26 @@ pub(super) struct Downloads {
     prompt_lead: usize,
     /// The end of the furthest request that was given up, whose answer may yet come.
     given_up_below: u64,
+    /// The sender of headers that are not proved yet. Anyone else would be blamed for bodies that do not fit false ones.
+    only_from: Option<PublicKey>,
 }
 
 impl Downloads {
+    pub fn only_from(peer: PublicKey) -> Downloads {
+        Downloads {
+            only_from: Some(peer),
+            ..Downloads::default()
+        }
+    }
+
+    /// For once the headers are proved.
+    pub fn opened_to_all(self) -> Downloads {
+        Downloads {
+            only_from: None,
+            ..self
+        }
+    }
+
     /// The requests to send now: for what has timed out, and for as much more as the window allows.
     pub fn requests(
         &mut self,
@@ -95,12 +112,12 @@ impl Downloads {
             let from = first.sequence;
             let (count, bytes) = self.span(proved, index, most_ledgers);
             let is_wanted = !self.ready.contains_key(&from) && !self.asked.contains_key(&from);
+            let candidates = || match self.only_from {
+                Some(peer) => sources.usable(now, [peer].into_iter()),
+                None => sources.candidates(now, peers, from + count - 1),
+            };
             if is_wanted
-                && let Some(peer) = sources.quickest(
-                    now,
-                    &self.free(sources.candidates(now, peers, from + count - 1), of_each),
-                    rng,
-                )
+                && let Some(peer) = sources.quickest(now, &self.free(candidates(), of_each), rng)
             {
                 let (sent_ms, until_ms) = (now.steady_ms, sources.deadline_ms(now, &peer, bytes));
                 self.asked.insert(
@@ -113,13 +130,11 @@ impl Downloads {
                         overtakers: 0,
                     },
                 );
-                requests.push((
-                    peer,
-                    HistoryRequest::Ledgers {
-                        from,
-                        count: count as u32,
-                    },
-                ));
+                let count = count as u32;
+                requests.push(match sources.downlink.is_slow(now) {
+                    true => (peer, HistoryRequest::Bodies { from, count }),
+                    false => (peer, HistoryRequest::Ledgers { from, count }),
+                });
             }
             (window_bytes, spans, index) =
                 (window_bytes + bytes, spans + 1, index + count as usize);

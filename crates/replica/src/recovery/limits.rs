@@ -110,9 +110,28 @@ pub(super) const PATIENCE_WITH_LIARS: u32 = 2;
 /// The link then counts as thin, until no reply has been slow for this long.
 pub(super) const THIN_MS: u64 = 10_000;
 /// On a thin link a request names no more ledgers than this, so that each reply comes soon...
-pub(super) const THIN_LEDGERS: u32 = 8;
+pub(super) const THIN_LEDGERS: u32 = 16;
 /// ...and one peer may have this many open, so that the link does not stand idle between them.
-pub(super) const THIN_REQUESTS_OF_ONE: usize = 8;
+pub(super) const THIN_REQUESTS_OF_ONE: usize = 14;
+
+// Trailing the network.
+
+/// A node on a thin link trails, if it has to catch up again within this time of getting level.
+pub(super) const RELAPSE_MS: u64 = 30_000;
+/// So it does if live messages have come to wait this long on its link...
+pub(super) const BACKLOG_MS: u64 = 5_000;
+/// ...and it then declines them for this long at least, while that backlog drains.
+pub(super) const SWAMPED_MS: u64 = 10_000;
+/// It tries live messages again after this long at the latest.
+pub(super) const MAX_TRAILING_MS: u64 = 600_000;
+/// Meanwhile it measures its link this often...
+pub(super) const PROBE_EVERY_MS: u64 = 5_000;
+/// ...by asking for this many headers more than it needs...
+pub(super) const PROBE_HEADERS: u64 = 16;
+/// ...and stops once they come at this rate, which is 1.2 Mbit/s...
+pub(super) const WIDE_BYTES_PER_MS: u64 = 150;
+/// ...this many times in a row, since one peer's round trip may be measured wrong.
+pub(super) const QUICK_PROBES: u32 = 3;
 
 // Repairing the store.
 

@@ -116,7 +116,9 @@ impl Recovery {
                 return Ok(self.on_response(cx, journal, &from, *response));
             }
             Message::HistoryRequest(request) => {
-                if let HistoryRequest::Headers { from: next } = request {
+                if let HistoryRequest::Headers { from: next }
+                | HistoryRequest::HeaderRun { from: next } = request
+                {
                     self.send_newer_set(cx, from, next);
                 }
                 cx.emit(Effect::Serve { to: from, request });
@@ -146,6 +148,10 @@ impl Recovery {
                 }
                 self.on_ledgers(cx, from, ledgers);
             }
+            HistoryReply::Bodies {
+                from: first,
+                bodies,
+            } => self.on_bodies(cx, from, first, bodies),
             HistoryReply::Unavailable(request) => self.on_unavailable(cx, from, request),
             HistoryReply::GenesisChunk(index, outputs) => {
                 self.on_chunk(cx, from, index, &outputs)?
@@ -160,7 +166,9 @@ impl Recovery {
                 bytes,
             } => self.on_snapshot_part(cx, from, sequence, part, bytes)?,
             // Headers come with seals, so the router passes them to [`Recovery::on_headers`] itself.
-            HistoryReply::Headers { .. } | HistoryReply::Genesis(_) => {}
+            HistoryReply::Headers { .. }
+            | HistoryReply::HeaderRun { .. }
+            | HistoryReply::Genesis(_) => {}
         }
         Ok(())
     }

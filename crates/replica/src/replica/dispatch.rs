@@ -342,6 +342,9 @@ impl Replica {
         if let HistoryReply::Headers { headers, seals } = *reply {
             return self.on_headers(from, headers, &seals);
         }
+        if let HistoryReply::HeaderRun { run, seals } = *reply {
+            return self.on_headers(from, run.headers(), &seals);
+        }
         let (cx, message) = (&mut self.shared.context(), Message::HistoryReply(reply));
         if self.availability.has_asked_for(&message) {
             self.availability.on_message(cx, from, message.clone())?;
@@ -374,7 +377,10 @@ impl Replica {
                 self.seals.collect_proof_of(earlier);
                 self.seals.request_for_proof(cx, earlier);
             }
-            self.seals.request_for_proof(cx, last.sequence);
+            match self.recovery.is_trailing() {
+                true => self.seals.request_sparingly(cx, from, last.sequence),
+                false => self.seals.request_for_proof(cx, last.sequence),
+            }
         }
         Ok(())
     }

@@ -110,6 +110,10 @@ impl Replica {
         if !self.recovery.is_replaying() {
             let slot = self.slot_progress();
             let cx = &mut self.shared.context();
+            if self.recovery.stop_trailing_if_due(cx) {
+                // The network may be waiting for our vote.
+                self.consensus.remind(cx);
+            }
             let is_left_behind = self.consensus.is_left_behind(cx);
             let records = Records {
                 seals: self.seals.book(),
@@ -171,11 +175,15 @@ impl Replica {
         // These seals may be the only proof of a change of map that a later node will get from us.
         let cx = &mut self.shared.context();
         self.seals.save_on(cx, cx.state.tip())?;
+        let is_level = self.recovery.finish_if_level(cx);
+        if self.recovery.is_trailing() {
+            // Our tip would make us count as present, and get us turns as a leader.
+            return self.announce_tip(|_, _| ());
+        }
         self.announce_tip(Seals::announce_tip)?;
-        let cx = &mut self.shared.context();
-        if self.recovery.finish_if_level(cx) {
+        if is_level {
             // What was said in the slot that we have reached went by while we were not listening.
-            self.consensus.remind(cx);
+            self.consensus.remind(&mut self.shared.context());
         }
         Ok(())
     }
@@ -307,6 +315,7 @@ impl Replica {
         // Seals on the next ledger that came early have counted as votes. Only now can they be seen to have another parent.
         self.halt_if_forked(self.state().tip().sequence + 1)?;
         let cx = &mut self.shared.context();
+        self.recovery.look_for_backlog(cx);
         if self.recovery.is_serving(cx) {
             self.consensus.forget_forgeries(cx);
         }
@@ -373,8 +382,11 @@ impl Replica {
 
     fn step_reminders(&mut self) {
         let in_lockstep = self.recovery.is_in_lockstep();
-        (self.consensus).decline_live_messages(&mut self.shared.context(), in_lockstep);
+        let cx = &mut self.shared.context();
+        let is_trailing = self.recovery.declines_live_messages(cx) && !in_lockstep;
+        (self.consensus).decline_live_messages(cx, in_lockstep, is_trailing);
         if !self.recovery.is_replaying()
+            && !is_trailing
             && !self.slot_progress().is_decided
             && !self.recovery.needs_link_for_headers(&self.shared.view())
         {

@@ -188,6 +188,14 @@ impl Seals {
         cx.send_to(others, Message::WantSeal(sequence));
     }
 
+    /// The same in half the bytes: each is asked for its own seal, and only `holder` for all that it has.
+    pub fn request_sparingly(&mut self, cx: &mut Context, holder: PublicKey, sequence: u64) {
+        self.book.want(sequence);
+        let signers = cx.membership.federation.voters() | cx.membership.trusted();
+        cx.send_to(signers, Message::WantSeal(sequence));
+        cx.send(holder, Message::WantSeals(sequence));
+    }
+
     /// Asks the validators of `later`, which is our map with some keys replaced, that our map does not have.
     pub fn request_from_successors(&mut self, cx: &mut Context, sequence: u64, later: Arc<Roster>) {
         for key in later.validators().iter().map(|node| later.key(node)) {

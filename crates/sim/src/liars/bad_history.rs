@@ -16,6 +16,11 @@ pub(super) struct BadHistory;
 impl Liar for BadHistory {
     fn say(&mut self, voice: &mut Voice, to: &[PublicKey], mut message: Message) {
         if let Message::HistoryReply(reply) = &mut message {
+            // Whole headers leave more room for lies, and are as welcome.
+            if let HistoryReply::HeaderRun { run, seals } = &**reply {
+                let (headers, seals) = (run.clone().headers(), seals.clone());
+                **reply = HistoryReply::Headers { headers, seals };
+            }
             match &mut **reply {
                 HistoryReply::Genesis(genesis) => genesis.output_count += 1,
                 HistoryReply::GenesisChunk(_, bytes) | HistoryReply::SnapshotPart { bytes, .. } => {
@@ -24,6 +29,9 @@ impl Liar for BadHistory {
                 HistoryReply::Headers { headers, seals } => alter_headers(voice, headers, seals),
                 HistoryReply::Ledgers(ledgers) | HistoryReply::EarlierLedgers(ledgers) => {
                     alter_ledgers(voice, ledgers)
+                }
+                HistoryReply::Bodies { bodies, .. } => {
+                    (bodies.iter_mut()).for_each(|body| body.proposal.value.sequence ^= 1)
                 }
                 HistoryReply::MapChanges(changes) => {
                     for change in changes {

@@ -83,7 +83,9 @@ impl Liar for Forger {
             }
             (Message::HistoryRequest(request), Some(told)) => {
                 let reply = match request {
-                    HistoryRequest::Ledgers { .. } => HistoryReply::Ledgers(vec![told.clone()]),
+                    HistoryRequest::Ledgers { .. } | HistoryRequest::Bodies { .. } => {
+                        HistoryReply::Ledgers(vec![told.clone()])
+                    }
                     _ => HistoryReply::Headers {
                         headers: vec![told.header.clone()],
                         seals: Vec::new(),

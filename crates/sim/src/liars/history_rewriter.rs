@@ -87,9 +87,9 @@ impl Attack {
                     seals: seals(),
                 });
             }
-            Message::HistoryRequest(HistoryRequest::Ledgers { .. }) => {
-                HistoryReply::Ledgers(vec![forgery.clone()])
-            }
+            Message::HistoryRequest(
+                HistoryRequest::Ledgers { .. } | HistoryRequest::Bodies { .. },
+            ) => HistoryReply::Ledgers(vec![forgery.clone()]),
             Message::HistoryRequest(_) => HistoryReply::Headers {
                 headers: vec![header],
                 seals: seals(),

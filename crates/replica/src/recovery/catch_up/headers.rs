@@ -10,6 +10,7 @@ use crate::context::{Context, View};
 use crate::history::MAX_HEADERS;
 use crate::progress::SlotProgress;
 use crate::recovery::Recovery;
+use crate::recovery::downloads::Downloads;
 use crate::recovery::limits::{FAR_WINDOWS, HEADERS_TIMEOUT_MS, SLOT_PATIENCE_MS};
 use crate::recovery::proof::Records;
 use crate::{HistoryRequest, Message};
@@ -28,10 +29,19 @@ impl Recovery {
         is_left_behind: bool,
     ) -> Option<SealsWanted> {
         let wanted = self.expire_run(cx);
-        if self.catch_up.unproved.is_none() && self.needs_headers(cx, slot, is_left_behind) {
+        if self.catch_up.unproved.is_none()
+            && (self.is_trailing() || self.needs_headers(cx, slot, is_left_behind))
+        {
             self.ask_for_headers(cx);
         }
-        self.step_lockstep(cx, records);
+        // The reminders of lockstep would fill a thin link. If that is the only way on, trailing soon ends.
+        if !self.is_trailing() {
+            self.step_lockstep(cx, records);
+        } else if let Some(run) = &mut self.catch_up.unproved
+            && let Some(early) = &mut run.early
+        {
+            super::request_bodies(cx, early, &run.headers, &mut self.sources);
+        }
         wanted
     }
 
@@ -90,11 +100,16 @@ impl Recovery {
     }
 
     fn ask_for_headers(&mut self, cx: &mut Context) {
-        let from = cx.tip() + 1;
-        let candidates = self.sources.candidates(cx.now, cx.peers, from);
+        // A node that trails hears of its peers' tips only once a second.
+        let reached = match self.is_trailing() {
+            true => cx.tip().saturating_sub(cx.windows(FAR_WINDOWS)),
+            false => cx.tip() + 1,
+        };
+        let candidates = self.sources.candidates(cx.now, cx.peers, reached);
         let candidates = self.header_sources.usable(cx.now, candidates.into_iter());
         if let Some(peer) = cx.rng.pick(&candidates) {
             let until_ms = (self.sources).backed_off_ms(cx.now, &peer, HEADERS_TIMEOUT_MS);
+            let from = self.first_header_wanted(cx);
             self.catch_up.newer_set = None;
             self.catch_up.asked_ms = cx.now.steady_ms;
             self.catch_up.owing_headers.insert(peer);
@@ -103,13 +118,16 @@ impl Recovery {
                 until_ms,
                 headers: VecDeque::new(),
                 lockstep: None,
+                early: None,
                 backing: Default::default(),
                 later_keys: Default::default(),
             });
-            cx.send(
-                peer,
-                Message::HistoryRequest(HistoryRequest::Headers { from }),
-            );
+            // A node that trails measures its link by whole headers.
+            let request = match self.sources.downlink.is_slow(cx.now) && !self.is_trailing() {
+                true => HistoryRequest::HeaderRun { from },
+                false => HistoryRequest::Headers { from },
+            };
+            cx.send(peer, Message::HistoryRequest(request));
             cx.wake_at(until_ms);
         }
     }
@@ -126,7 +144,9 @@ impl Recovery {
         if !self.catch_up.owing_headers.remove(&from) || has_a_run || self.is_replaying() {
             return None;
         }
-        self.catch_up.unproved.take_if(|run| run.peer == from);
+        if (self.catch_up.unproved.take_if(|run| run.peer == from)).is_some() {
+            self.measure_link(cx, &from, headers.len());
+        }
         let tip = cx.state.tip();
         // The open slot may have closed since we asked.
         headers.retain(|header| header.sequence > tip.sequence);
@@ -155,6 +175,7 @@ impl Recovery {
             until_ms,
             headers: headers.into(),
             lockstep: None,
+            early: self.is_trailing().then(|| Downloads::only_from(from)),
             backing: Default::default(),
             later_keys: Default::default(),
         });
@@ -208,6 +229,7 @@ impl Recovery {
         let Some(UnprovedRun {
             mut headers,
             lockstep,
+            early,
             ..
         }) = catch_up.unproved.take()
         else {
@@ -226,9 +248,9 @@ impl Recovery {
         headers.truncate(count);
         catch_up.proved = headers;
         // What was fetched ahead for a longer run must not be replayed with this one.
-        catch_up.downloads = lockstep
+        catch_up.downloads = (lockstep.map(|lockstep| lockstep.downloads))
+            .or(early.map(Downloads::opened_to_all))
             .filter(|_| is_whole)
-            .map(|lockstep| lockstep.downloads)
             .unwrap_or_default();
     }
 }

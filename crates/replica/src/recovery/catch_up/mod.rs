@@ -9,6 +9,7 @@ mod later_keys;
 mod lockstep;
 mod newer_set;
 mod replay;
+mod trailing;
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -18,12 +19,13 @@ use trellis_ledger::{Header, Ledger, PublicKey};
 use self::backing::Backing;
 use self::later_keys::{LaterKeys, LinkedAhead};
 use self::lockstep::Lockstep;
+use self::trailing::Trailing;
 use super::Recovery;
 use super::downloads::Downloads;
 use super::limits::{FAR_WINDOWS, HEADERS_TIMEOUT_MS};
 use super::sources::Sources;
 use crate::context::{Context, View};
-use crate::{CatchUpStatus, Message};
+use crate::{CatchUpStatus, LedgerBody, Message};
 
 pub(crate) use headers::SealsWanted;
 pub(crate) use later_keys::SuccessorsWanted;
@@ -38,6 +40,8 @@ struct UnprovedRun {
     /// They follow from our tip. There are none until the peer has answered.
     headers: VecDeque<Header>,
     lockstep: Option<Lockstep>,
+    /// A node that trails fetches the bodies while it waits for the seals.
+    early: Option<Downloads>,
     backing: Backing,
     later_keys: LaterKeys,
 }
@@ -76,6 +80,7 @@ pub(super) struct CatchUp {
     /// Since when the replay has been at this tip.
     replaying_since_ms: Option<u64>,
     began: Option<Beginning>,
+    trailing: Trailing,
 }
 
 impl CatchUp {
@@ -87,6 +92,11 @@ impl CatchUp {
                 lockstep: Some(lockstep),
                 ..
             }) => (headers, &mut lockstep.downloads),
+            Some(UnprovedRun {
+                headers,
+                early: Some(early),
+                ..
+            }) => (headers, early),
             _ => (&self.proved, &mut self.downloads),
         }
     }
@@ -133,6 +143,13 @@ impl Recovery {
         {
             catch_up.unproved = None;
         }
+        if let Some(early) = catch_up
+            .unproved
+            .as_mut()
+            .and_then(|run| run.early.as_mut())
+        {
+            early.pass(tip.sequence);
+        }
         if let Some(lockstep) = catch_up
             .unproved
             .as_mut()
@@ -147,6 +164,24 @@ impl Recovery {
     pub(super) fn on_ledgers(&mut self, view: &View, from: PublicKey, ledgers: Vec<Ledger>) {
         let (headers, downloads) = self.catch_up.active_downloads();
         downloads.receive(view.now, from, ledgers, headers, &mut self.sources);
+    }
+
+    /// The same without their headers. Those whose headers we no longer hold, or not yet, are of no use.
+    pub(super) fn on_bodies(
+        &mut self,
+        view: &View,
+        from: PublicKey,
+        first: u64,
+        bodies: Vec<LedgerBody>,
+    ) {
+        let (headers, _) = self.catch_up.active_downloads();
+        let with_header = |(sequence, body): (u64, LedgerBody)| {
+            let place = sequence.checked_sub(headers.front()?.sequence)?;
+            Some(body.under(headers.get(usize::try_from(place).ok()?)?.clone()))
+        };
+        let ledgers = (first..=u64::MAX).zip(bodies).filter_map(with_header);
+        let ledgers = ledgers.collect();
+        self.on_ledgers(view, from, ledgers);
     }
 
     pub(super) fn catch_up_status(&self, view: &View) -> Option<CatchUpStatus> {

@@ -69,8 +69,8 @@ impl Recovery {
     /// After a run has been replayed. Returns whether that was the last.
     pub fn finish_if_level(&mut self, view: &View) -> bool {
         let is_level = !view.is_behind_by(FAR_WINDOWS);
-        if is_level {
-            self.catch_up.began = None;
+        if let Some(began) = self.catch_up.began.take_if(|_| is_level) {
+            self.trail_after_relapse(view, began.at_ms);
         }
         is_level
     }
@@ -106,6 +106,7 @@ impl Recovery {
                     has_moved: false,
                     is_fallback: true,
                 }),
+                early: None,
                 backing: Default::default(),
                 later_keys: Default::default(),
             });
