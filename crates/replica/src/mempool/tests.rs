@@ -4,9 +4,9 @@ use trellis_ledger::{Amendment, Batch, Hash, JunkRules, PublicKey, Rejection, Si
 
 use super::Mempool;
 use super::limits::{LOST_MS, LOST_WINDOWS};
-use crate::context::{Cause, Cost};
+use crate::context::{Cause, Cost, Share};
 use crate::progress::Pace;
-use crate::test_node::{ME, PEERS, TestNode, WINDOW, key};
+use crate::test_node::{ALL_FIVE, ME, PEERS, TestNode, WINDOW, key, network_file};
 use crate::{Answer, Effect, TryLater};
 
 const PACE: Pace = Pace {
@@ -172,6 +172,51 @@ fn another_firm_cannot_fill_our_lane_with_payments_that_are_wide_and_cheap_to_ch
         bytes += taken.len() * wide.bytes().len();
     }
     assert!((1 << 18..1 << 20).contains(&bytes), "{bytes}");
+}
+
+/// There are five validators, and it can hand as much to each.
+#[test]
+fn another_firm_cannot_store_more_through_everyones_lanes_than_through_its_own() {
+    let (mut node, mempool) = (with_the_least_ceiling(), Mempool::default());
+    let wide = node.split(0, 100);
+    let mut second = || {
+        node.wait(1_000);
+        let taken = mempool.check_handoff(&mut node.cx(), &key(PEERS[0]), vec![wide.clone(); 60]);
+        taken.len() * wide.bytes().len()
+    };
+    (0..3_600).for_each(|_| _ = second());
+    let per_second = (0..200).map(|_| second()).sum::<usize>() / 200;
+    assert!((200_000..215_000).contains(&per_second), "{per_second}");
+}
+
+#[test]
+fn nor_can_it_use_up_the_share_that_our_own_clients_need() {
+    let (mut node, mempool) = (with_the_least_ceiling(), Mempool::default());
+    let wide = node.split(0, 100);
+    for _ in 0..100 {
+        let cx = &mut node.cx();
+        let taken = mempool.check_handoff(cx, &key(PEERS[0]), vec![wide.clone(); 10]);
+        cx.charge_disk(Share::Lanes, &key(ME), taken.len() * wide.bytes().len());
+    }
+    let cx = node.cx();
+    let room = cx.disk_shares().own_room(&cx);
+    assert!((450_000..550_000).contains(&room), "{room}");
+}
+
+fn with_the_least_ceiling() -> TestNode {
+    let mut file = network_file(1, ALL_FIVE, ALL_FIVE);
+    file.charter.max_firm_bytes = 1 << 20;
+    TestNode::of(&file)
+}
+
+#[test]
+fn a_lane_waits_instead_of_sending_what_its_peers_would_drop() {
+    let mut it = WithPending::new();
+    let ceiling = it.node.view().charter().max_firm_bytes as usize;
+    it.node.cx().charge_disk(Share::Lanes, &key(ME), ceiling);
+    assert!(it.cut().is_none());
+    it.node.wait(60);
+    assert!(it.cut().is_some());
 }
 
 impl WithPending {
