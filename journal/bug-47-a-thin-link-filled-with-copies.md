@@ -1,4 +1,4 @@
-# Bug 47: a thin link filled with copies
+# Bug 47: a thin link filled with copies (mended in part)
 
 ## How it showed
 
@@ -65,7 +65,6 @@ None of this has been run with real processes.
 ### What that cost
 
 There are two new requests, each with its reply. A node that trails does not vote. If the network comes to need it, that takes it up to 1.5 s to notice. Once its link is wide again, it votes within about 6 s.
-It takes any link of 1.2 Mbit/s for wide enough. So where the votes need more than that, a link between the two is still too thin for a node to stay level.
 
 ### What failed
 
@@ -73,3 +72,9 @@ It takes any link of 1.2 Mbit/s for wide enough. So where the votes need more th
 - Asking each peer only for its own seal, while trailing, set off lockstep as soon as a blocking set had answered. Its reminders filled the link again, so a node that trails does not enter it.
 - One quick probe ended a spell of trailing on a link that was still thin, so it takes three in a row.
 - Fetching the bodies only after the seals left the node up to 18 ledgers behind, which is a whole second.
+
+## Still open
+
+A node takes any link of 1.2 Mbit/s for wide enough, so where the votes need more than that, it stops trailing and falls behind again. Among 16 validators at 1.6 Mbit/s it was up to 194 ledgers behind.
+`so_does_one_on_a_wider_link_among_more_validators` is expected to fail. The rate could grow with the number of peers, but a probe of a few kilobytes cannot tell 20 Mbit/s from 200, and a node
+that wrongly goes on trailing is missing from every vote. That has not been tried.

@@ -264,3 +264,5 @@ Tests that were only added to, or that only follow a changed interface with the 
 | `cannot have a motion follow a decision that is yet to come…` | The draft through the lying node must follow the same hash as one through an honest node, where it had to follow nothing. | A first motion now has a precedent too. Any effect of the lie still fails it. | Not yet |
 | The outside check's replay of motions | It knows precedents, `issuer_changes`, and the two new rules for `lapses_ms`. | It follows section 9 of the protocol, and still demands every header exactly. The old vectors are unchanged. | Not yet |
 | `a_latecomer_catches_up` | Its runs are given `--max-slowdown 1000`. | The lab now fails a run in which the others' p99 grows by over a tenth. These runs never judged that, and their few seconds of payments on a shared machine could not. All that they asserted stays. | Not yet |
+| `a_node_on_a_thin_link_gets_level_with_a_busy_network_and_stays_there` | Its body moved into a function, which a new test shares. | Nothing else changed, but that it now passes. | Not yet |
+| The simulator's liars that alter, forge or hoard history, and its faults on headers and ledgers | They treat `Bodies` and `HeaderRun` as they treat `Ledgers` and `Headers`. | Otherwise a node on a thin link would escape them. | Not yet |

@@ -201,6 +201,7 @@ mod tests {
             until_ms: u64::MAX,
             headers: [node.view().state.tip().clone()].into(),
             lockstep: None,
+            early: None,
             backing: Default::default(),
             later_keys: LaterKeys {
                 has_asked_for_edits: true,
