@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use trellis_ledger::{Header, PublicKey};
+use trellis_ledger::{Hash, Header, PublicKey};
 use trellis_quorum::NodeSet;
 
 use super::{Beginning, UnprovedRun};
@@ -13,6 +13,7 @@ use crate::recovery::Recovery;
 use crate::recovery::downloads::Downloads;
 use crate::recovery::limits::{FAR_WINDOWS, HEADERS_TIMEOUT_MS, SLOT_PATIENCE_MS};
 use crate::recovery::proof::Records;
+use crate::seal_book::SealBook;
 use crate::{HistoryRequest, Message};
 
 /// Peers should be asked for their seals on the ledger of this sequence.
@@ -27,7 +28,7 @@ impl Recovery {
         records: Records,
         slot: SlotProgress,
         is_left_behind: bool,
-    ) -> Option<SealsWanted> {
+    ) -> Vec<SealsWanted> {
         let wanted = self.expire_run(cx);
         if self.catch_up.unproved.is_none()
             && (self.is_trailing() || self.needs_headers(cx, slot, is_left_behind))
@@ -42,7 +43,8 @@ impl Recovery {
         {
             super::request_bodies(cx, early, &run.headers, &mut self.sources);
         }
-        wanted
+        let part = self.provable_part(cx, records).map(SealsWanted);
+        part.into_iter().chain(wanted).collect()
     }
 
     /// A run has a time in which to be proved, and more for as long as it serves for lockstep.
@@ -220,6 +222,26 @@ impl Recovery {
         counts.into_iter().rev().find(|count| {
             sealers = sealers | records.seals.sealers(&headers[count - 1], view.roster());
             self.is_proved(view, records.journal, headers, *count, sealers)
+        })
+    }
+
+    /// Those who have sealed some header of the run, if that gives the slot after the tip this `value`.
+    pub(in crate::recovery) fn sealers_of_run(
+        &self,
+        view: &View,
+        seals: &SealBook,
+        value: Hash,
+    ) -> NodeSet {
+        let Some(UnprovedRun { headers, .. }) = &self.catch_up.unproved else {
+            return NodeSet::EMPTY;
+        };
+        if headers.front().is_none_or(|first| first.value != value) {
+            return NodeSet::EMPTY;
+        }
+        let header_at = |end: &u64| headers.get(end.checked_sub(view.tip() + 1)? as usize);
+        let sealed = seals.proving().iter().filter_map(header_at);
+        sealed.fold(NodeSet::EMPTY, |all, it| {
+            all | seals.sealers(it, view.roster())
         })
     }
 

@@ -105,6 +105,7 @@ impl Recovery {
                     downloads,
                     has_moved: false,
                     is_fallback: true,
+                    looked_until_ms: 0,
                 }),
                 early: None,
                 backing: Default::default(),
