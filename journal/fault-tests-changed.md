@@ -270,3 +270,4 @@ Tests that were only added to, or that only follow a changed interface with the 
 | `a_latecomer_catches_up` | Its runs are given `--max-slowdown 1000`. | The lab now fails a run in which the others' p99 grows by over a tenth. These runs never judged that, and their few seconds of payments on a shared machine could not. All that they asserted stays. | Not yet |
 | `a_node_on_a_thin_link_gets_level_with_a_busy_network_and_stays_there` | Its body moved into a function, which a new test shares. | Nothing else changed, but that it now passes. | Not yet |
 | The simulator's liars that alter, forge or hoard history, and its faults on headers and ledgers | They treat `Bodies` and `HeaderRun` as they treat `Ledgers` and `Headers`. | Otherwise a node on a thin link would escape them. | Not yet |
+| `liars_cannot_pass_for_a_thin_link` | A request for a `HeaderRun` counts as one for headers. | That is what a node asks for once replies are slow. The waits and their bounds are the same. | Not yet |

@@ -35,7 +35,10 @@ fn waits_ms(firms: &[&str]) -> Vec<u64> {
         }
         recovery.step_headers(&mut node.cx(), Records { seals, journal }, slot, true);
         for sent in node.sent() {
-            if let Message::HistoryRequest(HistoryRequest::Headers { .. }) = sent.message {
+            if let Message::HistoryRequest(
+                HistoryRequest::Headers { .. } | HistoryRequest::HeaderRun { .. },
+            ) = sent.message
+            {
                 asked_ms.push(node.view().now.steady_ms);
             }
         }
