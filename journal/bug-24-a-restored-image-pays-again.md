@@ -48,9 +48,13 @@ majority of them for each answer.
 None of these costs was measured. For the last, the key could not go in the reference, which is the customer's, nor in the expiry's low bits,
 since a payment is promised its whole lifetime and a few bits would stop innocent keys.
 
+**An attack on those mends** found that new books read only the last 100 entries of an address's history. So a stranger who paid the beacon 100 cents
+while the firm was down hid all its payments, and the new books were ready. They now read on past deposits, for up to 30 s at each node.
+`a stranger's dust does not hide that the beacon has paid` failed before and passes now. A flood that takes longer than that to read still hides them.
+
 **What is left.** Take two histories that leave the same bytes on the machine and the same ledger, in one of which a key was answered `unpaid`.
-A gateway acts alike in both. So it either pays that key, or never again pays without an operator. Each of the first three has a test that is
-expected to fail.
+A gateway acts alike in both. So it either pays that key, or never again pays without an operator. Each of these has a test that is
+expected to fail, in `what_a_backup_lacks_is_noticed.rs` or `hidden_pasts.test.js` unless another place is named.
 
 - A snapshot with the machine's memory and no beacon is such a pair (`reboots.test.js`).
 - So are empty books on a new machine with no beacon, against a firm's very first start (`predecessors.test.js`). With customers who have
@@ -58,7 +62,8 @@ expected to fail.
 - After `resume`, a key that was refused or expired since the backup may pay (`a_key_that_was_refused_since_the_backup_…`). The beacon shows that
   something was refused, and not what. Only a second store for every refused key would mend it. The ledger could be that store, at three or four keys
   for each payment of the beacon, but then a customer without money could make the firm fill ledgers. That was not built.
-- A key is recognised only with its payer and price, so not for a customer whom the books still lack, nor if it paid under 0.1.0.
+- A key is recognised only with its payer and price, so not for a customer whom the books still lack, nor in a request for another amount, nor if
+  it paid under 0.1.0. Trying each key against all signatures would cost every later payment two hashes for each payment that was ever lost.
 - A snapshot whose clock goes on from the snapshot's time shows no gap. With a beacon it is found once the books have caught up. What it signs until
   then has expired already, unless the snapshot is younger than a payment's lifetime. Closing that takes a question to a node before every batch.
 - A twin that joined after the backup is not in its list of witnesses, so without a beacon one that was stopped before then still speaks alone.

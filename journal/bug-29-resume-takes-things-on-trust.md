@@ -25,7 +25,11 @@ in `predecessors.test.js` cover an image with a beacon, and a revoked token on P
 **What that cost.** A few small statements for each change of controls, one query twice a second, and 32 bytes on the beacon's payments.
 Migration 0080. The refusal does not say which customer differs.
 
-**What is left.**
+**An attack on that** found that each change made restored books newer than any fingerprint. An operator who began on a new machine and set one of
+two blocks again could thus resume without the other, although a twin with the right fingerprint had started meanwhile. Under an alarm the version now
+only counts up, and it follows the clock again from `resume` on. `a_twins_fingerprint_counts_although_blocks_were_set_again_before_it_started` failed before and passes now.
+
+**What is left.** Each has a test in `what_a_backup_lacks_is_noticed.rs` that is expected to fail.
 
 - With no beacon, images of all the gateways' machines put back every copy of the fingerprint. Books that lost a block and books that lost
   none are then the same bytes before the same ledger, so no check can tell them apart. A twin's file counts only if that twin is started before `resume`.

@@ -26,5 +26,10 @@ fail. It now has a node to read the genesis from, and passes.
 
 **What that cost.** A row for each output of the genesis, one more statement when customers are created, and up to 6 s at a start while a
 node hangs. Migration 0081. A gateway does not wait longer than that for the chunks, so if no node has them at first, they are credited late.
-No header proves that an output is unspent: if only liars answer, one can be left out, or one that lost books spent be credited.
+No header proves that an output is unspent: if all of `nodes` lie, one can be left out, and if only liars answer, one that lost books spent can be credited.
 Reconciliation shows either. What is found late is still entered at its own ledger, behind what readers have passed.
+
+**An attack on that** found that a liar needed no silence from the others. If it called an output spent while the honest node was one ledger behind the
+books, or slow, the output was left out for good. Now all nodes must say so, or one must show the signature. Otherwise the gateway asks again.
+`a_liar_cannot_have_outputs_of_the_genesis_left_out_while_an_honest_node_lags` failed before and passes now. The cost: if lost books did spend it, a node is down
+and no other has the indexes, that customer's history waits until the node is back or a rescan has run.

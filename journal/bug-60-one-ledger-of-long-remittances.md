@@ -24,5 +24,9 @@ another id than 0.1.0 gave it, which shows only if restored books report it agai
 
 A ledger of 34,000 separate payments to customers still takes seconds to post, whatever they carry. The guide says so under "Floods".
 
+**Announcements that are never paid** were still deleted by the posting at which they lapsed, with their details, and a partner can give all of its own one
+expiry. A task of its own now deletes them, 128 at a time (`lapsed.rs`). `a_posting_does_not_wait_for_lapsed_announcements_to_be_deleted` counts a posting's steps,
+and failed before. It costs each gateway one query a second.
+
 **Attempts that failed.** None was run. A limit on each partner's unpaid bytes would shorten the pause, but would refuse announcements
 that are within the documented share.

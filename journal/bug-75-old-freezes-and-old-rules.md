@@ -23,3 +23,8 @@ of the same name in `predecessors.test.js` has real nodes, and gets `frozen`. `a
 covers the merging.
 
 **What that cost.** A few requests before new books are first ready, and once for books of 0.1.0. Migration 0081.
+
+**That fix let one issuer stop new books for good.** A node shows only its latest lists, and they were read a ledger or more after the header that they were
+checked against. So while any issuer changed its list in every ledger, new books, and those of 0.1.0 after their upgrade, answered `try_later` to everything.
+If the lists do not match, the gateway now takes a second header, and applies to them the orders of the ledgers between the two.
+`an issuer that keeps changing its list does not keep new books from learning it` failed before and passes now. It costs the download of those few ledgers.

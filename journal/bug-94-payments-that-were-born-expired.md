@@ -53,6 +53,7 @@ An attack on these fixes found them by reading.
 **The fix.** That transaction reads the clock once it has the lock, and itself refuses a remittance that has used up half of the time from its reservation to its agreed
 expiry. The answer is `partner_unavailable`, and the key and the money stay free. `quote_expired` is final only for a quote that the client gave.
 
-**The tests.** Two of `payments_get_a_chance.rs` failed before and pass now, and the third is their control. The change to `quote_expired` has no test of its own.
+**The tests.** Two of `payments_get_a_chance.rs` failed before and pass now, and the third is their control. The second test of `a_partner_hangs.test.js` gets `quote_expired` if that change is taken out. It holds a link up, and not a process: since
+bug 24's mend a gateway that has stood still answers `try_later` when it wakes, so the first test no longer reaches this fix.
 
 **What it cost.** A remittance whose quote is about to expire may be told to try again, and then gets `quote_expired`.

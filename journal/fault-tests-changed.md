@@ -242,8 +242,8 @@ Tests that were only added to, or that only follow a changed interface with the 
 | `known_stalls_end.rs` (bug 47) | Seed 37101585 moved to a test of its own, which is expected to fail. | It still runs, with the same assertions. | A reader who did not write it: as strict. The mark matches only a failure of `Progress`. |
 | `a_batch_that_was_voted_for_is_kept_…` (bug 79) | Its plan has a safety margin of 3, so that the liar still leads while its lane is left out. | The assertions and seeds are the same. | A reader who did not write it: as strict. The liar's value must still be agreed, and its payment be in that ledger. |
 | The simulator's pipes (bug 47) | They report a slow reply of history while it arrives, as real links now do. | No oracle changed. | A reader who did not write it: as strict. No drawn liar drips its replies, so only unit tests cover that. |
-| `restored books neither refund a second time, …` in `tests/compliance/holds.test.js` | `resume --controls-set` must now be refused while the lost block is missing. The test sets it again, resumes, and lifts it. | It has one more assertion, and all the old ones. | Not yet |
-| `books_that_begin_at_the_genesis_credit_its_outputs_without_a_rescan` | It moved to `the_past_needs_no_rescan.rs`, and has a node that serves the genesis to the gateway's own task. | Its books had no source for those outputs. The assertion is the same, and there is still no rescan. | Not yet |
+| `restored books neither refund a second time, …` in `tests/compliance/holds.test.js` | `resume --controls-set` must now be refused while the lost block is missing. The test sets it again, resumes, and lifts it. | It has one more assertion, and all the old ones. | A reader who did not write it: as strict. The block is lifted again before the old assertions, so they meet the same state. |
+| `books_that_begin_at_the_genesis_credit_its_outputs_without_a_rescan` | It moved to `the_past_needs_no_rescan.rs`, and has a node that serves the genesis to the gateway's own task. | Its books had no source for those outputs. The assertion is the same, and there is still no rescan. | A reader who did not write it: as strict. It calls the step that a gateway runs at its start, and no rescan. |
 
 ## Scenarios that held for one seed
 
@@ -266,11 +266,13 @@ Tests that were only added to, or that only follow a changed interface with the 
 | `stall_before_change` in `overlapping_slots_lose_nothing.rs` (bug 92) | While an earlier slot is held, the last slot with a vote is the one before the change. | The slot of a change now opens only once it is the first. It asserts as exactly which slot has a vote and which has none. | Not yet |
 | `freed_by_commits` in the simulator's `margins.rs` (bugs 38 and 92) | It goes by the new proof, and counts a partner's later key. | It demands progress of more nodes, and no longer asks for an overlap of sealers. | Not yet |
 | `proof/readers.py`, and the outside check's `IsBacked` (bug 92) | Both follow the new rule. | The model keeps its promise under a weaker assumption, with four controls. | Not yet |
-| `tests/gateway/poison.test.js` | The network's `max_lifetime_ms` is 30 minutes in place of 150 s, and the partner announces until it has made all 34,000. The event must also have the details. | The share allows that many in 136 s, so it failed on a machine that was 4% slower than that. The share, the number, the details and the wait for the books are the same. | Not yet |
-| The tests of bugs 60, 84 and 85 | They are no longer marked as expected to fail. The forger of `lies_cost_little.test.js` can also hold payments, for a new test. | They pass, with the same assertions. | Not yet |
-| `a_ledger_of_long_remittances_credits_each_once` | Its ledger also has 4,096 payments of strangers. | Parts are now cut by count, and it must still span two. The assertions are the same. | Not yet |
-| `a_round_that_runs_out_of_time_has_told_its_decision_…` | It reads the count of events taken from a field. | `deliver_round` returns more than that count now. | Not yet |
-| The gateway's `faults_and_restores.test.js` | The campaign keeps its last remittances back, two seconds' worth for each restore whose backup has yet to be taken. | On a busy machine the third restore once began after the last remittance, and so forgot no key, which the test rightly refused. Nothing waits if the restores keep up. The remittances, seeds and assertions are the same. | Not yet |
+| `tests/gateway/poison.test.js` | The network's `max_lifetime_ms` is 30 minutes in place of 150 s, and the partner announces until it has made all 34,000. The event must also have the details. | The share allows that many in 136 s, so it failed on a machine that was 4% slower than that. The share, the number, the details and the wait for the books are the same. | A reader who did not write it: as strict. The longer lifetime only lets the attacker finish, and the gateway gets no more time. |
+| The tests of bugs 60, 84 and 85 | They are no longer marked as expected to fail. The forger of `lies_cost_little.test.js` can also hold payments, for a new test. | They pass, with the same assertions. | A reader who did not write it: as strict. |
+| `a_ledger_of_long_remittances_credits_each_once` | Its ledger also has 4,096 payments of strangers. | Parts are now cut by count, and it must still span two. The assertions are the same. | A reader who did not write it: as strict. |
+| `a_round_that_runs_out_of_time_has_told_its_decision_…` | It reads the count of events taken from a field. | `deliver_round` returns more than that count now. | A reader who did not write it: as strict. |
+| The gateway's `faults_and_restores.test.js` | The campaign keeps its last remittances back, two seconds' worth for each restore whose backup has yet to be taken. | On a busy machine the third restore once began after the last remittance, and so forgot no key, which the test rightly refused. Nothing waits if the restores keep up. The remittances, seeds and assertions are the same. | A reader who did not write it: as strict. Faults and lies go on while remittances are kept back, so a slow run has more of them. |
+| `the_details_of_a_remittance_that_is_never_paid_are_deleted` | It takes one step of the task that now deletes them. | A posting no longer does. The assertion is the same, and a new test in `books.test.js` shows that a running gateway takes that step. | Not yet |
+| The gateway tests' `Firm` and `DirectPayer`, and the tests of bugs 25, 29 and 75 | A firm can be configured without being started, and can take another's seed. A payer's lifetime can be given. Those tests have lost their marks. | New tests need it. The defaults and the assertions are the same. | A reader who did not write it: as strict. That reader added only the payer's lifetime. |
 | `a_motion_that_its_target_sent_early_and_voided_can_still_be_sent` (bug 71) | Its motion gives its precedent, as the command's now do. The helpers of its file take the form as an argument, and the other tests there keep the old one. | The assertion is the same, and no longer expected to fail. A motion in the old form must be treated as it was, or old history would not replay. | Not yet |
 | `by_the_issuer` in `decisions_form_a_chain.rs`, and the simulator's signing of edits (bugs 71 and 74) | Motions give their precedents. | No assertion changed. A new test holds a motion of the old form to the same. | Not yet |
 | `cannot have a motion follow a decision that is yet to come…` | The draft through the lying node must follow the same hash as one through an honest node, where it had to follow nothing. | A first motion now has a precedent too. Any effect of the lie still fails it. | Not yet |

@@ -1,6 +1,8 @@
 // A partner's gateway hangs for longer than a payment lasts, and then answers what it had been asked.
 
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import { connect, createServer } from "node:net";
 import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
@@ -32,4 +34,29 @@ test("a remittance is not signed with an expiry that a partner's delay has used 
   for (const gateway of east.gateways) gateway.signal("SIGCONT");
   assert.equal((await answer).status, "confirmed");
   assert.equal((await north.balances("ann")).USD, "8.00");
+});
+
+// A gateway that has stood still turns requests away for a moment. Behind a link that hangs, it answers them.
+test("nor does a link that hangs spend a key, even if a quote that the client never saw expires meanwhile", async () => {
+  const create = (name, options) => new Firm(site, north.network, name, sqliteFile(site, `${name}-trading`), { folder: `${name}-trading`, ...options });
+  const [sender, payee, port] = [create("north", { remittances: 'desk_customer = "desk"\ndefault_desk = "north"' }), create("east"), site.ports(1)];
+  let cleared = Promise.resolve();
+  const link = createServer((near) => {
+    const far = connect(payee.gateways[0].port + 1, "127.0.0.1");
+    for (const [one, other] of [[near, far], [far, near]]) one.on("error", () => {}).on("close", () => other.destroy());
+    far.pipe(near.on("data", (bytes) => cleared.then(() => far.write(bytes))));
+  });
+  await once(link.listen(port, "127.0.0.1"), "listening");
+  site.onClose(() => link.close());
+  await Promise.all([sender.setUp([sender, { name: "east", gateways: [{ partnerUrl: `http://127.0.0.1:${port}` }] }]), payee.setUp([sender])]);
+  await Promise.all([...["ann", "bea"].map((id) => sender.addCustomer(id, {}, { USD: "2" })), sender.addCustomer("desk", {}, { KES: "10000" }), payee.addCustomer("bob")]);
+  await sender.call("PUT", "/v1/rates/USD/KES", { rate: "100" });
+  const remitBoth = async () => {
+    const terms = [{ from: "ann", payee_asset: "USD" }, { from: "bea", payee_asset: "KES" }];
+    const answers = await Promise.all(terms.map((own) => sender.settle("/v1/remittances", { firm: "east", to: "bob", amount: "1", asset: "USD", ...own })));
+    assert.deepEqual(answers.map(({ status, code }) => status ?? code), ["confirmed", "confirmed"]);
+  };
+  await remitBoth();
+  cleared = sleep(LIFETIME_MS / 2 + 1_000);
+  await remitBoth();
 });

@@ -64,6 +64,16 @@ for (const kind of Object.keys(COLUMNS)) {
       for (const sql of WRONG_BOOKS) await assert.rejects(firm.database.execute(strictly + sql), ({ stderr }) => /constraint/.test(stderr), sql);
     });
 
+    test("announcements that have lapsed are deleted, and no others", async () => {
+      const firm = firms[kind];
+      const payer = await firm.addCustomer("awaiting");
+      const rows = Array.from({ length: 300 }, (_, place) => `('${place}', 'west', '${payer}', 'awaiting', 0, '1', ${place ? 1 : Date.now() + 86_400_000})`);
+      await firm.database.execute(`INSERT INTO announcements (reference, firm, payer, customer, asset, amount, expires_ms) VALUES ${rows.join()}`);
+      const left = () => firm.database.query("SELECT reference FROM announcements");
+      await eventually("they are gone", async () => (await left()).length < 2);
+      assert.deepEqual(await left(), [{ reference: "0" }]);
+    });
+
     test("bulk deposits that wait are each credited once, while payments go on and the gateway is killed", async () => {
       const [firm, count] = [firms[kind], 100];
       const [gateway] = firm.gateways;

@@ -11,17 +11,17 @@ import { http } from "./firms.js";
 const OUTPUTS_IN_A_PAYMENT = 250;
 
 export class DirectPayer {
-  constructor(node, network, seed) {
+  constructor(node, network, seed, lifetimeMs = 30_000) {
     const key = createPrivateKey({ key: Buffer.from(`302e020100300506032b657004220420${seed}`, "hex"), format: "der", type: "pkcs8" });
     const owner = createPublicKey(key).export({ format: "der", type: "spki" }).subarray(-32);
-    Object.assign(this, { node, network, key, owner, address: bech32m.encode("trl", bech32m.toWords(owner), 90) });
+    Object.assign(this, { node, network, lifetimeMs, key, owner, address: bech32m.encode("trl", bech32m.toWords(owner), 90) });
   }
 
   /** Spends one output of USD, and returns the number of the first that it makes. */
   async pay(input, outputs) {
     const u64 = (number) => Buffer.from(new BigUint64Array([BigInt(number)]).buffer);
     const made = outputs.flatMap(([owner, amount]) => [owner, Buffer.alloc(2), u64(amount)]);
-    const body = Buffer.concat([Buffer.from([1, 1, outputs.length, 0, 1, 0]), u64(Date.now() + 30_000), u64(input), ...made, this.owner]);
+    const body = Buffer.concat([Buffer.from([1, 1, outputs.length, 0, 1, 0]), u64(Date.now() + this.lifetimeMs), u64(input), ...made, this.owner]);
     const id = blake3(Buffer.concat([Buffer.from(this.network, "hex"), body]), { key: Buffer.from("trellis/payment".padEnd(32, "\0")) });
     const payment = Buffer.concat([body, sign(null, id, this.key)]).toString("base64");
     for (; ; await sleep(200)) {

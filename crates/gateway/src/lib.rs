@@ -21,6 +21,7 @@
 //! | `camt053` | Writes a customer's statement as an ISO 20022 message |
 //! | `webhooks` | Delivers events, and asks the screening service |
 //! | `reviewer` | Moves along the payments and credits that are held |
+//! | `lapsed` | Clears away the announcements that were never paid |
 //! | `sweeper` | After a change of seed, has the money at old addresses moved to the new ones |
 //! | `watch` | Finds out whether the machine was restored from an image, before anything is paid |
 //! | `past` | Learns what came before the books: freezes, the outputs of the genesis, and other books of the same seed |
@@ -42,6 +43,7 @@ mod http;
 mod intake;
 mod ivms101;
 mod keys;
+mod lapsed;
 mod metrics;
 mod model;
 mod money;

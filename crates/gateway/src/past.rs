@@ -6,7 +6,9 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::StreamExt;
 use futures_util::future::{join_all, select_all};
+use futures_util::stream::FuturesUnordered;
 use tokio::time::{sleep, timeout};
 use trellis_client::Client;
 use trellis_client::api::OutputStatus;
@@ -21,13 +23,17 @@ const POLL: Duration = Duration::from_millis(50);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(1);
 /// How long a node that does not answer holds up a question to all of them.
 const ANSWER_TIME: Duration = Duration::from_secs(3);
-/// The same for a chunk of the genesis, or for the lists of who is frozen.
+/// The same for a chunk of the genesis, for the lists of who is frozen, or for all pages of a history.
 const DOWNLOAD_TIME: Duration = Duration::from_secs(30);
-const HISTORY_ENTRIES: u32 = 100;
+/// How many of an address's own payments are looked at. Deposits do not count, since anyone can make those.
+const MOST_SPENDS: usize = 100;
 const PAGE: u32 = 1_000;
+/// Pages of different ledgers may have more owners between them than any one list.
+const MOST_LISTED: usize = 2 * MAX_FROZEN_OWNERS;
 
 type Result<T> = std::result::Result<T, SetupError>;
 type FrozenLists = BTreeMap<AssetId, BTreeSet<PublicKey>>;
+type ListHashes = BTreeMap<AssetId, Hash>;
 
 /// What one step of a task came to.
 #[derive(PartialEq)]
@@ -87,32 +93,38 @@ impl Past {
     /// A payment that the customer's key has signed and the books have not made, unless no node answers. The signature is
     /// checked, so no node can make one up.
     async fn foreign_payment(&self, customer: &str) -> Option<Option<Hash>> {
-        let ask = |node| timeout(ANSWER_TIME, self.foreign_payment_at(node, customer));
-        let answers = join_all(self.nodes.iter().map(ask)).await;
-        answers.into_iter().flatten().flatten().reduce(Option::or)
+        let ask = |node| timeout(DOWNLOAD_TIME, self.foreign_payment_at(node, customer));
+        let (mut answers, mut found) = (
+            FuturesUnordered::from_iter(self.nodes.iter().map(ask)),
+            None,
+        );
+        while let Some(answer) = answers.next().await {
+            match answer {
+                Ok(Some(Some(id))) => return Some(Some(id)),
+                Ok(Some(None)) => found = Some(None),
+                Ok(None) | Err(_) => {}
+            }
+        }
+        found
     }
 
-    async fn foreign_payment_at(&self, node: &Client, customer: &str) -> Result<Option<Hash>> {
+    async fn foreign_payment_at(&self, node: &Client, customer: &str) -> Option<Option<Hash>> {
         let network = self.books.network();
         for address in self.books.seeds().addresses(customer) {
-            for entry in node.history(&address, None, HISTORY_ENTRIES).await?.entries {
-                let has_spent = entry.movements.iter().any(|it| it.spent.0 > 0);
-                let Some(id) = entry.payment.filter(|_| has_spent) else {
-                    continue;
-                };
-                if self.books.has_made(customer, &id).await? {
+            for (ledger, id) in last_spends(node, &address).await? {
+                if self.books.has_made(customer, &id).await.ok()? {
                     continue;
                 }
-                let ledger = node.ledger(entry.ledger).await?;
+                let ledger = timeout(ANSWER_TIME, node.ledger(ledger)).await.ok()?.ok()?;
                 let is_proved = ledger.applied().any(|(payment, _)| {
                     payment.lists_signer(&address)
                         && payment.id(&network) == id
                         && payment.is_signed(&id)
                 });
-                return Ok(is_proved.then_some(id));
+                return Some(is_proved.then_some(id));
             }
         }
-        Ok(None)
+        Some(None)
     }
 
     /// Credits some outputs of the genesis, or else reads its next chunk.
@@ -155,29 +167,29 @@ impl Past {
     }
 
     /// Whether an output was spent in the ledgers up to the books' `ledger`, or since. Only other holders of the seed can
-    /// have done that, so where nodes differ, the one that says so must show their signature.
+    /// have done that, so unless all nodes say so, one must show their signature. An honest node may be slow, or lag.
     async fn is_spent(&self, row: &OutputRow, ledger: u64) -> Option<bool> {
         if ledger == 0 {
             return Some(false);
         }
         let ask = |node| timeout(ANSWER_TIME, Client::output(node, row.number));
         let replies = join_all(self.nodes.iter().map(ask)).await;
-        let (mut is_spent, mut is_unspent) = (false, false);
+        let (mut say_spent, mut is_unspent) = (0, false);
         for reply in replies.into_iter().flatten().flatten() {
-            is_spent |= reply.status == OutputStatus::Spent;
+            say_spent += usize::from(reply.status == OutputStatus::Spent);
             is_unspent |=
                 matches!(reply.status, OutputStatus::Unspent { .. }) && reply.as_of >= ledger;
         }
-        match (is_spent, is_unspent) {
-            (true, true) => Some(
-                self.foreign_payment(&row.customer)
-                    .await
-                    .flatten()
-                    .is_some(),
-            ),
-            (false, false) => None,
-            _ => Some(is_spent),
+        let is_proved = async || {
+            self.foreign_payment(&row.customer)
+                .await
+                .flatten()
+                .is_some()
+        };
+        if say_spent == self.nodes.len() || (say_spent > 0 && is_proved().await) {
+            return Some(true);
         }
+        is_unspent.then_some(false)
     }
 
     /// Each node is asked by itself, so that a liar holds up no other.
@@ -204,18 +216,13 @@ impl Past {
 
     /// Who is frozen after some ledger from `since` on. Its header commits to the lists.
     async fn proven_lists(&self, node: &Client, since: u64) -> Result<Option<FrozenLists>> {
-        let sealed = node.motions().await?.sealed;
-        let hashes = sealed.frozen_lists();
-        let Some(hashes) = hashes.filter(|_| sealed.header.sequence >= since) else {
+        let Some((first, hashes)) = self.proven_hashes(node, since).await? else {
             return Ok(None);
         };
-        if !self.is_in_the_books(node, &sealed.header).await? {
-            return Ok(None);
-        }
         let mut lists = FrozenLists::new();
-        for (asset, hash) in hashes {
+        for &asset in hashes.keys() {
             let (owners, mut from) = (lists.entry(asset).or_default(), None);
-            while owners.len() <= MAX_FROZEN_OWNERS {
+            while owners.len() <= MOST_LISTED {
                 let page = node.frozen_owners(asset, from, PAGE).await?;
                 owners.extend(page.owners.iter().map(|address| address.0));
                 from = page.next;
@@ -223,11 +230,40 @@ impl Past {
                     break;
                 }
             }
-            if Frozen::list_hash(owners) != hash {
-                return Ok(None);
+        }
+        if hashes_of(&lists) == hashes {
+            return Ok(Some(lists));
+        }
+        // An issuer may change its list in every ledger, and a node shows only the latest. Whichever ledger a page was of,
+        // the orders since the first header bring it up to a second.
+        let Some((last, hashes)) = self.proven_hashes(node, first).await? else {
+            return Ok(None);
+        };
+        lists.retain(|asset, _| hashes.contains_key(asset));
+        for sequence in first + 1..=last {
+            let ledger = node.ledger(sequence).await?;
+            let orders = ledger.applied().flat_map(|(payment, _)| payment.freezes());
+            for order in orders.filter(|order| hashes.contains_key(&order.asset)) {
+                let owners = lists.entry(order.asset).or_default();
+                if !order.frozen {
+                    owners.remove(&order.owner);
+                } else if owners.len() <= MOST_LISTED {
+                    owners.insert(order.owner);
+                }
             }
         }
-        Ok(Some(lists))
+        Ok((hashes_of(&lists) == hashes).then_some(lists))
+    }
+
+    /// The node's latest ledger, if it is one from `since` on, and the hash of each list after it.
+    async fn proven_hashes(&self, node: &Client, since: u64) -> Result<Option<(u64, ListHashes)>> {
+        let sealed = node.motions().await?.sealed;
+        let sequence = sealed.header.sequence;
+        let Some(hashes) = sealed.frozen_lists().filter(|_| sequence >= since) else {
+            return Ok(None);
+        };
+        let is_proved = self.is_in_the_books(node, &sealed.header).await?;
+        Ok(is_proved.then_some((sequence, hashes)))
     }
 
     /// Waits for the books to pass the header's ledger, and follows the hashes from it to their last.
@@ -248,6 +284,29 @@ impl Past {
             }
         }
         Ok(progress.hash == Some(hash))
+    }
+}
+
+fn hashes_of(lists: &FrozenLists) -> ListHashes {
+    let hash = |(asset, owners): (&AssetId, _)| (*asset, Frozen::list_hash(owners));
+    lists.iter().map(hash).collect()
+}
+
+/// The ledgers and ids of the latest payments that spent from `address`, by the node's word, if it answers.
+async fn last_spends(node: &Client, address: &PublicKey) -> Option<Vec<(u64, Hash)>> {
+    let (mut spends, mut cursor) = (Vec::new(), None::<String>);
+    loop {
+        let page = timeout(ANSWER_TIME, node.history(address, cursor.as_deref(), PAGE));
+        let mut page = page.await.ok()?.ok()?;
+        for entry in &page.entries {
+            let has_spent = entry.movements.iter().any(|it| it.spent.0 > 0);
+            spends.extend((entry.payment.filter(|_| has_spent)).map(|id| (entry.ledger, id)));
+        }
+        cursor = (page.entries.pop().filter(|_| page.more)).map(|entry| entry.cursor);
+        if cursor.is_none() || spends.len() >= MOST_SPENDS {
+            spends.truncate(MOST_SPENDS);
+            return Some(spends);
+        }
     }
 }
 

@@ -20,6 +20,7 @@ use crate::database::Database;
 use crate::follower::{Feed, Follower, opening};
 use crate::http::{self, Port};
 use crate::intake::Intake;
+use crate::lapsed::forget_lapsed;
 use crate::metrics::Metrics;
 use crate::model::Direction;
 use crate::partner_api::{Allowance, Desk, PartnerServer, Payees};
@@ -99,6 +100,7 @@ pub async fn serve(config: Config) -> Result<Infallible, SetupError> {
     let watch = Arc::new(Watch::new(books.clone(), intake.clone(), feed.clone()));
     tasks.spawn(watch.clone().run(unsure));
     tasks.spawn(past.run());
+    tasks.spawn(forget_lapsed(books.clone()));
     tasks.spawn(Sweeper::new(books.clone(), intake.clone()).run());
     if let Some(((part, (identity, keys)), partners)) = remittances.zip(partners.clone()) {
         let desk = |customer| {

@@ -89,14 +89,12 @@ impl Books {
 
     /// The books resume, so what they have is now newer than anything that was lost.
     pub(super) async fn supersede_lost_changes(&self, session: &mut Session) -> Result<()> {
-        if let (_, Some(lost)) = read(session).await? {
-            let own = self.own_fingerprint(session).await?;
-            let version = own.version.max(lost.version);
-            save_change(session, Fingerprint { version, ..own }).await?;
-            let sql = "DELETE FROM fingerprints WHERE whose = $1";
-            session.execute(sql, vec![LOST.into()]).await?;
-        }
-        Ok(())
+        let lost = read(session).await?.1.unwrap_or_default();
+        let own = self.own_fingerprint(session).await?;
+        let version = own.version.max(lost.version);
+        save_change(session, Fingerprint { version, ..own }).await?;
+        let sql = "DELETE FROM fingerprints WHERE whose = $1";
+        session.execute(sql, vec![LOST.into()]).await
     }
 
     /// Books of an earlier version have none recorded.
@@ -178,8 +176,12 @@ async fn read(session: &mut Session) -> Result<(Option<Fingerprint>, Option<Fing
         .into())
 }
 
+/// Under an alarm the version does not follow the clock, or the books would seem newer than a twin's file that they have
+/// yet to meet.
 async fn save_change(session: &mut Session, own: Fingerprint) -> Result<()> {
-    let version = now_ms().max(own.version + 1);
+    let sql = "SELECT 1 FROM alarms LIMIT 1";
+    let has_alarm = session.first::<()>(sql, vec![]).await?.is_some();
+    let version = (own.version + 1).max(if has_alarm { 0 } else { now_ms() });
     save(session, OWN, Fingerprint { version, ..own }).await
 }
 

@@ -17,6 +17,7 @@ const REFERENCE: Key = Key {
     table: "particulars",
     column: "reference",
 };
+const FORGOTTEN_AT_ONCE: u64 = 128;
 /// In the JSON of an entry that has no details. A quotation mark within a text would be escaped.
 const NO_DETAILS: &str = r#""details":{}"#;
 
@@ -40,6 +41,26 @@ impl Books {
         let params = vec![row.particulars.as_str().into()];
         (session.query_given::<()>("announcements", &[row], &sql, params)).await?;
         session.commit().await
+    }
+
+    /// Deletes a few announcements that no ledger can pay any more, unless there are none. A partner can have all of its own
+    /// lapse at once, so no posting does this.
+    pub async fn forget_some_lapsed(&self) -> Result<bool> {
+        let lapsed = "SELECT reference FROM announcements
+            WHERE ledger IS NULL AND expires_ms < (SELECT close_time_ms FROM progress) ORDER BY expires_ms LIMIT $1";
+        let found = (self.database.read().await?)
+            .first::<()>(lapsed, vec![1_u64.into()])
+            .await?;
+        if found.is_some() {
+            let mut session = self.database.write().await?;
+            let sql = format!(
+                "DELETE FROM announcements WHERE reference {} ({lapsed} {}))",
+                session.either("= ANY (ARRAY", "IN (SELECT * FROM"),
+                session.either("FOR UPDATE SKIP LOCKED", "")
+            );
+            (session.execute(&sql, vec![FORGOTTEN_AT_ONCE.into()])).await?;
+        }
+        Ok(found.is_some())
     }
 
     pub(super) async fn complete_events(&self, events: &mut [EventRow]) -> Result<()> {

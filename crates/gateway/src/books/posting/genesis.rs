@@ -9,16 +9,12 @@ use serde_json::json;
 use trellis_client::api::Address;
 use trellis_ledger::{GENESIS_CHUNK_OUTPUTS, Genesis, Output};
 
-use super::rescan::entered_first_outputs;
+use super::rescan::{FIRST_OUTPUT_NUMBER, entered_first_outputs};
 use super::{Posting, holders_of};
 use crate::books::rows::OutputRow;
 use crate::books::{Books, lock_for_posting};
-use crate::database::{DatabaseError, Key, Result, Session};
+use crate::database::{DatabaseError, Result, Session};
 
-const FIRST_OUTPUT_NUMBER: Key = Key {
-    table: "first_outputs",
-    column: "number",
-};
 const CLAIMED_AT_ONCE: u64 = 64;
 
 impl Books {

@@ -72,10 +72,6 @@ impl Posting<'_> {
 
     /// A lease that has lapsed is kept for a late sender, until its quote must have expired.
     pub(super) async fn forget_lapsed(&self, session: &mut Session, last: &Header) -> Result<()> {
-        let forget = "DELETE FROM announcements WHERE ledger IS NULL AND expires_ms < $1";
-        session
-            .execute(forget, vec![last.close_time_ms.into()])
-            .await?;
         let long_ago_ms = last.close_time_ms.saturating_sub(self.books.lifetime_ms());
         session
             .execute(

@@ -21,6 +21,10 @@ use crate::books::{Books, doubts, lock_for_posting};
 use crate::database::{DatabaseError, Key, Result, Session};
 use crate::model::{Day, Entry, EntryKind};
 
+pub(super) const FIRST_OUTPUT_NUMBER: Key = Key {
+    table: "first_outputs",
+    column: "number",
+};
 const FORMER_ID: Key = Key {
     table: "former_addresses",
     column: "id",
@@ -280,6 +284,8 @@ impl Books {
             .flat_map(|it| it.payment.view().signers());
         posting.other_signers = holders_of(&mut session, signers.collect()).await?;
         let first = (rescan.missed.values()).filter(|row| row.number < self.genesis.output_count);
+        let numbers = Vec::from_iter(first.clone().map(|row| row.number));
+        session.delete(FIRST_OUTPUT_NUMBER, numbers).await?;
         first.for_each(|row| posting.enter_first_output(row));
         for applied in &rescan.payments {
             // If the books knew the customer by then, they entered the change of a missed output without the output.

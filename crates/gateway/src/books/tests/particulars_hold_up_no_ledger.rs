@@ -83,6 +83,34 @@ async fn the_details_of_a_remittance_that_is_never_paid_are_deleted() {
     fixture.announce_with_purpose(b"unpaid", "fees").await;
     fixture.post(1, &[paid]).await;
     fixture.post(EXPIRY_MS + 1, &[]).await;
+    fixture.books.forget_some_lapsed().await.unwrap();
     let left = fixture.ask("SELECT COUNT(*), 0, 0 FROM particulars").await;
     assert_eq!(left.0, 1);
+}
+
+/// It counts steps and not time, so that a busy machine gives the same answer.
+async fn steps_of_a_posting_at_which_lapse(count: u64) -> u64 {
+    let mut fixture = Fixture::new().await;
+    let paid = fixture.announce_with_purpose(b"paid", "rent").await;
+    fixture.post(1, &[paid]).await;
+    for reference in (0..count).map(u64::to_le_bytes) {
+        fixture.announce_with_purpose(&reference, "none").await;
+    }
+    fixture.post(EXPIRY_MS, &[]).await;
+    assert!(!fixture.books.forget_some_lapsed().await.unwrap());
+    let steps = fixture.books.database.count_writers_steps().await;
+    fixture.post(EXPIRY_MS + 1, &[]).await;
+    let steps = steps.load(std::sync::atomic::Ordering::Relaxed);
+    while fixture.books.forget_some_lapsed().await.unwrap() {}
+    let left =
+        "SELECT COUNT(*), COUNT(ledger), (SELECT COUNT(*) FROM particulars) FROM announcements";
+    assert_eq!(fixture.ask(left).await, (1, 1, 1));
+    steps
+}
+
+#[tokio::test]
+async fn a_posting_does_not_wait_for_lapsed_announcements_to_be_deleted() {
+    let few = steps_of_a_posting_at_which_lapse(1).await;
+    let many = steps_of_a_posting_at_which_lapse(300).await;
+    assert!(many < 2 * few, "{many} steps against {few}");
 }

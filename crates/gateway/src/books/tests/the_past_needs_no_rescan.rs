@@ -118,6 +118,19 @@ async fn outputs_of_the_genesis_that_earlier_books_have_spent_are_not_credited()
     assert!(fixture.amounts("ann").await.is_empty());
 }
 
+/// The honest node has not quite come to the books' ledger.
+#[tokio::test]
+async fn a_liar_cannot_have_outputs_of_the_genesis_left_out_while_an_honest_node_lags() {
+    let mut fixture = Fixture::new().await;
+    let chunk = fixture.endow("ann");
+    fixture.execute("UPDATE progress SET ledger = 100").await;
+    let nodes = vec![node(chunk.clone(), true).await, node(chunk, false).await];
+    fixture.learn_from(nodes.clone()).await;
+    fixture.execute("UPDATE progress SET ledger = 99").await;
+    fixture.learn_from(nodes).await;
+    assert_eq!(fixture.amounts("ann").await, ["70"]);
+}
+
 #[tokio::test]
 async fn a_list_of_the_frozen_undoes_no_thaw_that_the_books_have_posted_since() {
     let mut fixture = Fixture::new().await;

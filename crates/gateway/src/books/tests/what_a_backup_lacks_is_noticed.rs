@@ -137,3 +137,144 @@ async fn books_that_have_lost_an_import_do_not_pay_although_no_gateway_ran() {
     let decision = fixture.decide(Order::Pay(pay("rent", 4))).await;
     assert_eq!(refusal(decision), ErrorCode::Paused);
 }
+
+impl Fixture {
+    async fn block(&self, customer: &str) {
+        let block = serde_json::from_str(r#"{ "blocked": true }"#).unwrap();
+        let set = self.books.set_controls(customer, &block, None, 1);
+        set.await.unwrap();
+    }
+
+    /// As on another machine. Returns what the file had.
+    fn swap_fingerprint_file(&self, other: &[u8]) -> Vec<u8> {
+        let path = self.path("last-ledger.fingerprint");
+        let had = std::fs::read(&path).unwrap();
+        std::fs::write(path, other).unwrap();
+        had
+    }
+}
+
+/// The operator has begun on a new machine, and remembers only one of two blocks.
+#[tokio::test]
+async fn a_twins_fingerprint_counts_although_blocks_were_set_again_before_it_started() {
+    let mut fixture = Fixture::with_rules(false).await;
+    fixture.back_up().await;
+    fixture.block("ann").await;
+    fixture.block("desk").await;
+    let twins = fixture.swap_fingerprint_file(&[]);
+    fixture.put_back(&[]).await;
+    fixture.block("desk").await;
+    fixture.swap_fingerprint_file(&twins);
+    fixture.reopen("image", 0).await;
+    assert!(fixture.books.unrestored().await.unwrap().controls);
+    fixture.block("ann").await;
+    assert!(!fixture.books.unrestored().await.unwrap().controls);
+
+    assert!(fixture.may_resume().await);
+    fixture.reopen("image", 0).await;
+    assert!(!fixture.books.has_alarm().await.unwrap());
+}
+
+/// With no beacon, images of all machines leave no copy of the newer fingerprint.
+#[tokio::test]
+#[should_panic(expected = "the lost block went unnoticed")] // Expected to fail: bug 29.
+async fn an_image_without_a_beacon_does_not_resume_without_a_block_that_it_lost() {
+    let mut fixture = Fixture::with_rules(false).await;
+    fixture.back_up().await;
+    fixture.block("ann").await;
+    fixture.swap_fingerprint_file(&[]);
+    fixture.put_back(&[]).await;
+    let unrestored = fixture.books.unrestored().await.unwrap();
+    assert!(unrestored.controls, "the lost block went unnoticed");
+}
+
+/// It looks just like an operator's edit.
+#[tokio::test]
+#[should_panic(expected = "the older file was put in force")] // Expected to fail: bug 29.
+async fn an_older_gateway_toml_beside_whole_books_brings_back_no_revoked_token() {
+    let fixture = Fixture::new().await;
+    for tokens in [&["kept", "revoked"][..], &["kept"], &["kept", "revoked"]] {
+        let settings = serde_json::json!({ "tokens": tokens });
+        fixture.books.note_settings(&settings).await.unwrap();
+    }
+    let has_alarm = fixture.books.has_alarm().await.unwrap();
+    assert!(has_alarm, "the older file was put in force");
+}
+
+/// Only the signatures of the same payer and price are tried.
+#[tokio::test]
+#[should_panic(expected = "a forgotten key paid again")] // Expected to fail: bug 24.
+async fn a_forgotten_key_does_not_pay_again_for_another_amount() {
+    let mut fixture = having_forgotten(pay("rent", 4)).await;
+    let again = fixture.decide(Order::Pay(pay("rent", 5))).await;
+    assert!(
+        !matches!(again, Decision::Payment(_)),
+        "a forgotten key paid again"
+    );
+}
+
+/// Its signature has no salt.
+#[tokio::test]
+#[should_panic(expected = "a forgotten key paid again")] // Expected to fail: bug 24.
+async fn a_forgotten_key_that_paid_under_version_0_1_0_does_not_pay_again() {
+    let unsalted = Pay {
+        claim: Claim {
+            id: String::new(),
+            ..claim("rent")
+        },
+        ..pay("rent", 4)
+    };
+    let mut fixture = having_forgotten(unsalted).await;
+    let again = fixture.decide(Order::Pay(pay("rent", 4))).await;
+    assert!(
+        !matches!(again, Decision::Payment(_)),
+        "a forgotten key paid again"
+    );
+}
+
+/// The books never see the payments of an address that they do not know.
+#[tokio::test]
+#[should_panic(expected = "a key that has paid is called unpaid")] // Expected to fail: bug 24.
+async fn a_key_that_paid_for_a_customer_whom_the_books_still_lack_is_not_called_unpaid() {
+    let mut fixture = Fixture::new().await;
+    fixture.back_up().await;
+    let customers = vec![("late".into(), CustomerDetails::default())];
+    fixture.books.put_customers(customers).await.unwrap();
+    let wages = [output(fixture.address("late"), USD, 10)];
+    let mut lost = vec![fixture.close(1, &[fixture.payment(&[0], &wages, &[])])];
+    fixture.books.post(&lost, None).await.unwrap();
+    let order = Order::Pay(Pay {
+        from: "late".into(),
+        ..pay("rent", 4)
+    });
+    fixture.confirm(order.clone(), &mut lost).await;
+    fixture.put_back(&lost).await;
+    assert!(fixture.may_resume().await);
+    let again = fixture.decide(order).await;
+    assert!(
+        !matches!(again, Decision::Refused(error) if error.unpaid),
+        "a key that has paid is called unpaid"
+    );
+}
+
+/// Two fixtures that have done the same stand for a machine and its snapshot, which has read no ledger since.
+#[tokio::test]
+#[should_panic(expected = "a key that was `unpaid` paid")] // Expected to fail: bug 24.
+async fn a_young_snapshot_whose_clock_goes_on_does_not_pay_a_key_that_was_refused_since() {
+    let mut lost = Fixture::with_rules(false).await;
+    let mut snapshot = Fixture::with_rules(false).await;
+    for fixture in [&mut lost, &mut snapshot] {
+        let beacon = vec![(BEACON.into(), CustomerDetails::default())];
+        fixture.books.put_customers(beacon).await.unwrap();
+        fixture.deposit(BEACON, USD, &[1]).await;
+        fixture.deposit("ann", USD, &[10]).await;
+    }
+    lost.block("ann").await;
+    let first = lost.decide(Order::Pay(pay("rent", 4))).await;
+    assert_eq!(refusal(first), ErrorCode::Blocked);
+    let again = snapshot.decide(Order::Pay(pay("rent", 4))).await;
+    assert!(
+        !matches!(again, Decision::Payment(_)),
+        "a key that was `unpaid` paid"
+    );
+}
