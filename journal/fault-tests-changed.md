@@ -254,3 +254,8 @@ Tests that were only added to, or that only follow a changed interface with the 
 | `a_restarted_node_has_nothing_relayed_…` | The node is paused for the first 240 ms of its three seconds, until its neighbours' links are up. | With too few links for a quorum it rightly asks for relays, which is not the case that this is about. The distant link still comes up after it is level. The assertions are the same. | A reader who did not write it: as strict. With the rule for links that are coming up taken out, it fails. |
 | `a_node_keeps_up_through_a_relay_that_needs_it` | Its plan moved into a function, which a new test shares. | Nothing else changed. | A reader who did not write it: the plan is the same. |
 | `an_amendment_that_comes_first_costs_one_more_plan` | Its last payment is drawn again, up to five times, if it loses an input to a drawn client's. | That one was rightly rejected. A payment must still be confirmed, and no other answer is excused. | A reader who did not write it: as strict. It still ends only on a confirmation. |
+| `such_a_leader_is_passed_over_once_it_has_kept_payments_waiting_for_a_second` | Its links take 700 ms, where they took 300. | It needed several turns in a row to keep payments for a second, which the draw now forbids (bug 82). The assertions are the same. It also passes with 600 and 800 ms, and not with 900 or 1,000, which was not traced. | Not yet |
+| `a_leader_that_nominates_nothing_cannot_halt_…` | It takes a slot whose second leader is not node 2. | That leader is sent the certificate behind the lock, and now waits long enough to lock too, which is not the case that this stages. The assertions are the same. | Not yet |
+| `the_statements_of_retired_keys_do_not_pile_up_…` | It also waits until node 0 has each new key in its map. | Eighteen ledgers were not always enough. The assertions are the same. | Not yet |
+| The tests of bugs 78 and 81 to 83 | Their marks are off. The censor's 30 seeds run on threads, and the scenario of the hasty node takes its seed as an argument. | The bugs are mended. No bound, seed or workload changed. | Not yet |
+| The fuzzer and the bench of `trellis-scp` | The fuzzer's nodes have overtime, and take their absent leaders for down. The bench's timing can be set. | The new timers are to be fuzzed too. No check changed. | Not yet |

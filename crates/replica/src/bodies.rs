@@ -4,7 +4,17 @@
 //! lists. Consensus says which bodies it needs, and availability says which are here.
 
 use trellis_ledger::{Advice, Hash, Value};
-use trellis_quorum::NodeSet;
+use trellis_quorum::{NodeId, NodeSet};
+
+use crate::backoff::Backoff;
+
+/// For how many windows a lane is left out for being late, which an honest one on a bad link can be. So it is also how soon that
+/// lane can spoil an honest leader's round again.
+pub(crate) const LATE_LANE_WINDOWS: Backoff = Backoff {
+    first: 4,
+    factor: 4,
+    most: 64,
+};
 
 /// Consensus cannot go on with `value` until its body is here. It says so again in every turn.
 pub(crate) struct Want {
@@ -26,7 +36,10 @@ pub(crate) struct ProposalRequest {
 /// A round is about to end, and we still lack its leader's body.
 pub(crate) struct FailedRound {
     pub slot: u64,
-    pub next_leaders: NodeSet,
+    pub value: Hash,
+    pub leader: NodeId,
+    /// That leader, and those who may take over from it.
+    pub audience: NodeSet,
 }
 
 /// What the batches of a ledger that we saw agreed say about its leader.
@@ -36,6 +49,15 @@ pub(crate) struct BodyReview {
     pub forgers: NodeSet,
     /// The batches of other firms than the leader's were here by then, allowing for forwarders. `None` if we fetched one.
     pub others_arrived_ms: Option<u64>,
+    pub hold_ups: Vec<HoldUp>,
+}
+
+/// Voters had to wait for a batch that `leader` listed, and that a lane of another `firm` had cut.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct HoldUp {
+    pub leader: NodeId,
+    /// Its index in the roster. `None` if the batch never came, so that the leader may have made it up.
+    pub firm: Option<usize>,
 }
 
 /// Each concerns an open slot. What arrives for a later slot is reported when that opens.

@@ -181,6 +181,12 @@ pub enum Message {
     },
     /// Their changes of keys, and the last quorum set that the receiver's firm chose, in the order in which they took effect.
     LaterEdits(Vec<SignedEdit>),
+    /// In `slot`, the sender had to wait for a batch of `lane` that `proposer` listed. Both are numbers in the trust map.
+    HeldUp {
+        slot: u64,
+        proposer: u16,
+        lane: u16,
+    },
 }
 
 /// A node's word that it has installed a restart, and acts on no other.

@@ -34,12 +34,17 @@ impl ShortIds {
     }
 
     pub(crate) fn are_of(&self, value: &Value) -> bool {
-        self.salt == first_u64(&value.manifest)
+        self.salt == salt_of(value)
     }
 
     pub(crate) fn count(&self) -> usize {
         self.ids.len()
     }
+}
+
+/// It also tells a peer which proposal a request is about. The manifest's hash would not, since two proposals can list the same.
+fn salt_of(value: &Value) -> u64 {
+    first_u64(&value.hash())
 }
 
 /// No author knows the salt when it signs a batch, so none can make its batch pass for another.
@@ -50,7 +55,7 @@ fn short_id(salt: u64, batch: &Hash) -> ShortId {
 
 impl Outline {
     pub fn of(Proposal { value, manifest }: &Proposal) -> Outline {
-        let salt = first_u64(&value.manifest);
+        let salt = salt_of(value);
         Outline {
             value: value.clone(),
             batches: manifest.iter().map(|it| short_id(salt, &it.hash)).collect(),
@@ -89,7 +94,7 @@ impl Draft {
         mut known: impl Iterator<Item = (Hash, F)>,
     ) -> Result<Proposal, ShortIds> {
         let Outline { value, batches } = &self.outline;
-        let salt = first_u64(&value.manifest);
+        let salt = salt_of(value);
         while !self.lacking.is_empty() {
             let Some((hash, refer)) = known.next() else {
                 let ids = self.lacking.iter().copied().collect();
@@ -160,6 +165,14 @@ mod tests {
         let known = |number| (entry(number).hash, move || Some(entry(number)));
         assert!(draft.fill_in([1, 3].map(known).into_iter()).is_err());
         assert_eq!(draft.fill_in([2].map(known).into_iter()), Ok(proposal()));
+    }
+
+    #[test]
+    fn a_request_is_about_one_proposal_though_another_lists_the_same_batches() {
+        let (ours, mut other) = (proposal(), proposal());
+        other.value.sequence += 1;
+        let lacking = fill_in(&Outline::of(&ours), &[]).unwrap_err();
+        assert!(lacking.are_of(&ours.value) && !lacking.are_of(&other.value));
     }
 
     #[test]

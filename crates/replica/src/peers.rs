@@ -23,6 +23,8 @@ const REPEAT_GAP_MS: u64 = 1_000;
 struct Sample {
     /// Half of the round trip.
     one_way_ms: u64,
+    /// When the ping left, by our steady clock.
+    sent_ms: u64,
     /// The peer's clock less ours.
     clock_offset_ms: i64,
 }
@@ -174,6 +176,7 @@ impl Peers {
         {
             let sample = Sample {
                 one_way_ms: round_trip_ms / 2,
+                sent_ms: now.steady_ms.saturating_sub(round_trip_ms),
                 clock_offset_ms: answered_ms.wrapping_sub(sent_ms.midpoint(now.wall_ms)) as i64,
             };
             peer.samples = [Some(sample), peer.samples[0]];
@@ -265,6 +268,12 @@ impl Peers {
     /// As measured, however long.
     pub fn round_trip_ms(&self, key: &PublicKey) -> Option<u64> {
         self.best_sample(key).map(|sample| 2 * sample.one_way_ms)
+    }
+
+    /// The newest round trip, if its ping left no earlier than `since_ms`.
+    pub fn round_trip_since(&self, key: &PublicKey, since_ms: u64) -> Option<u64> {
+        let newest = self.by_key.get(key)?.samples[0]?;
+        (newest.sent_ms >= since_ms).then_some(2 * newest.one_way_ms)
     }
 
     /// Those whom a message has reached in this time or less.

@@ -6,12 +6,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use trellis_ledger::{BatchRef, Hash, Ledger, Proposal, PublicKey};
+use trellis_ledger::{Batch, BatchRef, Hash, Ledger, Proposal, PublicKey};
 
 use super::Availability;
 use super::fetching::Fetch;
+use super::hold_ups::HoldUps;
 use super::holdings::Holdings;
-use super::limits::{LAST_CLOSE_TIME_MS, MAX_PROPOSALS_PER_PROPOSER};
+use super::limits::{
+    LARGE_BATCH_BYTES, LAST_CLOSE_TIME_MS, MAX_PROPOSALS_PER_PROPOSER, MAX_SENT_ORPHANS,
+    SURELY_ARRIVED_MS,
+};
 use super::pool::{Lookup, Pool};
 use crate::bodies::{BodyEvent, ProposalRequest, Want};
 use crate::context::{Context, View};
@@ -27,6 +31,11 @@ pub(super) struct Body {
 }
 
 impl Body {
+    /// Whether it lacked `batch` when we last looked.
+    pub fn lacked(&self, batch: &Batch) -> bool {
+        (self.lacked.as_ref()).is_some_and(|(_, missing)| missing.contains(&batch.hash()))
+    }
+
     /// The batches that it lacks, if there are any and it may yet turn out valid.
     fn worth_fetching(&mut self, view: &View, pool: &Pool) -> Option<Vec<Hash>> {
         let version = pool.version(view.state);
@@ -56,6 +65,7 @@ pub(super) struct SlotBodies {
     /// Batches that our neighbours could not supply in time, so that they held up our vote.
     pub late: BTreeSet<Hash>,
     pub holdings: Holdings,
+    pub hold_ups: HoldUps,
     /// Whether the driver has been told that the decided ledger is waiting for signature checks.
     pub checks_hurried: bool,
 }
@@ -241,6 +251,7 @@ impl Availability {
         let proposal = self.sign_proposal(cx, &request);
         let (slot, hash) = (request.slot, proposal.value.hash());
         let message = announcement(cx, &proposal);
+        self.send_orphans(cx, &proposal);
         self.admit(cx, proposal);
         self.validate(cx, slot, hash)?;
         if self
@@ -255,11 +266,31 @@ impl Availability {
         Ok(hash)
     }
 
+    /// A validator that crashes may have sent its last batch to us alone. If it is gone, and that batch is still waiting,
+    /// everyone would have to ask for it. So a few small ones go ahead of our proposal.
+    fn send_orphans(&self, cx: &mut Context, proposal: &Proposal) {
+        let (view, listed) = (**cx, proposal.manifest.iter());
+        let is_orphan = |batch: &&Batch| {
+            batch.lane() != view.key
+                && !view.peers.is_linked(&batch.lane())
+                && batch.size() < LARGE_BATCH_BYTES
+                && (self.pool.delivered_ms(batch))
+                    .is_some_and(|ms| ms + SURELY_ARRIVED_MS < view.now.steady_ms)
+        };
+        let orphans = listed
+            .filter_map(|it| self.pool.get(&it.hash))
+            .filter(is_orphan);
+        for batch in orphans.take(MAX_SENT_ORPHANS) {
+            cx.send_to(
+                view.membership.federation.voters() - view.membership.only_me(),
+                Message::Batch(batch.clone()),
+            );
+        }
+    }
+
     fn sign_proposal(&mut self, cx: &mut Context, request: &ProposalRequest) -> Proposal {
         let (slot, tie_break) = (request.slot, cx.rng.next_u64());
-        let stops = self.slots[&slot]
-            .holdings
-            .first_scarce_batches(cx, &self.pool);
+        let stops = self.first_scarce_batches(cx, slot);
         let pool = self.pool.authenticate(cx.network);
         Proposal::sign_with_advice(
             &cx.config.key,

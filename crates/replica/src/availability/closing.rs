@@ -46,15 +46,19 @@ impl Availability {
         ledger: &Ledger,
         arrived_ms: u64,
     ) -> BodyReview {
-        let review = BodyReview {
+        let mut review = BodyReview {
             has_left_out_much: left_out_too_much(cx, &self.pool, ledger, arrived_ms),
             forgers: self.pool.reputation().forgers(cx),
             others_arrived_ms: others_arrived_ms(cx, &self.pool, ledger),
+            hold_ups: self.slots[&ledger.header.sequence].hold_ups.believed(cx),
         };
         // Only the batches that held us up count against a lane, whether their proposal won or not. A lane that is merely
         // lossy costs a moment, while leaving it out would cost its clients seconds.
         let late = &self.slots[&ledger.header.sequence].late;
         self.pool.judge_lanes(cx, late);
+        review
+            .hold_ups
+            .extend(self.learn_from_lost_turn(cx, ledger));
         self.tell_lanes_left_out(cx);
         review
     }

@@ -93,6 +93,11 @@ impl Fetch {
         }
     }
 
+    /// Whether what it lacks has taken longer than a forwarder may add.
+    pub fn is_overdue(&self, view: &View) -> bool {
+        view.now.steady_ms >= self.began_ms + GRACE_MS
+    }
+
     /// Whether it is time to ask holders.
     fn is_due(&mut self, cx: &mut Context, lacking: usize, queue_ms: u64) -> bool {
         if lacking < std::mem::replace(&mut self.lacking, lacking) {

@@ -11,7 +11,6 @@ use trellis_quorum::{NodeId, NodeSet};
 
 use super::Availability;
 use super::limits::MAX_LISTED_HOLDINGS;
-use super::pool::Pool;
 use crate::Message;
 use crate::bodies::FailedRound;
 use crate::context::{Context, View};
@@ -29,23 +28,12 @@ fn short(batch: &Batch) -> ShortHash {
 }
 
 impl Holdings {
-    /// For each lane, the number of the first batch that a blocking set has told us it lacks. Liars alone can keep
-    /// none out.
-    pub(super) fn first_scarce_batches(
-        &self,
-        view: &View,
-        pool: &Pool,
-    ) -> BTreeMap<PublicKey, u64> {
-        let mut scarce = BTreeMap::new();
-        for batch in pool.iter().filter(|batch| self.is_scarce(view, batch)) {
-            let first = scarce.entry(batch.lane()).or_insert(u64::MAX);
-            *first = batch.number().min(*first);
-        }
-        scarce
+    pub(super) fn is_empty(&self) -> bool {
+        self.heard.is_empty()
     }
 
     /// Our own batches never are, since they go out ahead of our proposal.
-    fn is_scarce(&self, view: &View, batch: &Batch) -> bool {
+    pub(super) fn is_scarce(&self, view: &View, batch: &Batch) -> bool {
         let hash = short(batch);
         let lacking = self.heard.iter().filter(|(_, held)| !held.contains(&hash));
         let lacking: NodeSet = lacking.map(|(node, _)| *node).collect();
@@ -54,14 +42,26 @@ impl Holdings {
 }
 
 impl Availability {
-    pub fn on_failed_round(
-        &self,
-        cx: &mut Context,
-        FailedRound { slot, next_leaders }: FailedRound,
-    ) {
+    /// For each lane, the number of the first batch that a blocking set has told us it lacks, either in `slot` or for a proposal
+    /// of ours in another that is still open. Liars alone can keep none out.
+    pub(super) fn first_scarce_batches(&self, view: &View, slot: u64) -> BTreeMap<PublicKey, u64> {
+        let holdings = &self.slots[&slot].holdings;
+        let here = self.pool.iter().filter(|it| holdings.is_scarce(view, it));
+        let elsewhere = (self.slots.values()).flat_map(|it| self.scarce_in_own_proposal(view, it));
+        let mut scarce = BTreeMap::new();
+        for batch in here.chain(elsewhere) {
+            let first = scarce.entry(batch.lane()).or_insert(u64::MAX);
+            *first = batch.number().min(*first);
+        }
+        scarce
+    }
+
+    pub fn on_failed_round(&mut self, cx: &mut Context, failed: FailedRound) {
+        self.suspect_hold_up(cx, &failed);
+        let FailedRound { slot, audience, .. } = failed;
         if self.pool.iter().len() <= MAX_LISTED_HOLDINGS {
             let batches = self.pool.iter().map(short).collect();
-            cx.send_to(next_leaders, Message::Holding { slot, batches });
+            cx.send_to(audience, Message::Holding { slot, batches });
         }
     }
 

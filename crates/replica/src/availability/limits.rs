@@ -37,6 +37,10 @@ pub(super) const WARY_MS: u64 = 2_000;
 pub(super) const WARY_WAIT_MS: u64 = 400;
 /// The most batches that a node lists when it tells coming leaders what it holds.
 pub(super) const MAX_LISTED_HOLDINGS: usize = 2 * MAX_MANIFEST_BATCHES;
+/// How many batches of validators that are gone a leader sends ahead of its proposal.
+pub(super) const MAX_SENT_ORPHANS: usize = 4;
+/// How many firms a validator may say that it waited for in one slot.
+pub(super) const MAX_HOLD_UPS: usize = 3;
 /// A batch that we have held this long before a proposal came should have reached its leader too.
 pub(super) const SURELY_ARRIVED_MS: u64 = 1_000;
 

@@ -11,6 +11,7 @@ mod closing;
 mod exclusion;
 mod fetching;
 mod forwarding;
+mod hold_ups;
 mod holdings;
 mod limits;
 mod outlines;
@@ -22,10 +23,10 @@ mod spreading;
 mod tests;
 mod transit;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use trellis_ledger::{Batch, Checked, Hash, Ledger, Proposal, PublicKey};
-use trellis_quorum::NodeSet;
+use trellis_quorum::{NodeId, NodeSet};
 
 use self::bodies::SlotBodies;
 use self::exclusion::Exclusion;
@@ -106,6 +107,11 @@ impl Availability {
             Message::Spread { to, batch } => self.on_spread(cx, &from, batch, &to)?,
             Message::Forwarded(batches) => self.on_forwarded(cx, from, batches)?,
             Message::Holding { slot, batches } => self.on_holding(cx, &from, slot, batches),
+            Message::HeldUp {
+                slot,
+                proposer,
+                lane,
+            } => self.on_held_up(cx, &from, slot, NodeId(proposer), NodeId(lane)),
             Message::WantProposal(value) => self.serve_proposal(cx, from, &value),
             Message::WantBatches(hashes) => self.serve_batches(cx, from, &hashes),
             Message::WantOutlined(ids) => self.serve_outlined(cx, from, &ids),
@@ -168,7 +174,22 @@ impl Availability {
 
     /// Whether we have a use for more ledgers: to take waiting batches, or to let our lane back in.
     pub fn wants_ledgers(&self, view: &View) -> bool {
-        self.pool.has_unlisted(view.state) || self.is_left_out(view)
+        self.pool.unlisted(view.state).next().is_some() || self.is_left_out(view)
+    }
+
+    /// Whether some batch that waits to be listed is our own firm's, or from too many firms for all to lie. A liar's may have been
+    /// kept from the leader.
+    pub fn has_honest_batches(&self, view: &View) -> bool {
+        let (roster, mut firms) = (view.roster(), BTreeSet::new());
+        let mut lanes = self
+            .pool
+            .unlisted(view.state)
+            .filter_map(|it| roster.id(&it.lane()));
+        lanes.any(|lane| {
+            firms.insert(roster.firm_index(lane));
+            view.membership.colleagues.contains(lane)
+                || firms.len() > view.charter().safety_margin.max(1) as usize
+        })
     }
 
     /// The bytes that were checked of each lane since the last call, and those that still wait to be.

@@ -45,6 +45,13 @@ impl Outlines {
         Some(unfilled.draft.outline.value.proposer)
     }
 
+    /// The proposer of `value`, if its outline lacked `batch` when we last looked.
+    pub fn lister_of(&self, value: &Hash, batch: &Batch) -> Option<PublicKey> {
+        let unfilled = self.0.values().flatten().find(|it| it.value == *value)?;
+        let (_, lacked) = unfilled.lacked.as_ref()?;
+        (lacked.contains(&batch.hash())).then_some(unfilled.draft.outline.value.proposer)
+    }
+
     pub fn values_in(&self, slot: u64) -> impl Iterator<Item = &Value> {
         let values = self.0.values().flatten().map(|it| &it.draft.outline.value);
         values.filter(move |value| value.sequence == slot)

@@ -137,6 +137,7 @@ impl Availability {
             cx.relay(&lane, &lane, batch.size(), || Message::Batch(batch.clone()));
         }
         self.survey.count(cx, &batch);
+        self.report_hold_ups(cx, &batch);
         cx.disk.keep_batch(&batch)?;
         let check_deferred = self.pool.defers_check(&batch);
         if !check_deferred {

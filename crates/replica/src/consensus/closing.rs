@@ -37,9 +37,12 @@ impl Consensus {
             self.outage_ended_ms = cx.now.steady_ms;
         }
         if is_slow && !is_outage && open.schedule.due_ms >= self.outage_ended_ms {
-            for failed in 1..round.min(QUICK_ROUNDS + 1) {
+            let first = 1 + u32::from(self.has_stand_in(cx, open));
+            for failed in first..round.min(QUICK_ROUNDS + 1) {
                 let leader = open.scp.leader_of(failed);
-                self.reputation.penalize(cx, leader, Offence::MissedTurn);
+                if !self.reputation.excuse(cx, leader, &body.hold_ups) {
+                    self.reputation.penalize(cx, leader, Offence::MissedTurn);
+                }
             }
             if round == 1 && self.has_slowed_its_slot(cx, &body) {
                 self.reputation.penalize(cx, open.leader(), Offence::Slow);
@@ -60,6 +63,13 @@ impl Consensus {
             // Unless batches were waiting, it may have been resting.
             return open.schedule.had_batches;
         }
+        if body
+            .hold_ups
+            .iter()
+            .any(|it| it.leader == open.leader() && it.firm.is_some())
+        {
+            return false;
+        }
         let nominated_ms = open.nominated_ms.unwrap_or(late_ms);
         let had_others_batches = body.others_arrived_ms.is_some_and(|ms| ms <= nominated_ms);
         // Trouble in the network would have slowed the slots that overlap it too.
@@ -74,9 +84,13 @@ impl Consensus {
         self.paths = self.paths | closed.scp.paths();
         let agreed = closed.available(&ledger.header.value);
         let agreed = agreed.filter(|_| closed.scp.externalized().is_some());
+        let is_overtaken = closed.scp.round() > 1
+            && (self.slots.front()).is_some_and(|next| next.schedule.released_ms.is_some());
         let schedule = agreed.map(|winner| {
             let mut schedule = closed.schedule;
-            schedule.start_ms = schedule.start_ms.max(winner.proposed_ms);
+            if !is_overtaken {
+                schedule.start_ms = schedule.start_ms.max(winner.proposed_ms);
+            }
             schedule
         });
         self.advisers.on_ledger(view, &ledger.proposal.value);

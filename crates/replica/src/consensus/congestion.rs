@@ -11,13 +11,13 @@
 //! So whatever slows slots down makes them fewer and their timeouts longer. Where TCP takes means, this takes medians,
 //! since some of the samples come from slots that liars led.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use trellis_quorum::NodeSet;
 
 use super::limits::{
-    AVERAGED_TICKS, FIRST_LATENCY_MS, LATENCY_SAMPLES, MAX_INTERVAL_MS, MAX_STEP_MS,
+    AVERAGED_TICKS, FEW_FIRMS, FIRST_LATENCY_MS, LATENCY_SAMPLES, MAX_INTERVAL_MS, MAX_STEP_MS,
     MIN_INTERVAL_MS, MOST_COUNTED_LATENESS_US, SLICE_MEASURE_MS,
 };
 use crate::context::View;
@@ -25,6 +25,8 @@ use crate::context::View;
 pub(super) struct Congestion {
     /// The latencies of the last few slots, newest first.
     samples_ms: VecDeque<u64>,
+    /// For as many slots, the firm whose first round failed, if one did.
+    failed: VecDeque<Option<usize>>,
     /// Their median, and their median distance from that.
     latency_ms: u64,
     spread_ms: u64,
@@ -52,6 +54,7 @@ impl Congestion {
     pub fn new() -> Congestion {
         Congestion {
             samples_ms: VecDeque::new(),
+            failed: VecDeque::new(),
             latency_ms: FIRST_LATENCY_MS,
             spread_ms: 0,
             round_trip_ms: 0,
@@ -67,6 +70,24 @@ impl Congestion {
     /// about the next. So like TCP's timeout, the step about doubles for each window that outlasts it.
     pub fn longest_sample_ms(&self, view: &View) -> u64 {
         3 * self.step_ms(view)
+    }
+
+    /// Notes the firm, if any, whose first round `failed` in a slot that was just decided. Returns whether one did, and so few
+    /// have lately that all may be liars. Their rounds must not count, or they would lengthen the very step that they waste.
+    pub fn could_be_liars(&mut self, view: &View, failed: Option<usize>) -> bool {
+        self.failed.push_front(failed);
+        self.failed.truncate(LATENCY_SAMPLES);
+        let firms = BTreeSet::from_iter(self.failed.iter().flatten());
+        let nodes = firms.iter().map(|firm| view.roster().nodes_of(**firm));
+        let nodes = nodes.fold(NodeSet::EMPTY, |all, it| all | it);
+        failed.is_some()
+            && firms.len() <= view.charter().safety_margin.max(FEW_FIRMS) as usize
+            && !view.membership.is_blocking(&nodes)
+    }
+
+    /// Firms have other numbers now.
+    pub fn on_map_change(&mut self) {
+        self.failed.clear();
     }
 
     pub fn on_decided(&mut self, sample_ms: u64) {

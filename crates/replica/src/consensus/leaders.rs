@@ -1,27 +1,28 @@
 //! Who leads a slot. The order affects how soon a slot closes, never what it may decide.
 //!
 //! It is a function of the ledgers alone: a draw from the trust map, less those whom recent leaders have advised against.
-//! So all nodes agree on it, and nothing that a validator says of itself wins it a turn.
+//! So all nodes agree on it, and nothing that a validator says of itself wins it a turn. The one exception is the stand-in for
+//! a first leader that is down, where a bare quorum is left.
 
 use trellis_ledger::{Domain, PublicKey};
 use trellis_quorum::{MAX_NODES, NodeId, NodeSet};
 
 use super::Consensus;
 use super::limits::COMING_LEADERS;
+use super::open_slot::OpenSlot;
 use crate::context::{Context, View};
 use crate::rng::first_u64;
 
 const SCHEDULE: Domain = Domain::new("trellis/leaders");
 
-/// The leaders of a slot's rounds. The first is the first in the draw that is not `passed_over`. The later rounds go through
+/// The leaders of a slot's rounds. The first is the [`first_leader`]. The later rounds go through
 /// the whole draw, from another place. So losing every favoured voter at once costs each slot only a round, and a node
 /// that lacks some recent ledgers differs from the others about that one alone. If later rounds depended on the first
 /// leader too, such nodes could differ in every round, and the slot would never end.
 pub(super) fn leaders(view: &View, slot: u64, passed_over: NodeSet) -> Vec<NodeId> {
     let mut drawn = draw(view, slot);
-    let first = drawn.iter().find(|node| !passed_over.contains(**node));
-    let first = *first.unwrap_or(&drawn[0]);
     let firms = view.roster().parties().among(&view.membership.leading);
+    let first = first_leader(view, slot, &drawn, drawn[firms.len() / 2], passed_over);
     // Only the firms' first turns move, so that each still has one before any has a second.
     drawn[..firms.len()].rotate_left(firms.len() / 2);
     drawn.insert(0, first);
@@ -35,6 +36,31 @@ pub(super) fn leaders(view: &View, slot: u64, passed_over: NodeSet) -> Vec<NodeI
         }
     }
     drawn
+}
+
+/// The first in the slot's draw that is not `passed_over`. But a firm that led slots in a row could keep payments out of them
+/// all. So an odd slot avoids the firms that lead the even slots on either side of it, and then that of its own `second`
+/// leader, as far as another is left.
+fn first_leader(
+    view: &View,
+    slot: u64,
+    drawn: &[NodeId],
+    second: NodeId,
+    passed_over: NodeSet,
+) -> NodeId {
+    let first_but =
+        |drawn: &[NodeId], nodes: NodeSet| drawn.iter().copied().find(|it| !nodes.contains(*it));
+    let mut first = first_but(drawn, passed_over).unwrap_or(drawn[0]);
+    if !slot.is_multiple_of(2) {
+        let beside = [slot - 1, slot.saturating_add(1)].into_iter();
+        let beside = beside.filter_map(|it| first_but(&draw(view, it), passed_over));
+        let (roster, mut avoided) = (view.roster(), passed_over);
+        for leader in beside.chain([second]) {
+            avoided = avoided | roster.nodes_of(roster.firm_index(leader));
+            first = first_but(drawn, avoided).unwrap_or(first);
+        }
+    }
+    first
 }
 
 /// Those whose turns go to the survivors of a restart. Whoever is present keeps its turns, so that an old quorum can go on
@@ -94,6 +120,37 @@ impl Consensus {
             (open.scp).reconfigure(view.membership.federation.clone(), leaders);
             self.heard.show(view, slot, &mut open.scp);
         }
+    }
+
+    /// Those who are not to lead the first round of `slot`. Skipping a leader that is down takes a quorum's requests, which is
+    /// slowest where a bare quorum is left. Its members all hear each other, and so agree on who is down. So there a validator
+    /// that they need stands in. A node that sees it otherwise asks to skip the round, and the others follow.
+    pub(super) fn not_to_lead(&self, view: &View, slot: u64) -> NodeSet {
+        let (advised, federation) = (
+            self.advisers.passed_over(view, slot),
+            &view.membership.federation,
+        );
+        let down = self.absent(view, federation.voters());
+        let (up, first) = (federation.voters() - down, |avoided| {
+            leaders(view, slot, avoided)[0]
+        });
+        let has_stand_in = !down.is_empty()
+            && view.membership.restart.is_none()
+            && federation.holds_a_quorum(&up)
+            && down.contains(first(advised))
+            && !federation.holds_a_quorum(&up.without(first(advised | down)));
+        if has_stand_in {
+            advised | down
+        } else {
+            advised
+        }
+    }
+
+    /// Whether we gave the first round of `open` to a stand-in, who may not have known of it.
+    pub(super) fn has_stand_in(&self, view: &View, open: &OpenSlot) -> bool {
+        let advised = self.advisers.passed_over(view, open.sequence);
+        view.membership.restart.is_none()
+            && leaders(view, open.sequence, advised)[0] != open.scp.leader_of(1)
     }
 
     /// Tells the other voters how far away we find each of them.

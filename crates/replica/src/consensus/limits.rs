@@ -12,12 +12,17 @@ pub(super) const MAX_ROUNDS_IN_FLIGHT: u32 = 8;
 pub(super) const FIRST_LATENCY_MS: u64 = 600;
 /// How many of the last slots the estimate of their latency goes by.
 pub(super) const LATENCY_SAMPLES: usize = 9;
+/// Whatever the safety margin, the failed rounds of so few firms say more about them than about the network.
+pub(super) const FEW_FIRMS: u32 = 2;
 /// A slot that comes to this round suggests that the step is too short. One failed round is more likely its leader's fault.
 pub(super) const HARD_WON_ROUND: u32 = 3;
 /// A slot that takes this many times the most that its sample may count for has lacked a quorum.
 pub(super) const OUTAGE_FACTOR: u64 = 3;
 /// How often the round trip to our nearest slice is worked out anew. Pings come as often while a peer seems late.
 pub(super) const SLICE_MEASURE_MS: u64 = 100;
+/// How long a round may outlast its steps while it waits for slow nodes that it needs. It is bounded because
+/// votes may have been lost, and a new round sends new ones.
+pub(super) const OVERTIME_MS: u64 = 2_000;
 /// Measurements make the step of a timeout no longer than this. A slot that needs more doubles it by itself.
 pub(super) const MAX_STEP_MS: u64 = 6_000;
 /// Overlapping slots begin no closer together than this, however quick the links. Nobody would notice the gain.

@@ -157,11 +157,11 @@ impl Consensus {
         }
     }
 
-    /// Settles when each slot begins. Batches that wait are a use for ledgers, and `wants_ledgers` is whether there is another.
+    /// Settles when each slot begins. `wants_ledgers` is whether we have a use for them, and `has_batches` is whether batches
+    /// wait that every node should have.
     pub fn plan(&mut self, cx: &mut Context, has_batches: bool, wants_ledgers: bool) {
         // A fence is passed, and a change of map reached, only by closing ledgers.
         let wants_ledgers = wants_ledgers
-            || has_batches
             || cx.tip() <= self.journal.fence() && self.journal.fence() > 0
             || cx.state.governance().changes_at().is_some();
         self.pacer

@@ -7,9 +7,10 @@ use trellis_quorum::{NodeId, NodeSet};
 use trellis_scp::{Saved, Slot};
 
 use super::leaders::leaders;
+use super::limits::OVERTIME_MS;
 use super::pacing::Schedule;
 use super::proposals::Proposed;
-use crate::context::View;
+use crate::context::{Context, View};
 use crate::vote_journal::VoteJournal;
 
 pub(super) struct OpenSlot {
@@ -30,6 +31,8 @@ pub(super) struct OpenSlot {
     pub proposed: Option<Hash>,
     /// The last round in which we told the next leaders what we hold.
     pub reported_round: u32,
+    /// The last round whose leader we pinged for being late.
+    pinged_round: u32,
     /// How often we have told our peers that we are waiting in it.
     pub reminders: u32,
 }
@@ -51,6 +54,7 @@ impl OpenSlot {
             proposals: BTreeMap::new(),
             proposed: None,
             reported_round: 0,
+            pinged_round: 0,
             reminders: 0,
         }
     }
@@ -58,6 +62,22 @@ impl OpenSlot {
     /// Who leads the round that we are in.
     pub fn leader(&self) -> NodeId {
         self.scp.leader_of(self.scp.round())
+    }
+
+    /// How much longer our round's leader gets, if there is no quorum without it. It may have begun to lag a moment ago, or be
+    /// behind a relay. But once it has answered a ping from this round, we know how much the way to it can explain.
+    pub fn leader_overtime_ms(&self, view: &View) -> u64 {
+        let began_ms = self.schedule.due_ms.max(self.scp.entered_ms());
+        let measured_ms = (view.peers).round_trip_since(&view.key_of(self.leader()), began_ms);
+        measured_ms.map_or(OVERTIME_MS, |ms| OVERTIME_MS.min(ms * 3 / 2))
+    }
+
+    pub fn ping_late_leader(&mut self, cx: &mut Context) {
+        let is_late = self.scp.is_in_overtime() && self.scp.nominated().is_none();
+        if is_late && std::mem::replace(&mut self.pinged_round, self.scp.round()) < self.scp.round()
+        {
+            cx.send_to(NodeSet::EMPTY.with(self.leader()), cx.ping());
+        }
     }
 
     pub fn has_begun(&self, view: &View) -> bool {

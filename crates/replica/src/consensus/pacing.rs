@@ -34,7 +34,7 @@ pub(super) struct Schedule {
     pub released_ms: Option<u64>,
     /// Nobody seems to need it, so it is due only after a long rest.
     pub is_resting: bool,
-    /// Batches were waiting from its release until its proposal, so every node had a use for it.
+    /// Batches that liars alone cannot have sent were waiting from its release until its proposal, so every node had a use for it.
     pub had_batches: bool,
     has_woken_leader: bool,
 }
@@ -108,8 +108,18 @@ impl Pacer {
         let (now_ms, rest_ms) = (cx.now.steady_ms, rest_ms(cx));
         let may_rest = cx.charter().ledger_ms == 0 && rest_ms > 0;
         let (mut before, mut rounds_in_flight) = (self.tip, 0u32);
+        let mut released = slots.iter().filter(|it| it.schedule.released_ms.is_some());
+        let last_released = released.next_back().map_or(0, |it| it.sequence);
         for slot in slots {
             let (proposed_ms, leader) = (slot.first_proposal_ms(cx), slot.leader());
+            // The slots after one whose first round failed are under way, and its later rounds must not put their timers back.
+            let is_overtaken =
+                slot.sequence < last_released && slot.scp.entered_ms() > slot.schedule.due_ms;
+            let latest_ms = if is_overtaken {
+                slot.schedule.start_ms
+            } else {
+                u64::MAX
+            };
             let it = &mut slot.schedule;
             let is_wanted = !may_rest || wants_ledgers || slot.sequence <= self.wanted_up_to;
             it.is_resting = !is_wanted && it.released_ms.is_none();
@@ -129,14 +139,19 @@ impl Pacer {
             // Or a liar could start the next leader's time well before that leader knows.
             let earliest_ms =
                 before.map_or(0, |it| it.start_ms.min(it.due_ms) + self.interval_ms / 2);
-            it.start_ms = proposed_ms.map_or(it.due_ms, |ms| ms.max(earliest_ms));
-            // A leader that is resting may not know that its slot is due.
+            it.start_ms = proposed_ms.map_or(it.due_ms, |ms| ms.min(latest_ms).max(earliest_ms));
+            // A leader that is resting may not know that its slot is due. A liar may have woken everyone else, and then the
+            // leader needs all of its step.
+            let wait_ms = match is_wanted && !it.had_batches {
+                true => 0,
+                false => cx.peers.one_way_ms(&cx.key_of(leader)) + MIN_INTERVAL_MS,
+            };
             if cx.is_due(it.due_ms)
                 && it.released_ms.is_some()
                 && may_rest
                 && proposed_ms.is_none()
                 && !it.has_woken_leader
-                && cx.is_due(it.due_ms + cx.peers.one_way_ms(&cx.key_of(leader)) + MIN_INTERVAL_MS)
+                && cx.is_due(it.due_ms + wait_ms)
             {
                 it.has_woken_leader = true;
                 cx.send_to(NodeSet::EMPTY.with(leader), Message::Due(slot.sequence));

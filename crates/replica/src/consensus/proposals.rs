@@ -1,6 +1,7 @@
 //! The values that have been proposed in the open slots, and our own turn to propose.
 
 use trellis_ledger::{Advice, Hash, Value};
+use trellis_quorum::NodeSet;
 use trellis_scp::QUICK_ROUNDS;
 
 use super::Consensus;
@@ -115,13 +116,13 @@ impl Consensus {
         open.scp.propose(trellis_scp::Value(value.0));
     }
 
-    /// Reports once each of the first rounds that is nearly over while we still lack its leader's body. That is early enough
+    /// Reports once each round that is nearly over while we still lack its leader's body. That is early enough
     /// for the next leader to hear what we hold before it can propose.
     pub fn take_failed_round(&mut self, cx: &mut Context, slot: u64) -> Option<FailedRound> {
         let open = self.slot(slot);
         let (round, nominated) = (open.scp.round(), open.scp.nominated()?);
         let is_lacking = open.available(&Hash(nominated.0)).is_none();
-        if !is_lacking || !(open.reported_round + 1..QUICK_ROUNDS).contains(&round) {
+        if !is_lacking || round <= open.reported_round {
             return None;
         }
         let deadline_ms = self.deadline_in(cx, slot)?;
@@ -129,10 +130,14 @@ impl Consensus {
         let open = self.slot_mut(slot);
         has_failed.then(|| {
             open.reported_round = round;
-            let next_leaders = [round + 1, round + 2].map(|it| open.scp.leader_of(it));
+            // Any of the quick rounds may be skipped.
+            let last = round.saturating_add(2).max(QUICK_ROUNDS + 1);
+            let leaders = (round..=last).map(|it| open.scp.leader_of(it));
             FailedRound {
                 slot,
-                next_leaders: next_leaders.into_iter().collect(),
+                value: Hash(nominated.0),
+                leader: open.leader(),
+                audience: NodeSet::from_iter(leaders) - cx.membership.only_me(),
             }
         })
     }

@@ -8,6 +8,7 @@ use trellis_quorum::{NodeId, NodeSet};
 
 use super::limits::{ADVICE_DELAY_WINDOWS, LEADER_PENALTY};
 use crate::backoff::Penalties;
+use crate::bodies::{HoldUp, LATE_LANE_WINDOWS};
 use crate::context::View;
 
 #[derive(Default)]
@@ -15,9 +16,17 @@ pub(super) struct Reputation {
     penalties: Penalties,
     /// The last of each, with our tip at the time.
     offences: BTreeMap<PublicKey, (Offence, u64)>,
+    /// For a leader and a firm, the last time that the firm's batches excused the leader.
+    excuses: BTreeMap<(PublicKey, Option<usize>), Excuse>,
     /// The validators of firms that have a lane left out for bad signatures. As leaders they could list its batches all the
     /// same, and have every node check them.
     pub forgers: Vec<PublicKey>,
+}
+
+struct Excuse {
+    tip: u64,
+    /// How many came before it.
+    earlier: u32,
 }
 
 #[derive(Clone, Copy)]
@@ -53,6 +62,29 @@ impl Reputation {
             failed if failed.is_empty() => failed,
             failed => failed & self.avoided(view, NodeSet::EMPTY),
         }
+    }
+
+    /// Whether a failed round of `leader` is put down to another firm's batches. Liars could hide behind that, so it holds only
+    /// as often as it can happen to an honest leader, which learns of it within a window and then leaves that firm out.
+    pub fn excuse(&mut self, view: &View, leader: NodeId, hold_ups: &[HoldUp]) -> bool {
+        let tip = view.tip();
+        let back_at = |it: &Excuse| it.tip + view.windows(LATE_LANE_WINDOWS.wait(it.earlier));
+        (self.excuses).retain(|_, it| tip < back_at(it) + view.windows(LATE_LANE_WINDOWS.most));
+        hold_ups.iter().filter(|it| it.leader == leader).any(|it| {
+            let key = (view.key_of(leader), it.firm);
+            let earlier = match self.excuses.get(&key) {
+                Some(last) if tip < back_at(last) => return tip < last.tip + view.window(),
+                Some(last) => last.earlier + 1,
+                None => 0,
+            };
+            self.excuses.insert(key, Excuse { tip, earlier });
+            true
+        })
+    }
+
+    /// Firms have other numbers now.
+    pub fn on_map_change(&mut self) {
+        self.excuses.clear();
     }
 
     /// A firm's validators fail and lie together, so all of them answer for one.

@@ -4,11 +4,11 @@ use std::ops::Range;
 
 use trellis_ledger::{Hash, Header, PublicKey, Seal};
 use trellis_quorum::NodeSet;
-use trellis_scp::{Certificate, Output, QUICK_ROUNDS, Timing, Value};
+use trellis_scp::{Certificate, Output, Phase, QUICK_ROUNDS, Timing, Value};
 
 use super::Consensus;
 use super::host::Host;
-use super::limits::{HARD_WON_ROUND, OUTAGE_FACTOR};
+use super::limits::{HARD_WON_ROUND, OUTAGE_FACTOR, OVERTIME_MS};
 use super::open_slot::begin_scp;
 use crate::context::{Cause, Context, Cost, View};
 use crate::seal_book::SealBook;
@@ -119,7 +119,7 @@ impl Consensus {
         if may_sign && self.journal.overridden_slots().contains(&slot) {
             self.journal.resume_forgotten(slot);
         }
-        let passed_over = self.advisers.passed_over(cx, slot);
+        let passed_over = self.not_to_lead(cx, slot);
         let mut scp = begin_scp(cx, slot, may_sign, passed_over, &self.journal);
         self.heard.show(cx, slot, &mut scp);
         let open = self.slot_mut(slot);
@@ -157,6 +157,7 @@ impl Consensus {
         };
         let outputs = open.scp.advance(cx.now.steady_ms, &timing, host);
         open.await_close_time(cx);
+        open.ping_late_leader(cx);
         if let Some(deadline_ms) = open.scp.deadline(&timing) {
             cx.wake_at(deadline_ms);
         }
@@ -189,11 +190,24 @@ impl Consensus {
         let is_awaited = is_near && open.scp.nominated().is_none();
         let first_leaders = (1..=QUICK_ROUNDS).filter(|_| is_awaited);
         let first_leaders = NodeSet::from_iter(first_leaders.map(|it| open.scp.leader_of(it)));
-        let failing = self.reputation.lately_failed(view, first_leaders);
+        let failing =
+            (self.reputation).lately_failed(view, first_leaders - view.membership.only_me());
+        let absent = self.absent(view, first_leaders) | failing;
+        // Looking at every voter in every turn would cost too much.
+        let is_late = start_ms.is_some_and(|at_ms| at_ms + step_ms <= view.now.steady_ms);
+        let is_in_trouble = is_late && open.scp.phase() <= Phase::Prepare
+            || absent.contains(open.leader())
+            || !open.scp.deserters().is_empty();
         Timing {
             start_ms,
             step_ms,
-            absent: self.absent(view, first_leaders) | failing,
+            absent,
+            down: match is_in_trouble {
+                true => self.absent(view, view.membership.federation.voters()),
+                false => NodeSet::EMPTY,
+            },
+            overtime_ms: OVERTIME_MS,
+            leader_overtime_ms: open.leader_overtime_ms(view),
         }
     }
 
@@ -213,18 +227,19 @@ impl Consensus {
         let has_run = |start_ms: &u64| *start_ms <= cx.now.steady_ms && !open.proposals.is_empty();
         if let Some(start_ms) = start_ms.filter(has_run) {
             let took_ms = cx.now.steady_ms - start_ms;
-            let sample_ms = took_ms.min(open.longest_sample_ms);
+            let (round, longest_ms) = (open.scp.round(), open.longest_sample_ms);
+            let round_ms = cx.now.steady_ms - open.scp.entered_ms().max(start_ms);
+            let failed = (round > 1).then(|| cx.roster().firm_index(open.scp.leader_of(1)));
             open.took_ms = Some(took_ms);
-            let last_round_ms = (open.scp.round() >= HARD_WON_ROUND)
-                .then(|| cx.now.steady_ms - open.scp.entered_ms().max(start_ms))
-                // That round may itself have sat out a partition.
-                .map(|ms| ms.min(OUTAGE_FACTOR * open.longest_sample_ms));
             // The first includes the wait for our peers to start.
             if self.heard_since_ms > 0 {
-                self.congestion.on_decided(sample_ms);
+                let is_leaders_fault = self.congestion.could_be_liars(cx, failed);
+                let sample_ms = if is_leaders_fault { round_ms } else { took_ms };
+                self.congestion.on_decided(sample_ms.min(longest_ms));
             }
-            if let Some(round_ms) = last_round_ms {
-                self.congestion.on_hard_won(round_ms);
+            if round >= HARD_WON_ROUND {
+                // That round may itself have sat out a partition.
+                (self.congestion).on_hard_won(round_ms.min(OUTAGE_FACTOR * longest_ms));
             }
             let since_ms = start_ms.saturating_sub(self.congestion.step_ms(cx));
             self.heard_since_ms = self.heard_since_ms.max(since_ms).max(1);
@@ -334,6 +349,8 @@ impl Consensus {
     pub fn on_map_change(&mut self, view: &View) {
         self.placement = Default::default();
         self.far_audience = Default::default();
+        self.congestion.on_map_change();
+        self.reputation.on_map_change();
         self.heard.forget_retired(|key| view.chain.is_member(key));
         self.journal
             .forget_retired(view.tip(), |key| view.chain.is_member(key));

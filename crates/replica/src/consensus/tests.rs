@@ -1,10 +1,13 @@
+use std::collections::BTreeSet;
+
 use trellis_ledger::{Hash, Proposal};
-use trellis_quorum::NodeSet;
+use trellis_quorum::{NodeId, NodeSet};
 use trellis_scp::{Ballot, Kind, Statement};
 
 use super::Consensus;
 use super::leaders::leaders;
-use crate::bodies::BodyEvent;
+use super::reputation::Reputation;
+use crate::bodies::{BodyEvent, HoldUp};
 use crate::seal_book::SealBook;
 use crate::test_node::{PEERS, TestNode, WINDOW, key, secret};
 use crate::vote_journal::VoteJournal;
@@ -142,4 +145,25 @@ fn nodes_that_differ_about_the_first_leader_agree_on_all_later_ones() {
             assert_eq!(usual[1..], leaders(view, slot, all_others)[1..]);
         }
     }
+}
+
+#[test]
+fn no_firm_leads_two_slots_in_a_row_while_others_can() {
+    let node = TestNode::new();
+    let first = |slot| leaders(&node.view(), slot, NodeSet::EMPTY)[0];
+    assert!((1..200).all(|slot| first(slot) != first(slot + 1)));
+}
+
+/// It claims in every slot that another firm's batches held it up.
+#[test]
+fn a_leader_is_excused_no_more_often_than_a_lane_can_spoil_an_honest_ones_round() {
+    let (mut node, mut reputation) = (TestNode::new(), Reputation::default());
+    let (leader, mut excused) = (NodeId(1), BTreeSet::new());
+    for ledger in 0..100 * WINDOW {
+        if reputation.excuse(&node.view(), leader, &[HoldUp { leader, firm: None }]) {
+            excused.insert(ledger / WINDOW);
+        }
+        node.close(Vec::new());
+    }
+    assert_eq!(excused, BTreeSet::from([0, 4, 20, 84]));
 }

@@ -62,6 +62,7 @@ impl Cost {
             | Message::Region(_)
             | Message::WantDirect { .. }
             | Message::LeavingOut
+            | Message::HeldUp { .. }
             | Message::FarBehind
             | Message::CanRun(_)
             | Message::Installed(_)

@@ -24,7 +24,8 @@ use trellis_quorum::{NodeId, NodeSet};
 use self::clock::ListeningClock;
 use self::limits::{
     ANSWER_MARGIN_MS, IN_FLIGHT_WINDOWS, INITIAL_ROUND_TRIP_MS, MAX_MEAN_ROUND_TRIP_MS,
-    MAX_ROUND_TRIP_MS, MAX_STALLED_MS, PING_INTERVAL_MS, PROBE_BACKOFF_MS, STALLED_MS,
+    MAX_ROUND_TRIP_MS, MAX_STALLED_MS, PING_INTERVAL_MS, PROBE_BACKOFF_MS, SPLIT_POLL_MS,
+    STALLED_MS,
 };
 use crate::Now;
 use crate::context::{Context, OVERDUE_MS, View};
@@ -171,8 +172,15 @@ impl Liveness {
         let since_ms = cx.now.steady_ms.saturating_sub(2 * signs.interval_ms);
         let has_missed_beats =
             signs.has_clients && signs.due_ms <= since_ms && are_most_unheard(cx, since_ms);
+        // Probes go by lot, and may miss the other side of a split for a while.
+        let since_ms = cx.now.steady_ms.saturating_sub(self.probe_timeout_ms());
+        let seems_split = signs.has_clients
+            && cx.now.steady_ms >= awaited_ms + self.probe_timeout_ms()
+            && now_ms >= self.polled_ms + PING_INTERVAL_MS
+            && blocks(cx, others(cx) - cx.peers.heard_since(since_ms));
         // No probe goes to a peer that we have no link with.
         let is_suspicious = has_missed_beats
+            || seems_split
             || blocks(cx, others(cx) - cx.peers.linked())
             || matches!(self.reach, Reach::CutOff { .. } | Reach::Relayed)
             || self.reach == Reach::Direct && cx.is_due(awaited_ms + self.patience_ms(cx.now))
@@ -310,12 +318,17 @@ impl Liveness {
             .values()
             .filter(|sent_ms| **sent_ms >= self.polled_ms)
             .min()?;
-        Some(sent_ms + ANSWER_MARGIN_MS + self.round_trip_ms() * 3 / 2)
+        Some(sent_ms + self.probe_timeout_ms())
+    }
+
+    fn probe_timeout_ms(&self) -> u64 {
+        ANSWER_MARGIN_MS + self.round_trip_ms() * 3 / 2
     }
 
     /// Where most are silent, the fault is probably ours, and another node can help. If they send us other things, or we
     /// were held up, their answers may be in a queue, so they get twice the time. Where fewer block us, they probably
-    /// block everyone, or are only slow, and get twice that again.
+    /// block everyone, or are only slow, and get twice that again. But a blocking set that sends nothing at all is on the
+    /// other side of a split, and that must be found in three seconds too.
     fn timeout_ms(&self, view: &View, poll: &Poll, silent: NodeSet) -> u64 {
         // On the slowest links, not even the nearest of them could answer in the usual time.
         let nearest_ms = silent
@@ -330,7 +343,13 @@ impl Liveness {
             true => 2,
             false => 4,
         };
-        answers * (round_trip_ms + ANSWER_MARGIN_MS)
+        let answer_ms = round_trip_ms + ANSWER_MARGIN_MS;
+        let split_ms = SPLIT_POLL_MS.max(answer_ms * 3 / 2);
+        let heard = (view.peers).heard_since(view.now.steady_ms.saturating_sub(split_ms));
+        match has_listened && blocks(view, silent - heard) {
+            true => split_ms.min(answers * answer_ms),
+            false => answers * answer_ms,
+        }
     }
 }
 

@@ -158,7 +158,6 @@ fn a_cut_that_comes_during_a_half_answered_poll_is_found_within_three_seconds() 
 }
 
 #[test]
-#[should_panic(expected = "the split was not found")] // Expected to fail: bug 83.
 fn an_even_split_is_found_within_three_seconds_on_slow_links_too() {
     let found = in_a_half_answered_poll_on_slow_links().run(3_000, &PEERS[..2]);
     assert_eq!(found, 1, "the split was not found");

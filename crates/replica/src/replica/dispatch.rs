@@ -85,6 +85,7 @@ impl Replica {
             | Message::Spread { .. }
             | Message::Forwarded(_)
             | Message::Holding { .. }
+            | Message::HeldUp { .. }
             | Message::WantProposal(_)
             | Message::WantBatches(_)
             | Message::WantOutlined(_)

@@ -195,8 +195,10 @@ impl Replica {
         }
         let cx = &mut self.shared.context();
         (self.consensus).on_queueing(self.availability.extra_wait_ms(cx));
-        let has_batches = self.availability.wants_ledgers(cx);
-        let wants_ledgers = self.mempool.wants_ledgers(cx) || self.governance.wants_ledgers();
+        let has_batches = self.availability.has_honest_batches(cx);
+        let wants_ledgers = self.availability.wants_ledgers(cx)
+            || self.mempool.wants_ledgers(cx)
+            || self.governance.wants_ledgers();
         self.consensus.plan(cx, has_batches, wants_ledgers);
         if let Some(LaterSeals { value, sealers }) =
             self.recovery.later_seals(cx, self.seals.book())

@@ -224,6 +224,11 @@ impl Slot {
         self.timer.entered_ms()
     }
 
+    /// Whether our round's steps are over, and we stay in it only for slow nodes that we need.
+    pub fn is_in_overtime(&self) -> bool {
+        self.timer.is_in_overtime()
+    }
+
     pub fn leader_of(&self, round: u32) -> NodeId {
         let leaders = &self.config.leaders;
         leaders[round.saturating_sub(1) as usize % leaders.len()]

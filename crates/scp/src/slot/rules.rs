@@ -222,6 +222,16 @@ impl Slot {
     fn time_out(&mut self, now_ms: u64, timing: &Timing, host: &mut impl Host) -> bool {
         let leader = self.leader(timing);
         self.timer.observe(leader, now_ms);
+        self.timer.set_overtime(false);
+        if self.deadline(timing).is_none_or(|at_ms| now_ms < at_ms) {
+            return false;
+        }
+        let is_early = (self.nominated()).is_some_and(|it| host.validity(it) != Validity::Unusable);
+        self.timer.set_overtime(match leader {
+            Leader::Absent | Leader::HasLostItsQuorum => false,
+            Leader::Silent | Leader::HasNominated => !is_early && self.needs_leader(timing),
+            Leader::HasDoneItsPart => self.awaits_slow_voters(),
+        });
         if self.deadline(timing).is_none_or(|at_ms| now_ms < at_ms) {
             return false;
         }
@@ -240,6 +250,53 @@ impl Slot {
         true
     }
 
+    /// Whether we have yet to hear a quorum either cast the vote that we cast last, for whatever value, or leave the round.
+    fn awaits_slow_voters(&self) -> bool {
+        let kind = match self.last_round_of(Kind::Commit) == self.round {
+            true => Kind::Commit,
+            false => Kind::Prepare,
+        };
+        let voted = self.tally(kind).those(|it| it.round() >= self.round);
+        let spoken = voted | self.leavers();
+        self.accepted.is_none() && !self.config.federation.holds_a_quorum(&spoken)
+    }
+
+    /// Whether those who are up and in our round hold a quorum, but none without its leader. No later round could then do
+    /// without that node either.
+    fn needs_leader(&self, timing: &Timing) -> bool {
+        let (federation, leader) = (&self.config.federation, self.leader_of(self.round));
+        let up = federation.voters() - timing.down;
+        leader != self.config.node
+            && !federation.holds_a_quorum(&up.without(leader))
+            && federation.holds_a_quorum(&(up - self.leavers()))
+    }
+
+    /// Whether this is one of the first rounds, and has no quorum left without the deserters and those who are down.
+    fn is_lost(&self, timing: &Timing) -> bool {
+        let (federation, gone) = (&self.config.federation, self.deserters());
+        self.round <= QUICK_ROUNDS
+            && self.accepted.is_none()
+            && !gone.is_empty()
+            && !federation.holds_a_quorum(&(federation.voters() - gone - timing.down))
+    }
+
+    /// Those who have asked for a later round than ours.
+    fn leavers(&self) -> NodeSet {
+        (self.tally(Kind::Request)).those(|it| it.round() > self.round)
+    }
+
+    /// Those who will not help our round's value along: they have left without a vote to commit, or have voted for another
+    /// value than the leader showed us.
+    pub fn deserters(&self) -> NodeSet {
+        let prepared = self.prepared().filter(|it| it.round == self.round);
+        let rivals = match self.nominated().filter(|_| prepared.is_none()) {
+            Some(ours) => (self.tally(Kind::Prepare))
+                .those(|it| it.round() == self.round && it.value() != Some(ours)),
+            None => NodeSet::EMPTY,
+        };
+        (self.leavers() | rivals) - (self.tally(Kind::Commit)).those(|it| it.round() == self.round)
+    }
+
     /// The round's leader cannot use our request without the certificate behind our lock, so it gets that too.
     fn request(&mut self, round: u32, host: &mut impl Host) {
         // Only a node that lost its journal, and was made to vote regardless, can have a lock without its certificate.
@@ -256,11 +313,16 @@ impl Slot {
         let is_prepared = self.prepared().is_some_and(|it| it.round == self.round);
         // Others may still be fetching the body that we have voted for. If too many cannot, we join their requests.
         let has_voted = self.last_round_of(Kind::Prepare) == self.round;
-        if is_prepared || has_voted || self.accepted.is_some() {
+        if (is_prepared || has_voted) && self.is_lost(timing) {
+            Leader::HasLostItsQuorum
+        } else if is_prepared || has_voted || self.accepted.is_some() {
             Leader::HasDoneItsPart
         } else if self.nominated().is_some() {
             Leader::HasNominated
-        } else if self.round <= QUICK_ROUNDS && timing.absent.contains(self.leader_of(self.round)) {
+        } else if self.round <= QUICK_ROUNDS
+            && timing.absent.contains(self.leader_of(self.round))
+            && !self.needs_leader(timing)
+        {
             Leader::Absent
         } else {
             Leader::Silent

@@ -54,6 +54,7 @@ pub struct Bench {
     pub bodies: Bodies,
     pub certificates_sent: Vec<Output>,
     pub journal: Saved,
+    pub timing: Timing,
     now_ms: u64,
 }
 
@@ -61,6 +62,9 @@ const TIMING: Timing = Timing {
     start_ms: Some(0),
     step_ms: 100,
     absent: trellis_quorum::NodeSet::EMPTY,
+    down: trellis_quorum::NodeSet::EMPTY,
+    overtime_ms: 0,
+    leader_overtime_ms: 0,
 };
 
 impl Bench {
@@ -86,6 +90,7 @@ impl Bench {
             },
             certificates_sent: Vec::new(),
             journal: Saved::default(),
+            timing: TIMING,
             now_ms: 0,
         }
     }
@@ -115,7 +120,11 @@ impl Bench {
 
     /// Lets a long time pass.
     pub fn wait(&mut self) -> Vec<Statement> {
-        self.now_ms += 1_000_000;
+        self.wait_for(1_000_000)
+    }
+
+    pub fn wait_for(&mut self, ms: u64) -> Vec<Statement> {
+        self.now_ms += ms;
         self.advance()
     }
 
@@ -126,7 +135,10 @@ impl Bench {
 
     pub fn advance(&mut self) -> Vec<Statement> {
         let mut said = Vec::new();
-        for output in self.slot.advance(self.now_ms, &TIMING, &mut self.bodies) {
+        for output in self
+            .slot
+            .advance(self.now_ms, &self.timing, &mut self.bodies)
+        {
             match output {
                 Output::Statement(_, signed) => said.push(signed.statement),
                 Output::Certificate(..) => self.certificates_sent.push(output),

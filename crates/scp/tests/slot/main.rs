@@ -4,6 +4,7 @@ mod bench;
 mod certificates_prove_their_claims;
 mod fuzzer;
 mod rules_keep_their_promises;
+mod slow_peers_cost_no_round;
 
 use fuzzer::{Map, fuzz, nodes_of};
 use rand::SeedableRng;

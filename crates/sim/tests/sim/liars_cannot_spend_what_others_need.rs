@@ -494,6 +494,8 @@ fn the_statements_of_retired_keys_do_not_pile_up_in_the_vote_journal() {
             let signed = world.sign_edit(5, Change::PutNode(node), 60_000);
             assert!(world.submit_edit(0, signed));
             world.close_ledgers(6 + WINDOW)?;
+            let roster_at_0 = |world: &World| world.replica(0).unwrap().state().roster().clone();
+            world.wait_for("the key", |it| roster_at_0(it).id(&key.public()).is_some())?;
             let said = Envelope::sign(
                 &network(world),
                 key,

@@ -157,11 +157,11 @@ fn a_leader_that_lists_only_its_own_lane_costs_little_at_the_shipped_pace() {
     );
 }
 
-/// On long links, a few of its turns in a row are enough for that.
+/// On links this long, one of its turns is enough for that.
 #[test]
 fn such_a_leader_is_passed_over_once_it_has_kept_payments_waiting_for_a_second() {
     let graph = Graph {
-        one_way_ms: vec![vec![300; 4]; 4],
+        one_way_ms: vec![vec![700; 4]; 4],
         ..Graph::flat(3, 4)
     };
     let mut plan = busy(with_liars(0, graph, &[(0, Lie::Censor)]));

@@ -17,12 +17,6 @@ pub(super) fn bad_signature_windows(relapses: u32) -> u64 {
     };
     backoff.wait(relapses) - 3
 }
-/// How long a lane is left out for being late, which an honest one on a bad link can be.
-pub(super) const LATE_LANE_WINDOWS: Backoff = Backoff {
-    first: 4,
-    factor: 4,
-    most: 64,
-};
 /// A late batch counts only if its lane had another within this many windows.
 pub(super) const MISSES_APART_WINDOWS: u64 = 4;
 /// For how many windows, beyond any penalty, we ask a late lane to send to us directly.

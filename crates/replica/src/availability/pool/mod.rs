@@ -8,11 +8,12 @@ mod reputation;
 use std::collections::{BTreeMap, BTreeSet};
 
 use trellis_ledger::{Batch, BatchRef, Checked, Hash, Ledger, PublicKey, State, check_authors};
+use trellis_quorum::NodeSet;
 
 use self::limits::MIN_WEIGHT_BYTES;
 use self::reputation::LaneReputation;
 use crate::LOOSE_BATCH_WINDOWS;
-use crate::context::Context;
+use crate::context::{Context, View};
 
 /// What a batch counts as in budgets and shares.
 fn weight(batch: &Batch) -> u64 {
@@ -179,11 +180,12 @@ impl Pool {
         waiting.map(|held| &held.batch)
     }
 
-    /// Whether a leader would list some batch that no open slot has listed yet.
-    pub fn has_unlisted(&self, state: &State) -> bool {
-        self.held
-            .values()
-            .any(|held| held.listed_in.is_none() && self.may_list(state, held))
+    /// The batches that a leader would list, and that no open slot has listed yet.
+    pub fn unlisted(&self, state: &State) -> impl Iterator<Item = &Batch> {
+        let unlisted = self.held.values().filter(|held| held.listed_in.is_none());
+        unlisted
+            .filter(|held| self.may_list(state, held))
+            .map(|held| &held.batch)
     }
 
     fn may_list(&self, state: &State, held: &Held) -> bool {
@@ -302,6 +304,13 @@ impl Pool {
 
     pub fn reputation(&self) -> &LaneReputation {
         &self.reputation
+    }
+
+    /// Leaves `lanes` out at once, for as long as if they had been late again and again.
+    pub fn leave_out(&mut self, view: &View, lanes: NodeSet) {
+        for lane in lanes.iter() {
+            self.reputation.leave_out_as_late(view, view.key_of(lane));
+        }
     }
 
     /// Updates the lanes' reputations after a ledger, whose slot the `late` batches held up.

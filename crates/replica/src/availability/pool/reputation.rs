@@ -11,11 +11,12 @@ use trellis_ledger::{Batch, PublicKey};
 use trellis_quorum::NodeSet;
 
 use super::limits::{
-    DIRECT_WINDOWS, IN_FLIGHT_WINDOWS, LATE_LANE_WINDOWS, MISSES_APART_WINDOWS,
-    SPOT_CHECK_PAYMENTS, bad_signature_windows,
+    DIRECT_WINDOWS, IN_FLIGHT_WINDOWS, MISSES_APART_WINDOWS, SPOT_CHECK_PAYMENTS,
+    bad_signature_windows,
 };
 use crate::Message;
 use crate::backoff::Penalties;
+use crate::bodies::LATE_LANE_WINDOWS;
 use crate::context::{Context, View};
 
 #[derive(Default)]
@@ -95,13 +96,17 @@ impl LaneReputation {
             .get_or_insert(tip + cx.windows(IN_FLIGHT_WINDOWS));
         let mut until = tip + cx.windows(DIRECT_WINDOWS);
         if tip > *direct_from {
-            until += self.leave_out(cx, lane, |relapses| LATE_LANE_WINDOWS.wait(relapses));
+            until += self.leave_out_as_late(cx, lane);
         }
         self.late.entry(lane).and_modify(|it| it.until = until);
         // It is said each time, since the author may have restarted.
         if cx.spreads() {
             cx.send(lane, Message::WantDirect { until });
         }
+    }
+
+    pub fn leave_out_as_late(&mut self, view: &View, lane: PublicKey) -> u64 {
+        self.leave_out(view, lane, |relapses| LATE_LANE_WINDOWS.wait(relapses))
     }
 
     /// Returns for how many ledgers. A penalty ends with a window, so that nodes let the lane back in together.

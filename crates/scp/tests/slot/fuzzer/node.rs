@@ -84,6 +84,8 @@ impl Node {
             timing: Timing {
                 start_ms: Some(0),
                 step_ms: 100,
+                overtime_ms: 300,
+                leader_overtime_ms: 200,
                 ..Timing::default()
             },
             seal: None,

@@ -128,6 +128,7 @@ impl Network<'_> {
         node.bodies.held = draw() | node.synced_bodies | bit(node.proposal);
         node.bodies.timely = draw();
         node.timing.absent = nodes_of(!draw() & !draw() & !(1 << at));
+        node.timing.down = node.timing.absent;
     }
 
     fn restart(&mut self, at: usize) {
