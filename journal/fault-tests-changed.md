@@ -259,3 +259,13 @@ Tests that were only added to, or that only follow a changed interface with the 
 | `the_statements_of_retired_keys_do_not_pile_up_…` | It also waits until node 0 has each new key in its map. | Eighteen ledgers were not always enough. The assertions are the same. | Not yet |
 | The tests of bugs 78 and 81 to 83 | Their marks are off. The censor's 30 seeds run on threads, and the scenario of the hasty node takes its seed as an argument. | The bugs are mended. No bound, seed or workload changed. | Not yet |
 | The fuzzer and the bench of `trellis-scp` | The fuzzer's nodes have overtime, and take their absent leaders for down. The bench's timing can be set. | The new timers are to be fuzzed too. No check changed. | Not yet |
+| `tests/gateway/poison.test.js` | The network's `max_lifetime_ms` is 30 minutes in place of 150 s, and the partner announces until it has made all 34,000. The event must also have the details. | The share allows that many in 136 s, so it failed on a machine that was 4% slower than that. The share, the number, the details and the wait for the books are the same. | Not yet |
+| The tests of bugs 60, 84 and 85 | They are no longer marked as expected to fail. The forger of `lies_cost_little.test.js` can also hold payments, for a new test. | They pass, with the same assertions. | Not yet |
+| `a_ledger_of_long_remittances_credits_each_once` | Its ledger also has 4,096 payments of strangers. | Parts are now cut by count, and it must still span two. The assertions are the same. | Not yet |
+| `a_round_that_runs_out_of_time_has_told_its_decision_…` | It reads the count of events taken from a field. | `deliver_round` returns more than that count now. | Not yet |
+| The gateway's `faults_and_restores.test.js` | The campaign keeps its last remittances back, two seconds' worth for each restore whose backup has yet to be taken. | On a busy machine the third restore once began after the last remittance, and so forgot no key, which the test rightly refused. Nothing waits if the restores keep up. The remittances, seeds and assertions are the same. | Not yet |
+| `a_motion_that_its_target_sent_early_and_voided_can_still_be_sent` (bug 71) | Its motion gives its precedent, as the command's now do. The helpers of its file take the form as an argument, and the other tests there keep the old one. | The assertion is the same, and no longer expected to fail. A motion in the old form must be treated as it was, or old history would not replay. | Not yet |
+| `by_the_issuer` in `decisions_form_a_chain.rs`, and the simulator's signing of edits (bugs 71 and 74) | Motions give their precedents. | No assertion changed. A new test holds a motion of the old form to the same. | Not yet |
+| `cannot have a motion follow a decision that is yet to come…` | The draft through the lying node must follow the same hash as one through an honest node, where it had to follow nothing. | A first motion now has a precedent too. Any effect of the lie still fails it. | Not yet |
+| The outside check's replay of motions | It knows precedents, `issuer_changes`, and the two new rules for `lapses_ms`. | It follows section 9 of the protocol, and still demands every header exactly. The old vectors are unchanged. | Not yet |
+| `a_latecomer_catches_up` | Its runs are given `--max-slowdown 1000`. | The lab now fails a run in which the others' p99 grows by over a tenth. These runs never judged that, and their few seconds of payments on a shared machine could not. All that they asserted stays. | Not yet |

@@ -106,7 +106,7 @@ impl Availability {
             .nodes_of(view.roster().firm_index(failed.leader));
         let lacks_others = match open.bodies.get(&failed.value) {
             Some(body) => body.proposal.manifest.iter().any(|it| {
-                open.missing.contains(&it.hash) && own.iter().all(|node| node.0 != it.lane)
+                open.missing.contains_key(&it.hash) && own.iter().all(|node| node.0 != it.lane)
             }),
             None => self.outlines.proposer_of(&failed.value).is_some(),
         };
