@@ -269,3 +269,4 @@ Tests that were only added to, or that only follow a changed interface with the 
 | `cannot have a motion follow a decision that is yet to come…` | The draft through the lying node must follow the same hash as one through an honest node, where it had to follow nothing. | A first motion now has a precedent too. Any effect of the lie still fails it. | Not yet |
 | The outside check's replay of motions | It knows precedents, `issuer_changes`, and the two new rules for `lapses_ms`. | It follows section 9 of the protocol, and still demands every header exactly. The old vectors are unchanged. | Not yet |
 | `a_latecomer_catches_up` | Its runs are given `--max-slowdown 1000`. | The lab now fails a run in which the others' p99 grows by over a tenth. These runs never judged that, and their few seconds of payments on a shared machine could not. All that they asserted stays. | Not yet |
+| The adaptive liars (`adversary.rs`) | In every other slot they keep the body of their second value from those whom they name it to. | A round with split votes now ends early, and the control found the liars too weak: they doubled a slot for 11 seeds of 24, where it wants 12. No assertion changed. | Not yet |

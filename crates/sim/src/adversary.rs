@@ -4,7 +4,8 @@
 //! adversary speaks for them, and its messages arrive at once. It has four moves:
 //!
 //! - **Split late.** A liar that leads waits until each node is about to give up on it. Then it names one value to
-//!   *the many*, who need only the liars to make a quorum, and another to the rest.
+//!   *the many*, who need only the liars to make a quorum, and another to the rest. Their votes for it would end the round
+//!   early, so in every other slot they are not given its body.
 //! - **Complete late.** Votes that lack only the liars' get them just before a node's timer fires, and only at some nodes.
 //!   Those lock or accept, and the others do not.
 //! - **Misreport.** The liars join a request, and claim either no lock or one that has no certificate.
@@ -152,13 +153,11 @@ impl Attack {
         let split = split.unwrap_or_else(|| self.draw_split(sight, leader));
         let proposal = split.proposals[usize::from(!split.many.contains(victim.node))].clone();
         let value = Value(proposal.value.hash().0);
+        if split.many.contains(victim.node) || sight.slot.sequence.is_multiple_of(2) {
+            let message = Message::Proposal(proposal);
+            self.plan(sight.now_ms, leader, victim.node, message);
+        }
         self.split = Some(split);
-        self.plan(
-            sight.now_ms,
-            leader,
-            victim.node,
-            Message::Proposal(proposal),
-        );
         let nomination = Statement::Prepare(Ballot { round, value });
         self.say(
             sight.now_ms,
