@@ -30,6 +30,7 @@ mod links;
 mod logging;
 mod metrics;
 mod preparer;
+mod recaller;
 mod restore;
 mod run;
 mod safety_checker;

@@ -26,6 +26,7 @@ use crate::inbox::Inbox;
 use crate::links::Links;
 use crate::metrics::Metrics;
 use crate::preparer::Preparer;
+use crate::recaller::Recaller;
 use crate::safety_checker::SafetyChecker;
 use crate::threads::{Priority, TaskThread, Thread};
 use crate::turns::Turns;
@@ -303,6 +304,7 @@ impl Node {
         )?;
         let checker = Checker::start(config.network, &history, &inbox)?;
         let preparer = Preparer::start(config.network)?;
+        let recaller = Recaller::start(history.clone(), inbox.clone())?;
         let safety_checker = SafetyChecker::start(&inbox)?;
         let history_server = HistoryServer::start(history.clone(), links.table.clone())?;
         let (view, viewed) = watch::channel(View::of(&replica, clock.now()));
@@ -324,6 +326,7 @@ impl Node {
             links,
             checker,
             preparer,
+            recaller,
             safety_checker,
             history_server,
             answers,

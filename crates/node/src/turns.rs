@@ -16,6 +16,7 @@ use crate::inbox::{Entry, Inbox, Item};
 use crate::links::Links;
 use crate::metrics::Metrics;
 use crate::preparer::Preparer;
+use crate::recaller::Recaller;
 use crate::safety_checker::SafetyChecker;
 
 /// A node that is catching up reports its progress this often.
@@ -31,6 +32,7 @@ pub(crate) struct Turns {
     pub links: Links,
     pub checker: Checker,
     pub preparer: Preparer,
+    pub recaller: Recaller,
     pub safety_checker: SafetyChecker,
     pub history_server: HistoryServer,
     pub answers: Arc<AnswerQueue>,
@@ -106,6 +108,7 @@ impl Turns {
                 Effect::Prepare(fetched) => self.preparer.prepare(fetched),
                 Effect::CheckSafety(check) => self.safety_checker.check(check),
                 Effect::Serve { to, request } => self.history_server.serve(to, request),
+                Effect::Recall(recall) => self.recaller.recall(recall),
                 Effect::Answers(answers) => self.answers.push_resolved(answers),
                 Effect::Closed(ledger) => closed = Some(ledger),
                 Effect::Roster(roster) => self.links.follow(roster),

@@ -5,7 +5,9 @@ use std::sync::{Arc, Weak};
 use trellis_ledger::trust::Roster;
 use trellis_ledger::{Batch, Checked, Hash, Ledger, PublicKey};
 
-use crate::{Answer, Fetched, HistoryRequest, Message, SafetyCheck, SafetyResult};
+use crate::{
+    Answer, Fetched, HistoryRequest, Message, Recall, Recalled, SafetyCheck, SafetyResult,
+};
 
 /// See [`Input::HistoryArriving`].
 pub const SLOW_REPLY_MS: u64 = 250;
@@ -30,6 +32,8 @@ pub enum Input {
     },
     /// The outcome of [`Effect::CheckSafety`].
     SafetyChecked(SafetyResult),
+    /// The outcome of [`Effect::Recall`].
+    Recalled(Box<Recalled>),
 }
 
 /// Whatever an effect depends on is already durable.
@@ -53,6 +57,8 @@ pub enum Effect {
         to: PublicKey,
         request: HistoryRequest,
     },
+    /// Call [`Recall::read`] on another thread, and give back an [`Input::Recalled`]. It may be lost like any message.
+    Recall(Box<Recall>),
     /// This node's last answers to payments that it had answered with [`Answer::Pending`].
     Answers(Vec<(Hash, Answer)>),
     /// The next ledger. Clients may see it only once [`crate::Replica::is_serving`].

@@ -77,6 +77,7 @@ mod funding;
 mod history;
 mod joining;
 mod map_history;
+mod recall;
 mod safety_check;
 
 #[cfg(test)]
@@ -103,6 +104,7 @@ pub use message::{
 };
 pub use now::Now;
 pub use outline::{Outline, ShortIds};
+pub use recall::{Recall, Recalled};
 pub use recovery_response::RecoveryResponse;
 pub use replica::Replica;
 pub use safety_check::{CheckTier, SafetyCheck, SafetyResult};

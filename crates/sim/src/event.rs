@@ -35,7 +35,7 @@ pub enum Event {
         to: PublicKey,
         request: HistoryRequest,
     },
-    /// The outcome of a trust edit's check.
+    /// The outcome of a trust edit's check, or of a read of old ledgers.
     Found(Incarnation, Box<Input>),
     Maintenance(Incarnation),
     Submit(usize, Payment),

@@ -5,6 +5,9 @@ pub(crate) const LAST_WINDOWS: u64 = 3;
 /// Of those, a ledger is dropped early once the later ones have this many bytes, which is three seconds at 100,000
 /// payments a second. Otherwise a node's memory would grow just when it is overloaded and ledgers are large.
 pub(super) const LAST_BYTES: usize = 64 << 20;
+/// This many ledgers before the tip were written so lately that the system still has them in memory. A peer can have no
+/// older one read on the replica's thread.
+pub(super) const RECENT_LEDGERS: u64 = 256;
 /// The least time between two ledgers, even back to back. A validator that is its own quorum would otherwise close
 /// ledgers without ever ending its turn.
 pub(crate) const SHORTEST_LEDGER_MS: u64 = 10;

@@ -14,14 +14,15 @@ use std::sync::Arc;
 
 use trellis_ledger::trust::{Restarts, Roster};
 use trellis_ledger::{
-    Applied, Batch, Checked, Diverged, Genesis, Hash, Header, Ledger, Output, Payment, PaymentView,
-    Proposal, PublicKey, Rejection, State, Summary,
+    Applied, Batch, Checked, Commit, Diverged, Genesis, Hash, Header, Ledger, Output, Payment,
+    PaymentView, Proposal, PublicKey, Rejection, Seal, State, Summary,
 };
 
 use self::clock::LedgerClock;
 use self::confirmations::RecentConfirmations;
-use self::limits::{LAST_BYTES, MARGIN_WINDOWS};
+use self::limits::{LAST_BYTES, MARGIN_WINDOWS, RECENT_LEDGERS};
 use crate::disk::Disk;
+use crate::recall::Record;
 use crate::{Answer, Certificate, History, MapHistory, Now, StorageError, TryLater};
 
 pub use confirmations::is_read_at_start;
@@ -50,6 +51,8 @@ pub(crate) struct Chain {
     basis: (Hash, Hash),
     /// Newest first, each with the size of its batches.
     last_ledgers: VecDeque<(Arc<Ledger>, usize)>,
+    /// What was read on another thread for the message that is being handled.
+    recalled: Vec<Record>,
     confirmations: RecentConfirmations,
     clock: LedgerClock,
 }
@@ -78,6 +81,7 @@ impl Chain {
             tip_roster: state.roster().clone(),
             basis: basis_of(&state),
             last_ledgers: VecDeque::new(),
+            recalled: Vec::new(),
             confirmations: RecentConfirmations::load(&*history, &state, salt)?,
             clock: LedgerClock::new(state.tip().close_time_ms, now),
             history,
@@ -209,8 +213,41 @@ impl Chain {
             .chain([self.state.tip()]);
         match in_memory.find(|header| header.sequence == sequence) {
             Some(header) => Ok(Some(header.clone())),
-            None => self.history.header_at_hand(sequence),
+            None => match self.recalled(sequence) {
+                Some(record) => Ok(record.header.clone()),
+                None => self.history.header_at_hand(sequence),
+            },
         }
+    }
+
+    /// Those in the log. Like the next two, it takes what was recalled in place of a read.
+    pub fn seals(&self, sequence: u64) -> Result<Vec<Seal>, StorageError> {
+        let recalled = self.recalled(sequence).map(|it| Ok(it.seals.clone()));
+        recalled.unwrap_or_else(|| self.history.seals_at_hand(sequence))
+    }
+
+    pub fn certificate(&self, sequence: u64) -> Result<Option<Certificate>, StorageError> {
+        let recalled = self.recalled(sequence).map(|it| Ok(it.certificate.clone()));
+        recalled.unwrap_or_else(|| self.history.certificate(sequence))
+    }
+
+    pub fn commits(&self, sequence: u64) -> Result<Vec<Commit>, StorageError> {
+        let recalled = self.recalled(sequence).map(|it| Ok(it.commits.clone()));
+        recalled.unwrap_or_else(|| self.history.commits_at_hand(sequence))
+    }
+
+    /// Whether reading this ledger's records may have to wait for the disk.
+    pub fn needs_recall(&self, sequence: u64) -> bool {
+        sequence < self.state.tip().sequence.saturating_sub(RECENT_LEDGERS)
+            && self.recalled(sequence).is_none()
+    }
+
+    pub fn set_recalled(&mut self, records: Vec<Record>) {
+        self.recalled = records;
+    }
+
+    fn recalled(&self, sequence: u64) -> Option<&Record> {
+        self.recalled.iter().find(|it| it.sequence == sequence)
     }
 
     /// Our own header, if it shows that `theirs` is of another chain.

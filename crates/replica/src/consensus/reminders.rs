@@ -277,7 +277,7 @@ impl Consensus {
             let mut held = saved.unwrap_or_default().certificates;
             if slot <= cx.tip()
                 && cx.charge(&to, Cost::SIGNATURE, Cause::Sender)
-                && let Some(committed) = cx.chain.history().certificate(slot)?
+                && let Some(committed) = cx.chain.certificate(slot)?
             {
                 held = vec![committed];
             }

@@ -14,6 +14,7 @@ use super::{Context, Outbox};
 use crate::chain::Chain;
 use crate::disk::{Disk, DiskState};
 use crate::peers::Peers;
+use crate::recall::Record;
 use crate::rng::SeededRng;
 use crate::{
     Certificate, Config, Counters, Effect, Halt, JournalEntry, Now, Storage, StorageError,
@@ -184,6 +185,10 @@ impl Shared {
 
     pub fn read_fetched_ledgers(&mut self) -> Result<(), StorageError> {
         self.chain.read_fetched_ledgers()
+    }
+
+    pub fn set_recalled(&mut self, records: Vec<Record>) {
+        self.chain.set_recalled(records);
     }
 
     pub fn set_time(&mut self, now: Now) {

@@ -7,9 +7,12 @@ use super::Replica;
 use crate::admission::Submitter;
 use crate::chain::LAST_WINDOWS;
 use crate::context::{Cause, Cost, OVERDUE_MS};
+use crate::recall::ledgers_named_by;
 use crate::recovery::Records;
 use crate::seals::Received;
-use crate::{Envelope, Halt, HistoryReply, Input, JournalEntry, Message, Now, Try};
+use crate::{
+    Effect, Envelope, Halt, HistoryReply, Input, JournalEntry, Message, Now, Recall, Recalled, Try,
+};
 
 impl Replica {
     pub fn handle(&mut self, now: Now, input: Input) -> Result<(), Halt> {
@@ -25,6 +28,7 @@ impl Replica {
                 self.recovery.on_history_arriving(&self.shared.view(), peer)
             }
             Input::SafetyChecked(result) => self.governance.on_result(&self.shared.view(), result),
+            Input::Recalled(recalled) => self.on_recalled(*recalled)?,
             Input::Checked { batch, checked } => self.availability.on_checked(&batch, checked),
         }
         Ok(())
@@ -60,6 +64,27 @@ impl Replica {
         if !cx.charge(&from, Cost::of(&message), cause) {
             return Ok(());
         }
+        let ledgers = ledgers_named_by(&message, cx.window());
+        if ledgers.is_empty() || !cx.chain.needs_recall(ledgers.start) {
+            return self.route(from, message);
+        }
+        cx.emit(Effect::Recall(Box::new(Recall {
+            from,
+            message,
+            ledgers,
+        })));
+        Ok(())
+    }
+
+    fn on_recalled(&mut self, Recalled { recall, records }: Recalled) -> Result<(), Halt> {
+        self.shared.set_recalled(records?);
+        let routed = self.route(recall.from, recall.message);
+        self.shared.set_recalled(Vec::new());
+        routed
+    }
+
+    fn route(&mut self, from: PublicKey, message: Message) -> Result<(), Halt> {
+        let cx = &mut self.shared.context();
         let Replica {
             consensus,
             availability,

@@ -15,7 +15,7 @@ impl Seals {
         if !(1..=cx.tip()).contains(&last) {
             return Ok(());
         }
-        let mut commits = cx.chain.history().commits_at_hand(last)?;
+        let mut commits = cx.chain.commits(last)?;
         if commits.is_empty()
             && let Some(roster) = roster_of_slot(cx, last)?
         {
@@ -50,7 +50,7 @@ pub(super) fn last_headers(view: &View, last: u64) -> Result<Vec<Header>, Halt> 
 pub(super) fn in_the_log(view: &View, roster: &Roster, last: u64) -> Result<Vec<Commit>, Halt> {
     let mut commits = Vec::new();
     for header in last_headers(view, last)? {
-        let certificate = view.chain.history().certificate(header.sequence)?;
+        let certificate = view.chain.certificate(header.sequence)?;
         commits.extend(certificate.and_then(|it| commit_of(header, &it, roster)));
     }
     Ok(commits)

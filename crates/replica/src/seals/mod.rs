@@ -145,8 +145,7 @@ impl Seals {
             .map(|(_, seal)| seal);
         let all = view
             .chain
-            .history()
-            .seals_at_hand(sequence)?
+            .seals(sequence)?
             .into_iter()
             .chain(in_memory)
             .chain(self.own_seal(view, &header));

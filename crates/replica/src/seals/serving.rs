@@ -77,8 +77,11 @@ impl Seals {
         Ok(())
     }
 
+    /// An old ledger's seals are served only once they have been recalled.
     pub fn serve(&self, cx: &mut Context, to: PublicKey, sequence: u64) -> Result<(), Halt> {
-        if let Some(header) = cx.chain.header(sequence)? {
+        if !cx.chain.needs_recall(sequence)
+            && let Some(header) = cx.chain.header(sequence)?
+        {
             let mut seals = self.on_our_ledger(cx, sequence)?;
             if seals.iter().all(|seal| seal.signer != cx.key) {
                 seals.push(self.sign(cx, &header));

@@ -94,7 +94,6 @@ fn the_seals_on_our_own_header_outlast_a_restart_and_no_others_are_offered() {
 
 /// The reads are of the disk, and votes wait meanwhile.
 #[test]
-#[should_panic(expected = "the replica read its log")] // Expected to fail: bug 76.
 fn a_peer_cannot_have_old_seals_read_on_the_replicas_thread() {
     let Collector {
         mut node, seals, ..

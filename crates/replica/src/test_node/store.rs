@@ -25,6 +25,8 @@ struct Contents {
     ledgers: BTreeMap<u64, Ledger>,
     seals: BTreeMap<u64, Vec<Seal>>,
     seal_reads: usize,
+    /// Of headers, ledgers and certificates.
+    ledger_reads: usize,
     map_changes: MapChanges,
 }
 
@@ -42,6 +44,11 @@ impl MemoryStore {
 
     pub fn seal_reads(&self) -> usize {
         self.contents.lock().unwrap().seal_reads
+    }
+
+    pub fn reads(&self) -> usize {
+        let contents = self.contents.lock().unwrap();
+        contents.seal_reads + contents.ledger_reads
     }
 
     fn with<T>(&self, work: impl FnOnce(&mut Contents) -> T) -> Stored<T> {
@@ -163,7 +170,12 @@ impl History for MemoryStore {
     }
 
     fn ledger(&self, sequence: u64) -> Stored<Option<Ledger>> {
+        self.with(|it| it.ledger_reads += 1)?;
         self.with(|it| it.ledgers.get(&sequence).cloned())
+    }
+
+    fn certificate(&self, _: u64) -> Stored<Option<Certificate>> {
+        self.with(|it| it.ledger_reads += 1).map(|()| None)
     }
 
     fn stranded_ledger(&self, _: u64) -> Stored<Option<Ledger>> {

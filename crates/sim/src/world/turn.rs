@@ -259,6 +259,11 @@ impl World {
                     request,
                 },
             ),
+            Effect::Recall(recall) => {
+                let recalled = recall.read(&*self.running(at).history);
+                let input = Box::new(Input::Recalled(Box::new(recalled)));
+                self.events.add(done_ms, Event::Found(incarnation, input));
+            }
             Effect::Answers(answers) => {
                 for (id, answer) in answers {
                     self.running(at).owed.remove(&id);

@@ -1,0 +1,83 @@
+//! Reading what a peer's message needs of old ledgers. Those are on the disk alone, and votes must not wait for it. So
+//! the message leaves the replica, and comes back with the records.
+
+use std::ops::Range;
+
+use trellis_ledger::{Commit, Header, PublicKey, Seal};
+
+use crate::{Certificate, History, Message, StorageError};
+
+/// A message that was put off, since it is about old ledgers.
+#[derive(Clone, Debug)]
+pub struct Recall {
+    pub from: PublicKey,
+    pub(crate) message: Message,
+    pub(crate) ledgers: Range<u64>,
+}
+
+/// The outcome of [`Recall::read`].
+#[derive(Clone, Debug)]
+pub struct Recalled {
+    pub(crate) recall: Recall,
+    pub(crate) records: Result<Vec<Record>, StorageError>,
+}
+
+/// Those parts of one ledger that the message needs, as far as this node holds them.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Record {
+    pub sequence: u64,
+    pub header: Option<Header>,
+    pub seals: Vec<Seal>,
+    pub certificate: Option<Certificate>,
+    pub commits: Vec<Commit>,
+}
+
+/// The ledgers that are read in order to handle `message`, where `window` slots are open at once.
+pub(crate) fn ledgers_named_by(message: &Message, window: u64) -> Range<u64> {
+    let (first, count) = match message {
+        Message::WantSeals(sequence)
+        | Message::WantSeal(sequence)
+        | Message::WantSnapshots { tip: sequence } => (*sequence, 1),
+        Message::Closed { header, .. } => (header.sequence, 1),
+        Message::Waiting { slot, .. } | Message::WantCertificates { slot, .. } => (*slot, window),
+        Message::WantCommits(last) => (last.saturating_sub(window), window + 1),
+        _ => (0, 0),
+    };
+    first..first.saturating_add(count)
+}
+
+impl Recall {
+    pub fn read(self, history: &dyn History) -> Recalled {
+        let records = self.ledgers.clone().map(|it| self.read_one(history, it));
+        Recalled {
+            records: records.collect(),
+            recall: self,
+        }
+    }
+
+    fn read_one(&self, history: &dyn History, sequence: u64) -> Result<Record, StorageError> {
+        let mut record = Record {
+            sequence,
+            ..Record::default()
+        };
+        record.header = history.header_at_hand(sequence)?;
+        match &self.message {
+            _ if sequence == 0 => {}
+            Message::Waiting { unheard, .. } if unheard.is_empty() => {}
+            Message::WantSeals(_) | Message::Waiting { .. } => {
+                record.seals = history.seals_at_hand(sequence)?
+            }
+            Message::WantCertificates { .. } => {
+                record.certificate = history.certificate(sequence)?
+            }
+            Message::WantCommits(last) => {
+                record.certificate = history.certificate(sequence)?;
+                if sequence == *last {
+                    record.commits = history.commits_at_hand(sequence)?;
+                }
+            }
+            _ => {}
+        }
+        Ok(record)
+    }
+}
