@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use trellis_ledger::{Batch, Checked, Hash, Ledger, MAX_BATCH_BYTES, Payment};
 
 use super::Mempool;
-use super::limits::{LOST_CROWDED_WINDOWS, LOST_MS, LOST_WINDOWS};
+use super::limits::{LOST_CROWDED_WINDOWS, LOST_MS, LOST_WINDOWS, PACKING_MS};
 use super::pending::{Location, Spender};
 use super::trace::trace_slowest;
 use super::window::Backlog;
@@ -39,7 +39,7 @@ impl Mempool {
     ) -> Result<bool, Halt> {
         let is_crowded = is_crowded(cx, ledger);
         self.pending.note_spends(ledger);
-        let (mut settlement, doubtful, backlog) = self.review_pending(cx, is_crowded);
+        let (mut settlement, doubtful, backlog) = self.review_pending(cx, is_crowded, pace);
         self.window.on_ledger(cx.now, backlog, pace);
         let (chain, now, mut failed_packers) = (cx.chain, cx.now, BTreeSet::new());
         for Doubtful {
@@ -71,15 +71,25 @@ impl Mempool {
         &self,
         view: &View,
         is_crowded: bool,
+        pace: Pace,
     ) -> (Settlement, Vec<Doubtful>, Backlog) {
         let (is_stale, has_lane) = (view.state.stale_numbers(&view.key), self.has_lane(view));
         let (mut answers, mut doubtful, mut batch_lost) = (Vec::new(), Vec::new(), false);
         let mut backlog = Backlog::default();
+        let age_ms = (view.now.wall_ms).saturating_sub(view.state.tip().close_time_ms);
+        let proposed_ms = view.now.steady_ms.saturating_sub(age_ms);
         for (id, entry) in self.pending.iter() {
             let waited = view.tip().saturating_sub(entry.moved_at);
             let patience = match entry.location {
                 _ if is_crowded => view.windows(LOST_CROWDED_WINDOWS),
                 // A stand-in for our own lane is given up once a slot that opened after the handoff has left it out.
+                // Where ledgers are far apart, few slots are open at once, and the tip's own time shows that sooner.
+                Location::HandedTo(_)
+                    if view.membership.is_validator()
+                        && proposed_ms >= entry.moved_ms + 2 * pace.interval_ms + PACKING_MS =>
+                {
+                    0
+                }
                 Location::HandedTo(_) if view.membership.is_validator() => view.window() + 1,
                 _ => view.windows(LOST_WINDOWS),
             };
