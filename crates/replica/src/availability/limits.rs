@@ -35,6 +35,12 @@ pub(super) const DRAINED_MS: u64 = 500;
 pub(super) const WARY_MS: u64 = 2_000;
 /// ...a batch gets at least this much longer before we ask for it, or count it against its lane.
 pub(super) const WARY_WAIT_MS: u64 = 400;
+/// A queue this long leaves a backlog that fills links again and again...
+pub(super) const LONG_QUEUE_MS: u64 = 2_000;
+/// ...for about this long...
+pub(super) const BACKLOG_MS: u64 = 30_000;
+/// ...and meanwhile both of those times are this many times as long.
+pub(super) const BACKLOG_WARINESS: u64 = 3;
 /// The most batches that a node lists when it tells coming leaders what it holds.
 pub(super) const MAX_LISTED_HOLDINGS: usize = 2 * MAX_MANIFEST_BATCHES;
 /// A batch that we have held this long before a proposal came should have reached its leader too.

@@ -11,7 +11,8 @@ use trellis_ledger::{Batch, PublicKey};
 use trellis_quorum::NodeSet;
 
 use super::limits::{
-    DRAINED_MS, LATE_MS, LONGEST_QUEUE_MS, QUEUE_WAIT_FACTOR, WARY_MS, WARY_WAIT_MS,
+    BACKLOG_MS, BACKLOG_WARINESS, DRAINED_MS, LATE_MS, LONG_QUEUE_MS, LONGEST_QUEUE_MS,
+    QUEUE_WAIT_FACTOR, WARY_MS, WARY_WAIT_MS,
 };
 use crate::context::{Context, View};
 
@@ -26,6 +27,8 @@ pub(super) struct Transit {
     /// When a late batch last came.
     last_ms: u64,
     wary_until_ms: u64,
+    /// Until when the backlog of a long queue may be draining.
+    backlog_until_ms: u64,
 }
 
 impl Transit {
@@ -53,8 +56,11 @@ impl Transit {
         let vouched_ms = self.vouched_ms.unwrap_or_else(|| self.vouched_ms(cx));
         self.vouched_ms = Some(vouched_ms);
         let left_ms = vouched_ms.saturating_sub(cx.now.steady_ms);
+        if left_ms >= LONG_QUEUE_MS {
+            self.backlog_until_ms = cx.now.steady_ms + BACKLOG_MS;
+        }
         if left_ms > 0 {
-            self.wary_until_ms = cx.now.steady_ms + WARY_MS;
+            self.wary_until_ms = cx.now.steady_ms + self.wariness(cx) * WARY_MS;
             // The waits that this puts off will have shrunk by then.
             cx.wake_at(drained_ms.min(vouched_ms));
         }
@@ -66,7 +72,14 @@ impl Transit {
     pub fn fetch_wait_ms(&mut self, cx: &mut Context) -> u64 {
         let wait_ms = self.extra_wait_ms(cx);
         let is_wary = cx.spreads() && cx.now.steady_ms < self.wary_until_ms;
-        wait_ms.max(WARY_WAIT_MS * u64::from(is_wary))
+        wait_ms.max(self.wariness(cx) * WARY_WAIT_MS * u64::from(is_wary))
+    }
+
+    fn wariness(&self, view: &View) -> u64 {
+        match view.now.steady_ms < self.backlog_until_ms {
+            true => BACKLOG_WARINESS,
+            false => 1,
+        }
     }
 
     /// The latest time that a blocking set of lanes reaches, and that liars alone cannot have caused. An author can delay

@@ -26,6 +26,12 @@ pub(super) const EARLY_CUT_MS: u64 = 200;
 pub(super) const QUEUE_MS: u64 = 1_000;
 /// A lane may always have this much more in flight, which is about four payments.
 pub(super) const MIN_WINDOW_BYTES: u64 = 1_000;
+/// A lane is paced until no payment has been late for this long...
+pub(super) const PACED_MS: u64 = 3_000;
+/// ...at this many windows in the time that a payment may take. With 1.4 the backlog of a shortage drained too slowly.
+pub(super) const PACING_GAIN: u64 = 2;
+/// It then cuts no more than this much time's worth at once.
+pub(super) const PACED_CUT_MS: u64 = 100;
 
 // Pending payments.
 

@@ -10,8 +10,8 @@ use trellis_ledger::{Batch, Checked, Hash, MAX_BATCH_BYTES, Payment};
 
 use super::Mempool;
 use super::limits::{
-    EARLY_CUT_MS, GATHER_MS, LARGE_CUTS_PER_SLOT, LONG_LEDGER_MS, SHORT_LEDGER_CUT_MS,
-    SMALL_BATCH_BYTES,
+    EARLY_CUT_MS, GATHER_MS, LARGE_CUTS_PER_SLOT, LONG_LEDGER_MS, PACED_CUT_MS,
+    SHORT_LEDGER_CUT_MS, SMALL_BATCH_BYTES,
 };
 use super::pending::Location;
 use crate::context::{Context, View};
@@ -37,6 +37,8 @@ pub(super) struct Lane {
     oldest_ms: u64,
     /// The number of our last batch.
     last_number: u64,
+    /// While the lane is paced, when its last batches will have been paid for.
+    paid_until_ms: u64,
 }
 
 impl Lane {
@@ -122,7 +124,7 @@ impl Mempool {
             true => lane.cut_ms(cx, &forecast(cx)),
             false => gathered_ms,
         };
-        cx.is_due(at_ms)
+        cx.is_due(at_ms.max(lane.paid_until_ms))
     }
 
     /// Takes `room` bytes from the queue, and the rest of a payment, in groups that each fit a batch. It leaves out any
@@ -150,10 +152,20 @@ impl Mempool {
         groups
     }
 
-    /// Packs the queued payments into batches, as far as the window has room.
+    /// Packs the queued payments into batches, as far as the window has room and its pace allows.
     pub fn cut(&mut self, cx: &mut Context) -> Vec<Cut> {
-        let room = if self.has_lane(cx) { self.room(cx) } else { 0 };
-        let groups = self.take_queued(room).into_iter();
+        let (now_ms, rate) = (cx.now.steady_ms, self.window.pacing_rate(cx.now));
+        if !self.has_lane(cx) || now_ms < self.lane.paid_until_ms {
+            return Vec::new();
+        }
+        let burst = rate.map_or(u64::MAX, |rate| rate * PACED_CUT_MS / 1_000 + 1);
+        let queued = self.lane.bytes;
+        let groups = self.take_queued(self.room(cx).min(burst)).into_iter();
+        if let Some(rate) = rate {
+            let takes_ms = (queued - self.lane.bytes) as u64 * 1_000 / rate;
+            self.lane.paid_until_ms = now_ms + takes_ms.min(PACED_CUT_MS);
+            cx.wake_at(self.lane.paid_until_ms);
+        }
         groups
             .map(|group| self.cut_batch(cx, Vec::new(), &group))
             .collect()

@@ -3,7 +3,7 @@ use std::collections::BTreeSet;
 use trellis_ledger::{Amendment, Batch, Hash, JunkRules, PublicKey, Rejection, Signature};
 
 use super::Mempool;
-use super::limits::{LOST_MS, LOST_WINDOWS};
+use super::limits::{LOST_MS, LOST_WINDOWS, PACED_CUT_MS};
 use crate::context::{Cause, Cost};
 use crate::progress::Pace;
 use crate::test_node::{ME, PEERS, TestNode, WINDOW, key};
@@ -216,4 +216,38 @@ fn a_peer_that_floods_gets_no_handoff_and_no_batch_to_forward_but_no_third_party
             has_duties
         );
     }
+}
+
+/// A window of such ledgers takes 5 s, and a second packer needs as long as the first would have.
+#[test]
+fn a_lost_handoff_goes_elsewhere_in_time_though_ledgers_are_far_apart() {
+    let pace = Pace {
+        latency_ms: 1_000,
+        interval_ms: 5_000 / WINDOW,
+    };
+    let (mut it, mut packers) = (WithPending::without_lane(), BTreeSet::new());
+    for _ in 0..WINDOW {
+        it.mempool.hand_off(&mut it.node.cx(), false);
+        packers.extend(it.node.sent().into_iter().flat_map(|sent| sent.to));
+        it.node.wait(pace.interval_ms);
+        let ledger = it.node.close(Vec::new());
+        (it.mempool.on_ledger(&mut it.node.cx(), &ledger, pace)).unwrap();
+    }
+    assert_eq!(packers.len(), 2);
+}
+
+#[test]
+fn a_lane_that_was_late_spreads_its_window_over_time() {
+    let mut it = WithPending::new();
+    it.close(Vec::new());
+    for input in 1..4 {
+        let payment = it.node.payment(input, "bob");
+        (it.mempool).insert(&it.node.view(), it.node.checked(&payment), payment);
+    }
+    it.node.wait(3_000);
+    it.close(Vec::new());
+    assert_eq!(it.cut().unwrap().payment_count(), 1);
+    assert!(it.cut().is_none());
+    it.node.wait(PACED_CUT_MS);
+    assert!(it.cut().is_some());
 }

@@ -5,12 +5,15 @@
 //! the time that a payment should need. The rest waits here, where it costs the network nothing. If payments go through
 //! in a third of that time, the window triples in each round trip, and soon none is late.
 //!
+//! A window that left at once would fill one uplink after another, and each ledger waits for the fullest. So a lane that
+//! has lately been late is also paced, at twice its window in that time.
+//!
 //! If that queue stands while ledgers close, the node refuses what it could not send soon. A stall refuses nothing,
 //! since no ledger closes in it, and the backlog that it leaves is shrinking.
 
 use std::collections::VecDeque;
 
-use super::limits::{MIN_WINDOW_BYTES, QUEUE_MS};
+use super::limits::{MIN_WINDOW_BYTES, PACED_MS, PACING_GAIN, QUEUE_MS};
 use super::pending::{Entry, Spender};
 use crate::Now;
 use crate::progress::Pace;
@@ -48,6 +51,8 @@ pub(super) struct Window {
     /// While payments are late: the least that a ledger has left pending, and since when that has not fallen.
     least: Option<(u64, u64)>,
     is_congested: bool,
+    /// Until when the lane is paced, though no payment is late any longer.
+    paced_until_ms: u64,
 }
 
 impl Window {
@@ -57,6 +62,9 @@ impl Window {
 
     pub fn on_ledger(&mut self, now: Now, backlog: Backlog, pace: Pace) {
         let now_ms = now.steady_ms;
+        if self.is_late(now) {
+            self.paced_until_ms = now_ms + PACED_MS;
+        }
         let patience_ms = pace.interval_ms + pace.latency_ms + QUEUE_MS;
         self.ledgers.push_back((now_ms, backlog.confirmed_bytes));
         while (self.ledgers.get(1)).is_some_and(|(at_ms, _)| at_ms + patience_ms <= now_ms) {
@@ -89,6 +97,13 @@ impl Window {
         } else {
             u64::MAX
         }
+    }
+
+    /// The bytes a second at which batches may leave, if payments have lately been late.
+    pub fn pacing_rate(&self, now: Now) -> Option<u64> {
+        let is_paced = self.is_late(now) || now.steady_ms < self.paced_until_ms;
+        let patience_ms = self.patience_ms.filter(|_| is_paced)?;
+        Some((PACING_GAIN * self.bytes * 1_000).div_ceil(patience_ms))
     }
 
     /// The most that should be pending, if the lane is congested: the window, and half as much to follow it.
