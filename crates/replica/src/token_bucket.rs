@@ -32,9 +32,13 @@ impl TokenBucket {
         self.refilled_ms + burst_ms <= now.steady_ms
     }
 
+    pub fn holds(&self, tokens: u64) -> bool {
+        self.millitokens >= tokens * 1_000
+    }
+
     /// Takes `tokens`, unless that would leave fewer than `reserve`.
     pub fn take(&mut self, tokens: u64, reserve: u64) -> bool {
-        let can_afford = self.millitokens >= (tokens + reserve) * 1_000;
+        let can_afford = self.holds(tokens + reserve);
         if can_afford {
             self.millitokens -= tokens * 1_000;
         }

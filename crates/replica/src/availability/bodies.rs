@@ -42,6 +42,14 @@ impl Body {
     }
 }
 
+/// What was found of a proposal's signature.
+#[derive(PartialEq, Eq)]
+pub(super) enum Admitted {
+    Signed,
+    Forged,
+    Unchecked,
+}
+
 /// What we hold and lack for one open slot.
 #[derive(Default)]
 pub(super) struct SlotBodies {
@@ -96,7 +104,7 @@ impl Availability {
     }
 
     /// Takes a proposal into its slot if that is open, and otherwise keeps it until then.
-    pub(super) fn admit(&mut self, view: &View, proposal: Proposal) {
+    pub(super) fn admit(&mut self, view: &View, proposal: Proposal) -> Admitted {
         let (slot, hash) = (proposal.value.sequence, proposal.value.hash());
         let Some(open) = self.slots.get_mut(&slot) else {
             let kept = self.early.entry(proposal.value.proposer).or_default();
@@ -104,11 +112,14 @@ impl Availability {
             if kept.len() as u64 > view.window() {
                 kept.pop_first();
             }
-            return;
+            return Admitted::Unchecked;
         };
         // A wrong manifest says nothing about the value, which someone else may still supply whole.
-        if open.bodies.contains_key(&hash) || !proposal.is_whole() || !proposal.value.is_signed() {
-            return;
+        if open.bodies.contains_key(&hash) || !proposal.is_whole() {
+            return Admitted::Unchecked;
+        }
+        if !proposal.value.is_signed() {
+            return Admitted::Forged;
         }
         let valid = view
             .state
@@ -127,6 +138,7 @@ impl Availability {
                 lacked: None,
             },
         );
+        Admitted::Signed
     }
 
     pub(super) fn on_proposal(&mut self, cx: &mut Context, from: &PublicKey, proposal: Proposal) {
@@ -144,13 +156,19 @@ impl Availability {
             cx.relay(from, from, bytes, || Message::Proposal(proposal.clone()));
         }
         let is_wanted = has_room || self.is_fetching(&proposal.value);
+        // As with batches, a liar's forgeries must not keep from us what we have asked for.
+        if cx.has_forged(from, &proposer) && !self.is_fetching(&proposal.value) {
+            return;
+        }
         let late = self.outlines.finish(&proposal, is_direct);
         match self.slots.get_mut(&slot) {
             Some(open) if is_wanted => {
                 open.late.extend(late);
-                self.admit(cx, proposal)
+                if self.admit(cx, proposal) == Admitted::Forged {
+                    cx.note_forgery(from, &proposer);
+                }
             }
-            None if has_room && is_direct => self.admit(cx, proposal),
+            None if has_room && is_direct => _ = self.admit(cx, proposal),
             _ => {}
         }
     }

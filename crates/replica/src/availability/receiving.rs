@@ -5,7 +5,7 @@ use trellis_ledger::{Batch, Hash, MAX_BATCH_BYTES, PublicKey, check_authors};
 use super::Availability;
 use super::limits::{FIRM_POOL_LEDGERS, MAX_UNVERIFIED_BATCHES, POOL_LEDGERS};
 use super::pool::Held;
-use crate::context::{Cause, Context, Cost, View};
+use crate::context::{Cause, Context, Cost, Relayed, View};
 use crate::message::MAX_WANTED_BATCHES;
 use crate::{Effect, Halt, Message, ShortIds};
 
@@ -18,6 +18,10 @@ enum Route {
     Forwarded,
     /// From anyone else, in answer to a request or through a subscription.
     Indirect,
+}
+
+fn hears(view: &View, lane: &PublicKey) -> bool {
+    (view.roster().id(lane)).is_some_and(|node| view.recently_heard().contains(node))
 }
 
 impl Availability {
@@ -74,8 +78,14 @@ impl Availability {
         if self.unverified.is_empty() {
             self.unverified_since_ms = cx.now.steady_ms;
         }
-        self.unverified
-            .extend(batches.into_iter().map(|it| (from, it)));
+        let is_worth_a_check = |batch: &Batch| {
+            cx.roster().validator(&batch.lane()).is_some() && !cx.has_forged(&from, &batch.lane())
+        };
+        let worthy = batches
+            .into_iter()
+            .filter(|it| is_worth_a_check(it) || self.is_missing(it));
+        let worthy = Vec::from_iter(worthy.map(|it| (from, it)));
+        self.unverified.extend(worthy);
         if self.unverified.len() >= MAX_UNVERIFIED_BATCHES {
             self.verify_forwarded(cx)?;
         }
@@ -90,6 +100,8 @@ impl Availability {
         for ((from, batch), is_signed) in forwarders.into_iter().zip(batches).zip(verdicts) {
             if is_signed {
                 self.receive(cx, &from, batch, Route::Forwarded, false)?;
+            } else {
+                cx.note_forgery(&from, &batch.lane());
             }
         }
         Ok(())
@@ -101,12 +113,12 @@ impl Availability {
         from: &PublicKey,
         batch: Batch,
         route: Route,
-        asked_for: bool,
+        is_listed: bool,
     ) -> Result<(), Halt> {
-        if asked_for {
+        if is_listed {
             self.give_up_on_large_bodies(cx, &batch);
         }
-        let asked_for = asked_for && self.is_missing(&batch);
+        let asked_for = is_listed && self.is_missing(&batch);
         // One that a relay brings before it is needed is as good as one from its author.
         let delivered_ms = (route != Route::Indirect || !asked_for).then_some(cx.now.steady_ms);
         let arrived_ms = match route {
@@ -127,7 +139,16 @@ impl Availability {
             && cx.config.restarts.allow_batch(&batch)
             && (asked_for || self.has_room_for(cx, &batch));
         // From anyone but its author, an unchecked batch could use up that author's budget.
-        if !is_welcome || route == Route::Indirect && !batch.is_signed_by_its_author(cx.network) {
+        let is_signed = |view: &View| batch.is_signed_by_its_author(view.network);
+        let is_vouched = |cx: &mut Context| match route {
+            Route::Direct | Route::Forwarded => true,
+            // A liar can have its forgeries served by every honest holder, and a ledger may still need its true batches.
+            Route::Indirect if is_listed => is_signed(cx),
+            // Its author can send it itself, and then it is checked with others, at a tenth of the cost.
+            Route::Indirect if cx.is_busy() && hears(cx, &lane) => false,
+            Route::Indirect => cx.check_relayed(from, &lane, Relayed::Batch, is_signed),
+        };
+        if !is_welcome || !is_vouched(cx) {
             return Ok(());
         }
         cx.counters.batches_fetched += u64::from(delivered_ms.is_none());

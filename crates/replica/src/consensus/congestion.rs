@@ -130,6 +130,10 @@ impl Congestion {
         self.queue_ms = extra_wait_ms;
     }
 
+    pub fn lateness_us(&self) -> u64 {
+        self.lateness_us
+    }
+
     pub fn on_tick(&mut self, late: Duration) {
         let late_us = late.as_micros().min(u128::from(MOST_COUNTED_LATENESS_US)) as u64;
         self.lateness_us = (self.lateness_us * (AVERAGED_TICKS - 1) + late_us) / AVERAGED_TICKS;

@@ -181,6 +181,10 @@ impl Consensus {
         self.congestion.measure_slice(view);
     }
 
+    pub fn lateness_us(&self) -> u64 {
+        self.congestion.lateness_us()
+    }
+
     pub fn on_tick(&mut self, late: Duration) {
         self.congestion.on_tick(late);
     }

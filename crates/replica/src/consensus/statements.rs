@@ -10,7 +10,7 @@ use super::Consensus;
 use super::host::Host;
 use super::limits::{HARD_WON_ROUND, OUTAGE_FACTOR};
 use super::open_slot::begin_scp;
-use crate::context::{Cause, Context, Cost, View};
+use crate::context::{Cause, Context, Cost, Relayed, View};
 use crate::seal_book::SealBook;
 use crate::{Envelope, Evidence, JournalEntry, Message, Vote};
 
@@ -34,7 +34,7 @@ impl Consensus {
         // and is checked by whoever gets it relayed, or puts it in a certificate or in evidence.
         let is_relayed = envelope.node != *from;
         if is_relayed {
-            if !cx.check_relayed(from, &envelope.node, |view| {
+            if !cx.check_relayed(from, &envelope.node, Relayed::Statement, |view| {
                 envelope.is_signed(view.network)
             }) {
                 return;
@@ -72,6 +72,7 @@ impl Consensus {
         let cost = Cost::of_checking(certificate.statements().count());
         if let Some(open) = self.find_mut(slot)
             && open.scp.wants(&certificate)
+            && !cx.has_forged(from, from)
             && cx.charge(from, cost, Cause::Sender)
         {
             let (view, proposals) = (**cx, &open.proposals);
@@ -81,7 +82,10 @@ impl Consensus {
                 proposals,
                 position,
             };
-            open.scp.receive_certificate(certificate, host);
+            open.scp.receive_certificate(certificate.clone(), host);
+            if open.scp.wants(&certificate) {
+                cx.note_forgery(from, from);
+            }
             self.pacer.want(cx, slot);
         }
     }
@@ -104,10 +108,8 @@ impl Consensus {
     pub fn weigh_evidence(&mut self, cx: &mut Context, from: &PublicKey, evidence: Evidence) {
         let is_news =
             evidence.is_contradiction() && !self.journal.evidence().contains_key(&evidence.liar());
-        if is_news
-            && cx.charge(from, Cost::SIGNATURE, Cause::ThirdParty)
-            && evidence.holds(cx.network)
-        {
+        let holds = |view: &View| evidence.holds(view.network);
+        if is_news && cx.check_relayed(from, &evidence.liar(), Relayed::Proof, holds) {
             tracing::warn!(liar = %evidence.liar(), slot = evidence.slot(), "a validator contradicted itself");
             self.journal
                 .record(JournalEntry::Evidence(Box::new(evidence)));

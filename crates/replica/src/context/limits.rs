@@ -20,6 +20,16 @@ pub(super) const COLLEAGUE_TOKENS_PER_SECOND: u64 = 8_000;
 pub(super) const MAX_FORGERIES: u32 = 3;
 /// ...nothing more of that signer is checked from it for this long. They are forgotten after as long.
 pub(super) const FORGER_MS: u64 = 10_000;
+/// A node is short of processor time while its turns begin this late on average.
+pub(crate) const BUSY_LATENESS_US: u64 = 1_000;
+/// It then checks this many of one signer's relayed signatures in a slot, where an honest one makes three statements...
+pub(super) const CHECKS_PER_SIGNER_AND_SLOT: u64 = 5;
+/// ...or this many in a second, if that is more...
+pub(super) const LEAST_CHECKS_PER_SIGNER: u64 = 10;
+/// ...of which batches leave this many saved up for statements, since they can be fetched instead.
+pub(super) const CHECKS_KEPT_FOR_STATEMENTS: u64 = 20;
+/// And a check that only a start has a use for costs this many more tokens.
+pub(super) const BUSY_SURCHARGE: u64 = 15;
 /// A peer's bucket holds this much time's worth of tokens.
 pub(super) const TOKEN_BURST_MS: u64 = 4_000;
 /// Work that third parties cause must leave a peer this many tokens for its own messages.

@@ -23,8 +23,8 @@ use crate::disk::Disk;
 use crate::rng::SeededRng;
 use crate::{Counters, Effect, Message};
 
-pub(crate) use limits::{MAX_RELAYED_PER_SECOND, OVERDUE_MS, SUBSCRIPTION_MS};
-pub(crate) use rate_limits::{Cause, Cost};
+pub(crate) use limits::{BUSY_LATENESS_US, MAX_RELAYED_PER_SECOND, OVERDUE_MS, SUBSCRIPTION_MS};
+pub(crate) use rate_limits::{Cause, Cost, Relayed};
 pub(crate) use shared::Shared;
 pub(crate) use view::View;
 
@@ -149,31 +149,50 @@ impl Context<'_> {
         }
     }
 
-    /// A node checks each payment before it hands that off, so it answers for a bad one itself.
-    pub fn note_bad_handoff(&mut self, from: &PublicKey) {
-        (self.outbox.rate_limits).note_forgery(self.view.now, from, from);
+    /// Whether `from` has lately given us too many bad signatures of `signer` for more to be worth a check.
+    pub fn has_forged(&self, from: &PublicKey, signer: &PublicKey) -> bool {
+        (self.outbox.rate_limits).has_forged(self.view.now, from, signer)
+    }
+
+    /// For what a node checks before it sends it, such as a handoff or a certificate, it counts as the signer itself.
+    pub fn note_forgery(&mut self, from: &PublicKey, signer: &PublicKey) {
+        (self.outbox.rate_limits).note_forgery(self.view.now, from, signer);
+    }
+
+    /// Whether we are short of processor time.
+    pub fn is_busy(&self) -> bool {
+        self.outbox.rate_limits.busy_interval_ms.is_some()
+    }
+
+    /// Whether `from` can pay for a check that is seldom of use. That costs more while we are short of processor time.
+    pub fn charge_for_rare_check(&mut self, from: &PublicKey) -> bool {
+        !self.is_busy() || self.charge(from, Cost::SURCHARGE, Cause::ThirdParty)
     }
 
     /// Runs `is_signed` on something of `signer` that `from` has passed on, unless its rate limit forbids that, or it has
     /// lately passed on bad signatures of that signer. Honest nodes pass on what a liar gave them unchecked, so a bad one
-    /// says nothing about what else they relay.
+    /// says nothing about what else they relay. Only a good one counts against the signer, or anyone could silence it.
     pub fn check_relayed(
         &mut self,
         from: &PublicKey,
         signer: &PublicKey,
+        relayed: Relayed,
         is_signed: impl FnOnce(&View) -> bool,
     ) -> bool {
-        let now = self.view.now;
-        if self.outbox.rate_limits.has_forged(now, from, signer)
-            || !self.charge(from, Cost::SIGNATURE, Cause::ThirdParty)
+        let (now, is_paid_for) = (self.view.now, matches!(relayed, Relayed::Batch));
+        let allowance = self.outbox.rate_limits.allowance_of(now, signer, relayed);
+        if allowance.is_some_and(|(left, reserve)| !left.holds(1 + reserve))
+            || self.has_forged(from, signer)
+            || !(is_paid_for || self.charge(from, Cost::SIGNATURE, Cause::ThirdParty))
         {
             return false;
         }
-        let is_signed = is_signed(&self.view);
-        if !is_signed {
-            self.outbox.rate_limits.note_forgery(now, from, signer);
+        if !is_signed(&self.view) {
+            self.note_forgery(from, signer);
+            return false;
         }
-        is_signed
+        let allowance = self.outbox.rate_limits.allowance_of(now, signer, relayed);
+        allowance.is_none_or(|(left, reserve)| left.take(1, reserve))
     }
 
     /// The table of whose messages we relay to whom.

@@ -5,6 +5,10 @@
 //!
 //! Nor must more keys. The nodes of a large firm each have an equal part of one allowance, and beyond that draw on a
 //! bucket that they have in common. So one of them can use its whole limit, and none can starve another.
+//!
+//! A few percent of a core may be more than a busy machine has left. But a busy node needs its honest relays most, so it
+//! does not lower their limits. It bounds the two things that they hardly cause: checks that fail, by sender and signer,
+//! and checks that pass, by signer. Only a liar has more fresh signatures than the pace of slots explains.
 
 use std::collections::BTreeSet;
 
@@ -12,9 +16,10 @@ use hashbrown::HashMap;
 use trellis_ledger::{MAX_WINDOW, PublicKey};
 
 use super::limits::{
-    BYTES_PER_TOKEN, COLLEAGUE_TOKENS_PER_SECOND, FIRM_COMMON_TOKENS_PER_SECOND,
-    FIRM_DIVIDED_TOKENS_PER_SECOND, FORGER_MS, MAX_FORGERIES, PACKED_BYTES_PER_TOKEN,
-    RESERVED_TOKENS, TOKEN_BURST_MS, TOKENS_PER_SECOND,
+    BUSY_SURCHARGE, BYTES_PER_TOKEN, CHECKS_KEPT_FOR_STATEMENTS, CHECKS_PER_SIGNER_AND_SLOT,
+    COLLEAGUE_TOKENS_PER_SECOND, FIRM_COMMON_TOKENS_PER_SECOND, FIRM_DIVIDED_TOKENS_PER_SECOND,
+    FORGER_MS, LEAST_CHECKS_PER_SIGNER, MAX_FORGERIES, PACKED_BYTES_PER_TOKEN, RESERVED_TOKENS,
+    TOKEN_BURST_MS, TOKENS_PER_SECOND,
 };
 use crate::token_bucket::TokenBucket;
 use crate::{Message, Now};
@@ -38,8 +43,19 @@ pub(crate) enum Cause {
     Chatter,
 }
 
+/// What a peer has passed on, under another node's signature.
+#[derive(Clone, Copy)]
+pub(crate) enum Relayed {
+    Statement,
+    /// A seal, or evidence. A signer has only one good seal on each ledger, and we may need many ledgers' at once.
+    Proof,
+    /// A batch that we did not ask for. Its message has paid for the check.
+    Batch,
+}
+
 impl Cost {
     pub const SIGNATURE: Cost = Cost(1);
+    pub const SURCHARGE: Cost = Cost(BUSY_SURCHARGE);
 
     pub fn of(message: &Message) -> Cost {
         Cost(match message {
@@ -129,6 +145,8 @@ enum Account {
     Firm,
     /// The handoffs of a node of our own firm.
     Colleague,
+    /// The good signatures of one node that others have passed on.
+    Signer,
 }
 
 #[derive(Default)]
@@ -138,6 +156,8 @@ pub(super) struct RateLimits {
     forgeries: HashMap<(PublicKey, PublicKey), (u32, u64)>,
     /// Peers whose own messages have gone over their limit since this was last taken. Nobody else can put a peer here.
     pub overrun: BTreeSet<PublicKey>,
+    /// While we are short of processor time, the time between slots.
+    pub busy_interval_ms: Option<u64>,
 }
 
 impl RateLimits {
@@ -197,6 +217,26 @@ impl RateLimits {
 
     pub fn charge_colleague(&mut self, now: Now, peer: &PublicKey, Cost(tokens): Cost) -> bool {
         (self.bucket(now, peer, Account::Colleague, COLLEAGUE_TOKENS_PER_SECOND)).take(tokens, 0)
+    }
+
+    /// What is left of the checks that `signer` may cause, and how many of them this kind must leave. `None` is no limit.
+    pub fn allowance_of(
+        &mut self,
+        now: Now,
+        signer: &PublicKey,
+        relayed: Relayed,
+    ) -> Option<(&mut TokenBucket, u64)> {
+        let reserve = match relayed {
+            Relayed::Proof => return None,
+            Relayed::Statement => 0,
+            Relayed::Batch => CHECKS_KEPT_FOR_STATEMENTS,
+        };
+        let paced = 1_000 * CHECKS_PER_SIGNER_AND_SLOT / self.busy_interval_ms?;
+        let per_second = paced.max(LEAST_CHECKS_PER_SIGNER);
+        Some((
+            self.bucket(now, signer, Account::Signer, per_second),
+            reserve,
+        ))
     }
 
     pub fn has_forged(&self, now: Now, from: &PublicKey, signer: &PublicKey) -> bool {

@@ -205,6 +205,11 @@ impl Shared {
         }
     }
 
+    /// Gives the time between slots while we are short of processor time, and otherwise `None`.
+    pub fn set_busy(&mut self, interval_ms: Option<u64>) {
+        self.outbox.rate_limits.busy_interval_ms = interval_ms;
+    }
+
     pub fn deadline(&self) -> u64 {
         self.outbox.wake_ms
     }

@@ -1,5 +1,5 @@
 use super::limits::{FORGER_MS, MAX_FORGERIES};
-use super::{Cause, Cost};
+use super::{Cause, Cost, Relayed};
 use crate::test_node::{ME, PEERS, TestNode, key};
 
 #[test]
@@ -21,15 +21,32 @@ fn neither_the_end_of_a_link_nor_a_new_one_lifts_a_rate_limit() {
 fn relayed_forgeries_cost_a_few_checks_and_nothing_else_that_their_relay_passes_on() {
     let (mut node, [relay, liar, honest]) = (TestNode::new(), [0, 1, 2].map(|it| key(PEERS[it])));
     for _ in 0..MAX_FORGERIES {
-        assert!(!node.cx().check_relayed(&relay, &liar, |_| false));
+        assert!(
+            !node
+                .cx()
+                .check_relayed(&relay, &liar, Relayed::Statement, |_| false)
+        );
     }
     for _ in 0..10_000 {
-        assert!(!node.cx().check_relayed(&relay, &liar, |_| unreachable!()));
+        assert!(
+            !node
+                .cx()
+                .check_relayed(&relay, &liar, Relayed::Statement, |_| unreachable!())
+        );
     }
-    assert!(node.cx().check_relayed(&relay, &honest, |_| true));
-    assert!(node.cx().check_relayed(&honest, &liar, |_| true));
+    assert!(
+        node.cx()
+            .check_relayed(&relay, &honest, Relayed::Statement, |_| true)
+    );
+    assert!(
+        node.cx()
+            .check_relayed(&honest, &liar, Relayed::Statement, |_| true)
+    );
     node.wait(FORGER_MS);
-    assert!(node.cx().check_relayed(&relay, &liar, |_| true));
+    assert!(
+        node.cx()
+            .check_relayed(&relay, &liar, Relayed::Statement, |_| true)
+    );
 }
 
 #[test]
@@ -42,4 +59,34 @@ fn the_handoffs_of_our_own_firm_have_a_limit_too() {
     thousands(&mut node);
     node.wait(1_000);
     assert_eq!(thousands(&mut node), 16);
+}
+
+#[test]
+fn a_busy_node_checks_of_one_signer_what_the_pace_explains_and_forgeries_use_up_none_of_that() {
+    let (mut node, [relay, liar, honest]) = (TestNode::new(), [0, 1, 2].map(|it| key(PEERS[it])));
+    node.set_busy(Some(250));
+    let passed = |node: &mut TestNode, from, signer, relayed, is_good| {
+        let mut check = || node.cx().check_relayed(from, signer, relayed, |_| is_good);
+        (0..200).filter(|_| check()).count()
+    };
+    passed(&mut node, &relay, &liar, Relayed::Statement, true);
+    node.wait(1_000);
+    assert_eq!(
+        passed(&mut node, &relay, &liar, Relayed::Statement, true),
+        20
+    );
+    assert_eq!(passed(&mut node, &relay, &liar, Relayed::Proof, true), 200);
+
+    passed(&mut node, &liar, &honest, Relayed::Statement, false);
+    assert_eq!(passed(&mut node, &relay, &honest, Relayed::Batch, true), 60);
+    assert_eq!(
+        passed(&mut node, &relay, &honest, Relayed::Statement, true),
+        20
+    );
+
+    node.set_busy(None);
+    assert_eq!(
+        passed(&mut node, &relay, &liar, Relayed::Statement, true),
+        200
+    );
 }

@@ -186,7 +186,7 @@ fn signed_ones(
         let is_spoiled = checked.iter().any(|it| !it.is_signed());
         signed.extend((checked.into_iter().zip(group)).filter(|(it, _)| it.is_signed()));
         if is_spoiled {
-            cx.note_bad_handoff(from);
+            cx.note_forgery(from, from);
             break;
         }
     }

@@ -135,6 +135,12 @@ impl Recovery {
         let Some(ours) = cx.chain.rival_of(theirs)? else {
             return Ok(None);
         };
+        let (roster, me) = (cx.roster(), cx.key);
+        let claimed = seals.iter().filter_map(|it| roster.validator(&it.signer));
+        // A false proof has many signers, so it counts under our own key, which no honest peer has a forgery of.
+        if !self.is_convinced_by(cx, journal, &claimed.collect()) || cx.has_forged(from, &me) {
+            return Ok(None);
+        }
         let mut is_affordable = || cx.charge(from, Cost::SIGNATURE, Cause::ThirdParty);
         let seals: Vec<Seal> = seals
             .iter()
@@ -142,7 +148,13 @@ impl Recovery {
             .copied()
             .collect();
         let sealers = cx.roster().sealers(cx.network, theirs, &seals);
-        Ok(self.is_convinced_by(cx, journal, &sealers).then(|| Fork {
+        if !self.is_convinced_by(cx, journal, &sealers) {
+            if sealers.len() < seals.len() {
+                cx.note_forgery(from, &me);
+            }
+            return Ok(None);
+        }
+        Ok(Some(Fork {
             ours,
             theirs: theirs.clone(),
             seals,

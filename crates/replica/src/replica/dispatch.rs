@@ -103,6 +103,11 @@ impl Replica {
             | Message::WantSnapshots { .. }
                 if !seals.may_read(cx, &from) => {}
 
+            Message::RecoveryResponse(ref response)
+                if response.requester == cx.key
+                    && recovery.has_heard_quorum()
+                    && !cx.charge_for_rare_check(&from) => {}
+
             Message::Statement(envelope) => self.on_statement(&from, envelope),
             Message::Proposal(_)
             | Message::Outline(_)
@@ -248,7 +253,10 @@ impl Replica {
     fn on_statement(&mut self, from: &PublicKey, envelope: Envelope) {
         if envelope.node == self.shared.key() {
             let cx = &mut self.shared.context();
-            if cx.charge(from, Cost::SIGNATURE, Cause::Sender) {
+            let is_starting = !self.recovery.has_heard_quorum();
+            if cx.charge(from, Cost::SIGNATURE, Cause::Sender)
+                && (is_starting || cx.charge_for_rare_check(from))
+            {
                 let entries =
                     self.recovery
                         .on_own_statement(cx, self.consensus.journal(), &envelope);

@@ -18,7 +18,7 @@ use crate::availability::Availability;
 use crate::chain::OutputState;
 use crate::clock_monitor::ClockMonitor;
 use crate::consensus::Consensus;
-use crate::context::{Shared, View};
+use crate::context::{BUSY_LATENESS_US, Shared, View};
 use crate::governance::{EditNotTaken, Governance};
 use crate::liveness::Liveness;
 use crate::mempool::Mempool;
@@ -305,6 +305,8 @@ impl Replica {
         if !self.tick().is_zero() {
             self.consensus.on_tick(late);
         }
+        let is_busy = !self.tick().is_zero() && self.consensus.lateness_us() >= BUSY_LATENESS_US;
+        (self.shared).set_busy(is_busy.then(|| self.consensus.interval_ms()));
     }
 
     /// How long ago the next ledger was due to be proposed. It is 0 while the network rests.

@@ -18,7 +18,7 @@ use trellis_ledger::{Hash, Header, PublicKey, Seal};
 
 use self::limits::{RECEIPT_REQUEST_GAP_MS, SAVE_INTERVAL_MS};
 use self::map_changes::MapChanges;
-use crate::context::{Cause, Context, Cost, View};
+use crate::context::{Cause, Context, Cost, Relayed, View};
 use crate::seal_book::{KEPT_WINDOWS, SealBook};
 use crate::{Evidence, Halt, Message};
 
@@ -84,7 +84,9 @@ impl Seals {
         }
         // As with statements, the link vouches for a peer's own seal. Whoever gets it from us checks it.
         let is_vouched = is_direct
-            || cx.check_relayed(from, &seal.signer, |view| seal.is_for(view.network, header));
+            || cx.check_relayed(from, &seal.signer, Relayed::Proof, |view| {
+                seal.is_for(view.network, header)
+            });
         if !is_vouched {
             return Received::Ignored;
         }

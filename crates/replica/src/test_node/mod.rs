@@ -171,6 +171,11 @@ impl TestNode {
         (self.shared.peers_mut()).measured(self.now, &key(peer), sent_ms, sent_ms + ms / 2);
     }
 
+    /// With the time between slots, it is short of processor time.
+    pub fn set_busy(&mut self, interval_ms: Option<u64>) {
+        self.shared.set_busy(interval_ms);
+    }
+
     pub fn link_down(&mut self, peer: &str) {
         self.shared.link_down(&key(peer));
     }
