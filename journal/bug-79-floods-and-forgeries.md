@@ -43,12 +43,36 @@ those passed over long after its lane was back. Existing tests caught both.
 
 Refusing only a flooder's new subscriptions saved nothing, since it had subscribed before it overran its limit. They now end when it does.
 
+## Good signatures, and the other forgeries
+
+That left the first case as bad as it was, if the firm's nodes relayed each other's statements, well signed: the p99 was 27.5 s. Forged batches, forged seals that contradict
+true ones, forged statements of the node itself and forged responses to a start each gave 18 s, which is as much as their tests can show.
+
+A busy node needs its honest relays most, so their limits do not shrink. Instead it bounds what honest nodes hardly cause.
+
+- **Checks that fail.** The rule of three now also covers batches, proposals, certificates, evidence and proofs of a fork. What the node has asked for is exempt, since a
+  liar could otherwise have every honest holder of its batches banned. A proof of a fork is checked only if its supposed signers would be enough.
+- **Checks that pass.** A node is *busy* while its turns begin 1 ms late on average. It then checks five of one signer's relayed statements and batches in a slot, or ten in a second. They count against
+  the signer, who alone can make fresh ones, and only once they are found good. It takes no relayed batch unasked from a lane that it hears itself.
+- **Checks that only a start needs,** of its own statements and of responses, cost 15 more tokens on a busy node that has started.
+
+`payments_are_prompt_on_busy_machines_while_one_firm_floods_with_good_signatures` now gives 1.8 to 2.3 s for three seeds, and the five tests `payments_are_prompt_on_busy_machines_beside_…`
+of those other floods gave 1.4 to 1.9 s. Each failed without its rule. The bans on forwarded batches, proposals and certificates have no test of their own. A flood of forged forwarded batches did no harm before either.
+
+It costs a busy node behind a relay some fetches, if a lane cuts more than two batches in a slot. No format changed.
+
+With eight checks in a slot the p99 was 3.2 to 4.2 s. An allowance alone left the flood of well-signed batches at 5.1 s, probably since each node took different ones.
+
+## At full size
+
+Before this second mend, one run each on one machine: six outer validators that flood, and then ten that rebuild, gave 3.0 s at worst. `peak-liars.toml` gave 5.9 s under bad payments and 5.6 s under the flood, much of
+it by [bug 104](bug-104-a-lost-handoff-was-noticed-late.md). `peak-rebuilds.toml` gave 9.0 s in its last phase, in which a firm floods, five validators rebuild and three firms are cut off. There many nodes' turns took over 0.75 s,
+and two of the firms that were cut off had been leading.
+
 ## Still open
 
-Nothing was run at full size, where a flood gave a p99 of 9 s and a collapse that outlasted it. A firm can still spend its 1,500 tokens on signatures that are good, and
-handoffs are still checked on the replica's thread.
+A firm can cut 450 empty batches a second at each of its nodes. They are its own and well signed, so every node keeps them and leaders list them.
+`payments_are_prompt_on_busy_machines_beside_a_flood_of_empty_batches` is expected to fail.
 
-That leaves the first case as bad as it was. If the firm's nodes relay each other's statements, well signed, the p99 on the same busy machines is 27.5 s.
-`payments_are_prompt_on_busy_machines_while_one_firm_floods_with_good_signatures` is expected to fail. By reading, forged batches, forged seals that contradict one that
-the node holds, and forged statements of the node itself also escape the ban, and cost a token each. So a rule for each kind will not do: the limits would have to
-shrink when a node's processor is short. That was not tried.
+By reading, a firm can also still spend its tokens on small handoffs, on forged answers to our own requests, on true seals of an old ledger that it has made us ask for, and on
+the true statements of honest nodes that do not reach us otherwise. With one slot at a time there are no ticks, so a node never counts as busy.

@@ -31,7 +31,7 @@ pub(super) const PACED_MS: u64 = 3_000;
 /// ...at this many windows in the time that a payment may take. With 1.4 the backlog of a shortage drained too slowly.
 pub(super) const PACING_GAIN: u64 = 2;
 /// It then cuts no more than this much time's worth at once.
-pub(super) const PACED_CUT_MS: u64 = 100;
+pub(super) const PACING_BURST_MS: u64 = 100;
 
 // Pending payments.
 
@@ -66,3 +66,6 @@ pub(super) const TRACES_AT_ONCE: usize = 8;
 
 /// A handoff's signatures are checked in groups of about this many. One bad one has its whole group checked singly.
 pub(super) const HANDOFF_GROUP_SIGNATURES: usize = 256;
+
+/// A firm that has used up its share of its peers' disks sends what more it gains in about this many parts.
+pub(super) const PACED_CUTS_PER_SECOND: u64 = 16;

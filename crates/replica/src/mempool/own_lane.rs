@@ -10,8 +10,8 @@ use trellis_ledger::{Batch, Checked, Hash, MAX_BATCH_BYTES, Payment};
 
 use super::Mempool;
 use super::limits::{
-    EARLY_CUT_MS, GATHER_MS, LARGE_CUTS_PER_SLOT, LONG_LEDGER_MS, PACED_CUT_MS,
-    SHORT_LEDGER_CUT_MS, SMALL_BATCH_BYTES,
+    EARLY_CUT_MS, GATHER_MS, LARGE_CUTS_PER_SLOT, LONG_LEDGER_MS, PACED_CUTS_PER_SECOND,
+    PACING_BURST_MS, SHORT_LEDGER_CUT_MS, SMALL_BATCH_BYTES,
 };
 use super::pending::Location;
 use crate::context::{Context, View};
@@ -122,9 +122,20 @@ impl Mempool {
         let at_ms = match self.has_lane(cx) {
             true if is_full => lane.cut_ms(cx, &forecast(cx)).min(gathered_ms),
             true => lane.cut_ms(cx, &forecast(cx)),
-            false => gathered_ms,
+            false => return cx.is_due(gathered_ms),
         };
-        cx.is_due(at_ms.max(lane.paid_until_ms))
+        cx.is_due(at_ms.max(lane.paid_until_ms).max(self.paced_ms(cx)))
+    }
+
+    /// Whether half of what our firm may send at once would be left if the queued payments went out.
+    pub(super) fn can_spare_share(&self, cx: &Context) -> bool {
+        cx.disk_shares().own_room(cx) >= self.lane.bytes as u64 + cx.charter().max_firm_bytes / 2
+    }
+
+    /// When our firm's share of its peers' disks allows another batch. They would drop what went beyond it.
+    fn paced_ms(&self, cx: &Context) -> u64 {
+        let least = cx.charter().max_firm_bytes / PACED_CUTS_PER_SECOND;
+        (cx.disk_shares()).may_send_ms(cx, least.min(self.lane.bytes as u64))
     }
 
     /// Takes `room` bytes from the queue, and the rest of a payment, in groups that each fit a batch. It leaves out any
@@ -152,18 +163,19 @@ impl Mempool {
         groups
     }
 
-    /// Packs the queued payments into batches, as far as the window has room and its pace allows.
+    /// Packs the queued payments into batches, as far as the window, its pace and our firm's share have room.
     pub fn cut(&mut self, cx: &mut Context) -> Vec<Cut> {
         let (now_ms, rate) = (cx.now.steady_ms, self.window.pacing_rate(cx.now));
-        if !self.has_lane(cx) || now_ms < self.lane.paid_until_ms {
+        if !self.has_lane(cx) || now_ms < self.lane.paid_until_ms.max(self.paced_ms(cx)) {
             return Vec::new();
         }
-        let burst = rate.map_or(u64::MAX, |rate| rate * PACED_CUT_MS / 1_000 + 1);
+        let burst = rate.map_or(u64::MAX, |rate| rate * PACING_BURST_MS / 1_000 + 1);
         let queued = self.lane.bytes;
-        let groups = self.take_queued(self.room(cx).min(burst)).into_iter();
+        let room = self.room(cx).min(cx.disk_shares().own_room(cx).max(1));
+        let groups = self.take_queued(room.min(burst)).into_iter();
         if let Some(rate) = rate {
             let takes_ms = (queued - self.lane.bytes) as u64 * 1_000 / rate;
-            self.lane.paid_until_ms = now_ms + takes_ms.min(PACED_CUT_MS);
+            self.lane.paid_until_ms = now_ms + takes_ms.min(PACING_BURST_MS);
             cx.wake_at(self.lane.paid_until_ms);
         }
         groups
