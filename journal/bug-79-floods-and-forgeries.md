@@ -56,8 +56,8 @@ A busy node needs its honest relays most, so their limits do not shrink. Instead
   the signer, who alone can make fresh ones, and only once they are found good. It takes no relayed batch unasked from a lane that it hears itself.
 - **Checks that only a start needs,** of its own statements and of responses, cost 15 more tokens on a busy node that has started.
 
-`payments_are_prompt_on_busy_machines_while_one_firm_floods_with_good_signatures` now gives 1.8 to 2.3 s for three seeds, and the five tests `payments_are_prompt_on_busy_machines_beside_…`
-of those other floods gave 1.4 to 1.9 s. Each failed without its rule. The bans on forwarded batches, proposals and certificates have no test of their own. A flood of forged forwarded batches did no harm before either.
+`payments_are_prompt_on_busy_machines_while_one_firm_floods_with_good_signatures` now gives 1.8 to 2.3 s for three seeds, and five tests `payments_are_prompt_on_busy_machines_beside_…`
+of those other floods gave 1.4 to 1.9 s. Each failed without its rule. The bans on forwarded batches, proposals and certificates have no test of their own. A flood of forged forwarded batches did no harm before either. One of a firm's own empty batches does none now, and has a test.
 
 It costs a busy node behind a relay some fetches, if a lane cuts more than two batches in a slot. No format changed.
 
@@ -71,8 +71,8 @@ and two of the firms that were cut off had been leading.
 
 ## Still open
 
-A firm can cut 450 empty batches a second at each of its nodes. They are its own and well signed, so every node keeps them and leaders list them.
-`payments_are_prompt_on_busy_machines_beside_a_flood_of_empty_batches` is expected to fail.
+A firm can hand over well-signed payments that no ledger would take, a few signatures at a time. Each such handoff costs about as much for a token as a single check does, and is checked on the replica's thread.
+`payments_are_prompt_on_busy_machines_beside_small_handoffs_that_are_well_signed` is expected to fail. No fix was tried. A fine for each payment that is not taken on would also strike the repeats of an honest node, when it can least afford that.
 
-By reading, a firm can also still spend its tokens on small handoffs, on forged answers to our own requests, on true seals of an old ledger that it has made us ask for, and on
+By reading, a firm can also still spend its tokens on forged answers to our own requests, on true seals of an old ledger that it has made us ask for, and on
 the true statements of honest nodes that do not reach us otherwise. With one slot at a time there are no ticks, so a node never counts as busy.
