@@ -154,16 +154,19 @@ fn an_override_vouches_for_earlier_ledgers_only_with_their_commit_certificates()
     judge
         .journal
         .record(JournalEntry::Loss(Some(Default::default())));
-    let committed = Some(judge.next.value);
-    for (from, vouched) in [(3, None), (4, committed)] {
+    let committed = judge.next.value;
+    for (from, is_later) in [(3, false), (4, true)] {
         judge.node.override_amnesia_from(from);
         assert!(!judge.may_replay(&["b-1", "c-1"]));
-        let (view, journal) = (&judge.node.view(), &judge.journal);
-        assert_eq!(
-            judge.recovery.vouched_value(view, journal, committed),
-            vouched
-        );
-        assert_eq!(judge.recovery.vouched_value(view, journal, None), None);
+        let (view, recovery) = (&judge.node.view(), &judge.recovery);
+        let is_vouched_for_by = |sealers| {
+            let book = judge.book(&judge.next, sealers);
+            recovery.is_vouched_for(view, judge.records(&book), committed)
+        };
+        assert_eq!(is_vouched_for_by(&["b-1", "c-1"]), is_later);
+        assert!(!is_vouched_for_by(&["b-1"]) && !is_vouched_for_by(&[]));
+        let may_accept = recovery.may_accept_again(view, &judge.journal, committed);
+        assert_eq!(may_accept, is_later);
     }
 }
 
@@ -264,4 +267,20 @@ fn a_fork_is_proved_by_seals_that_would_prove_the_rival_ledger() {
             assert_eq!(fork.map(|it| it.seals), is_fork.then(|| seals.clone()));
         }
     }
+}
+
+#[test]
+fn a_pledge_binds_its_node_and_counts_toward_its_height() {
+    let mut judge = Judge::with_a_small_slice(1);
+    let values = vec![Hash([4; 32]); 40];
+    (judge.journal).record(JournalEntry::Pledge(crate::Pledge { first: 3, values }));
+    assert!(!judge.may_close(&["b-1", "c-1"]) && judge.may_close(&PEERS));
+    assert_eq!(judge.journal.height(2), Some(42));
+    assert!(judge.journal.gaps(2).is_empty());
+
+    // The journal lets the oldest go. Should the log then lose their ledgers, the node signs nothing in those slots.
+    let values = vec![Hash([5; 32]); 256];
+    (judge.journal).record(JournalEntry::Pledge(crate::Pledge { first: 43, values }));
+    assert_eq!(judge.journal.pledged(42), None);
+    assert!(!judge.journal.is_complete_for(42) && judge.journal.is_complete_for(43));
 }
