@@ -12,9 +12,9 @@ and each ledger waits for the fullest.
 ## The mend
 
 - Until none of its payments has been late for 3 s, a lane is paced. It cuts 100 ms' worth at a time, at twice its window in the time that a payment may take.
-- For 30 s after batches have queued for 2 s, the [wary wait](after-a-shortage.md) is three times as long, and lasts three times as long.
+- For 30 s after batches have queued for 3 s, the [wary wait](after-a-shortage.md) is three times as long, and lasts three times as long.
 
-These are p99s of the same ten seconds, for seeds from 1 on. The third of `meridian.toml` is that of [after-a-shortage.md](after-a-shortage.md), with clients that declare their retries.
+These are p99s of the same ten seconds, for seeds from 1 on. The third of `meridian.toml` is that of [after-a-shortage.md](after-a-shortage.md), with clients that declare their retries. The last row was measured with a queue of 2 s as the threshold.
 
 | | `small.toml`, s | A third of `meridian.toml`, s |
 | --- | --- | --- |

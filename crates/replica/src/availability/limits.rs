@@ -36,7 +36,7 @@ pub(super) const WARY_MS: u64 = 2_000;
 /// ...a batch gets at least this much longer before we ask for it, or count it against its lane.
 pub(super) const WARY_WAIT_MS: u64 = 400;
 /// A queue this long leaves a backlog that fills links again and again...
-pub(super) const LONG_QUEUE_MS: u64 = 2_000;
+pub(super) const LONG_QUEUE_MS: u64 = 3_000;
 /// ...for about this long...
 pub(super) const BACKLOG_MS: u64 = 30_000;
 /// ...and meanwhile both of those times are this many times as long.
