@@ -3,7 +3,7 @@
 
 use std::ops::Range;
 
-use trellis_ledger::{Commit, Header, PublicKey, Seal};
+use trellis_ledger::{Commit, Header, MAX_WINDOW, PublicKey, Seal};
 
 use crate::{Certificate, History, Message, StorageError};
 
@@ -40,7 +40,7 @@ pub(crate) fn ledgers_named_by(message: &Message, window: u64) -> Range<u64> {
         | Message::WantSnapshots { tip: sequence } => (*sequence, 1),
         Message::Closed { header, .. } => (header.sequence, 1),
         Message::Waiting { slot, .. } | Message::WantCertificates { slot, .. } => (*slot, window),
-        Message::WantCommits(last) => (last.saturating_sub(window), window + 1),
+        Message::WantCommits(last) => (last.saturating_sub(MAX_WINDOW), MAX_WINDOW.min(*last) + 1),
         _ => (0, 0),
     };
     first..first.saturating_add(count)

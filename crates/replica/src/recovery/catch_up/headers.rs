@@ -10,6 +10,7 @@ use crate::context::{Context, View};
 use crate::history::MAX_HEADERS;
 use crate::progress::SlotProgress;
 use crate::recovery::Recovery;
+use crate::recovery::downloads::Downloads;
 use crate::recovery::limits::{FAR_WINDOWS, HEADERS_TIMEOUT_MS, SLOT_PATIENCE_MS};
 use crate::recovery::proof::Records;
 use crate::seal_book::SealBook;
@@ -17,6 +18,30 @@ use crate::{HistoryRequest, Message};
 
 /// Peers should be asked for their seals on the ledger of this sequence.
 pub(crate) struct SealsWanted(pub u64);
+
+/// Whether `headers` are no more than a reply may have, follow from `first`, and all closed under the map of our tip.
+fn follow_from(first: &Header, headers: &[Header], view: &View) -> bool {
+    let mut pairs = [first].into_iter().chain(headers).zip(headers);
+    headers.len() <= MAX_HEADERS
+        && pairs.all(|(parent, header)| {
+            header.sequence == parent.sequence + 1
+                && header.parent == parent.hash()
+                && parent.trust_map == view.state.tip().trust_map
+        })
+}
+
+impl UnprovedRun {
+    /// Returns the run's new last header, if `more` follow from its old one.
+    fn grow(&mut self, view: &View, more: Vec<Header>) -> Option<Header> {
+        let last = more.last()?.clone();
+        follow_from(self.headers.back()?, &more, view).then(|| {
+            self.headers.extend(more);
+            self.until_ms = view.now.steady_ms + HEADERS_TIMEOUT_MS;
+            (self.backing, self.later_keys) = Default::default();
+            last
+        })
+    }
+}
 
 impl Recovery {
     /// Asks a peer for headers if we seem to be behind, and gives up on a run that was not proved in time. A run that
@@ -29,10 +54,19 @@ impl Recovery {
         is_left_behind: bool,
     ) -> Vec<SealsWanted> {
         let wanted = self.expire_run(cx);
-        if self.catch_up.unproved.is_none() && self.needs_headers(cx, slot, is_left_behind) {
+        if self.catch_up.unproved.is_none()
+            && (self.is_trailing() || self.needs_headers(cx, slot, is_left_behind))
+        {
             self.ask_for_headers(cx);
         }
-        self.step_lockstep(cx, records);
+        // The reminders of lockstep would fill a thin link. If that is the only way on, trailing soon ends.
+        if !self.is_trailing() {
+            self.step_lockstep(cx, records);
+        } else if let Some(run) = &mut self.catch_up.unproved
+            && let Some(early) = &mut run.early
+        {
+            super::request_bodies(cx, early, &run.headers, &mut self.sources);
+        }
         let part = self.provable_part(cx, records).map(SealsWanted);
         part.into_iter().chain(wanted).collect()
     }
@@ -92,11 +126,16 @@ impl Recovery {
     }
 
     fn ask_for_headers(&mut self, cx: &mut Context) {
-        let from = cx.tip() + 1;
-        let candidates = self.sources.candidates(cx.now, cx.peers, from);
+        // A node that trails hears of its peers' tips only once a second.
+        let reached = match self.is_trailing() {
+            true => cx.tip().saturating_sub(cx.windows(FAR_WINDOWS)),
+            false => cx.tip() + 1,
+        };
+        let candidates = self.sources.candidates(cx.now, cx.peers, reached);
         let candidates = self.header_sources.usable(cx.now, candidates.into_iter());
         if let Some(peer) = cx.rng.pick(&candidates) {
             let until_ms = (self.sources).backed_off_ms(cx.now, &peer, HEADERS_TIMEOUT_MS);
+            let from = self.first_header_wanted(cx);
             self.catch_up.newer_set = None;
             self.catch_up.asked_ms = cx.now.steady_ms;
             self.catch_up.owing_headers.insert(peer);
@@ -105,13 +144,16 @@ impl Recovery {
                 until_ms,
                 headers: VecDeque::new(),
                 lockstep: None,
+                early: None,
                 backing: Default::default(),
                 later_keys: Default::default(),
             });
-            cx.send(
-                peer,
-                Message::HistoryRequest(HistoryRequest::Headers { from }),
-            );
+            // A node that trails measures its link by whole headers.
+            let request = match self.sources.downlink.is_slow(cx.now) && !self.is_trailing() {
+                true => HistoryRequest::HeaderRun { from },
+                false => HistoryRequest::Headers { from },
+            };
+            cx.send(peer, Message::HistoryRequest(request));
             cx.wake_at(until_ms);
         }
     }
@@ -123,30 +165,29 @@ impl Recovery {
         from: PublicKey,
         mut headers: Vec<Header>,
     ) -> Option<Header> {
+        if let Some(run) = &mut self.catch_up.unproved
+            && run.peer == from
+            && run.backing.wants_more
+        {
+            return run.grow(cx, headers);
+        }
         let has_a_run =
             (self.catch_up.unproved.as_ref()).is_some_and(|run| !run.headers.is_empty());
         if !self.catch_up.owing_headers.remove(&from) || has_a_run || self.is_replaying() {
             return None;
         }
-        self.catch_up.unproved.take_if(|run| run.peer == from);
+        if (self.catch_up.unproved.take_if(|run| run.peer == from)).is_some() {
+            self.measure_link(cx, &from, headers.len());
+        }
         let tip = cx.state.tip();
         // The open slot may have closed since we asked.
         headers.retain(|header| header.sequence > tip.sequence);
         let last = headers.last()?.clone();
-        let is_linked = [tip]
-            .into_iter()
-            .chain(&headers)
-            .zip(&headers)
-            .all(|(parent, header)| {
-                header.sequence == parent.sequence + 1
-                    && header.parent == parent.hash()
-                    && parent.trust_map == tip.trust_map
-            });
         if headers[0].parent != tip.hash() {
             // One of us may be on a fork, which the seals on its version of our tip would prove.
             cx.send(from, Message::WantSeals(tip.sequence));
         }
-        if !is_linked || headers.len() > MAX_HEADERS {
+        if !follow_from(tip, &headers, cx) {
             self.sources
                 .pass_over(cx.now, from, "its headers do not follow from ours");
             return None;
@@ -157,6 +198,7 @@ impl Recovery {
             until_ms,
             headers: headers.into(),
             lockstep: None,
+            early: self.is_trailing().then(|| Downloads::only_from(from)),
             backing: Default::default(),
             later_keys: Default::default(),
         });
@@ -185,14 +227,11 @@ impl Recovery {
     pub(in crate::recovery) fn proved_count(&self, view: &View, records: Records) -> Option<usize> {
         let is_fallback =
             |run: &UnprovedRun| run.lockstep.as_ref().is_some_and(|it| it.is_fallback);
-        let headers = &self
-            .catch_up
-            .unproved
-            .as_ref()
-            .filter(|run| !is_fallback(run))?
-            .headers;
+        let run = (self.catch_up.unproved.as_ref()).filter(|run| !is_fallback(run))?;
+        let headers = &run.headers;
         let remembered = records.journal.closed_after(view.tip());
         let ends = records.seals.proving().iter().chain(remembered);
+        let ends = ends.chain(&run.backing.proved);
         let counts = ends.map(|end| end.saturating_sub(view.tip()) as usize);
         let counts = BTreeSet::from_iter(counts.filter(|it| (1..=headers.len()).contains(it)));
         // A seal vouches for all the ancestors of its header. So peers that stopped at different ledgers, and hold no
@@ -230,6 +269,7 @@ impl Recovery {
         let Some(UnprovedRun {
             mut headers,
             lockstep,
+            early,
             ..
         }) = catch_up.unproved.take()
         else {
@@ -248,9 +288,9 @@ impl Recovery {
         headers.truncate(count);
         catch_up.proved = headers;
         // What was fetched ahead for a longer run must not be replayed with this one.
-        catch_up.downloads = lockstep
+        catch_up.downloads = (lockstep.map(|lockstep| lockstep.downloads))
+            .or(early.map(Downloads::opened_to_all))
             .filter(|_| is_whole)
-            .map(|lockstep| lockstep.downloads)
             .unwrap_or_default();
     }
 }
