@@ -242,6 +242,8 @@ Tests that were only added to, or that only follow a changed interface with the 
 | `known_stalls_end.rs` (bug 47) | Seed 37101585 moved to a test of its own, which is expected to fail. | It still runs, with the same assertions. | A reader who did not write it: as strict. The mark matches only a failure of `Progress`. |
 | `a_batch_that_was_voted_for_is_kept_…` (bug 79) | Its plan has a safety margin of 3, so that the liar still leads while its lane is left out. | The assertions and seeds are the same. | A reader who did not write it: as strict. The liar's value must still be agreed, and its payment be in that ledger. |
 | The simulator's pipes (bug 47) | They report a slow reply of history while it arrives, as real links now do. | No oracle changed. | A reader who did not write it: as strict. No drawn liar drips its replies, so only unit tests cover that. |
+| `restored books neither refund a second time, …` in `tests/compliance/holds.test.js` | `resume --controls-set` must now be refused while the lost block is missing. The test sets it again, resumes, and lifts it. | It has one more assertion, and all the old ones. | Not yet |
+| `books_that_begin_at_the_genesis_credit_its_outputs_without_a_rescan` | It moved to `the_past_needs_no_rescan.rs`, and has a node that serves the genesis to the gateway's own task. | Its books had no source for those outputs. The assertion is the same, and there is still no rescan. | Not yet |
 
 ## Scenarios that held for one seed
 
@@ -263,6 +265,12 @@ Tests that were only added to, or that only follow a changed interface with the 
 | The oracle of durability, at a start from a backup | The votes that a backup holds count as lost only on a machine whose disk was ever damaged. | Stricter. Since bug 5, nothing had checked that a restored journal has the votes from before its backup. | Not yet |
 | The oracle of steps (bug 39) | A vote to prepare is also allowed if another honest node has cast the same, and a request if one has requested that round or a later, or if liars beyond the margin block the node. | It follows the new step of `no_wedge.py`, by the test that acceptances already had. Within the margin, the first honest vote for a ballot, or request for a round, must be justified as before. | Not yet |
 | `firms_that_need_each_other_keep_up_though_…`, and the `Quorum` and `Consistency` oracles (bug 45) | The test has lost its mark. A pledge counts as an acceptance, and each pledged value must be that of a closed ledger. Deafness to acceptances covers pledges. | The test is otherwise untouched. A pledge that counts for a slot's first closing is itself a failure, unless the liars are a quorum. | Not yet |
+| `missing_seals_are_made_up_for.rs` and its vectors (bug 92) | The proofs have one commit whose value names its header, in place of a window. The cases about a window and about the sealers' overlap went with that rule, and forgeries on true votes came in. A reader keeps one commit. In the test of an unproved restart, the single firm now alters the header. | What is now taken without seals is signed by a quorum. Every forgery that was refused still is, and the test of bug 92 has its assertion unchanged. | Not yet |
+| `withheld_seals_stop_no_gateway.rs` (bug 92) | Its header's value names that header. | No assertion changed. | Not yet |
+| `a_commit_that_nobody_asked_for_…` (bug 92) | A node must keep the commit that names the change's header, in place of a window of them. | That is now the whole proof. The new key must still vote. | Not yet |
+| `stall_before_change` in `overlapping_slots_lose_nothing.rs` (bug 92) | While an earlier slot is held, the last slot with a vote is the one before the change. | The slot of a change now opens only once it is the first. It asserts as exactly which slot has a vote and which has none. | Not yet |
+| `freed_by_commits` in the simulator's `margins.rs` (bugs 38 and 92) | It goes by the new proof, and counts a partner's later key. | It demands progress of more nodes, and no longer asks for an overlap of sealers. | Not yet |
+| `proof/readers.py`, and the outside check's `IsBacked` (bug 92) | Both follow the new rule. | The model keeps its promise under a weaker assumption, with four controls. | Not yet |
 | `tests/gateway/poison.test.js` | The network's `max_lifetime_ms` is 30 minutes in place of 150 s, and the partner announces until it has made all 34,000. The event must also have the details. | The share allows that many in 136 s, so it failed on a machine that was 4% slower than that. The share, the number, the details and the wait for the books are the same. | Not yet |
 | The tests of bugs 60, 84 and 85 | They are no longer marked as expected to fail. The forger of `lies_cost_little.test.js` can also hold payments, for a new test. | They pass, with the same assertions. | Not yet |
 | `a_ledger_of_long_remittances_credits_each_once` | Its ledger also has 4,096 payments of strangers. | Parts are now cut by count, and it must still span two. The assertions are the same. | Not yet |
@@ -274,3 +282,7 @@ Tests that were only added to, or that only follow a changed interface with the 
 | The outside check's replay of motions | It knows precedents, `issuer_changes`, and the two new rules for `lapses_ms`. | It follows section 9 of the protocol, and still demands every header exactly. The old vectors are unchanged. | Not yet |
 | `a_latecomer_catches_up` | Its runs are given `--max-slowdown 1000`. | The lab now fails a run in which the others' p99 grows by over a tenth. These runs never judged that, and their few seconds of payments on a shared machine could not. All that they asserted stays. | Not yet |
 | The adaptive liars (`adversary.rs`) | In every other slot they keep the body of their second value from those whom they name it to. | A round with split votes now ends early, and the control found the liars too weak: they doubled a slot for 11 seeds of 24, where it wants 12. No assertion changed. | Not yet |
+| The expected failures of bugs 76, 79 and 80 | Their marks are gone. The tests' store also counts reads of ledgers, and the simulator reads old ledgers apart from the turn, as a node does. | No assertion, seed or limit changed. Two new marked tests show what is left of 79 and 80. | Not yet |
+| `a_node_on_a_thin_link_gets_level_with_a_busy_network_and_stays_there` | Its body moved into a function, which a new test shares. | Nothing else changed, but that it now passes. | Not yet |
+| The simulator's liars that alter, forge or hoard history, and its faults on headers and ledgers | They treat `Bodies` and `HeaderRun` as they treat `Ledgers` and `Headers`. | Otherwise a node on a thin link would escape them. | Not yet |
+| `liars_cannot_pass_for_a_thin_link` | A request for a `HeaderRun` counts as one for headers. | That is what a node asks for once replies are slow. The waits and their bounds are the same. | Not yet |

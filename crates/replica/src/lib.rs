@@ -75,9 +75,11 @@ mod storage;
 // Work that runs apart from the replica.
 mod fetched;
 mod funding;
+mod header_run;
 mod history;
 mod joining;
 mod map_history;
+mod recall;
 mod safety_check;
 
 #[cfg(test)]
@@ -93,7 +95,8 @@ pub use fetched::Fetched;
 pub use funding::mark_funded;
 pub use governance::EditNotTaken;
 pub use halt::Halt;
-pub use history::{HistoryReply, HistoryRequest, serve};
+pub use header_run::HeaderRun;
+pub use history::{HistoryReply, HistoryRequest, LedgerBody, serve};
 pub use io::{Effect, Input, SLOW_REPLY_MS};
 pub use joining::Joining;
 pub use journal::{Fork, Journal, JournalEntry, Loss, Vote};
@@ -105,6 +108,7 @@ pub use message::{
 pub use now::Now;
 pub use outline::{Outline, ShortIds};
 pub use pledge::Pledge;
+pub use recall::{Recall, Recalled};
 pub use recovery_response::RecoveryResponse;
 pub use replica::Replica;
 pub use safety_check::{CheckTier, SafetyCheck, SafetyResult};

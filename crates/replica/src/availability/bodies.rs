@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use trellis_ledger::{Batch, Hash, Ledger, Proposal, PublicKey};
+use trellis_ledger::{Batch, BatchRef, Hash, Ledger, Proposal, PublicKey};
 
 use super::Availability;
 use super::fetching::Fetch;
@@ -16,6 +16,7 @@ use super::limits::{
     LARGE_BATCH_BYTES, LAST_CLOSE_TIME_MS, MAX_PROPOSALS_PER_PROPOSER, MAX_SENT_ORPHANS,
     SURELY_ARRIVED_MS,
 };
+use super::outcomes::{Foreseen, foresee};
 use super::pool::{Lookup, Pool};
 use super::storing::{self, Payer};
 use crate::bodies::{BodyEvent, ProposalRequest, Want};
@@ -27,6 +28,8 @@ pub(super) struct Body {
     pub arrived_ms: u64,
     /// `None` until we hold all of it. A failure holds only until the next ledger, which may make the batch at fault stale.
     pub valid: Option<bool>,
+    /// Whether we have compared the outcome that its value names, or that it names none, with what it leads to.
+    pub is_judged: bool,
     /// Its leader has had credit for it. If its own last batch overdraws that, it would save nothing to keep it waiting.
     was_affordable: bool,
     /// The pool's version when we last found it worth fetching, and the batches that it lacked then.
@@ -54,6 +57,14 @@ impl Body {
     }
 }
 
+/// What was found of a proposal's signature.
+#[derive(PartialEq, Eq)]
+pub(super) enum Admitted {
+    Signed,
+    Forged,
+    Unchecked,
+}
+
 /// What we hold and lack for one open slot.
 #[derive(Default)]
 pub(super) struct SlotBodies {
@@ -61,6 +72,8 @@ pub(super) struct SlotBodies {
     pub bodies: BTreeMap<Hash, Body>,
     /// The value of our own proposal.
     pub proposed: Option<Hash>,
+    /// The manifest that we will propose once its payments are checked, and we can name its outcome.
+    draft: Option<Vec<BatchRef>>,
     /// Our requests for what a value lacks, by its hash.
     pub fetches: BTreeMap<Hash, Fetch>,
     /// Batches that some wanted proposal names and that we lack, and who will pay for each.
@@ -98,7 +111,7 @@ impl Availability {
 
     /// Opens the slots that the tip allows, with what has arrived for them already.
     pub(super) fn fill_window(&mut self, view: &View) {
-        for slot in view.tip() + 1 + self.slots.len() as u64..=view.state.last_open_slot() {
+        for slot in view.tip() + 1 + self.slots.len() as u64..=view.last_slot_to_open() {
             self.slots.insert(slot, SlotBodies::default());
             let early = self
                 .early
@@ -115,7 +128,7 @@ impl Availability {
     }
 
     /// Takes a proposal into its slot if that is open, and otherwise keeps it until then.
-    pub(super) fn admit(&mut self, view: &View, proposal: Proposal) {
+    pub(super) fn admit(&mut self, view: &View, proposal: Proposal) -> Admitted {
         let (slot, hash) = (proposal.value.sequence, proposal.value.hash());
         let Some(open) = self.slots.get_mut(&slot) else {
             let kept = self.early.entry(proposal.value.proposer).or_default();
@@ -123,11 +136,14 @@ impl Availability {
             if kept.len() as u64 > view.window() {
                 kept.pop_first();
             }
-            return;
+            return Admitted::Unchecked;
         };
         // A wrong manifest says nothing about the value, which someone else may still supply whole.
-        if open.bodies.contains_key(&hash) || !proposal.is_whole() || !proposal.value.is_signed() {
-            return;
+        if open.bodies.contains_key(&hash) || !proposal.is_whole() {
+            return Admitted::Unchecked;
+        }
+        if !proposal.value.is_signed() {
+            return Admitted::Forged;
         }
         let valid = view
             .state
@@ -143,10 +159,12 @@ impl Availability {
                 proposal,
                 arrived_ms,
                 valid,
+                is_judged: false,
                 was_affordable: false,
                 lacked: None,
             },
         );
+        Admitted::Signed
     }
 
     pub(super) fn on_proposal(&mut self, cx: &mut Context, from: &PublicKey, proposal: Proposal) {
@@ -164,13 +182,19 @@ impl Availability {
             cx.relay(from, from, bytes, || Message::Proposal(proposal.clone()));
         }
         let is_wanted = has_room || self.is_fetching(&proposal.value);
+        // As with batches, a liar's forgeries must not keep from us what we have asked for.
+        if cx.has_forged(from, &proposer) && !self.is_fetching(&proposal.value) {
+            return;
+        }
         let late = self.outlines.finish(&proposal, is_direct);
         match self.slots.get_mut(&slot) {
             Some(open) if is_wanted => {
                 open.late.extend(late);
-                self.admit(cx, proposal)
+                if self.admit(cx, proposal) == Admitted::Forged {
+                    cx.note_forgery(from, &proposer);
+                }
             }
-            None if has_room && is_direct => self.admit(cx, proposal),
+            None if has_room && is_direct => _ = self.admit(cx, proposal),
             _ => {}
         }
     }
@@ -263,10 +287,17 @@ impl Availability {
         Ok(())
     }
 
-    /// Makes our proposal for an open slot, validates it like any other, and sends it to everyone. Returns its value.
-    pub fn propose(&mut self, cx: &mut Context, request: ProposalRequest) -> Result<Hash, Halt> {
+    /// Makes our proposal for an open slot, validates it like any other, and sends it to everyone. Returns its value, unless
+    /// that has to wait for checks of signatures.
+    pub fn propose(
+        &mut self,
+        cx: &mut Context,
+        request: ProposalRequest,
+    ) -> Result<Option<Hash>, Halt> {
         self.verify_forwarded(cx)?;
-        let proposal = self.sign_proposal(cx, &request);
+        let Some(proposal) = self.sign_proposal(cx, &request)? else {
+            return Ok(None);
+        };
         let (slot, hash) = (request.slot, proposal.value.hash());
         let message = announcement(cx, &proposal);
         self.send_orphans(cx, &proposal);
@@ -281,7 +312,7 @@ impl Availability {
                 .and_modify(|open| open.proposed = Some(hash));
             cx.broadcast(message);
         }
-        Ok(hash)
+        Ok(Some(hash))
     }
 
     /// A validator that crashes may have sent its last batch to us alone. If it is gone, and that batch is still waiting,
@@ -306,17 +337,44 @@ impl Availability {
         }
     }
 
-    fn sign_proposal(&mut self, cx: &mut Context, request: &ProposalRequest) -> Proposal {
-        let (slot, tie_break) = (request.slot, cx.rng.next_u64());
-        let stops = self.first_scarce_batches(cx, slot);
-        let pool = self.pool.authenticate(cx.network);
-        Proposal::sign_with_advice(
+    fn sign_proposal(
+        &mut self,
+        cx: &mut Context,
+        request: &ProposalRequest,
+    ) -> Result<Option<Proposal>, Halt> {
+        let slot = request.slot;
+        let draft = self.slots.get_mut(&slot).and_then(|open| open.draft.take());
+        let is_new = draft.is_none();
+        let manifest = draft.unwrap_or_else(|| self.choose_batches(cx, slot));
+        let proposal = Proposal::sign_with_advice(
             &cx.config.key,
             cx.state.slot(slot),
             request.close_time_ms,
             request.advice.clone(),
-            pool.choose(cx.state, cx.charter(), slot, &stops, tie_break),
-        )
+            manifest,
+        );
+        Ok(match foresee(cx, &self.pool, &proposal)? {
+            Foreseen::SameMap => Some(match request.earlier_outcome {
+                Some(outcome) => proposal.naming(outcome, &cx.config.key),
+                None => proposal,
+            }),
+            Foreseen::Change(outcome) => Some(proposal.naming(outcome, &cx.config.key)),
+            Foreseen::NotYet => {
+                if is_new {
+                    pin_batches(cx, &mut self.pool, &proposal)?;
+                }
+                let open = self.slots.entry(slot);
+                open.and_modify(|open| open.draft = Some(proposal.manifest));
+                None
+            }
+        })
+    }
+
+    fn choose_batches(&mut self, cx: &mut Context, slot: u64) -> Vec<BatchRef> {
+        let tie_break = cx.rng.next_u64();
+        let stops = self.first_scarce_batches(cx, slot);
+        let pool = self.pool.authenticate(cx.network);
+        pool.choose(cx.state, cx.charter(), slot, &stops, tie_break)
     }
 
     /// Sends one peer again what we have proposed in those of `slots` that are open.

@@ -14,6 +14,7 @@ mod forwarding;
 mod hold_ups;
 mod holdings;
 mod limits;
+mod outcomes;
 mod outlines;
 mod pool;
 mod receiving;
