@@ -72,7 +72,7 @@ pub fn restore(
     if own_genesis.is_none() {
         write_genesis(disk.clone(), &history.genesis(), &[])?;
     }
-    let restarts = options.restarts.clone();
+    let (restarts, own_archive) = (options.restarts.clone(), options.archive.clone());
     let mut opened = Store::open(disk.clone(), options.clone())?;
     restore_first_outputs(&history, &mut opened.store)?;
     if opened.recovered.state.tip().sequence == 0 && fetch_newest_snapshot(&history, &mut opened)? {
@@ -104,7 +104,7 @@ pub fn restore(
             after_sync(&mut opened)?;
         }
     }
-    keep_open_slots(&*archive, &history, &mut opened)?;
+    keep_open_slots(&*archive, own_archive.as_deref(), &history, &mut opened)?;
     if let Some(restart) = lacking {
         return Err(RestoreError::RestartNotInstalled {
             tip: proved,
@@ -266,14 +266,27 @@ fn last_proved(
 }
 
 /// Gives the store the proposals and batches of the slots after its tip, so that the network can agree on those again.
+/// `archive` may be of a node that never got the body of a value that this one voted for, which only `own_archive` then has.
 fn keep_open_slots(
     archive: &dyn Archive,
+    own_archive: Option<&dyn Archive>,
     history: &dyn History,
     opened: &mut Opened,
 ) -> Result<(), StorageError> {
     let (store, state) = (&mut opened.store, &opened.recovered.state);
     let tip = state.tip().sequence;
-    let mut open = Unfinished::get_since(archive, tip.saturating_sub(state.window()))?;
+    let least_tip = tip.saturating_sub(state.window());
+    let mut open = Unfinished::get_since(archive, least_tip)?;
+    match own_archive.map(|own| Unfinished::get_since(own, least_tip)) {
+        Some(Ok(own)) => {
+            open.proposals.extend(own.proposals);
+            open.batches.extend(own.batches);
+        }
+        Some(Err(error)) => {
+            tracing::warn!(%error, "cannot read the open slots in this node's own archive")
+        }
+        None => {}
+    }
     for sequence in tip + 1..=tip + 2 * state.window() {
         if let Some(ledger) = history.ledger(sequence)? {
             open.proposals.push(ledger.proposal);
