@@ -19,6 +19,11 @@ Within the safety margin that is no fork, but it rested on the certificate, and 
 for their acceptance. So a node with a whole journal also accepts a certified value once a quorum of its own has responded at all, and six seconds have passed. And two holders that had stopped at different ledgers had no header with both
 their seals, so a seal on any header of the run now counts.
 
+**The fix caused one more bug.** Any response counted toward that quorum, even one that said only that its node had lost its disk. Such a node can expose nobody. So a machine that had been put back, with its vote mark,
+signed an acceptance six seconds after its start, where it used to wait for its one witness. No override was needed for that. The value was the right one, but the statement took a position that the node might have used before, which
+can convict it, or hide the forgotten statement. Now a responder that gives no height counts only once it has accepted or sealed the certified value. Those that wait under an override have. The test is
+`an_old_machine_accepts_nothing_on_the_response_of_a_peer_that_has_merely_lost_its_disk`, in which the node signed before. We saw no evidence against it there, and found no fork by it.
+
 **What was turned down,** both by reasoning.
 
 - *The seal of one validator that the node relies on.* The liar can be that validator. The directed test has it so.
@@ -26,6 +31,7 @@ their seals, so a seal on any header of the run now counts.
   is the safe mistake, and now costs at most a second override. So a liar can still make a node name a far slot.
 
 **The tests.** `an_override_from_a_far_slot_closes_no_ledger_on_a_certificate_and_a_liars_seal` stages it at four seeds, and failed before with the `Quorum` oracle. `a_node_under_an_override_is_not_the_first_to_close_a_ledger_without_its_quorum` is the seed.
+Seed 62020730 showed the same bug, with an override from slot 4,962, and passes now.
 
 **The cost.** Availability. Wiped nodes get past such ledgers only once a quorum of them has its override, and not one by one. A node whose quorum under an old map is gone, and which finds the seals of no more firms than the margin, now stays
 behind that ledger. It cannot tell that case from the attack. No format changed.

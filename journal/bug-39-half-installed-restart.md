@@ -24,7 +24,8 @@ certificate, and so never found the value justified, although nothing in it need
 margin. One of them is honest, and so the value is justified. It must still hold the body, and find it valid. `proof/no_wedge.py` has the step, with a control.
 That alone was not enough: the returning firms did not even reach the survivors' round, since a request counts toward no round up to that of its lock. So a waiting node now also skips to the round that a convincing set has requested, if one of them has such a lock.
 The model has always allowed any request at any time.
-Fewer survivors than a blocking set do not convince it. That would need more trust in the margin than any other rule has.
+Fewer survivors than a blocking set do not convince it. That would need more trust in the margin than any other rule has. So that case is still open, and the argument below does not cover it.
+With three survivors left of six, beside the four firms that return, 8 seeds of 20 stalled. With four or five left, none did. `survivors_that_are_locked_on_a_plain_value_halt_nobody_though_few_are_left` is expected to fail.
 
 **What is left.** The survivors are locked on a value that *carries* the restart, and one of them deserts. No rule can mend this in general, if these three things are to hold:
 

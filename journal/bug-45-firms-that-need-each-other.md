@@ -19,6 +19,11 @@ past its tip, once a whole quorum has sealed the run's last header (`consensus/p
 The first version sent each pledge once. When one partner then went down again, the other was up to 256 ledgers ahead of it, and both crawled. Now a pledge is repeated to a peer that says it is waiting,
 and a node in lockstep asks for the seals on its partner's tip, and replays that far. `firms_that_need_each_other_get_level_though_one_crashes_among_its_pledges` failed without these.
 
+**Pledges caused two more bugs.** A node that held a commit certificate had always accepted a value, and its timer relied on that. One that had pledged another value had not, so when its timer ran out it signed the same request
+again and again, in a turn that never ended. That took a sealed ledger beside a certificate for another value, as liars that are a whole quorum can make. It now passes the certificate on, and rests
+(`a_node_whose_pledge_rules_out_the_certified_value_passes_the_certificate_on_and_rests`). And a liar could add a value to each open slot with every new link, without bound while that slot was stalled
+(`only_a_peers_first_pledge_in_a_slot_counts`). Both tests failed before. The fuzzer of one slot knew nothing of pledges, and now has them.
+
 Two other ways were turned down. Slowing the others down gives a brake to as few firms as may be lying. Taking any quorum's seals takes away what the firms chose their quorum sets for.
 
 **The tests.** `firms_that_need_each_other_keep_up_though_they_are_no_more_than_the_margin` fell behind by 209 ledgers every 20 s, and now passes. `a_node_that_has_pledged_a_value_accepts_no_other` and

@@ -254,10 +254,12 @@ Tests that were only added to, or that only follow a changed interface with the 
 | `a_restarted_node_has_nothing_relayed_…` | The node is paused for the first 240 ms of its three seconds, until its neighbours' links are up. | With too few links for a quorum it rightly asks for relays, which is not the case that this is about. The distant link still comes up after it is level. The assertions are the same. | A reader who did not write it: as strict. With the rule for links that are coming up taken out, it fails. |
 | `a_node_keeps_up_through_a_relay_that_needs_it` | Its plan moved into a function, which a new test shares. | Nothing else changed. | A reader who did not write it: the plan is the same. |
 | `an_amendment_that_comes_first_costs_one_more_plan` | Its last payment is drawn again, up to five times, if it loses an input to a drawn client's. | That one was rightly rejected. A payment must still be confirmed, and no other answer is excused. | A reader who did not write it: as strict. It still ends only on a confirmation. |
-| `an_override_vouches_for_earlier_ledgers_…`, and `a_node_under_an_override_is_not_the_first_…` (bug 102) | The first follows the new interface, which takes seals as well. The second has lost its mark. | It now also demands that one seal or none is too few. A missing certificate can no longer be passed in, so that line went. The seed is the same. | Not yet |
-| The oracle of durability, at a start from a backup | The votes that a backup holds count as lost only on a machine whose disk was ever damaged. | Stricter. Since bug 5, nothing had checked that a restored journal has the votes from before its backup. | Not yet |
-| The oracle of steps (bug 39) | A vote to prepare is also allowed if another honest node has cast the same, and a request if one has requested that round or a later, or if liars beyond the margin block the node. | It follows the new step of `no_wedge.py`, by the test that acceptances already had. Within the margin, the first honest vote for a ballot, or request for a round, must be justified as before. | Not yet |
-| `firms_that_need_each_other_keep_up_though_…`, and the `Quorum` and `Consistency` oracles (bug 45) | The test has lost its mark. A pledge counts as an acceptance, and each pledged value must be that of a closed ledger. Deafness to acceptances covers pledges. | The test is otherwise untouched. A pledge that counts for a slot's first closing is itself a failure, unless the liars are a quorum. | Not yet |
+| `an_override_vouches_for_earlier_ledgers_…`, and `a_node_under_an_override_is_not_the_first_…` (bug 102) | The first follows the new interface, which takes seals as well. The second has lost its mark. | It now also demands that one seal or none is too few. A missing certificate can no longer be passed in, so that line went. The seed is the same. | A reader who did not write it: as strict. Both settings are still tried, and the seed is the same. |
+| The oracle of durability, at a start from a backup | The votes that a backup holds count as lost only on a machine whose disk was ever damaged. | Stricter. Since bug 5, nothing had checked that a restored journal has the votes from before its backup. | A reader who did not write it: stricter. |
+| The oracle of steps (bug 39) | A vote to prepare is also allowed if another honest node has cast the same, and a request if one has requested that round or a later, or if liars beyond the margin block the node. | It follows the new step of `no_wedge.py`, by the test that acceptances already had. Within the margin, the first honest vote for a ballot, or request for a round, must be justified as before. | A reader who did not write it: looser than the rule, since one honest node's word was enough. It was replaced: see the next row. |
+| The oracle of steps, again (bug 39) | A vote without a certificate needs a round that has begun, and voters that convince the node: a quorum, or a blocking set of more firms than the margin. A request that skips rounds needs an earlier request of the node's, a peer's lock that keeps it out of that round, and such a set. | It allows the two new rules and no more, with liars counted as having signed everything, as ever. The check of acceptances is again word for word what it was. | Not yet |
+| The fuzzer of one slot, `drawn_runs_keep_every_promise_…`, and `a_survivor_that_gives_its_word_and_locks_…` | The two rules of bug 39 are rare paths, which the first two must reach. The fuzzer has pledges from seed 2^32 on. The third test's scenario moved into a function. | Stricter. Lower seeds draw the same schedules, and no assertion changed. | Not yet |
+| `firms_that_need_each_other_keep_up_though_…`, and the `Quorum` and `Consistency` oracles (bug 45) | The test has lost its mark. A pledge counts as an acceptance, and each pledged value must be that of a closed ledger. Deafness to acceptances covers pledges. | The test is otherwise untouched. A pledge that counts for a slot's first closing is itself a failure, unless the liars are a quorum. | A reader who did not write it: as strict, with the same plan and bound. Where liars are a quorum these oracles hold no node to its pledge, which the fuzzer of one slot now does. |
 | `tests/gateway/poison.test.js` | The network's `max_lifetime_ms` is 30 minutes in place of 150 s, and the partner announces until it has made all 34,000. The event must also have the details. | The share allows that many in 136 s, so it failed on a machine that was 4% slower than that. The share, the number, the details and the wait for the books are the same. | Not yet |
 | The tests of bugs 60, 84 and 85 | They are no longer marked as expected to fail. The forger of `lies_cost_little.test.js` can also hold payments, for a new test. | They pass, with the same assertions. | Not yet |
 | `a_ledger_of_long_remittances_credits_each_once` | Its ledger also has 4,096 payments of strangers. | Parts are now cut by count, and it must still span two. The assertions are the same. | Not yet |

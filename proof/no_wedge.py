@@ -86,6 +86,7 @@ def steps(x, pick, keeps):
         "certify committed": (
             all_honest_in(quorum, lambda it: x.commit(it, round, value)),
             dict(committed=grown(x.committed, round, value))),
+        # This reads nothing of the node's own past, so it covers one that has lost its journal and accepts under an override.
         "accept": (And(acts, keeps("a commit certificate", x.committed(round, value), x.prepared(round, value))), accepts),
         # `Federation::convinces` sees to it that one of those whose word is taken is honest.
         "take a peer's word": (

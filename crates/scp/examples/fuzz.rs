@@ -35,6 +35,7 @@ fn add(total: &mut Report, part: Report) {
     total.schedules += part.schedules;
     total.healed += part.healed;
     total.restarted += part.restarted;
+    total.pledged += part.pledged;
     total.permitted_forks += part.permitted_forks;
     (total.paths.iter_mut().zip(part.paths)).for_each(|(sum, count)| *sum += count);
     total.failures.extend(part.failures);

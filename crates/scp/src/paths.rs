@@ -10,10 +10,12 @@ pub enum Path {
     CertificateReceived,
     ForgedVoteDropped,
     AcceptedWithoutCertificate,
+    PreparedWithoutCertificate,
+    SkippedPastLocks,
 }
 
 impl Path {
-    pub const ALL: [Path; 8] = [
+    pub const ALL: [Path; 10] = [
         Path::RoundAboveOne,
         Path::TimedOut,
         Path::AbsentLeaderSkipped,
@@ -22,6 +24,8 @@ impl Path {
         Path::CertificateReceived,
         Path::ForgedVoteDropped,
         Path::AcceptedWithoutCertificate,
+        Path::PreparedWithoutCertificate,
+        Path::SkippedPastLocks,
     ];
 
     pub fn name(self) -> &'static str {
@@ -34,6 +38,8 @@ impl Path {
             Path::CertificateReceived => "certificate taken from a peer",
             Path::ForgedVoteDropped => "vote with a bad signature dropped",
             Path::AcceptedWithoutCertificate => "value accepted on a blocking set's word",
+            Path::PreparedWithoutCertificate => "value prepared on a blocking set's word",
+            Path::SkippedPastLocks => "rounds skipped past a blocking set's locks",
         }
     }
 }

@@ -277,6 +277,11 @@ impl Consensus {
         vote.statement.value().map(|value| Hash(value.0))
     }
 
+    /// Those who have accepted or sealed that value.
+    pub fn acceptors_of_committed(&self) -> Option<NodeSet> {
+        Some(self.first().scp.acceptors(Value(self.committed()?.0)))
+    }
+
     /// At a start. The log is synced before the journal, so after a power cut the certificates of our last ledgers may be
     /// all that we hold of the votes that closed them. A voter whose machine has been put back must still be shown those.
     pub(super) fn hear_logged_votes(&mut self, view: &View) {

@@ -285,13 +285,16 @@ impl Recovery {
             .has_quorum_for(me, &(heard | sealers), &sealers)
     }
 
-    /// Whether a quorum of our own has responded, if only to say that it has lost its memory, and the rest have had their
-    /// time. Those with amnesia give no height until they are past the slots that were decided, for which they may need
-    /// our acceptance.
-    pub fn has_responses(&self, view: &View) -> bool {
-        let heard = view.roster().validators() - self.handshake.unheard(view);
+    /// Whether a quorum of our own has responded, and the rest have had their time. Those with amnesia give no height until
+    /// they are past the slots that were decided, for which they may need our acceptance. But they could not expose an old
+    /// disk of ours, so they count only if they are among the `acceptors` of the slot, which takes an override or a proof.
+    pub fn has_responses(&self, view: &View, acceptors: NodeSet) -> bool {
+        let heard = (self.handshake.responses.iter()).filter_map(|(key, response)| {
+            let node = view.roster().validator(key)?;
+            (response.height.is_some() || acceptors.contains(node)).then_some(node)
+        });
         view.now.steady_ms >= self.handshake.began_ms + MAX_HANDSHAKE_WAIT_MS
-            && view.membership.is_quorum(&heard)
+            && (view.membership).is_quorum(&(NodeSet::from_iter(heard) | view.membership.only_me()))
     }
 
     /// Until we have heard a quorum: those whose response could help.

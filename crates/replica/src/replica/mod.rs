@@ -294,7 +294,8 @@ impl Replica {
         let (view, journal) = (&self.shared.view(), self.consensus.journal());
         let slot = view.tip() + 1;
         if self.consensus.may_vote(view, slot) {
-            return self.consensus.committed().is_some() && self.recovery.has_responses(view);
+            let acceptors = self.consensus.acceptors_of_committed();
+            return acceptors.is_some_and(|it| self.recovery.has_responses(view, it));
         }
         let is_allowed = |value| self.recovery.may_accept_again(view, journal, value);
         self.held_commit().is_some_and(is_allowed)

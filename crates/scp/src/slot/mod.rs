@@ -165,9 +165,12 @@ impl Slot {
         }
     }
 
-    /// `node` has pledged to accept this value. That counts toward our quorum, but convinces us of nothing.
+    /// `node` has pledged to accept this value. That counts toward our quorum, but convinces us of nothing. Its first pledge stays.
     pub fn receive_pledge(&mut self, node: NodeId, value: Value) {
-        if self.config.federation.knows(node) && node != self.config.node {
+        if self.config.federation.knows(node)
+            && node != self.config.node
+            && !self.pledged.values().any(|it| it.contains(node))
+        {
             self.pledged.entry(value).or_default().insert(node);
         }
     }
@@ -335,7 +338,8 @@ impl Slot {
         self.sealed.get(&value).copied().unwrap_or_default()
     }
 
-    fn acceptors(&self, value: Value) -> NodeSet {
+    /// Those who have accepted or sealed `value`.
+    pub fn acceptors(&self, value: Value) -> NodeSet {
         let accepted = Statement::Accept(value);
         self.tally(Kind::Accept).those(|it| *it == accepted) | self.sealers(value)
     }

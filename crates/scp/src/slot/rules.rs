@@ -125,6 +125,9 @@ impl Slot {
         let Some(value) = nominated.filter(is_allowed) else {
             return false;
         };
+        if !self.is_justified(value, host) {
+            self.paths.insert(Path::PreparedWithoutCertificate);
+        }
         self.say(Statement::Prepare(self.ballot(value)), self.voters(), host);
         true
     }
@@ -253,6 +256,7 @@ impl Slot {
         let Some(round) = rounds.filter(is_convincing).max() else {
             return false;
         };
+        self.paths.insert(Path::SkippedPastLocks);
         self.request(round, host);
         true
     }
@@ -264,8 +268,10 @@ impl Slot {
         if self.deadline(timing).is_none_or(|at_ms| now_ms < at_ms) {
             return false;
         }
-        if let Some((certificate, value)) = self.certificates.committed.clone().zip(self.accepted) {
-            let unaware = self.config.federation.voters() - self.acceptors(value);
+        if let Some(certificate) = self.certificates.committed.clone() {
+            // We have accepted nothing if we have pledged another value.
+            let aware = self.accepted.map(|value| self.acceptors(value));
+            let unaware = self.config.federation.voters() - aware.unwrap_or_default();
             (self.outputs).push(Output::Certificate(Audience::Only(unaware), certificate));
             self.has_shared_commit = true;
             return true;

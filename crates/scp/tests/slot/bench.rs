@@ -57,7 +57,7 @@ pub struct Bench {
     now_ms: u64,
 }
 
-const TIMING: Timing = Timing {
+pub const TIMING: Timing = Timing {
     start_ms: Some(0),
     step_ms: 100,
     absent: trellis_quorum::NodeSet::EMPTY,

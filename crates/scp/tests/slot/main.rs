@@ -5,7 +5,7 @@ mod certificates_prove_their_claims;
 mod fuzzer;
 mod rules_keep_their_promises;
 
-use fuzzer::{Map, fuzz, nodes_of};
+use fuzzer::{FIRST_WITH_PLEDGES, Map, fuzz, nodes_of};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use trellis_quorum::Fbas;
@@ -17,6 +17,12 @@ fn no_schedule_forks_or_wedges_a_slot() {
     let reached = [report.healed, report.restarted, report.permitted_forks];
     let mut counts = reached.iter().chain(&report.paths);
     assert!(counts.all(|count| *count > 0), "{report}");
+}
+
+#[test]
+fn no_schedule_with_pledges_forks_or_wedges_a_slot() {
+    let report = fuzz(FIRST_WITH_PLEDGES..FIRST_WITH_PLEDGES + 20_000, false);
+    assert!(report.failures.is_empty() && report.pledged > 0, "{report}");
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use trellis_quorum::{Fbas, NodeId, NodeSet};
 use trellis_scp::Statement::Accept;
-use trellis_scp::{Audience, Output};
+use trellis_scp::{Audience, Host, Output, Signature, Signed, Statement, Validity, Value};
 
 use crate::bench::*;
 use crate::fuzzer::GOOD;
@@ -38,6 +38,44 @@ fn a_node_that_has_pledged_a_value_accepts_no_other() {
     assert_eq!(node.hear(&[1, 2, 3], Accept(Y)), []);
     assert_eq!(node.show(certificate(&[1, 2, 3], commit(1, Y))), []);
     assert_eq!(node.slot.accepted(), None);
+}
+
+/// Fails the test where a node would sign without end.
+struct Mute;
+
+impl Host for Mute {
+    fn sign(&mut self, statement: Statement) -> Signature {
+        panic!("it signed {statement:?}")
+    }
+
+    fn verify(&mut self, statements: &[Signed]) -> Vec<bool> {
+        vec![true; statements.len()]
+    }
+
+    fn validity(&self, _: Value) -> Validity {
+        Validity::Valid
+    }
+}
+
+#[test]
+fn a_node_whose_pledge_rules_out_the_certified_value_passes_the_certificate_on_and_rests() {
+    let mut node = Bench::new();
+    node.slot.bind_to(X);
+    node.show(certificate(&[1, 2, 3], commit(1, Y)));
+    let sent = node.slot.advance(1_000_000, &TIMING, &mut Mute);
+    assert!(matches!(sent[..], [Output::Certificate(..)]));
+    assert_eq!(node.slot.deadline(&TIMING), None);
+}
+
+/// A liar can pledge anew on each new link, and every value would take memory.
+#[test]
+fn only_a_peers_first_pledge_in_a_slot_counts() {
+    let mut node = Bench::new();
+    for value in [Y, X] {
+        (1..3).for_each(|peer| node.slot.receive_pledge(NodeId(peer), value));
+    }
+    node.show(certificate(&[1, 2, 3], commit(1, X)));
+    assert_eq!(node.slot.externalized(), None);
 }
 
 #[test]

@@ -69,13 +69,10 @@ impl Steps {
         };
         let is_allowed = match statement {
             Statement::Request { round, locked_in } => {
-                let is_as_far = |it: Statement| it.kind() == Kind::Request && it.round() >= round;
-                (round == 2 || it.is_requested(round - 1, u32::MAX) || it.has_word(node, is_as_far))
+                (round == 2 || it.is_requested(round - 1, u32::MAX) || it.may_skip_to(node, round))
                     && (locked_in == 0 || it.prepared().any(|it| it.round == locked_in))
             }
-            Statement::Prepare(ballot) => {
-                it.is_justified(ballot) || it.has_word(node, |it| it == statement)
-            }
+            Statement::Prepare(ballot) => it.is_justified(ballot) || it.is_attested(node, ballot),
             Statement::Commit(ballot) => it.is_certified(Statement::Prepare(ballot)),
             Statement::Accept(value) => sealed == Some(value) || it.may_accept(node, value),
         };
@@ -130,22 +127,64 @@ impl Slot<'_> {
         round == 1 || self.is_requested(round, earlier.map(|it| it.round).max().unwrap_or(0))
     }
 
-    /// It takes a commit certificate, or the word of others.
-    fn may_accept(&self, node: NodeId, value: Value) -> bool {
-        let is_commit = |it: &&Statement| matches!(it, Statement::Commit(it) if it.value == value);
-        let mut commits = self.signers.keys().filter(is_commit);
-        commits.any(|it| self.is_certified(*it))
-            || self.has_word(node, |it| it == Statement::Accept(value))
+    /// Whether the round has begun, and those who have voted for the ballot convince the node.
+    fn is_attested(&self, node: NodeId, ballot: Ballot) -> bool {
+        let has_begun = self.is_requested(ballot.round, u32::MAX)
+            || self.prepared().any(|it| it.round == ballot.round);
+        has_begun && self.convinces(node, self.those(|it| it == Statement::Prepare(ballot)))
     }
 
-    /// Whether another honest node has signed a statement that passes `test`. Beyond the margin liars can pass for one, if they block the node.
-    /// Any survivor of a restart blocks it.
-    fn has_word(&self, node: NodeId, test: impl Fn(Statement) -> bool) -> bool {
+    /// Whether the node was waiting for an earlier round, a peer has requested this one with a lock that keeps it out of
+    /// that, and those who have requested this one or a later convince the node.
+    fn may_skip_to(&self, node: NodeId, round: u32) -> bool {
+        let own = (self.signers.iter())
+            .filter(|(it, signers)| it.kind() == Kind::Request && signers.contains(node))
+            .map(|(it, _)| it.round());
+        let unseen = self.unseen.contains(node).then_some(2);
+        let Some(awaited) = own.filter(|it| *it < round).max().or(unseen) else {
+            return false;
+        };
+        let locked = self.those(|it| {
+            matches!(it, Statement::Request { locked_in, .. } if it.round() == round && locked_in >= awaited)
+        });
+        let ahead = self.those(|it| it.kind() == Kind::Request && it.round() >= round);
+        !self.others(node, locked).is_empty() && self.convinces(node, ahead)
+    }
+
+    /// Those besides `node` who may have signed what `honest` have.
+    fn others(&self, node: NodeId, honest: NodeSet) -> NodeSet {
+        (honest | self.liars | self.unseen).without(node)
+    }
+
+    /// They must be a quorum, or else block the node and be of more firms than the margin. Any survivor of a restart blocks it.
+    fn convinces(&self, node: NodeId, honest: NodeSet) -> bool {
+        let (rules, others) = (self.rules, self.others(node, honest));
+        let rest = rules.quorums.nodes() - others;
+        let mut survivors = self.restarts.iter().map(|it| it.quorum_set(&rules.roster));
+        let blocks =
+            rules.quorums.blocks(node, &others) || survivors.any(|it| !it.is_satisfied_by(&rest));
+        self.holds_a_quorum(others)
+            || blocks && rules.roster.parties().among(&others).len() > rules.safety_margin
+    }
+
+    /// It takes a commit certificate, or the word of an honest node. Beyond the margin liars can pass for one, if they
+    /// block the node. Any survivor of a restart blocks it.
+    fn may_accept(&self, node: NodeId, value: Value) -> bool {
+        let is_commit = |it: &&Statement| matches!(it, Statement::Commit(it) if it.value == value);
+        let peers = self
+            .those(|it| it == Statement::Accept(value))
+            .without(node);
         let (rules, liars) = (self.rules, &self.liars);
         let is_deceived = || {
             rules.roster.parties().among(liars).len() > rules.safety_margin
                 && (rules.quorums.blocks(node, liars) || !self.restarts.is_empty())
         };
-        !self.those(test).without(node).is_empty() || is_deceived()
+        !peers.is_empty()
+            || self
+                .signers
+                .keys()
+                .filter(is_commit)
+                .any(|it| self.is_certified(*it))
+            || is_deceived()
     }
 }

@@ -62,7 +62,7 @@ impl Network<'_> {
         }
     }
 
-    fn draw_value(&mut self) -> Value {
+    pub fn draw_value(&mut self) -> Value {
         let back = self.rng.random_range(0..8);
         let mut recent = self
             .signed

@@ -26,6 +26,9 @@ pub use node::{BAD, Bodies, GOOD};
 /// Working out what a map promises takes longer than a schedule does, so this many seeds in a row share one.
 pub const SEEDS_PER_MAP: u64 = 64;
 
+/// From this seed on, schedules also have pledges.
+pub const FIRST_WITH_PLEDGES: u64 = 1 << 32;
+
 #[derive(Debug, Default)]
 pub struct Report {
     pub schedules: u64,
@@ -33,6 +36,8 @@ pub struct Report {
     pub healed: u64,
     /// Those in which some node installed a restart of the network.
     pub restarted: u64,
+    /// Those in which some node held a pledge at the end.
+    pub pledged: u64,
     /// Those in which nodes that were not intertwined disagreed. They show that the liars know how to cause a fork.
     pub permitted_forks: u64,
     /// How many took each of [`Path::ALL`].
@@ -51,10 +56,11 @@ pub fn fuzz(seeds: Range<u64>, is_traced: bool) -> Report {
             setting = setting_of(seed);
         }
         let mut network = Network::new(&setting, ChaCha8Rng::seed_from_u64(seed), is_traced);
-        network.run_schedule();
+        network.run_schedule(seed >= FIRST_WITH_PLEDGES);
         report.healed += u64::from(network.heal());
         report.schedules += 1;
         report.restarted += u64::from(network.has_restarted());
+        report.pledged += u64::from(network.nodes.iter().any(|it| it.pledge.is_some()));
         report.permitted_forks += u64::from(network.has_forked);
         for (count, path) in report.paths.iter_mut().zip(Path::ALL) {
             *count += u64::from(network.paths.contains(path));
@@ -74,6 +80,7 @@ impl fmt::Display for Report {
         }
         writeln!(f, "{:>10} had to decide after healing", self.healed)?;
         writeln!(f, "{:>10} had a restart of the network", self.restarted)?;
+        writeln!(f, "{:>10} had a pledge", self.pledged)?;
         writeln!(
             f,
             "{:>10} forked where nothing is promised",

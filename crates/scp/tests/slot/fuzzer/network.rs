@@ -16,6 +16,7 @@ pub enum Message {
     Statement(Signed),
     Certificate(Certificate),
     Seal(NodeId, Value),
+    Pledge(NodeId, Value),
 }
 
 pub struct Network<'a> {
@@ -112,6 +113,7 @@ impl<'a> Network<'a> {
             }
             Message::Certificate(_) => {}
             Message::Seal(node, value) => slot.receive_seal(*node, *value),
+            Message::Pledge(node, value) => slot.receive_pledge(*node, *value),
         }
     }
 
@@ -181,6 +183,11 @@ impl<'a> Network<'a> {
             .filter(|_| statement.kind() == Kind::Prepare)
         {
             node.synced_bodies |= bit(value) & node.bodies.held;
+        }
+        if let Some((pledged, accepted)) = node.pledge.zip(statement.accepted())
+            && pledged != accepted
+        {
+            self.fail(format!("a pledge of {pledged:?}, then {new:?}"));
         }
         let own = self.signed.iter().filter(|old| old.node == new.node);
         let contradicted = own

@@ -52,6 +52,8 @@ pub struct Node {
     pub slot: Slot,
     /// What is on disk. As in a replica, it is written only when the node signs.
     pub journal: Saved,
+    /// This is on disk too.
+    pub pledge: Option<Value>,
     pub bodies: Bodies,
     /// The bodies that are on disk, since it has voted to prepare them.
     pub synced_bodies: u32,
@@ -77,6 +79,7 @@ impl Node {
             slot: Slot::new(config.clone(), &Saved::default()),
             config,
             journal: Saved::default(),
+            pledge: None,
             bodies: Bodies::default(),
             synced_bodies: 0,
             proposal: value(node.index()),
@@ -94,6 +97,9 @@ impl Node {
 
     pub fn restart(&mut self) {
         self.slot = Slot::new(self.config.clone(), &self.journal);
+        if let Some(value) = self.pledge {
+            self.slot.bind_to(value);
+        }
         self.bodies.held = self.synced_bodies | bit(self.proposal);
         self.timing.start_ms = Some(self.now_ms);
     }

@@ -1,6 +1,7 @@
 //! The faults. Each schedule first draws how common each kind is, and leaves some out, so that the others get far.
 
 use rand::RngExt;
+use trellis_quorum::NodeId;
 use trellis_scp::{Kind, Saved, Signed, Statement};
 
 use super::maps::{Mask, members, nodes_of};
@@ -22,6 +23,7 @@ enum Step {
     Close,
     LoseJournal,
     InstallRestart,
+    Pledge,
 }
 
 /// Each step, with its greatest weight.
@@ -40,9 +42,10 @@ const STEPS: [(Step, u32); 11] = [
 ];
 
 impl Network<'_> {
-    pub fn run_schedule(&mut self) {
+    pub fn run_schedule(&mut self, has_pledges: bool) {
         let mut steps = vec![Step::Deliver; 16];
-        for (step, weight) in STEPS {
+        let pledges = has_pledges.then_some((Step::Pledge, 16));
+        for (step, weight) in STEPS.into_iter().chain(pledges) {
             let weight = self.rng.random_range(0..=weight) * self.rng.random_range(0..4).min(1);
             steps.extend(std::iter::repeat_n(step, weight as usize));
         }
@@ -97,6 +100,7 @@ impl Network<'_> {
                 Step::Close => self.close(at),
                 Step::LoseJournal => self.lose_journal(at),
                 Step::InstallRestart => self.install_restart(at),
+                Step::Pledge => self.pledge(at),
             }
             if self.live & 1 << at != 0 {
                 self.advance(at);
@@ -166,7 +170,30 @@ impl Network<'_> {
         if self.setting.is_within_margin() {
             let node = &mut self.nodes[at];
             (node.journal, node.config.may_sign) = (Saved::default(), false);
+            node.pledge = None;
             self.restart(at);
+        }
+    }
+
+    /// The liars pledge some value to the node, and it pledges that too if they and its honest sealers are a quorum.
+    fn pledge(&mut self, at: usize) {
+        let (value, liars) = (self.draw_value(), self.setting.liars);
+        for liar in members(liars) {
+            self.send(1 << at, Message::Pledge(NodeId(liar as u16), value));
+        }
+        let sealed =
+            members(self.setting.map.all()).filter(|it| self.nodes[*it].seal == Some(value));
+        let sealers = nodes_of(sealed.fold(liars, |all, it| all | 1 << it));
+        let node = &mut self.nodes[at];
+        let said = [node.pledge, node.journal.accepted(), node.seal];
+        if node.config.may_sign
+            && said.iter().flatten().all(|it| *it == value)
+            && node.config.federation.holds_a_quorum(&sealers)
+        {
+            node.pledge = Some(value);
+            node.slot.bind_to(value);
+            let pledge = Message::Pledge(node.config.node, value);
+            self.send(self.live & !(1 << at), pledge);
         }
     }
 

@@ -134,39 +134,53 @@ fn a_survivor_that_gives_its_word_and_then_no_vote_halts_nobody() {
 }
 
 /// The liar helps the rounds on until it leads one, and has the others lock on a value of its own, which carries no restart.
+/// Then the first `gone` survivors go down, of which it is one, and the lost firms return.
+fn lock_on_a_plain_value(world: &mut World, gone: usize) -> Result<(), Broken> {
+    let (lost, signed) = halt_and_plan(world)?;
+    give_a_false_word(world, &signed)?;
+    let (slot, others) = (world.height() + 1, Vec::from_iter(1..6));
+    let round_at = |world: &World, at| world.replica(at)?.slot(slot).map(|it| it.round());
+    let mut round = round_at(world, 1).unwrap();
+    loop {
+        round += 1;
+        let locked_in = 0;
+        let request = Statement::Request { round, locked_in };
+        declare(world, 0, &others, slot, request);
+        world.wait_for("the round", |it| {
+            (1..6).all(|at| round_at(it, at) == Some(round))
+        })?;
+        let open = world.replica(1).unwrap().slot(slot).unwrap();
+        if open.leader_of(round).index() == 0 {
+            break;
+        }
+    }
+    let value = offer(world, 0, &others, slot, 1);
+    declare(world, 0, &others, slot, prepare(round, value));
+    world.wait_for("their locks", |it| {
+        (1..6).all(|at| it.said(at, slot, Kind::Commit).is_some())
+    })?;
+    world.begin(crash(0..gone, Aftermath::Kept));
+    world.run_for(60_000)?;
+    world.end(lost);
+    assert_the_old_map_goes_on(world)
+}
+
 #[test]
 fn a_survivor_that_gives_its_word_and_locks_the_others_on_a_plain_value_halts_nobody() {
     for seed in 0..6 {
         let plan = plan(seed, WINDOWS[seed as usize % 2], &[(0, Lie::BadHistory)]);
-        play(plan, |world| {
-            let (lost, signed) = halt_and_plan(world)?;
-            give_a_false_word(world, &signed)?;
-            let (slot, others) = (world.height() + 1, Vec::from_iter(1..6));
-            let round_at = |world: &World, at| world.replica(at)?.slot(slot).map(|it| it.round());
-            let mut round = round_at(world, 1).unwrap();
-            loop {
-                round += 1;
-                let locked_in = 0;
-                let request = Statement::Request { round, locked_in };
-                declare(world, 0, &others, slot, request);
-                world.wait_for("the round", |it| {
-                    (1..6).all(|at| round_at(it, at) == Some(round))
-                })?;
-                let open = world.replica(1).unwrap().slot(slot).unwrap();
-                if open.leader_of(round).index() == 0 {
-                    break;
-                }
-            }
-            let value = offer(world, 0, &others, slot, 1);
-            declare(world, 0, &others, slot, prepare(round, value));
-            world.wait_for("their locks", |it| {
-                (1..6).all(|at| it.said(at, slot, Kind::Commit).is_some())
-            })?;
-            world.begin(crash([0], Aftermath::Kept));
-            world.run_for(60_000)?;
-            world.end(lost);
-            assert_the_old_map_goes_on(world)
-        });
+        play(plan, |world| lock_on_a_plain_value(world, 1));
+    }
+}
+
+/// The three survivors that are left make a quorum with the four firms that return, but do not block them. About two
+/// seeds in five then stall.
+#[test]
+#[should_panic(expected = "an old quorum is up, and closes no ledgers")] // Expected to fail: bug 39.
+fn survivors_that_are_locked_on_a_plain_value_halt_nobody_though_few_are_left() {
+    for seed in 0..30 {
+        let plan = plan(seed, WINDOWS[seed as usize % 2], &[(0, Lie::BadHistory)]);
+        play(plan, |world| lock_on_a_plain_value(world, 3));
     }
 }
 
