@@ -35,8 +35,18 @@ pub(super) const DRAINED_MS: u64 = 500;
 pub(super) const WARY_MS: u64 = 2_000;
 /// ...a batch gets at least this much longer before we ask for it, or count it against its lane.
 pub(super) const WARY_WAIT_MS: u64 = 400;
+/// A queue this long leaves a backlog that fills links again and again...
+pub(super) const LONG_QUEUE_MS: u64 = 3_000;
+/// ...for about this long...
+pub(super) const BACKLOG_MS: u64 = 30_000;
+/// ...and meanwhile both of those times are this many times as long.
+pub(super) const BACKLOG_WARINESS: u64 = 3;
 /// The most batches that a node lists when it tells coming leaders what it holds.
 pub(super) const MAX_LISTED_HOLDINGS: usize = 2 * MAX_MANIFEST_BATCHES;
+/// How many batches of validators that are gone a leader sends ahead of its proposal.
+pub(super) const MAX_SENT_ORPHANS: usize = 4;
+/// How many firms a validator may say that it waited for in one slot.
+pub(super) const MAX_HOLD_UPS: usize = 3;
 /// A batch that we have held this long before a proposal came should have reached its leader too.
 pub(super) const SURELY_ARRIVED_MS: u64 = 1_000;
 

@@ -9,7 +9,7 @@
 //!    that we were never given.
 //! 2. They satisfy our own quorum set. This is what protects us when more firms lie than the margin allows.
 //!
-//! Where a liar withholds its seal, commit certificates can make up for it: see [`trellis_ledger::Backed`].
+//! Where a liar withholds its seal, a commit certificate makes up for it: see [`trellis_ledger::Backed`].
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -103,7 +103,7 @@ impl Recovery {
             return view.membership.is_quorum(&sealers)
                 || self.is_quorum_by_newer_set(view.roster(), &sealers);
         }
-        self.is_convinced_by(view, journal, &sealers) || self.is_backed(last)
+        self.is_convinced_by(view, journal, &sealers) || self.is_backed(last.sequence)
     }
 
     /// Whether a validator that does not vote in the open slot may close it on `value`, which it has seen a quorum
@@ -135,6 +135,12 @@ impl Recovery {
         let Some(ours) = cx.chain.rival_of(theirs)? else {
             return Ok(None);
         };
+        let (roster, me) = (cx.roster(), cx.key);
+        let claimed = seals.iter().filter_map(|it| roster.validator(&it.signer));
+        // A false proof has many signers, so it counts under our own key, which no honest peer has a forgery of.
+        if !self.is_convinced_by(cx, journal, &claimed.collect()) || cx.has_forged(from, &me) {
+            return Ok(None);
+        }
         let mut is_affordable = || cx.charge(from, Cost::SIGNATURE, Cause::ThirdParty);
         let seals: Vec<Seal> = seals
             .iter()
@@ -142,7 +148,13 @@ impl Recovery {
             .copied()
             .collect();
         let sealers = cx.roster().sealers(cx.network, theirs, &seals);
-        Ok(self.is_convinced_by(cx, journal, &sealers).then(|| Fork {
+        if !self.is_convinced_by(cx, journal, &sealers) {
+            if sealers.len() < seals.len() {
+                cx.note_forgery(from, &me);
+            }
+            return Ok(None);
+        }
+        Ok(Some(Fork {
             ours,
             theirs: theirs.clone(),
             seals,

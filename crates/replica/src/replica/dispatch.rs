@@ -7,9 +7,12 @@ use super::Replica;
 use crate::admission::Submitter;
 use crate::chain::LAST_WINDOWS;
 use crate::context::{Cause, Cost, OVERDUE_MS};
+use crate::recall::ledgers_named_by;
 use crate::recovery::Records;
 use crate::seals::Received;
-use crate::{Envelope, Halt, HistoryReply, Input, JournalEntry, Message, Now, Try};
+use crate::{
+    Effect, Envelope, Halt, HistoryReply, Input, JournalEntry, Message, Now, Recall, Recalled, Try,
+};
 
 impl Replica {
     pub fn handle(&mut self, now: Now, input: Input) -> Result<(), Halt> {
@@ -25,6 +28,7 @@ impl Replica {
                 self.recovery.on_history_arriving(&self.shared.view(), peer)
             }
             Input::SafetyChecked(result) => self.governance.on_result(&self.shared.view(), result),
+            Input::Recalled(recalled) => self.on_recalled(*recalled)?,
             Input::Checked { batch, checked } => self.availability.on_checked(&batch, checked),
         }
         Ok(())
@@ -61,6 +65,27 @@ impl Replica {
         if !cx.charge(&from, Cost::of(&message), cause) {
             return Ok(());
         }
+        let ledgers = ledgers_named_by(&message, cx.window());
+        if ledgers.is_empty() || !cx.chain.needs_recall(ledgers.start) {
+            return self.route(from, message);
+        }
+        cx.emit(Effect::Recall(Box::new(Recall {
+            from,
+            message,
+            ledgers,
+        })));
+        Ok(())
+    }
+
+    fn on_recalled(&mut self, Recalled { recall, records }: Recalled) -> Result<(), Halt> {
+        self.shared.set_recalled(records?);
+        let routed = self.route(recall.from, recall.message);
+        self.shared.set_recalled(Vec::new());
+        routed
+    }
+
+    fn route(&mut self, from: PublicKey, message: Message) -> Result<(), Halt> {
+        let cx = &mut self.shared.context();
         let Replica {
             consensus,
             availability,
@@ -79,6 +104,11 @@ impl Replica {
             | Message::WantSnapshots { .. }
                 if !seals.may_read(cx, &from) => {}
 
+            Message::RecoveryResponse(ref response)
+                if response.requester == cx.key
+                    && recovery.has_heard_quorum()
+                    && !cx.charge_for_rare_check(&from) => {}
+
             Message::Statement(envelope) => self.on_statement(&from, envelope),
             Message::Proposal(_)
             | Message::Outline(_)
@@ -86,6 +116,7 @@ impl Replica {
             | Message::Spread { .. }
             | Message::Forwarded(_)
             | Message::Holding { .. }
+            | Message::HeldUp { .. }
             | Message::WantProposal(_)
             | Message::WantBatches(_)
             | Message::WantOutlined(_)
@@ -128,7 +159,7 @@ impl Replica {
             Message::WantCommits(last) => seals.serve_commits(cx, from, last)?,
             Message::Commits(commits) => {
                 seals.on_commits(cx, &from, &commits)?;
-                recovery.on_commits(cx, &from, &commits);
+                recovery.on_commits(cx, &from, &commits)?;
             }
             Message::Due(slot) => consensus.on_activity(cx, slot),
 
@@ -225,7 +256,10 @@ impl Replica {
     fn on_statement(&mut self, from: &PublicKey, envelope: Envelope) {
         if envelope.node == self.shared.key() {
             let cx = &mut self.shared.context();
-            if cx.charge(from, Cost::SIGNATURE, Cause::Sender) {
+            let is_starting = !self.recovery.has_heard_quorum();
+            if cx.charge(from, Cost::SIGNATURE, Cause::Sender)
+                && (is_starting || cx.charge_for_rare_check(from))
+            {
                 let entries =
                     self.recovery
                         .on_own_statement(cx, self.consensus.journal(), &envelope);
@@ -345,6 +379,9 @@ impl Replica {
         if let HistoryReply::Headers { headers, seals } = *reply {
             return self.on_headers(from, headers, &seals);
         }
+        if let HistoryReply::HeaderRun { run, seals } = *reply {
+            return self.on_headers(from, run.headers(), &seals);
+        }
         let (cx, message) = (&mut self.shared.context(), Message::HistoryReply(reply));
         if self.availability.has_asked_for(&message) {
             self.availability.on_message(cx, from, message.clone())?;
@@ -377,7 +414,10 @@ impl Replica {
                 self.seals.collect_proof_of(earlier);
                 self.seals.request_for_proof(cx, earlier);
             }
-            self.seals.request_for_proof(cx, last.sequence);
+            match self.recovery.is_trailing() {
+                true => self.seals.request_sparingly(cx, from, last.sequence),
+                false => self.seals.request_for_proof(cx, last.sequence),
+            }
         }
         Ok(())
     }
