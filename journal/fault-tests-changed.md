@@ -256,15 +256,17 @@ Tests that were only added to, or that only follow a changed interface with the 
 | `a_restarted_node_has_nothing_relayed_…` | The node is paused for the first 240 ms of its three seconds, until its neighbours' links are up. | With too few links for a quorum it rightly asks for relays, which is not the case that this is about. The distant link still comes up after it is level. The assertions are the same. | A reader who did not write it: as strict. With the rule for links that are coming up taken out, it fails. |
 | `a_node_keeps_up_through_a_relay_that_needs_it` | Its plan moved into a function, which a new test shares. | Nothing else changed. | A reader who did not write it: the plan is the same. |
 | `an_amendment_that_comes_first_costs_one_more_plan` | Its last payment is drawn again, up to five times, if it loses an input to a drawn client's. | That one was rightly rejected. A payment must still be confirmed, and no other answer is excused. | A reader who did not write it: as strict. It still ends only on a confirmation. |
+| `an_override_vouches_for_earlier_ledgers_…`, and `a_node_under_an_override_is_not_the_first_…` (bug 102) | The first follows the new interface, which takes seals as well. The second has lost its mark. | It now also demands that one seal or none is too few. A missing certificate can no longer be passed in, so that line went. The seed is the same. | A reader who did not write it: as strict. Both settings are still tried, and the seed is the same. |
+| The oracle of durability, at a start from a backup | The votes that a backup holds count as lost only on a machine whose disk was ever damaged. | Stricter. Since bug 5, nothing had checked that a restored journal has the votes from before its backup. | A reader who did not write it: stricter. |
+| The oracle of steps (bug 39) | A vote to prepare is also allowed if another honest node has cast the same, and a request if one has requested that round or a later, or if liars beyond the margin block the node. | It follows the new step of `no_wedge.py`, by the test that acceptances already had. Within the margin, the first honest vote for a ballot, or request for a round, must be justified as before. | A reader who did not write it: looser than the rule, since one honest node's word was enough. It was replaced: see the next row. |
+| The oracle of steps, again (bug 39) | A vote without a certificate needs a round that has begun, and voters that convince the node: a quorum, or a blocking set of more firms than the margin. A request that skips rounds needs an earlier request of the node's, a peer's lock that keeps it out of that round, and such a set. | It allows the two new rules and no more, with liars counted as having signed everything, as ever. The check of acceptances is again word for word what it was. | Not yet |
+| The fuzzer of one slot, `drawn_runs_keep_every_promise_…`, and `a_survivor_that_gives_its_word_and_locks_…` | The two rules of bug 39 are rare paths, which the first two must reach. The fuzzer has pledges from seed 2^32 on. The third test's scenario moved into a function. | Stricter. Lower seeds draw the same schedules, and no assertion changed. | Not yet |
+| `firms_that_need_each_other_keep_up_though_…`, and the `Quorum` and `Consistency` oracles (bug 45) | The test has lost its mark. A pledge counts as an acceptance, and each pledged value must be that of a closed ledger. Deafness to acceptances covers pledges. | The test is otherwise untouched. A pledge that counts for a slot's first closing is itself a failure, unless the liars are a quorum. | A reader who did not write it: as strict, with the same plan and bound. Where liars are a quorum these oracles hold no node to its pledge, which the fuzzer of one slot now does. |
 | `such_a_leader_is_passed_over_once_it_has_kept_payments_waiting_for_a_second` | Its links take 700 ms, where they took 300. | It needed several turns in a row to keep payments for a second, which the draw now forbids (bug 82). The assertions are the same. It also passes with 600 and 800 ms, and not with 900 or 1,000, which was not traced. | Not yet |
 | `a_leader_that_nominates_nothing_cannot_halt_…` | It takes a slot whose second leader is not node 2. | That leader is sent the certificate behind the lock, and now waits long enough to lock too, which is not the case that this stages. The assertions are the same. | Not yet |
 | `the_statements_of_retired_keys_do_not_pile_up_…` | It also waits until node 0 has each new key in its map. | Eighteen ledgers were not always enough. The assertions are the same. | Not yet |
 | The tests of bugs 78 and 81 to 83 | Their marks are off. The censor's 30 seeds run on threads, and the scenario of the hasty node takes its seed as an argument. | The bugs are mended. No bound, seed or workload changed. | Not yet |
 | The fuzzer and the bench of `trellis-scp` | The fuzzer's nodes have overtime, and take their absent leaders for down. The bench's timing can be set. | The new timers are to be fuzzed too. No check changed. | Not yet |
-| `an_override_vouches_for_earlier_ledgers_…`, and `a_node_under_an_override_is_not_the_first_…` (bug 102) | The first follows the new interface, which takes seals as well. The second has lost its mark. | It now also demands that one seal or none is too few. A missing certificate can no longer be passed in, so that line went. The seed is the same. | Not yet |
-| The oracle of durability, at a start from a backup | The votes that a backup holds count as lost only on a machine whose disk was ever damaged. | Stricter. Since bug 5, nothing had checked that a restored journal has the votes from before its backup. | Not yet |
-| The oracle of steps (bug 39) | A vote to prepare is also allowed if another honest node has cast the same, and a request if one has requested that round or a later, or if liars beyond the margin block the node. | It follows the new step of `no_wedge.py`, by the test that acceptances already had. Within the margin, the first honest vote for a ballot, or request for a round, must be justified as before. | Not yet |
-| `firms_that_need_each_other_keep_up_though_…`, and the `Quorum` and `Consistency` oracles (bug 45) | The test has lost its mark. A pledge counts as an acceptance, and each pledged value must be that of a closed ledger. Deafness to acceptances covers pledges. | The test is otherwise untouched. A pledge that counts for a slot's first closing is itself a failure, unless the liars are a quorum. | Not yet |
 | `missing_seals_are_made_up_for.rs` and its vectors (bug 92) | The proofs have one commit whose value names its header, in place of a window. The cases about a window and about the sealers' overlap went with that rule, and forgeries on true votes came in. A reader keeps one commit. In the test of an unproved restart, the single firm now alters the header. | What is now taken without seals is signed by a quorum. Every forgery that was refused still is, and the test of bug 92 has its assertion unchanged. | Not yet |
 | `withheld_seals_stop_no_gateway.rs` (bug 92) | Its header's value names that header. | No assertion changed. | Not yet |
 | `a_commit_that_nobody_asked_for_…` (bug 92) | A node must keep the commit that names the change's header, in place of a window of them. | That is now the whole proof. The new key must still vote. | Not yet |
