@@ -35,8 +35,10 @@ struct Review {
 /// Ledgers take an issuer's motion in the form of version 0.1.0, so that its history replays. But by two of those an
 /// issuer could leave its keys and return to them unnoticed, and a motion that was kept back would hold again.
 fn refusal_of_form(governance: &Governance, edit: &Hash) -> Option<Refusal> {
-    let mut pending = governance.pending().into_iter();
-    let motion = pending.find(|motion| motion.id == *edit)?;
+    // One that has lapsed during its check can come back, and would then be endorsed on this verdict.
+    let is_open = |motion: &&Motion| !matches!(motion.stage, Stage::Enacted { .. });
+    let mut open = governance.motions().values().filter(is_open);
+    let motion = open.find(|motion| motion.id == *edit)?;
     (governance.decisions().would_miss(&motion.edit)).then(|| Refusal::Unusable {
         reason: "the motion does not name the last change of its asset's issuer; draft it again with this version, \
                  and without --unproved-serial"

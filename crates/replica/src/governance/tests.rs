@@ -1,10 +1,9 @@
 use trellis_ledger::trust::{Change, Edit, NamedQuorumSet, Notice, SignedEdit};
-
 use trellis_ledger::{Amendment, KeySet};
 
 use super::limits::RESEND_WINDOWS;
 use super::{EditNotTaken, Governance};
-use crate::test_node::{LIFETIME_MS, ME, TestNode, WINDOW, secret};
+use crate::test_node::{LIFETIME_MS, ME, PEERS, TestNode, WINDOW, secret};
 use crate::{CheckTier, Effect, SafetyCheck};
 
 /// Firm `a` asks to need this many of these firms.
@@ -121,4 +120,37 @@ fn an_issuers_motion_is_endorsed_only_if_it_gives_its_precedent() {
         let endorsements = governance.review_pending(&mut node.cx());
         assert_eq!(endorsements.len(), usize::from(gives_it));
     }
+}
+
+/// A signer leaves its key and returns to it, so that the motion is lapsed when its check ends, and then has the same map.
+#[test]
+fn nor_is_one_without_it_that_lapses_during_its_check_and_comes_back() {
+    let (mut node, mut governance) = (TestNode::new(), Governance::default());
+    let asset = &node.view().state.rulebook().assets[0];
+    let change = Change::Amend(Amendment::SetIssuer {
+        code: asset.code.clone(),
+        issuer: KeySet::new(1, vec![secret("heir").public()]).unwrap(),
+        replaces: Some(asset.issuer.clone()),
+    });
+    let signers = ["a", "b", "c", "d", "heir"].map(secret);
+    let motion = (signers.iter()).fold(node.edit("a", change).unsigned(), SignedEdit::signed_by);
+    take_into_ledger(&mut node, motion.clone());
+    let check = next_check(&mut node, &mut governance);
+
+    let rotate = |node: &mut TestNode, serial, to: &str| {
+        let change = Change::RotateAdmin(secret(to).public());
+        let edit = Edit {
+            serial,
+            ..node.edit("b", change)
+        };
+        node.endorse((edit.unsigned().signed_by(&secret("b"))).signed_by(&secret("b anew")));
+    };
+    rotate(&mut node, 1, "b anew");
+    assert!(node.view().state.governance().pending().is_empty());
+    governance.on_result(&node.view(), check.run(&|| true));
+    rotate(&mut node, 2, "b");
+    let again = vec![Notice::MoreApprovals(Box::new(motion))];
+    node.close(vec![node.batch(PEERS[0], again, &[])]);
+    assert_eq!(node.view().state.governance().pending().len(), 1);
+    assert_eq!(governance.review_pending(&mut node.cx()), []);
 }

@@ -170,6 +170,18 @@ impl TestNode {
         (self.shared.peers_mut()).measured(self.now, &key(peer), sent_ms, sent_ms + ms / 2);
     }
 
+    /// Sets our wall clock forward or back.
+    pub fn move_clock(&mut self, by_ms: i64) {
+        self.now.wall_ms = self.now.wall_ms.saturating_add_signed(by_ms);
+        self.shared.begin_turn(self.now);
+    }
+
+    /// `peer` answers a ping at once, and its wall clock is this far behind ours.
+    pub fn measure_clock(&mut self, peer: &str, behind_ms: u64) {
+        let ours_ms = self.now.wall_ms;
+        (self.shared.peers_mut()).measured(self.now, &key(peer), ours_ms, ours_ms - behind_ms);
+    }
+
     pub fn link_down(&mut self, peer: &str) {
         self.shared.link_down(&key(peer));
     }
@@ -285,7 +297,8 @@ impl TestNode {
         assert_ne!(self.view().roster().hash(), map);
     }
 
-    fn endorse(&mut self, signed: SignedEdit) {
+    /// Closes ledgers until one has enacted this edit.
+    pub fn endorse(&mut self, signed: SignedEdit) {
         let endorsement = Notice::Endorsement {
             edit: signed.edit.id(),
             map: self.view().roster().hash(),
