@@ -6,8 +6,8 @@
 
 use super::Try;
 use super::limits::{
-    BACKLOG_CUT_PERCENT, BACKLOG_GROWTH_PERCENT, BACKLOG_TARGET_MS, INTERVAL_MS, LONG_STALL_MS,
-    MEMORY_MS, MIN_RATE,
+    BACKLOG_CUT_PERCENT, BACKLOG_GROWTH_MS, BACKLOG_GROWTH_PERCENT, BACKLOG_TARGET_MS, INTERVAL_MS,
+    LONG_STALL_MS, MEMORY_MS, MIN_RATE,
 };
 use super::quota::Quota;
 use super::shares::scaled;
@@ -20,6 +20,8 @@ pub(super) struct Backlog {
     stalled_ms: u64,
     /// When a retry was last refused.
     refused_ms: Option<u64>,
+    /// For how long since the stall checks have waited too long, although the quota was at its least.
+    crowded_ms: u64,
 }
 
 impl Backlog {
@@ -33,12 +35,13 @@ impl Backlog {
                 quota: quota.with_rate(now_ms, least),
                 stalled_ms: now_ms,
                 refused_ms: before.and_then(|it| it.refused_ms),
+                crowded_ms: 0,
             });
         }
         let before = before?;
         let percent = if delay_ms > BACKLOG_TARGET_MS {
             BACKLOG_CUT_PERCENT
-        } else if before.has_refused_within(now_ms, over_ms) {
+        } else if before.is_growing(now_ms) {
             BACKLOG_GROWTH_PERCENT
         } else {
             100
@@ -46,11 +49,23 @@ impl Backlog {
         let rate = scaled(before.quota.rate(), percent, 100).max(least);
         let quota = before.quota.with_rate(now_ms, rate);
         let age_ms = now_ms - before.stalled_ms;
+        let is_crowded = delay_ms > BACKLOG_TARGET_MS && before.quota.rate() <= least;
+        let crowded_ms = before.crowded_ms + over_ms.min(INTERVAL_MS) * u64::from(is_crowded);
         // Once all that the stall held up has expired, whatever is still refused is an overload like any other.
         let lasts = age_ms < MEMORY_MS
             || before.has_refused_within(now_ms, MEMORY_MS)
                 && age_ms < view.charter().max_lifetime_ms;
-        lasts.then_some(Backlog { quota, ..before })
+        // So is a queue that stands without the backlog. Otherwise a firm that floods could shut out everyone's retries.
+        (lasts && crowded_ms < MEMORY_MS).then_some(Backlog {
+            quota,
+            crowded_ms,
+            ..before
+        })
+    }
+
+    /// Whether a client that we refused may be about to come back.
+    pub fn is_growing(&self, now_ms: u64) -> bool {
+        self.has_refused_within(now_ms, BACKLOG_GROWTH_MS)
     }
 
     pub fn is_refusing(&self, now_ms: u64) -> bool {
@@ -80,5 +95,14 @@ impl Backlog {
 fn is_in_a_long_stall(view: &View) -> bool {
     let (tip, now_ms) = (view.state.tip(), view.chain.clock().now_ms(view.now));
     let usual_ms = view.config.tuning.rest_ms.max(view.charter().ledger_ms);
-    tip.sequence > 0 && now_ms.saturating_sub(tip.close_time_ms) > usual_ms + LONG_STALL_MS
+    let is_old = |time_ms| now_ms.saturating_sub(time_ms) > usual_ms + LONG_STALL_MS;
+    if tip.sequence == 0 || !is_old(tip.close_time_ms) {
+        return false;
+    }
+    // If our clock is ahead, every ledger looks old. So it must look old by at least half of the validators' clocks too.
+    let validators = view.roster().validators();
+    let agreeing = validators
+        .iter()
+        .filter(|node| is_old((view.peers).by_our_clock(&view.key_of(*node), tip.close_time_ms)));
+    2 * agreeing.count() >= validators.len()
 }

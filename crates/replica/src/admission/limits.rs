@@ -40,6 +40,8 @@ pub(super) const MEMORY_MS: u64 = 10_000;
 pub(super) const LONG_STALL_MS: u64 = 4_000;
 /// The backlog's quota grows while checks wait no longer than this, which leaves new payments the rest of [`TARGET_MS`].
 pub(super) const BACKLOG_TARGET_MS: u64 = TARGET_MS / 2;
+/// It grows for this long after a refusal, which is longer than a gateway or the SDK pauses between tries.
+pub(super) const BACKLOG_GROWTH_MS: u64 = 2_500;
 /// What a sample leaves of that quota, while it may grow and while it must shrink.
 pub(super) const BACKLOG_GROWTH_PERCENT: u64 = 115;
 pub(super) const BACKLOG_CUT_PERCENT: u64 = 80;

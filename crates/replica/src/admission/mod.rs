@@ -41,6 +41,20 @@ pub(crate) enum Submitter {
     /// A watcher of our firm. It has kept to a quota of its own, and avoids a lane that is left out. Its client would
     /// never hear of our refusal.
     Watcher,
+    /// Another firm's node whose lane is left out. In an overload it gets the room that a retry would. But it has kept
+    /// to a quota of its own for any backlog, and its client would never hear of our refusal.
+    OtherFirm,
+}
+
+impl Submitter {
+    /// What its payments count as in an overload, if they are limited.
+    fn counts_as(self) -> Option<Try> {
+        match self {
+            Submitter::Client(which) => Some(which),
+            Submitter::OtherFirm => Some(Try::Again),
+            Submitter::Watcher => None,
+        }
+    }
 }
 
 /// What the other components say of this node's fitness to take payments.
@@ -99,16 +113,14 @@ impl Admission {
                 Some(_) => {}
             }
         }
-        match (submitter, refusal) {
-            (Submitter::Client(_), None) => {
+        match (submitter.counts_as(), refusal) {
+            (Some(_), None) => {
                 self.taken += bytes;
                 if let Some(quota) = &mut self.quota {
                     quota.take(bytes);
                 }
             }
-            (Submitter::Client(_), Some(TryLater::Overloaded)) => {
-                self.has_refused |= self.quota.is_some()
-            }
+            (Some(_), Some(TryLater::Overloaded)) => self.has_refused |= self.quota.is_some(),
             _ => {}
         }
     }
@@ -141,7 +153,11 @@ impl Admission {
     pub fn is_sample_due(&self, cx: &mut Context) -> bool {
         let at_ms = self.sampled_ms + SAMPLE_MS;
         // An idle node does not wake for it.
-        if self.is_overloaded() || self.controller.has_reports() {
+        let is_growing = |it: Backlog| it.is_growing(self.sampled_ms);
+        if self.quota.is_some()
+            || self.backlog.is_some_and(is_growing)
+            || self.controller.has_reports()
+        {
             cx.wake_at(at_ms.max(cx.now.steady_ms + 1));
         }
         cx.now.steady_ms >= at_ms
@@ -188,8 +204,8 @@ impl Admission {
     fn room_for(&self, view: &View, health: &Health, submitter: Submitter) -> u64 {
         // Peers hold two ledgers' worth of a firm's batches.
         let most = 2 * view.charter().max_firm_bytes * FULL_PERCENT / 100;
-        let most = match (submitter, health.most_pending) {
-            (Submitter::Client(_), Some(bytes)) => most.min(bytes),
+        let most = match (submitter.counts_as(), health.most_pending) {
+            (Some(_), Some(bytes)) => most.min(bytes),
             _ => most,
         };
         let room = most.saturating_sub(health.pending_bytes);
@@ -199,10 +215,8 @@ impl Admission {
             }
             _ => room,
         };
-        match (submitter, &self.quota) {
-            (Submitter::Client(which), Some(quota)) => {
-                room.min(quota.room(view.now.steady_ms, which))
-            }
+        match (submitter.counts_as(), &self.quota) {
+            (Some(which), Some(quota)) => room.min(quota.room(view.now.steady_ms, which)),
             _ => room,
         }
     }

@@ -9,7 +9,7 @@ use crate::chain::LAST_WINDOWS;
 use crate::context::{Cause, Cost, OVERDUE_MS};
 use crate::recovery::Records;
 use crate::seals::Received;
-use crate::{Envelope, Halt, HistoryReply, Input, JournalEntry, Message, Now, Try};
+use crate::{Envelope, Halt, HistoryReply, Input, JournalEntry, Message, Now};
 
 impl Replica {
     pub fn handle(&mut self, now: Now, input: Input) -> Result<(), Halt> {
@@ -136,7 +136,7 @@ impl Replica {
                 // Another firm's node gets what any client would.
                 let submitter = match cx.membership.is_colleague(&from) {
                     true => Submitter::Watcher,
-                    false => Submitter::Client(Try::Again),
+                    false => Submitter::OtherFirm,
                 };
                 for (checked, payment) in mempool.check_handoff(cx, &from, payments) {
                     self.admit(payment, checked, submitter)?;

@@ -1,3 +1,4 @@
+mod a_backlog_starves_no_retry;
 mod a_ceiling_holds_for_each_ledger;
 mod a_liar_cannot_lift_a_quota;
 mod a_stall_is_no_overload;

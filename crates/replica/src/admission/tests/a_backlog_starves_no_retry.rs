@@ -1,0 +1,140 @@
+use std::collections::BTreeMap;
+
+use crate::admission::limits::{MIN_RATE, SAMPLE_MS, TARGET_MS};
+use crate::admission::{Admission, Health, Submitter, Try};
+use crate::progress::Pace;
+use crate::test_node::{PEERS, TestNode, key};
+
+const PAYMENT_BYTES: u64 = 256;
+/// What the backlog's quota starts from, in bytes a second.
+const LEAST: u64 = MIN_RATE / 5;
+const RETRY: Submitter = Submitter::Client(Try::Again);
+const FIT: Health = Health {
+    is_serving: true,
+    is_stalled: false,
+    lacks_packer: false,
+    pending_bytes: 0,
+    most_pending: None,
+};
+
+struct Door {
+    node: TestNode,
+    admission: Admission,
+    /// How far our clock is ahead of the one that closes ledgers.
+    ahead_ms: i64,
+    /// The bytes a second that the first peer's firm has checked, with a queue that stands.
+    flood: u64,
+}
+
+impl Door {
+    fn after_a_stall() -> Door {
+        let mut node = TestNode::new();
+        node.close(Vec::new());
+        let admission = Admission::new(&node.view());
+        let mut door = Door {
+            node,
+            admission,
+            ahead_ms: 0,
+            flood: 0,
+        };
+        door.node.wait(20_000);
+        door.sample();
+        door
+    }
+
+    fn sample(&mut self) {
+        let checked = BTreeMap::from([(key(PEERS[0]), self.flood * SAMPLE_MS / 1_000)]);
+        let unchecked = self.flood * TARGET_MS / 1_000;
+        let pace = Pace {
+            latency_ms: SAMPLE_MS,
+            interval_ms: SAMPLE_MS,
+        };
+        (self.admission).sample(&mut self.node.cx(), checked, unchecked, pace);
+    }
+
+    /// Ledgers close all the while.
+    fn pass(&mut self, ms: u64) {
+        for _ in 0..ms / SAMPLE_MS {
+            self.node.wait(SAMPLE_MS);
+            self.node.move_clock(-self.ahead_ms);
+            self.node.close(Vec::new());
+            self.node.move_clock(self.ahead_ms);
+            self.sample();
+        }
+    }
+
+    /// Returns how many of these bytes were taken on.
+    fn offer(&mut self, submitter: Submitter, bytes: u64) -> u64 {
+        let taken = (0..bytes / PAYMENT_BYTES).filter(|_| {
+            let refusal = self.admission.refusal(&self.node.view(), &FIT, submitter);
+            self.admission.record(submitter, PAYMENT_BYTES, refusal);
+            refusal.is_none()
+        });
+        taken.count() as u64 * PAYMENT_BYTES
+    }
+
+    /// How much of a steady stream of retries is taken on in the last of these seconds.
+    fn retry_for(&mut self, seconds: u64, per_second: u64) -> u64 {
+        let mut second = || {
+            let sample = |_| {
+                self.pass(SAMPLE_MS);
+                self.offer(RETRY, per_second * SAMPLE_MS / 1_000)
+            };
+            (0..1_000 / SAMPLE_MS).map(sample).sum()
+        };
+        (0..seconds).fold(0, |_, _| second())
+    }
+}
+
+/// A gateway sends all that is overdue once a second, and the SDK pauses for up to two.
+#[test]
+fn the_quota_doubles_each_second_also_for_a_client_that_retries_in_bursts() {
+    for pause_ms in [SAMPLE_MS, 1_000, 2_000] {
+        let mut door = Door::after_a_stall();
+        let (mut left, mut waited_ms) = (100 * LEAST / PAYMENT_BYTES * PAYMENT_BYTES, 0);
+        while left > 0 {
+            door.pass(pause_ms);
+            waited_ms += pause_ms;
+            left -= door.offer(RETRY, left);
+        }
+        assert!(waited_ms <= 10_000, "{waited_ms} ms, {pause_ms} ms apart");
+    }
+}
+
+#[test]
+fn a_clock_that_is_ahead_does_not_pass_for_a_stall() {
+    let mut door = Door::after_a_stall();
+    door.ahead_ms = 60_000;
+    door.node.move_clock(door.ahead_ms);
+    for peer in PEERS {
+        door.node.measure_clock(peer, 60_000);
+    }
+    door.pass(20_000);
+    assert_eq!(door.offer(RETRY, 1 << 20), 1 << 20);
+}
+
+#[test]
+fn one_peers_clock_hides_no_stall() {
+    let mut door = Door::after_a_stall();
+    door.pass(20_000);
+    door.node.measure_clock(PEERS[0], 60_000);
+    door.node.wait(20_000);
+    door.sample();
+    assert!(door.offer(RETRY, 1 << 20) <= LEAST);
+}
+
+#[test]
+fn a_firm_that_floods_after_a_stall_cannot_keep_the_others_retries_from_their_share() {
+    let mut door = Door::after_a_stall();
+    door.flood = 8 << 20;
+    let taken = door.retry_for(15, 10 * LEAST);
+    assert!(taken >= 9 * LEAST, "{taken}");
+}
+
+/// They have been taken on already, and their clients would never hear of our refusal.
+#[test]
+fn payments_that_another_firm_hands_us_are_no_backlog() {
+    let mut door = Door::after_a_stall();
+    door.pass(SAMPLE_MS);
+    assert_eq!(door.offer(Submitter::OtherFirm, 1 << 20), 1 << 20);
+}
