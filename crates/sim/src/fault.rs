@@ -123,6 +123,8 @@ pub enum Topic {
     Slot(u64),
     /// Whatever could close this slot: acceptances of its commit, and seals on its ledger or a later one.
     Decision(u64),
+    /// The certificates of the slots up to this one, as if every peer had pruned those.
+    CertificatesUpTo(u64),
     /// These four are parts of `History`.
     Headers,
     Ledgers,
@@ -148,6 +150,10 @@ impl Topic {
             | (Topic::History, Message::HistoryReply(_)) => true,
             (Topic::Slot(slot), Message::Statement(said)) => said.slot == slot,
             (Topic::Slot(slot), Message::Certificate { slot: its, .. }) => *its == slot,
+            (Topic::CertificatesUpTo(last), Message::Certificate { slot, .. }) => *slot <= last,
+            (Topic::CertificatesUpTo(last), Message::Commits(commits)) => {
+                commits.iter().any(|it| it.header.sequence <= last)
+            }
             (Topic::Decision(slot), Message::Statement(said)) => {
                 said.slot == slot && Topic::AcceptedCommits.covers(message)
             }
@@ -155,12 +161,17 @@ impl Topic {
                 Topic::Decision(slot),
                 Message::Closed { header, .. } | Message::Seals { header, .. },
             ) => header.sequence >= slot,
-            (Topic::Decision(_), Message::HistoryReply(_)) => true,
+            (Topic::Decision(_), Message::HistoryReply(_))
+            | (Topic::Decision(_) | Topic::AcceptedCommits, Message::Pledge(_)) => true,
             (_, Message::HistoryReply(reply)) => matches!(
                 (self, &**reply),
-                (Topic::Headers, HistoryReply::Headers { .. })
-                    | (Topic::Ledgers, HistoryReply::Ledgers(_))
-                    | (Topic::SnapshotParts, HistoryReply::SnapshotPart { .. })
+                (
+                    Topic::Headers,
+                    HistoryReply::Headers { .. } | HistoryReply::HeaderRun { .. }
+                ) | (
+                    Topic::Ledgers,
+                    HistoryReply::Ledgers(_) | HistoryReply::Bodies { .. }
+                ) | (Topic::SnapshotParts, HistoryReply::SnapshotPart { .. })
                     | (Topic::SkippedLedgers, HistoryReply::EarlierLedgers(_))
             ),
             (Topic::PrepareVotes | Topic::CommitVotes | Topic::AcceptedCommits, _) => {

@@ -48,6 +48,7 @@ impl Replica {
 
     fn on_link_down(&mut self, peer: &PublicKey) {
         self.shared.link_down(peer);
+        self.consensus.forget_pledges_of(peer);
         self.liveness.on_link_down(peer);
         self.recovery.on_link_down(peer);
         self.availability.on_link_down(peer);
@@ -98,6 +99,7 @@ impl Replica {
                     self.on_statement(&from, ours);
                 }
             }
+            Message::Pledge(pledge) => consensus.on_pledge(cx, from, &pledge),
             Message::RoundTrips(each) => consensus.on_round_trips(cx, &from, each),
             Message::WantCertificates {
                 slot,
@@ -126,7 +128,7 @@ impl Replica {
             Message::WantCommits(last) => seals.serve_commits(cx, from, last)?,
             Message::Commits(commits) => {
                 seals.on_commits(cx, &from, &commits)?;
-                recovery.on_commits(cx, &from, &commits);
+                recovery.on_commits(cx, &from, &commits)?;
             }
             Message::Due(slot) => consensus.on_activity(cx, slot),
 
@@ -327,6 +329,7 @@ impl Replica {
         }
         (self.seals).on_waiting(cx, self.consensus.journal(), from, slots.clone())?;
         self.consensus.repeat_to(cx, from, slots.clone());
+        self.consensus.repeat_pledge(cx, from, slot);
         if self
             .consensus
             .relay_unheard(cx, from, slots.clone(), unheard)
@@ -341,6 +344,9 @@ impl Replica {
             .on_history_arrived(&self.shared.view(), &from, &reply);
         if let HistoryReply::Headers { headers, seals } = *reply {
             return self.on_headers(from, headers, &seals);
+        }
+        if let HistoryReply::HeaderRun { run, seals } = *reply {
+            return self.on_headers(from, run.headers(), &seals);
         }
         let (cx, message) = (&mut self.shared.context(), Message::HistoryReply(reply));
         if self.availability.has_asked_for(&message) {
@@ -374,7 +380,10 @@ impl Replica {
                 self.seals.collect_proof_of(earlier);
                 self.seals.request_for_proof(cx, earlier);
             }
-            self.seals.request_for_proof(cx, last.sequence);
+            match self.recovery.is_trailing() {
+                true => self.seals.request_sparingly(cx, from, last.sequence),
+                false => self.seals.request_for_proof(cx, last.sequence),
+            }
         }
         Ok(())
     }

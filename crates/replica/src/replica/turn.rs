@@ -110,6 +110,10 @@ impl Replica {
         if !self.recovery.is_replaying() {
             let slot = self.slot_progress();
             let cx = &mut self.shared.context();
+            if self.recovery.stop_trailing_if_due(cx) {
+                // The network may be waiting for our vote.
+                self.consensus.remind(cx);
+            }
             let is_left_behind = self.consensus.is_left_behind(cx);
             let records = Records {
                 seals: self.seals.book(),
@@ -118,7 +122,8 @@ impl Replica {
             let wanted = self
                 .recovery
                 .step_headers(cx, records, slot, is_left_behind);
-            if let Some(SealsWanted(sequence)) = wanted {
+            for SealsWanted(sequence) in wanted {
+                self.seals.collect_proof_of(sequence);
                 self.seals.request_for_proof(cx, sequence);
             }
         }
@@ -129,7 +134,7 @@ impl Replica {
     fn make_up_for_seals(&mut self) -> Result<(), Halt> {
         let (cx, seals) = (&mut self.shared.context(), self.seals.book());
         let journal = self.consensus.journal();
-        self.recovery.step_backing(cx, Records { seals, journal })?;
+        self.recovery.step_backing(cx, Records { seals, journal });
         if let Some(SuccessorsWanted { sequence, roster }) =
             self.recovery.step_later_keys(cx, seals)
         {
@@ -171,11 +176,15 @@ impl Replica {
         // These seals may be the only proof of a change of map that a later node will get from us.
         let cx = &mut self.shared.context();
         self.seals.save_on(cx, cx.state.tip())?;
+        let is_level = self.recovery.finish_if_level(cx);
+        if self.recovery.is_trailing() {
+            // Our tip would make us count as present, and get us turns as a leader.
+            return self.announce_tip(|_, _| ());
+        }
         self.announce_tip(Seals::announce_tip)?;
-        let cx = &mut self.shared.context();
-        if self.recovery.finish_if_level(cx) {
+        if is_level {
             // What was said in the slot that we have reached went by while we were not listening.
-            self.consensus.remind(cx);
+            self.consensus.remind(&mut self.shared.context());
         }
         Ok(())
     }
@@ -189,7 +198,7 @@ impl Replica {
             return Ok(None);
         }
         for slot in self.consensus.open_slots() {
-            if self.consensus.is_voting(slot) != self.may_vote_in(slot) {
+            if self.consensus.is_voting(slot) != self.may_sign_in(slot) {
                 self.restart_scp(slot);
             }
         }
@@ -201,8 +210,12 @@ impl Replica {
         if let Some(LaterSeals { value, sealers }) =
             self.recovery.later_seals(cx, self.seals.book())
         {
-            self.consensus
-                .count_as_externalized(self.consensus.open_slots().start, sealers, value);
+            let next = self.consensus.open_slots().start;
+            self.consensus.count_as_externalized(next, sealers, value);
+            if self.may_vote_in(next) {
+                let cx = &mut self.shared.context();
+                (self.consensus).pledge(cx, sealers, self.recovery.values_of_run());
+            }
         }
         for slot in self.consensus.open_slots() {
             if let Some(decided) = self.step_slot(slot)? {
@@ -215,7 +228,7 @@ impl Replica {
     fn step_slot(&mut self, slot: u64) -> Result<Option<Decided>, Halt> {
         loop {
             self.consensus.advance_scp(&mut self.shared.context(), slot);
-            if !(self.gather_bodies(slot)? || self.propose(slot)?) {
+            if !(self.gather_bodies(slot)? || self.judge_outcomes(slot)? || self.propose(slot)?) {
                 break;
             }
         }
@@ -229,7 +242,7 @@ impl Replica {
     }
 
     fn restart_scp(&mut self, slot: u64) {
-        let (voting, seals) = (self.may_vote_in(slot), self.seals.book());
+        let (voting, seals) = (self.may_sign_in(slot), self.seals.book());
         self.consensus
             .restart_scp(&mut self.shared.context(), slot, voting, seals);
     }
@@ -258,6 +271,14 @@ impl Replica {
         )
     }
 
+    /// Returns whether consensus can now vote for another value.
+    fn judge_outcomes(&mut self, slot: u64) -> Result<bool, Halt> {
+        let is_news = self.consensus.is_voting(slot)
+            && (self.availability).judge_outcomes(&mut self.shared.context(), slot)?;
+        self.pass_on_body_events();
+        Ok(is_news)
+    }
+
     /// Returns whether we proposed.
     fn propose(&mut self, slot: u64) -> Result<bool, Halt> {
         let cx = &mut self.shared.context();
@@ -269,9 +290,10 @@ impl Replica {
             let cuts = self.mempool.cut(cx);
             self.publish(cuts)?;
         }
-        let value = self
-            .availability
-            .propose(&mut self.shared.context(), request)?;
+        let cx = &mut self.shared.context();
+        let Some(value) = self.availability.propose(cx, request)? else {
+            return Ok(false);
+        };
         self.pass_on_body_events();
         self.consensus.on_own_proposal(slot, value);
         Ok(true)
@@ -307,6 +329,7 @@ impl Replica {
         // Seals on the next ledger that came early have counted as votes. Only now can they be seen to have another parent.
         self.halt_if_forked(self.state().tip().sequence + 1)?;
         let cx = &mut self.shared.context();
+        self.recovery.look_for_backlog(cx);
         if self.recovery.is_serving(cx) {
             self.consensus.forget_forgeries(cx);
         }
@@ -373,8 +396,11 @@ impl Replica {
 
     fn step_reminders(&mut self) {
         let in_lockstep = self.recovery.is_in_lockstep();
-        (self.consensus).decline_live_messages(&mut self.shared.context(), in_lockstep);
+        let cx = &mut self.shared.context();
+        let is_trailing = self.recovery.declines_live_messages(cx) && !in_lockstep;
+        (self.consensus).decline_live_messages(cx, in_lockstep, is_trailing);
         if !self.recovery.is_replaying()
+            && !is_trailing
             && !self.slot_progress().is_decided
             && !self.recovery.needs_link_for_headers(&self.shared.view())
         {
