@@ -13,4 +13,15 @@ from 8 to 23 s after the start had a p99 of 27 s, and those of the next 20 s one
 **The cost.** The backlog itself goes a few seconds later, even on machines that have room for it: that test had 18,800 payments waiting after 18 s, where it had 11,400. A node that takes
 1,400 retries a second among 130 validators needs about 7 s to get there. No format changed.
 
+**What an attack on the fix found.** Four ways in which the quota kept retries waiting for no good reason. Each has a test in `a_backlog_starves_no_retry.rs`, which failed before.
+
+| What happened | The mend |
+| --- | --- |
+| The quota grew only in a sample with a refusal. A gateway retries once a second, so for it the quota grew by 15% a second, and did not double. The backlog in the test took 20 s, and now takes at most 10 | It grows for 2.5 s after a refusal |
+| To a node whose clock was over 12 s ahead, every ledger looked old. It kept retries at the least quota for good, which is 2 KB a second among 130 validators | The ledger must look old by half of the validators' clocks too |
+| A firm that flooded after a stall kept checks waiting, and so everyone's retries at the least quota, until they expired | The quota ends after 10 s of that, and the shares by firm take over |
+| Handoffs from other firms counted as retries, and were dropped without a word | They do not count against this quota |
+
+A node that has been away for over 12 s still takes that for a stall, and starts with the small quota. These mends were not run at full size.
+
 **What was set aside.** Giving new payments precedence over retries across firms in every overload. Clients say which is which, so a firm's fair share would rest on the word of the other firms' clients.

@@ -40,6 +40,9 @@ starts again gives every firm fresh credit.
 `a_liars_debt_holds_up_neither_an_honest_leader_nor_a_quorum`, `a_lane_waits_instead_of_sending_what_its_peers_would_drop` and the simulator's
 `an_honest_firm_that_rushes_gets_its_whole_share_and_has_no_batch_dropped` guard the honest side.
 
+An attack on the fix paused one or two of four validators for 7 s, cut one off, and delayed one by 3 s, while a firm sent 49% and 85% of the least `max_firm_bytes`.
+Afterwards no payment was refused, ledgers took all that came, and no node fetched more than four batches.
+
 ## The cost
 
 No format changed. A firm can send 95% of `max_firm_bytes` a second, which at the default is 59,000 plain payments, where quick ledgers used to allow more. The highest rate that we have measured, 192,000 a second, was 48,000 for each firm.

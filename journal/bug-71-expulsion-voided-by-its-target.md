@@ -23,7 +23,10 @@ gives its [precedent](bug-74-old-signatures-come-back.md), which none in old his
 The command had two holes of its own. `trellis trust propose` sent nothing if a ledger already had the motion, whoever had sent it and with whichever signatures. And a node refuses
 a file that bears the opponent's retired key. The command now sends its signatures, without those that have lost their say.
 
-**Its limits.** A motion in the old form keeps the old rule. A signer that a refused motion needs can, by replacing its key within the ten minutes, keep that motion
+An attack on the fix found that `--unproved-serial` always drafted in the old form, and so left the early trick open on an upgraded network. It now does that only through a node of 0.1.0.
+The test with real processes was seen to fail when the command sends no signatures.
+
+**Its limits.** A motion in the old form, which only 0.1.0 needs, keeps the old rule. A signer that a refused motion needs can, by replacing its key within the ten minutes, keep that motion
 open to other signatures until it expires. No ledger can tell that from the early trick. Such a motion still needs a quorum's signatures and the safety check, and its sponsor's next edit ends it.
 
 **The tests.** `a_firm_cannot_void_its_own_expulsion_by_signing_it` in the simulator, `no_signer_can_void_a_vote` in the ledger's tests,

@@ -30,4 +30,8 @@ None of those was built.
 `an_issuers_motion_is_endorsed_only_if_it_gives_its_precedent`, and the vectors' `precedents`, which the outside check replays.
 
 **The cost.** Version 0.1.0 ignores the new plans and motions, and cannot replay a ledger that takes one, nor read a state that has such a record. If an edit is scheduled in a slot that was open at the halt, the
-survivors must now plan once more, where the restart used to overtake it. An issuer's motion that was drafted with 0.1.0, or with `--unproved-serial`, must be drafted again.
+survivors must now plan once more, where the restart used to overtake it. An issuer's motion that was drafted with 0.1.0, or through a node of that version, must be drafted again.
+So must one drafted with `--unproved-serial`, if its issuer has replaced its keys since the last decision.
+
+**What an attack on the fix found.** Validators looked at a motion's form only if it was pending when its check ended. A signer could leave its key during the check, return to it, and revive
+the motion, which was then endorsed in the old form. They now look at lapsed motions too. `nor_is_one_without_it_that_lapses_during_its_check_and_comes_back` failed before that.

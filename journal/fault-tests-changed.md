@@ -271,10 +271,11 @@ Tests that were only added to, or that only follow a changed interface with the 
 | `a_ledger_of_long_remittances_credits_each_once` | Its ledger also has 4,096 payments of strangers. | Parts are now cut by count, and it must still span two. The assertions are the same. | Not yet |
 | `a_round_that_runs_out_of_time_has_told_its_decision_…` | It reads the count of events taken from a field. | `deliver_round` returns more than that count now. | Not yet |
 | The gateway's `faults_and_restores.test.js` | The campaign keeps its last remittances back, two seconds' worth for each restore whose backup has yet to be taken. | On a busy machine the third restore once began after the last remittance, and so forgot no key, which the test rightly refused. Nothing waits if the restores keep up. The remittances, seeds and assertions are the same. | Not yet |
-| `a_motion_that_its_target_sent_early_and_voided_can_still_be_sent` (bug 71) | Its motion gives its precedent, as the command's now do. The helpers of its file take the form as an argument, and the other tests there keep the old one. | The assertion is the same, and no longer expected to fail. A motion in the old form must be treated as it was, or old history would not replay. | Not yet |
-| `by_the_issuer` in `decisions_form_a_chain.rs`, and the simulator's signing of edits (bugs 71 and 74) | Motions give their precedents. | No assertion changed. A new test holds a motion of the old form to the same. | Not yet |
-| `cannot have a motion follow a decision that is yet to come…` | The draft through the lying node must follow the same hash as one through an honest node, where it had to follow nothing. | A first motion now has a precedent too. Any effect of the lie still fails it. | Not yet |
-| The outside check's replay of motions | It knows precedents, `issuer_changes`, and the two new rules for `lapses_ms`. | It follows section 9 of the protocol, and still demands every header exactly. The old vectors are unchanged. | Not yet |
+| `a_motion_that_its_target_sent_early_and_voided_can_still_be_sent` (bug 71) | Its motion gives its precedent, as the command's now do. The helpers of its file take the form as an argument, and the other tests there keep the old one. | The assertion is the same, and no longer expected to fail. A motion in the old form must be treated as it was, or old history would not replay. | A reader who did not write it: the assertion is as strict, but it no longer covers the old form, which keeps the old rule. The command now drafts that only for 0.1.0. |
+| `by_the_issuer` in `decisions_form_a_chain.rs`, and the simulator's signing of edits (bugs 71 and 74) | Motions give their precedents. | No assertion changed. A new test holds a motion of the old form to the same. | A reader who did not write it: as strict. The simulator no longer sends the old form, which the ledger's tests and the vectors still do. |
+| `cannot have a motion follow a decision that is yet to come…` | The draft through the lying node must follow the same hash as one through an honest node, where it had to follow nothing. | A first motion now has a precedent too. Any effect of the lie still fails it. | A reader who did not write it: as strict. The draft must equal the honest one exactly. |
+| The outside check's replay of motions | It knows precedents, `issuer_changes`, and the two new rules for `lapses_ms`. | It follows section 9 of the protocol, and still demands every header exactly. The old vectors are unchanged. | A reader who did not write it: as strict. Its rules match the ledger's, case by case. |
+| `cannot have a motion follow a decision that is yet to come…`, its last line (bug 71) | With `--unproved-serial` the motion must follow exactly the precedent of the false decision, where it had to follow that decision itself. | The command now gives a precedent there too. A new test makes the old demand, through a node that lacks the new route. | Not yet |
 | `a_latecomer_catches_up` | Its runs are given `--max-slowdown 1000`. | The lab now fails a run in which the others' p99 grows by over a tenth. These runs never judged that, and their few seconds of payments on a shared machine could not. All that they asserted stays. | Not yet |
 | `a_node_on_a_thin_link_gets_level_with_a_busy_network_and_stays_there` | Its body moved into a function, which a new test shares. | Nothing else changed, but that it now passes. | Not yet |
 | The simulator's liars that alter, forge or hoard history, and its faults on headers and ledgers | They treat `Bodies` and `HeaderRun` as they treat `Ledgers` and `Headers`. | Otherwise a node on a thin link would escape them. | Not yet |

@@ -16,13 +16,14 @@ import { TRELLIS } from "../devnet.js";
 /**
  * A node as its operator could run it. `lie` gets the path and the JSON of each reply to a GET, and may change the JSON.
  * The `trellis` program speaks HTTP/2 to it, and the SDK HTTP/1.1. Given a `refusal`, it answers each POST with that.
+ * It does not know the route that it `lacks`.
  */
-export async function lyingNode(site, node, lie, { forSdk = false, refusal } = {}) {
+export async function lyingNode(site, node, lie, { forSdk = false, refusal, lacks } = {}) {
   const relay = async (request, reply) => {
     const body = request.method === "POST" ? await buffer(request) : undefined;
     if (body && refusal) return reply.writeHead(400, { "content-type": "application/json" }).end(JSON.stringify(refusal));
     const headers = body && { "content-type": request.headers["content-type"] };
-    const real = await fetch(node.api + request.url, { method: request.method, body, headers });
+    const real = await fetch(node.api + (request.url === lacks ? "/v1/unknown" : request.url), { method: request.method, body, headers });
     let bytes = Buffer.from(await real.arrayBuffer());
     if (real.ok && !body && real.headers.get("content-type").includes("json")) {
       const [json, truth] = [JSON.parse(bytes), JSON.stringify(JSON.parse(bytes))];

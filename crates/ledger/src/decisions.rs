@@ -29,6 +29,14 @@ pub struct Decisions {
 }
 
 impl Decisions {
+    /// As they stand after the `last` decision, until an issuer replaces its own keys.
+    pub fn after(last: Option<Hash>) -> Decisions {
+        Decisions {
+            last,
+            ..Decisions::default()
+        }
+    }
+
     /// The id of the last edit that took effect on the word of a quorum of admins, or of a restart's survivors.
     pub fn last(&self) -> Option<Hash> {
         self.last

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use trellis_client::Client;
-use trellis_client::api::Network;
+use trellis_client::api::{ErrorCode, Network};
 use trellis_ledger::trust::{
     Change, Decisions, Edit, Node, Presence, Role, Roster, SignedEdit, TrustMap,
 };
@@ -132,6 +132,16 @@ impl Situation {
     }
 }
 
+/// What `change` should follow, on the node's word.
+async fn unproved_precedent(node: &Client, network: &Network, change: &Change) -> Option<Hash> {
+    let precedent = Decisions::after(network.last_decision).precedent(change)?;
+    match node.motions().await {
+        // Version 0.1.0 lacks the route, and takes only the last decision itself. An opponent can void such a motion early.
+        Err(error) if error.code() == Some(ErrorCode::NotFound) => network.last_decision,
+        _ => Some(precedent),
+    }
+}
+
 impl Draft {
     pub async fn edit(&self, node: &Client, situation: &Situation) -> Result<SignedEdit> {
         let signed = match &self.what.edit {
@@ -173,8 +183,7 @@ impl Draft {
             expiry_ms: drafted_ms + u64::from(self.valid_hours) * 3_600_000,
             follows: match decisions {
                 Some(decisions) => decisions.precedent(&change),
-                // This is the only form that version 0.1.0 takes.
-                None => (network.last_decision).filter(|_| change.needs_the_members()),
+                None => unproved_precedent(node, network, &change).await,
             },
             change,
             firm,
