@@ -183,6 +183,12 @@ pub enum Message {
     LaterEdits(Vec<SignedEdit>),
     /// The sender's own, for those who need it and are behind with it.
     Pledge(Pledge),
+    /// In `slot`, the sender had to wait for a batch of `lane` that `proposer` listed. Both are numbers in the trust map.
+    HeldUp {
+        slot: u64,
+        proposer: u16,
+        lane: u16,
+    },
 }
 
 /// A node's word that it has installed a restart, and acts on no other.

@@ -4,13 +4,13 @@ use std::ops::Range;
 
 use trellis_ledger::{Hash, Header, PublicKey, Seal};
 use trellis_quorum::NodeSet;
-use trellis_scp::{Certificate, Output, QUICK_ROUNDS, Timing, Value};
+use trellis_scp::{Certificate, Output, Phase, QUICK_ROUNDS, Timing, Value};
 
 use super::Consensus;
 use super::host::Host;
-use super::limits::{HARD_WON_ROUND, OUTAGE_FACTOR};
+use super::limits::{HARD_WON_ROUND, OUTAGE_FACTOR, OVERTIME_MS};
 use super::open_slot::begin_scp;
-use crate::context::{Cause, Context, Cost, View};
+use crate::context::{Cause, Context, Cost, Relayed, View};
 use crate::seal_book::SealBook;
 use crate::{Envelope, Evidence, JournalEntry, Message, Vote};
 
@@ -34,7 +34,7 @@ impl Consensus {
         // and is checked by whoever gets it relayed, or puts it in a certificate or in evidence.
         let is_relayed = envelope.node != *from;
         if is_relayed {
-            if !cx.check_relayed(from, &envelope.node, |view| {
+            if !cx.check_relayed(from, &envelope.node, Relayed::Statement, |view| {
                 envelope.is_signed(view.network)
             }) {
                 return;
@@ -72,6 +72,7 @@ impl Consensus {
         let cost = Cost::of_checking(certificate.statements().count());
         if let Some(open) = self.find_mut(slot)
             && open.scp.wants(&certificate)
+            && !cx.has_forged(from, from)
             && cx.charge(from, cost, Cause::Sender)
         {
             let (view, proposals) = (**cx, &open.proposals);
@@ -81,7 +82,10 @@ impl Consensus {
                 proposals,
                 position,
             };
-            open.scp.receive_certificate(certificate, host);
+            open.scp.receive_certificate(certificate.clone(), host);
+            if open.scp.wants(&certificate) {
+                cx.note_forgery(from, from);
+            }
             self.pacer.want(cx, slot);
         }
     }
@@ -104,10 +108,8 @@ impl Consensus {
     pub fn weigh_evidence(&mut self, cx: &mut Context, from: &PublicKey, evidence: Evidence) {
         let is_news =
             evidence.is_contradiction() && !self.journal.evidence().contains_key(&evidence.liar());
-        if is_news
-            && cx.charge(from, Cost::SIGNATURE, Cause::ThirdParty)
-            && evidence.holds(cx.network)
-        {
+        let holds = |view: &View| evidence.holds(view.network);
+        if is_news && cx.check_relayed(from, &evidence.liar(), Relayed::Proof, holds) {
             tracing::warn!(liar = %evidence.liar(), slot = evidence.slot(), "a validator contradicted itself");
             self.journal
                 .record(JournalEntry::Evidence(Box::new(evidence)));
@@ -119,7 +121,7 @@ impl Consensus {
         if may_sign && self.journal.overridden_slots().contains(&slot) {
             self.journal.resume_forgotten(slot);
         }
-        let passed_over = self.advisers.passed_over(cx, slot);
+        let passed_over = self.not_to_lead(cx, slot);
         let mut scp = begin_scp(cx, slot, may_sign, passed_over, &self.journal);
         self.heard.show(cx, slot, &mut scp);
         self.pledges.show(cx, slot, &mut scp);
@@ -160,6 +162,7 @@ impl Consensus {
         };
         let outputs = open.scp.advance(cx.now.steady_ms, &timing, host);
         open.await_close_time(cx);
+        open.ping_late_leader(cx);
         if let Some(deadline_ms) = open.scp.deadline(&timing) {
             cx.wake_at(deadline_ms);
         }
@@ -192,11 +195,24 @@ impl Consensus {
         let is_awaited = is_near && open.scp.nominated().is_none();
         let first_leaders = (1..=QUICK_ROUNDS).filter(|_| is_awaited);
         let first_leaders = NodeSet::from_iter(first_leaders.map(|it| open.scp.leader_of(it)));
-        let failing = self.reputation.lately_failed(view, first_leaders);
+        let failing =
+            (self.reputation).lately_failed(view, first_leaders - view.membership.only_me());
+        let absent = self.absent(view, first_leaders) | failing;
+        // Looking at every voter in every turn would cost too much.
+        let is_late = start_ms.is_some_and(|at_ms| at_ms + step_ms <= view.now.steady_ms);
+        let is_in_trouble = is_late && open.scp.phase() <= Phase::Prepare
+            || absent.contains(open.leader())
+            || !open.scp.deserters().is_empty();
         Timing {
             start_ms,
             step_ms,
-            absent: self.absent(view, first_leaders) | failing,
+            absent,
+            down: match is_in_trouble {
+                true => self.absent(view, view.membership.federation.voters()),
+                false => NodeSet::EMPTY,
+            },
+            overtime_ms: OVERTIME_MS,
+            leader_overtime_ms: open.leader_overtime_ms(view),
         }
     }
 
@@ -216,18 +232,19 @@ impl Consensus {
         let has_run = |start_ms: &u64| *start_ms <= cx.now.steady_ms && !open.proposals.is_empty();
         if let Some(start_ms) = start_ms.filter(has_run) {
             let took_ms = cx.now.steady_ms - start_ms;
-            let sample_ms = took_ms.min(open.longest_sample_ms);
+            let (round, longest_ms) = (open.scp.round(), open.longest_sample_ms);
+            let round_ms = cx.now.steady_ms - open.scp.entered_ms().max(start_ms);
+            let failed = (round > 1).then(|| cx.roster().firm_index(open.scp.leader_of(1)));
             open.took_ms = Some(took_ms);
-            let last_round_ms = (open.scp.round() >= HARD_WON_ROUND)
-                .then(|| cx.now.steady_ms - open.scp.entered_ms().max(start_ms))
-                // That round may itself have sat out a partition.
-                .map(|ms| ms.min(OUTAGE_FACTOR * open.longest_sample_ms));
             // The first includes the wait for our peers to start.
             if self.heard_since_ms > 0 {
-                self.congestion.on_decided(sample_ms);
+                let is_leaders_fault = self.congestion.could_be_liars(cx, failed);
+                let sample_ms = if is_leaders_fault { round_ms } else { took_ms };
+                self.congestion.on_decided(sample_ms.min(longest_ms));
             }
-            if let Some(round_ms) = last_round_ms {
-                self.congestion.on_hard_won(round_ms);
+            if round >= HARD_WON_ROUND {
+                // That round may itself have sat out a partition.
+                (self.congestion).on_hard_won(round_ms.min(OUTAGE_FACTOR * longest_ms));
             }
             let since_ms = start_ms.saturating_sub(self.congestion.step_ms(cx));
             self.heard_since_ms = self.heard_since_ms.max(since_ms).max(1);
@@ -337,6 +354,8 @@ impl Consensus {
     pub fn on_map_change(&mut self, view: &View) {
         self.placement = Default::default();
         self.far_audience = Default::default();
+        self.congestion.on_map_change();
+        self.reputation.on_map_change();
         self.heard.forget_retired(|key| view.chain.is_member(key));
         self.journal
             .forget_retired(view.tip(), |key| view.chain.is_member(key));

@@ -3,6 +3,7 @@
 //! The network has the firms `a` to `e`, each with one validator that needs four of the five. So two peers block a node,
 //! and one does not. The node under test is [`ME`], and it has a link to each of [`PEERS`].
 
+mod old_ledgers_are_read_elsewhere;
 mod store;
 
 use std::sync::Arc;
@@ -180,6 +181,11 @@ impl TestNode {
     pub fn measure_clock(&mut self, peer: &str, behind_ms: u64) {
         let ours_ms = self.now.wall_ms;
         (self.shared.peers_mut()).measured(self.now, &key(peer), ours_ms, ours_ms - behind_ms);
+    }
+
+    /// With the time between slots, it is short of processor time.
+    pub fn set_busy(&mut self, interval_ms: Option<u64>) {
+        self.shared.set_busy(interval_ms);
     }
 
     pub fn link_down(&mut self, peer: &str) {
