@@ -11,7 +11,7 @@ use crate::recall::ledgers_named_by;
 use crate::recovery::Records;
 use crate::seals::Received;
 use crate::{
-    Effect, Envelope, Halt, HistoryReply, Input, JournalEntry, Message, Now, Recall, Recalled, Try,
+    Effect, Envelope, Halt, HistoryReply, Input, JournalEntry, Message, Now, Recall, Recalled,
 };
 
 impl Replica {
@@ -169,7 +169,7 @@ impl Replica {
                 // Another firm's node gets what any client would.
                 let submitter = match cx.membership.is_colleague(&from) {
                     true => Submitter::Watcher,
-                    false => Submitter::Client(Try::Again),
+                    false => Submitter::OtherFirm,
                 };
                 for (checked, payment) in mempool.check_handoff(cx, &from, payments) {
                     self.admit(payment, checked, submitter)?;
