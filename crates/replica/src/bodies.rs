@@ -49,7 +49,7 @@ pub(crate) enum BodyEvent {
     /// The whole body is here, is valid, and will be synced before anything leaves this node. Its close time has not
     /// been compared with any clock. It always follows the `Proposed` of the same value.
     Available { slot: u64, hash: Hash },
-    /// In a slot that may change the trust map: the value names the outcome of its ledger if that does, and otherwise an
+    /// The value names the outcome of its ledger if that changes the trust map, and otherwise an
     /// ordinary one. It always follows `Available`.
     RightOutcome { slot: u64, hash: Hash },
 }

@@ -12,7 +12,7 @@ use super::Availability;
 use super::fetching::Fetch;
 use super::holdings::Holdings;
 use super::limits::{LAST_CLOSE_TIME_MS, MAX_PROPOSALS_PER_PROPOSER};
-use super::outcomes::{Foreseen, foresee};
+use super::outcomes::{Foreseen, carries_a_restart, foresee};
 use super::pool::{Lookup, Pool};
 use super::storing::{self, Payer};
 use crate::bodies::{BodyEvent, ProposalRequest, Want};
@@ -99,7 +99,8 @@ impl Availability {
                 .early
                 .values_mut()
                 .filter_map(|kept| kept.remove(&slot));
-            for proposal in Vec::from_iter(early) {
+            let logged = self.logged.extract_if(.., |it| it.value.sequence == slot);
+            for proposal in Vec::from_iter(logged.chain(early)) {
                 self.admit(view, proposal);
             }
             let arrived_ms = view.now.steady_ms;
@@ -321,9 +322,15 @@ impl Availability {
 
     fn choose_batches(&mut self, cx: &mut Context, slot: u64) -> Vec<BatchRef> {
         let tie_break = cx.rng.next_u64();
-        let stops = self.slots[&slot]
+        let mut stops = self.slots[&slot]
             .holdings
             .first_scarce_batches(cx, &self.pool);
+        if self.holds_restarts_back() {
+            for batch in self.pool.iter().filter(|it| carries_a_restart(it)) {
+                let stop = stops.entry(batch.lane()).or_insert(u64::MAX);
+                *stop = batch.number().min(*stop);
+            }
+        }
         let pool = self.pool.authenticate(cx.network);
         pool.choose(cx.state, cx.charter(), slot, &stops, tie_break)
     }

@@ -53,6 +53,8 @@ pub(crate) struct Availability {
     slots: BTreeMap<u64, SlotBodies>,
     /// For each proposer, its proposals for slots that are not open yet: a window's worth at most.
     early: BTreeMap<PublicKey, BTreeMap<u64, Proposal>>,
+    /// The proposals from our log for a last slot that is held back now. We may have voted for them, so none may take their place.
+    logged: Vec<Proposal>,
     outlines: Outlines,
     budget: Budget,
     /// What consensus has yet to be told.
@@ -87,7 +89,11 @@ impl Availability {
         }
         availability.fill_window(cx);
         for proposal in proposals {
-            availability.admit(cx, proposal);
+            let slot = proposal.value.sequence;
+            match slot > cx.last_slot_to_open() && slot == cx.state.last_open_slot() {
+                true => availability.logged.push(proposal),
+                false => availability.admit(cx, proposal),
+            }
         }
         availability
     }

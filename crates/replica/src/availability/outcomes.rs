@@ -3,7 +3,8 @@
 //! A liar can withhold its seal on such a ledger, but not its vote. So the value names the header, and we vote only for one
 //! that names the right header. See [`trellis_ledger::Backed`].
 
-use trellis_ledger::{Hash, Proposal};
+use trellis_ledger::trust::Notice;
+use trellis_ledger::{Batch, Hash, Proposal};
 
 use super::Availability;
 use super::pool::Pool;
@@ -42,11 +43,23 @@ pub(super) fn foresee(
     Ok(Foreseen::Change(ledger.header.outcome()))
 }
 
+pub(super) fn carries_a_restart(batch: &Batch) -> bool {
+    let is_restart = |it: &Notice| matches!(it, Notice::Edit(it) if it.edit.restart().is_some());
+    batch.notices().iter().any(is_restart)
+}
+
 impl Availability {
-    /// Judges the outcomes of the valid bodies in the slot after the tip, if that may change the trust map. Returns whether
-    /// another value has turned out to be right.
+    /// Whether a restart could take effect in a slot for which we may have voted before it was installed. The value there
+    /// does not name its header, so we help no restart into a ledger until that slot has opened again.
+    pub(super) fn holds_restarts_back(&self) -> bool {
+        !self.logged.is_empty()
+    }
+
+    /// Judges the outcomes of a slot's valid bodies, unless it may change the trust map and is not yet the first. An edit can
+    /// come and go while a slot is open, so this is for every slot. Returns whether another value has turned out to be right.
     pub fn judge_outcomes(&mut self, cx: &mut Context, slot: u64) -> Result<bool, Halt> {
-        let is_due = slot == cx.tip() + 1 && cx.may_change_map_in(slot);
+        let is_due = slot == cx.tip() + 1 || !cx.may_change_map_in(slot);
+        let holds_back = self.holds_restarts_back();
         let Some(open) = self.slots.get_mut(&slot).filter(|_| is_due) else {
             return Ok(false);
         };
@@ -55,7 +68,12 @@ impl Availability {
             if body.is_judged || body.valid != Some(true) {
                 continue;
             }
-            let value = &body.proposal.value;
+            let Proposal { value, manifest } = &body.proposal;
+            if holds_back
+                && (self.pool.look_up(cx.state, manifest).held.iter()).any(carries_a_restart)
+            {
+                continue;
+            }
             let is_right = match foresee(cx, &self.pool, &body.proposal)? {
                 Foreseen::SameMap => cx.has_ordinary_outcome(value),
                 Foreseen::Change(outcome) => value.outcome == Some(outcome),

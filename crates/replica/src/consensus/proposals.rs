@@ -73,8 +73,9 @@ impl Consensus {
                 let open = self.find_mut(slot);
                 if let Some(it) = open.and_then(|it| it.proposals.get_mut(&hash)) {
                     it.is_available = true;
-                    it.has_right_outcome |=
-                        !view.may_change_map_in(slot) && view.has_ordinary_outcome(&it.value);
+                    it.has_right_outcome |= !view.may_change_map_in(slot)
+                        && !view.has_restart_of_the_map()
+                        && view.has_ordinary_outcome(&it.value);
                 }
             }
             BodyEvent::RightOutcome { slot, hash } => {

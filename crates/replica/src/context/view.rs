@@ -55,7 +55,13 @@ impl<'a> View<'a> {
         let (governance, tip) = (self.state.governance(), self.state.tip());
         slot == self.state.last_open_slot()
             && (governance.has_live_edit_of_the_map(tip.close_time_ms)
-                || self.config.restarts.of_map(tip.trust_map).next().is_some())
+                || self.has_restart_of_the_map())
+    }
+
+    /// Whether our operator has installed a restart of the map in force.
+    pub fn has_restart_of_the_map(&self) -> bool {
+        let map = self.state.tip().trust_map;
+        self.config.restarts.of_map(map).next().is_some()
     }
 
     /// The last slot that we take part in. The value of a ledger that changes the trust map names its header, which can be

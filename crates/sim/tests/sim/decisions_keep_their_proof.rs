@@ -4,7 +4,7 @@
 //! still have it, however long ago the slot was, and whenever it lost power.
 
 use trellis_scp::Kind;
-use trellis_sim::{Aftermath, Broken, Fault, FaultId, Graph, Plan, Topic, World};
+use trellis_sim::{Aftermath, Broken, Fault, FaultId, Graph, Hardware, Plan, Topic, World};
 
 use crate::stage::{Scene, apart, crash, never_resting, nodes, play, spaced};
 
@@ -100,19 +100,39 @@ fn a_laggard_follows_a_survivor_whose_certificate_of_one_slot_has_rotted() {
 }
 
 /// No simulated node prunes, so the laggard is deaf to the old certificates instead. They reach further than a run of headers.
-#[test]
-fn a_laggard_follows_a_survivor_that_has_pruned_thousands_of_certificates() {
-    play(never_resting(two_of_three()), |world| {
+fn laggard_follows_past_pruned_certificates(kbit_s: Option<u64>) {
+    let plan = Plan {
+        hardware: kbit_s.map(|_| Hardware::default()),
+        ..never_resting(two_of_three())
+    };
+    play(plan, |world| {
         let faults = [apart(2, [0, 1], true), deaf(1, Topic::Seals)].map(|it| world.begin(it));
         for _ in 0..43 {
             world.close_ledgers(100)?;
         }
         world.begin(deaf(2, Topic::CertificatesUpTo(world.height() - 50)));
         world.begin(Fault::Depart(0));
+        if let Some(kbit_s) = kbit_s {
+            let machines = vec![2];
+            world.begin(Fault::Throttle { machines, kbit_s });
+        }
         faults.into_iter().for_each(|fault| world.end(fault));
-        let height = world.height();
-        let is_level = world.run_until(120_000, |it| it.tip_of(2) > Some(height))?;
+        let (height, limit_ms) = (world.height(), kbit_s.map_or(120_000, |_| 600_000));
+        let is_level = world.run_until(limit_ms, |it| it.tip_of(2) > Some(height))?;
         assert!(is_level, "the laggard is stranded at {:?}", world.tip_of(2));
         Ok(())
     });
+}
+
+#[test]
+fn a_laggard_follows_a_survivor_that_has_pruned_thousands_of_certificates() {
+    laggard_follows_past_pruned_certificates(None);
+}
+
+/// Each reply of headers takes longer than a peer is usually given.
+#[test]
+fn it_does_so_over_a_thin_link_too() {
+    for kbit_s in [400, 1_500] {
+        laggard_follows_past_pruned_certificates(Some(kbit_s));
+    }
 }

@@ -2,12 +2,17 @@
 
 use std::collections::BTreeMap;
 
+use trellis_ledger::trust::{Change, Node, Role};
+use trellis_ledger::{Amendment, Charter};
 use trellis_replica::Stage;
 use trellis_scp::Value;
+use trellis_sim::network::test_key;
 use trellis_sim::{Aftermath, Broken, Fault, FaultId, Graph, Plan, Topic, World};
 
 use crate::consortium::{Edit, play_among_with};
-use crate::stage::{Scene, WINDOW, crash, offer, overlapping, play, prepare, whisper};
+use crate::stage::{
+    Scene, WINDOW, crash, never_resting, offer, overlapping, play, prepare, whisper,
+};
 
 fn flat(seed: u64, need: usize, count: usize) -> Plan {
     overlapping(Plan::calm(seed, Graph::flat(need, count)))
@@ -287,6 +292,36 @@ fn the_map_changes_whatever_befalls_each_slot_of_the_window_before() {
             it.world.end(outage);
             assert_eq!(it.settle(changes)?, change);
             Ok(())
+        });
+    }
+}
+
+/// The slot of an amendment is open when an edit of the map comes. Every validator has its turn there, and then the edit lapses.
+#[test]
+fn an_edit_that_comes_and_goes_while_a_slot_is_open_halts_nothing() {
+    for seed in 0..4 {
+        let plan = never_resting(Plan::calm(seed, Graph::flat(3, 4)));
+        let charter = Charter {
+            max_firm_bytes: plan.charter.max_firm_bytes - 1,
+            ..plan.charter.clone()
+        };
+        play(plan, |world| {
+            let governance = |it: &World| it.replica(0).unwrap().state().governance().clone();
+            let amendment = Change::Amend(Amendment::SetCharter(charter));
+            let amendment = world.sign_edit(0, amendment, 600_000);
+            assert!(world.submit_edit(0, amendment));
+            world.wait_for("endorsements", |it| governance(it).changes_at().is_some())?;
+            let last = governance(world).changes_at().unwrap();
+            let stall = deafen(world, 0..4, Topic::Slot(last - 1));
+            let key = test_key("f3-unrun");
+            let node = Node::new("f3", "f3-unrun", Role::Watcher, "simulated:1", &key);
+            let edit = world.sign_edit(3, Change::PutNode(node), 5_000);
+            assert!(world.submit_edit(3, edit));
+            world.run_for(120_000)?;
+            assert_eq!(world.height(), last - 2);
+            assert_eq!(governance(world).pending().len(), 2);
+            world.end(stall);
+            world.close_ledgers(WINDOW)
         });
     }
 }

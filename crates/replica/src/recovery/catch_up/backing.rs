@@ -46,21 +46,14 @@ impl UnprovedRun {
     }
 
     /// Once a commit is overdue too, if the peer had no room for more. Only a run that an honest node has sealed may grow.
-    fn ask_for_more(&mut self, cx: &mut Context, last: &Header, sealers: NodeSet) {
+    fn should_grow(&self, cx: &mut Context, last: &Header, sealers: NodeSet) -> bool {
         let count = self.headers.len();
-        if count.is_multiple_of(MAX_HEADERS)
+        count.is_multiple_of(MAX_HEADERS)
             && count < MAX_RUN_HEADERS
             && last.trust_map == cx.roster().hash()
             && !self.backing.wants_more
             && cx.is_due(self.until_ms.saturating_sub(HEADERS_TIMEOUT_MS / 8))
             && include_an_honest_node(cx, cx.roster(), &sealers)
-        {
-            self.backing.wants_more = true;
-            self.until_ms = cx.now.steady_ms + HEADERS_TIMEOUT_MS;
-            let from = last.sequence + 1;
-            let request = HistoryRequest::Headers { from };
-            cx.send(self.peer, Message::HistoryRequest(request));
-        }
     }
 
     /// The ledger of the run whose header the value of `commit` names. One from early in the run would let a liar set our pace.
@@ -95,7 +88,17 @@ impl Recovery {
             }
         } else {
             run.ask_for_commit(cx, last.sequence, sealers);
-            run.ask_for_more(cx, &last, sealers);
+            if run.should_grow(cx, &last, sealers) {
+                run.backing.wants_more = true;
+                run.until_ms = cx.now.steady_ms + HEADERS_TIMEOUT_MS;
+                self.catch_up.asked_ms = cx.now.steady_ms;
+                let from = last.sequence + 1;
+                let request = match self.sources.downlink.is_slow(cx.now) {
+                    true => HistoryRequest::HeaderRun { from },
+                    false => HistoryRequest::Headers { from },
+                };
+                cx.send(run.peer, Message::HistoryRequest(request));
+            }
         }
     }
 

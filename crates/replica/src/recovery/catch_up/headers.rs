@@ -75,7 +75,9 @@ impl Recovery {
     fn expire_run(&mut self, cx: &mut Context) -> Option<SealsWanted> {
         let (asked_ms, downlink) = (self.catch_up.asked_ms, &mut self.sources.downlink);
         // Headers that are still arriving may get more time.
-        if let Some(run) = (self.catch_up.unproved.as_mut()).filter(|run| run.headers.is_empty()) {
+        let awaits_headers =
+            |run: &&mut UnprovedRun| run.headers.is_empty() || run.backing.wants_more;
+        if let Some(run) = self.catch_up.unproved.as_mut().filter(awaits_headers) {
             downlink.gives_up(cx.now, run.peer, asked_ms, &mut run.until_ms);
         }
         let mut run = self
