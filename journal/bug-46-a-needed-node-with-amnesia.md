@@ -21,6 +21,7 @@ Since [bug 92](bug-92-fewer-retired-keys-mislead.md), most values name the heade
 which is never pruned. If the certificates at the end of its run of 2,048 headers are gone too, the run grows until it reaches one that is not, up to four million headers.
 `a_laggard_follows_a_survivor_whose_certificate_of_one_slot_has_rotted` was expected to fail, and now passes. No simulated node prunes, so in `a_laggard_follows_a_survivor_that_has_pruned_thousands_of_certificates`
 the laggard is deaf to the old certificates instead. That one fails if runs cannot grow. Our first attempt fetched a repaired ledger's certificate from peers and kept it. That passed the first test, did nothing for pruning, and was taken out again.
+At first a run could not grow over a thin link, since each further reply had only two seconds. It now gets the same patience and the same short form as the first. `it_does_so_over_a_thin_link_too` failed before.
 
 **The lab's tests.** `with_old_disks_…` and `with_empty_disks_…` met this halt by chance. They killed two more firms 7 s after the first two were
 back, and a busy machine had not closed a window of ledgers by then. The second kill now waits until all vote (`once_all_vote`), and payments must be

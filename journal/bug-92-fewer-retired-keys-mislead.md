@@ -32,4 +32,11 @@ with forgeries of the map, of the history and of the payments. `no_leader_gets_a
 **The cost.** A value is 32 bytes longer, and its leader signs twice. While an edit of the map is pending or could be revived by more approvals, or a restart of the present map is installed, one slot fewer is open. The slot of a change
 waits for the one before it and for its payments' checks, and each voter applies it twice. None of this was measured. A checker must read the new form of a value. Readers of 0.1.0 still take seals as they did.
 
-**What has no such proof.** A change that 0.1.0 agreed, or whose value was already locked at the upgrade or at a halt, names no outcome. It needs a quorum's seals, as it did in 0.1.0.
+**Two halts that it caused** are mended as [bug 108](bug-108-an-edit-that-came-and-went.md) and [bug 109](bug-109-a-decided-proposal-pushed-out.md).
+
+**A hole: a restart that named no header.** If the last slot of the window was decided before a halt, a lying survivor could hurry the restart into the first. It then took effect under that old value,
+and the liar could have withheld the only other proof. A node whose log has a proposal for a slot that is held back now neither lists a restart nor votes for a new value that carries one, until that slot has opened again.
+A quorum that prepared the old value shares an honest node with the survivors of a proved restart, so one such node is enough. `the_value_of_a_restart_names_its_header_however_early_it_comes` failed before.
+Such a restart comes one ledger later, or up to a window later if an edit is scheduled. If few survivors have that proposal, the rounds of the other leaders may fail meanwhile.
+
+**What has no such proof.** A change that 0.1.0 agreed, or whose value was already locked at the upgrade, names no outcome. Nor need an unproved restart. It needs a quorum's seals, as it did in 0.1.0.

@@ -265,12 +265,13 @@ Tests that were only added to, or that only follow a changed interface with the 
 | The oracle of durability, at a start from a backup | The votes that a backup holds count as lost only on a machine whose disk was ever damaged. | Stricter. Since bug 5, nothing had checked that a restored journal has the votes from before its backup. | Not yet |
 | The oracle of steps (bug 39) | A vote to prepare is also allowed if another honest node has cast the same, and a request if one has requested that round or a later, or if liars beyond the margin block the node. | It follows the new step of `no_wedge.py`, by the test that acceptances already had. Within the margin, the first honest vote for a ballot, or request for a round, must be justified as before. | Not yet |
 | `firms_that_need_each_other_keep_up_though_…`, and the `Quorum` and `Consistency` oracles (bug 45) | The test has lost its mark. A pledge counts as an acceptance, and each pledged value must be that of a closed ledger. Deafness to acceptances covers pledges. | The test is otherwise untouched. A pledge that counts for a slot's first closing is itself a failure, unless the liars are a quorum. | Not yet |
-| `missing_seals_are_made_up_for.rs` and its vectors (bug 92) | The proofs have one commit whose value names its header, in place of a window. The cases about a window and about the sealers' overlap went with that rule, and forgeries on true votes came in. A reader keeps one commit. In the test of an unproved restart, the single firm now alters the header. | What is now taken without seals is signed by a quorum. Every forgery that was refused still is, and the test of bug 92 has its assertion unchanged. | Not yet |
-| `withheld_seals_stop_no_gateway.rs` (bug 92) | Its header's value names that header. | No assertion changed. | Not yet |
-| `a_commit_that_nobody_asked_for_…` (bug 92) | A node must keep the commit that names the change's header, in place of a window of them. | That is now the whole proof. The new key must still vote. | Not yet |
-| `stall_before_change` in `overlapping_slots_lose_nothing.rs` (bug 92) | While an earlier slot is held, the last slot with a vote is the one before the change. | The slot of a change now opens only once it is the first. It asserts as exactly which slot has a vote and which has none. | Not yet |
-| `freed_by_commits` in the simulator's `margins.rs` (bugs 38 and 92) | It goes by the new proof, and counts a partner's later key. | It demands progress of more nodes, and no longer asks for an overlap of sealers. | Not yet |
-| `proof/readers.py`, and the outside check's `IsBacked` (bug 92) | Both follow the new rule. | The model keeps its promise under a weaker assumption, with four controls. | Not yet |
+| `missing_seals_are_made_up_for.rs` and its vectors (bug 92) | The proofs have one commit whose value names its header, in place of a window. The cases about a window and about the sealers' overlap went with that rule, and forgeries on true votes came in. A reader keeps one commit. In the test of an unproved restart, the single firm now alters the header. | What is now taken without seals is signed by a quorum. Every forgery that was refused still is, and the test of bug 92 has its assertion unchanged. | A second reader: as strict. Two cases that were refused for want of seals are now taken, each on a quorum's votes for a value that names the header. All that alter a header or lack a quorum are refused. |
+| `withheld_seals_stop_no_gateway.rs` (bug 92) | Its header's value names that header. | No assertion changed. | A second reader: as strict. |
+| `a_commit_that_nobody_asked_for_…` (bug 92) | A node must keep the commit that names the change's header, in place of a window of them. | That is now the whole proof. The new key must still vote. | A second reader: as strict. |
+| `stall_before_change` in `overlapping_slots_lose_nothing.rs` (bug 92) | While an earlier slot is held, the last slot with a vote is the one before the change. | The slot of a change now opens only once it is the first. It asserts as exactly which slot has a vote and which has none. | A second reader: as strict, once it again says that nobody votes in the slot after the change. That is put back. |
+| `freed_by_commits` in the simulator's `margins.rs` (bugs 38 and 92) | It goes by the new proof, and counts a partner's later key. | It demands progress of more nodes, and no longer asks for an overlap of sealers. | A second reader: stricter where the value names its header. It demands nothing where it does not, and `no_leader_gets_a_value_agreed_…` and `the_value_of_a_restart_names_…` hold values to that. |
+| `proof/readers.py`, and the outside check's `IsBacked` (bug 92) | Both follow the new rule. | The model keeps its promise under a weaker assumption, with four controls. | A second reader: as strict. The model now leaves it to `no_wedge.py` that only one value is committed. |
+| `a_laggard_follows_a_survivor_that_has_pruned_…` (bug 46) | Its body moved into a function, which a new test shares. | Its plan, limit and assertion are the same. | Not yet |
 | `tests/gateway/poison.test.js` | The network's `max_lifetime_ms` is 30 minutes in place of 150 s, and the partner announces until it has made all 34,000. The event must also have the details. | The share allows that many in 136 s, so it failed on a machine that was 4% slower than that. The share, the number, the details and the wait for the books are the same. | Not yet |
 | The tests of bugs 60, 84 and 85 | They are no longer marked as expected to fail. The forger of `lies_cost_little.test.js` can also hold payments, for a new test. | They pass, with the same assertions. | Not yet |
 | `a_ledger_of_long_remittances_credits_each_once` | Its ledger also has 4,096 payments of strangers. | Parts are now cut by count, and it must still span two. The assertions are the same. | Not yet |
@@ -285,4 +286,4 @@ Tests that were only added to, or that only follow a changed interface with the 
 | The expected failures of bugs 76, 79 and 80 | Their marks are gone. The tests' store also counts reads of ledgers, and the simulator reads old ledgers apart from the turn, as a node does. | No assertion, seed or limit changed. Two new marked tests show what is left of 79 and 80. | Not yet |
 | `a_node_on_a_thin_link_gets_level_with_a_busy_network_and_stays_there` | Its body moved into a function, which a new test shares. | Nothing else changed, but that it now passes. | Not yet |
 | The simulator's liars that alter, forge or hoard history, and its faults on headers and ledgers | They treat `Bodies` and `HeaderRun` as they treat `Ledgers` and `Headers`. | Otherwise a node on a thin link would escape them. | Not yet |
-| `liars_cannot_pass_for_a_thin_link` | A request for a `HeaderRun` counts as one for headers. | That is what a node asks for once replies are slow. The waits and their bounds are the same. | Not yet |
+| `liars_cannot_pass_for_a_thin_link` | A request for a `HeaderRun` counts as one for headers. | That is what a node asks for once replies are slow. The waits and their bounds are the same. | A second reader: as strict. |

@@ -93,7 +93,7 @@ impl Availability {
             let slot = proposal.value.sequence;
             match slot > cx.last_slot_to_open() && slot == cx.state.last_open_slot() {
                 true => availability.logged.push(proposal),
-                false => availability.admit(cx, proposal),
+                false => _ = availability.admit(cx, proposal),
             }
         }
         availability

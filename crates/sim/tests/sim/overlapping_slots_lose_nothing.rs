@@ -268,7 +268,7 @@ fn stall_before_change(world: &mut World, offset: u64) -> Result<(u64, FaultId),
     assert!(
         !everyone
             .into_iter()
-            .any(|machine| has_voted(world, machine, last + 1))
+            .any(|machine| (last + 1..=change + 1).any(|slot| has_voted(world, machine, slot)))
     );
     Ok((change, stall))
 }
