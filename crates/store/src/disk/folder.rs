@@ -55,6 +55,14 @@ impl Disk for Folder {
         }
     }
 
+    fn leads_to(&self, name: &str, file: &dyn File) -> io::Result<bool> {
+        match fs::metadata(self.path.join(name)) {
+            Ok(named) => Ok((file.identity()?).is_none_or(|it| it == (named.dev(), named.ino()))),
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
+            Err(error) => Err(error),
+        }
+    }
+
     fn list(&self) -> io::Result<Vec<String>> {
         fs::read_dir(&self.path)?
             .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
@@ -119,6 +127,11 @@ impl File for OpenFile {
 
     fn sync(&self) -> io::Result<()> {
         self.file.sync_data()
+    }
+
+    fn identity(&self) -> io::Result<Option<(u64, u64)>> {
+        let metadata = self.file.metadata()?;
+        Ok(Some((metadata.dev(), metadata.ino())))
     }
 
     #[cfg(target_os = "linux")]

@@ -24,6 +24,11 @@ pub trait Disk: Send + Sync {
 
     fn open(&self, name: &str) -> io::Result<Option<Arc<dyn File>>>;
 
+    /// Whether `name` still leads to `file`. Someone else may have deleted or replaced it.
+    fn leads_to(&self, name: &str, _file: &dyn File) -> io::Result<bool> {
+        Ok(self.open(name)?.is_some())
+    }
+
     /// Every name, in any order.
     fn list(&self) -> io::Result<Vec<String>>;
 
@@ -54,6 +59,11 @@ pub trait File: Send + Sync {
 
     /// Makes the size and the content durable, but not the name.
     fn sync(&self) -> io::Result<()>;
+
+    /// What tells it from every other open file, if the disk knows that: its device and its inode.
+    fn identity(&self) -> io::Result<Option<(u64, u64)>> {
+        Ok(None)
+    }
 
     /// The first `length` bytes, for a quicker way to read many small parts of them. Every call must give the same length.
     fn mapping(&self, _length: usize) -> Option<Arc<Mapping>> {

@@ -107,6 +107,27 @@ impl Files {
             .map_err(|error| explain(draft.name, error))
     }
 
+    /// A file that was deleted or replaced while we held it still takes writes and syncs, but no reader and no later run
+    /// finds them. This durably gives its name to a copy of it, which `file` then is.
+    pub fn put_back_if_lost(&self, file: &mut Handle) -> Result<(), StorageError> {
+        let name = file.name;
+        let is_there = self.0.leads_to(&name.to_string(), &*file.file);
+        if is_there.map_err(|error| explain(name, error))? {
+            return Ok(());
+        }
+        tracing::warn!("{name} was deleted or replaced while it was in use; putting it back");
+        let (copy, size) = (self.draft(name)?, file.size()?);
+        for offset in (0..size).step_by(WRITE_BACK_BYTES) {
+            let mut piece = vec![0; WRITE_BACK_BYTES.min((size - offset) as usize)];
+            file.read_around_damage(offset, &mut piece)?;
+            copy.write_through(offset, &piece)?;
+        }
+        self.publish(&copy)?;
+        self.sync_names()?;
+        *file = copy;
+        Ok(())
+    }
+
     /// Replaces `to`, if there is one.
     pub fn rename(&self, from: Name, to: Name) -> Result<(), StorageError> {
         let renamed = self.0.rename(&from.to_string(), &to.to_string());

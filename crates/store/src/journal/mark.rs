@@ -29,6 +29,7 @@ pub(super) struct Mark {
 }
 
 pub(super) struct MarkFile {
+    folder: Files,
     file: Handle,
     serial: u64,
     newest: Option<Mark>,
@@ -53,6 +54,7 @@ impl MarkFile {
         }
         let newest = records.into_iter().max_by_key(|(serial, _)| *serial);
         Ok(MarkFile {
+            folder: files.clone(),
             file,
             serial: newest.map_or(0, |(serial, _)| serial),
             newest: newest.map(|(_, mark)| mark),
@@ -75,6 +77,7 @@ impl MarkFile {
         page.resize(PAGE_BYTES, 0);
         self.file.write(serial % PAGES * PAGE_BYTES as u64, &page)?;
         self.file.sync()?;
+        self.folder.put_back_if_lost(&mut self.file)?;
         (self.serial, self.newest) = (serial, Some(mark));
         Ok(())
     }

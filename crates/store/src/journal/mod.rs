@@ -31,6 +31,7 @@ const FIRST_MARKED_GENERATION: u64 = 1 << 32;
 const FIRST_JOURNAL_BYTES: u64 = 4096;
 
 pub(crate) struct VoteJournal {
+    folder: Files,
     files: [Handle; 2],
     file_bytes: u64,
     owner: PublicKey,
@@ -89,6 +90,7 @@ impl VoteJournal {
         files.sync_names()?;
         let pair = [files.create(NAMES[0])?, files.create(NAMES[1])?];
         let mut created = VoteJournal {
+            folder: files.clone(),
             files: pair,
             file_bytes,
             owner,
@@ -152,6 +154,7 @@ impl VoteJournal {
                 _ => bad_pages < 2,
             };
             let mut opened = VoteJournal {
+                folder: files.clone(),
                 files: [first, second],
                 file_bytes: options.journal_bytes,
                 owner: options.key.public(),
@@ -237,6 +240,7 @@ impl VoteJournal {
         let file = &self.files[self.current];
         file.write(self.end, &sectors)?;
         file.sync()?;
+        (self.files.iter_mut()).try_for_each(|file| self.folder.put_back_if_lost(file))?;
         self.end += sectors.len() as u64;
         self.writes += 1;
         self.check = extended(self.check, bytes);

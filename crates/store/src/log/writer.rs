@@ -99,6 +99,10 @@ impl Writer {
         finished
             .chain(self.segment.iter().filter(|_| self.unsynced))
             .try_for_each(Handle::sync)?;
+        let finished = self.finished.iter_mut().map(|finished| &mut finished.file);
+        finished
+            .chain(&mut self.segment)
+            .try_for_each(|file| self.files.put_back_if_lost(file))?;
         if self.unsynced_name {
             self.files.sync_names()?;
         }
