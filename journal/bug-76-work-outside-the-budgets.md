@@ -1,4 +1,4 @@
-# Bug 76: requests, handoffs and reads of history escaped their budgets (mended in part)
+# Bug 76: requests, handoffs and reads of history escaped their budgets
 
 ## How it showed
 
@@ -30,7 +30,17 @@ rules were taken out.
 One more thread. A payment in JSON is parsed twice. A watcher that takes over 16,000 payments a second for one validator has the rest dropped there, and sends them again.
 Retries within a client's kept part are no longer refused when the queue is half full.
 
-## Still open
+## Old ledgers on the thread that votes
 
-A member can still have old seals read on the replica's thread,
-100 times a second for each node and 300 for a firm. `a_peer_cannot_have_old_seals_read_on_the_replicas_thread` is expected to fail.
+At first a member could still have old seals read on the replica's thread, 300 times a second for a firm. Six more messages did the same with headers and certificates:
+`WantSeal`, `Waiting`, `WantCertificates`, `WantCommits`, `WantSnapshots`, and `Closed` with an old tip.
+
+The router now puts off any of these that names a ledger over 256 behind the tip. A thread of its own, the `recaller`, reads the records, with peers taking turns, and
+the message comes back with them (`replica/src/recall.rs`). It is then handled as before, so the replica still does all signing and sending.
+
+`a_peer_cannot_have_old_seals_read_on_the_replicas_thread` failed before, and passes. The tests of `old_ledgers_are_read_elsewhere.rs` go through the router, and also want the answers.
+
+It cost one more thread, and a turn's delay for those answers. Of one peer's requests, 64 may wait, and any more are lost.
+
+The last 256 ledgers are still read in place, since they were just written and the system has them in memory. So is the short list of changes of the trust map, with their edits, for
+`WantLaterEdits`, and for a `WantCommits` about an earlier map. A receipt that one of the node's own clients asks for also reads seals there, within that client's budget.

@@ -3,6 +3,7 @@
 //! The network has the firms `a` to `e`, each with one validator that needs four of the five. So two peers block a node,
 //! and one does not. The node under test is [`ME`], and it has a link to each of [`PEERS`].
 
+mod old_ledgers_are_read_elsewhere;
 mod store;
 
 use std::sync::Arc;
@@ -168,6 +169,11 @@ impl TestNode {
     pub fn measure_round_trip(&mut self, peer: &str, ms: u64) {
         let sent_ms = self.now.wall_ms - ms;
         (self.shared.peers_mut()).measured(self.now, &key(peer), sent_ms, sent_ms + ms / 2);
+    }
+
+    /// With the time between slots, it is short of processor time.
+    pub fn set_busy(&mut self, interval_ms: Option<u64>) {
+        self.shared.set_busy(interval_ms);
     }
 
     pub fn link_down(&mut self, peer: &str) {
