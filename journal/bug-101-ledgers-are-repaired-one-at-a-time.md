@@ -11,3 +11,4 @@ If the loss was first met in its middle, finding its end took one scan, which is
 **The test.** `ledgers_that_are_lost_with_their_headers_are_asked_for_many_at_once` failed before, when the store asked for nothing at all in its first scan. The outside check's seed has not been run again.
 
 **The cost.** No format changed. If only the index is lost, some ledgers may be fetched that its rebuilding would have found in the log. Like a gap, such a run waits while the node is far behind.
+A fetched ledger comes without its commit certificate, as it always did, and takes the place of a record that may have had one. A peer that asks this node for that certificate must then ask another.

@@ -12,5 +12,6 @@ by older copies while it ran, it would have trusted those. The open files of out
 back under that name, durably, and warns. Nothing is lost that way. If it cannot, as when the whole folder is gone, the sync fails and the node stops.
 
 **The tests.** `a_file_deleted_in_use_is_put_back.rs`. Four of its five tests failed before, and pass. The fifth, on the files that follow from the log, passed before too.
+The outside check's scenario held when it was run again with the same seed, though which segment it deletes depends on a race.
 
 **The cost.** Two calls of `stat` for each file at each sync, which were not measured. Putting a segment back holds up the node for as long as copying it takes. A validator now stops if its vote mark's folder is removed while it runs.

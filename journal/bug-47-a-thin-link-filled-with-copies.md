@@ -60,8 +60,6 @@ In four simulated runs of two minutes it was then at most 16 ledgers behind, and
 take 5 s longer than they can, and the ledgers' times show that the network was three windows ahead 5 s ago. In two runs it was 500 behind at worst, and level 50 s after its link got thin.
 `a_validator_that_trails_votes_again_once_its_link_is_wide` and `a_validator_that_trails_votes_again_as_soon_as_the_network_needs_it` begin that way, and failed without this.
 
-None of this has been run with real processes.
-
 ### What that cost
 
 There are two new requests, each with its reply. A node that trails does not vote. If the network comes to need it, that takes it up to 1.5 s to notice. Once its link is wide again, it votes within about 6 s.
@@ -72,6 +70,19 @@ There are two new requests, each with its reply. A node that trails does not vot
 - Asking each peer only for its own seal, while trailing, set off lockstep as soon as a blocking set had answered. Its reminders filled the link again, so a node that trails does not enter it.
 - One quick probe ended a spell of trailing on a link that was still thin, so it takes three in a row.
 - Fetching the bodies only after the seals left the node up to 18 ledgers behind, which is a whole second.
+
+### What an attack on trailing found
+
+- **A node that had only just noticed its backlog could halt the network for 10 s.** It declined live messages for that long, and only a node that already trailed stopped when the network stood still.
+  Now both do. `so_does_one_that_has_only_just_noticed_its_backlog` failed before, and passes. Ending that only until the next ledger closed was not enough: it then declined again, and the network stalled for 5.4 s.
+- **A busy machine on a wide link stopped voting.** It has a backlog too, so it trailed, and 50 ms of delay then failed every probe, for up to ten minutes. Now a backlog leads to trailing only if some reply was slow to arrive as well.
+  `a_validator_that_was_only_short_of_cores_does_not_trail` failed before, with 8 statements in 100 ledgers, and passes. A busy machine that also gets slow replies can still trail for that long, unless the network needs it.
+- **A node that was needed waited 1.5 s more after it had caught up with a network that had long stood still.** That made 5.1 s in one run. The wait now counts from when it first heard of that ledger. In six seeds the stall was 2.1 to 4.2 s.
+- **With real processes, trailing ended before the backlog had drained,** since no history got through for 3 s. Ledgers that close by that backlog now count as progress. No test in CI shows this.
+- **An honest peer could be passed over for 30 s,** if its late answer did not fit a liar's unproved headers. `nobody_is_blamed_for_a_late_answer_that_does_not_fit_anothers_unproved_headers` failed before, and passes.
+- **A `HeaderRun` that nobody had asked for was unpacked,** at 2,047 hashes for 100 KB, free of charge and on the thread that votes. It is now dropped first. This was found by reading, and has no test.
+
+In the simulator, shortages of bandwidth or cores at all seven validators, or of bandwidth at three, left all of them voting.
 
 ## Still open
 

@@ -128,7 +128,12 @@ impl Downlink {
 
     /// Whether some reply has lately been slow to arrive. That costs nothing to believe, so it needs no test.
     pub fn is_slow(&self, now: Now) -> bool {
-        self.is_thin(now) || self.busy_until_ms > 0 && now.steady_ms < self.busy_until_ms + THIN_MS
+        self.was_slow_since(now.steady_ms)
+    }
+
+    /// The same, for any time from `at_ms` on.
+    pub fn was_slow_since(&self, at_ms: u64) -> bool {
+        at_ms < self.thin_until_ms || self.busy_until_ms > 0 && at_ms < self.busy_until_ms + THIN_MS
     }
 
     pub fn is_thin(&self, now: Now) -> bool {

@@ -193,6 +193,9 @@ impl Downloads {
         let Some(first) = proved.front().map(|header| header.sequence) else {
             return;
         };
+        if self.only_from.is_some_and(|it| it != from) {
+            return;
+        }
         // A peer answers in the order in which it was asked.
         let open = self
             .asked

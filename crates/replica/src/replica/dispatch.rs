@@ -380,7 +380,11 @@ impl Replica {
             return self.on_headers(from, headers, &seals);
         }
         if let HistoryReply::HeaderRun { run, seals } = *reply {
-            return self.on_headers(from, run.headers(), &seals);
+            // Replies are not charged for, and unpacking this one takes a hash for each 48 bytes.
+            return match self.recovery.awaits_headers_from(&from) {
+                true => self.on_headers(from, run.headers(), &seals),
+                false => Ok(()),
+            };
         }
         let (cx, message) = (&mut self.shared.context(), Message::HistoryReply(reply));
         if self.availability.has_asked_for(&message) {

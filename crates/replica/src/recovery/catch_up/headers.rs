@@ -158,6 +158,10 @@ impl Recovery {
         }
     }
 
+    pub fn awaits_headers_from(&self, peer: &PublicKey) -> bool {
+        self.catch_up.owing_headers.contains(peer)
+    }
+
     /// Returns the last header, if the run is one that we asked for and follows from our tip. Seals on it will prove it.
     pub fn on_headers(
         &mut self,
@@ -192,6 +196,7 @@ impl Recovery {
                 .pass_over(cx.now, from, "its headers do not follow from ours");
             return None;
         }
+        self.note_newest(cx, last.sequence);
         let until_ms = cx.now.steady_ms + HEADERS_TIMEOUT_MS;
         self.catch_up.unproved = Some(UnprovedRun {
             peer: from,

@@ -24,15 +24,24 @@ pub(super) struct Trailing {
     mark: (u64, u64),
     /// When the live messages that we were working through last proved to be long out of date.
     swamped_ms: Option<u64>,
+    /// When we last closed a ledger by agreement.
+    agreed_ms: u64,
 }
 
 struct Spell {
     until_ms: u64,
     /// When a run of ledgers was last replayed.
     moved_ms: u64,
+    /// The last ledger of the latest run of headers, and since when we have known of it. The network may have stood still since.
+    newest: (u64, u64),
     next_probe_ms: u64,
     /// How many probes in a row have come as over a wide link.
     quick_probes: u32,
+}
+
+fn are_others_ahead(view: &View) -> bool {
+    let ahead = view.peers.at_least(view.tip() + 1);
+    !ahead.is_empty() && view.membership.is_blocking(&ahead)
 }
 
 impl Recovery {
@@ -51,6 +60,7 @@ impl Recovery {
     /// that the network had long closed them when we were windows before.
     pub fn look_for_backlog(&mut self, view: &View) {
         let (trailing, tip) = (&mut self.catch_up.trailing, view.state.tip());
+        trailing.agreed_ms = view.now.steady_ms;
         let (marked, marked_ms) = trailing.mark;
         if tip.sequence < marked + view.windows(FAR_WINDOWS) {
             return;
@@ -71,7 +81,10 @@ impl Recovery {
         let (trailing, now_ms) = (&mut self.catch_up.trailing, view.now.steady_ms);
         let has_relapsed = (trailing.level_ms.take()).is_some_and(|it| began_ms < it + RELAPSE_MS);
         let is_thin = self.sources.downlink.is_thin(view.now);
-        let was_swamped = (trailing.swamped_ms.take()).is_some_and(|it| began_ms < it + RELAPSE_MS);
+        // A machine that is short of cores has a backlog too, but its history comes quickly.
+        let was_swamped = (trailing.swamped_ms.take()).is_some_and(|it| {
+            began_ms < it + RELAPSE_MS && self.sources.downlink.was_slow_since(it)
+        });
         if let Some(spell) = &mut trailing.spell {
             spell.moved_ms = now_ms;
         } else if is_thin && has_relapsed || was_swamped {
@@ -81,6 +94,7 @@ impl Recovery {
             trailing.spell = Some(Spell {
                 until_ms: now_ms + MAX_TRAILING_MS,
                 moved_ms: now_ms,
+                newest: (view.tip(), now_ms),
                 next_probe_ms: now_ms,
                 quick_probes: 0,
             });
@@ -89,17 +103,28 @@ impl Recovery {
         }
     }
 
-    /// Stops trailing if that gets us nowhere. Returns whether it did.
+    /// Takes live messages again if declining them gets us nowhere. Returns whether it did.
     pub fn stop_trailing_if_due(&mut self, cx: &mut Context) -> bool {
-        let Some(spell) = &self.catch_up.trailing.spell else {
+        if !self.declines_live_messages(cx) {
             return false;
+        }
+        // No history gets through until the backlog of live messages has, and ledgers close by that meanwhile.
+        let agreed_ms = self.catch_up.trailing.agreed_ms;
+        let due_ms = match (&self.catch_up.trailing.spell, are_others_ahead(cx)) {
+            (None, true) => return false,
+            (None, false) => agreed_ms + SLOT_PATIENCE_MS,
+            (Some(spell), true) => spell
+                .until_ms
+                .min(spell.moved_ms.max(agreed_ms) + STARVED_MS),
+            (Some(spell), false) => {
+                let reached_ms = match spell.newest {
+                    (sequence, since_ms) if sequence == cx.tip() => since_ms,
+                    _ => spell.moved_ms.max(agreed_ms),
+                };
+                spell.until_ms.min(reached_ms + SLOT_PATIENCE_MS)
+            }
         };
-        let ahead = cx.peers.at_least(cx.tip() + 1);
-        let patience_ms = match !ahead.is_empty() && cx.membership.is_blocking(&ahead) {
-            true => STARVED_MS,
-            false => SLOT_PATIENCE_MS,
-        };
-        let is_over = cx.is_due(spell.until_ms.min(spell.moved_ms + patience_ms));
+        let is_over = cx.is_due(due_ms);
         match is_over {
             true => self.stop_trailing(cx),
             // By then a peer that had nothing new can be asked again.
@@ -125,6 +150,14 @@ impl Recovery {
                 view.tip().saturating_sub(PROBE_HEADERS) + 1
             }
             _ => view.tip() + 1,
+        }
+    }
+
+    pub(super) fn note_newest(&mut self, view: &View, sequence: u64) {
+        if let Some(spell) = &mut self.catch_up.trailing.spell
+            && spell.newest.0 != sequence
+        {
+            spell.newest = (sequence, view.now.steady_ms);
         }
     }
 

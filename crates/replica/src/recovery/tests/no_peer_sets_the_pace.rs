@@ -278,3 +278,16 @@ fn one_that_answers_just_in_time_is_not_asked_for_every_short_run() {
     }
     assert!(asked_of_it < 8, "{asked_of_it} of 40");
 }
+
+#[test]
+fn nobody_is_blamed_for_a_late_answer_that_does_not_fit_anothers_unproved_headers() {
+    let (peers, mut rng) = (so_many_peers(2), SeededRng::new([0; 32]));
+    let (mut downloads, mut sources) = (Downloads::only_from(ODD_ONE), Sources::default());
+    let (honest, now, mut forged) = (PublicKey([1; 32]), Now::default(), ledger(1).header);
+    forged.value = Hash([7; 32]);
+    let unproved = VecDeque::from([forged]);
+    let requests = downloads.requests(now, &unproved, &peers, &mut sources, &mut rng);
+    assert_eq!(requests.len(), 1);
+    downloads.receive(now, honest, vec![ledger(1)], &unproved, &mut sources);
+    assert_eq!(sources.passed_over(now).count(), 0);
+}
