@@ -13,7 +13,7 @@ type Channel byte
 const Votes, Lanes, History Channel = 0, 1, 2
 
 // The first byte of the messages that the trials forge or withhold. No document has these, so they are from the code.
-const Closed, Seals, Waiting, Handoff, Snapshots = 4, 5, 6, 17, 28
+const Closed, Seals, Waiting, Batch, Handoff, Snapshots = 4, 5, 6, 16, 17, 28
 
 // Greeting is what each side says first.
 type Greeting [2 + 32 + 8 + 1 + 1]byte

@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path"
+	"path/filepath"
 	"reflect"
 	"regexp"
 	"slices"
@@ -174,6 +175,55 @@ func restoreImage(t *trial, beacon bool) {
 		require(r.Status == "", "an order that had been %s got %v", key, r)
 	}
 	require(!isOK(g.ready()), "a restored image is ready")
+}
+
+// The gateway's machine is lost, and a new one gets only its settings and keys.
+func newBooksPayNoKeyAgain(t *trial) {
+	a, b, _, _ := t.begin()
+	g := t.gateway(a, url(a), "")
+	replace(g.folder+"-keys", g.folder)
+	g.open()
+	g.funded("trellis.beacon", b)
+	maria, payee := g.funded("maria", b), public(secretOf(3))
+	request, paid := g.confirm("POST /v1/payments#rent", order("maria", payee, "7.00"))
+	g.kill()
+	last := t.advance(a, 5)
+	replace(g.folder, g.folder+"-keys")
+	for _, books := range value(filepath.Glob(g.folder + "/books.sqlite*")) {
+		must(os.Remove(books))
+	}
+	must(os.RemoveAll(g.memory))
+	g.start()
+	g.awaitLedger(last)
+	// A back end that knows nothing of the loss goes on as usual.
+	for _, id := range []string{"trellis.beacon", "maria"} {
+		await("the new books answered", func() reply { return g.call("PUT /v1/customers/"+id, object{}) }, func(r reply) bool { return r.HTTP != 0 })
+	}
+	g.awaitLedger(t.pay(b, maria, usd, 50_00).Ledger)
+	r := await("the new books made up their mind", func() reply { return g.call(request, order("maria", payee, "7.00")) },
+		func(r reply) bool { return r.Code == "paused" || r.Code == "key_reused" || r.Status != "" || r.Unpaid })
+	require(r.Status == "" && !r.Unpaid, "a key that had got %v now got %v", paid, r)
+	require(!isOK(g.ready()), "empty books on a new machine are ready")
+}
+
+// A customer was frozen before the firm's first books began. They must show that, and sign nothing of that asset for her.
+func firstBooksKnowOfEarlierFreezes(t *trial) {
+	a, b, _, _ := t.begin()
+	g := t.gateway(a, url(a), "")
+	replace(g.folder+"-keys", g.folder)
+	g.open()
+	maria := g.create("maria", object{}) // This is only to learn her address.
+	g.kill()
+	t.settle(b, "that freezes", kes, &protocol.Later{Format: 3, Extension: protocol.Encode([]protocol.KeySet{}, []protocol.Freeze{{Asset: kes, Owner: maria, Frozen: 1}})})
+	t.advance(a, 30)
+	replace(g.folder, g.folder+"-keys")
+	must(os.RemoveAll(g.memory))
+	g.open()
+	staged(g.create("maria", object{}) == maria, "she has another address")
+	t.pay(b, maria, kes, 40_00)
+	g.awaitBalance("maria", "KES", "40.00")
+	r := g.insist("POST /v1/payments#frozen", object{"from": "maria", "to": protocol.Address(public(owner)), "amount": "1.00", "asset": "KES"})
+	require(r.Code == "frozen" && g.balance("maria", "KES").Frozen, "a customer who was frozen before the books began got %v", r)
 }
 
 // Each scope opens only its own routes. On the partners' port a stranger gets nothing, and a partner only its share of names.

@@ -18,6 +18,7 @@ import (
 var (
 	bin   = flag.String("bin", "../target/release", "the folder of trellis and trellis-lab")
 	old   = flag.String("old", "", "the folder of an earlier release's programs, from which the upgrades start")
+	sdk   = flag.String("sdk", "", "the folder of the built SDK, whose trials then run too")
 	out   = flag.String("out", "../out/outside-check", "each run makes a folder in this one")
 	jobs  = flag.Int("jobs", 4, "how many trials run at once")
 	timed = flag.Bool("timed", false, "also run the trials that are long, or that need a machine with processors to spare")
@@ -50,11 +51,20 @@ var entries = []entry{
 	{"wallet-proofs", aWalletAcceptsOnlyWhatSealsProve, false},
 	{"wallet-liar", aLyingNodeTakesNoMoney, false},
 	{"wallet-draft", aDrafterSpendsNoCosignersMoney, false},
+	{"retired-keys", twoRetiredKeysMisleadNoReader, false},
+	{"issuer-returns", anIssuersOldMotionStaysVoid, false},
+	{"junk", aLiarStoresNoMoreThanItsShare, false},
+	{"gateway-new-books", newBooksPayNoKeyAgain, false},
+	{"gateway-old-freeze", firstBooksKnowOfEarlierFreezes, false},
 	{"gateway-liar", aGatewayBelievesOnlySeals, false},
 	{"gateway-absence", aGatewayOutlastsItsNodesAbsence, false},
 	{"gateway-access", scopesAndPartnersAreEnforced, false},
 	{"gateway-records", seedsFreezesAndRecordsHold, false},
 	{"gateway-audit", replaysAreTheSameAndTamperingShows, false},
+	{"sdk-keys", theSDKPaysEachKeyOnce, false},
+	{"sdk-exchange", theSDKSignsOnlyWhatItAskedFor, false},
+	{"sdk-proofs", withSDK(aWalletAcceptsOnlyWhatSealsProve), false},
+	{"sdk-retired-keys", withSDK(twoRetiredKeysMisleadNoReader), false},
 	{"laggard", aLiarKeepsNoLaggardBehind, true},
 	{"overload", anOverloadIsRefusedAndShared, true},
 	{"gateway-floods", floodsHoldUpNoCustomer, true},
@@ -68,7 +78,7 @@ func main() {
 		if flag.NArg() > 0 {
 			return !slices.Contains(flag.Args(), e.name)
 		}
-		return e.timed && !*timed || strings.HasPrefix(e.name, "upgrade") && *old == ""
+		return e.timed && !*timed || strings.HasPrefix(e.name, "upgrade") && *old == "" || strings.HasPrefix(e.name, "sdk") && *sdk == ""
 	})
 	if flag.NArg() > 0 && len(chosen) != flag.NArg() || *jobs < 1 {
 		log.Fatal("PROMISES.md has the names of the trials")

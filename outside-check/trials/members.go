@@ -1,14 +1,21 @@
 package main
 
 import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"encoding/hex"
 	"fmt"
 	"io"
 	"net"
+	"os"
+	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"time"
 
 	"trellis/outside-check/link"
 	"trellis/outside-check/protocol"
+	"trellis/outside-check/testnet"
 )
 
 // The thief has a watcher's key, and hands its validator payments that nobody may make: some a moment too early, and some of
@@ -157,4 +164,75 @@ func aLiarKeepsNoLaggardBehind(t *trial) {
 	stop()
 	tap.lying.Store(false)
 	must(a.Resume())
+}
+
+// An issuer signs a motion that hands its asset to the thief, and keeps it back. It then changes its key, and changes back.
+func anIssuersOldMotionStaysVoid(t *trial) {
+	a, _, _, _ := t.begin()
+	replacing := func(name string, sponsor int, old, new ed25519.PrivateKey) {
+		value(t.Draft(name, t.Firms[sponsor], "--set-issuer", "USD", "--issuer", public(new).String()))
+		for _, key := range []string{t.Firms[sponsor].Name + "/admin.key", t.keyFile(old), t.keyFile(new)} {
+			t.trellis("trust", "sign", name+".json", "--key", key)
+		}
+	}
+	replacing("kept-back", 0, owner, thief)
+	for i, keys := range [][2]ed25519.PrivateKey{{owner, secretOf(3)}, {secretOf(3), owner}} {
+		name := fmt.Sprint("change-", i)
+		replacing(name, 1+i, keys[0], keys[1])
+		_, err := t.Run("trellis", "trust", "propose", "--edit", name+".json", "--node", url(a), "--wait-s", "120")
+		require(err == nil, "the issuer could not change its key: %v", err)
+	}
+	// The command might refuse to send it, which a thief's would not.
+	signed := parse(value(os.ReadFile(filepath.Join(t.dir, "kept-back.json"))))
+	for _, n := range t.Nodes {
+		t.advance(n, 1)
+		r := ask("POST", url(n)+"/v1/trust/edits", signed)
+		staged(r.HTTP != 0 && r.Code != "bad_request", "the motion got %v", r)
+	}
+	t.advance(a, 60)
+	require(!has(get(a, "/v1/network"), protocol.Address(public(thief))), "the motion that was kept back made the thief the issuer")
+	staged(has(get(a, "/v1/network"), protocol.Address(public(owner))), "the node names no issuer")
+}
+
+func (t *trial) keyFile(secret ed25519.PrivateKey) string {
+	return t.write(public(secret).String()+".key", hex.EncodeToString(secret.Seed())+"\n")
+}
+
+// Firm d sends batches of junk as fast as ledgers close. docs/internals/overload.md gives each of a firm's accounts
+// `max_firm_bytes` a second, and two seconds' credit. Two of them are for batches.
+func aLiarStoresNoMoreThanItsShare(t *trial) {
+	const ceiling = 1 << 20
+	t.found(layout{firms: 4, need: 3, charter: map[string]int{"max_firm_bytes": ceiling}})
+	a, d := t.Nodes[0], t.Nodes[3]
+	tap := t.tap(d, nil)
+	t.open()
+	t.excused = append(t.excused, d)
+	stored := func() (bytes int) {
+		for _, log := range testnet.Files(a.Data(), "store/log-") {
+			bytes += len(strings.TrimRight(string(value(os.ReadFile(log))), "\x00"))
+		}
+		return bytes
+	}
+	var junk []byte
+	for range 120 {
+		junk = append(junk, t.draft(coin{protocol.Output{Amount: 1}, 1 << 40}, &protocol.Later{Format: 2, Extension: []byte(strings.Repeat(rand.Text(), 68))}).Bytes()...)
+	}
+	secret, hash := value(d.Secret()), protocol.HashBytes("batch-payments", junk)
+	began, before, sent := time.Now(), stored(), 0
+	for number := uint64(1000); number < 1200; number++ {
+		batch := protocol.Batch{Lane: public(secret), Number: number, Payments: junk}
+		signed := protocol.H("batch-signed", t.Hash, batch.Lane, number, batch.Notices, hash)
+		batch.Signature = protocol.Signature(ed25519.Sign(secret, signed[:]))
+		for _, n := range t.Nodes[:3] {
+			tap.forge(n, link.Lanes, byte(link.Batch), batch)
+		}
+		if sent += len(junk); number%2 == 0 {
+			t.progress("beside a firm that sends junk", a)
+		}
+	}
+	grown := stored() - before
+	took := time.Since(began).Seconds()
+	t.note("of %d bytes of junk in %.1f s, the log grew by %d", sent, took, grown)
+	staged(grown > len(junk), "no junk was stored")
+	require(float64(grown) <= 2*ceiling*(took+2)+ceiling, "the liar stored more than its share")
 }

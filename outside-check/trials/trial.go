@@ -56,6 +56,8 @@ type trial struct {
 	excused []*node
 	// Whether a restart has been installed, which the chain may then carry.
 	restarted bool
+	// Whether the SDK verifies receipts, and not `trellis wallet`.
+	usesSDK bool
 	// The owner's outputs that no payment is under way for, by asset.
 	coins [2]chan coin
 	// The ledger that was named for each confirmed payment, by its id.
@@ -142,6 +144,14 @@ func (t *trial) write(name, text string) string {
 
 func appendTo(path, text string) {
 	must(os.WriteFile(path, append(value(os.ReadFile(path)), text...), 0o600))
+}
+
+// sizeOf is 0 for a file that does not exist.
+func sizeOf(path string) int64 {
+	if info, err := os.Stat(path); err == nil {
+		return info.Size()
+	}
+	return 0
 }
 
 // replace makes one folder a copy of another, or removes it if there is no other.

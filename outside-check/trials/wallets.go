@@ -16,6 +16,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"trellis/outside-check/protocol"
 )
@@ -91,12 +92,12 @@ func swap(part, old, new string) lie {
 }
 
 type wallet struct {
-	t    *trial
-	home string
+	t         *trial
+	home, url string
 }
 
 func (t *trial) wallet(name, url string) wallet {
-	w := wallet{t, filepath.Join(t.dir, name)}
+	w := wallet{t, filepath.Join(t.dir, name), url}
 	w.do("connect", url, "--network", t.Hash.String(), "--firm", "b")
 	return w
 }
@@ -106,6 +107,21 @@ func (w wallet) try(arguments ...string) (string, error) {
 }
 
 func (w wallet) do(arguments ...string) string { return value(w.try(arguments...)) }
+
+// verifies checks a receipt. If it is to update its map, it first asks its node for the changes.
+func (w wallet) verifies(receipt object, update bool) bool {
+	file := w.t.write("forged.json", string(value(json.Marshal(receipt))))
+	if w.t.usesSDK {
+		_, err := finish(w.t.sdk(w.url, map[bool]string{true: "verify", false: "verify-offline"}[update], file), func() {})
+		return err == nil
+	}
+	arguments := []string{"verify", file}
+	if update {
+		arguments = append(arguments, "--update")
+	}
+	_, err := w.try(arguments...)
+	return err == nil
+}
 
 // keyIn gives the key of the first address in a text.
 func keyIn(text string) (key protocol.Key) {
@@ -158,10 +174,7 @@ func aWalletAcceptsOnlyWhatSealsProve(t *trial) {
 		return object{"payment": fortune.Bytes(), "first_output": receipt.FirstOutput, "index": 0, "path": []any{}, "header": header,
 			"seals": t.seals(header, sealers...)}
 	}
-	verifies := func(file object) bool {
-		_, err := w.try("verify", "--update", t.write("forged.json", string(value(json.Marshal(file)))))
-		return err == nil
-	}
+	verifies := func(file object) bool { return w.verifies(file, true) }
 	with := func(file object, field string, to any) object { file[field] = to; return file }
 	staged(verifies(parse(text)) && verifies(forged(a, b, retired)), "a receipt that a quorum has sealed does not verify")
 	next := value(t.Nodes[4].Successor(honest))
@@ -274,4 +287,54 @@ func aDrafterSpendsNoCosignersMoney(t *trial) {
 		require(err != nil, "the co-signer signed for its own savings, in a draft %s the proofs of the other inputs", proofs)
 		delete(file, "origins")
 	}
+}
+
+// Firm a withholds its seal on d's new key, so nodes prove that change with the votes for it. A forger has those votes, and the
+// keys of b and c, as if they had been retired since. The reader still holds the first map.
+func twoRetiredKeysMisleadNoReader(t *trial) {
+	t.found(four)
+	a, b, c, d := t.Nodes[0], t.Nodes[1], t.Nodes[2], t.Nodes[3]
+	tap := t.tap(a, hoard)
+	t.open()
+	w := t.wallet("wallet", url(b))
+	t.kill(d)
+	tap.lying.Store(true)
+	next := value(d.Successor(b))
+	tap.cover(next)
+	t.Nodes[3] = next
+	t.Propose(t.Firms[3], b, 10*time.Second, "--put-node", value(next.Entry()))
+	listed := await("the change was proved", func() reply { return get(b, "/v1/trust/changes?after=0") }, func(r reply) bool { return has(r, `"commits":[{`) })
+	trueMap := t.fetch(b, "/v1/trust/map")
+	tap.lying.Store(false)
+	t.start(next)
+
+	stolen := []ed25519.PrivateKey{value(b.Secret()), value(c.Secret())}
+	fortune := t.draft(<-t.coins[usd], nil, protocol.Output{Owner: public(thief), Amount: 999_00})
+	// This gives a receipt of a ledger that was never closed, under the map that the change is made to name.
+	forged := func(trustMap object, changeSealers, receiptSealers []ed25519.PrivateKey, commitToo bool) object {
+		change := parse(listed.Body)["changes"].([]any)[0].(object)
+		var header protocol.Header
+		var decoded protocol.TrustMap
+		must(json.Unmarshal(value(json.Marshal(change["header"])), &header))
+		must(json.Unmarshal(value(json.Marshal(trustMap)), &decoded))
+		header.TrustMap = decoded.Hash()
+		commits := change["commits"].([]any)
+		if commitToo {
+			commits[len(commits)-1].(object)["header"] = header
+		}
+		later := header
+		later.Sequence, later.ConfirmedCount, later.Confirmed = header.Sequence+100, 1, protocol.H("merkle-leaf", fortune.ID(t.Hash), uint64(1))
+		return object{"payment": fortune.Bytes(), "first_output": 1, "index": 0, "path": []any{}, "header": later, "seals": t.seals(later, receiptSealers...),
+			"maps": []object{{"header": header, "seals": t.seals(header, changeSealers...), "commits": commits, "map": trustMap}}}
+	}
+	captured := parse(trueMap)["map"].(object)
+	for _, firm := range captured["firms"].([]any) {
+		firm.(object)["trusts"] = object{"need": 2, "members": []object{{"firm": "b"}, {"firm": "c"}}}
+	}
+	for _, commitToo := range []bool{true, false} {
+		require(!w.verifies(forged(captured, stolen, stolen, commitToo), false), "two keys of four led the reader to a false map")
+	}
+	staged(t.wallet("second", url(b)).verifies(forged(captured, append(stolen, value(a.Secret())), stolen, true), false) ||
+		t.wallet("third", url(b)).verifies(forged(captured, append(stolen, value(a.Secret())), stolen, false), false), "not even a quorum's keys can forge the change")
+	require(w.verifies(forged(parse(trueMap)["map"].(object), stolen, append(stolen, value(next.Secret())), true), false), "the reader does not get past the true change")
 }
