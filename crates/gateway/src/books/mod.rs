@@ -18,6 +18,9 @@ mod coins;
 mod compliance;
 mod customers;
 mod doubts;
+mod fingerprint;
+mod fingerprint_file;
+mod forgotten;
 mod freezes;
 mod inquiries;
 mod mark;
@@ -26,6 +29,7 @@ mod orders;
 mod particulars;
 mod policy;
 mod posting;
+mod predecessors;
 mod queues;
 mod refunds;
 mod replay;
@@ -37,6 +41,7 @@ mod search;
 mod statement;
 #[cfg(test)]
 mod tests;
+mod twins;
 mod witness;
 
 use std::path::PathBuf;
@@ -52,6 +57,7 @@ use trellis_ledger::{AssetRules, Genesis, Hash, PublicKey, Rulebook};
 pub use self::alarms::{Alarms, Standing};
 use self::audit_log::AuditLog;
 use self::bulk::Bulk;
+use self::fingerprint_file::FingerprintFile;
 use self::mark::{Mark, Witness};
 pub use self::orders::{
     Claim, Countersign, Decision, DeskLeg, Freezing, Lease, Order, Origin, Pay, Recipient,
@@ -68,7 +74,7 @@ pub use self::search::{PaymentFilter, PaymentPage};
 pub use self::statement::{Line, Period, Statement};
 pub use self::witness::BEACON;
 use crate::SetupError;
-use crate::clock::Moment;
+use crate::clock::{Moment, Pulse};
 use crate::config::Compliance;
 use crate::database::{Cell, Database, DatabaseError, Result, Session};
 use crate::keys::Keys;
@@ -86,11 +92,17 @@ pub struct Books {
     /// Whether to record events for a webhook.
     has_webhook: bool,
     started: Moment,
+    pulse: Pulse,
     mark: Mark,
+    /// Beside that mark, for an operator's commands, which have no witness.
+    decisions_mark: Mark,
+    fingerprint_file: FingerprintFile,
     /// An operator's command has none.
     witness: OnceLock<Witness>,
     /// Whether this gateway still waits to learn that the books are no older ones.
     is_unsure: AtomicBool,
+    /// Whether it waits to learn that from the beacon.
+    asks_the_beacon: AtomicBool,
     policy: Option<Policy>,
     /// Stands for the rules that this gateway has put in force. An operator's command has none.
     rules: OnceLock<String>,
@@ -155,6 +167,12 @@ impl Books {
         // Before the database is looked at, so that the mark says nothing of what a twin does meanwhile.
         let path = &owner.last_ledger_file;
         let mark = Mark::open(path).map_err(|error| SetupError::file(path, error))?;
+        let beside = path.with_added_extension("decisions");
+        let decisions_mark =
+            Mark::open(&beside).map_err(|error| SetupError::file(&beside, error))?;
+        let beside = path.with_added_extension("fingerprint");
+        let fingerprint_file =
+            FingerprintFile::open(&beside).map_err(|error| SetupError::file(&beside, error))?;
         let found = match migrate(&database).await? {
             Some(found) => found,
             None => found(&database, &owner, &mark, opening.await?).await?,
@@ -194,7 +212,11 @@ impl Books {
             network: owner.network,
             has_webhook: owner.has_webhook,
             started,
+            pulse: Pulse::default(),
             mark,
+            decisions_mark,
+            fingerprint_file,
+            asks_the_beacon: AtomicBool::new(false),
             witness: OnceLock::new(),
             is_unsure: AtomicBool::new(false),
         };
@@ -212,6 +234,10 @@ impl Books {
 
     pub fn seeds(&self) -> &Seeds {
         &self.seeds
+    }
+
+    pub fn pulse(&self) -> &Pulse {
+        &self.pulse
     }
 
     pub fn network(&self) -> Hash {
@@ -311,6 +337,9 @@ async fn found(
         )
         .await?;
     save_trust(&mut session, &opening.trust).await?;
+    let sql = "INSERT INTO watch (id, founded_in, seem_first) VALUES (1, $1, 1)";
+    let boot = mark::this_boot(&owner.keys);
+    session.execute(sql, vec![boot.as_str().into()]).await?;
     if mark.get() > 0 {
         let what = "The books are new, but this gateway has had others. Check `database`.";
         rows::suspect_restore(&mut session, vec![what.into()]).await?;

@@ -22,6 +22,25 @@ fn a_good_slot_takes_three_statements() {
 }
 
 #[test]
+fn a_pledge_counts_as_an_acceptance_toward_a_quorum_but_convinces_nobody() {
+    let mut node = Bench::new();
+    (1..3).for_each(|peer| node.slot.receive_pledge(NodeId(peer), X));
+    node.slot.receive_pledge(NodeId(3), Y);
+    assert_eq!(node.advance(), []);
+    let said = node.show(certificate(&[1, 2, 3], commit(1, X)));
+    assert_eq!((said, node.slot.externalized()), (vec![Accept(X)], Some(X)));
+}
+
+#[test]
+fn a_node_that_has_pledged_a_value_accepts_no_other() {
+    let mut node = Bench::new();
+    node.slot.bind_to(X);
+    assert_eq!(node.hear(&[1, 2, 3], Accept(Y)), []);
+    assert_eq!(node.show(certificate(&[1, 2, 3], commit(1, Y))), []);
+    assert_eq!(node.slot.accepted(), None);
+}
+
+#[test]
 fn a_node_prepares_only_its_leaders_value_and_only_one_in_a_round() {
     let mut node = Bench::new();
     assert_eq!(node.hear(&[2, 3], prepare(1, Y)), []);
@@ -61,6 +80,27 @@ fn a_later_round_needs_a_value_prepared_since_the_highest_lock() {
     node.slot.propose(Y);
     let said = node.show(certificate(&[1, 2, 3], request(4, 2)));
     assert_eq!(said, [request(4, 0), prepare(4, X)]);
+}
+
+#[test]
+fn the_votes_of_a_blocking_set_stand_in_for_a_certificate_but_not_for_the_body_or_the_clock() {
+    for (held, timely) in [(u32::MAX, u32::MAX), (0, u32::MAX), (u32::MAX, 0)] {
+        let mut node = Bench::new();
+        (node.bodies.held, node.bodies.timely) = (held, timely);
+        node.show(certificate(&[1, 2, 3], request(3, 2)));
+        assert_eq!(node.hear(&[3], prepare(3, X)), []);
+        assert_eq!(node.hear(&[1], prepare(2, X)), []);
+        let said = node.hear(&[2], prepare(3, X));
+        assert_eq!(said.contains(&prepare(3, X)), held & timely != 0);
+    }
+}
+
+#[test]
+fn a_waiting_node_skips_past_the_locks_of_a_blocking_set_but_no_further_than_all_of_it() {
+    let mut node = Bench::new();
+    assert_eq!(node.wait(), [request(2, 0)]);
+    assert_eq!(node.hear(&[1], request(900, 899)), []);
+    assert_eq!(node.hear(&[2], request(6, 5)), [request(6, 0)]);
 }
 
 #[test]

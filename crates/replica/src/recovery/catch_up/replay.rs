@@ -69,8 +69,8 @@ impl Recovery {
     /// After a run has been replayed. Returns whether that was the last.
     pub fn finish_if_level(&mut self, view: &View) -> bool {
         let is_level = !view.is_behind_by(FAR_WINDOWS);
-        if is_level {
-            self.catch_up.began = None;
+        if let Some(began) = self.catch_up.began.take_if(|_| is_level) {
+            self.trail_after_relapse(view, began.at_ms);
         }
         is_level
     }
@@ -105,7 +105,9 @@ impl Recovery {
                     downloads,
                     has_moved: false,
                     is_fallback: true,
+                    looked_until_ms: 0,
                 }),
+                early: None,
                 backing: Default::default(),
                 later_keys: Default::default(),
             });
