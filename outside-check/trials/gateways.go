@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"encoding/json"
+	"encoding/xml"
 	"fmt"
 	"io"
 	"net"
@@ -14,6 +15,7 @@ import (
 	"reflect"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -369,6 +371,27 @@ func seedsFreezesAndRecordsHold(t *trial) {
 	g.confirm("POST /v1/payments#thawed", shillings)
 	g.awaitBalance("maria", "KES", "39.00")
 	g.reconciles()
+	g.statementShows("maria", "USD", 100_00)
+	g.statementShows("maria", "KES", 39_00)
+}
+
+// statementShows requires that a customer's entries since yesterday lead from nothing to this many cents.
+func (g *gateway) statementShows(id, asset string, cents int) {
+	type line struct{ Amt, CdtDbtInd string }
+	var statement struct {
+		Balances []line `xml:"BkToCstmrStmt>Stmt>Bal"`
+		Entries  []line `xml:"BkToCstmrStmt>Stmt>Ntry"`
+	}
+	sum := func(lines ...line) (total int) {
+		for _, l := range lines {
+			total += map[string]int{"CRDT": 1, "DBIT": -1}[l.CdtDbtInd] * value(strconv.Atoi(strings.Replace(l.Amt, ".", "", 1)))
+		}
+		return total
+	}
+	day := func(from int) string { return time.Now().UTC().AddDate(0, 0, from).Format(time.DateOnly) }
+	r := g.insist(fmt.Sprintf("GET /v1/customers/%s/statement.xml?asset=%s&first_day=%s&last_day=%s", id, asset, day(-1), day(0)), nil)
+	require(xml.Unmarshal(r.Body, &statement) == nil && len(statement.Balances) == 2, "a statement is %v", r)
+	require(sum(statement.Balances[0]) == 0 && sum(statement.Entries...) == cents && sum(statement.Balances[1]) == cents, "%s has %d cents, and the statement %v", id, cents, statement)
 }
 
 // A webhook is replayed, and then someone changes one letter of the audit log in the database's file.

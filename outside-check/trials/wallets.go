@@ -296,7 +296,7 @@ func twoRetiredKeysMisleadNoReader(t *trial) {
 	a, b, c, d := t.Nodes[0], t.Nodes[1], t.Nodes[2], t.Nodes[3]
 	tap := t.tap(a, hoard)
 	t.open()
-	w := t.wallet("wallet", url(b))
+	w, control := t.wallet("wallet", url(b)), t.wallet("control", url(b))
 	t.kill(d)
 	tap.lying.Store(true)
 	next := value(d.Successor(b))
@@ -334,7 +334,6 @@ func twoRetiredKeysMisleadNoReader(t *trial) {
 	for _, commitToo := range []bool{true, false} {
 		require(!w.verifies(forged(captured, stolen, stolen, commitToo), false), "two keys of four led the reader to a false map")
 	}
-	staged(t.wallet("second", url(b)).verifies(forged(captured, append(stolen, value(a.Secret())), stolen, true), false) ||
-		t.wallet("third", url(b)).verifies(forged(captured, append(stolen, value(a.Secret())), stolen, false), false), "not even a quorum's keys can forge the change")
+	staged(control.verifies(forged(captured, append(stolen, value(a.Secret())), stolen, true), false), "not even a quorum's keys can forge the change")
 	require(w.verifies(forged(parse(trueMap)["map"].(object), stolen, append(stolen, value(next.Secret())), true), false), "the reader does not get past the true change")
 }
