@@ -37,7 +37,7 @@ pub(crate) fn in_the_log(
     roster: &Roster,
     header: Header,
 ) -> Result<Option<Commit>, Halt> {
-    let Some(certificate) = view.chain.history().certificate(header.sequence)? else {
+    let Some(certificate) = view.chain.certificate(header.sequence)? else {
         return Ok(None);
     };
     let Some(Claim::Committed(ballot)) = certificate.claim() else {

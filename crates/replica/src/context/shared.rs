@@ -15,6 +15,7 @@ use super::{Context, Outbox};
 use crate::chain::Chain;
 use crate::disk::{Disk, DiskState};
 use crate::peers::Peers;
+use crate::recall::Record;
 use crate::rng::SeededRng;
 use crate::{
     Certificate, Config, Counters, Effect, Halt, JournalEntry, Now, Storage, StorageError,
@@ -188,6 +189,10 @@ impl Shared {
         self.chain.read_fetched_ledgers()
     }
 
+    pub fn set_recalled(&mut self, records: Vec<Record>) {
+        self.chain.set_recalled(records);
+    }
+
     pub fn set_time(&mut self, now: Now) {
         self.now = now;
     }
@@ -200,6 +205,11 @@ impl Shared {
             self.peers.floods(&peer, now.steady_ms + TOKEN_BURST_MS);
             self.outbox.subscriptions.cancel(&peer);
         }
+    }
+
+    /// Gives the time between slots while we are short of processor time, and otherwise `None`.
+    pub fn set_busy(&mut self, interval_ms: Option<u64>) {
+        self.outbox.rate_limits.busy_interval_ms = interval_ms;
     }
 
     pub fn deadline(&self) -> u64 {
