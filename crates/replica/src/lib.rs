@@ -79,6 +79,7 @@ mod header_run;
 mod history;
 mod joining;
 mod map_history;
+mod recall;
 mod safety_check;
 
 #[cfg(test)]
@@ -107,6 +108,7 @@ pub use message::{
 pub use now::Now;
 pub use outline::{Outline, ShortIds};
 pub use pledge::Pledge;
+pub use recall::{Recall, Recalled};
 pub use recovery_response::RecoveryResponse;
 pub use replica::Replica;
 pub use safety_check::{CheckTier, SafetyCheck, SafetyResult};

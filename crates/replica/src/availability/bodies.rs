@@ -6,13 +6,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use trellis_ledger::{BatchRef, Hash, Ledger, Proposal, PublicKey};
+use trellis_ledger::{Batch, BatchRef, Hash, Ledger, Proposal, PublicKey};
 
 use super::Availability;
 use super::fetching::Fetch;
+use super::hold_ups::HoldUps;
 use super::holdings::Holdings;
-use super::limits::{LAST_CLOSE_TIME_MS, MAX_PROPOSALS_PER_PROPOSER};
-use super::outcomes::{Foreseen, foresee};
+use super::limits::{
+    LARGE_BATCH_BYTES, LAST_CLOSE_TIME_MS, MAX_PROPOSALS_PER_PROPOSER, MAX_SENT_ORPHANS,
+    SURELY_ARRIVED_MS,
+};
+use super::outcomes::{Foreseen, carries_a_restart, foresee};
 use super::pool::{Lookup, Pool};
 use super::storing::{self, Payer};
 use crate::bodies::{BodyEvent, ProposalRequest, Want};
@@ -33,6 +37,11 @@ pub(super) struct Body {
 }
 
 impl Body {
+    /// Whether it lacked `batch` when we last looked.
+    pub fn lacked(&self, batch: &Batch) -> bool {
+        (self.lacked.as_ref()).is_some_and(|(_, missing)| missing.contains(&batch.hash()))
+    }
+
     /// The batches that it lacks, if there are any and it may yet turn out valid.
     fn worth_fetching(&mut self, view: &View, pool: &Pool) -> Option<Vec<Hash>> {
         let version = pool.version(view.state);
@@ -46,6 +55,14 @@ impl Body {
         }
         self.lacked.as_ref().map(|(_, missing)| missing.clone())
     }
+}
+
+/// What was found of a proposal's signature.
+#[derive(PartialEq, Eq)]
+pub(super) enum Admitted {
+    Signed,
+    Forged,
+    Unchecked,
 }
 
 /// What we hold and lack for one open slot.
@@ -64,6 +81,7 @@ pub(super) struct SlotBodies {
     /// Batches that our neighbours could not supply in time, so that they held up our vote.
     pub late: BTreeSet<Hash>,
     pub holdings: Holdings,
+    pub hold_ups: HoldUps,
     /// Whether the driver has been told that the decided ledger is waiting for signature checks.
     pub checks_hurried: bool,
 }
@@ -99,7 +117,8 @@ impl Availability {
                 .early
                 .values_mut()
                 .filter_map(|kept| kept.remove(&slot));
-            for proposal in Vec::from_iter(early) {
+            let logged = self.logged.extract_if(.., |it| it.value.sequence == slot);
+            for proposal in Vec::from_iter(logged.chain(early)) {
                 self.admit(view, proposal);
             }
             let arrived_ms = view.now.steady_ms;
@@ -110,7 +129,7 @@ impl Availability {
     }
 
     /// Takes a proposal into its slot if that is open, and otherwise keeps it until then.
-    pub(super) fn admit(&mut self, view: &View, proposal: Proposal) {
+    pub(super) fn admit(&mut self, view: &View, proposal: Proposal) -> Admitted {
         let (slot, hash) = (proposal.value.sequence, proposal.value.hash());
         let Some(open) = self.slots.get_mut(&slot) else {
             let kept = self.early.entry(proposal.value.proposer).or_default();
@@ -118,11 +137,14 @@ impl Availability {
             if kept.len() as u64 > view.window() {
                 kept.pop_first();
             }
-            return;
+            return Admitted::Unchecked;
         };
         // A wrong manifest says nothing about the value, which someone else may still supply whole.
-        if open.bodies.contains_key(&hash) || !proposal.is_whole() || !proposal.value.is_signed() {
-            return;
+        if open.bodies.contains_key(&hash) || !proposal.is_whole() {
+            return Admitted::Unchecked;
+        }
+        if !proposal.value.is_signed() {
+            return Admitted::Forged;
         }
         let valid = view
             .state
@@ -143,6 +165,7 @@ impl Availability {
                 lacked: None,
             },
         );
+        Admitted::Signed
     }
 
     pub(super) fn on_proposal(&mut self, cx: &mut Context, from: &PublicKey, proposal: Proposal) {
@@ -160,13 +183,19 @@ impl Availability {
             cx.relay(from, from, bytes, || Message::Proposal(proposal.clone()));
         }
         let is_wanted = has_room || self.is_fetching(&proposal.value);
+        // As with batches, a liar's forgeries must not keep from us what we have asked for.
+        if cx.has_forged(from, &proposer) && !self.is_fetching(&proposal.value) {
+            return;
+        }
         let late = self.outlines.finish(&proposal, is_direct);
         match self.slots.get_mut(&slot) {
             Some(open) if is_wanted => {
                 open.late.extend(late);
-                self.admit(cx, proposal)
+                if self.admit(cx, proposal) == Admitted::Forged {
+                    cx.note_forgery(from, &proposer);
+                }
             }
-            None if has_room && is_direct => self.admit(cx, proposal),
+            None if has_room && is_direct => _ = self.admit(cx, proposal),
             _ => {}
         }
     }
@@ -272,6 +301,7 @@ impl Availability {
         };
         let (slot, hash) = (request.slot, proposal.value.hash());
         let message = announcement(cx, &proposal);
+        self.send_orphans(cx, &proposal);
         self.admit(cx, proposal);
         self.validate(cx, slot, hash)?;
         if self
@@ -284,6 +314,28 @@ impl Availability {
             cx.broadcast(message);
         }
         Ok(Some(hash))
+    }
+
+    /// A validator that crashes may have sent its last batch to us alone. If it is gone, and that batch is still waiting,
+    /// everyone would have to ask for it. So a few small ones go ahead of our proposal.
+    fn send_orphans(&self, cx: &mut Context, proposal: &Proposal) {
+        let (view, listed) = (**cx, proposal.manifest.iter());
+        let is_orphan = |batch: &&Batch| {
+            batch.lane() != view.key
+                && !view.peers.is_linked(&batch.lane())
+                && batch.size() < LARGE_BATCH_BYTES
+                && (self.pool.delivered_ms(batch))
+                    .is_some_and(|ms| ms + SURELY_ARRIVED_MS < view.now.steady_ms)
+        };
+        let orphans = listed
+            .filter_map(|it| self.pool.get(&it.hash))
+            .filter(is_orphan);
+        for batch in orphans.take(MAX_SENT_ORPHANS) {
+            cx.send_to(
+                view.membership.federation.voters() - view.membership.only_me(),
+                Message::Batch(batch.clone()),
+            );
+        }
     }
 
     fn sign_proposal(
@@ -321,9 +373,13 @@ impl Availability {
 
     fn choose_batches(&mut self, cx: &mut Context, slot: u64) -> Vec<BatchRef> {
         let tie_break = cx.rng.next_u64();
-        let stops = self.slots[&slot]
-            .holdings
-            .first_scarce_batches(cx, &self.pool);
+        let mut stops = self.first_scarce_batches(cx, slot);
+        if self.holds_restarts_back() {
+            for batch in self.pool.iter().filter(|it| carries_a_restart(it)) {
+                let stop = stops.entry(batch.lane()).or_insert(u64::MAX);
+                *stop = batch.number().min(*stop);
+            }
+        }
         let pool = self.pool.authenticate(cx.network);
         pool.choose(cx.state, cx.charter(), slot, &stops, tie_break)
     }

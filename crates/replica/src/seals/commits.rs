@@ -16,7 +16,7 @@ impl Seals {
         if !(1..=cx.tip()).contains(&slot) {
             return Ok(());
         }
-        let mut commits = cx.chain.history().commits_at_hand(slot)?;
+        let mut commits = cx.chain.commits(slot)?;
         if commits.is_empty()
             && let Some(roster) = roster_of_slot(cx, slot)?
         {
