@@ -6,7 +6,7 @@ mod fuzzer;
 mod rules_keep_their_promises;
 mod slow_peers_cost_no_round;
 
-use fuzzer::{Map, fuzz, nodes_of};
+use fuzzer::{FIRST_WITH_PLEDGES, Map, fuzz, nodes_of};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use trellis_quorum::Fbas;
@@ -18,6 +18,12 @@ fn no_schedule_forks_or_wedges_a_slot() {
     let reached = [report.healed, report.restarted, report.permitted_forks];
     let mut counts = reached.iter().chain(&report.paths);
     assert!(counts.all(|count| *count > 0), "{report}");
+}
+
+#[test]
+fn no_schedule_with_pledges_forks_or_wedges_a_slot() {
+    let report = fuzz(FIRST_WITH_PLEDGES..FIRST_WITH_PLEDGES + 20_000, false);
+    assert!(report.failures.is_empty() && report.pledged > 0, "{report}");
 }
 
 #[test]
