@@ -8,6 +8,6 @@ and one more. On busy machines 13 ledgers take over 5 s, since only a few slots 
 
 **The fix.** A handoff is also given up once a ledger that was proposed two intervals and 600 ms after it has left it out. As before, that takes 1.5 s at least.
 
-**The test.** `a_lost_handoff_goes_elsewhere_in_time_though_ledgers_are_far_apart`. The run at full size was not repeated for this change alone.
+**The test.** `a_lost_handoff_goes_elsewhere_in_time_though_ledgers_are_far_apart`, which fails without the rule. The run at full size was not repeated for this change alone.
 
 **The cost.** A packer that is only slow loses its turn sooner, and its payments are then packed twice. No format changed.

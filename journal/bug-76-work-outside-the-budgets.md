@@ -42,5 +42,12 @@ the message comes back with them (`replica/src/recall.rs`). It is then handled a
 
 It cost one more thread, and a turn's delay for those answers. Of one peer's requests, 64 may wait, and any more are lost.
 
-The last 256 ledgers are still read in place, since they were just written and the system has them in memory. So is the short list of changes of the trust map, with their edits, for
-`WantLaterEdits`, and for a `WantCommits` about an earlier map. A receipt that one of the node's own clients asks for also reads seals there, within that client's budget.
+The last 256 ledgers are still read in place, since they were just written and the system has them in memory. A `WantCommits` about an earlier map has that map worked out there,
+from a list in memory. A receipt that one of the node's own clients asks for also reads seals there, within that client's budget.
+
+## What an attack on that mend found
+
+- `WantCommits` still had up to 16 values read on the replica's thread, and `WantLaterEdits` up to 63 edits. Both are now recalled.
+- `Closed` costs no token, and its recall came before the charge for comparing tips. So a peer could have four times as many old headers read as before. The recall now costs one.
+
+The three new tests in `old_ledgers_are_read_elsewhere.rs` failed without these rules, and the three older ones fail if nothing is recalled.

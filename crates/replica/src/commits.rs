@@ -43,7 +43,7 @@ pub(crate) fn in_the_log(
     let Some(Claim::Committed(ballot)) = certificate.claim() else {
         return Ok(None);
     };
-    let value = view.chain.history().value_at_hand(header.sequence)?;
+    let value = view.chain.value(header.sequence)?;
     let votes = certificate.statements().map(|signed| {
         let signer =
             (signed.node.index() < roster.node_count()).then(|| roster.key(signed.node))?;

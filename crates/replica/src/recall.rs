@@ -1,9 +1,8 @@
 //! Reading what a peer's message needs of old ledgers. Those are on the disk alone, and votes must not wait for it. So
 //! the message leaves the replica, and comes back with the records.
 
-use std::ops::Range;
-
-use trellis_ledger::{Commit, Header, MAX_WINDOW, PublicKey, Seal};
+use trellis_ledger::trust::SignedEdit;
+use trellis_ledger::{Commit, Header, MAX_WINDOW, PublicKey, Seal, Value};
 
 use crate::{Certificate, History, Message, StorageError};
 
@@ -12,7 +11,7 @@ use crate::{Certificate, History, Message, StorageError};
 pub struct Recall {
     pub from: PublicKey,
     pub(crate) message: Message,
-    pub(crate) ledgers: Range<u64>,
+    pub(crate) ledgers: Vec<u64>,
 }
 
 /// The outcome of [`Recall::read`].
@@ -30,10 +29,12 @@ pub(crate) struct Record {
     pub seals: Vec<Seal>,
     pub certificate: Option<Certificate>,
     pub commits: Vec<Commit>,
+    pub value: Option<Value>,
+    pub change_of_keys: Option<SignedEdit>,
 }
 
 /// The ledgers that are read in order to handle `message`, where `window` slots are open at once.
-pub(crate) fn ledgers_named_by(message: &Message, window: u64) -> Range<u64> {
+pub(crate) fn ledgers_named_by(message: &Message, window: u64) -> Vec<u64> {
     let (first, count) = match message {
         Message::WantSeals(sequence)
         | Message::WantSeal(sequence)
@@ -43,12 +44,12 @@ pub(crate) fn ledgers_named_by(message: &Message, window: u64) -> Range<u64> {
         Message::WantCommits(last) => (last.saturating_sub(MAX_WINDOW), MAX_WINDOW.min(*last) + 1),
         _ => (0, 0),
     };
-    first..first.saturating_add(count)
+    Vec::from_iter(first..first.saturating_add(count))
 }
 
 impl Recall {
     pub fn read(self, history: &dyn History) -> Recalled {
-        let records = self.ledgers.clone().map(|it| self.read_one(history, it));
+        let records = self.ledgers.iter().map(|it| self.read_one(history, *it));
         Recalled {
             records: records.collect(),
             recall: self,
@@ -72,9 +73,15 @@ impl Recall {
             }
             Message::WantCommits(last) => {
                 record.certificate = history.certificate(sequence)?;
+                if record.certificate.is_some() {
+                    record.value = history.value_at_hand(sequence)?;
+                }
                 if sequence == *last {
                     record.commits = history.commits_at_hand(sequence)?;
                 }
+            }
+            Message::WantLaterEdits { .. } => {
+                record.change_of_keys = history.change_of_keys(sequence)?
             }
             _ => {}
         }

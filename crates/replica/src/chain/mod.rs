@@ -12,10 +12,10 @@ mod tests;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use trellis_ledger::trust::{Restarts, Roster};
+use trellis_ledger::trust::{Restarts, Roster, SignedEdit};
 use trellis_ledger::{
     Applied, Batch, Checked, Commit, Diverged, Genesis, Hash, Header, Ledger, Output, Payment,
-    PaymentView, Proposal, PublicKey, Rejection, Seal, State, Summary,
+    PaymentView, Proposal, PublicKey, Rejection, Seal, State, Summary, Value,
 };
 
 use self::clock::LedgerClock;
@@ -220,7 +220,7 @@ impl Chain {
         }
     }
 
-    /// Those in the log. Like the next two, it takes what was recalled in place of a read.
+    /// Those in the log. Like the next four, it takes what was recalled in place of a read.
     pub fn seals(&self, sequence: u64) -> Result<Vec<Seal>, StorageError> {
         let recalled = self.recalled(sequence).map(|it| Ok(it.seals.clone()));
         recalled.unwrap_or_else(|| self.history.seals_at_hand(sequence))
@@ -234,6 +234,17 @@ impl Chain {
     pub fn commits(&self, sequence: u64) -> Result<Vec<Commit>, StorageError> {
         let recalled = self.recalled(sequence).map(|it| Ok(it.commits.clone()));
         recalled.unwrap_or_else(|| self.history.commits_at_hand(sequence))
+    }
+
+    pub fn value(&self, sequence: u64) -> Result<Option<Value>, StorageError> {
+        let recalled = self.recalled(sequence).map(|it| Ok(it.value.clone()));
+        recalled.unwrap_or_else(|| self.history.value_at_hand(sequence))
+    }
+
+    pub fn change_of_keys(&self, sequence: u64) -> Result<Option<SignedEdit>, StorageError> {
+        let recalled = self.recalled(sequence);
+        let recalled = recalled.map(|it| Ok(it.change_of_keys.clone()));
+        recalled.unwrap_or_else(|| self.history.change_of_keys(sequence))
     }
 
     /// Whether reading this ledger's records may have to wait for the disk.

@@ -39,7 +39,9 @@ use crate::progress::SlotProgress;
 use crate::vote_journal::VoteJournal;
 use crate::{CatchUpStatus, Effect, Halt, HistoryReply, HistoryRequest, JournalEntry, Message};
 
-pub(crate) use catch_up::{LaterSeals, ReplayBudget, Replayable, SealsWanted, SuccessorsWanted};
+pub(crate) use catch_up::{
+    LaterSeals, ReplayBudget, Replayable, SealsWanted, SuccessorsWanted, later_changes_of_keys,
+};
 pub(crate) use overriding::Advice;
 pub(crate) use proof::Records;
 

@@ -8,7 +8,7 @@ use crate::admission::Submitter;
 use crate::chain::LAST_WINDOWS;
 use crate::context::{Cause, Cost, OVERDUE_MS};
 use crate::recall::ledgers_named_by;
-use crate::recovery::Records;
+use crate::recovery::{Records, later_changes_of_keys};
 use crate::seals::Received;
 use crate::{
     Effect, Envelope, Halt, HistoryReply, Input, JournalEntry, Message, Now, Recall, Recalled, Try,
@@ -65,9 +65,17 @@ impl Replica {
         if !cx.charge(&from, Cost::of(&message), cause) {
             return Ok(());
         }
-        let ledgers = ledgers_named_by(&message, cx.window());
-        if ledgers.is_empty() || !cx.chain.needs_recall(ledgers.start) {
+        let ledgers = match message {
+            Message::WantLaterEdits { tip } => later_changes_of_keys(cx, &from, tip),
+            _ => ledgers_named_by(&message, cx.window()),
+        };
+        if !ledgers.iter().any(|it| cx.chain.needs_recall(*it)) {
             return self.route(from, message);
+        }
+        // A tip is free, but the read of an old one is not. It may be an answer that we are waiting for.
+        let is_unpaid = matches!(message, Message::Closed { .. });
+        if is_unpaid && !cx.charge(&from, Cost::SIGNATURE, Cause::Fetch) {
+            return Ok(());
         }
         cx.emit(Effect::Recall(Box::new(Recall {
             from,

@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex};
 
 use trellis_ledger::snapshot::{Manifest, Part, Schedule, Snapshot};
+use trellis_ledger::trust::SignedEdit;
 use trellis_ledger::{
     Applied, Batch, Commit, Genesis, Header, Ledger, MapChanges, Output, Proposal, Seal, State,
 };
@@ -25,8 +26,10 @@ struct Contents {
     ledgers: BTreeMap<u64, Ledger>,
     seals: BTreeMap<u64, Vec<Seal>>,
     seal_reads: usize,
-    /// Of headers, ledgers and certificates.
+    /// Of headers, ledgers, certificates and edits.
     ledger_reads: usize,
+    certificates: BTreeMap<u64, Certificate>,
+    changes_of_keys: BTreeMap<u64, SignedEdit>,
     map_changes: MapChanges,
 }
 
@@ -49,6 +52,16 @@ impl MemoryStore {
     pub fn reads(&self) -> usize {
         let contents = self.contents.lock().unwrap();
         contents.seal_reads + contents.ledger_reads
+    }
+
+    pub fn keep_certificate(&self, sequence: u64, certificate: Certificate) {
+        let mut contents = self.contents.lock().unwrap();
+        contents.certificates.insert(sequence, certificate);
+    }
+
+    pub fn keep_change_of_keys(&self, sequence: u64, signed: SignedEdit) {
+        let mut contents = self.contents.lock().unwrap();
+        contents.changes_of_keys.insert(sequence, signed);
     }
 
     fn with<T>(&self, work: impl FnOnce(&mut Contents) -> T) -> Stored<T> {
@@ -174,8 +187,14 @@ impl History for MemoryStore {
         self.with(|it| it.ledgers.get(&sequence).cloned())
     }
 
-    fn certificate(&self, _: u64) -> Stored<Option<Certificate>> {
-        self.with(|it| it.ledger_reads += 1).map(|()| None)
+    fn certificate(&self, sequence: u64) -> Stored<Option<Certificate>> {
+        self.with(|it| it.ledger_reads += 1)?;
+        self.with(|it| it.certificates.get(&sequence).cloned())
+    }
+
+    fn change_of_keys(&self, sequence: u64) -> Stored<Option<SignedEdit>> {
+        self.with(|it| it.ledger_reads += 1)?;
+        self.with(|it| it.changes_of_keys.get(&sequence).cloned())
     }
 
     fn stranded_ledger(&self, _: u64) -> Stored<Option<Ledger>> {

@@ -161,6 +161,20 @@ fn by_name(view: &View, nodes: &NodeSet, later: &Roster) -> NodeSet {
     named.collect()
 }
 
+/// The ledgers after `tip` in which the firm of `peer`, or one that it trusts, has changed its keys.
+pub(crate) fn later_changes_of_keys(view: &View, peer: &PublicKey, tip: u64) -> Vec<u64> {
+    let roster = view.state.roster();
+    let Some(node) = roster.id(peer) else {
+        return Vec::new();
+    };
+    let firms = roster.firm_names(&roster.fbas().quorum_set(node).members().with(node));
+    let changes = view.state.map_changes().iter().filter(|(header, edit)| {
+        header.sequence > tip && edit.change.is_of_keys() && firms.contains(&edit.firm)
+    });
+    let ledgers = changes.map(|(header, _)| header.sequence);
+    ledgers.take(MAX_LATER_EDITS - 1).collect()
+}
+
 /// `peer` is stuck at ledger `tip`.
 pub(in crate::recovery) fn send_later_edits(
     cx: &mut Context,
@@ -171,14 +185,10 @@ pub(in crate::recovery) fn send_later_edits(
     let Some(node) = roster.id(&peer) else {
         return Ok(());
     };
-    let firms = roster.firm_names(&roster.fbas().quorum_set(node).members().with(node));
-    let changes = cx.state.map_changes().iter().filter(|(header, edit)| {
-        header.sequence > tip && edit.change.is_of_keys() && firms.contains(&edit.firm)
-    });
     let mut edits = BTreeMap::new();
-    for (header, _) in changes.take(MAX_LATER_EDITS - 1) {
-        let signed = cx.chain.history().change_of_keys(header.sequence)?;
-        edits.extend(signed.map(|signed| (header.sequence, signed)));
+    for sequence in later_changes_of_keys(cx, &peer, tip) {
+        let signed = cx.chain.change_of_keys(sequence)?;
+        edits.extend(signed.map(|signed| (sequence, signed)));
     }
     if !edits.is_empty() {
         let chosen = cx.state.governance().chosen_set(&roster.firm(node).name);

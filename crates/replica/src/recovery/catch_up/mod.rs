@@ -28,8 +28,8 @@ use crate::context::{Context, View};
 use crate::{CatchUpStatus, LedgerBody, Message};
 
 pub(crate) use headers::SealsWanted;
-pub(crate) use later_keys::SuccessorsWanted;
 pub(super) use later_keys::send_later_edits;
+pub(crate) use later_keys::{SuccessorsWanted, later_changes_of_keys};
 pub(crate) use lockstep::LaterSeals;
 pub(crate) use replay::{ReplayBudget, Replayable};
 
