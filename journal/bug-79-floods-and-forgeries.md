@@ -57,7 +57,7 @@ A busy node needs its honest relays most, so their limits do not shrink. Instead
 - **Checks that only a start needs,** of its own statements and of responses, cost 15 more tokens on a busy node that has started.
 
 `payments_are_prompt_on_busy_machines_while_one_firm_floods_with_good_signatures` now gives 1.8 to 2.3 s for three seeds, and five tests `payments_are_prompt_on_busy_machines_beside_…`
-of those other floods gave 1.4 to 1.9 s. Each failed without its rule. The bans on forwarded batches, proposals and certificates have no test of their own. A flood of forged forwarded batches did no harm before either. One of a firm's own empty batches does none now, and has a test.
+of those other floods gave 1.4 to 1.9 s. Each failed without its rule. The ban on forwarded batches has no test of its own. A flood of forged forwarded batches did no harm before either. One of a firm's own empty batches does none now, and has a test.
 
 It costs a busy node behind a relay some fetches, if a lane cuts more than two batches in a slot. No format changed.
 
@@ -69,10 +69,26 @@ Before this second mend, one run each on one machine: six outer validators that 
 it by [bug 104](bug-104-a-lost-handoff-was-noticed-late.md). `peak-rebuilds.toml` gave 9.0 s in its last phase, in which a firm floods, five validators rebuild and three firms are cut off. There many nodes' turns took over 0.75 s,
 and two of the firms that were cut off had been leading.
 
+## What an attack on that mend found
+
+**A new bug: a liar could silence an honest signer.** A node that has just started has heard none of a signer's old statements, so each that a liar replayed was newer than the last, and used up the
+signer's allowance. If the node was busy, and heard that signer only through relays, its votes in the open slots were dropped. Statements in other slots now leave 20 checks for those in the open ones, as batches do.
+`a_liar_that_replays_old_statements_keeps_none_in_an_open_slot_from_a_busy_node` failed before.
+
+**Small handoffs.** A firm could hand over well-signed payments that no ledger would take, a few signatures at a time. A fine for each would have struck the repeats of honest nodes too. Instead a busy node
+judges another firm's payments first, and checks the signatures only of those that it could take on. It costs a busy node a second judgement of those.
+`payments_are_prompt_on_busy_machines_beside_small_handoffs_that_are_well_signed` was expected to fail, and passes.
+`a_busy_node_checks_only_those_of_another_firms_payments_that_it_could_take_on` failed before.
+
+**Outlines.** A forged one was checked each time. The rule of three now covers them. That and the bans on proposals and certificates have tests now, which were not run without their rules.
+
+Floods of `WantSeal` and of `RecoveryRequest`, each of which costs a signature, kept the p99 within 5 s. With every node made to count as busy, 200 of the simulator's
+scenarios, and the 25 named for relays and lockstep, found nothing that failed for that reason.
+
 ## Still open
 
-A firm can hand over well-signed payments that no ledger would take, a few signatures at a time. Each such handoff costs about as much for a token as a single check does, and is checked on the replica's thread.
-`payments_are_prompt_on_busy_machines_beside_small_handoffs_that_are_well_signed` is expected to fail. No fix was tried. A fine for each payment that is not taken on would also strike the repeats of an honest node, when it can least afford that.
+A forged tip makes a node collect the seals on that ledger, and a firm can then spend all its tokens on true ones, ledger after ledger.
+`payments_are_prompt_on_busy_machines_beside_true_seals_on_old_ledgers` is expected to fail, with a p99 of 18.7 s. No fix was tried. Receipts and catching up need such seals in bursts.
 
-By reading, a firm can also still spend its tokens on forged answers to our own requests, on true seals of an old ledger that it has made us ask for, and on
+By reading, a firm can also still spend its tokens on forged answers to our own requests, on forged words that a restart is installed, on sound handoffs that an overloaded node then refuses, and on
 the true statements of honest nodes that do not reach us otherwise. With one slot at a time there are no ticks, so a node never counts as busy.

@@ -282,7 +282,8 @@ Tests that were only added to, or that only follow a changed interface with the 
 | The outside check's replay of motions | It knows precedents, `issuer_changes`, and the two new rules for `lapses_ms`. | It follows section 9 of the protocol, and still demands every header exactly. The old vectors are unchanged. | Not yet |
 | `a_latecomer_catches_up` | Its runs are given `--max-slowdown 1000`. | The lab now fails a run in which the others' p99 grows by over a tenth. These runs never judged that, and their few seconds of payments on a shared machine could not. All that they asserted stays. | Not yet |
 | The adaptive liars (`adversary.rs`) | In every other slot they keep the body of their second value from those whom they name it to. | A round with split votes now ends early, and the control found the liars too weak: they doubled a slot for 11 seeds of 24, where it wants 12. No assertion changed. | Not yet |
-| The expected failures of bugs 76, 79 and 80 | Their marks are gone. The tests' store also counts reads of ledgers, and the simulator reads old ledgers apart from the turn, as a node does. | No assertion, seed or limit changed. Two new marked tests show what is left of 79 and 80. | Not yet |
+| The expected failures of bugs 76, 79 and 80 | Their marks are gone. The tests' store also counts reads of ledgers, and the simulator reads old ledgers apart from the turn, as a node does. | No assertion, seed or limit changed. Two new marked tests show what is left of 79 and 80. | A reader who did not write it: as strict. Only the marks went. The simulator still reads at once, and delays only the answer. |
+| The test of small handoffs (bug 79), and `replies_to` in `old_ledgers_are_read_elsewhere.rs` (bug 76) | The first has lost its mark. The second is split into three functions, and its store can hold certificates and edits. | No assertion, seed or limit changed. A new marked test shows what is left of 79. | Not yet |
 | `a_node_on_a_thin_link_gets_level_with_a_busy_network_and_stays_there` | Its body moved into a function, which a new test shares. | Nothing else changed, but that it now passes. | Not yet |
 | The simulator's liars that alter, forge or hoard history, and its faults on headers and ledgers | They treat `Bodies` and `HeaderRun` as they treat `Ledgers` and `Headers`. | Otherwise a node on a thin link would escape them. | Not yet |
 | `liars_cannot_pass_for_a_thin_link` | A request for a `HeaderRun` counts as one for headers. | That is what a node asks for once replies are slow. The waits and their bounds are the same. | Not yet |

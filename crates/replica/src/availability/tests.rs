@@ -221,6 +221,23 @@ fn a_leader_cannot_go_on_adding_batches_to_its_outline() {
 }
 
 #[test]
+fn forged_proposals_and_outlines_are_soon_not_checked_and_cost_no_other_sender_anything() {
+    let outline = |it: Proposal| Message::Outline(Outline::of(&it));
+    for wrap in [Message::Proposal, outline] {
+        let mut it = Holder::new();
+        let proposal = it.proposal(&it.batch(0));
+        let mut forged = proposal.clone();
+        forged.value.close_time_ms += 1;
+        for each in [&forged, &forged, &forged, &proposal] {
+            it.hear(PEERS[0], wrap(each.clone()));
+        }
+        assert!(it.availability.take_events().is_empty());
+        it.hear(PEERS[1], Message::Proposal(proposal));
+        assert!(!it.availability.take_events().is_empty());
+    }
+}
+
+#[test]
 fn our_own_batch_goes_to_every_peer_and_leaves_the_pool_with_its_ledger() {
     let mut it = Holder::new();
     let batch = it.batch(0);

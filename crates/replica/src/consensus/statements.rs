@@ -34,9 +34,12 @@ impl Consensus {
         // and is checked by whoever gets it relayed, or puts it in a certificate or in evidence.
         let is_relayed = envelope.node != *from;
         if is_relayed {
-            if !cx.check_relayed(from, &envelope.node, Relayed::Statement, |view| {
-                envelope.is_signed(view.network)
-            }) {
+            let relayed = match self.open_slots().contains(&slot) {
+                true => Relayed::Statement,
+                false => Relayed::DistantStatement,
+            };
+            let is_signed = |view: &View| envelope.is_signed(view.network);
+            if !cx.check_relayed(from, &envelope.node, relayed, is_signed) {
                 return;
             }
             self.reminders.note_relayed(envelope.frontier());

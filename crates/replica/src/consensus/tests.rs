@@ -2,7 +2,7 @@ use std::collections::BTreeSet;
 
 use trellis_ledger::{Hash, Proposal};
 use trellis_quorum::{NodeId, NodeSet};
-use trellis_scp::{Ballot, Kind, Statement};
+use trellis_scp::{Ballot, Certificate, Kind, Statement};
 
 use super::Consensus;
 use super::leaders::leaders;
@@ -166,4 +166,53 @@ fn a_leader_is_excused_no_more_often_than_a_lane_can_spoil_an_honest_ones_round(
         node.close(Vec::new());
     }
     assert_eq!(excused, BTreeSet::from([0, 4, 20, 84]));
+}
+
+/// A node that has just started has heard none of them, so each is newer than the last.
+#[test]
+fn a_liar_that_replays_old_statements_keeps_none_in_an_open_slot_from_a_busy_node() {
+    let (mut node, [liar, relay, signer, _]) = (TestNode::new(), PEERS);
+    (0..200).for_each(|_| drop(node.close(Vec::new())));
+    node.set_busy(Some(250));
+    let journal = VoteJournal::new(Some(Journal::default()), WINDOW);
+    let mut consensus = Consensus::new(&node.view(), journal);
+    let value = trellis_scp::Value([1; 32]);
+    let statement = Statement::Prepare(Ballot { round: 1, value });
+    for (from, slot) in (1..=200).map(|slot| (liar, slot)).chain([(relay, 201)]) {
+        let envelope = Envelope::sign(&node.network(), &secret(signer), slot, 0, statement);
+        consensus.on_statement(&mut node.cx(), &key(from), envelope);
+    }
+    assert_eq!(consensus.journal().heard()[&key(signer)].slot, 201);
+}
+
+/// The votes of all peers to prepare a value in slot 1, as they are signed for `network`.
+fn prepared(node: &TestNode, network: &Hash, round: u32) -> Certificate {
+    let value = trellis_scp::Value([1; 32]);
+    let statement = Statement::Prepare(Ballot { round, value });
+    let sign = |peer| {
+        let id = node.view().roster().validator(&key(peer)).unwrap();
+        Envelope::sign(network, &secret(peer), 1, 0, statement).signed_by(id)
+    };
+    PEERS.into_iter().map(sign).collect()
+}
+
+#[test]
+fn only_forged_certificates_count_against_their_sender_and_only_for_a_while() {
+    let (mut voter, [liar, honest, ..]) = (Voter::new(Some(Journal::default())), PEERS);
+    let (network, forged) = (voter.node.network(), Hash::default());
+    let is_taken = |Voter { node, consensus }: &mut Voter, from, network, round| {
+        let certificate = prepared(node, &network, round);
+        consensus.on_certificate(&mut node.cx(), &key(from), 1, certificate.clone());
+        !consensus.slot(1).scp.wants(&certificate)
+    };
+    // Those of earlier rounds are not our best, and repeats are no news.
+    for round in [9, 8, 7, 6, 5, 5, 5, 5] {
+        assert!(is_taken(&mut voter, honest, network, round));
+    }
+    for signed_for in [forged, forged, forged, network] {
+        assert!(!is_taken(&mut voter, liar, signed_for, 10));
+    }
+    assert!(is_taken(&mut voter, honest, network, 10));
+    voter.node.wait(10_000);
+    assert!(is_taken(&mut voter, liar, network, 11));
 }

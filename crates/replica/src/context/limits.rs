@@ -26,7 +26,7 @@ pub(crate) const BUSY_LATENESS_US: u64 = 1_000;
 pub(super) const CHECKS_PER_SIGNER_AND_SLOT: u64 = 5;
 /// ...or this many in a second, if that is more...
 pub(super) const LEAST_CHECKS_PER_SIGNER: u64 = 10;
-/// ...of which batches leave this many saved up for statements, since they can be fetched instead.
+/// ...of which all else leaves this many saved up for statements in the open slots, which cannot do without them.
 pub(super) const CHECKS_KEPT_FOR_STATEMENTS: u64 = 20;
 /// And a check that only a start has a use for costs this many more tokens.
 pub(super) const BUSY_SURCHARGE: u64 = 15;

@@ -46,7 +46,10 @@ pub(crate) enum Cause {
 /// What a peer has passed on, under another node's signature.
 #[derive(Clone, Copy)]
 pub(crate) enum Relayed {
+    /// A statement in a slot that is open here.
     Statement,
+    /// One in any other slot. A liar may hold many true ones that we have never heard.
+    DistantStatement,
     /// A seal, or evidence. A signer has only one good seal on each ledger, and we may need many ledgers' at once.
     Proof,
     /// A batch that we did not ask for. Its message has paid for the check.
@@ -231,7 +234,7 @@ impl RateLimits {
         let reserve = match relayed {
             Relayed::Proof => return None,
             Relayed::Statement => 0,
-            Relayed::Batch => CHECKS_KEPT_FOR_STATEMENTS,
+            Relayed::DistantStatement | Relayed::Batch => CHECKS_KEPT_FOR_STATEMENTS,
         };
         let paced = 1_000 * CHECKS_PER_SIGNER_AND_SLOT / self.busy_interval_ms?;
         let per_second = paced.max(LEAST_CHECKS_PER_SIGNER);

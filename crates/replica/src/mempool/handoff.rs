@@ -169,7 +169,23 @@ impl Mempool {
         if !is_ours && !cx.state.can_spare_growth(&cx.key, outputs, now_ms) {
             payments.retain(|it| it.view().outputs().len() <= it.view().inputs().len());
         }
+        if !is_ours && cx.is_busy() {
+            payments.retain(|it| self.could_take_on(cx, it));
+        }
         signed_ones(cx, from, payments)
+    }
+
+    /// Whether a good signature would be of any use. A few of them cost several times what their sender has paid, and one
+    /// payment that is never taken on could be handed over for ever. It remembers nothing, since anyone may have made it up.
+    fn could_take_on(&self, cx: &mut Context, payment: &Payment) -> bool {
+        let mut unchecked = Checked::failed(payment.view().id(cx.network));
+        if self.pending.contains(&unchecked.id()) || self.conflict(payment).is_some() {
+            return false;
+        }
+        let (chain, now) = (cx.chain, cx.now);
+        // An error of the disk is left to the judgement that counts.
+        let judged = chain.judge(&mut cx.disk, now, payment, &mut unchecked);
+        !matches!(judged, Ok(Some(_)))
     }
 }
 

@@ -296,3 +296,17 @@ fn a_lane_that_was_late_spreads_its_window_over_time() {
     it.node.wait(PACING_BURST_MS);
     assert!(it.cut().is_some());
 }
+
+#[test]
+fn a_busy_node_checks_only_those_of_another_firms_payments_that_it_could_take_on() {
+    let WithPending {
+        mut node, mempool, ..
+    } = WithPending::new();
+    node.set_busy(Some(250));
+    let new = node.payment(1, "bob");
+    let [pending, rival, unknown] =
+        [(0, "bob"), (0, "carol"), (99, "bob")].map(|(input, payee)| node.payment(input, payee));
+    let handoff = vec![pending, rival, unknown, new.clone()];
+    let checked = mempool.check_handoff(&mut node.cx(), &key(PEERS[0]), handoff);
+    assert_eq!(checked, [(node.checked(&new), new)]);
+}
