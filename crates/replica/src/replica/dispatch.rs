@@ -11,7 +11,7 @@ use crate::recall::ledgers_named_by;
 use crate::recovery::{Records, later_changes_of_keys};
 use crate::seals::Received;
 use crate::{
-    Effect, Envelope, Halt, HistoryReply, Input, JournalEntry, Message, Now, Recall, Recalled, Try,
+    Effect, Envelope, Halt, HistoryReply, Input, JournalEntry, Message, Now, Recall, Recalled,
 };
 
 impl Replica {
@@ -177,7 +177,7 @@ impl Replica {
                 // Another firm's node gets what any client would.
                 let submitter = match cx.membership.is_colleague(&from) {
                     true => Submitter::Watcher,
-                    false => Submitter::Client(Try::Again),
+                    false => Submitter::OtherFirm,
                 };
                 for (checked, payment) in mempool.check_handoff(cx, &from, payments) {
                     self.admit(payment, checked, submitter)?;
@@ -388,7 +388,11 @@ impl Replica {
             return self.on_headers(from, headers, &seals);
         }
         if let HistoryReply::HeaderRun { run, seals } = *reply {
-            return self.on_headers(from, run.headers(), &seals);
+            // Replies are not charged for, and unpacking this one takes a hash for each 48 bytes.
+            return match self.recovery.awaits_headers_from(&from) {
+                true => self.on_headers(from, run.headers(), &seals),
+                false => Ok(()),
+            };
         }
         let (cx, message) = (&mut self.shared.context(), Message::HistoryReply(reply));
         if self.availability.has_asked_for(&message) {
