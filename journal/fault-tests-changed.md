@@ -288,7 +288,8 @@ Tests that were only added to, or that only follow a changed interface with the 
 | `cannot have a motion follow a decision that is yet to come…`, its last line (bug 71) | With `--unproved-serial` the motion must follow exactly the precedent of the false decision, where it had to follow that decision itself. | The command now gives a precedent there too. A new test makes the old demand, through a node that lacks the new route. | Not yet |
 | `a_latecomer_catches_up` | Its runs are given `--max-slowdown 1000`. | The lab now fails a run in which the others' p99 grows by over a tenth. These runs never judged that, and their few seconds of payments on a shared machine could not. All that they asserted stays. | A reader who did not write it: as strict. It turns off only a check that is new, and that has a test of its own. |
 | The adaptive liars (`adversary.rs`) | In every other slot they keep the body of their second value from those whom they name it to. | A round with split votes now ends early, and the control found the liars too weak: they doubled a slot for 11 seeds of 24, where it wants 12. No assertion changed. | Not yet |
-| The expected failures of bugs 76, 79 and 80 | Their marks are gone. The tests' store also counts reads of ledgers, and the simulator reads old ledgers apart from the turn, as a node does. | No assertion, seed or limit changed. Two new marked tests show what is left of 79 and 80. | Not yet |
+| The expected failures of bugs 76, 79 and 80 | Their marks are gone. The tests' store also counts reads of ledgers, and the simulator reads old ledgers apart from the turn, as a node does. | No assertion, seed or limit changed. Two new marked tests show what is left of 79 and 80. | A reader who did not write it: as strict. Only the marks went. The simulator still reads at once, and delays only the answer. |
+| The test of small handoffs (bug 79), and `replies_to` in `old_ledgers_are_read_elsewhere.rs` (bug 76) | The first has lost its mark. The second is split into three functions, and its store can hold certificates and edits. | No assertion, seed or limit changed. A new marked test shows what is left of 79. | Not yet |
 | `liars_cannot_pass_for_a_thin_link` | A request for a `HeaderRun` counts as one for headers. | That is what a node asks for once replies are slow. The waits and their bounds are the same. | A second reader: as strict. |
 | `a_node_on_a_thin_link_gets_level_with_a_busy_network_and_stays_there` | Its body moved into a function, which a new test shares. | Nothing else changed, but that it now passes. | A reader who did not write it: as strict. The seed, graph, link and bound are the same. |
 | The simulator's liars that alter, forge or hoard history, and its faults on headers and ledgers | They treat `Bodies` and `HeaderRun` as they treat `Ledgers` and `Headers`. | Otherwise a node on a thin link would escape them. | A reader who did not write it: as strict. |
