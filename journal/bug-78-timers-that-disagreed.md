@@ -53,7 +53,7 @@ The control had two more causes. Skipping a dead leader took 850 ms through the 
 And a validator that crashed had sent its last batch to one node alone, which cost two round trips when that node came to lead. A leader now sends up to four small, old batches of unlinked lanes ahead of its proposal.
 
 **Tests.** `…_begin_to_lag_by_half_a_second` passes for its 20 seeds. In 60 seeds the longest wait was 4.2 s. The control and its twin passed for 60 seeds of 60, and `nor_does_either_with_other_seeds` plays 23.
-`slow_peers_cost_no_round.rs` has each timer by itself. The slot of 16 s that the outside check saw on a busy machine has not been tried again on real processes.
+`slow_peers_cost_no_round.rs` has each timer by itself. The slot of 16 s that the outside check saw on a busy machine was tried again on real processes, once with a restart and once without, on a machine with five times as many runnable threads as cores. No payment waited over 5 s.
 
 **Cost.** Where votes were lost and no quorum is heard, a round is given up two seconds later than before. A liar that every quorum needs can make each of its turns take as much longer, but it could stop the network anyway.
 

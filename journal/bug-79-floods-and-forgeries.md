@@ -76,3 +76,12 @@ A firm can hand over well-signed payments that no ledger would take, a few signa
 
 By reading, a firm can also still spend its tokens on forged answers to our own requests, on true seals of an old ledger that it has made us ask for, and on
 the true statements of honest nodes that do not reach us otherwise. With one slot at a time there are no ticks, so a node never counts as busy.
+
+## A flood of statements kept its relays
+
+**How it showed.** `nor_is_a_flood_multiplied_at_the_shipped_pace` allows 30,000 more messages than in a calm run, and three seeds gave 29,937, 30,829 and 29,677.
+
+**The cause.** They were relayed copies: some 23,700 statements, 5,500 seals and 900 proposals, for the liar's one subscription at each node. A peer that floods is meant to lose its subscription, but its own statements cost it nothing.
+
+**The fix.** A peer's own new statements cost one token each from a slot's 17th round on. They are taken whether or not it can pay. Honest nodes that come to such rounds take seconds over each.
+The same seeds now give 10,030, 10,640 and 9,804, and the test is unchanged.

@@ -20,3 +20,13 @@ A lying leader can pretend to be a victim, and so waste one window's turns in ev
 does not learn, and runs out of excuses. No test stages that, and nothing was tried on full links.
 
 **Attempts that failed.** Excusing the leader made things worse until it also excused itself: 4.2 s for a slot in the scenario of [bug 82](bug-82-lying-leaders-cost-too-much.md). A bound on a firm's batches in a proposal passes the first test, but does nothing against a few large ones.
+
+## Still open: batches that only some voters get
+
+**How it shows.** A silent liar gives each batch to three of six honest nodes, and fetches go unanswered. Within 30 windows every honest node advises against five honest firms or more. The test
+`no_honest_leader_is_passed_over_though_a_silent_liar_gives_each_batch_to_half_of_the_others` is expected to fail. Where fetches are answered, batches that were kept from one, two or three nodes framed nobody.
+
+**The cause, by reading.** `HeldUp` is sent only once the batch has come, and the excuse for a batch that never came is granted only by those who lacked it. The voters who held it see just a failed round. Some leaders also blamed themselves, which was not traced.
+
+**What to try.** Those who lack a body as its round ends could tell all voters, and a blocking set of them would earn the leader the series of excuses that it can already get from each. That was not tried.
+It would not cover batches that are kept from fewer than a blocking set.

@@ -24,3 +24,8 @@ An assertion beside the limits adds the times up to 3 s.
 
 **What no fix can do.** Beyond round trips of about a second, a probe and a poll do not fit in 3 s. A node that is given no processor cannot tell its peers' silence from its own deafness, so it counts only the time in which it
 listened, and a frozen one tells its clients nothing. They need a timeout of their own.
+
+## Still open: a node that is short of processor time
+
+The argument above covers a frozen node, but not one that takes a turn each second and reads its sockets in it. That one counts only 300 ms of each second, and so misses the 3 s.
+The test `a_node_whose_every_turn_is_late_finds_a_cut_within_three_seconds_too` is expected to fail. A fix must know that all which arrived in a gap has been read before it counts the gap, or overloaded nodes would send their clients away. None was tried.

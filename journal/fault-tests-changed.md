@@ -256,11 +256,11 @@ Tests that were only added to, or that only follow a changed interface with the 
 | `a_restarted_node_has_nothing_relayed_…` | The node is paused for the first 240 ms of its three seconds, until its neighbours' links are up. | With too few links for a quorum it rightly asks for relays, which is not the case that this is about. The distant link still comes up after it is level. The assertions are the same. | A reader who did not write it: as strict. With the rule for links that are coming up taken out, it fails. |
 | `a_node_keeps_up_through_a_relay_that_needs_it` | Its plan moved into a function, which a new test shares. | Nothing else changed. | A reader who did not write it: the plan is the same. |
 | `an_amendment_that_comes_first_costs_one_more_plan` | Its last payment is drawn again, up to five times, if it loses an input to a drawn client's. | That one was rightly rejected. A payment must still be confirmed, and no other answer is excused. | A reader who did not write it: as strict. It still ends only on a confirmation. |
-| `such_a_leader_is_passed_over_once_it_has_kept_payments_waiting_for_a_second` | Its links take 700 ms, where they took 300. | It needed several turns in a row to keep payments for a second, which the draw now forbids (bug 82). The assertions are the same. It also passes with 600 and 800 ms, and not with 900 or 1,000, which was not traced. | Not yet |
-| `a_leader_that_nominates_nothing_cannot_halt_…` | It takes a slot whose second leader is not node 2. | That leader is sent the certificate behind the lock, and now waits long enough to lock too, which is not the case that this stages. The assertions are the same. | Not yet |
-| `the_statements_of_retired_keys_do_not_pile_up_…` | It also waits until node 0 has each new key in its map. | Eighteen ledgers were not always enough. The assertions are the same. | Not yet |
-| The tests of bugs 78 and 81 to 83 | Their marks are off. The censor's 30 seeds run on threads, and the scenario of the hasty node takes its seed as an argument. | The bugs are mended. No bound, seed or workload changed. | Not yet |
-| The fuzzer and the bench of `trellis-scp` | The fuzzer's nodes have overtime, and take their absent leaders for down. The bench's timing can be set. | The new timers are to be fuzzed too. No check changed. | Not yet |
+| `such_a_leader_is_passed_over_once_it_has_kept_payments_waiting_for_a_second` | Its links take 700 ms, where they took 300. | It needed several turns in a row to keep payments for a second, which the draw now forbids (bug 82). The assertions are the same. It also passes with 600 and 800 ms, and not with 900 or 1,000, which was not traced. | A reader who did not write it: not as strict alone, since nothing was left on links of 300 ms. A new test holds the liar to under a second there. At 900 ms the liar is now blamed and loses its turns. At 1,000 ms honest leaders are blamed too, with no liar, since a batch is taken to have reached everyone within a second. |
+| `a_leader_that_nominates_nothing_cannot_halt_…` | It takes a slot whose second leader is not node 2. | That leader is sent the certificate behind the lock, and now waits long enough to lock too, which is not the case that this stages. The assertions are the same. | A reader who did not write it: as strict. It still asserts that node 0 alone is locked, and then demands progress. |
+| `the_statements_of_retired_keys_do_not_pile_up_…` | It also waits until node 0 has each new key in its map. | Eighteen ledgers were not always enough. The assertions are the same. | A reader who did not write it: as strict for its promise. The wait only makes sure that each key is a member when it speaks. |
+| The tests of bugs 78 and 81 to 83 | Their marks are off. The censor's 30 seeds run on threads, and the scenario of the hasty node takes its seed as an argument. | The bugs are mended. No bound, seed or workload changed. | A reader who did not write it: as strict. A thread that fails still fails the test. |
+| The fuzzer and the bench of `trellis-scp` | The fuzzer's nodes have overtime, and take their absent leaders for down. The bench's timing can be set. | The new timers are to be fuzzed too. No check changed. | A reader who did not write it: as strict. |
 | `an_override_vouches_for_earlier_ledgers_…`, and `a_node_under_an_override_is_not_the_first_…` (bug 102) | The first follows the new interface, which takes seals as well. The second has lost its mark. | It now also demands that one seal or none is too few. A missing certificate can no longer be passed in, so that line went. The seed is the same. | Not yet |
 | The oracle of durability, at a start from a backup | The votes that a backup holds count as lost only on a machine whose disk was ever damaged. | Stricter. Since bug 5, nothing had checked that a restored journal has the votes from before its backup. | Not yet |
 | The oracle of steps (bug 39) | A vote to prepare is also allowed if another honest node has cast the same, and a request if one has requested that round or a later, or if liars beyond the margin block the node. | It follows the new step of `no_wedge.py`, by the test that acceptances already had. Within the margin, the first honest vote for a ballot, or request for a round, must be justified as before. | Not yet |
@@ -281,7 +281,7 @@ Tests that were only added to, or that only follow a changed interface with the 
 | `cannot have a motion follow a decision that is yet to come…` | The draft through the lying node must follow the same hash as one through an honest node, where it had to follow nothing. | A first motion now has a precedent too. Any effect of the lie still fails it. | Not yet |
 | The outside check's replay of motions | It knows precedents, `issuer_changes`, and the two new rules for `lapses_ms`. | It follows section 9 of the protocol, and still demands every header exactly. The old vectors are unchanged. | Not yet |
 | `a_latecomer_catches_up` | Its runs are given `--max-slowdown 1000`. | The lab now fails a run in which the others' p99 grows by over a tenth. These runs never judged that, and their few seconds of payments on a shared machine could not. All that they asserted stays. | Not yet |
-| The adaptive liars (`adversary.rs`) | In every other slot they keep the body of their second value from those whom they name it to. | A round with split votes now ends early, and the control found the liars too weak: they doubled a slot for 11 seeds of 24, where it wants 12. No assertion changed. | Not yet |
+| The adaptive liars (`adversary.rs`) | In every other slot they keep the body of their second value from those whom they name it to. | A round with split votes now ends early, and the control found the liars too weak: they doubled a slot for 11 seeds of 24, where it wants 12. No assertion changed. | A reader who did not write it: it took the first attack out of half of the slots of every test. It is now a choice of the plan, and off unless asked for. The bound of ten seconds is tested both ways, and only the control uses the new move alone. |
 | The expected failures of bugs 76, 79 and 80 | Their marks are gone. The tests' store also counts reads of ledgers, and the simulator reads old ledgers apart from the turn, as a node does. | No assertion, seed or limit changed. Two new marked tests show what is left of 79 and 80. | Not yet |
 | `a_node_on_a_thin_link_gets_level_with_a_busy_network_and_stays_there` | Its body moved into a function, which a new test shares. | Nothing else changed, but that it now passes. | Not yet |
 | The simulator's liars that alter, forge or hoard history, and its faults on headers and ledgers | They treat `Bodies` and `HeaderRun` as they treat `Ledgers` and `Headers`. | Otherwise a node on a thin link would escape them. | Not yet |

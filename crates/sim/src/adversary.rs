@@ -5,7 +5,7 @@
 //!
 //! - **Split late.** A liar that leads waits until each node is about to give up on it. Then it names one value to
 //!   *the many*, who need only the liars to make a quorum, and another to the rest. Their votes for it would end the round
-//!   early, so in every other slot they are not given its body.
+//!   early, so a plan may have its body kept from them.
 //! - **Complete late.** Votes that lack only the liars' get them just before a node's timer fires, and only at some nodes.
 //!   Those lock or accept, and the others do not.
 //! - **Misreport.** The liars join a request, and claim either no lock or one that has no certificate.
@@ -43,6 +43,8 @@ pub struct Sight<'a> {
     /// The most that a node's turn can add to a message's delay.
     pub work_ms: u64,
     pub farthest_ms: u64,
+    /// Whether the rest get no body in this slot.
+    pub keeps_body_back: bool,
 }
 
 pub struct Delivery {
@@ -153,7 +155,7 @@ impl Attack {
         let split = split.unwrap_or_else(|| self.draw_split(sight, leader));
         let proposal = split.proposals[usize::from(!split.many.contains(victim.node))].clone();
         let value = Value(proposal.value.hash().0);
-        if split.many.contains(victim.node) || sight.slot.sequence.is_multiple_of(2) {
+        if split.many.contains(victim.node) || !sight.keeps_body_back {
             let message = Message::Proposal(proposal);
             self.plan(sight.now_ms, leader, victim.node, message);
         }

@@ -50,6 +50,8 @@ pub struct Plan {
     pub liars: Vec<(NodeId, Conduct)>,
     /// Liars that adapt are honest before this slot.
     pub first_attacked_slot: u64,
+    /// Whether, in every other slot, they keep the body of their second value from those whom they name it to.
+    pub keeps_bodies_back: bool,
     /// The nodes of the graph that the genesis leaves out, for edits to bring in. So it does a firm that has no others.
     pub newcomers: Vec<String>,
     /// The kinds that this run draws from. Leaving most out makes the rest meet each other more often.
@@ -97,6 +99,7 @@ impl Plan {
             snapshots: None,
             liars: Vec::new(),
             first_attacked_slot: 1,
+            keeps_bodies_back: false,
             newcomers: Vec::new(),
             faults: Vec::new(),
             fault_gap_ms: 1_000,

@@ -8,7 +8,7 @@ use trellis_scp::{Certificate, Output, Phase, QUICK_ROUNDS, Timing, Value};
 
 use super::Consensus;
 use super::host::Host;
-use super::limits::{HARD_WON_ROUND, OUTAGE_FACTOR, OVERTIME_MS};
+use super::limits::{HARD_WON_ROUND, LAST_FREE_ROUND, OUTAGE_FACTOR, OVERTIME_MS};
 use super::open_slot::begin_scp;
 use crate::context::{Cause, Context, Cost, Relayed, View};
 use crate::seal_book::SealBook;
@@ -46,6 +46,11 @@ impl Consensus {
         }
         if let Some(evidence) = evidence {
             self.weigh_evidence(cx, from, evidence);
+        }
+        // Only ever higher rounds can all be news, and honest nodes take ever longer over those. So they count toward the
+        // rate limit, beyond which a peer loses its relays. The statement itself is taken either way.
+        if is_news && !is_relayed && envelope.statement.round() > LAST_FREE_ROUND {
+            cx.charge(from, Cost::of_passing_on(1), Cause::Sender);
         }
         if is_news {
             self.pacer.want(cx, slot);

@@ -88,6 +88,15 @@ fn a_node_whose_every_turn_is_late_finds_a_cut_and_nothing_else() {
     assert_eq!(detector.run(4_800, &[]), 1);
 }
 
+#[test]
+#[should_panic(expected = "the cut was not found")] // Expected to fail: bug 83.
+fn a_node_whose_every_turn_is_late_finds_a_cut_within_three_seconds_too() {
+    let mut detector = Detector::new();
+    detector.turn_ms = 1_000;
+    assert_eq!(detector.run(20_000, &PEERS), 0);
+    assert_eq!(detector.run(3_000, &[]), 1, "the cut was not found");
+}
+
 /// The answers are in its sockets, but its first turn comes before they are read.
 #[test]
 fn a_node_that_was_frozen_does_not_blame_its_peers() {

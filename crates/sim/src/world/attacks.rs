@@ -136,6 +136,7 @@ impl World {
             victims: victims.collect(),
             work_ms: self.plan.work_ms,
             farthest_ms: self.plan.farthest_ms(),
+            keeps_body_back: self.plan.keeps_bodies_back && !sequence.is_multiple_of(2),
         }
     }
 

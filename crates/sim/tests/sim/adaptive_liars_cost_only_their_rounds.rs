@@ -33,8 +33,9 @@ fn slowest_slot_ms(plan: Plan) -> u64 {
 #[test]
 fn as_many_as_the_network_can_bear_keep_no_slot_open_for_ten_seconds() {
     for (need, firms) in [(3, 4), (5, 7), (9, 13)] {
-        for seed in 0..24 {
+        for (seed, keeps_bodies_back) in (0..24).flat_map(|seed| [(seed, false), (seed, true)]) {
             let mut plan = plan(seed, need, firms);
+            plan.keeps_bodies_back = keeps_bodies_back;
             // With one slot at a time, the liars can give that slot all their attention.
             if seed % 2 == 0 {
                 plan.charter.max_open_slots = 1;
@@ -42,7 +43,7 @@ fn as_many_as_the_network_can_bear_keep_no_slot_open_for_ten_seconds() {
             let slowest_ms = slowest_slot_ms(plan);
             assert!(
                 slowest_ms < 10_000,
-                "{need} of {firms}, seed {seed}: {slowest_ms} ms"
+                "{need} of {firms}, seed {seed}, {keeps_bodies_back}: {slowest_ms} ms"
             );
         }
     }
@@ -55,7 +56,10 @@ fn the_same_liars_do_slow_slots_down_and_leave_values_to_be_carried_over() {
     for seed in 0..24 {
         let mut calm = plan(seed, 5, 7);
         calm.first_attacked_slot = u64::MAX;
-        let mut world = World::new(plan(seed, 5, 7));
+        let mut world = World::new(Plan {
+            keeps_bodies_back: true,
+            ..plan(seed, 5, 7)
+        });
         let times = world.time_slots_at(nodes(2..7), 3..13).unwrap();
         slower += u32::from(times.into_iter().max() > Some(2 * slowest_slot_ms(calm)));
         let paths = &world.tally().paths;

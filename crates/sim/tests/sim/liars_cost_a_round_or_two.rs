@@ -133,26 +133,50 @@ fn a_batch_for_each_leader_alone_spoils_two_rounds_and_no_more() {
     }
 }
 
+fn p99_ms_of_the_honest(plan: Plan) -> u64 {
+    let mut world = World::new(plan);
+    world.run_for(10_000).unwrap();
+    world.start_meter();
+    world.run_for(30_000).unwrap();
+    let others = world
+        .read_meter()
+        .waits_ms
+        .into_iter()
+        .filter(|(at, _)| *at != 0);
+    let mut waits_ms = Vec::from_iter(others.map(|(_, ms)| ms));
+    waits_ms.sort_unstable();
+    waits_ms[waits_ms.len() * 99 / 100]
+}
+
 /// The next leader lists what a liar has left out, so each of its turns costs those payments one interval. An honest
 /// leader too leaves out what an open slot seems to list, so nobody can be blamed for so short a wait.
 #[test]
 fn a_leader_that_lists_only_its_own_lane_costs_little_at_the_shipped_pace() {
-    let [calm_ms, censored_ms] = [Lie::BadHistory, Lie::Censor].map(|lie| {
-        let mut world = World::new(busy(plan(0, &[(0, lie)])));
-        world.run_for(10_000).unwrap();
-        world.start_meter();
-        world.run_for(30_000).unwrap();
-        let others = world
-            .read_meter()
-            .waits_ms
-            .into_iter()
-            .filter(|(at, _)| *at != 0);
-        let mut waits_ms = Vec::from_iter(others.map(|(_, ms)| ms));
-        waits_ms.sort_unstable();
-        waits_ms[waits_ms.len() * 99 / 100]
-    });
+    let [calm_ms, censored_ms] =
+        [Lie::BadHistory, Lie::Censor].map(|lie| p99_ms_of_the_honest(busy(plan(0, &[(0, lie)]))));
     assert!(
         (calm_ms + 1..=calm_ms * 3 / 2).contains(&censored_ms),
+        "the p99 went from {calm_ms} to {censored_ms} ms"
+    );
+}
+
+fn one_liar_of_four(one_way_ms: u64, lie: Lie) -> Plan {
+    let graph = Graph {
+        one_way_ms: vec![vec![one_way_ms; 4]; 4],
+        ..Graph::flat(3, 4)
+    };
+    let mut plan = busy(with_liars(0, graph, &[(0, lie)]));
+    plan.charter.safety_margin = 1;
+    plan
+}
+
+/// It would need several turns in a row on these links, and gets none.
+#[test]
+fn such_a_leader_cannot_keep_payments_waiting_for_a_second_on_links_of_300_ms() {
+    let [calm_ms, censored_ms] =
+        [Lie::BadHistory, Lie::Censor].map(|lie| p99_ms_of_the_honest(one_liar_of_four(300, lie)));
+    assert!(
+        censored_ms < calm_ms + 1_000,
         "the p99 went from {calm_ms} to {censored_ms} ms"
     );
 }
@@ -160,13 +184,7 @@ fn a_leader_that_lists_only_its_own_lane_costs_little_at_the_shipped_pace() {
 /// On links this long, one of its turns is enough for that.
 #[test]
 fn such_a_leader_is_passed_over_once_it_has_kept_payments_waiting_for_a_second() {
-    let graph = Graph {
-        one_way_ms: vec![vec![700; 4]; 4],
-        ..Graph::flat(3, 4)
-    };
-    let mut plan = busy(with_liars(0, graph, &[(0, Lie::Censor)]));
-    plan.charter.safety_margin = 1;
-    play(plan, |world| {
+    play(one_liar_of_four(700, Lie::Censor), |world| {
         let blamed_at = |world: &World, machine| {
             let all = world.status(machine).unwrap().passed_over.into_iter();
             Vec::from_iter(
