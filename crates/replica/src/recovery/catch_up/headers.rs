@@ -75,7 +75,9 @@ impl Recovery {
     fn expire_run(&mut self, cx: &mut Context) -> Option<SealsWanted> {
         let (asked_ms, downlink) = (self.catch_up.asked_ms, &mut self.sources.downlink);
         // Headers that are still arriving may get more time.
-        if let Some(run) = (self.catch_up.unproved.as_mut()).filter(|run| run.headers.is_empty()) {
+        let awaits_headers =
+            |run: &&mut UnprovedRun| run.headers.is_empty() || run.backing.wants_more;
+        if let Some(run) = self.catch_up.unproved.as_mut().filter(awaits_headers) {
             downlink.gives_up(cx.now, run.peer, asked_ms, &mut run.until_ms);
         }
         let mut run = self
@@ -158,6 +160,10 @@ impl Recovery {
         }
     }
 
+    pub fn awaits_headers_from(&self, peer: &PublicKey) -> bool {
+        self.catch_up.owing_headers.contains(peer)
+    }
+
     /// Returns the last header, if the run is one that we asked for and follows from our tip. Seals on it will prove it.
     pub fn on_headers(
         &mut self,
@@ -192,6 +198,7 @@ impl Recovery {
                 .pass_over(cx.now, from, "its headers do not follow from ours");
             return None;
         }
+        self.note_newest(cx, last.sequence);
         let until_ms = cx.now.steady_ms + HEADERS_TIMEOUT_MS;
         self.catch_up.unproved = Some(UnprovedRun {
             peer: from,
