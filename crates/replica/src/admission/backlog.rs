@@ -6,8 +6,8 @@
 
 use super::Try;
 use super::limits::{
-    BACKLOG_CUT_PERCENT, BACKLOG_GROWTH_MS, BACKLOG_GROWTH_PERCENT, BACKLOG_TARGET_MS, INTERVAL_MS,
-    LONG_STALL_MS, MEMORY_MS, MIN_RATE,
+    BACKLOG_CUT_PERCENT, BACKLOG_GROWTH_MS, BACKLOG_GROWTH_PERCENT, BACKLOG_TARGET_MS,
+    HEAVY_GROWTH_PERCENT, HEAVY_RATE, INTERVAL_MS, LONG_STALL_MS, MEMORY_MS, MIN_RATE,
 };
 use super::quota::Quota;
 use super::shares::scaled;
@@ -25,24 +25,36 @@ pub(super) struct Backlog {
 }
 
 impl Backlog {
-    /// What `before` has become, `over_ms` after the last sample, if checks now wait for `delay_ms`.
-    pub fn step(before: Option<Self>, view: &View, over_ms: u64, delay_ms: u64) -> Option<Self> {
+    /// What `before` has become, `over_ms` after the last sample, if checks go at `checked` bytes a second and `unchecked` wait.
+    pub fn step(
+        before: Option<Self>,
+        view: &View,
+        over_ms: u64,
+        checked: u64,
+        unchecked: u64,
+    ) -> Option<Self> {
         let now_ms = view.now.steady_ms;
-        let least = MIN_RATE / view.roster().validators().len().max(1) as u64;
+        let first = MIN_RATE / view.roster().validators().len().max(1) as u64;
+        // Even the first may be more than small machines have to spare.
+        let least = first / 4;
         if is_in_a_long_stall(view) {
-            let quota = before.map_or(Quota::new(now_ms, least), |it| it.quota);
+            let quota = before.map_or(Quota::new(now_ms, first), |it| it.quota);
             return Some(Backlog {
-                quota: quota.with_rate(now_ms, least),
+                quota: quota.with_rate(now_ms, first),
                 stalled_ms: now_ms,
                 refused_ms: before.and_then(|it| it.refused_ms),
                 crowded_ms: 0,
             });
         }
         let before = before?;
+        let delay_ms = scaled(unchecked, 1_000, checked.max(MIN_RATE));
         let percent = if delay_ms > BACKLOG_TARGET_MS {
             BACKLOG_CUT_PERCENT
         } else if before.is_growing(now_ms) {
-            BACKLOG_GROWTH_PERCENT
+            match checked < HEAVY_RATE {
+                true => BACKLOG_GROWTH_PERCENT,
+                false => HEAVY_GROWTH_PERCENT,
+            }
         } else {
             100
         };

@@ -51,9 +51,9 @@ impl Controller {
         !self.reports.is_empty()
     }
 
-    /// How long `unchecked` bytes take to check, at the rate of the last few seconds.
-    pub fn delay_ms(&self, unchecked: u64) -> u64 {
-        scaled(unchecked, 1_000, self.firms.total_rate().max(MIN_RATE))
+    /// The bytes a second that were checked in the last few seconds.
+    pub fn checked_rate(&self) -> u64 {
+        self.firms.total_rate()
     }
 
     /// Returns our quota in bytes a second, if there is an overload.

@@ -38,13 +38,18 @@ pub(super) const MEMORY_MS: u64 = 10_000;
 
 /// A ledger that is this much later than any rest marks a stall that leaves a backlog.
 pub(super) const LONG_STALL_MS: u64 = 4_000;
-/// The backlog's quota grows while checks wait no longer than this, which leaves new payments the rest of [`TARGET_MS`].
-pub(super) const BACKLOG_TARGET_MS: u64 = TARGET_MS / 2;
+/// The backlog's quota grows while checks wait no longer than this. On a busy node they wait for 300 ms anyway.
+pub(super) const BACKLOG_TARGET_MS: u64 = 450;
 /// It grows for this long after a refusal, which is longer than a gateway or the SDK pauses between tries.
 pub(super) const BACKLOG_GROWTH_MS: u64 = 2_500;
 /// What a sample leaves of that quota, while it may grow and while it must shrink.
 pub(super) const BACKLOG_GROWTH_PERCENT: u64 = 115;
-pub(super) const BACKLOG_CUT_PERCENT: u64 = 80;
+pub(super) const BACKLOG_CUT_PERCENT: u64 = 90;
+/// A queue shows a second late, and by then a quota that doubles has let in seconds of work. So from this many bytes a
+/// second in all, which is 5,000 plain payments, it grows more gently.
+pub(super) const HEAVY_RATE: u64 = 4 * MIN_RATE;
+pub(super) const HEAVY_GROWTH_PERCENT: u64 = 103;
 
+const _: () = assert!(BACKLOG_TARGET_MS < TARGET_MS);
 const _: () = assert!(LEAST_TARGET_MS < TARGET_MS && TARGET_MS < INTERVAL_MS);
 const _: () = assert!(INTERVAL_MS <= RATE_WINDOW_MS);

@@ -182,8 +182,8 @@ impl Admission {
         };
         let over_ms = sample.over_ms;
         let rate = self.controller.step(cx, sample);
-        let delay_ms = self.controller.delay_ms(unchecked);
-        self.backlog = Backlog::step(self.backlog, cx, over_ms, delay_ms);
+        let checked = self.controller.checked_rate();
+        self.backlog = Backlog::step(self.backlog, cx, over_ms, checked, unchecked);
         self.quota = match (self.quota, rate) {
             (Some(quota), Some(rate)) => Some(quota.with_rate(now_ms, rate)),
             (None, Some(rate)) => {

@@ -415,6 +415,8 @@ impl Replica {
         let cx = &mut self.shared.context();
         if self.admission.is_sample_due(cx) {
             let (checked, unchecked) = self.availability.take_check_load();
+            // What waits before we serve is from our log or from catching up, and says nothing of how fast payments come.
+            let unchecked = unchecked * u64::from(self.recovery.is_serving(cx));
             self.admission
                 .sample(cx, checked, unchecked, self.consensus.pace());
         }
