@@ -25,7 +25,7 @@ from 8 to 23 s after the start had a p99 of 27 s, and those of the next 20 s one
 A node that has been away for over 12 s still takes that for a stall, and starts with the small quota. These mends were not run at full size.
 
 **What failed next.** At full size the first form gave 10.5 s and then 17.7 s. A queue shows a second late, so the doubling overshot into a true overload. The quota now grows gently on a
-heavily loaded network. The simulator's test also came to fail beside other mends, for two reasons. The first quota alone was all that its machines had to spare, so the least is now a quarter of it.
+busy node of a heavily loaded network. Doing so on every node failed bug 77's test, whose machines have room. The simulator's test also came to fail beside other mends, for two reasons. The first quota alone was all that its machines had to spare, so the least is now a quarter of it.
 And nodes still reported an overload from what they checked before they served, which no longer counts. We tried 16 settings of the quota on that test's one seed. Those that kept checks under 350 ms, or cut by a fifth, left
 some of the backlog after 44 s. Two of the eight that counted the early checks had a p99 over 9 s, and none of the others one over 2.5 s.
 

@@ -11,7 +11,7 @@ use super::limits::{
 };
 use super::quota::Quota;
 use super::shares::scaled;
-use crate::context::View;
+use crate::context::{Context, View};
 
 #[derive(Clone, Copy)]
 pub(super) struct Backlog {
@@ -28,12 +28,12 @@ impl Backlog {
     /// What `before` has become, `over_ms` after the last sample, if checks go at `checked` bytes a second and `unchecked` wait.
     pub fn step(
         before: Option<Self>,
-        view: &View,
+        cx: &Context,
         over_ms: u64,
         checked: u64,
         unchecked: u64,
     ) -> Option<Self> {
-        let now_ms = view.now.steady_ms;
+        let (view, now_ms) = (&**cx, cx.now.steady_ms);
         let first = MIN_RATE / view.roster().validators().len().max(1) as u64;
         // Even the first may be more than small machines have to spare.
         let least = first / 4;
@@ -51,9 +51,9 @@ impl Backlog {
         let percent = if delay_ms > BACKLOG_TARGET_MS {
             BACKLOG_CUT_PERCENT
         } else if before.is_growing(now_ms) {
-            match checked < HEAVY_RATE {
-                true => BACKLOG_GROWTH_PERCENT,
-                false => HEAVY_GROWTH_PERCENT,
+            match cx.is_busy() && checked >= HEAVY_RATE {
+                true => HEAVY_GROWTH_PERCENT,
+                false => BACKLOG_GROWTH_PERCENT,
             }
         } else {
             100

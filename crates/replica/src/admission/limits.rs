@@ -46,7 +46,7 @@ pub(super) const BACKLOG_GROWTH_MS: u64 = 2_500;
 pub(super) const BACKLOG_GROWTH_PERCENT: u64 = 115;
 pub(super) const BACKLOG_CUT_PERCENT: u64 = 90;
 /// A queue shows a second late, and by then a quota that doubles has let in seconds of work. So from this many bytes a
-/// second in all, which is 5,000 plain payments, it grows more gently.
+/// second in all, which is 5,000 plain payments, it grows more gently on a busy node.
 pub(super) const HEAVY_RATE: u64 = 4 * MIN_RATE;
 pub(super) const HEAVY_GROWTH_PERCENT: u64 = 103;
 
