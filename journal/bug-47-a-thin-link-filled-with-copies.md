@@ -91,5 +91,5 @@ A node takes any link of 1.2 Mbit/s for wide enough, so where the votes need mor
 that wrongly goes on trailing is missing from every vote. That has not been tried.
 
 **With real processes, a watcher whose link the ledgers fill by over two fifths misses the outside check's bound.** Eight processes closed about 23 ledgers a second, with 20 payments a second, on four busy cores. The watcher was behind 400 kbit/s,
-and 600 ledgers behind. Before the mends above it got within 43, lost its spells of trailing to the backlog, and was 659 behind after 94 s. In a run after them it was 206 behind after 98 s and still gaining, and never came to trail. So no real run has yet tried those mends.
-At 5 payments a second it got level in time, and so did a validator at 20, in one run before those mends. No test in CI shows this.
+and 600 ledgers behind. Before the mends above it got within 43, lost its spells of trailing to the backlog, and was 659 behind after 94 s. In a run after them it was 206 behind after 98 s and still gaining, and never came to trail. A validator at 20 payments a second then got level in 73 s of the 96 allowed, and trailed for the last few.
+At 5 payments a second it got level in time, and so did a validator at 20 before those mends. No test in CI shows this.
