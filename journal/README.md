@@ -188,7 +188,7 @@ One file for each bug that was found in version 0.1.0 or since: how it showed, i
 | [44](bug-44-readers-of-a-stalled-firm.md) | A firm that edited its dead partners out lost its gateway and its wallets |
 | [45](bug-45-firms-that-need-each-other.md) | Firms that need each other |
 | [46](bug-46-a-needed-node-with-amnesia.md) | A needed node with amnesia halts an honest quorum |
-| [47](bug-47-a-thin-link-filled-with-copies.md) | A thin link filled with copies (mended in part) |
+| [47](bug-47-a-thin-link-filled-with-copies.md) | A thin link filled with copies |
 | [48](bug-48-expired-payments-blocked-a-lane.md) | Expired payments blocked a lane |
 | [49](bug-49-failed-merge.md) | A failed merge of the indexes went unnoticed |
 | [50](bug-50-too-many-tables.md) | A plain restart threw away large, sound indexes |
@@ -199,7 +199,7 @@ One file for each bug that was found in version 0.1.0 or since: how it showed, i
 | [55](bug-55-indexes-wait-for-a-gap.md) | With `fetch_history_from`, the indexes might never answer |
 | [56](bug-56-unread-streams.md) | Streams that were never read took memory without bound |
 | [57](bug-57-abandoned-requests-for-the-margins.md) | Abandoned requests for the margins piled up |
-| [58](bug-58-junk-fills-disks.md) | One lying firm can fill every disk (open) |
+| [58](bug-58-junk-fills-disks.md) | Nothing bounded how fast one lying firm could fill every disk |
 | [59](bug-59-watchers-memory.md) | A watcher's memory grew by a fifth in a long run |
 | [60](bug-60-one-ledger-of-long-remittances.md) | One partner could stop a gateway's books for good, with one ledger |
 | [61](bug-61-a-silent-database.md) | A database connection that went silent hung the gateway |
@@ -213,17 +213,17 @@ One file for each bug that was found in version 0.1.0 or since: how it showed, i
 | [69](bug-69-drafts-below-the-least-amount.md) | Under a least amount, an issuer's drafts all expired |
 | [70](bug-70-sdk-without-bounds.md) | The SDK could not open a large journal, and read replies of any size |
 | [71](bug-71-expulsion-voided-by-its-target.md) | A firm could void its own expulsion by signing it |
-| [72](bug-72-serials-used-up-in-the-ledger.md) | One edit could use up a firm's serials |
+| [72](bug-72-serials-used-up-in-the-ledger.md) | In the ledger, one edit could use up a firm's serials |
 | [73](bug-73-the-api-fell-open.md) | A stream outlived the start of tokens, and a restart opened the API |
 | [74](bug-74-old-signatures-come-back.md) | An abandoned restart, or an issuer's old motion, could become valid again |
 | [75](bug-75-old-freezes-and-old-rules.md) | New books knew no earlier freeze, and a twin kept old rules |
-| [76](bug-76-work-outside-the-budgets.md) | Requests, handoffs and reads of history escaped their budgets (mended in part) |
+| [76](bug-76-work-outside-the-budgets.md) | Requests, handoffs and reads of history escaped their budgets |
 | [77](bug-77-a-start-passed-for-an-overload.md) | A start passed for an overload |
 | [78](bug-78-timers-that-disagreed.md) | Needed validators left each other's rounds |
-| [79](bug-79-floods-and-forgeries.md) | Floods and bad signatures stayed within the limits (mended in part) |
+| [79](bug-79-floods-and-forgeries.md) | Floods and bad signatures stayed within the limits |
 | [80](bug-80-slow-after-a-shortage-of-bandwidth.md) | The network stays slow after a shortage of bandwidth |
-| [81](bug-81-a-liar-frames-a-leader.md) | One liar gets honest leaders passed over |
-| [82](bug-82-lying-leaders-cost-too-much.md) | Lying leaders cost more than is promised |
+| [81](bug-81-a-liar-frames-a-leader.md) | One liar got honest leaders passed over |
+| [82](bug-82-lying-leaders-cost-too-much.md) | Lying leaders cost more than was promised |
 | [83](bug-83-a-cut-was-found-late.md) | A node found out late that it was cut off |
 | [84](bug-84-a-node-that-drops-payments.md) | A node that dropped payments cost each of a gateway's 3.7 s |
 | [85](bug-85-payments-wait-for-dust.md) | A gateway's payments waited for dust, and its reviews for one unanswered screening |
@@ -233,7 +233,7 @@ One file for each bug that was found in version 0.1.0 or since: how it showed, i
 | [89](bug-89-no-rolling-upgrade.md) | A network of 0.1.0 cannot be upgraded node by node |
 | [90](bug-90-a-least-amount-stops-the-beacon.md) | A new least amount stopped a firm's refusals and changes |
 | [91](bug-91-a-liar-doles-out-a-flood.md) | A lying node could hold up the bulk deposits that wait, and with them the books |
-| [92](bug-92-fewer-retired-keys-mislead.md) | It takes fewer retired keys to mislead a reader that holds an old map |
+| [92](bug-92-fewer-retired-keys-mislead.md) | It took fewer retired keys to mislead a reader that holds an old map |
 | [93](bug-93-a-slow-back-end-locks-the-books.md) | A slow back end could lock the books, and stop its webhooks for good |
 | [94](bug-94-payments-that-were-born-expired.md) | A gateway signed payments whose lifetime was used up |
 | [95](bug-95-a-relay-passed-on-no-batches.md) | A relay passed on no batches |
@@ -242,8 +242,14 @@ One file for each bug that was found in version 0.1.0 or since: how it showed, i
 | [98](bug-98-waiting-for-history.md) | A node that got no batches waited up to two seconds for each ledger |
 | [99](bug-99-laggards-fell-silent.md) | Laggards that need each other fell silent |
 | [100](bug-100-a-label-without-its-checksum.md) | A damaged label could still keep a node from starting |
-| [101](bug-101-ledgers-are-repaired-one-at-a-time.md) | Lost ledgers are repaired one at a time |
-| [102](bug-102-a-ledger-closed-on-a-certificate-alone.md) | Under an override, a node can close a ledger without its own quorum's acceptance |
+| [101](bug-101-ledgers-are-repaired-one-at-a-time.md) | Lost ledgers were repaired one at a time |
+| [102](bug-102-a-ledger-closed-on-a-certificate-alone.md) | Under an override, a node closed a ledger without its own quorum's acceptance |
+| [103](bug-103-a-backlog-passes-for-an-overload.md) | After a blackout, new payments waited behind its backlog |
+| [104](bug-104-a-lost-handoff-was-noticed-late.md) | A lost handoff was noticed late |
+| [105](bug-105-a-restore-lacked-a-decided-body.md) | A network that was restored from one archive halted |
+| [107](bug-107-a-deleted-file-in-use.md) | A node went on writing to a file that had been deleted |
+| [108](bug-108-an-edit-that-came-and-went.md) | An edit that came and went could halt the network |
+| [109](bug-109-a-decided-proposal-pushed-out.md) | A leader could push its decided proposal out, and so stop a restart |
 
 ## Superseded
 

@@ -1,4 +1,4 @@
-# Bug 72, in the ledger: one edit could use up a firm's serials
+# Bug 72: in the ledger, one edit could use up a firm's serials
 
 **How it showed.** The thief of an admin key sent one edit with the serial 2^64 - 1. The firm was expelled and admitted again with a new key, and could
 never edit again, since an expelled firm's serial is kept.
