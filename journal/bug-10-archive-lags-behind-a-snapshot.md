@@ -14,5 +14,8 @@
 being copied, and compaction keeps its outputs. It lets go if three snapshots are made without the copy gaining a part, or if pruning cannot meet the disk budget. Peers are still offered only the newest two.
 `an_archive_that_keeps_up_with_the_ledgers_gets_a_snapshot_however_slowly` and `a_snapshot_is_kept_for_the_archive_only_while_its_copy_gains_and_the_folder_has_room` failed before, and pass.
 
+The outside check then found that a snapshot was kept only once its first part had been copied. `a_snapshot_is_kept_for_the_archive_from_its_first_part_on` failed before that was mended.
+An archive that takes over two intervals for a single part still gets no restore point, since the node cannot tell it from one that hangs.
+
 That costs the room of a third snapshot, and of the outputs that are spent during the copy. A folder whose budget has no room for those gets a restore point only if the copy
 takes under two intervals, as before. A restart begins the copy again with the newest snapshot.

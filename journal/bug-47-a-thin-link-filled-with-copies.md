@@ -81,6 +81,7 @@ There are two new requests, each with its reply. A node that trails does not vot
 - **With real processes, trailing ended before the backlog had drained,** since no history got through for 3 s. Ledgers that close by that backlog now count as progress. No test in CI shows this.
 - **An honest peer could be passed over for 30 s,** if its late answer did not fit a liar's unproved headers. `nobody_is_blamed_for_a_late_answer_that_does_not_fit_anothers_unproved_headers` failed before, and passes.
 - **A `HeaderRun` that nobody had asked for was unpacked,** at 2,047 hashes for 100 KB, free of charge and on the thread that votes. It is now dropped first. This was found by reading, and has no test.
+  At first that also dropped the headers by which a run grows, which `it_does_so_over_a_thin_link_too` caught.
 
 In the simulator, shortages of bandwidth or cores at all seven validators, or of bandwidth at three, left all of them voting.
 

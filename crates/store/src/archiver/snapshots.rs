@@ -32,19 +32,24 @@ fn progress(header: &Header) -> u64 {
 impl SnapshotCopier {
     /// Copies one more part, of a snapshot that follows no later ledger than `archived`. Returns whether there was any.
     pub fn copy_next(&mut self, volumes: &Volumes, archived: u64) -> Result<bool, StorageError> {
-        let (has_copied, shared) = (self.copy_part(volumes, archived)?, volumes.shared);
-        // A copy may take longer than a snapshot is kept otherwise. But the disk budget comes first.
-        let has_room = !shared.room.is_over_budget.load(Ordering::Relaxed);
-        let copying = self.copying.as_ref().filter(|_| has_room);
-        (shared.snapshots).keep_for_copy(&shared.files, copying.map(|it| it.0.sequence()))?;
+        if self.copying.is_none() {
+            self.begin(volumes, archived)?;
+            self.keep(volumes)?;
+        }
+        let has_copied = self.copy_part(volumes)?;
+        self.keep(volumes)?;
         Ok(has_copied)
     }
 
-    fn copy_part(&mut self, volumes: &Volumes, archived: u64) -> Result<bool, StorageError> {
+    /// A copy may take longer than a snapshot is kept otherwise. But the disk budget comes first.
+    fn keep(&self, &Volumes { shared, .. }: &Volumes) -> Result<(), StorageError> {
+        let has_room = !shared.room.is_over_budget.load(Ordering::Relaxed);
+        let copying = self.copying.as_ref().filter(|_| has_room);
+        (shared.snapshots).keep_for_copy(&shared.files, copying.map(|it| it.0.sequence()))
+    }
+
+    fn copy_part(&mut self, volumes: &Volumes) -> Result<bool, StorageError> {
         let Volumes { shared, archive } = *volumes;
-        if self.copying.is_none() {
-            self.begin(volumes, archived)?;
-        }
         let Some((held, parts)) = &mut self.copying else {
             return Ok(false);
         };

@@ -282,6 +282,56 @@ fn an_archive_that_keeps_up_with_the_ledgers_gets_a_snapshot_however_slowly() {
     assert!(!points.is_empty(), "the archive has no restore point");
 }
 
+/// While the first part of a snapshot is being put, it meets another thread twice.
+struct Stuck {
+    archive: MemoryArchive,
+    meeting: std::sync::Barrier,
+    first_part: std::sync::Once,
+}
+
+impl Archive for Stuck {
+    fn put(&self, object: &str, bytes: Vec<u8>) -> std::io::Result<()> {
+        if object.starts_with("snapshots/") {
+            (self.first_part).call_once(|| _ = [self.meeting.wait(), self.meeting.wait()]);
+        }
+        self.archive.put(object, bytes)
+    }
+
+    fn get(&self, object: &str) -> std::io::Result<Option<Vec<u8>>> {
+        self.archive.get(object)
+    }
+
+    fn list(&self, folder: &str) -> std::io::Result<Vec<String>> {
+        self.archive.list(folder)
+    }
+}
+
+#[test]
+fn a_snapshot_is_kept_for_the_archive_from_its_first_part_on() {
+    let (chain, stuck) = (
+        Chain::new(60),
+        Arc::new(Stuck {
+            archive: MemoryArchive::default(),
+            meeting: std::sync::Barrier::new(2),
+            first_part: std::sync::Once::new(),
+        }),
+    );
+    let (tape, mut options) = (founded(&chain), options_of(&key(), &Arc::default()));
+    options.archive = Some(stuck.clone());
+    let mut node = Node::open_with(&chain, &tape, options);
+    node.run_to(20).unwrap();
+    let mut archiver = node.archiver.take().unwrap();
+    let is_kept = std::thread::scope(|scope| {
+        scope.spawn(|| while archiver.archive_next(20).unwrap() {});
+        stuck.meeting.wait();
+        node.run_to(60).unwrap();
+        let is_kept = tape.image().contains_key("snapshot-00000020");
+        stuck.meeting.wait();
+        is_kept
+    });
+    assert!(is_kept);
+}
+
 #[test]
 fn a_snapshot_is_kept_for_the_archive_only_while_its_copy_gains_and_the_folder_has_room() {
     let chain = Chain::new(200);

@@ -161,7 +161,9 @@ impl Recovery {
     }
 
     pub fn awaits_headers_from(&self, peer: &PublicKey) -> bool {
+        let is_growing = |run: &UnprovedRun| run.peer == *peer && run.backing.wants_more;
         self.catch_up.owing_headers.contains(peer)
+            || self.catch_up.unproved.as_ref().is_some_and(is_growing)
     }
 
     /// Returns the last header, if the run is one that we asked for and follows from our tip. Seals on it will prove it.
