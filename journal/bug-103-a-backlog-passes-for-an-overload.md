@@ -1,5 +1,7 @@
 # Bug 103: after a blackout, new payments waited behind its backlog
 
+**Partly mended.** See what is still open, at the end.
+
 **How it showed.** All 137 nodes of `meridian.toml` lost power for 25 s at 6,000 payments a second (`workloads/peak-blackout.toml`). The payments that fell due
 from 8 to 23 s after the start had a p99 of 27 s, and those of the next 20 s one of 6.3 s. The machine can confirm about 11,500 a second.
 
@@ -30,3 +32,6 @@ And nodes still reported an overload from what they checked before they served, 
 some of the backlog after 44 s. Two of the eight that counted the early checks had a p99 over 9 s, and none of the others one over 2.5 s.
 
 **What was set aside.** Giving new payments precedence over retries across firms in every overload. Clients say which is which, so a firm's fair share would rest on the word of the other firms' clients.
+
+**Still open.** The settings fit the seed that they were chosen on. Of the test's seeds 1 to 18, six fail (2, 7, 13, 15, 17 and 18), with a p99 of 9.2 to 14.3 s in the first ten seconds. In four of those it was also over 5 s in the next ten.
+`new_payments_do_not_wait_for_such_a_backlog_whatever_the_seed` is expected to fail. That test has 1,500 payments a second, so it says nothing of the gentle growth from 5,000 on.

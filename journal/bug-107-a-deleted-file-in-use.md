@@ -15,3 +15,4 @@ back under that name, durably, and warns. Nothing is lost that way. If it cannot
 The outside check's scenario held when it was run again with the same seed, though which segment it deletes depends on a race.
 
 **The cost.** Two calls of `stat` for each file at each sync, which were not measured. Putting a segment back holds up the node for as long as copying it takes. A validator now stops if its vote mark's folder is removed while it runs.
+And a mark that is deleted on purpose, to give a node amnesia, comes back with the next vote, so the node must be stopped first.

@@ -33,3 +33,6 @@ Reconciliation shows either. What is found late is still entered at its own ledg
 books, or slow, the output was left out for good. Now all nodes must say so, or one must show the signature. Otherwise the gateway asks again.
 `a_liar_cannot_have_outputs_of_the_genesis_left_out_while_an_honest_node_lags` failed before and passes now. The cost: if lost books did spend it, a node is down
 and no other has the indexes, that customer's history waits until the node is back or a rescan has run.
+
+**Two delays that were found by reading, and have no test.** If one of a gateway's nodes is down, and no other can show the payment that spent an output of the genesis, that output stays undecided until the node is back.
+They are taken 64 at a time, so that many of them hold up the rest. And a node that serves a history slowly can hold up each look for a foreign payment for 30 s.

@@ -261,7 +261,7 @@ Tests that were only added to, or that only follow a changed interface with the 
 | `a_ledger_of_long_remittances_credits_each_once` | Its ledger also has 4,096 payments of strangers. | Parts are now cut by count, and it must still span two. The assertions are the same. | A reader who did not write it: as strict. |
 | `a_round_that_runs_out_of_time_has_told_its_decision_…` | It reads the count of events taken from a field. | `deliver_round` returns more than that count now. | A reader who did not write it: as strict. |
 | The gateway's `faults_and_restores.test.js` | The campaign keeps its last remittances back, two seconds' worth for each restore whose backup has yet to be taken. | On a busy machine the third restore once began after the last remittance, and so forgot no key, which the test rightly refused. Nothing waits if the restores keep up. The remittances, seeds and assertions are the same. | A reader who did not write it: as strict. Faults and lies go on while remittances are kept back, so a slow run has more of them. |
-| `the_details_of_a_remittance_that_is_never_paid_are_deleted` | It takes one step of the task that now deletes them. | A posting no longer does. The assertion is the same, and a new test in `books.test.js` shows that a running gateway takes that step. | Not yet |
+| `the_details_of_a_remittance_that_is_never_paid_are_deleted` | It takes one step of the task that now deletes them. | A posting no longer does. The assertion is the same, and a new test in `books.test.js` shows that a running gateway takes that step. | A reader who did not write it: as strict. The unpaid details must be gone after one step, and the paid ones stay. |
 | The gateway tests' `Firm` and `DirectPayer`, and the tests of bugs 25, 29 and 75 | A firm can be configured without being started, and can take another's seed. A payer's lifetime can be given. Those tests have lost their marks. | New tests need it. The defaults and the assertions are the same. | A reader who did not write it: as strict. That reader added only the payer's lifetime. |
 | `such_a_leader_is_passed_over_once_it_has_kept_payments_waiting_for_a_second` | Its links take 700 ms, where they took 300. | It needed several turns in a row to keep payments for a second, which the draw now forbids (bug 82). The assertions are the same. It also passes with 600 and 800 ms, and not with 900 or 1,000, which was not traced. | A reader who did not write it: not as strict alone, since nothing was left on links of 300 ms. A new test holds the liar to under a second there. At 900 ms the liar is now blamed and loses its turns. At 1,000 ms honest leaders are blamed too, with no liar, since a batch is taken to have reached everyone within a second. |
 | `a_leader_that_nominates_nothing_cannot_halt_…` | It takes a slot whose second leader is not node 2. | That leader is sent the certificate behind the lock, and now waits long enough to lock too, which is not the case that this stages. The assertions are the same. | A reader who did not write it: as strict. It still asserts that node 0 alone is locked, and then demands progress. |
@@ -271,8 +271,8 @@ Tests that were only added to, or that only follow a changed interface with the 
 | `an_override_vouches_for_earlier_ledgers_…`, and `a_node_under_an_override_is_not_the_first_…` (bug 102) | The first follows the new interface, which takes seals as well. The second has lost its mark. | It now also demands that one seal or none is too few. A missing certificate can no longer be passed in, so that line went. The seed is the same. | A reader who did not write it: as strict. Both settings are still tried, and the seed is the same. |
 | The oracle of durability, at a start from a backup | The votes that a backup holds count as lost only on a machine whose disk was ever damaged. | Stricter. Since bug 5, nothing had checked that a restored journal has the votes from before its backup. | A reader who did not write it: stricter. |
 | The oracle of steps (bug 39) | A vote to prepare is also allowed if another honest node has cast the same, and a request if one has requested that round or a later, or if liars beyond the margin block the node. | It follows the new step of `no_wedge.py`, by the test that acceptances already had. Within the margin, the first honest vote for a ballot, or request for a round, must be justified as before. | A reader who did not write it: looser than the rule, since one honest node's word was enough. It was replaced: see the next row. |
-| The oracle of steps, again (bug 39) | A vote without a certificate needs a round that has begun, and voters that convince the node: a quorum, or a blocking set of more firms than the margin. A request that skips rounds needs an earlier request of the node's, a peer's lock that keeps it out of that round, and such a set. | It allows the two new rules and no more, with liars counted as having signed everything, as ever. The check of acceptances is again word for word what it was. | Not yet |
-| The fuzzer of one slot, `drawn_runs_keep_every_promise_…`, and `a_survivor_that_gives_its_word_and_locks_…` | The two rules of bug 39 are rare paths, which the first two must reach. The fuzzer has pledges from seed 2^32 on. The third test's scenario moved into a function. | Stricter. Lower seeds draw the same schedules, and no assertion changed. | Not yet |
+| The oracle of steps, again (bug 39) | A vote without a certificate needs a round that has begun, and voters that convince the node: a quorum, or a blocking set of more firms than the margin. A request that skips rounds needs an earlier request of the node's, a peer's lock that keeps it out of that round, and such a set. | It allows the two new rules and no more, with liars counted as having signed everything, as ever. The check of acceptances is again word for word what it was. | A reader who did not write it: as strict as the rules allow. Each clause matches `is_attested`, `skip_past_locks` or `convinces`. It does not check the limit on skipped rounds. |
+| The fuzzer of one slot, `drawn_runs_keep_every_promise_…`, and `a_survivor_that_gives_its_word_and_locks_…` | The two rules of bug 39 are rare paths, which the first two must reach. The fuzzer has pledges from seed 2^32 on. The third test's scenario moved into a function. | Stricter. Lower seeds draw the same schedules, and no assertion changed. | A reader who did not write it: stricter. Below seed 2^32 no draw is added, and the third test keeps its seeds and its one crash. |
 | `firms_that_need_each_other_keep_up_though_…`, and the `Quorum` and `Consistency` oracles (bug 45) | The test has lost its mark. A pledge counts as an acceptance, and each pledged value must be that of a closed ledger. Deafness to acceptances covers pledges. | The test is otherwise untouched. A pledge that counts for a slot's first closing is itself a failure, unless the liars are a quorum. | A reader who did not write it: as strict, with the same plan and bound. Where liars are a quorum these oracles hold no node to its pledge, which the fuzzer of one slot now does. |
 | `missing_seals_are_made_up_for.rs` and its vectors (bug 92) | The proofs have one commit whose value names its header, in place of a window. The cases about a window and about the sealers' overlap went with that rule, and forgeries on true votes came in. A reader keeps one commit. In the test of an unproved restart, the single firm now alters the header. | What is now taken without seals is signed by a quorum. Every forgery that was refused still is, and the test of bug 92 has its assertion unchanged. | A second reader: as strict. Two cases that were refused for want of seals are now taken, each on a quorum's votes for a value that names the header. All that alter a header or lack a quorum are refused. |
 | `withheld_seals_stop_no_gateway.rs` (bug 92) | Its header's value names that header. | No assertion changed. | A second reader: as strict. |
@@ -280,18 +280,18 @@ Tests that were only added to, or that only follow a changed interface with the 
 | `stall_before_change` in `overlapping_slots_lose_nothing.rs` (bug 92) | While an earlier slot is held, the last slot with a vote is the one before the change. | The slot of a change now opens only once it is the first. It asserts as exactly which slot has a vote and which has none. | A second reader: as strict, once it again says that nobody votes in the slot after the change. That is put back. |
 | `freed_by_commits` in the simulator's `margins.rs` (bugs 38 and 92) | It goes by the new proof, and counts a partner's later key. | It demands progress of more nodes, and no longer asks for an overlap of sealers. | A second reader: stricter where the value names its header. It demands nothing where it does not, and `no_leader_gets_a_value_agreed_…` and `the_value_of_a_restart_names_…` hold values to that. |
 | `proof/readers.py`, and the outside check's `IsBacked` (bug 92) | Both follow the new rule. | The model keeps its promise under a weaker assumption, with four controls. | A second reader: as strict. The model now leaves it to `no_wedge.py` that only one value is committed. |
-| `a_laggard_follows_a_survivor_that_has_pruned_…` (bug 46) | Its body moved into a function, which a new test shares. | Its plan, limit and assertion are the same. | Not yet |
-| The adaptive liars (`adversary.rs`) | In every other slot they keep the body of their second value from those whom they name it to. | A round with split votes now ends early, and the control found the liars too weak: they doubled a slot for 11 seeds of 24, where it wants 12. No assertion changed. | A reader who did not write it: it took the first attack out of half of the slots of every test. It is now a choice of the plan, and off unless asked for. The bound of ten seconds is tested both ways, and only the control uses the new move alone. |
+| `a_laggard_follows_a_survivor_that_has_pruned_…` (bug 46) | Its body moved into a function, which a new test shares. | Its plan, limit and assertion are the same. | A reader who did not write it: as strict. Without a thin link the plan and the 120 s are the old ones. |
+| The adaptive liars (`adversary.rs`) | In every other slot they keep the body of their second value from those whom they name it to. | A round with split votes now ends early, and the control found the liars too weak: they doubled a slot for 11 seeds of 24, where it wants 12. No assertion changed. | A reader who did not write it: it took the first attack out of half of the slots of every test. It is now a choice of the plan, and off unless asked for. The bound of ten seconds is tested both ways, and only the control uses the new move alone. A second reader, on that choice: every other test has the first attack back. The control keeps its bounds, but now shows only that the liars are strong with the new move. |
 | `a_motion_that_its_target_sent_early_and_voided_can_still_be_sent` (bug 71) | Its motion gives its precedent, as the command's now do. The helpers of its file take the form as an argument, and the other tests there keep the old one. | The assertion is the same, and no longer expected to fail. A motion in the old form must be treated as it was, or old history would not replay. | A reader who did not write it: the assertion is as strict, but it no longer covers the old form, which keeps the old rule. The command now drafts that only for 0.1.0. |
 | `by_the_issuer` in `decisions_form_a_chain.rs`, and the simulator's signing of edits (bugs 71 and 74) | Motions give their precedents. | No assertion changed. A new test holds a motion of the old form to the same. | A reader who did not write it: as strict. The simulator no longer sends the old form, which the ledger's tests and the vectors still do. |
 | `cannot have a motion follow a decision that is yet to come…` | The draft through the lying node must follow the same hash as one through an honest node, where it had to follow nothing. | A first motion now has a precedent too. Any effect of the lie still fails it. | A reader who did not write it: as strict. The draft must equal the honest one exactly. |
 | The outside check's replay of motions | It knows precedents, `issuer_changes`, and the two new rules for `lapses_ms`. | It follows section 9 of the protocol, and still demands every header exactly. The old vectors are unchanged. | A reader who did not write it: as strict. Its rules match the ledger's, case by case. |
-| `cannot have a motion follow a decision that is yet to come…`, its last line (bug 71) | With `--unproved-serial` the motion must follow exactly the precedent of the false decision, where it had to follow that decision itself. | The command now gives a precedent there too. A new test makes the old demand, through a node that lacks the new route. | Not yet |
+| `cannot have a motion follow a decision that is yet to come…`, its last line (bug 71) | With `--unproved-serial` the motion must follow exactly the precedent of the false decision, where it had to follow that decision itself. | The command now gives a precedent there too. A new test makes the old demand, through a node that lacks the new route. | A reader who did not write it: as strict. Both tests demand an exact hash. |
 | `a_latecomer_catches_up` | Its runs are given `--max-slowdown 1000`. | The lab now fails a run in which the others' p99 grows by over a tenth. These runs never judged that, and their few seconds of payments on a shared machine could not. All that they asserted stays. | A reader who did not write it: as strict. It turns off only a check that is new, and that has a test of its own. |
 | The expected failures of bugs 76, 79 and 80 | Their marks are gone. The tests' store also counts reads of ledgers, and the simulator reads old ledgers apart from the turn, as a node does. | No assertion, seed or limit changed. Two new marked tests show what is left of 79 and 80. | A reader who did not write it: as strict. Only the marks went. The simulator still reads at once, and delays only the answer. |
-| The test of small handoffs (bug 79), and `replies_to` in `old_ledgers_are_read_elsewhere.rs` (bug 76) | The first has lost its mark. The second is split into three functions, and its store can hold certificates and edits. | No assertion, seed or limit changed. A new marked test shows what is left of 79. | Not yet |
+| The test of small handoffs (bug 79), and `replies_to` in `old_ledgers_are_read_elsewhere.rs` (bug 76) | The first has lost its mark. The second is split into three functions, and its store can hold certificates and edits. | No assertion, seed or limit changed. A new marked test shows what is left of 79. | A reader who did not write it: as strict. The flood and the bound are the same, and the store counts one more kind of read. |
 | `liars_cannot_pass_for_a_thin_link` | A request for a `HeaderRun` counts as one for headers. | That is what a node asks for once replies are slow. The waits and their bounds are the same. | A second reader: as strict. |
 | `a_node_on_a_thin_link_gets_level_with_a_busy_network_and_stays_there` | Its body moved into a function, which a new test shares. | Nothing else changed, but that it now passes. | A reader who did not write it: as strict. The seed, graph, link and bound are the same. |
 | The simulator's liars that alter, forge or hoard history, and its faults on headers and ledgers | They treat `Bodies` and `HeaderRun` as they treat `Ledgers` and `Headers`. | Otherwise a node on a thin link would escape them. | A reader who did not write it: as strict. |
-| `liars_cannot_pass_for_a_thin_link` | A request for a `HeaderRun` counts as one for headers. | That is what a node asks for once replies are slow. The waits and their bounds are the same. | A reader who did not write it: as strict. |
-| `a_validator_that_trails_votes_again_as_soon_as_the_network_needs_it` | Its second half moved into a function, which a new test shares. | The seeds, the 60 s and the bound of 5 s are the same. | Not yet |
+| `a_validator_that_trails_votes_again_as_soon_as_the_network_needs_it` | Its second half moved into a function, which a new test shares. | The seeds, the 60 s and the bound of 5 s are the same. | A reader who did not write it: as strict. The lines moved unchanged. |
+| `new_payments_do_not_wait_for_the_backlog_of_a_blackout_…` (bug 103) | Its body moved into a function that takes the seed, which a new marked test shares. | Its seed, workload and bounds are the same. | Not yet |
