@@ -7,8 +7,89 @@ and a checker in Go, written from the documents, `--help` and `/openapi.json`. T
 
 ## A verdict for every promise, 2 January 2027
 
-Before the bugs of 0.1.0 were mended, the 69 promises that the brief and the documents then made were listed, each with an id. This is how the programs of `ba4a7964`
-keep them, by someone who wrote none of their code. **Sixty held, as far as the table says that they were tried, and nine are broken.** Within the safety margin,
+Before the bugs of 0.1.0 were mended, the 69 promises that the brief and the documents then made were listed, each with an id. This is how they are kept now, by someone who wrote none of
+the programs' code. **Sixty-two held, as far as the table says that they were tried, and seven are broken:** S16, S27, L2, L4, L7, L9 and L17.
+Within the safety margin, no run forked, lost a confirmed payment, spent an output twice or gave a wrong final answer.
+
+Everything ran on `42226353`. After further mends, a part was repeated on `65dfa4b2`, and a smaller part on `e32b4335`. A verdict that names no commit is from the first, and no repeat contradicted it.
+The last mend of bug 103, `16831d73`, came too late to be checked.
+
+| Check | Programs | Seed | Size | Verdict |
+| --- | --- | --- | --- | --- |
+| An outsider's harness, with 101 scenarios on 8 or 10 nodes | `42226353` | 27183 | 1,634,771 payments applied, 4,940,693 answers checked | 88 held, 11 did not, and 2 go beyond the margin |
+| 29 of those that are not timed | `65dfa4b2` | 58211 | | 28 held, and one showed bug 46 |
+| 8 of them, chosen by what had broken | `65dfa4b2` | 27183 | | 4 held |
+| 6 that are timed, and 3 that are not | `e32b4335` | 27183, 77419 | | 2 held, and all 3 |
+| The outside check on `small` | `42226353`, `65dfa4b2` | 2003788314, 2020513405 | 133,959 and 118,452 payments | All 33 held in both |
+| `-mishaps` | `42226353` twice, `65dfa4b2` | 193315521, 2847687043, 3775502973 | 86,969, 57,609 and 61,411 payments | All 30 held in each |
+| Through the gateway | `42226353`, `65dfa4b2` | 27005358, 97671217 | 13,191 and 14,266 payments | All 16 held in both |
+| [The trials](../outside-check/PROMISES.md#checked-by-the-trials), with `-sdk` | All three | | 32 | All held |
+| The trials that need `-timed` | `42226353` | | 5 | 4 held, and **`upgrade` broke** |
+
+The machine was shared, at a load of 16 to 185 on 32 cores. Each timed verdict has its load.
+
+| Ids | What they promise | Verdict |
+| --- | --- | --- |
+| S1, S2 | No fork, and a confirmed payment lasts | Held in all runs within the margin, and in every trial. On `42226353` a node whose open log was deleted went on confirming into it (A below) |
+| S3, S17 | A confirmed payment reaches every node, and has a receipt. Nothing else has | Broken on `42226353` by A, and **held on `65dfa4b2`.** They held for over 2,000 other receipts, and for a reader on an old map against two keys of four with the true votes (bug 92) |
+| S4, S5 | An output is spent once, and the second spend is refused | Held, also for 720 pairs of rivals across cuts |
+| S6, S7, S8 | Ledgers are a chain, no node goes backward, and reads are true | Held |
+| S9, S10, S11 | No confirmation without a quorum. Final answers stand, and their reasons are true | Held |
+| S12, S13, S14 | Only owners spend, money is conserved, and the bytes are the protocol's | Held, also beside a hostile colleague, and for the outcomes that 78,623 values named |
+| S15, S25 | A spoiled copy changes nothing. Each payment of a submission gets one line | Held, for 11,335 spoiled copies |
+| S16, S27 | An honest node never contradicts itself, and notices votes that it has lost | **Broken: what is left of bug 5,** with the seeds 27183 and 64109. From an image with its vote mark, while its only witness was not heard, a node contradicted itself. Backups of the data folder, rotten journals, and images among peers that answer were all noticed |
+| S18, S19 | No unsafe edit takes effect. Edits need their keys, and work once | Held, also for an issuer that returned to its old key (bug 74). What a firm is owed was not tested |
+| S20, S26 | Damaged data is never served. Clocks and watchers move nothing | Held, also with sectors that cannot be read |
+| S21 | A node stops at a fork, and refuses another's folder | Held |
+| S22 | A restart loses nothing, and nobody crosses it unawares | Held for four unproved restarts, a proved one, a half-installed one, and a lost disk after one |
+| S23 | Pruning loses nothing, and an archive is enough | Held, also with archives that were missing, full, rotten or slow. It was broken on `f8d1c07c` by B, whose race no later run is known to have met. D is no part of it |
+| S24 | Confirmed money can be spent anywhere | Held |
+| L1 | Five seconds, at 6,000 a second on 130 validators | Held at that rate on ten nodes (slowest 0.8 s, load 23 to 63). **Not tested on 130 validators** |
+| L2 | The same while nodes crash, lag or lie | **Broken, barely, with ledgers 3 s apart,** in all three runs. While two firms were down or frozen, up to 5 payments of about 250 took over 5 s, and the slowest 5.3 s, or 5.2 s on a calm machine (`e32b4335`, load 18). With exactly a quorum, relays and a lag of 300 ms, 5 of 565 took up to 5.5 s (load 90), and the repeat held (`65dfa4b2`, slowest 3.4 s, load 36). At the network's own pace it held under crashes and all four lies, and at 6,000 a second beside a flood and bad signatures (slowest 1.2 s). The flood of bug 79 and the liar of bug 81 were not tried |
+| L3 | The same after a stall or a blackout | Held on ten nodes. At 6,000 a second, from 8 s after 25 s without power, the slowest took 2.4 s. After a stall of 30 s it took 2.2 s, and the backlog was gone in 16 s. Bug 103 needs busier machines, and was not met |
+| L4 | An honest quorum always goes on | **Broken: bug 46,** in three scenarios in which a validator with amnesia is needed. It held beside a silent relay and withheld seals |
+| L5, L6 | Every payment gets a final answer, and none is lost from its lane | Held, also for 2,557 that were sent once |
+| L7 | A node resyncs fast | **Broken: bug 47.** At 400 kbit/s, of which the ledgers took two fifths, a watcher and a validator ended 348 and 424 ledgers behind (`e32b4335`, load 18). Each of them had got level on one of the other two programs. Where ledgers took a sixth, a validator came close and then fell back, on the first two programs, and got level on the third. It held on an idle network, on all faster links, and beside a liar. The hour's absence was not run |
+| L8 | It verifies what it fetches | Held |
+| L9 | It does not slow the others | **Broken on a busy machine.** With ledgers 3 s apart, 11 payments of 212 took up to 5.9 s while two firms returned (load 90 to 130). It held in both repeats on the later programs (load 18 and 43), and at the network's own pace |
+| L10 | A node with a lost, old or damaged disk recovers by itself | Held, on `65dfa4b2` also for A. That includes the seed of bug 100, that of bug 101 on `f8d1c07c`, 25 damaged labels, and a segment that was lost with its index. Each override that a node named ended its stall |
+| L11, L16, L21 | A cut-off node says so, answers reads, and keeps its payments | Held for 105 requests, and for `/ready` in a stall. The starved node of bug 83 was not tried |
+| L12 | An overload is refused and shared | Held. No client was held over 2.6 s |
+| L13 | Nothing crashes a node | Held. Of a liar's 46 MB of junk, a node stored no more than that firm's share (bug 58) |
+| L14 | Safe edits and motions take effect | Held, also for a motion that its opponent had voided eleven minutes before (bug 71) |
+| L15 | An idle network rests, and wakes at once | Held, also with a firm down |
+| L17 | Nodes are upgraded one by one, and an old program stops rather than fork | **Broken: bug 89.** A new node does not link with 0.1.0. An upgrade of all together held, and so did the old program's stop |
+| L18 | Tokens, origins, rates and errors | Held. Of the bounds, only that on a body was tried |
+| L19 | Closes do not stall | Held, by the waits of payments alone: the gaps between ledgers were not measured. The slot of 15.7 s behind relays did not come again. The misses of L2 and L9 are too small to tell a gap of over 5 s from two shorter ones |
+| L20, L22 | Each firm's own quorum set governs its nodes, and only members link | Held |
+| W1, W2 | A wallet pays once for a key, and comes to a true answer | Held for 7 orders of `trellis wallet`, and 60 of the SDK in each run, through kills of both and of their nodes |
+| W3, W4 | It accepts only what seals prove, and signs only for its own choice | Held for `trellis wallet`, and for the SDK's receipts, maps and exchanges. The SDK's rulebooks and joint addresses were not tried, nor a browser |
+| G1, G2, G4, G6 | A key pays once, a deposit is credited once, a remittance is whole, and answers are final | Held, also after its only node was away |
+| G3, G9 | A gateway believes only seals, and takes on nothing in a stall | Held |
+| G5, G7 | Webhooks come, and the books equal the ledger | Held, with a replay and two statements. The case that is left of bug 29 was not aimed at |
+| G8, G12 | Restored books stop paying, and held money stays | Held for a dump, for an image with and without a beacon, and for empty books on a new machine with one. The restores that are left of bug 24 were not tried |
+| G10 | Scopes, partners and privacy | Held. A partner that lies about a trade was not tried |
+| G11, G13, G14, G15 | The gate, refunds, the audit log, and seeds, freezes and IVMS101 | Held, with a second approver, a changed log, and a freeze from before the books began |
+| G16 | Floods hold up no customer | Held for strangers and dust: p99 was 267 ms, and 254 ms in peace (load 16). A partner's flood was not tried |
+
+Beyond the margin, a quorum that is put back from images forks, and so does a network whose disks are all put back and then overridden, as the documents say.
+
+**What was new.** None of it gave a wrong answer.
+
+- **A, now [bug 107](bug-107-a-deleted-file-in-use.md), and mended.** A running node lost the newest segment of its log, and then repaired the same ledgers for ever. For a minute it served neither some of them nor a receipt. That came with both seeds that were tried, and the scenario held twice on `65dfa4b2`.
+- **B, now [bug 105](bug-105-a-restore-lacked-a-decided-body.md).** On `f8d1c07c`, `-mishaps -seed 193315521` restored every node from a watcher's archive, which lacked the body of a decided slot. The network halted until one validator was restored from its own. Its mend was not tested from outside.
+- **C, a cost of the mend of bug 92.** Beside a needed liar that withholds its seals, a validator with a new key stays a window behind, and so votes only after twelve idle ledgers. The trial `withheld-seal` takes 68 s, where it took 10 to 32.
+- **D, a hole in the mend of bug 10, and mended.** A snapshot was kept only once its first part had been copied, so an archive that took 6 s for a part got no restore point. On `e32b4335` it got two. That scenario still counts as not held, since the archive lagged by 12.1 s and it allows 12.
+  Its twin, with 3 s for a part and a snapshot every 2 s, got no restore point on `42226353` either, and was not repeated.
+
+**What was changed in the checks.** The harness reads a value's outcome, and requires the right one. It has eight new scenarios, and the trials have nine. The five new trials that need no SDK break on the programs of `0b44993d`, and so do the scenarios of the early
+motion, the lost index and the slow archive. No bound was raised. The slow archive's staging was changed twice: the first form is the twin above, and the second held on `0b44993d` too.
+
+**Earlier that evening,** 11 runs of the harness on `f8d1c07c` showed A and D, and 27 scenarios on `95f06444` (seed 64109) showed bugs 5, 46 and 47. There the outside check held all 33, with the seed 1279272267.
+
+## The verdicts on `ba4a7964`
+
+This is how the programs of that commit kept the same 69 promises earlier on that day, as checked by someone who wrote none of their code. **Sixty held, as far as the table says that they were tried, and nine are broken.** Within the safety margin,
 no run forked, lost a confirmed payment, spent an output twice or gave a wrong final answer.
 
 | Check | Seed | Size | Verdict |
