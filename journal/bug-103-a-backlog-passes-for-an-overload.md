@@ -33,5 +33,9 @@ some of the backlog after 44 s. Two of the eight that counted the early checks h
 
 **What was set aside.** Giving new payments precedence over retries across firms in every overload. Clients say which is which, so a firm's fair share would rest on the word of the other firms' clients.
 
-**Still open.** The settings fit the seed that they were chosen on. Of the test's seeds 1 to 18, six fail (2, 7, 13, 15, 17 and 18), with a p99 of 9.2 to 14.3 s in the first ten seconds. In four of those it was also over 5 s in the next ten.
+**A reader then found** that the settings fit the seed that they were chosen on. Of the test's seeds 1 to 18, six failed (2, 7, 13, 15, 17 and 18), with a p99 of 9.2 to 14.3 s in the first ten seconds. In four of those it was also over 5 s in the next ten.
+The quotas of nodes with short queues drifted up, the others' queues passed for an overload, and the busiest firms then refused new payments. Now the quota shrinks at every node during an overload.
+In a trial of that, five of those six seeds had a p99 under 2 s, and seed 18 one of 19 s. Shrinking it only beyond 300 ms did worse.
+
+**Still open.** That seed, and the price of that last mend: for most seeds some of the backlog now still waits after 44 s.
 `new_payments_do_not_wait_for_such_a_backlog_whatever_the_seed` is expected to fail. That test has 1,500 payments a second, so it says nothing of the gentle growth from 5,000 on.
