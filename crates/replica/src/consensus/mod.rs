@@ -101,6 +101,10 @@ impl Consensus {
             paths: Paths::default(),
         };
         consensus.fill_window(view);
+        // What the journal holds is no news when it comes again, and may be what lets us sign at all.
+        for open in &mut consensus.slots {
+            consensus.heard.show(view, open.sequence, &mut open.scp);
+        }
         consensus.hear_logged_votes(view);
         consensus
     }
