@@ -25,7 +25,7 @@ can convict it, or hide the forgotten statement. Now a responder that gives no h
 `an_old_machine_accepts_nothing_on_the_response_of_a_peer_that_has_merely_lost_its_disk`, in which the node signed before. We saw no evidence against it there, and found no fork by it.
 
 **That mend caused a halt,** in seeds 1001 and 1322 of the usual campaign, and in 64000100. A node's slots were not shown the peers' statements from its journal until it could sign in them, and the same statements were no news when they came again.
-So it never counted an acceptance that it had heard before its start, and never said its own again. They are now shown at the start. `a_validator_that_had_accepted_a_value_says_so_again_…` plays those seeds, and failed before.
+So it never counted an acceptance that it had heard before its start, and never said its own again. They are now shown at the start. `a_validator_that_had_accepted_a_value_says_so_again_…` plays those seeds, and failed before. It also plays 64006622, which stalled in the same way, and 64010195, which looked alike and was not traced.
 
 **What was turned down,** both by reasoning.
 

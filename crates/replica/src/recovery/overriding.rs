@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use trellis_ledger::{Hash, Header};
 
 use super::Recovery;
-use super::limits::{FAR_WINDOWS, OVERRIDE_ADVICE_MS};
+use super::limits::{FAR_WINDOWS, OVERRIDE_ADVICE_MS, PROOF_GRACE_MS};
 use super::proof::{Records, include_an_honest_node};
 use crate::context::View;
 use crate::progress::SlotProgress;
@@ -114,7 +114,9 @@ impl Recovery {
             return None;
         }
         let (next, known) = (view.tip() + 1, self.last_known_ledger(view, journal));
-        if self.is_convinced_by(view, journal, &view.peers.at_least(next)) {
+        // A liar may claim a ledger and never seal it, so claims excuse a decided slot only for a while.
+        let is_overdue = slot.is_closed_elsewhere && has_waited(slot.due_ms + PROOF_GRACE_MS);
+        if !is_overdue && self.is_convinced_by(view, journal, &view.peers.at_least(next)) {
             // Those who are ahead can prove their ledgers, so catching up is only slow.
             return None;
         }

@@ -1,0 +1,18 @@
+# Bug 110: a liar's claim kept a node with amnesia from naming its override
+
+**Mended.**
+
+**How it showed.** Simulator seed 64005404 failed with "node 0 does not serve ledger 30, long after the healing". The network needed node 1, which had amnesia and stood at ledger 23, with the commit certificate of slot 24.
+It never named a slot, so its operator had no override to give.
+
+**The cause.** A node gives no advice while the peers that say they are ahead would be enough to prove the next ledger, since catching up is then only slow. But that went by their word. Three honest validators were ahead, which
+was too few, and two liars with false seals claimed to be. So the node waited for ever for a proof that nobody would send.
+
+**The fix.** If the node holds the commit certificate of the slot after its tip, such claims put the advice off by 30 s, and no longer. It then names a slot beyond every claim, as it does at once where fewer peers claim to be ahead.
+So a liar gains no advice that it could not get before, and this way never names the open slot itself. No rule about signing or closing has changed.
+
+**The test.** `a_node_with_amnesia_names_its_override_though_liars_claim_ledgers_that_they_never_seal` plays the seed, which failed before. There is no staged scenario, so it shows the bug only while the seed keeps its course.
+
+**The cost.** A node with amnesia whose honest peers take over 40 s to prove one decided ledger now advises an override that it does not need. No format changed.
+
+**What it does not cover.** A node that lacks the commit certificate still believes such claims without a limit, since the advice would then be the open slot, and could undo a ledger. We have seen no run that stalls so.
