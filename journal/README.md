@@ -247,6 +247,7 @@ One file for each bug that was found in version 0.1.0 or since: how it showed, i
 | [103](bug-103-a-backlog-passes-for-an-overload.md) | After a blackout, new payments waited behind its backlog |
 | [104](bug-104-a-lost-handoff-was-noticed-late.md) | A lost handoff was noticed late |
 | [105](bug-105-a-restore-lacked-a-decided-body.md) | A network that was restored from one archive halted |
+| [106](bug-106-a-fork-went-unnoticed-on-one-side.md) | A node stayed up beside a fork, since the other side had stopped first |
 | [107](bug-107-a-deleted-file-in-use.md) | A node went on writing to a file that had been deleted |
 | [108](bug-108-an-edit-that-came-and-went.md) | An edit that came and went could halt the network |
 | [109](bug-109-a-decided-proposal-pushed-out.md) | A leader could push its decided proposal out, and so stop a restart |

@@ -19,6 +19,8 @@ use crate::preparer::Preparer;
 use crate::recaller::Recaller;
 use crate::safety_checker::SafetyChecker;
 
+/// How long the links get to deliver what a node that has halted still has to say.
+const LAST_WORDS: Duration = Duration::from_millis(200);
 /// A node that is catching up reports its progress this often.
 const PROGRESS_GAP_MS: u64 = 2_000;
 /// Ledgers may close many times a second. One in this time is logged.
@@ -43,6 +45,17 @@ pub(crate) struct Turns {
 impl Turns {
     /// Returns when the inbox is closed, or the replica halts.
     pub fn run(mut self) -> Result<(), Halt> {
+        self.take_turns().inspect_err(|halt| {
+            let words = self.replica.last_words(halt);
+            if !words.is_empty() {
+                self.carry_out(words, self.clock.now());
+                self.links.flush();
+                std::thread::sleep(LAST_WORDS);
+            }
+        })
+    }
+
+    fn take_turns(&mut self) -> Result<(), Halt> {
         let (mut entries, mut reporter) = (Vec::new(), Reporter::default());
         loop {
             let began = Instant::now();

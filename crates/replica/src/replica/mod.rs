@@ -27,8 +27,8 @@ use crate::recovery::{Advice, Records, Recovery};
 use crate::seals::Seals;
 use crate::vote_journal::VoteJournal;
 use crate::{
-    Answer, Config, Counters, Effect, Envelope, Evidence, Halt, Now, Recovered, Stage, Status,
-    Storage, TryLater, Vote,
+    Answer, Config, Counters, Effect, Envelope, Evidence, Halt, Message, Now, Recovered, Stage,
+    Status, Storage, TryLater, Vote,
 };
 
 pub struct Replica {
@@ -198,6 +198,24 @@ impl Replica {
                 screen(attempt, payment.bytes().len() as u64)
             }
         }
+    }
+
+    /// What the driver should still try to send once we have halted. Peers on the other side of a fork can prove it only by
+    /// the seals on our side, and may have nobody else to ask. The newest ledger may lack some, so those before it go too.
+    pub fn last_words(&self, halt: &Halt) -> Vec<Effect> {
+        let Halt::Forked { sequence, .. } = *halt else {
+            return Vec::new();
+        };
+        let view = &self.shared.view();
+        let to = Vec::from_iter(view.peers.linked().iter().map(|node| view.key_of(node)));
+        let sequences = (1..=sequence).rev().take(view.window() as usize + 1);
+        let words = sequences.filter_map(|sequence| {
+            let header = view.chain.header(sequence).ok()??;
+            let seals = self.seals.on_our_ledger(view, sequence).ok()?;
+            let (to, message) = (to.clone(), Message::Seals { header, seals });
+            Some(Effect::Send { to, message })
+        });
+        words.collect()
     }
 
     /// Whether payments may be refused for want of room even while [`Replica::refusal`] gives no reason.
