@@ -295,3 +295,4 @@ Tests that were only added to, or that only follow a changed interface with the 
 | The simulator's liars that alter, forge or hoard history, and its faults on headers and ledgers | They treat `Bodies` and `HeaderRun` as they treat `Ledgers` and `Headers`. | Otherwise a node on a thin link would escape them. | A reader who did not write it: as strict. |
 | `a_validator_that_trails_votes_again_as_soon_as_the_network_needs_it` | Its second half moved into a function, which a new test shares. | The seeds, the 60 s and the bound of 5 s are the same. | A reader who did not write it: as strict. The lines moved unchanged. |
 | `new_payments_do_not_wait_for_the_backlog_of_a_blackout_…` (bug 103) | It bounds only the new payments' waits. Its second demand, that the backlog be gone after 44 s, came to fail when the backlog was made to give way in an overload. | It is not: it is looser. Both demands still run, for the same seed and 38 more, in `…_whatever_the_seed`, which is expected to fail. | Not yet |
+| The gateway tests' restore of a PostgreSQL dump | It is made again, up to five times, if PostgreSQL undoes it to end a deadlock with a running gateway. | That failed `restores.test.js` once, before its fault had happened. The restore is one transaction, and no assertion or other error is excused. | Not yet |

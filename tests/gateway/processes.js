@@ -187,7 +187,13 @@ export async function startPostgres(site, name, settings = []) {
   /** Makes a backup, and returns the function that restores it. */
   const dump = async () => {
     await run(join(bin, "pg_dump"), ["-Fc", "-f", `${data}.dump`, location]);
-    return () => run(join(bin, "pg_restore"), ["--clean", "--single-transaction", "-d", location, `${data}.dump`]);
+    // Beside a running gateway, PostgreSQL may end a deadlock by undoing the restore, which has then not happened.
+    const restore = (triesLeft) =>
+      run(join(bin, "pg_restore"), ["--clean", "--single-transaction", "-d", location, `${data}.dump`]).catch((error) => {
+        if (triesLeft > 0 && /deadlock detected/.test(error.stderr)) return restore(triesLeft - 1);
+        throw error;
+      });
+    return () => restore(5);
   };
   return { name, location, execute, query, dump, start, kill: () => server.kill(), server };
 }
