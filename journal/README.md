@@ -251,6 +251,7 @@ One file for each bug that was found in version 0.1.0 or since: how it showed, i
 | [107](bug-107-a-deleted-file-in-use.md) | A node went on writing to a file that had been deleted |
 | [108](bug-108-an-edit-that-came-and-went.md) | An edit that came and went could halt the network |
 | [109](bug-109-a-decided-proposal-pushed-out.md) | A leader could push its decided proposal out, and so stop a restart |
+| [110](bug-110-a-claim-kept-back-the-advice.md) | A liar's claim kept a node with amnesia from naming its override |
 
 ## Superseded
 
