@@ -38,3 +38,6 @@ Seed 62020730 showed the same bug, with an override from slot 4,962, and passes 
 
 **The cost.** Availability. Wiped nodes get past such ledgers only once a quorum of them has its override, and not one by one. A node whose quorum under an old map is gone, and which finds the seals of no more firms than the margin, now stays
 behind that ledger. It cannot tell that case from the attack. No format changed.
+
+**A reader of the mend of that halt** found no fault, by reading alone. The slots cannot sign when they are shown the journal's statements, and take them as unverified, just as `restart_scp` has them do.
+A node's own statements are left out, and a validator that does not vote still needs seals to close the slot.

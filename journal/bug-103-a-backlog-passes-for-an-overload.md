@@ -39,3 +39,11 @@ In a trial of that, five of those six seeds had a p99 under 2 s, and seed 18 one
 
 **Still open.** That seed, and the price of that last mend: for most seeds some of the backlog now still waits after 44 s.
 `new_payments_do_not_wait_for_such_a_backlog_whatever_the_seed` is expected to fail. That test has 1,500 payments a second, so it says nothing of the gentle growth from 5,000 on.
+
+**What a second reader found in that last mend,** by reading alone. It cannot fork, or lose a payment that was taken on. But it brings back the third fault in the table above.
+The quota is now cut in any overload, while its way out (`is_crowded`) still counts only the time in which this node's own checks wait over 0.45 s. Take an overload that goes on while they do not:
+ledgers are full, the node's own firm is at its ceiling, or a blocking set of slower nodes reports one. The quota falls to its least, about 500 bytes a second among 130 validators, and each refusal keeps it in force
+until `max_lifetime_ms` has passed, which is 150 s by default. So a firm that floods after a stall can keep retries out of such a node until they expire. `a_firm_that_floods_after_a_stall_…` floods the node's own checks, and so cannot show it.
+Counting an overload as crowding would end that after 10 s. It has not been tried.
+
+The mend also made a passing test fail, and that test was then [made looser](fault-tests-changed.md). The trial's seeds were those that had failed, so it does not show what became of the others.

@@ -11,3 +11,7 @@ fourth node's log and the code. The other three's logs were not kept.
 **The test.** That one, unchanged. It passed in 48 of 48 runs side by side. It shows the bug only by a race.
 
 **The cost.** Such a node stops 0.2 s later. If no link carries its last words, the other side still learns of the fork only from its operators.
+
+**What a reader found,** by reading alone: no fault. A running node stops for a fork only in `halt_on`, which syncs the log and the journal first, so no seal leaves on a ledger that could still be lost.
+The messages are those that a request for seals would have got, and their receiver stops only on seals that prove another chain by its own rules. It drops those on a ledger that is far from its tip,
+unless it has asked for them, so last words that come before the sender's tip may be wasted.

@@ -16,3 +16,10 @@ So a liar gains no advice that it could not get before, and this way never names
 **The cost.** A node with amnesia whose honest peers take over 40 s to prove one decided ledger now advises an override that it does not need. No format changed.
 
 **What it does not cover.** A node that lacks the commit certificate still believes such claims without a limit, since the advice would then be the open slot, and could undo a ledger. We have seen no run that stalls so.
+
+**What a reader found,** by reading alone: no new way to undo a ledger. Once the 30 s are up, the advice is always a slot beyond the certified one, every linked peer's claim and every ledger that signatures show.
+That is too early only if a later ledger is held by no honest peer that is linked. Liars could bring on the same advice before, by claiming nothing. If the network goes on past the named slot, the node can vote in a closed slot,
+but the quorum that closed it remembers, and the override counts as one liar, as ever.
+
+The 40 s run from when the slot fell due, and not from when the certificate or the claims came, or the last ledger closed. So a node that was cut off for that long with its slot due can advise a needless override
+as soon as it has the certificate, although the proof is on its way. The cost above is therefore met more easily than it says.
