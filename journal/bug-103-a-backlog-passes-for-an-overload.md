@@ -33,17 +33,9 @@ some of the backlog after 44 s. Two of the eight that counted the early checks h
 
 **What was set aside.** Giving new payments precedence over retries across firms in every overload. Clients say which is which, so a firm's fair share would rest on the word of the other firms' clients.
 
-**A reader then found** that the settings fit the seed that they were chosen on. Of the test's seeds 1 to 18, six failed (2, 7, 13, 15, 17 and 18), with a p99 of 9.2 to 14.3 s in the first ten seconds. In four of those it was also over 5 s in the next ten.
-The quotas of nodes with short queues drifted up, the others' queues passed for an overload, and the busiest firms then refused new payments. Now the quota shrinks at every node during an overload.
-In a trial of that, five of those six seeds had a p99 under 2 s, and seed 18 one of 19 s. Shrinking it only beyond 300 ms did worse.
-
-**Still open.** That seed, and the price of that last mend: for most seeds some of the backlog now still waits after 44 s.
+**Still open.** The settings fit the seed that they were chosen on. Of the test's seeds 1 to 18, six fail (2, 7, 13, 15, 17 and 18), with a p99 of 9.2 to 14.3 s in the first ten seconds. In four of those it was also over 5 s in the next ten.
 `new_payments_do_not_wait_for_such_a_backlog_whatever_the_seed` is expected to fail. That test has 1,500 payments a second, so it says nothing of the gentle growth from 5,000 on.
 
-**What a second reader found in that last mend,** by reading alone. It cannot fork, or lose a payment that was taken on. But it brings back the third fault in the table above.
-The quota is now cut in any overload, while its way out (`is_crowded`) still counts only the time in which this node's own checks wait over 0.45 s. Take an overload that goes on while they do not:
-ledgers are full, the node's own firm is at its ceiling, or a blocking set of slower nodes reports one. The quota falls to its least, about 500 bytes a second among 130 validators, and each refusal keeps it in force
-until `max_lifetime_ms` has passed, which is 150 s by default. So a firm that floods after a stall can keep retries out of such a node until they expire. `a_firm_that_floods_after_a_stall_…` floods the node's own checks, and so cannot show it.
-Counting an overload as crowding would end that after 10 s. It has not been tried.
-
-The mend also made a passing test fail, and that test was then [made looser](fault-tests-changed.md). The trial's seeds were those that had failed, so it does not show what became of the others.
+**An attempt that was undone.** In a trace of seed 2, the quotas of nodes with short queues drifted up, the others' queues passed for an overload, and the busiest firms then refused new payments. So we had the quota shrink at every node
+during an overload. Five of those six seeds then had a p99 under 2 s, and seed 18 one of 19 s. But some of the backlog still waited after 44 s, which failed the test. And a reader found that a firm which floods could again keep retries
+out until they expire, at any node whose own checks keep up. Counting an overload as crowding would end that after 10 s, and has not been tried.

@@ -294,5 +294,5 @@ Tests that were only added to, or that only follow a changed interface with the 
 | `a_node_on_a_thin_link_gets_level_with_a_busy_network_and_stays_there` | Its body moved into a function, which a new test shares. | Nothing else changed, but that it now passes. | A reader who did not write it: as strict. The seed, graph, link and bound are the same. |
 | The simulator's liars that alter, forge or hoard history, and its faults on headers and ledgers | They treat `Bodies` and `HeaderRun` as they treat `Ledgers` and `Headers`. | Otherwise a node on a thin link would escape them. | A reader who did not write it: as strict. |
 | `a_validator_that_trails_votes_again_as_soon_as_the_network_needs_it` | Its second half moved into a function, which a new test shares. | The seeds, the 60 s and the bound of 5 s are the same. | A reader who did not write it: as strict. The lines moved unchanged. |
-| `new_payments_do_not_wait_for_the_backlog_of_a_blackout_…` (bug 103) | It bounds only the new payments' waits. Its second demand, that the backlog be gone after 44 s, came to fail when the backlog was made to give way in an overload. | It is not: it is looser. Both demands still run, for the same seed and 38 more, in `…_whatever_the_seed`, which is expected to fail. | A reader who did not write it: looser, and not a permitted replacement. The test was right, and a change to the system made it fail. No passing test now bounds this backlog. The marked test stops at its first failing seed, which is seed 1, so the other 38 never run, and any worsening passes. |
+| `new_payments_do_not_wait_for_the_backlog_of_a_blackout_…` (bug 103) | Its body moved into a function that takes the seed, which a new marked test shares. For a time it also lost its bound on the backlog, which a change to the system had made fail. | Its seed, workload and bounds are the same again. | A reader who did not write it: without that bound it was looser, and no permitted replacement. The change to the system was undone, and the bound is back. |
 | The gateway tests' restore of a PostgreSQL dump | It is made again, up to five times, if PostgreSQL undoes it to end a deadlock with a running gateway. | That failed `restores.test.js` once, before its fault had happened. The restore is one transaction, and no assertion or other error is excused. | A reader who did not write it: as strict. An attempt that is undone leaves nothing, the fault still happens once beside the running gateway, and a sixth deadlock or any other error fails the test. |

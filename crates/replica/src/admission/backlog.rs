@@ -32,7 +32,6 @@ impl Backlog {
         over_ms: u64,
         checked: u64,
         unchecked: u64,
-        is_overloaded: bool,
     ) -> Option<Self> {
         let (view, now_ms) = (&**cx, cx.now.steady_ms);
         let first = MIN_RATE / view.roster().validators().len().max(1) as u64;
@@ -49,8 +48,7 @@ impl Backlog {
         }
         let before = before?;
         let delay_ms = scaled(unchecked, 1_000, checked.max(MIN_RATE));
-        // In an overload the busiest firms refuse new payments, so a node whose own checks keep up must give way too.
-        let percent = if is_overloaded || delay_ms > BACKLOG_TARGET_MS {
+        let percent = if delay_ms > BACKLOG_TARGET_MS {
             BACKLOG_CUT_PERCENT
         } else if before.is_growing(now_ms) {
             match cx.is_busy() && checked >= HEAVY_RATE {

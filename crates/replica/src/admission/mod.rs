@@ -183,14 +183,7 @@ impl Admission {
         let over_ms = sample.over_ms;
         let rate = self.controller.step(cx, sample);
         let checked = self.controller.checked_rate();
-        self.backlog = Backlog::step(
-            self.backlog,
-            cx,
-            over_ms,
-            checked,
-            unchecked,
-            rate.is_some(),
-        );
+        self.backlog = Backlog::step(self.backlog, cx, over_ms, checked, unchecked);
         self.quota = match (self.quota, rate) {
             (Some(quota), Some(rate)) => Some(quota.with_rate(now_ms, rate)),
             (None, Some(rate)) => {
