@@ -31,6 +31,7 @@ with forgeries of the map, of the history and of the payments. `no_leader_gets_a
 
 **The cost.** A value is 32 bytes longer, and its leader signs twice. While an edit of the map is pending or could be revived by more approvals, or a restart of the present map is installed, one slot fewer is open. The slot of a change
 waits for the one before it and for its payments' checks, and each voter applies it twice. None of this was measured. A checker must read the new form of a value. Readers of 0.1.0 still take seals as they did.
+Beside a needed liar that withholds its seals, a validator with a new key stays a window behind, and so votes only after 12 more ledgers. On an idle network that takes a minute or more.
 
 **Two halts that it caused** are mended as [bug 108](bug-108-an-edit-that-came-and-went.md) and [bug 109](bug-109-a-decided-proposal-pushed-out.md).
 
