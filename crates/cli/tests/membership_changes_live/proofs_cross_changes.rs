@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use serde_json::Value;
 use trellis_client::Client;
 use trellis_client::api::PaymentStatus;
 use trellis_ledger::{Hash, Output, PaymentBuilder};
@@ -122,16 +123,28 @@ fn a_receipt_from_between_two_changes_of_the_map_is_checked_against_the_genesis_
     let verify =
         || it.run("wallet --home nowhere verify receipt.json --genesis genesis.json --firm c");
     assert_eq!(verify().0, 0);
-    let mut receipt: serde_json::Value =
-        serde_json::from_slice(&std::fs::read(it.path("receipt.json")).unwrap()).unwrap();
-    assert_eq!(receipt["maps"].as_array().unwrap().len(), 1);
-    receipt["maps"][0]["seals"]
-        .as_array_mut()
-        .unwrap()
-        .truncate(2);
-    std::fs::write(it.path("receipt.json"), receipt.to_string()).unwrap();
-    let (code, said) = verify();
-    assert!(code == 1 && said.contains("NOT valid"), "{said}");
+    let path = it.path("receipt.json");
+    let receipt: Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+    let is_refused = |change: &dyn Fn(&mut Vec<Value>)| {
+        let mut changed = receipt.clone();
+        change(changed["maps"].as_array_mut().unwrap());
+        std::fs::write(&path, changed.to_string()).unwrap();
+        let (code, said) = verify();
+        assert!(code == 1 && said.contains("NOT valid"), "{said}\n{changed}");
+    };
+
+    // One map will do only if the old key of `b` sealed its own retirement before it was killed, and only if the right
+    // three keys are the first to seal the receipt. However many it takes, none may be needless or go unchecked.
+    let count = receipt["maps"].as_array().unwrap().len();
+    assert!(count > 0);
+    for index in 0..count {
+        is_refused(&|maps| drop(maps.remove(index)));
+        is_refused(&|maps| {
+            maps[index]["seals"].as_array_mut().unwrap().truncate(2);
+            // A commit may stand in for seals.
+            maps[index].as_object_mut().unwrap().remove("commits");
+        });
+    }
 }
 
 #[test]

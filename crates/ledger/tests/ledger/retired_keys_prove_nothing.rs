@@ -252,6 +252,17 @@ fn one_firms_edits_add_nothing_to_a_proof_and_one_map_to_what_a_wallet_keeps() {
 }
 
 #[test]
+fn one_map_leads_past_three_rotations_if_no_seal_is_missing() {
+    let mut history = History::new();
+    for firm in ["south", "east", "west"] {
+        history.rotate(firm);
+    }
+    let proof = history.proof("east", 1);
+    assert_eq!(proof.maps.len(), 1);
+    assert_eq!(proof.verify(&history.genesis, "east"), Ok(()));
+}
+
+#[test]
 fn a_proof_leads_from_the_genesis_through_many_generations_of_keys() {
     let mut history = History::new();
     for firm in ["south", "east", "west"].repeat(4) {
