@@ -64,3 +64,9 @@ No promise broke. Both passed when the step ran without the simulators. The test
 A network of `tests/operating` once found another network's node at one of its addresses. Those tests had fixed ports from 29,000 on, and the lab, whose tests
 run beside them, draws its own from 23,040 to 32,000. They now begin at 17,000. The gateway's tests begin at 19,000, so that forty of their blocks fit below the lab's.
 Two of the operating tests had also been given blocks that others had. No assertion changed.
+
+## Two programs that paid from one key
+
+`new books know of a freeze from before they began` failed on a slower machine, and in 2 of 6 runs on a busy one. The gateway had no part in it. The tests of that file share a network and run
+side by side. Their deposits took turns, but this test's freeze did not, so the mint's wallet rightly refused it while a deposit was under way: "another program is paying from …".
+Now every command of the tests' wallet that pays waits for the last one of the same key. A deposit that fails also no longer fails all later ones. No test changed.

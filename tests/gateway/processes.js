@@ -15,6 +15,8 @@ import { TRELLIS } from "../devnet.js";
 
 const PATIENCE_MS = 120_000;
 const PORTS_IN_A_BLOCK = 100;
+/** The wallet's commands whose first argument is the key that pays. */
+const PAYING_COMMANDS = ["pay", "issue", "redeem", "freeze", "thaw"];
 
 export const run = async (program, words, options) =>
   (await promisify(execFile)(program, words.map(String), { maxBuffer: 1 << 30, ...options })).stdout;
@@ -79,8 +81,16 @@ export async function startNetwork(site, { file = "quick.toml", charter = {}, op
     ended.then(() => failed(new Error("the devnet ended before it had started")));
   });
   const { network, nodes, gateways } = JSON.parse(await readFile(join(dir, "devnet.json")));
-  const wallet = async (...words) =>
+  const runWallet = async (...words) =>
     JSON.parse(await run(TRELLIS, ["wallet", "--json", ...words], { env: { ...process.env, TRELLIS_HOME: join(dir, "wallet") } }));
+  // Only one program at a time may pay from a key, and tests that share a network run side by side.
+  const turns = new Map();
+  function inTurn(payer, work) {
+    const done = (turns.get(payer) ?? Promise.resolve()).then(work);
+    turns.set(payer, done.catch(() => {}));
+    return done;
+  }
+  const wallet = (...words) => (PAYING_COMMANDS.includes(words[0]) ? inTurn(words[1], () => runWallet(...words)) : runWallet(...words));
   const control = (node) => ({
     ...node,
     async kill() {
@@ -94,17 +104,15 @@ export async function startNetwork(site, { file = "quick.toml", charter = {}, op
   const amend = (...words) => trellis("trust", "propose", "--node", nodes[0].api, "--firm", "north", ...words, ...keys);
   const addAsset = async (code, decimals) =>
     amend("--add-asset", code, "--decimals", decimals, "--issuer", (await wallet("list")).find(({ name }) => name === "mint").address, "--key", join(dir, "wallet/keys/mint.json"));
-  /** Each issue spends the mint's output, so only one can be under way. */
-  let lastIssue = Promise.resolve();
-  const inTurn = (issue) => (...words) => (lastIssue = lastIssue.then(() => issue(...words)));
-  const issue = inTurn((...words) => wallet("issue", "mint", ...words));
+  const issue = (...words) => wallet("issue", "mint", ...words);
   /** Issues an asset that was added after the genesis. */
-  const issueAdded = inTurn(async (address, amount, code) => {
-    const draft = join(await mkdtemp(join(site.folder, "draft-")), "payment.json");
-    await wallet("draft", "issue", address, amount, code, "--signers", "mint", "--out", draft);
-    await wallet("sign", draft, "mint");
-    await wallet("send", draft);
-  });
+  const issueAdded = (address, amount, code) =>
+    inTurn("mint", async () => {
+      const draft = join(await mkdtemp(join(site.folder, "draft-")), "payment.json");
+      await wallet("draft", "issue", address, amount, code, "--signers", "mint", "--out", draft);
+      await wallet("sign", draft, "mint");
+      await wallet("send", draft);
+    });
   const lifetimeMs = Number((await readFile(description, "utf8")).match(/^max_lifetime_ms = (\d+)/m)?.[1]);
   return { dir, hash: network, lifetimeMs, nodes: nodes.map(control), gateways, wallet, printed, amend, addAsset, issue, issueAdded };
 }
