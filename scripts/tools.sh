@@ -12,6 +12,7 @@ release_builds=${CARGO_TARGET_DIR:-$PWD/target}/release
 export TRELLIS_BIN=${CARGO_TARGET_DIR:-$PWD/target}/under-test
 # Where Node and Go go if the machine's own are missing or too old. Nothing outside this folder is replaced.
 toolchains=${CARGO_TARGET_DIR:-$PWD/target}/toolchains
+failures_reporter=$PWD/tests/failures_reporter.js
 
 # once NAME COMMAND...: runs the command, unless a step of this run has done so. A step that comes meanwhile waits for it.
 once() {
@@ -98,6 +99,14 @@ build() {
 integration_tests() {
   cargo metadata --locked --no-deps --format-version 1 |
     jq -er ".packages[] | select(.name | $1) | .targets[] | select(.kind == [\"test\"] and .test) | \"--test=\" + .name"
+}
+
+# node_test ARGUMENTS...: Node's test runner. It also notes what each failing test said, for scripts/test to repeat at its end.
+node_test() {
+  local usual=tap
+  if [[ -t 1 ]]; then usual=spec; fi
+  node --test --test-reporter=$usual --test-reporter-destination=stdout \
+    --test-reporter="$failures_reporter" --test-reporter-destination="$TEST_RUN/${STEP:-step}.failures" "$@"
 }
 
 cargo_test() { cargo test --release --workspace --locked --no-fail-fast "$@"; }

@@ -11,4 +11,4 @@ node_modules tests
 lane gateway
 build
 cd tests
-CHROMIUM=$(command -v "${CHROMIUM:-chromium}") node --test --test-concurrency=$(($(nproc) > 4 ? 3 : 1)) gateway/*.test.js
+CHROMIUM=$(command -v "${CHROMIUM:-chromium}") node_test --test-concurrency=$(($(nproc) > 4 ? 3 : 1)) gateway/*.test.js

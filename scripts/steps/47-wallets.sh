@@ -5,4 +5,4 @@ lane devnet
 build
 npm run --prefix sdk build
 cd tests
-node --test --test-concurrency=$(($(nproc) > 4 ? 4 : 1)) wallets/*.test.js
+node_test --test-concurrency=$(($(nproc) > 4 ? 4 : 1)) wallets/*.test.js

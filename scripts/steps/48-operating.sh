@@ -3,4 +3,4 @@ node_modules tests
 lane operating
 build
 cd tests
-node --test --test-concurrency=$(($(nproc) > 4 ? 3 : 1)) operating/*.test.js
+node_test --test-concurrency=$(($(nproc) > 4 ? 3 : 1)) operating/*.test.js

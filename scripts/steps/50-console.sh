@@ -4,4 +4,4 @@ node_modules tests
 lane devnet
 build
 cd tests
-CHROMIUM=$(command -v "${CHROMIUM:-chromium}") node --test console.test.js
+CHROMIUM=$(command -v "${CHROMIUM:-chromium}") node_test console.test.js

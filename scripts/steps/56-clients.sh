@@ -5,4 +5,4 @@ node_modules tests
 lane devnet
 build
 cd tests
-node --test clients/clients.test.js
+node_test clients/clients.test.js
