@@ -297,3 +297,5 @@ Tests that were only added to, or that only follow a changed interface with the 
 | `new_payments_do_not_wait_for_the_backlog_of_a_blackout_…` (bug 103) | Its body moved into a function that takes the seed, which a new marked test shares. For a time it also lost its bound on the backlog, which a change to the system had made fail. | Its seed, workload and bounds are the same again. | A reader who did not write it: without that bound it was looser, and no permitted replacement. The change to the system was undone, and the bound is back. |
 | The gateway tests' restore of a PostgreSQL dump | It is made again, up to five times, if PostgreSQL undoes it to end a deadlock with a running gateway. | That failed `restores.test.js` once, before its fault had happened. The restore is one transaction, and no assertion or other error is excused. | A reader who did not write it: as strict. An attempt that is undone leaves nothing, the fault still happens once beside the running gateway, and a sixth deadlock or any other error fails the test. |
 | The gateway tests' wallet (`startNetwork` in `processes.js`) | Every command that pays waits for the last one of the same key, where only issues did. | A freeze that met another test's deposit was refused by the wallet's lock, before the test had staged anything. No test's text changed, and nothing is tried again. | Not yet |
+| `devnet.test.js`, `an asset with 18 decimals…` and `daily limits of a customer…` | They do not begin in the last two minutes of a day (UTC). | They count on one day's books. No assertion or limit changed. | Not yet |
+| The end of the gateway tests' PostgreSQL servers, and the two tests with a false clock in `outages.test.js` | A server is told to quit once its test is over. The gateway with the false clock keeps its witness in the firm's folder, like all others. | Only tidying up changed. A server that a test crashes is still killed. | Not yet |

@@ -70,3 +70,13 @@ Two of the operating tests had also been given blocks that others had. No assert
 `new books know of a freeze from before they began` failed on a slower machine, and in 2 of 6 runs on a busy one. The gateway had no part in it. The tests of that file share a network and run
 side by side. Their deposits took turns, but this test's freeze did not, so the mint's wallet rightly refused it while a deposit was under way: "another program is paying from …".
 Now every command of the tests' wallet that pays waits for the last one of the same key. A deposit that fails also no longer fails all later ones. No test changed.
+
+## Failures that were waiting to happen
+
+None of these was seen to fail a test.
+
+| Cause | What it would have done | Now |
+| --- | --- | --- |
+| Each PostgreSQL server was killed at the end of its test. It left about 1 MB in `/dev/shm`, and a System V segment. | Linux allows 4,096 such segments, and one machine had gathered 636 in a few hours. A container's `/dev/shm` has 64 MB. Once either is full, no server starts. | A server is told to quit. Gateways keep their witnesses in the test's folder, and the test with a false clock removes what its library leaves. |
+| A site hands out ports from a block of 100, and did not stop at its end. | A file with a few more firms would have used the next block, and failed only when another file had claimed it. | That is an error in every run. |
+| Three tests read one day's books or limits. | They would have failed across midnight (UTC). | Like the tutorial's, they first wait for the next day if this one has under two minutes left. |

@@ -6,7 +6,7 @@ import { after, before, describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { Firm } from "../gateway/firms.js";
-import { Site, eventually, sqliteFile, startNetwork, startPostgres, trellis } from "../gateway/processes.js";
+import { Site, clearOfMidnight, eventually, sqliteFile, startNetwork, startPostgres, trellis } from "../gateway/processes.js";
 
 const RULES = `
 approval_above = { USD = "100" }
@@ -155,6 +155,7 @@ describe("each kind of database", { concurrency: true }, () => {
         });
 
         test("daily limits of a customer and of a token hold against many requests at once, at both gateways", async () => {
+          await clearOfMidnight();
           await Promise.all([open("fay", "2000"), open("flo", "100")]);
           const burst = async (from, amount, token) => {
             const request = payment(from, plain.customers.get("bank"), amount);

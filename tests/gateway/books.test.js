@@ -9,7 +9,7 @@ import { bech32m } from "@scure/base";
 
 import { DirectPayer } from "./direct_payer.js";
 import { Firm, http } from "./firms.js";
-import { Process, Site, eventually, sqliteFile, startNetwork, startPostgres, trellis } from "./processes.js";
+import { Process, Site, clearOfMidnight, eventually, sqliteFile, startNetwork, startPostgres, trellis } from "./processes.js";
 
 const COLUMNS = {
   SQLite: `SELECT m.name || '.' || c.name AS name FROM sqlite_schema AS m, pragma_table_info(m.name) AS c`,
@@ -99,6 +99,7 @@ for (const kind of Object.keys(COLUMNS)) {
     });
 
     test("an asset with 18 decimals is exact up to the largest supply, and so are totals beyond it", async () => {
+      await clearOfMidnight();
       const [firm, asset, all] = [firms[kind], kind.toUpperCase(), "18.446744073709551615"];
       const [cal] = [await firm.addCustomer("cal"), await firm.addCustomer("dee")];
       await network.addAsset(asset, 18);

@@ -7,11 +7,12 @@ import { join } from "node:path";
 import { after, before, test } from "node:test";
 
 import { SCREENS, isFitForAll, launchBrowser, openOffice, rows } from "./browser.js";
-import { Site, eventually, run, startNetwork } from "./processes.js";
+import { Site, clearOfMidnight, eventually, run, startNetwork } from "./processes.js";
 
 let site, network, browser, paid;
 
 before(async () => {
+  await clearOfMidnight();
   site = await Site.open();
   network = await startNetwork(site, { file: "small.toml", options: ["--gateways"] });
   browser = await launchBrowser(site);

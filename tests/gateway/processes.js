@@ -14,6 +14,7 @@ import { promisify } from "node:util";
 import { TRELLIS } from "../devnet.js";
 
 const PATIENCE_MS = 120_000;
+const DAY_MS = 86_400_000;
 const PORTS_IN_A_BLOCK = 100;
 /** The wallet's commands whose first argument is the key that pays. */
 const PAYING_COMMANDS = ["pay", "issue", "redeem", "freeze", "thaw"];
@@ -32,10 +33,17 @@ export async function eventually(what, attempt, patienceMs = PATIENCE_MS) {
   }
 }
 
+/** For a test that counts on one day's books or limits: waits for the next day (UTC) if this one has too little time left. */
+export async function clearOfMidnight(neededMs = PATIENCE_MS) {
+  const leftMs = DAY_MS - (Date.now() % DAY_MS);
+  if (leftMs < neededMs) await sleep(leftMs);
+}
+
 /** A folder and a block of ports, and whatever has been started in them. */
 export class Site {
   #cleanups = [];
   #nextPort;
+  #endOfPorts;
 
   static async open() {
     const site = new Site();
@@ -45,12 +53,19 @@ export class Site {
     // Holding the first port of a block claims it. All are below those that the system hands out. FIRST_PORT moves them.
     for (let first = Number(process.env.FIRST_PORT ?? 19_000); !site.#nextPort; first += PORTS_IN_A_BLOCK) {
       const claim = createServer().listen(first, "127.0.0.1").unref();
-      if (await once(claim, "listening").then(() => true, () => false)) site.#nextPort = first + 1;
+      if (await once(claim, "listening").then(() => true, () => false)) [site.#nextPort, site.#endOfPorts] = [first + 1, first + PORTS_IN_A_BLOCK];
     }
     return site;
   }
 
+  /** For programs that start gateways, whose witnesses would otherwise stay in /dev/shm. */
+  get environment() {
+    return { ...process.env, RUNTIME_DIRECTORY: this.folder };
+  }
+
   ports(count) {
+    // The next block is free in most runs, so a test that used it would fail only now and then.
+    if (this.#nextPort + count > this.#endOfPorts) throw new Error("this site has used up its block of ports; open another");
     return (this.#nextPort += count) - count;
   }
 
@@ -72,7 +87,7 @@ export async function startNetwork(site, { file = "quick.toml", charter = {}, op
   const [dir, description] = [join(site.folder, "devnet"), join(site.folder, "network.toml")];
   await writeFile(description, edit(await readFile(new URL(`../../networks/${file}`, import.meta.url), "utf8")));
   const words = ["devnet", "--dir", dir, "--network", description, "--port", site.ports(40), "--for", 3600, ...options];
-  const child = spawn(TRELLIS, words.map(String), { stdio: ["ignore", "pipe", "inherit"] });
+  const child = spawn(TRELLIS, words.map(String), { stdio: ["ignore", "pipe", "inherit"], env: site.environment });
   const [ended, printed] = [once(child, "exit"), []];
   site.onClose(() => (child.kill("SIGINT"), ended));
   process.on("exit", () => child.kill("SIGINT"));
@@ -190,6 +205,12 @@ export async function startPostgres(site, name, settings = []) {
   const execute = (sql) => run(join(bin, "psql"), [location, "-XAtq", "-v", "ON_ERROR_STOP=1", "-c", sql]);
   // After a kill it refuses to start until the last of its old processes has gone.
   const start = () => eventually(`${name} is up`, () => (server.isRunning || server.start(), execute("SELECT 1")));
+  // A server that is killed leaves its shared memory behind, and a machine has room for only 4,096 such segments.
+  site.onClose(async () => {
+    if (!server.isRunning) return;
+    for (const signal of ["SIGCONT", "SIGQUIT"]) server.signal(signal);
+    await eventually(`${name} has stopped`, () => !server.isRunning);
+  });
   await start();
   const query = async (sql) => JSON.parse(await execute(`SELECT COALESCE(json_agg(found), '[]') FROM (${sql}) AS found`));
   /** Makes a backup, and returns the function that restores it. */

@@ -4,14 +4,12 @@ import assert from "node:assert/strict";
 import { readFile, symlink } from "node:fs/promises";
 import { dirname, join } from "node:path";
 import { test } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 
 import { TRELLIS } from "../devnet.js";
-import { Site, run } from "./processes.js";
+import { Site, clearOfMidnight, run } from "./processes.js";
 
 const END_OF_STEP = "=== end of step ===";
-const DAY_MS = 86_400_000;
 const PATIENCE_S = 120;
 
 /** The page's commands, with its ports moved to begin at `firstPort`. */
@@ -26,15 +24,14 @@ function stepsOf(page, firstPort) {
 
 test("the tutorial leads from nothing to a reconciled remittance, and prints what it shows", async (t) => {
   // It shows the books of one day.
-  const untilMidnightMs = DAY_MS - (Date.now() % DAY_MS);
-  if (untilMidnightMs < PATIENCE_S * 1_000) await sleep(untilMidnightMs);
+  await clearOfMidnight(PATIENCE_S * 1_000);
 
   const site = await Site.open();
   t.after(() => site.close());
   await symlink(fileURLToPath(new URL("../../networks", import.meta.url)), join(site.folder, "networks"));
   const steps = stepsOf(await readFile(new URL("../../docs/start/tutorial.md", import.meta.url), "utf8"), site.ports(16));
   const script = ["trap 'jobs -p | xargs -r kill; wait' EXIT", ...steps.map((step) => `${step.script}echo ${END_OF_STEP}`)].join("\n");
-  const env = { ...process.env, PATH: `${dirname(TRELLIS)}:${process.env.PATH}` };
+  const env = { ...site.environment, PATH: `${dirname(TRELLIS)}:${process.env.PATH}` };
   const printed = (await run("timeout", [PATIENCE_S, "bash", "-euo", "pipefail", "-c", script], { cwd: site.folder, env })).split(`${END_OF_STEP}\n`);
 
   assert.match(printed.join(""), /match the ledger/);
