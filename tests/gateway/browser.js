@@ -25,7 +25,11 @@ export async function openOffice(t, browser, url, password, screen) {
   return page;
 }
 
+/** A click returns once the next page has begun to arrive. Its later rows and its stylesheet may still be on their way. */
+const untilWhole = (page) => page.waitForLoadState("load");
+
 export async function isFitForAll(page, name) {
+  await untilWhole(page);
   const { width } = page.viewportSize();
   if (process.env.SCREENSHOTS) await page.screenshot({ path: join(process.env.SCREENSHOTS, `${name}-${width}.png`), fullPage: true, caret: "initial" });
   assert.ok((await page.evaluate(() => document.documentElement.scrollWidth)) <= width, `${name} scrolls sideways`);
@@ -34,4 +38,7 @@ export async function isFitForAll(page, name) {
   assert.deepEqual(violations.map(({ id, nodes }) => `${name}: ${id}: ${nodes[0].html}`), []);
 }
 
-export const rows = async (page) => (await page.locator("tbody tr").allInnerTexts()).map((row) => row.split(/\s+/).join(" "));
+export async function rows(page) {
+  await untilWhole(page);
+  return (await page.locator("tbody tr").allInnerTexts()).map((row) => row.split(/\s+/).join(" "));
+}
