@@ -80,3 +80,12 @@ None of these was seen to fail a test.
 | Each PostgreSQL server was killed at the end of its test. It left about 1 MB in `/dev/shm`, and a System V segment. | Linux allows 4,096 such segments, and one machine had gathered 636 in a few hours. A container's `/dev/shm` has 64 MB. Once either is full, no server starts. | A server is told to quit. Gateways keep their witnesses in the test's folder, and the test with a false clock removes what its library leaves. |
 | A site hands out ports from a block of 100, and did not stop at its end. | A file with a few more firms would have used the next block, and failed only when another file had claimed it. | That is an error in every run. |
 | Three tests read one day's books or limits. | They would have failed across midnight (UTC). | Like the tutorial's, they first wait for the next day if this one has under two minutes left. |
+
+## Found by pausing nodes at random
+
+The JavaScript tests ran in loops on six busy cores. In half of the loops, each node and gateway was also stopped about every three seconds, for 50 to 500 ms.
+
+| Test | How often | Cause | Now |
+| --- | --- | --- | --- |
+| The SDK's `a sender that dies holds up a desk's only output briefly…` | 1 of 12 | One node confirmed a payment, and the balance was read at once from another, which was a ledger behind. The API allows that. The SDK turns to a second node after as little as 100 ms, so many of its tests and of the wallets' could fail so. | They wait until the nodes have the newest ledger of any, and then read the balance once. |
+| `on a phone, staff find a payment…` | 1 of 6, and in the one run with a late stylesheet | It measured a page whose stylesheet had not arrived, and so found that it scrolls sideways. | A page is measured and read once it has loaded. It passes with a stylesheet that is 700 ms late. |

@@ -12,7 +12,7 @@ import { FileJournal, FileMapStore } from "../src/file-journal.js";
 import { Key, Network, type Order, Wallet, addressOf, decodePayment, encodePayment } from "../src/index.js";
 import { type Counterparty, draftJoint, jointAddress, keySetOf, paymentId, signPayment } from "../src/index.js";
 import { PATIENCE_MS } from "../src/nodes.js";
-import { forward, inRepository, relay, run, serve, startDevnet, trellis } from "./live.js";
+import { forward, inRepository, relay, run, serve, startDevnet, trellis, untilInStep } from "./live.js";
 
 const { dir, stop } = await startDevnet();
 const options = optionsOf(dir);
@@ -23,6 +23,10 @@ const to = ({ address }: { address: string }, amount: bigint, asset = USD): Orde
   payees: [{ address, amount }],
 });
 
+const inStep = () => untilInStep(options.nodes);
+/** After all the payments that have been confirmed so far. */
+const balance = (address: string, asset: number) => inStep().then(() => network.balance(address, asset));
+
 /** A new key with one output. Issuing goes through the `trellis` program, which takes one payer at a time. */
 let issuing: Promise<unknown> = Promise.resolve();
 async function funded(amount: string, asset = "USD"): Promise<Key> {
@@ -30,6 +34,7 @@ async function funded(amount: string, asset = "USD"): Promise<Key> {
   await (issuing = issuing.then(() =>
     run(trellis, ["wallet", "--home", `${dir}/wallet`, "issue", "mint", key.address, amount, asset]),
   ));
+  await inStep();
   return key;
 }
 
@@ -71,7 +76,7 @@ describe("against a devnet", { concurrency: true, timeout: 300_000 }, () => {
     await assert.rejects(wallet.pay("once", to(payee, 251n)), { kind: "key_reused" });
     await assert.rejects(wallet.pay("more", to(payee, 751n)), { kind: "insufficient" });
     assert.equal((await network.incoming(payee.address).next()).value.payment, first.id);
-    assert.equal(await network.balance(payee.address, USD), 250n);
+    assert.equal(await balance(payee.address, USD), 250n);
     await writeFile(`${dir}/receipt.json`, JSON.stringify((await network.receipt(first.id)).receipt));
     await run(trellis, [
       "wallet",
@@ -120,11 +125,14 @@ describe("against a devnet", { concurrency: true, timeout: 300_000 }, () => {
     ]);
     const motion = ["--firm", "north", "--add-asset", "EUR", "--decimals", "2", "--freezable", "--issuer", issuer];
     await run(trellis, ["trust", "propose", "--node", options.nodes[0]!, ...motion, ...keys]);
+    await inStep();
     const cli = (...words: string[]) => run(trellis, ["wallet", "--home", `${dir}/wallet`, ...words], { cwd: dir });
     await wallet.pay("seed", to({ address: addressOf(issuer) }, 1n));
+    await inStep();
     await cli("draft", "issue", key.address, "5", "EUR", "--signers", issuer);
     await cli("sign", "payment.json", "euro.key");
     await cli("send", "payment.json");
+    await inStep();
 
     await network.updateRulebook();
     assert.equal((await wallet.pay("euros", to(payee, 200n, network.asset("EUR")))).status, "confirmed");
@@ -132,6 +140,7 @@ describe("against a devnet", { concurrency: true, timeout: 300_000 }, () => {
     const minter = new Key((await readFile(`${dir}/euro.key`, "utf8")).trim());
     const [{ wallet: mint }, euro] = [await open(context, minter), network.asset("EUR")];
     await wallet.pay("to the issuer", to(minter, 1n, euro));
+    await inStep();
     const order = { asset: euro, owner: key.address, frozen: true };
     await assert.rejects(wallet.freeze("not ours", order), /only the issuer/);
     assert.equal((await mint.freeze("freeze", order)).status, "confirmed");
@@ -157,6 +166,7 @@ describe("against a devnet", { concurrency: true, timeout: 300_000 }, () => {
       keySetOf(2, [first.address, second.address, third.address]),
     ];
     await wallet.pay("fund", to({ address: jointAddress(keys) }, 500n));
+    await inStep();
     const draft = await draftJoint(network, keys, [first.address, third.address], to(second, 200n));
     const borrowing = encodePayment({ ...draft, signers: [third.address], spans: [] });
     await assert.rejects(wallet.offer("trap", borrowing, to(third, 1n), to(second, 200n)), { kind: "unfair" });
@@ -164,7 +174,7 @@ describe("against a devnet", { concurrency: true, timeout: 300_000 }, () => {
     const signed = [first, third].reduce((payment, key) => signPayment(network.id, payment, key), draft);
     assert.equal((await network.send(signed)).status, "confirmed");
     assert.deepEqual((await network.receipt(paymentId(network.id, signed))).payment.keySets, [keys]);
-    assert.equal(await network.balance(jointAddress(keys), USD), 300n);
+    assert.equal(await balance(jointAddress(keys), USD), 300n);
   });
 
   test("a lost answer sends the same bytes to the next node", async (context) => {
@@ -172,7 +182,7 @@ describe("against a devnet", { concurrency: true, timeout: 300_000 }, () => {
     const [{ wallet }, payee] = [await open(context, await funded("10"), nodes), Key.generate()];
     assert.equal((await wallet.pay("lost", to(payee, 100n))).status, "confirmed");
     await network.incoming(payee.address).next();
-    assert.equal(await network.balance(wallet.address, USD), 900n);
+    assert.equal(await balance(wallet.address, USD), 900n);
   });
 
   test("a wallet that dies before it hears of its payment does not pay again", async (context) => {
@@ -188,7 +198,7 @@ describe("against a devnet", { concurrency: true, timeout: 300_000 }, () => {
       (await wallet.pay("crash", to(payee, 100n))).id,
       (await network.incoming(payee.address).next()).value.payment,
     );
-    assert.equal(await network.balance(key.address, USD), 900n);
+    assert.equal(await balance(key.address, USD), 900n);
   });
 
   test("more outputs than a payment can spend are merged first", async (context) => {
@@ -201,6 +211,7 @@ describe("against a devnet", { concurrency: true, timeout: 300_000 }, () => {
     await Promise.all(["one", "two"].map((key) => payer.pay(key, { asset: USD, payees })));
     const arrivals = network.incoming(hoarder.address);
     await Promise.all([arrivals.next(), arrivals.next()]);
+    await inStep();
     assert.equal((await (await open(context, hoarder)).wallet.pay("all", to(payee, 300n))).status, "confirmed");
   });
 
@@ -213,6 +224,7 @@ describe("against a devnet", { concurrency: true, timeout: 300_000 }, () => {
     const payees = Array(250).fill({ address: key.address, amount: 1n });
     for (let round = 0; round < 12; round++) await stranger.pay(`dust ${round}`, { asset: USD, payees });
     await stranger.pay("money", to(key, 5_000n));
+    await inStep();
     while ((await network.balance(key.address, USD)) < 8_000n);
     const pages = new Set<string>();
     const counting = await serve(async (incoming, reply) => {
@@ -287,21 +299,21 @@ describe("against a devnet", { concurrency: true, timeout: 300_000 }, () => {
     const paid = await trade(first, "c");
     assert.equal(paid.status, "confirmed");
     assert.deepEqual(await trade(first, "c", { offer: dies, countersign: dies }), paid);
-    assert.equal(await network.balance(first.address, KES), 1_800n);
+    assert.equal(await balance(first.address, KES), 1_800n);
   });
 
   test("the examples run, and a payroll that is killed and run again pays everyone once", async () => {
     const example = (name: string) => [inRepository(`sdk/dist/examples/${name}.js`), dir];
     assert.match((await run("node", example("remittance"))).stdout, /became 25840.00 KES/);
     const employer = keyOf(dir, "desk").address;
-    const before = await network.balance(employer, KES);
+    const before = await balance(employer, KES);
     const killed = spawn("node", example("payroll"));
     const ended = once(killed, "exit");
     while (killed.exitCode === null && (await network.balance(employer, KES)) === before);
     killed.kill("SIGKILL");
     await ended;
     await run("node", example("payroll"));
-    assert.equal(before - (await network.balance(employer, KES)), 300n * 1_000n + (299n * 300n) / 2n);
+    assert.equal(before - (await balance(employer, KES)), 300n * 1_000n + (299n * 300n) / 2n);
   });
 
   test("it runs in a browser, whose journal outlasts the wallet", async (context) => {
@@ -346,7 +358,7 @@ describe("against a devnet", { concurrency: true, timeout: 300_000 }, () => {
     const [{ detail: report }] = await once(events, "report");
     assert.equal(report.error, undefined);
     assert.deepEqual([report.answers[1], report.provedIn], [report.answers[0], report.answers[0].ledger]);
-    assert.equal(await network.balance(payee.address, USD), 7n);
+    assert.equal(await balance(payee.address, USD), 7n);
   });
 });
 

@@ -7,6 +7,7 @@ import { type IncomingMessage, type ServerResponse, createServer, request } from
 import type { AddressInfo } from "node:net";
 import { tmpdir } from "node:os";
 import { createInterface } from "node:readline";
+import { setTimeout } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 
@@ -26,9 +27,17 @@ export async function startDevnet(): Promise<{ dir: string; stop(): Promise<void
   const stop = async () => {
     devnet.kill();
     await ended;
-    await rm(dir, { recursive: true });
+    // A browser's helpers may go on writing there for a moment.
+    await rm(dir, { recursive: true, maxRetries: 10 });
   };
   return { dir, stop };
+}
+
+/** Waits until every node has the newest ledger of any. A payment may be confirmed by one node, and the next read go to another. */
+export async function untilInStep(urls: string[]): Promise<void> {
+  const tipOf = async (url: string): Promise<number> => (await (await fetch(`${url}/v1/network`)).json()).as_of ?? 0;
+  const newest = Math.max(...(await Promise.all(urls.map(tipOf))));
+  for (const url of urls) while ((await tipOf(url)) < newest) await setTimeout(20);
 }
 
 export async function serve(

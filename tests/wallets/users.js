@@ -12,6 +12,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { FileJournal } from "../../sdk/dist/src/file-journal.js";
 import { Key, Network, Wallet } from "../../sdk/dist/src/index.js";
 import { TRELLIS } from "../devnet.js";
+import { eventually } from "../gateway/processes.js";
 
 /**
  * A node as its operator could run it. `lie` gets the path and the JSON of each reply to a GET, and may change the JSON.
@@ -77,9 +78,11 @@ export async function sdkWallet(site, network, key, urls) {
   return { wallet: await Wallet.open(connection, key, journal), connection, close };
 }
 
-/** By the word of honest nodes, such as "12.50 USD". */
+/** By the word of honest nodes, such as "12.50 USD". The node that answers may trail the one that has just confirmed a payment. */
 export async function holdings(network, owner) {
-  const { balances } = await network.wallet("balance", owner);
+  const tipOf = async ({ api }) => (await (await fetch(`${api}/v1/network`)).json()).as_of ?? 0;
+  const newest = Math.max(...(await Promise.all(network.nodes.map((node) => tipOf(node).catch(() => 0)))));
+  const { balances } = await eventually("a balance is up to date", () => network.wallet("balance", owner).then((it) => it.as_of >= newest && it));
   return balances.map(({ amount, asset }) => `${amount} ${asset}`).join(", ") || "nothing";
 }
 
