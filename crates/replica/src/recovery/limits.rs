@@ -16,7 +16,8 @@ pub(super) const LINKS_UP_MS: u64 = 1_500;
 pub(super) const MAX_HANDSHAKE_WAIT_MS: u64 = 6_000;
 /// An override of amnesia spends a liar of the safety margin, so catching up gets this long before we suggest one.
 pub(super) const OVERRIDE_ADVICE_MS: u64 = 5 * OVERDUE_MS;
-/// How much longer it waits while peers whose seals would prove the next ledger say that they have closed it.
+/// While peers whose seals would prove the next ledger say that they have closed it, its header must have gone unproved for
+/// that long, and for this much more.
 pub(super) const PROOF_GRACE_MS: u64 = 30_000;
 
 // Getting headers.

@@ -114,8 +114,10 @@ impl Recovery {
             return None;
         }
         let (next, known) = (view.tip() + 1, self.last_known_ledger(view, journal));
-        // A liar may claim a ledger and never seal it, so claims excuse a decided slot only for a while.
-        let is_overdue = slot.is_closed_elsewhere && has_waited(slot.due_ms + PROOF_GRACE_MS);
+        // A liar may claim a ledger and never seal it, so claims put the advice off only for a while. They are a quorum's,
+        // so each quorum has an honest member that has closed the slot, and our votes there could not replace its ledger.
+        let is_overdue =
+            (self.unproved_since_ms()).is_some_and(|it| has_waited(it + PROOF_GRACE_MS));
         if !is_overdue && self.is_convinced_by(view, journal, &view.peers.at_least(next)) {
             // Those who are ahead can prove their ledgers, so catching up is only slow.
             return None;

@@ -53,6 +53,9 @@ impl Recovery {
         slot: SlotProgress,
         is_left_behind: bool,
     ) -> Vec<SealsWanted> {
+        if (self.catch_up.unproved.as_ref()).is_some_and(|run| !run.headers.is_empty()) {
+            self.catch_up.first_run_ms.get_or_insert(cx.now.steady_ms);
+        }
         let wanted = self.expire_run(cx);
         if self.catch_up.unproved.is_none()
             && (self.is_trailing() || self.needs_headers(cx, slot, is_left_behind))

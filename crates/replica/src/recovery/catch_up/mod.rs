@@ -65,6 +65,8 @@ pub(super) struct CatchUp {
     /// Since when some peer has claimed to be past our tip.
     behind_since_ms: Option<u64>,
     unproved: Option<UnprovedRun>,
+    /// Since when we have had headers that follow from our tip, in one run or another.
+    first_run_ms: Option<u64>,
     /// The peers that were asked for headers and have sent none since. A late answer is as good as any.
     owing_headers: BTreeSet<PublicKey>,
     /// When we last asked for headers.
@@ -115,6 +117,11 @@ impl Recovery {
         !self.catch_up.proved.is_empty()
     }
 
+    /// Since when we have been trying to prove the headers after our tip, unless a snapshot is taking us past them.
+    pub(super) fn unproved_since_ms(&self) -> Option<u64> {
+        (self.catch_up.first_run_ms).filter(|_| !self.is_fetching_snapshot())
+    }
+
     /// Whether we are far behind, and headers are coming over a thin link. What peers would send for our open slot would
     /// only hold those up.
     pub fn needs_link_for_headers(&self, view: &View) -> bool {
@@ -127,6 +134,7 @@ impl Recovery {
     pub fn on_ledger(&mut self, tip: &Header) {
         let catch_up = &mut self.catch_up;
         catch_up.behind_since_ms = None;
+        catch_up.first_run_ms = None;
         catch_up.replaying_since_ms = None;
         catch_up.step_back = 0;
         catch_up.proved.pop_front_if(|header| header == tip);
