@@ -24,8 +24,21 @@ certificate, and so never found the value justified, although nothing in it need
 margin. One of them is honest, and so the value is justified. It must still hold the body, and find it valid. `proof/no_wedge.py` has the step, with a control.
 That alone was not enough: the returning firms did not even reach the survivors' round, since a request counts toward no round up to that of its lock. So a waiting node now also skips to the round that a convincing set has requested, if one of them has such a lock.
 The model has always allowed any request at any time.
-Fewer survivors than a blocking set do not convince it. That would need more trust in the margin than any other rule has. So that case is still open, and the argument below does not cover it.
-With three survivors left of six, beside the four firms that return, 8 seeds of 20 stalled. With four or five left, none did. `survivors_that_are_locked_on_a_plain_value_halt_nobody_though_few_are_left` is expected to fail.
+
+**A third fix: too few survivors to convince anybody.** With three survivors left of six, beside the four firms that return, 8 seeds of 20 still stalled. We had thought that it would take more trust in the margin to mend that. It takes none.
+
+- *The value.* A node also votes for it if its voters in this round make a quorum with those whose requests report no lock that bars it. Had another value been committed, an honest member of that quorum would be locked on that one,
+  and could have done neither. `no_wedge.py` has the step, with two controls.
+- *The round.* A waiting node now certifies a quorum's requests even if some report a later lock, which peers have always taken. It so goes through the rounds up to the survivors' lock, one timeout at a time. Skipping there at once
+  would let one liar run the rounds away.
+- *Survivors that have accepted.* One that held the survivors' commit certificate stopped voting, and the returning firms could take neither that nor the word of so few. While a restart is under way, a commit certificate no longer ends a node's
+  part in the rounds, and its journal keeps the certificate behind its lock. A node that may sign only because it holds a commit certificate ([bug 102](bug-102-a-ledger-closed-on-a-certificate-alone.md)) still signs nothing but its acceptance.
+
+`survivors_that_are_locked_on_a_plain_value_halt_nobody_though_few_are_left` has lost its mark, and `nor_do_a_few_that_have_accepted_a_plain_value_on_the_survivors_certificate` failed before the last of these. They cost a survivor a request or two in a slot whose acceptances are slow. No format changed.
+
+One case of a plain value is still open, and the argument below does not cover it. A returning firm that is needed is itself locked on another value, from before the halt, and too few survivors are left to convince it.
+It cannot tell whether its own value was committed. `nor_do_a_few_whose_lock_is_later_than_one_of_the_firms_that_return` is expected to fail. It could take the signatures in the survivors' prepare certificate as the word of a convincing set,
+wherever the survivors block it. That was not built.
 
 **What is left.** The survivors are locked on a value that *carries* the restart, and one of them deserts. No rule can mend this in general, if these three things are to hold:
 
@@ -46,7 +59,7 @@ These ways around it were looked at, by reasoning alone:
 | Let the returning firms close the ledger, but treat the restart in it as void. | Then D, which has enacted it, runs slot n + 1 under another map, and it is a fork one ledger later. |
 | Let an old quorum overrule a lock of the survivors, as long as none of them has accepted. | The argument does not forbid this, and our test stops at that stage. But D may hold a commit certificate, and show it later. Two values would then have one, and honest nodes could accept different values, and be stuck for good. Readers of commit certificates also count on there being one. And a liar would just desert one message later. |
 
-So our test stops one step short of what the argument rules out, but to pass it in earnest would cost the promise of `no_wedge.py`. The way out is that the survivor returns with the file, or that the firms which came back
+A second reader checked the argument, and found that it holds. So our test stops one step short of what the argument rules out, but to pass it in earnest would cost the promise of `no_wedge.py`. The way out is that the survivor returns with the file, or that the firms which came back
 install it, as `docs/operating/restart.md` says. Locks that version 0.1.0 has already taken on a restart also stay.
 
 **The tests.** `ledgers_close_once_every_firm_is_back_though_some_have_installed_a_restart`, `tests/operating/a-quorum-goes-on-beside-an-unfinished-restart.test.js`,

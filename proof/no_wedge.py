@@ -64,6 +64,7 @@ def steps(x, pick, keeps):
                          keeps("no hidden lock", ForAll([T, V], Implies(x.commit(node, T, V), at_most(T, lock)))))
     supports = lambda it, r, s: Or(x.supports(it, r, s), And(it == node, at_most(r, round), at_most(lock, s)))
     is_first_vote = keeps("one vote to prepare in a round", ForAll([V], Not(x.prepare(node, round, V))))
+    gives_leave = lambda it: Or(x.supports(it, round, lock), keeps("leave by a vote for the value", x.prepare(it, round, value)))
     accepts = dict(accept=grown(x.accept, node, round, value))
     return {
         "request": (
@@ -76,6 +77,12 @@ def steps(x, pick, keeps):
         "prepare on a peer's word": (
             And(acts, is_open, is_first_vote, keeps("an honest node's vote to prepare", honest(peer)),
                 Implies(honest(peer), x.prepare(peer, round, value))),
+            dict(prepare=grown(x.prepare, node, round, value), left=enters)),
+        # Where such peers are too few to convince it, they may make a quorum with those whose locks do not bar the value.
+        "prepare with a quorum's leave": (
+            And(acts, is_open, is_first_vote, all_honest_in(quorum, gives_leave),
+                keeps("leave only from locks that the value has passed",
+                      Or(lock == NONE, And(x.prepared(since, value), at_most(lock, since), below(since, round))))),
             dict(prepare=grown(x.prepare, node, round, value), left=enters)),
         "certify prepared": (
             all_honest_in(quorum, lambda it: x.prepare(it, round, value)),
@@ -126,6 +133,7 @@ def promises(x):
 
 
 DECIDE = "prepare, certify prepared, commit, certify committed, accept"
+DECIDE_BY_LEAVE = "prepare with a quorum's leave, certify prepared, commit, certify committed, accept"
 CONTROLS = {
     "quorums that meet": f"{DECIDE}, {DECIDE}",
     "one vote to prepare in a round": f"{DECIDE}, {DECIDE}",
@@ -138,5 +146,7 @@ CONTROLS = {
     "a prepare certificate": "commit, certify committed, accept, commit, certify committed, accept",
     "a commit certificate": f"prepare, certify prepared, accept, request, {DECIDE}",
     "an honest node's vote to prepare": f"{DECIDE}, prepare on a peer's word, certify prepared, commit, certify committed, accept",
+    "leave by a vote for the value": f"{DECIDE}, {DECIDE_BY_LEAVE}",
+    "leave only from locks that the value has passed": f"{DECIDE}, request, {DECIDE_BY_LEAVE}",
     "an honest node's word": f"{DECIDE}, take a peer's word",
 }

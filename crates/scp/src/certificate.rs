@@ -97,6 +97,7 @@ pub struct Progress {
     locked_in: u32,
     /// The highest round that has a prepare certificate, or 0.
     prepared: u32,
+    /// Whether a commit certificate has ended the rounds.
     is_committed: bool,
 }
 
@@ -140,6 +141,7 @@ impl Certificates {
             Claim::Prepared(ballot) if !self.progress.is_committed => {
                 !self.prepared_values.contains_key(&ballot.round)
             }
+            Claim::Committed(_) => self.committed.is_none(),
             _ => self.progress.lacks(claim),
         }
     }
@@ -163,16 +165,21 @@ impl Certificates {
                 (progress.prepared, self.prepared) = (ballot.round, Some(certificate));
             }
             Claim::Committed(ballot) => {
-                (progress.is_committed, self.committed) = (true, Some(certificate));
-                self.committed_value = Some(ballot.value);
+                self.committed.get_or_insert(certificate);
+                self.committed_value.get_or_insert(ballot.value);
             }
         }
     }
 
-    /// Those that are worth keeping and passing on. A commit certificate makes the others needless.
+    /// If we hold a commit certificate, no other is of use from now on.
+    pub fn end_rounds(&mut self) {
+        self.progress.is_committed = self.committed.is_some();
+    }
+
+    /// Those that are worth keeping and passing on. Once the rounds have ended, that is the commit certificate alone.
     pub fn iter(&self) -> impl Iterator<Item = &Certificate> {
         let earlier = self.requested.iter().chain(&self.prepared);
-        (earlier.filter(|_| self.committed.is_none())).chain(&self.committed)
+        (earlier.filter(|_| !self.progress.is_committed)).chain(&self.committed)
     }
 
     /// The highest round that a quorum is known to have reached.
@@ -187,6 +194,12 @@ impl Certificates {
 
     pub fn committed_value(&self) -> Option<Value> {
         self.committed_value
+    }
+
+    /// The last round before the ballot's in which we know its value to have been prepared, or 0.
+    pub fn last_prepared_before(&self, Ballot { round, value }: Ballot) -> u32 {
+        let mut earlier = self.prepared_values.range(..round);
+        earlier.rfind(|it| *it.1 == value).map_or(0, |it| *it.0)
     }
 
     /// Whether no value can have been committed before `round`, so that its leader may nominate a new one.

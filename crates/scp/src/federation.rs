@@ -48,6 +48,10 @@ impl Federation {
         }
     }
 
+    pub(crate) fn is_restarting(&self) -> bool {
+        self.survivors.is_some()
+    }
+
     /// The validators that lead, prepare, commit and request. Every quorum holds a smaller one of voters alone, so no
     /// other node's vote could complete a certificate. The others only accept and externalize.
     pub fn voters(&self) -> NodeSet {

@@ -81,9 +81,26 @@ impl Tally {
     ) -> Result<Option<Certificate>, Forged> {
         let wanted = self.claims().into_iter().filter(|claim| is_wanted(*claim));
         let mut quorums = wanted.filter_map(|it| federation.least_quorum(&self.supporters(it)));
-        let Some(quorum) = quorums.next() else {
-            return Ok(None);
-        };
+        let quorum = quorums.next();
+        quorum.map(|it| self.certificate_of(it, host)).transpose()
+    }
+
+    /// A certificate of the requests for `round` or a later one, whatever their locks, if they have a quorum.
+    pub fn certify_despite_locks(
+        &mut self,
+        round: u32,
+        federation: &Federation,
+        host: &mut impl Host,
+    ) -> Result<Option<Certificate>, Forged> {
+        let quorum = federation.least_quorum(&self.those(|it| it.round() >= round));
+        quorum.map(|it| self.certificate_of(it, host)).transpose()
+    }
+
+    fn certificate_of(
+        &mut self,
+        quorum: NodeSet,
+        host: &mut impl Host,
+    ) -> Result<Certificate, Forged> {
         let signed_by = |nodes: NodeSet| nodes.iter().map(|node| self.by_node[&node]);
         let (certificate, unverified) = (signed_by(quorum).collect(), quorum - self.verified);
         let verdicts = host.verify(&Vec::from_iter(signed_by(unverified)));
@@ -94,7 +111,7 @@ impl Tally {
             }
         }
         match quorum.is_subset(&self.verified) {
-            true => Ok(Some(certificate)),
+            true => Ok(certificate),
             false => Err(Forged),
         }
     }

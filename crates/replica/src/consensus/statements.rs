@@ -148,6 +148,11 @@ impl Consensus {
         }
     }
 
+    /// We may sign in `slot` only because we hold its commit certificate.
+    pub fn only_accept_in(&mut self, slot: u64) {
+        self.slot_mut(slot).scp.only_accept();
+    }
+
     /// Runs SCP's rules in `slot`. What we sign reaches the journal at the end of the turn, before it leaves.
     pub fn advance_scp(&mut self, cx: &mut Context, slot: u64) {
         if self.slot(slot).scp.externalized().is_some() {

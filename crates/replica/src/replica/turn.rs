@@ -247,6 +247,9 @@ impl Replica {
         let (voting, seals) = (self.may_sign_in(slot), self.seals.book());
         self.consensus
             .restart_scp(&mut self.shared.context(), slot, voting, seals);
+        if voting && !self.may_vote_in(slot) {
+            self.consensus.only_accept_in(slot);
+        }
     }
 
     fn pass_on_body_events(&mut self) {

@@ -12,8 +12,8 @@ use crate::certificate::Certificates;
 use crate::tally::Tally;
 use crate::timer::Timer;
 use crate::{
-    Ballot, Certificate, Federation, Host, Kind, Output, Path, Paths, Progress, Signature, Signed,
-    Statement, Value,
+    Ballot, Certificate, Claim, Federation, Host, Kind, Output, Path, Paths, Progress, Signature,
+    Signed, Statement, Value,
 };
 
 /// What stays fixed for the length of a slot, unless a restart is under way.
@@ -110,7 +110,7 @@ impl Slot {
             }
         }
         for certificate in &saved.certificates {
-            slot.certificates.admit(certificate.clone());
+            slot.admit(certificate.clone());
         }
         slot
     }
@@ -146,7 +146,7 @@ impl Slot {
         if self.wants(&certificate)
             && !(host.verify(&Vec::from_iter(certificate.statements()))).contains(&false)
         {
-            self.certificates.admit(certificate);
+            self.admit(certificate);
             self.paths.insert(Path::CertificateReceived);
         }
     }
@@ -154,8 +154,13 @@ impl Slot {
     /// For a slot that is begun anew, in the place of `earlier`.
     pub fn keep_commit_certificate_of(&mut self, earlier: &Slot) {
         if let Some(certificate) = earlier.commit_certificate() {
-            self.certificates.admit(certificate.clone());
+            self.admit(certificate.clone());
         }
+    }
+
+    /// For a node that may sign only because it holds a commit certificate. It then signs nothing but its acceptance.
+    pub fn only_accept(&mut self) {
+        self.certificates.end_rounds();
     }
 
     /// `node` has sealed a ledger with this value, so it has externalized it.
@@ -317,6 +322,20 @@ impl Slot {
 
     pub fn paths(&self) -> Paths {
         self.paths
+    }
+
+    /// A commit certificate ends our part in the rounds, unless it may be that of a restart's survivors. Firms that return would
+    /// not take it, and may need our votes for one of their own. But we could not report a lock whose certificate is gone.
+    fn admit(&mut self, certificate: Certificate) {
+        let is_commit = matches!(certificate.claim(), Some(Claim::Committed(_)));
+        let (federation, prepared) = (&self.config.federation, self.prepared());
+        let ends_rounds = is_commit
+            && (!federation.is_restarting() && certificate.is_by_a_quorum(federation)
+                || self.last_round_of(Kind::Commit) > prepared.map_or(0, |it| it.round));
+        self.certificates.admit(certificate);
+        if ends_rounds {
+            self.certificates.end_rounds();
+        }
     }
 
     fn tally(&self, kind: Kind) -> &Tally {

@@ -6,7 +6,8 @@ use super::Slot;
 use crate::tally::Forged;
 use crate::timer::Leader;
 use crate::{
-    Audience, Ballot, Host, Kind, Output, Path, QUICK_ROUNDS, Statement, Timing, Validity, Value,
+    Audience, Ballot, Certificate, Host, Kind, Output, Path, QUICK_ROUNDS, Statement, Timing,
+    Validity, Value,
 };
 
 /// No stall lasts for this many rounds. The bound keeps liars who merely block a node from taking it to the last round.
@@ -26,6 +27,7 @@ impl Slot {
                 || self.vote_to_prepare(host)
                 || self.join_request(host)
                 || self.skip_past_locks(host)
+                || self.certify_despite_locks(host)
                 || self.time_out(now_ms, timing, host))
         {}
         std::mem::take(&mut self.outputs)
@@ -33,10 +35,7 @@ impl Slot {
 
     /// When we will give up on our round, if we are giving it a chance.
     pub fn deadline(&self, timing: &Timing) -> Option<u64> {
-        let has_work = match self.certificates.committed {
-            Some(_) => self.is_voter() && !self.has_shared_commit,
-            None => self.may_vote(),
-        };
+        let has_work = self.may_vote() || self.is_voter() && self.unshared_commit().is_some();
         let deadline = self.timer.deadline(timing, self.leader(timing));
         deadline.filter(|_| has_work && !self.is_externalized)
     }
@@ -49,11 +48,11 @@ impl Slot {
 
     fn certify(&mut self, host: &mut impl Host) -> bool {
         for kind in [Kind::Commit, Kind::Prepare, Kind::Request] {
-            let (tally, held) = (&mut self.tallies[kind as usize], &mut self.certificates);
-            if held.committed.is_none() && tally.take_change() {
+            let (tally, held) = (&mut self.tallies[kind as usize], &self.certificates);
+            if !held.progress().is_committed() && tally.take_change() {
                 match tally.certify(&self.config.federation, host, |it| held.is_news(it)) {
                     Ok(None) => continue,
-                    Ok(Some(certificate)) => held.admit(certificate),
+                    Ok(Some(certificate)) => self.admit(certificate),
                     Err(Forged) => self.paths.insert(Path::ForgedVoteDropped),
                 }
                 return true;
@@ -65,7 +64,12 @@ impl Slot {
     /// Whether we still take part in rounds. A node that accepted a value without a certificate does, since it has no
     /// proof to give to those who need it.
     fn is_in_rounds(&self) -> bool {
-        self.is_voter() && self.certificates.committed.is_none()
+        self.is_voter() && !self.progress().is_committed()
+    }
+
+    fn unshared_commit(&self) -> Option<&Certificate> {
+        self.commit_certificate()
+            .filter(|_| !self.has_shared_commit)
     }
 
     /// Whether we have not left our round. Only a whole quorum of liars can take us to the last, which has no next.
@@ -132,13 +136,23 @@ impl Slot {
         true
     }
 
-    /// Whether those who have voted for `value` in our round convince us that it is justified. The survivors of a restart
-    /// can be locked by a certificate that we would not take, and could otherwise never vote with us again in this slot.
+    /// Whether those who have voted for `value` in our round show that it is justified. The survivors of a restart can be
+    /// locked by a certificate that we would not take, and could otherwise never vote with us again in this slot.
+    ///
+    /// They may convince us, or else make a quorum with those whose requests report no lock that bars the value. Had another
+    /// value been committed, an honest member of that quorum would be locked on it, and could have done neither.
     fn is_attested(&self, value: Value, host: &impl Host) -> bool {
-        let vote = Statement::Prepare(self.ballot(value));
-        let voters = || self.tally(Kind::Prepare).those(|it| *it == vote);
-        host.validity(value) == Validity::Valid
-            && (self.config.federation).convinces(self.config.node, &voters())
+        if host.validity(value) != Validity::Valid {
+            return false;
+        }
+        let (federation, ballot) = (&self.config.federation, self.ballot(value));
+        let voters = (self.tally(Kind::Prepare)).those(|it| *it == Statement::Prepare(ballot));
+        let since = self.certificates.last_prepared_before(ballot);
+        let unbarred = self.tally(Kind::Request).those(|it| {
+            matches!(*it, Statement::Request { round, locked_in } if round >= ballot.round && locked_in <= since)
+        });
+        federation.convinces(self.config.node, &voters)
+            || federation.holds_a_quorum(&(voters | unbarred))
     }
 
     /// Rule 2. It needs no body, since the signers of the certificate hold that.
@@ -241,12 +255,7 @@ impl Slot {
     /// there, but we take none that the survivors of a restart have made. So while we wait, we skip to the highest round that
     /// a convincing set has requested, if one of them has such a lock.
     fn skip_past_locks(&mut self, host: &mut impl Host) -> bool {
-        let (requests, ours) = (self.tally(Kind::Request), self.requested());
-        if !self.is_in_rounds() || ours == self.round {
-            return false;
-        }
-        let is_locked = |it: &Statement| matches!(*it, Statement::Request { locked_in, .. } if locked_in >= ours);
-        let locked = requests.those(is_locked);
+        let (requests, locked) = (self.tally(Kind::Request), self.locked_past_awaited_round());
         let rounds = (locked.iter()).filter_map(|node| Some(requests.said_by(node)?.round()));
         let is_convincing = |round: &u32| {
             let ahead = requests.those(|it| it.round() >= *round);
@@ -261,7 +270,37 @@ impl Slot {
         true
     }
 
-    /// Rule 5: gives up on our round. With a commit certificate we need no other round, and pass that on instead.
+    /// Rule 5: where such nodes are too few to convince us, their requests take us into the round that we wait for after all.
+    /// That certificate justifies no value, so we go through the rounds up to their locks one timeout at a time.
+    fn certify_despite_locks(&mut self, host: &mut impl Host) -> bool {
+        if self.locked_past_awaited_round().is_empty() {
+            return false;
+        }
+        let (round, requests) = (self.requested(), &mut self.tallies[Kind::Request as usize]);
+        match requests.certify_despite_locks(round, &self.config.federation, host) {
+            Ok(None) => false,
+            Ok(Some(certificate)) => {
+                self.admit(certificate);
+                self.certificates.round() > self.round
+            }
+            Err(Forged) => {
+                self.paths.insert(Path::ForgedVoteDropped);
+                true
+            }
+        }
+    }
+
+    /// If we are waiting for a round: those who report a lock from that round or a later one.
+    fn locked_past_awaited_round(&self) -> NodeSet {
+        let ours = self.requested();
+        if !self.is_in_rounds() || ours == self.round {
+            return NodeSet::EMPTY;
+        }
+        let is_locked = |it: &Statement| matches!(*it, Statement::Request { locked_in, .. } if locked_in >= ours);
+        self.tally(Kind::Request).those(is_locked)
+    }
+
+    /// Rule 5: gives up on our round. A commit certificate is first passed on, and usually makes another round needless.
     fn time_out(&mut self, now_ms: u64, timing: &Timing, host: &mut impl Host) -> bool {
         let leader = self.leader(timing);
         self.timer.observe(leader, now_ms);
@@ -278,7 +317,7 @@ impl Slot {
         if self.deadline(timing).is_none_or(|at_ms| now_ms < at_ms) {
             return false;
         }
-        if let Some(certificate) = self.certificates.committed.clone() {
+        if let Some(certificate) = self.unshared_commit().cloned() {
             // We have accepted nothing if we have pledged another value.
             let aware = self.accepted.map(|value| self.acceptors(value));
             let unaware = self.config.federation.voters() - aware.unwrap_or_default();

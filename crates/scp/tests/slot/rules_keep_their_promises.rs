@@ -141,6 +141,43 @@ fn a_waiting_node_skips_past_the_locks_of_a_blocking_set_but_no_further_than_all
     assert_eq!(node.hear(&[2], request(6, 5)), [request(6, 0)]);
 }
 
+/// Node 0 of seven that each need five. It takes three to block it.
+fn one_of_seven() -> Bench {
+    Bench::in_federation(federation(vec![needs(5, 0..7); 7], 1))
+}
+
+#[test]
+fn a_few_votes_stand_in_for_a_certificate_only_if_the_rest_of_a_quorum_has_no_lock_against_them() {
+    for (theirs, is_prepared, votes) in [
+        (request(3, 0), false, true),
+        (request(2, 0), false, false),
+        (request(3, 1), false, false),
+        (request(3, 1), true, true),
+        (request(3, 2), true, false),
+    ] {
+        let mut node = one_of_seven();
+        let value = if is_prepared { X } else { Y };
+        node.show(certificate(&[1, 2, 3, 4, 5], request(3, 2)));
+        node.show(certificate(&[1, 2, 3, 4, 5], prepare(1, value)));
+        node.hear(&[1], request(3, 0));
+        node.hear(&[5], theirs);
+        assert_eq!(node.hear(&[3], prepare(3, X)), []);
+        assert_eq!(node.hear(&[4], prepare(3, X)) == [prepare(3, X)], votes);
+    }
+}
+
+#[test]
+fn a_few_later_locks_keep_no_quorum_out_of_the_next_round_and_justify_nothing_there() {
+    let mut node = one_of_seven();
+    assert_eq!(node.wait(), [request(2, 0)]);
+    node.hear(&[1, 2], request(2, 0));
+    assert_eq!(node.hear(&[3, 4], request(900, 899)), []);
+    assert_eq!(node.slot.round(), 2);
+    assert_eq!(node.hear(&[2], prepare(2, X)), []);
+    assert_eq!(node.wait(), [request(3, 0)]);
+    assert_eq!(node.wait(), []);
+}
+
 #[test]
 fn a_lock_gives_way_to_a_quorum_that_has_none() {
     let mut node = Bench::locked();
@@ -337,4 +374,40 @@ fn the_survivors_of_a_restart_honour_an_old_quorums_certificate() {
     assert_eq!(node.hear(&[2], prepare(2, X)), []);
     let prepared = certificate(&[1, 2, 3, 4], prepare(1, X));
     assert_eq!(node.show(prepared), [prepare(2, X)]);
+}
+
+/// Node 0 of five that each need four, of which the first three have a restart under way.
+fn a_survivor() -> Bench {
+    let survivors = needs(3, 0..3);
+    let either = trellis_quorum::QuorumSet::nested(1, vec![survivors.clone(), needs(4, 0..5)]);
+    let slices = Arc::new(Fbas::new(vec![survivors; 5]));
+    let widened = Arc::new(Fbas::new(vec![either.clone(); 5]));
+    Bench::in_federation(federation(vec![either; 5], 1).restarting(widened, slices))
+}
+
+#[test]
+fn a_survivor_with_a_commit_certificate_goes_on_voting_and_reports_its_lock() {
+    let mut node = a_survivor();
+    node.hear(&[1, 2], prepare(1, X));
+    assert_eq!(node.hear(&[1, 2], commit(1, X)), [Accept(X)]);
+    node.restart();
+    assert_eq!(node.wait(), [request(2, 1)]);
+    node.hear(&[2, 3, 4], request(2, 1));
+    assert_eq!(node.hear(&[2], prepare(2, X)), [prepare(2, X)]);
+}
+
+#[test]
+fn it_does_not_if_it_may_only_accept_or_has_kept_no_certificate_of_its_lock() {
+    let committed = certificate(&[0, 1, 2], commit(1, X));
+    let mut node = a_survivor();
+    node.slot
+        .receive_certificate(committed.clone(), &mut node.bodies);
+    node.slot.only_accept();
+    assert_eq!(node.hear(&[1], prepare(1, X)), [Accept(X)]);
+    assert_eq!(node.wait(), []);
+
+    let mut node = a_survivor();
+    node.journal.statements = vec![(commit(1, X), GOOD), (Accept(X), GOOD)];
+    node.journal.certificates = vec![committed];
+    assert_eq!((node.restart(), node.wait()), (vec![], vec![]));
 }

@@ -112,26 +112,37 @@ impl Slot<'_> {
 
     /// Whether a quorum has requested this round or a later one, with no lock above `highest_lock`.
     fn is_requested(&self, at_least: u32, highest_lock: u32) -> bool {
-        self.holds_a_quorum(self.those(|it| match it {
+        self.holds_a_quorum(self.requesters(at_least, highest_lock))
+    }
+
+    fn requesters(&self, at_least: u32, highest_lock: u32) -> NodeSet {
+        self.those(|it| match it {
             Statement::Request { round, locked_in } => {
                 round >= at_least && locked_in <= highest_lock
             }
             _ => false,
-        }))
+        })
     }
 
-    fn is_justified(&self, Ballot { round, value }: Ballot) -> bool {
+    fn last_prepared_before(&self, Ballot { round, value }: Ballot) -> u32 {
         let earlier = self
             .prepared()
             .filter(|it| it.value == value && it.round < round);
-        round == 1 || self.is_requested(round, earlier.map(|it| it.round).max().unwrap_or(0))
+        earlier.map(|it| it.round).max().unwrap_or(0)
     }
 
-    /// Whether the round has begun, and those who have voted for the ballot convince the node.
+    fn is_justified(&self, ballot: Ballot) -> bool {
+        ballot.round == 1 || self.is_requested(ballot.round, self.last_prepared_before(ballot))
+    }
+
+    /// Whether the round has begun, and the others who have voted for the ballot convince the node, or make a quorum with
+    /// those whose locks do not bar it.
     fn is_attested(&self, node: NodeId, ballot: Ballot) -> bool {
         let has_begun = self.is_requested(ballot.round, u32::MAX)
             || self.prepared().any(|it| it.round == ballot.round);
-        has_begun && self.convinces(node, self.those(|it| it == Statement::Prepare(ballot)))
+        let voters = (self.those(|it| it == Statement::Prepare(ballot))).without(node);
+        let unbarred = self.requesters(ballot.round, self.last_prepared_before(ballot));
+        has_begun && (self.convinces(node, voters) || self.holds_a_quorum(voters | unbarred))
     }
 
     /// Whether the node was waiting for an earlier round, a peer has requested this one with a lock that keeps it out of

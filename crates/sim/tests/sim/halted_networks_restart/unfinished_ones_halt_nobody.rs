@@ -134,8 +134,8 @@ fn a_survivor_that_gives_its_word_and_then_no_vote_halts_nobody() {
 }
 
 /// The liar helps the rounds on until it leads one, and has the others lock on a value of its own, which carries no restart.
-/// Then the first `gone` survivors go down, of which it is one, and the lost firms return.
-fn lock_on_a_plain_value(world: &mut World, gone: usize) -> Result<(), Broken> {
+/// Returns the fault that keeps the lost firms away, and the slot.
+fn lock_the_survivors(world: &mut World) -> Result<(FaultId, u64), Broken> {
     let (lost, signed) = halt_and_plan(world)?;
     give_a_false_word(world, &signed)?;
     let (slot, others) = (world.height() + 1, Vec::from_iter(1..6));
@@ -159,6 +159,16 @@ fn lock_on_a_plain_value(world: &mut World, gone: usize) -> Result<(), Broken> {
     world.wait_for("their locks", |it| {
         (1..6).all(|at| it.said(at, slot, Kind::Commit).is_some())
     })?;
+    Ok((lost, slot))
+}
+
+fn lock_on_a_plain_value(world: &mut World, gone: usize) -> Result<(), Broken> {
+    let (lost, _) = lock_the_survivors(world)?;
+    leave_it_to_an_old_quorum(world, gone, lost)
+}
+
+/// The first `gone` survivors go down, of which the liar is one, and the lost firms return.
+fn leave_it_to_an_old_quorum(world: &mut World, gone: usize, lost: FaultId) -> Result<(), Broken> {
     world.begin(crash(0..gone, Aftermath::Kept));
     world.run_for(60_000)?;
     world.end(lost);
@@ -173,14 +183,62 @@ fn a_survivor_that_gives_its_word_and_locks_the_others_on_a_plain_value_halts_no
     }
 }
 
-/// The three survivors that are left make a quorum with the four firms that return, but do not block them. About two
-/// seeds in five then stall.
+/// The three survivors that are left make a quorum with the four firms that return, but do not block them.
 #[test]
-#[should_panic(expected = "an old quorum is up, and closes no ledgers")] // Expected to fail: bug 39.
 fn survivors_that_are_locked_on_a_plain_value_halt_nobody_though_few_are_left() {
     for seed in 0..30 {
         let plan = plan(seed, WINDOWS[seed as usize % 2], &[(0, Lie::BadHistory)]);
         play(plan, |world| lock_on_a_plain_value(world, 3));
+    }
+}
+
+/// The liar completes the commit certificate once all but three of the others have gone, so only those three accept the value.
+#[test]
+fn nor_do_a_few_that_have_accepted_a_plain_value_on_the_survivors_certificate() {
+    for seed in 0..8 {
+        let plan = plan(seed, WINDOWS[seed as usize % 2], &[(0, Lie::BadHistory)]);
+        play(plan, |world| {
+            let (lost, slot) = lock_the_survivors(world)?;
+            world.run_for(50)?;
+            world.begin(crash(1..3, Aftermath::Kept));
+            let vote = world.said(3, slot, Kind::Commit).unwrap();
+            declare(world, 0, &[3, 4, 5], slot, vote);
+            world.wait_for("their acceptances", |it| {
+                (3..6).all(|at| it.said(at, slot, Kind::Accept).is_some())
+            })?;
+            if seed >= 4 {
+                world.restart(3..6, Aftermath::Synced);
+            }
+            leave_it_to_an_old_quorum(world, 1, lost)
+        });
+    }
+}
+
+/// Just before they were lost, the four firms voted to commit a value that no survivor saw prepared.
+#[test]
+#[should_panic(expected = "an old quorum is up, and closes no ledgers")] // Expected to fail: bug 39.
+fn nor_do_a_few_whose_lock_is_later_than_one_of_the_firms_that_return() {
+    for seed in 0..4 {
+        play(plan(seed, 1, &[(0, Lie::BadHistory)]), |world| {
+            let slot = world.await_slot_led_by(|leaders| SURVIVORS.contains(&leaders[0]))?;
+            let (machines, to) = (Vec::from_iter(0..LOST.end), Topic::Proposals);
+            let held_up = world.begin(Fault::Deaf { machines, to });
+            world.wait_for("the slot", |it| {
+                (0..LOST.end).all(|at| it.tip_of(at) == Some(slot - 1))
+            })?;
+            let pairs = LOST.flat_map(|from| SURVIVORS.map(move |to| (from, to)));
+            let (pairs, noticed) = (pairs.collect(), false);
+            let unheard = world.begin(Fault::Cut { pairs, noticed });
+            world.end(held_up);
+            let is_locked =
+                |it: &World| { LOST }.all(|at| it.said(at, slot, Kind::Commit).is_some());
+            if !world.run_until(2_000, is_locked)? {
+                return Ok(());
+            }
+            let (lost, _) = lock_the_survivors(world)?;
+            world.end(unheard);
+            leave_it_to_an_old_quorum(world, 3, lost)
+        });
     }
 }
 
