@@ -12,3 +12,7 @@ An upgrade from 0.1.0 while an edit of the map is pending holds the last slot ba
 **The test.** `a_leader_cannot_push_out_its_decided_proposal_by_sending_another` failed before.
 
 **The cost.** None.
+
+**Another victim.** A restore gives a node the proposals of the ledgers that it could not prove, and of the slots that were open ([bug 105](bug-105-a-restore-lacked-a-decided-body.md)). Those past its window still waited among
+the early ones, so their leader could push them out on every node. They now wait in `logged` too. `a_leader_cannot_push_out_a_proposal_that_the_log_holds_for_a_slot_past_the_window` failed before.
+A restart that follows such a restore now waits until the last of those slots has opened, which is eight windows at most.

@@ -43,7 +43,7 @@ use self::storing::Payer;
 use self::transit::Transit;
 use crate::bodies::BodyEvent;
 use crate::context::{Context, View};
-use crate::{Effect, Halt, HistoryReply, Message};
+use crate::{Effect, Halt, HistoryReply, LOOSE_BATCH_WINDOWS, Message};
 
 pub(crate) use closing::Decided;
 
@@ -54,7 +54,8 @@ pub(crate) struct Availability {
     slots: BTreeMap<u64, SlotBodies>,
     /// For each proposer, its proposals for slots that are not open yet: a window's worth at most.
     early: BTreeMap<PublicKey, BTreeMap<u64, Proposal>>,
-    /// The proposals from our log for a last slot that is held back now. We may have voted for them, so none may take their place.
+    /// The proposals from our log for slots that are not open now: a last one that is held back, or those that a restore has
+    /// brought. We may have voted for them, so none may take their place.
     logged: Vec<Proposal>,
     outlines: Outlines,
     budget: Budget,
@@ -89,9 +90,10 @@ impl Availability {
             }
         }
         availability.fill_window(cx);
+        // The batches of a still later slot would be dropped before it closed.
+        let to_come = cx.last_slot_to_open() + 1..=cx.tip() + cx.windows(LOOSE_BATCH_WINDOWS);
         for proposal in proposals {
-            let slot = proposal.value.sequence;
-            match slot > cx.last_slot_to_open() && slot == cx.state.last_open_slot() {
+            match to_come.contains(&proposal.value.sequence) {
                 true => availability.logged.push(proposal),
                 false => _ = availability.admit(cx, proposal),
             }

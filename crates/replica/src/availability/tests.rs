@@ -82,6 +82,22 @@ fn a_missing_batch_is_fetched_and_its_body_is_not_available_until_it_will_be_on_
     assert!(it.node.cx().disk.will_sync());
 }
 
+/// A restore gives a node the proposals of the ledgers that it could not prove, which may be more than a window.
+#[test]
+fn a_leader_cannot_push_out_a_proposal_that_the_log_holds_for_a_slot_past_the_window() {
+    let (mut it, slot) = (Holder::new(), WINDOW + 1);
+    let [logged, later] = [1, 2].map(|close_time_ms| {
+        let slot = it.node.view().state.slot(slot);
+        Proposal::sign(&secret(PEERS[0]), slot, close_time_ms, Vec::new())
+    });
+    let value = logged.value.hash();
+    it.availability = Availability::new(&mut it.node.cx(), Vec::new(), vec![logged]);
+    it.hear(PEERS[0], Message::Proposal(later));
+    it.node.close(Vec::new());
+    it.availability.on_ledger(&it.node.view());
+    assert!(it.availability.body(slot, &value).is_some());
+}
+
 /// When links are full, everything that every slot lists looks lost.
 #[test]
 fn requests_that_go_unanswered_back_off_and_soon_only_the_oldest_slot_makes_any() {
