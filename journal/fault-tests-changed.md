@@ -298,3 +298,4 @@ Tests that were only added to, or that only follow a changed interface with the 
 | The gateway tests' restore of a PostgreSQL dump | It is made again, up to five times, if PostgreSQL undoes it to end a deadlock with a running gateway. | That failed `restores.test.js` once, before its fault had happened. The restore is one transaction, and no assertion or other error is excused. | A reader who did not write it: as strict. An attempt that is undone leaves nothing, the fault still happens once beside the running gateway, and a sixth deadlock or any other error fails the test. |
 | The simulator's oracle of steps (bug 39) | It also allows a vote to prepare whose other voters make a quorum with those whose locks do not bar the value. | That is the new step of `no_wedge.py`, which is proved and has controls. Nothing else is allowed that was not. | Not yet |
 | `survivors_that_are_locked_on_a_plain_value_halt_nobody_though_few_are_left` (bug 39) | Its mark is gone, and its staging is split into two functions that new tests share. | No assertion, seed or limit changed. | Not yet |
+| `a_receipt_from_between_two_changes_of_the_map_…` | It demanded exactly one map in the proof, and failed in 2 runs of 40: a node answers once any three keys have sealed, and two maps are right if the newest key is among them. It now demands that the proof has a map, that none can be left out, and that each is refused with two seals. | With one map that is all it asked before. `one_map_leads_past_three_rotations_…` asks for exactly one where the seals are fixed. | Not yet |
