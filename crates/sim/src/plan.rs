@@ -20,6 +20,7 @@ use crate::liars::Lie;
 pub const MOST_UNRUN: usize = 3;
 const RECANTING_PERCENT: u64 = 5;
 const HOARDING_PERCENT: u64 = 8;
+const PERJURING_PERCENT: u64 = 6;
 /// Of the runs that would have no liar.
 const THIEVING_PERCENT: u64 = 30;
 /// Of the runs that have liars.
@@ -206,6 +207,15 @@ impl Plan {
         if !recants && rng.percent(HOARDING_PERCENT) {
             for (_, conduct) in &mut plan.liars {
                 *conduct = Conduct::Lies(Lie::HoardSeals);
+            }
+        }
+        if !recants && !plan.liars.is_empty() && rng.percent(PERJURING_PERCENT) {
+            let lie = match edits {
+                true => rng.one_of([Lie::Perjure, Lie::FalseOutcome]),
+                false => Lie::Perjure,
+            };
+            for (_, conduct) in &mut plan.liars {
+                *conduct = Conduct::Lies(lie);
             }
         }
         if plan.liars.is_empty() && rng.percent(THIEVING_PERCENT) {
