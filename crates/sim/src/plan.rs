@@ -209,7 +209,9 @@ impl Plan {
                 *conduct = Conduct::Lies(Lie::HoardSeals);
             }
         }
-        if !recants && !plan.liars.is_empty() && rng.percent(PERJURING_PERCENT) {
+        // Runs that change their members are few, and keep the liars that they have.
+        let is_free = !recants && !plan.liars.is_empty() && !plan.changes_members();
+        if is_free && rng.percent(PERJURING_PERCENT) {
             let lie = match edits {
                 true => rng.one_of([Lie::Perjure, Lie::FalseOutcome]),
                 false => Lie::Perjure,
