@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"strconv"
 	"strings"
 	"time"
 
@@ -63,6 +64,12 @@ func (r *run) call(f *firm, gateway int, request string, body object) (answer re
 	}
 	method, path, _ := strings.Cut(request, " ")
 	path, key, _ := strings.Cut(path, "#")
+	// The record leaves the prefix out, so that the judge holds both forms of a key to one payment.
+	number, _ := strconv.ParseInt(key, 10, 64)
+	isNew := f.lastOld.Load() > 0 && number > f.lastOld.Load()
+	if prefix, _ := f.prefix.Load().(string); isNew {
+		key = prefix + key
+	}
 	q := value(http.NewRequest(method, "http://"+f.gateways[gateway].address+path, bytes.NewReader(e.Sent)))
 	q.Header = http.Header{"Authorization": {"Bearer " + f.backEnd}, "Content-Type": {"application/json"}, "Idempotency-Key": {key}}
 	if strings.Contains(path, "/reviews") || strings.HasSuffix(path, "/controls") {
@@ -75,7 +82,7 @@ func (r *run) call(f *firm, gateway int, request string, body object) (answer re
 			must(json.Unmarshal(text, &answer))
 		}
 	}
-	e.Ended, answer.Retry = record.Now(), answer.Retry || e.Status == 0 || answer.Status == "pending"
+	e.Ended, answer.Retry = record.Now(), answer.Retry || e.Status == 0 || answer.Status == "pending" || isNew && answer.Code == "stale_key"
 	r.record.Add(record.Entry{Exchange: &e})
 	return answer
 }

@@ -23,6 +23,7 @@ type reply struct {
 	Ledger                                                     uint64
 	OnLedger                                                   string `json:"ledger_payment"`
 	PayeeAsset                                                 string `json:"payee_asset"`
+	KeyPrefix                                                  string `json:"key_prefix"`
 	InSync                                                     bool   `json:"in_sync"`
 	CloseTime                                                  int64  `json:"close_time_ms"`
 	Payments                                                   int    `json:"pending_payments"`

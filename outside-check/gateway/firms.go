@@ -44,6 +44,9 @@ type firm struct {
 	deaf              atomic.Bool
 	// The back end gives up every order that it began before this time, as "After a restore" tells it to.
 	restored atomic.Int64
+	// Orders numbered above this have met no books but the restored ones, and are sent with their key prefix once it is known.
+	lastOld  atomic.Int64
+	prefix   atomic.Value
 	lock     sync.Mutex
 	answered []order
 }
@@ -177,6 +180,8 @@ func (r *run) restore(f *firm) {
 	log.Print("a database is restored")
 	f.restored.Store(int64(record.Now()))
 	stop(f.gateways[:]...)
+	f.lastOld.Store(r.numbers.Load())
+	time.Sleep(time.Second) // Each older order has been sent once by then.
 	fault.From = record.Now()
 	must(pg("psql", f.url+"postgres", "-c", "drop database books with (force)", "-c", "create database books").Run())
 	must(pg("psql", f.url+"books", "-v", "ON_ERROR_STOP=1", "-f", backup).Run())
@@ -198,6 +203,7 @@ func (r *run) restore(f *firm) {
 	fault.Until = record.Now()
 	r.record.Add(record.Entry{Fault: &fault})
 	r.operate(f, ofStep, "resume", "--seen", code, "--controls-set")
+	f.prefix.Store(r.insist(f, "GET /v1/status", nil).KeyPrefix)
 	start(f.gateways[1])
 	r.awaitGateways("the gateways were ready after the restore", func(s reply) bool { return s.InSync })
 

@@ -335,7 +335,7 @@ describe("what has to wait", { concurrency: true }, () => {
     const { verdicts, open, once } = using(firms.PostgreSQL);
     await open("kim", "5");
     verdicts["payment.proposed kim"] = () => sleep(10_500, { verdict: "allow" }, { ref: false });
-    assert.equal(await once(payment("kim", plain.customers.get("bank"), "1"), "kim"), "held");
+    assert.equal(await once(payment("kim", plain.customers.get("bank"), "1"), `${firms.PostgreSQL.keyPrefix}kim`), "held");
     assert.deepEqual(await firms.PostgreSQL.balances("kim"), { USD: "5.00" });
   });
 });

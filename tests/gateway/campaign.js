@@ -98,8 +98,15 @@ function plan(number, firms, customers, random) {
 function remit(firms, remittance) {
   const { key, request, copies, gateway, heard } = remittance;
   const firm = firms.find(({ name }) => name === remittance.sender);
-  const options = { key, heard: (body) => heard.push(body), isGivenUp: () => remittance.isGivenUp };
-  const copy = (_, place) => firm.settle("/v1/remittances", request, { ...options, gateway: gateway + place });
+  // One that was begun after the lost books had stopped has met nothing but paused ones, so it can take a new key.
+  const isRenewed = (body) => body.code === "stale_key" && !remittance.isDoubtful;
+  const options = { heard: (body) => isRenewed(body) || heard.push(body), isGivenUp: () => remittance.isGivenUp };
+  const copy = async (_, place) => {
+    while (isRenewed(await firm.settle("/v1/remittances", request, { ...options, key: remittance.key, gateway: gateway + place }))) {
+      const { key_prefix } = await eventually(`${firm.name} gives its key prefix`, () => firm.call("GET", "/v1/status"));
+      remittance.key = key_prefix + key;
+    }
+  };
   // One that never gets a final answer is for the check to report.
   return Promise.allSettled(Array.from({ length: copies }, copy));
 }

@@ -82,6 +82,8 @@ export class Firm {
   receiver = new Receiver();
   /** Addresses by customer id. */
   customers = new Map();
+  /** What a new idempotency key begins with. */
+  keyPrefix = "";
   #seed = 0;
 
   /** Options: `gateways` (how many share the database), `nodes` (URLs), `remittances` and `compliance` (more lines of TOML), `screens`,
@@ -163,7 +165,7 @@ ${partners.map((firm) => `${firm.name} = ${JSON.stringify(firm.gateways.map(({ p
   }
 
   /** As a careful back end does: the same request and key, to one gateway after another, until the answer is final. */
-  async settle(path, body, { key = randomBytes(12).toString("hex"), gateway = 0, heard = () => {}, isGivenUp = () => false } = {}) {
+  async settle(path, body, { key = this.keyPrefix + randomBytes(12).toString("hex"), gateway = 0, heard = () => {}, isGivenUp = () => false } = {}) {
     for (const deadline = Date.now() + 300_000; Date.now() < deadline && !isGivenUp(); gateway++) {
       const options = { key, gateway: gateway % this.gateways.length, timeoutMs: 30_000 };
       const reply = await this.send("POST", path, body, options).catch(() => undefined);
@@ -226,7 +228,8 @@ ${partners.map((firm) => `${firm.name} = ${JSON.stringify(firm.gateways.map(({ p
   /** Looks at the alarms, of which there must be some, and clears them. */
   async resume(...options) {
     const { stdout } = await trellis("gateway", "resume", this.config).catch((error) => error);
-    await trellis("gateway", "resume", this.config, "--seen", stdout.match(/--seen (\w+)/)[1], ...options);
+    const printed = await trellis("gateway", "resume", this.config, "--seen", stdout.match(/--seen (\w+)/)[1], ...options);
+    this.keyPrefix = printed.match(/must begin with (\S+)/)?.[1] ?? "";
   }
 
   /** What `trellis gateway reconcile` reports, with its exit code. */

@@ -28,7 +28,7 @@ describe("books whose past is hard to see", { concurrency: true }, () => {
   const create = (folder, options) => new Firm(site, network, "north", sqliteFile(site, folder), { folder, ...options });
   const state = (firm, gateway = 0) => firm.send("GET", "/ready", undefined, { gateway }).then(({ status, body }) => (status === 200 ? "ready" : body.code));
   const verdict = (firm, gateway) => eventually("it has made up its mind", () => state(firm, gateway).then((it) => it !== "try_later" && it));
-  const pay = (firm) => firm.settle("/v1/payments", { from: "ann", to: "ann", amount: "4", asset: "USD" }, { key: "once" });
+  const pay = (firm) => firm.settle("/v1/payments", { from: "ann", to: "ann", amount: "4", asset: "USD" }, { key: `${firm.keyPrefix}once` });
 
   test("a stranger's dust does not hide that the beacon has paid", async () => {
     const firm = create("dust");
@@ -49,9 +49,9 @@ describe("books whose past is hard to see", { concurrency: true }, () => {
     assert.equal(await verdict(next), "paused");
   });
 
-  // The backup does not list the later twin, whose witness alone has seen the refusal.
-  knownBug(24, test)("a gateway does not speak alone for a backup from before its twin joined", async () => {
-    const firm = create("joined", { gateways: 2 });
+  /** The backup does not list the later twin, whose witness alone has seen the refusal. */
+  async function restoredFromBeforeTheTwin(folder) {
+    const firm = create(folder, { gateways: 2 });
     await firm.configure([]);
     const [[first, twin], { location, execute }] = [firm.gateways, firm.database];
     await writeFile(twin.config, (await readFile(twin.config, "utf8")).replace('"last-ledger"', '"twins-last-ledger"'));
@@ -67,7 +67,19 @@ describe("books whose past is hard to see", { concurrency: true }, () => {
     await twin.kill();
     await execute(`.restore '${location}.dump'`);
     first.start();
-    assert.equal(await verdict(firm), "paused", "it speaks alone");
+    return firm;
+  }
+
+  knownBug(24, test)("a gateway does not speak alone for a backup from before its twin joined", async () => {
+    assert.equal(await verdict(await restoredFromBeforeTheTwin("joined")), "paused", "it speaks alone");
+  });
+
+  test("it decides no key that the twin has answered, and stops when it meets one", async () => {
+    const firm = await restoredFromBeforeTheTwin("met");
+    await verdict(firm);
+    const { code, unpaid } = await pay(firm);
+    assert.deepEqual([code, unpaid], ["stale_key", false]);
+    await eventually("it is paused", async () => (await state(firm)) === "paused");
   });
 
   test("an issuer that keeps changing its list does not keep new books from learning it", async (t) => {

@@ -171,7 +171,7 @@ describe("books with a past", { concurrency: true }, () => {
     assert.match(await refusal(), /blocks and limits are not/);
     await block();
     assert.equal(await refusal(), "resumed");
-    assert.equal((await pay(firm)).code, "blocked");
+    assert.equal((await pay(firm, `${firm.keyPrefix}once`)).code, "blocked");
   });
 
   test("a backup does not resume with a token that was revoked since, unless that is meant, and knows a key that has paid", async () => {
@@ -190,7 +190,7 @@ describe("books with a past", { concurrency: true }, () => {
     await firm.resume("--changed-on-purpose");
     const { code, unpaid, message } = await pay(firm);
     assert.deepEqual([code, unpaid, message.includes(ledger_payment)], ["key_reused", false, true]);
-    assert.equal((await pay(firm, "another")).status, "confirmed");
+    assert.equal((await pay(firm, `${firm.keyPrefix}another`)).status, "confirmed");
   });
 
   test("new books know of a freeze from before they began", async () => {

@@ -8,7 +8,7 @@ import { after, before, describe, test } from "node:test";
 
 import { knownBug } from "../known_bugs.js";
 import { Firm } from "./firms.js";
-import { Site, eventually, sqliteFile, startNetwork, startPostgres } from "./processes.js";
+import { Site, eventually, sqliteFile, startNetwork, startPostgres, trellis } from "./processes.js";
 
 const BEACON = "trellis.beacon";
 
@@ -100,6 +100,18 @@ describe("after its machine has started again", { concurrency: true }, () => {
     await forget(firm);
     firm.gateways[1].start();
     assert.equal(await verdict(firm, 1), "ready");
+  });
+
+  test("an operator's word that nothing was lost keeps old keys good, but not against a sign of a loss", async () => {
+    const firm = await open("word");
+    await firm.gateways[0].kill();
+    await forget(firm);
+    firm.gateways[0].start();
+    assert.equal(await verdict(firm), "paused");
+    await firm.resume("--nothing-lost");
+    assert.equal((await pay(firm)).unpaid, true);
+    await trellis("gateway", "restored", firm.config);
+    await assert.rejects(firm.resume("--nothing-lost"), ({ stderr }) => /have lost something/.test(stderr));
   });
 
   test("with neither, an operator does", async () => {

@@ -35,6 +35,7 @@ export async function restore(firm, random, { remittances, send, down, onBackup 
 
   await Promise.all(gateways.map((gateway) => gateway.kill()));
   const [restoredMs, doubtful] = [Date.now(), [...open, ...remittances.slice(startedBefore).filter(({ sender }) => sender === name)]];
+  for (const remittance of doubtful) remittance.isDoubtful = true;
   // Only a credit that the lost books had posted can be told a second time.
   const lastPosted = (await database.query("SELECT ledger FROM progress"))[0].ledger;
   firm.receiver.mayDiffer = (first, again) => after < first.data.ledger && first.data.ledger <= lastPosted && isRetoldAsDeposit(first, again);

@@ -94,6 +94,9 @@ enum Command {
         /// Say that the blocks, limits, tokens, rules or partners are meant to differ from those that the lost books had
         #[arg(long, requires = "seen")]
         changed_on_purpose: bool,
+        /// Say that the books were not restored, and that no other gateway has used them unseen. They then keep their key prefix
+        #[arg(long, requires = "seen")]
+        nothing_lost: bool,
     },
     /// Check that nothing in the audit log has been changed or removed. Exits with 1 if it has
     Audit { config: PathBuf },
@@ -195,6 +198,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
             controls_set,
             stolen,
             changed_on_purpose,
+            nothing_lost,
         }) => {
             return in_office(&config, async |office| {
                 if let Some(code) = seen.as_ref().filter(|_| stolen) {
@@ -202,6 +206,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
                 }
                 if changed_on_purpose {
                     office.accept_changes();
+                }
+                if nothing_lost {
+                    office.declare_nothing_lost();
                 }
                 office::resume(office, seen, controls_set).await
             });

@@ -72,6 +72,8 @@ pub enum ErrorCode {
     TryLater,
     /// The books may be out of date, and nothing is paid until an operator has looked.
     Paused,
+    /// The idempotency key is from before a restore, and the books cannot tell what became of it.
+    StaleKey,
 }
 
 impl ErrorCode {
@@ -83,7 +85,7 @@ impl ErrorCode {
             Forbidden => 403,
             NotFound => 404,
             MethodNotAllowed => 405,
-            KeyReused | PhoneTaken | FundsInUse | Held | AlreadyDecided => 409,
+            KeyReused | StaleKey | PhoneTaken | FundsInUse | Held | AlreadyDecided => 409,
             Frozen | NotIssuer | Blocked | OverLimit | AlreadyRefunded => 422,
             UnknownCustomer | UnknownFirm | UnknownPayee | InsufficientFunds | TooFragmented
             | BelowLeastAmount | Declined | NoQuote | RateTooLow | QuoteExpired | QuoteUsed => 422,
@@ -159,6 +161,8 @@ pub enum SetupError {
          `trellis gateway rescan --after {0}`"
     )]
     RescanOwed(u64),
+    #[error("an alarm shows that these books have lost something; leave out --nothing-lost")]
+    SomethingLost,
     #[error(transparent)]
     Database(#[from] DatabaseError),
     #[error(transparent)]

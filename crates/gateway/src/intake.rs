@@ -30,6 +30,7 @@ struct Job {
 
 #[derive(Clone)]
 pub struct Intake {
+    books: Arc<Books>,
     jobs: mpsc::Sender<Job>,
     feed: Feed,
     webhooks: Option<Arc<Webhooks>>,
@@ -45,6 +46,12 @@ impl Intake {
         metrics: Arc<Metrics>,
     ) -> (Intake, impl Future<Output = Infallible>) {
         let (jobs, mut queue) = mpsc::channel(MAX_QUEUE);
+        let intake = Intake {
+            books: books.clone(),
+            jobs,
+            feed,
+            webhooks,
+        };
         let work = async move {
             let mut batch = Vec::new();
             while queue.recv_many(&mut batch, MAX_BATCH).await > 0 {
@@ -52,14 +59,7 @@ impl Intake {
             }
             std::future::pending().await
         };
-        (
-            Intake {
-                jobs,
-                feed,
-                webhooks,
-            },
-            work,
-        )
+        (intake, work)
     }
 
     /// An order that is blocked is tried again after each ledger, for as long as `patience` lasts. One that must be
@@ -74,6 +74,11 @@ impl Intake {
                 Decision::Unscreened(proposal) => {
                     self.screen(&order, *proposal).await;
                     continue;
+                }
+                Decision::Refused(error) if error.code == ErrorCode::StaleKey => {
+                    let key = order.claim().and_then(|it| it.idempotency_key.as_deref());
+                    self.books.doubt_by_key(key.unwrap_or_default()).await?;
+                    return Ok(Decision::Refused(error));
                 }
                 decision => return Ok(decision),
             }

@@ -324,6 +324,8 @@ pub struct Status {
     pub in_sync: bool,
     /// Signs that the books are out of date. `trellis gateway resume` shows them.
     pub alarms: u64,
+    /// What every new idempotency key must begin with. It is empty until the books have resumed after a restore.
+    pub key_prefix: String,
     pub pending_payments: u64,
     /// Bulk deposits in those ledgers that are yet to be credited.
     pub pending_deposits: u64,

@@ -42,6 +42,7 @@ pub struct Office {
     books: Arc<Books>,
     nodes: Nodes,
     accepts_changes: AtomicBool,
+    nothing_lost: AtomicBool,
 }
 
 /// An address's balances after some ledger, by a node's word.
@@ -56,6 +57,7 @@ impl Office {
             books,
             nodes,
             accepts_changes: AtomicBool::new(false),
+            nothing_lost: AtomicBool::new(false),
         }
     }
 
@@ -201,14 +203,27 @@ impl Office {
                 .credit_deferred(books.progress().await?.ledger)
                 .await?;
         }
-        Ok(books.clear_alarms(code).await?)
+        let nothing_lost = self.nothing_lost.load(Ordering::Relaxed);
+        Ok(books.clear_alarms_on(code, nothing_lost).await?)
+    }
+
+    /// What a new idempotency key must begin with, if the books have ever resumed after a restore.
+    pub async fn key_prefix(&self) -> Result<Option<String>, SetupError> {
+        Ok(self.books.key_prefix().await?)
+    }
+
+    /// Says that the books were not restored, so that they need no new key prefix.
+    pub fn declare_nothing_lost(&self) {
+        self.nothing_lost.store(true, Ordering::Relaxed);
     }
 
     /// False while only time is lacking.
     async fn has_made_good(&self) -> Result<bool, SetupError> {
         let close_time_ms = self.books.progress().await?.close_time_ms;
         let doubts = self.books.doubts().await?;
-        if let Some(address) = doubts.unknown_target {
+        if doubts.has_lost != 0 && self.nothing_lost.load(Ordering::Relaxed) {
+            return Err(SetupError::SomethingLost);
+        } else if let Some(address) = doubts.unknown_target {
             return Err(SetupError::SeedMissing(address));
         } else if let Some(ledger) = doubts.rescan_after() {
             return Err(SetupError::RescanOwed(ledger));

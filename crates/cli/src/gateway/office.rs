@@ -26,6 +26,9 @@ pub async fn resume(office: &Office, seen: Option<String>, controls_set: bool) -
         );
         if office.resume(&code, controls_set).await? {
             println!("The alarms are cleared, and the books pay again.");
+            if let Some(prefix) = office.key_prefix().await? {
+                println!("Every new idempotency key must begin with {prefix}");
+            }
             return Ok(ExitCode::SUCCESS);
         }
         println!("That code does not stand for the alarms that there are now.");
@@ -38,8 +41,9 @@ pub async fn resume(office: &Office, seen: Option<String>, controls_set: bool) -
     println!(
         "{}
 
-These books may have forgotten idempotency keys, and would pay such a key again. Follow \"After a restore\" in
-docs/gateway.md, and then run this command again with --seen {}",
+These books may have forgotten idempotency keys. Once they resume, they take only new keys with a prefix that they draw
+then, unless you can add --nothing-lost. Follow \"After a restore\" in docs/gateway.md, and then run this command again
+with --seen {}",
         alarms.0.join("\n"),
         alarms.code()
     );

@@ -68,6 +68,7 @@ pub async fn status(api: &Api) -> Result<Status, ApiError> {
     let Standing {
         progress,
         readiness,
+        key_prefix,
         ..
     } = api.books.standing(now_ms()).await?;
     let backlog = api.books.backlog().await?;
@@ -78,6 +79,7 @@ pub async fn status(api: &Api) -> Result<Status, ApiError> {
         close_time_ms: progress.close_time_ms,
         in_sync: readiness.is_ok(),
         alarms: backlog.alarms,
+        key_prefix: key_prefix.unwrap_or_default(),
         pending_payments: backlog.payments,
         pending_deposits: backlog.deposits,
         pending_webhooks: backlog.webhooks,

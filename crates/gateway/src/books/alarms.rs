@@ -13,7 +13,7 @@ use std::sync::atomic::Ordering;
 use trellis_ledger::{Domain, Hash};
 
 pub use super::rows::raise;
-use super::rows::{AlarmRow, Progress, suspect_restore};
+use super::rows::{AlarmRow, Progress, cast_doubt, suspect_restore};
 use super::{Books, doubts, lock_for_posting, witness};
 use crate::clock::now_ms;
 use crate::database::{Cell, DatabaseError, Result, Session};
@@ -35,6 +35,7 @@ struct StandingRow {
     #[sqlx(try_from = "Cell")]
     ledger_ms: Option<u64>,
     rules: Option<String>,
+    key_prefix: Option<String>,
     has_alarm: bool,
     has_forgotten: bool,
     #[sqlx(try_from = "Cell")]
@@ -55,6 +56,8 @@ pub struct Standing {
     pub progress: Progress,
     /// Whether the books have met payments whose keys they may have forgotten.
     pub has_forgotten: bool,
+    /// What a new idempotency key must begin with.
+    pub key_prefix: Option<String>,
     pub readiness: std::result::Result<(), ApiError>,
 }
 
@@ -105,6 +108,7 @@ impl Books {
             progress,
             ledger_ms,
             rules,
+            key_prefix,
             has_alarm,
             has_forgotten,
             knows_freezes,
@@ -140,6 +144,7 @@ impl Books {
         Ok(Standing {
             progress,
             has_forgotten,
+            key_prefix,
             readiness,
         })
     }
@@ -175,9 +180,10 @@ impl Books {
             }
         }
         if home.as_ref().is_some_and(|home| *home != here) {
-            signs.push(format!(
+            let what = format!(
                 "The books are a copy, or a restored backup, as of ledger {ledger}. Only one copy may ever be in use."
-            ));
+            );
+            cast_doubt(session, vec![what]).await?;
         }
         if home.as_ref() != Some(&here) {
             session
@@ -227,8 +233,14 @@ impl Books {
         session.commit().await
     }
 
-    /// Clears the alarms if `code` stands for them. Otherwise there are others by now, and it returns false.
+    #[cfg(test)]
     pub async fn clear_alarms(&self, code: &str) -> Result<bool> {
+        self.clear_alarms_on(code, false).await
+    }
+
+    /// Clears the alarms if `code` stands for them. Otherwise there are others by now, and it returns false. Books that
+    /// were in doubt draw a new key prefix, unless the operator says that they have lost nothing and no alarm shows otherwise.
+    pub async fn clear_alarms_on(&self, code: &str, nothing_lost: bool) -> Result<bool> {
         let mut session = self.database.transaction().await?;
         let progress = lock_for_posting(&mut session).await?;
         self.lock_for_signing(&mut session, now_ms()).await?;
@@ -236,7 +248,11 @@ impl Books {
         if is_seen {
             session.execute("DELETE FROM alarms", vec![]).await?;
             self.distrust_open_reviews(&mut session).await?;
-            if let Some(ledger) = doubts::read(&mut session).await?.doubted_ledger {
+            let doubts = doubts::read(&mut session).await?;
+            if doubts.has_lost != 0 || (doubts.doubted_ms.is_some() && !nothing_lost) {
+                self.draw_key_prefix(&mut session).await?;
+            }
+            if let Some(ledger) = doubts.doubted_ledger {
                 let today = Day::of(progress.close_time_ms);
                 self.count_unknown_spends(&mut session, ledger, today)
                     .await?;

@@ -21,6 +21,9 @@ pub struct Doubts {
     pub doubted_ms: Option<u64>,
     #[sqlx(try_from = "Cell")]
     pub owed_rescans: u64,
+    /// 1 if an alarm shows that they have lost something, and not only that they cannot tell.
+    #[sqlx(try_from = "Cell")]
+    pub has_lost: u8,
     /// An address that a sweep paid, and that no seed of these books gives.
     pub unknown_target: Option<String>,
 }
@@ -54,14 +57,14 @@ impl Books {
 }
 
 pub(super) async fn read(session: &mut Session) -> Result<Doubts> {
-    let sql = "SELECT doubted_ledger, doubted_ms, owed_rescans, (SELECT address FROM sweep_targets
+    let sql = "SELECT doubted_ledger, doubted_ms, owed_rescans, has_lost, (SELECT address FROM sweep_targets
         WHERE NOT EXISTS (SELECT 1 FROM addresses WHERE address = sweep_targets.address) LIMIT 1) AS unknown_target FROM progress";
     session.one(sql, vec![]).await
 }
 
 /// The books did not make a payment that a customer's key signed, in the ledger after `ledger`.
 pub(super) async fn note_spend_after(session: &mut Session, ledger: u64) -> Result<()> {
-    let sql = "UPDATE progress SET doubted_ms = COALESCE(doubted_ms, $1),
+    let sql = "UPDATE progress SET has_lost = 1, doubted_ms = COALESCE(doubted_ms, $1),
         doubted_ledger = CASE WHEN doubted_ledger < $2 THEN doubted_ledger ELSE $2 END";
     let params = vec![now_ms().into(), ledger.into()];
     session.execute(sql, params).await
@@ -82,6 +85,6 @@ pub(super) async fn note_rescan(session: &mut Session, ledger: u64, owed: u64) -
 
 pub(super) async fn clear(session: &mut Session) -> Result<()> {
     session.execute("DELETE FROM sweep_targets", vec![]).await?;
-    let sql = "UPDATE progress SET doubted_ledger = NULL, doubted_ms = NULL, owed_rescans = 0";
+    let sql = "UPDATE progress SET doubted_ledger = NULL, doubted_ms = NULL, owed_rescans = 0, has_lost = 0";
     session.execute(sql, vec![]).await
 }

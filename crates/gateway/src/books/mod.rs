@@ -23,6 +23,7 @@ mod fingerprint_file;
 mod forgotten;
 mod freezes;
 mod inquiries;
+mod key_prefix;
 mod mark;
 mod moving;
 mod orders;

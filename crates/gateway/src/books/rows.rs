@@ -423,6 +423,14 @@ pub async fn raise(session: &mut Session, alarms: Vec<String>) -> database::Resu
 /// been in use until now.
 pub async fn suspect_restore(session: &mut Session, signs: Vec<String>) -> database::Result<()> {
     if !signs.is_empty() {
+        (session.execute("UPDATE progress SET has_lost = 1", vec![])).await?;
+    }
+    cast_doubt(session, signs).await
+}
+
+/// The same for `signs` that books which have lost nothing can have too.
+pub async fn cast_doubt(session: &mut Session, signs: Vec<String>) -> database::Result<()> {
+    if !signs.is_empty() {
         let sql = "UPDATE progress SET doubted_ms = $1, doubted_ledger = COALESCE(doubted_ledger, ledger)";
         session.execute(sql, vec![now_ms().into()]).await?;
     }

@@ -13,7 +13,7 @@ use trellis_ledger::AssetId;
 use super::Books;
 use super::coins::{CLEARED, STAGE};
 use super::mark::{Mark, Witness, boot_id, this_boot};
-use super::rows::{OutputRow, suspect_restore};
+use super::rows::{OutputRow, cast_doubt, suspect_restore};
 use crate::SetupError;
 use crate::clock::{now_ms, timestamp};
 use crate::database::{Cell, Result, Session};
@@ -99,7 +99,7 @@ impl Books {
         let what = format!(
             "The network's rules changed while no gateway was sure of the books, so {BEACON} cannot show whether they were restored."
         );
-        suspect_restore(session, vec![what]).await
+        cast_doubt(session, vec![what]).await
     }
 
     /// For a gateway whose witness has been away, and whose twins stay away.
@@ -110,7 +110,7 @@ impl Books {
             timestamp(now_ms())
         );
         let mut session = self.database.transaction().await?;
-        suspect_restore(&mut session, vec![what]).await?;
+        cast_doubt(&mut session, vec![what]).await?;
         session.commit().await
     }
 
@@ -122,7 +122,7 @@ impl Books {
             timestamp(now_ms())
         );
         let mut session = self.database.transaction().await?;
-        suspect_restore(&mut session, vec![what]).await?;
+        cast_doubt(&mut session, vec![what]).await?;
         session.commit().await
     }
 

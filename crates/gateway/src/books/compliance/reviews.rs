@@ -380,7 +380,7 @@ impl Books {
     ) -> database::Result<()> {
         let sql = "UPDATE reviews SET state = 'held', resends = 0, due_ms = NULL, decided_by = NULL, decided_ms = NULL, note = NULL, reason = $1
             WHERE direction = 'out' AND (state = 'held' OR (state <> 'refused' AND due_ms IS NOT NULL))";
-        let reason = "The books were restored, so it may have been paid or refused already. If allowed, it is paid only when it is sent again.";
+        let reason = "The books were restored, so it may have been paid or refused already. If allowed, it is paid only when it is sent again, which takes a new key if there is a new key prefix.";
         session.execute(sql, vec![reason.into()]).await?;
         let sql = "SELECT * FROM reviews WHERE state = 'screening' UNION ALL SELECT * FROM reviews WHERE state = 'refused'
             AND EXISTS (SELECT 1 FROM outputs WHERE review = reviews.id AND held_by IS NULL)";

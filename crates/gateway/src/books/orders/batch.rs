@@ -131,6 +131,9 @@ impl<'a> Batch<'a> {
         if order.claim().is_some_and(|claim| self.gate.is_taken(claim)) {
             return Decision::Refused(key_reused());
         }
+        if let (None, Err(error)) = (precedent, self.check_new_key(order)) {
+            return Decision::Refused(error);
+        }
         let decided = match (order, precedent) {
             (
                 Order::Reserve(Reserve { claim, .. })
@@ -174,6 +177,16 @@ impl<'a> Batch<'a> {
             Stop::Blocked => Decision::Blocked,
             Stop::Unscreened(proposal) => Decision::Unscreened(proposal),
         })
+    }
+
+    /// A key that lost books may have answered is neither paid nor called unpaid. A desk's quotes have expired by then.
+    fn check_new_key(&self, order: &Order) -> Result<(), ApiError> {
+        let (Some(claim), false) = (order.claim(), matches!(order, Order::Countersign(_))) else {
+            return Ok(());
+        };
+        let key = claim.idempotency_key.as_deref().unwrap_or_default();
+        let checked = (self.books).check_new_key(key, self.standing.key_prefix.as_deref());
+        checked.map_err(|stale| self.gate.hold_on(claim).unwrap_or(stale))
     }
 
     /// Returns the payments that were signed.

@@ -144,6 +144,12 @@ impl<'a> Gate<'a> {
             .is_some_and(|row| row.request_hash != Some(claim.request_hash))
     }
 
+    /// The answer for a claim that waits for a person.
+    pub fn hold_on(&self, claim: &Claim) -> Option<ApiError> {
+        let review = self.reviews.get(&claim.id);
+        (review.filter(|row| row.state == ReviewState::Held)).map(held)
+    }
+
     /// Counts a payment that has been signed.
     pub fn count(&mut self, Cleared { spenders, price }: Cleared) {
         for spender in spenders {

@@ -279,7 +279,7 @@ async fn restored_without_the_new_seed(then: Pay) -> Fixture {
 
 #[tokio::test]
 async fn a_refund_from_an_address_that_restored_books_learned_late_is_still_the_one_refund() {
-    let refund = |key| {
+    let refund = |key: &str| {
         let request = serde_json::json!({ "refund_of": hex::encode(b"reference") });
         let mut order = pay(key, GETS.units);
         order.claim.origin = Origin::new(None, PaymentKind::Refund, request);
@@ -287,7 +287,8 @@ async fn a_refund_from_an_address_that_restored_books_learned_late_is_still_the_
         order
     };
     let mut fixture = restored_without_the_new_seed(refund("first")).await;
-    let second = fixture.decide(Order::Pay(refund("second"))).await;
+    let key = fixture.new_key("second").await;
+    let second = fixture.decide(Order::Pay(refund(&key))).await;
     assert_eq!(refusal(second), ErrorCode::AlreadyRefunded);
 }
 

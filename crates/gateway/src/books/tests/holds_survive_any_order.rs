@@ -181,7 +181,8 @@ impl World {
 
     /// The refund of the remittance in `place` if the books know it, and otherwise a payment.
     async fn request(&mut self, key: &str, place: Option<usize>) -> Pay {
-        let mut order = pay(key, self.random.random_range(1..=UNITS));
+        let whole_key = self.fixture.new_key(key).await;
+        let mut order = pay(&whole_key, self.random.random_range(1..=UNITS));
         order.agreed_expiry_ms = Some(self.now_ms() + EXPIRY_MS);
         let Some(place) = place else {
             return order;

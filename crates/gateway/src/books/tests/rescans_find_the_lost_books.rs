@@ -210,7 +210,8 @@ async fn whenever_restored_books_learn_of_a_seed_or_a_customer_a_rescan_keeps_ea
         assert!(totals.differences.is_empty());
         for place in 0..remembered {
             if world.refunded.contains(&world.remittances[place].1) {
-                let again = world.refund(&format!("{place:_<16}"), place);
+                let mut again = world.refund(&format!("{place:_<16}"), place);
+                again.claim.idempotency_key = Some(world.fixture.new_key(&again.claim.id).await);
                 let (decision, _) = world.decide(again).await;
                 assert_eq!(refusal(decision), ErrorCode::AlreadyRefunded);
                 refunds += 1;

@@ -53,7 +53,8 @@ impl Fixture {
     }
 
     async fn pays(&mut self, key: &str) -> std::result::Result<(), ErrorCode> {
-        match self.decide(Order::Pay(pay(key, 1))).await {
+        let key = self.new_key(key).await;
+        match self.decide(Order::Pay(pay(&key, 1))).await {
             Decision::Payment(_) => Ok(()),
             other => Err(refusal(other)),
         }

@@ -138,7 +138,8 @@ async fn a_stranger_who_copies_a_reference_onto_other_money_does_not_use_up_the_
     let lost = [fixture.close(2, &[fixture.payment(&[0], &other, &refunds_reference())])];
     fixture.put_back(&lost).await;
     assert!(fixture.may_resume().await);
-    let decision = fixture.decide(refund("first")).await;
+    let key = fixture.new_key("first").await;
+    let decision = fixture.decide(refund(&key)).await;
     assert!(matches!(decision, Decision::Payment(_)), "{decision:?}");
 }
 
@@ -152,7 +153,8 @@ async fn a_stranger_who_copies_a_reference_and_its_amount_does_not_use_up_the_re
     let lost = [fixture.close(2, &[fixture.payment(&[0], &same, &refunds_reference())])];
     fixture.put_back(&lost).await;
     assert!(fixture.may_resume().await);
-    let decision = fixture.decide(refund("first")).await;
+    let key = fixture.new_key("first").await;
+    let decision = fixture.decide(refund(&key)).await;
     assert!(
         matches!(decision, Decision::Payment(_)),
         "a stranger used up the refund"

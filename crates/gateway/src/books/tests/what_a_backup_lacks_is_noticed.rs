@@ -19,7 +19,7 @@ async fn having_forgotten(order: Pay) -> Fixture {
 #[tokio::test]
 async fn a_key_that_restored_books_have_forgotten_does_not_pay_again() {
     for payee in ["desk", "ann"] {
-        let order = |key| Pay {
+        let order = |key: &str| Pay {
             recipient: Recipient::Customer,
             payee: payee.into(),
             ..pay(key, 4)
@@ -32,7 +32,8 @@ async fn a_key_that_restored_books_have_forgotten_does_not_pay_again() {
             (error.code, error.retry, error.unpaid),
             (ErrorCode::KeyReused, false, false)
         );
-        let next = fixture.decide(Order::Pay(order("next month's"))).await;
+        let key = fixture.new_key("next month's").await;
+        let next = fixture.decide(Order::Pay(order(&key))).await;
         assert!(matches!(next, Decision::Payment(_)), "{next:?}");
     }
 }
@@ -58,7 +59,6 @@ async fn a_forgotten_remittance_that_took_all_the_money_is_not_called_unpaid() {
 
 /// A refusal has no payment of its own that could carry its key.
 #[tokio::test]
-#[should_panic(expected = "a key that was `unpaid` paid")] // Expected to fail: bug 24.
 async fn a_key_that_was_refused_since_the_backup_does_not_pay_after_the_books_resume() {
     let mut fixture = Fixture::new().await;
     fixture.back_up().await;
@@ -107,8 +107,9 @@ async fn a_refund_under_a_seed_that_the_books_have_no_sign_of_is_still_the_one_r
     std::fs::remove_file(fixture.books.seeds.file(1)).unwrap();
     fixture.put_back(&lost).await;
     assert!(fixture.may_resume().await);
+    let key = fixture.new_key("second").await;
     assert_eq!(
-        refusal(fixture.decide(refund("second")).await),
+        refusal(fixture.decide(refund(&key)).await),
         ErrorCode::AlreadyRefunded
     );
 }
@@ -201,9 +202,8 @@ async fn an_older_gateway_toml_beside_whole_books_brings_back_no_revoked_token()
     assert!(has_alarm, "the older file was put in force");
 }
 
-/// Only the signatures of the same payer and price are tried.
+/// Only the signatures of the same payer and price are tried, so it is the missing prefix that stops this one.
 #[tokio::test]
-#[should_panic(expected = "a forgotten key paid again")] // Expected to fail: bug 24.
 async fn a_forgotten_key_does_not_pay_again_for_another_amount() {
     let mut fixture = having_forgotten(pay("rent", 4)).await;
     let again = fixture.decide(Order::Pay(pay("rent", 5))).await;
@@ -215,7 +215,6 @@ async fn a_forgotten_key_does_not_pay_again_for_another_amount() {
 
 /// Its signature has no salt.
 #[tokio::test]
-#[should_panic(expected = "a forgotten key paid again")] // Expected to fail: bug 24.
 async fn a_forgotten_key_that_paid_under_version_0_1_0_does_not_pay_again() {
     let unsalted = Pay {
         claim: Claim {
@@ -234,7 +233,6 @@ async fn a_forgotten_key_that_paid_under_version_0_1_0_does_not_pay_again() {
 
 /// The books never see the payments of an address that they do not know.
 #[tokio::test]
-#[should_panic(expected = "a key that has paid is called unpaid")] // Expected to fail: bug 24.
 async fn a_key_that_paid_for_a_customer_whom_the_books_still_lack_is_not_called_unpaid() {
     let mut fixture = Fixture::new().await;
     fixture.back_up().await;
@@ -277,4 +275,60 @@ async fn a_young_snapshot_whose_clock_goes_on_does_not_pay_a_key_that_was_refuse
         !matches!(again, Decision::Payment(_)),
         "a key that was `unpaid` paid"
     );
+}
+
+#[tokio::test]
+async fn only_a_key_with_the_newest_prefix_is_decided_and_an_older_one_is_not_called_unpaid() {
+    let mut fixture = having_forgotten(pay("rent", 4)).await;
+    let (paid, unsent) = (fixture.new_key("paid").await, fixture.new_key("x").await);
+    fixture.decide(Order::Pay(pay(&paid, 1))).await;
+    fixture.books.declare_restore().await.unwrap();
+    assert!(fixture.may_resume().await);
+    for key in ["unsent", &unsent] {
+        let declined = Order::Refuse(claim(key), ErrorCode::Declined.because("no"));
+        for order in [Order::Pay(pay(key, 1)), Order::Pay(pay(key, 999)), declined] {
+            let Decision::Refused(error) = fixture.decide(order).await else {
+                panic!("an old key paid");
+            };
+            let answer = (error.code, error.retry, error.unpaid);
+            assert_eq!(answer, (ErrorCode::StaleKey, false, false));
+        }
+        fixture.books.doubt_by_key(key).await.unwrap();
+    }
+    // A key that the books know keeps its answer.
+    for key in [paid, fixture.new_key("new").await] {
+        let decision = fixture.decide(Order::Pay(pay(&key, 1))).await;
+        assert!(matches!(decision, Decision::Payment(_)), "{decision:?}");
+    }
+}
+
+/// As when a twin has joined on an operator's word, and the first gateway comes back on a backup from before that.
+#[tokio::test]
+async fn books_that_were_put_back_unnoticed_do_not_decide_a_key_of_later_ones() {
+    let mut later = having_forgotten(pay("rent", 4)).await;
+    let key = later.new_key("refused").await;
+    let first = later.decide(Order::Pay(pay(&key, 50))).await;
+    assert_eq!(refusal(first), ErrorCode::InsufficientFunds);
+    let mut earlier = Fixture::new().await;
+    earlier.deposit("ann", USD, &[50]).await;
+    let again = earlier.decide(Order::Pay(pay(&key, 50))).await;
+    assert_eq!(refusal(again), ErrorCode::StaleKey);
+    earlier.books.doubt_by_key(&key).await.unwrap();
+    assert!(earlier.books.has_alarm().await.unwrap());
+}
+
+#[tokio::test]
+async fn an_operators_word_spares_a_new_prefix_only_if_no_alarm_shows_a_loss() {
+    for (shows_a_loss, nothing_lost) in [(false, true), (false, false), (true, true)] {
+        let fixture = Fixture::new().await;
+        let books = &fixture.books;
+        books.suspect_image().await.unwrap();
+        if shows_a_loss {
+            books.declare_restore().await.unwrap();
+        }
+        let seen = books.alarms().await.unwrap().code();
+        assert!(books.clear_alarms_on(&seen, nothing_lost).await.unwrap());
+        let has_prefix = books.key_prefix().await.unwrap().is_some();
+        assert_eq!(has_prefix, shows_a_loss || !nothing_lost);
+    }
 }
