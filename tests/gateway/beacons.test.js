@@ -1,11 +1,14 @@
 // A beacon that cannot pay itself. No decision may be told that a restore could lose unnoticed, and no motion may stop a firm.
 
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { readdir, rm } from "node:fs/promises";
+import { createServer } from "node:http2";
 import { join } from "node:path";
+import { buffer } from "node:stream/consumers";
 import { after, before, describe, test } from "node:test";
 
-import { Firm } from "./firms.js";
+import { Firm, http } from "./firms.js";
 import { Site, eventually, sqliteFile, startNetwork, startPostgres } from "./processes.js";
 
 const BEACON = "trellis.beacon";
@@ -53,6 +56,41 @@ describe("a beacon", { concurrency: true }, () => {
     assert.equal((await firm.call("GET", "/v1/customers/ann/controls")).blocked, true);
     const logged = await firm.database.query("SELECT detail FROM audit WHERE action = 'PUT /v1/customers/ann/controls'");
     assert.deepEqual(logged.map(({ detail }) => Object.keys(JSON.parse(detail))), [["body"]]);
+  });
+
+  // To a gateway, a young snapshot whose clock goes on looks just like this: its books seem fresh, and the network is further.
+  test("keeps books from deciding a key before they have the ledgers that a node has", async () => {
+    const [port, node] = [site.ports(1), network.nodes[0].api];
+    let held;
+    const proxy = createServer(async (call, reply) => {
+      try {
+        const body = call.method === "POST" ? await buffer(call) : undefined;
+        const answer = await fetch(node + call.url, { method: call.method, body, headers: body && { "content-type": call.headers["content-type"] } });
+        reply.writeHead(answer.status, { "content-type": answer.headers.get("content-type") });
+        for await (const chunk of answer.body) {
+          if (call.url !== "/v1/ledgers/latest") await held;
+          if (reply.stream.destroyed) break;
+          reply.write(chunk);
+        }
+        reply.end();
+      } catch {
+        reply.stream.destroy();
+      }
+    });
+    await once(proxy.listen(port, "127.0.0.1"), "listening");
+    site.onClose(() => proxy.close());
+    const firm = await open("behind", { USD: "0.01" }, { nodes: [`http://127.0.0.1:${port}`] });
+    await firm.addCustomer("ann", {}, { USD: "4" });
+    let release;
+    held = new Promise((resolve) => (release = resolve));
+    const tip = async () => (await http(`${node}/v1/ledgers/latest`)).body.header.sequence;
+    const lastPassed = await tip();
+    await eventually("the node is further", async () => (await tip()) > lastPassed);
+    const order = { from: "ann", to: "ann", amount: "4", asset: "USD" };
+    const { code } = (await firm.send("POST", "/v1/payments?wait_ms=0", order, { key: "once" })).body;
+    release();
+    assert.equal(code, "try_later");
+    assert.equal((await firm.settle("/v1/payments", order, { key: "once" })).status, "confirmed");
   });
 
   test("whose money falls below a new least amount stops no answer, and speaks for no books", async () => {

@@ -110,8 +110,8 @@ describe("books with a past", { concurrency: true }, () => {
     await firm.ready();
   });
 
-  test("a twin that was stopped does not speak for the books until the other has too", async () => {
-    const firm = create("twins", { gateways: 2 });
+  async function theOtherTwinNoticesTheLoss(folder, meanwhile) {
+    const firm = create(folder, { gateways: 2 });
     await firm.configure([]);
     const [[first, twin], { location, execute }] = [firm.gateways, firm.database];
     await writeFile(twin.config, (await readFile(twin.config, "utf8")).replace('"last-ledger"', '"twins-last-ledger"'));
@@ -133,9 +133,16 @@ describe("books with a past", { concurrency: true }, () => {
     await network.issue((await network.wallet("list"))[0].address, "1", "USD");
     await eventually("it has fresh ledgers", async () => (await ledger()) > from + 2);
     assert.notEqual(await state(firm, 1), "ready");
+    await meanwhile?.(firm);
     first.start();
     assert.equal(await verdict(firm, 1), "paused");
-  });
+  }
+  test("a twin that was stopped does not speak for the books until the other has too", () => theOtherTwinNoticesTheLoss("twins"));
+
+  test("nor does what it is asked meanwhile make up for the decisions that were lost", () =>
+    theOtherTwinNoticesTheLoss("busy", async (firm) => {
+      for (const id of ["bea", "cal"]) await firm.send("PUT", `/v1/customers/${id}`, {}, { gateway: 1 });
+    }));
 
   test("`import` gives no address that an image could lose unnoticed", async () => {
     const firm = await open("import", { hasBeacon: true });

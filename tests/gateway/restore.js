@@ -6,10 +6,10 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { isFinal } from "./check.js";
 import { eventually, trellis } from "./processes.js";
 
-/** Books that have forgotten a remittance's announcement report the same credit, under the same id, as a deposit. */
+/** If no partner can recall a forgotten announcement, the same credit is reported under the same id as a deposit that may be a remittance. */
 function isRetoldAsDeposit(first, again) {
   const isSame = (field) => first.data[field] === again.data[field];
-  return first.type === "remittance.received" && again.type === "deposit.received" && ["customer", "asset", "amount", "ledger", "ledger_payment"].every(isSame);
+  return first.type === "remittance.received" && again.type === "deposit.received" && again.data.may_be_remittance && ["customer", "asset", "amount", "ledger", "ledger_payment"].every(isSame);
 }
 
 /** Returns the ledgers whose payments the firm's books may have forgotten. `down` keeps other faults off its machines. */

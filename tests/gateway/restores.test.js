@@ -142,6 +142,30 @@ describe("out-of-date books", { concurrency: true }, () => {
     assert.deepEqual([remitted, quoted].map(({ body }) => body.code ?? body), ["partner_unavailable", "partner_unavailable"]);
   });
 
+  test("restored books get a remittance's terms back from its sender, and say so if they cannot", async () => {
+    const sender = new Firm(site, network, "north", sqliteFile(site, "recalls"), { folder: "recalls" });
+    const firm = new Firm(site, network, "east", await startPostgres(site, "forgets-postgres"), { folder: "forgets" });
+    await Promise.all([sender.setUp([firm]), firm.setUp([sender])]);
+    await Promise.all([sender.addCustomer("ann", { name: "Ann" }, { USD: "3" }), firm.addCustomer("bea", { name: "Bea" })]);
+    const restore = await firm.database.dump();
+    // Together they do not fit in one reply.
+    const details = Object.fromEntries(Array.from({ length: 15 }, (_, place) => [`d${place}`, '"'.repeat(200)]));
+    for (const _ of "abc") await sender.settle("/v1/remittances", { ...usd("ann", "bea", "1"), firm: "east", details });
+    const history = () => eventually("bea has all three", () => firm.call("GET", "/v1/customers/bea/history").then(({ entries }) => entries.length === 3 && entries));
+    const historyOnceRestored = async () => {
+      await firm.gateways[0].kill();
+      await restore();
+      firm.gateways[0].start();
+      return history();
+    };
+    const first = await history();
+    assert.deepEqual([first[0].kind, await historyOnceRestored()], ["remittance_received", first]);
+    await eventually("all webhooks are delivered", async () => (await firm.call("GET", "/v1/status")).pending_webhooks === 0);
+    assert.deepEqual(firm.receiver.faults, []);
+    await sender.gateways[0].kill();
+    assert.deepEqual((await historyOnceRestored()).map(({ kind, may_be_remittance }) => [kind, may_be_remittance]), Array(3).fill(["deposit", true]));
+  });
+
   test("books that move to PostgreSQL keep their keys and their history, and the file stops paying", async () => {
     const [firm, target] = [new Firm(site, network, "east", sqliteFile(site, "east")), await startPostgres(site, "east-postgres")];
     await firm.setUp([]);

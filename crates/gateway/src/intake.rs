@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout_at};
+use trellis_client::Client;
 
 use crate::books::{Books, Decision, Order};
 use crate::clock::now_ms;
@@ -14,6 +15,7 @@ use crate::follower::Feed;
 use crate::metrics::Metrics;
 use crate::model::Proposal;
 use crate::submitter::Submitter;
+use crate::tip::reach_tip;
 use crate::webhooks::Webhooks;
 
 const MAX_BATCH: usize = 1_024;
@@ -40,6 +42,7 @@ impl Intake {
     /// The future does the work, and must be run.
     pub fn new(
         books: Arc<Books>,
+        nodes: Vec<Client>,
         feed: Feed,
         submitter: Submitter,
         webhooks: Option<Arc<Webhooks>>,
@@ -49,13 +52,17 @@ impl Intake {
         let intake = Intake {
             books: books.clone(),
             jobs,
-            feed,
+            feed: feed.clone(),
             webhooks,
         };
         let work = async move {
             let mut batch = Vec::new();
             while queue.recv_many(&mut batch, MAX_BATCH).await > 0 {
-                commit(&books, std::mem::take(&mut batch), &submitter, &metrics).await;
+                let jobs = std::mem::take(&mut batch);
+                let must_ask =
+                    books.may_be_a_snapshot() && jobs.iter().any(|it| it.order.claim().is_some());
+                let is_current = !must_ask || reach_tip(&books, &nodes, &feed).await;
+                commit(&books, jobs, is_current, &submitter, &metrics).await;
             }
             std::future::pending().await
         };
@@ -117,10 +124,16 @@ impl Intake {
     }
 }
 
-async fn commit(books: &Books, batch: Vec<Job>, submitter: &Submitter, metrics: &Metrics) {
+async fn commit(
+    books: &Books,
+    batch: Vec<Job>,
+    is_current: bool,
+    submitter: &Submitter,
+    metrics: &Metrics,
+) {
     let began = Instant::now();
     let orders = Vec::from_iter(batch.iter().map(|job| (&*job.order, job.had_to_wait)));
-    match books.decide_by(&orders, now_ms).await {
+    match books.decide_by(&orders, is_current, now_ms).await {
         Ok(decided) => {
             metrics
                 .order_batch_seconds

@@ -17,6 +17,7 @@
 //! | `follower` | Reads ledgers, checks their seals, and posts them to the books |
 //! | `partners` | Asks other firms' gateways, and checks who answers |
 //! | `partner_api` | Answers them, as a payee's firm and as an exchange desk |
+//! | `announcement` | The terms of a remittance, and the reference that stands for them |
 //! | `ivms101` | Describes a remittance's sender and payee, in the travel rule's standard form |
 //! | `camt053` | Writes a customer's statement as an ISO 20022 message |
 //! | `webhooks` | Delivers events, and asks the screening service |
@@ -24,13 +25,16 @@
 //! | `lapsed` | Clears away the announcements that were never paid |
 //! | `sweeper` | After a change of seed, has the money at old addresses moved to the new ones |
 //! | `watch` | Finds out whether the machine was restored from an image, before anything is paid |
+//! | `tip` | Asks a node before each batch whether the books are up to date, in case they are in a snapshot |
 //! | `past` | Learns what came before the books: freezes, the outputs of the genesis, and other books of the same seed |
+//! | `recall` | Asks partners for the announcements that restored books have lost |
 //! | `salted` | Signs so that restored books can recognise a payment's idempotency key |
 //! | `office` | Reconciles the books with the ledger, and mends them |
 //! | `books` | Every transaction and query |
 //! | `database` | What differs between PostgreSQL and SQLite |
 //! | `service` | Starts all of the above |
 
+mod announcement;
 mod api;
 mod books;
 mod camt053;
@@ -52,12 +56,14 @@ mod partner_api;
 mod partners;
 mod past;
 mod payments;
+mod recall;
 mod reviewer;
 mod salted;
 mod seeds;
 mod service;
 mod submitter;
 mod sweeper;
+mod tip;
 mod watch;
 mod webhooks;
 

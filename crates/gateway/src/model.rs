@@ -110,6 +110,9 @@ pub struct Entry {
     pub refund_of: Option<String>,
     /// If this is not null, the credit cannot be spent unless that review has been allowed.
     pub review: Option<String>,
+    /// Only on a deposit that restored books cannot tell from a remittance or a refund, since no partner has owned to it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub may_be_remittance: Option<bool>,
     /// What the sender's firm said, for a remittance received.
     #[schema(value_type = BTreeMap<String, String>)]
     pub details: Details,

@@ -16,6 +16,7 @@ use tokio::sync::broadcast;
 use tokio::time::{Instant, timeout_at};
 use trellis_ledger::{AssetId, Hash, MAX_REFERENCE_BYTES, PublicKey};
 
+use crate::announcement::Announcement;
 use crate::books::{
     Books, Claim, Decision, Order, Origin, Particulars, Pay, PaymentRow, Recipient, Reservation,
     Reserve,
@@ -28,7 +29,7 @@ use crate::ivms101::{Ivms101, Person};
 use crate::keys::Keys;
 use crate::model::*;
 use crate::money::{Assets, Money};
-use crate::partners::{Announcement, DeskQuote, LEASE_TIME, Partners, Wanted};
+use crate::partners::{DeskQuote, LEASE_TIME, Partners, Wanted};
 use crate::watch::Watch;
 
 /// How long a payment waits for its payer's outputs to come back from earlier ones.
@@ -346,6 +347,10 @@ impl Payments {
             expires_ms,
         };
         let reference = announcement.reference(partners.own_firm());
+        let announced = Announcement {
+            details: Details::default(),
+            ..announcement.clone()
+        };
         let payee = partners.announce(&request.firm, announcement).await?;
         (payee.address.0.needing_a_secret())
             .map_err(|error| ErrorCode::BadRequest.because(error))?;
@@ -357,6 +362,7 @@ impl Payments {
                 (beneficiary, payee.address),
             )),
             fee: quote.as_ref().map(|quote| quote.fee),
+            announced: Some(announced),
         };
         let exchange = match &quote {
             Some(quote) => Some(partners.lease(quote).await?),

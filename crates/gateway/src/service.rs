@@ -27,6 +27,7 @@ use crate::partner_api::{Allowance, Desk, PartnerServer, Payees};
 use crate::partners::{Certificate, DecryptionKey, Identity, Partners};
 use crate::past::Past;
 use crate::payments::Payments;
+use crate::recall::recall;
 use crate::reviewer::Reviewer;
 use crate::seeds::read_seed;
 use crate::submitter::Submitter;
@@ -87,9 +88,11 @@ pub async fn serve(config: Config) -> Result<Infallible, SetupError> {
     let partners = remittances.clone().map(|(part, (identity, _))| {
         Arc::new(Partners::new(identity, &part.partners, http, feed.clone()))
     });
+    let recall = (partners.clone()).map(|partners| recall(books.clone(), partners));
     let submitter = Submitter::new(books.network(), nodes.clone(), partners.clone());
     let (intake, group_commit) = Intake::new(
         books.clone(),
+        nodes.clone(),
         feed.clone(),
         submitter.clone(),
         webhooks.clone(),
@@ -169,7 +172,15 @@ pub async fn serve(config: Config) -> Result<Infallible, SetupError> {
         tasks.spawn(webhooks.deliver(books.clone(), feed.clone(), metrics.clone(), secure));
     }
     tasks.spawn(
-        Follower::new(books, &config.firm, config.restarts.clone(), feed, metrics).run(nodes),
+        Follower::new(
+            books,
+            &config.firm,
+            config.restarts.clone(),
+            feed,
+            metrics,
+            recall,
+        )
+        .run(nodes),
     );
     tracing::info!(firm = config.firm, listen = %config.listen, "the gateway is running");
 

@@ -142,6 +142,16 @@ impl Watch {
     /// Call it between committing a decision that the ledger cannot show, and answering. Once it has succeeded, books that
     /// lack the decision will not pay.
     pub async fn secure(&self) -> Result<(), ApiError> {
+        // Restored books that counted now could catch up with the witness of a twin that has yet to come back.
+        let since = Instant::now();
+        while self.books.is_unsure() && !self.books.has_alarm().await? {
+            if since.elapsed() >= MARK_TIME {
+                return Err(ErrorCode::TryLater.because(
+                    "it is in force, but the gateway is making sure that its books were not restored; send the same request again",
+                ));
+            }
+            sleep(PAUSE / 5).await;
+        }
         let decision = self.count().await?;
         if !self.books.needs_marks().await? {
             return Ok(());
@@ -199,8 +209,12 @@ impl Watch {
         {
             self.books.take_witness(&start.witness).await?;
             self.books.set_unsure(false, false);
+            // For the expiries and the settings that were left uncounted meanwhile.
+            self.books.count_decision().await?;
             *unsure = None;
         }
+        // The books note whether there are any.
+        self.books.beacons_outputs().await?;
         Ok(self.books.tend_witness().await?)
     }
 

@@ -26,14 +26,15 @@ pub struct Unrestored {
 impl Books {
     /// `settings` are the parts of `gateway.toml` that say who may do what.
     pub async fn note_settings(&self, settings: &serde_json::Value) -> Result<()> {
-        let settings = self.digest(settings);
         let mut session = self.database.transaction().await?;
         self.lock_for_signing(&mut session, now_ms()).await?;
+        self.note_grants(&mut session, settings).await?;
+        let settings = self.digest(settings);
         let own = self.own_fingerprint(&mut session).await?;
         if own.settings != settings {
             save_change(&mut session, Fingerprint { settings, ..own }).await?;
             // So that the beacon carries it.
-            super::witness::add_one(&mut session, "decisions").await?;
+            self.count_if_sure(&mut session).await?;
         }
         session.commit().await?;
         self.keep_fingerprint().await

@@ -22,6 +22,7 @@ mod fingerprint;
 mod fingerprint_file;
 mod forgotten;
 mod freezes;
+mod grants;
 mod inquiries;
 mod key_prefix;
 mod mark;
@@ -65,7 +66,7 @@ pub use self::orders::{
     Reservation, Reserve, Sweep,
 };
 use self::policy::Policy;
-pub use self::posting::{AppliedLedger, Rescan};
+pub use self::posting::{AppliedLedger, Rescan, Unannounced};
 pub use self::replay::{ReplayRequest, Replayed, WebhookPage};
 pub use self::rows::{
     AnnouncementRow, CustomerRow, EventRow, Holder, OutboxRow, OutputRow, Particulars, PaymentRow,
@@ -104,6 +105,8 @@ pub struct Books {
     is_unsure: AtomicBool,
     /// Whether it waits to learn that from the beacon.
     asks_the_beacon: AtomicBool,
+    /// Whether the beacon had money when that was last looked up.
+    has_beacon: AtomicBool,
     policy: Option<Policy>,
     /// Stands for the rules that this gateway has put in force. An operator's command has none.
     rules: OnceLock<String>,
@@ -218,6 +221,7 @@ impl Books {
             decisions_mark,
             fingerprint_file,
             asks_the_beacon: AtomicBool::new(false),
+            has_beacon: AtomicBool::new(false),
             witness: OnceLock::new(),
             is_unsure: AtomicBool::new(false),
         };

@@ -8,6 +8,7 @@ mod deferred;
 mod freezes;
 mod genesis;
 mod quarantine;
+mod recall;
 mod remittances;
 mod rescan;
 
@@ -20,6 +21,7 @@ use trellis_ledger::{AssetId, Hash, Header, Ledger, Output, Payment, PublicKey};
 
 pub(super) use self::genesis::claim_first_outputs;
 use self::quarantine::Quarantine;
+pub use self::recall::Unannounced;
 pub use self::rescan::Rescan;
 use super::fingerprint::{self, Fingerprint};
 use super::forgotten::ForgottenRow;
@@ -298,6 +300,7 @@ impl<'a> Posting<'a> {
                 },
                 firm: own.and_then(|row| row.firm.clone()),
                 reference: hex::encode(payment.reference()),
+                may_be_remittance: 0,
             };
             if let (EntryKind::Deposit, Some(payer)) = (kind, self.payer(applied, &signers)) {
                 (entry.kind, entry.counterparty) = (EntryKind::TransferReceived, Some(payer));
@@ -523,7 +526,7 @@ impl<'a> Posting<'a> {
             .await?;
         // That a key has expired is as final as a refusal, and leaves as little on the ledger.
         if rows.iter().any(|row| row.idempotency_key.is_some()) {
-            witness::add_one(session, "decisions").await?;
+            self.books.count_if_sure(session).await?;
         }
         for row in rows {
             // Not the time of `last`, which would differ if the same ledgers were posted again in other runs.

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use trellis_client::api::Address;
 use trellis_ledger::{AssetId, Hash, Header, Output};
 
+use crate::announcement::Announcement;
 use crate::clock::now_ms;
 use crate::database::{self, Cell, Key, Session, read_as};
 use crate::error::ErrorCode;
@@ -183,6 +184,9 @@ pub struct Particulars {
     pub ivms101: Option<Ivms101>,
     /// The desk's, which only the sender's firm learns.
     pub fee: Option<u64>,
+    /// What the sender's firm announced, without the details, so that it can say it again.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub announced: Option<Announcement>,
 }
 
 impl Particulars {
@@ -329,6 +333,8 @@ pub struct EntryRow {
     pub counterparty: Option<String>,
     pub firm: Option<String>,
     pub reference: String,
+    #[sqlx(try_from = "Cell")]
+    pub may_be_remittance: u8,
 }
 
 impl EntryRow {
@@ -361,6 +367,7 @@ impl EntryRow {
             reference: self.reference.clone(),
             refund_of: announcement.and_then(|row| row.refund_of.clone()),
             review: self.review.clone(),
+            may_be_remittance: (self.may_be_remittance != 0).then_some(true),
             details: particulars.details,
             ivms101: particulars.ivms101,
         }

@@ -83,6 +83,10 @@ impl Books {
         Ok(row.witnessed == 0 && row.founded_in == Some(this_boot(&self.keys)))
     }
 
+    pub fn is_unsure(&self) -> bool {
+        self.is_unsure.load(Ordering::Acquire)
+    }
+
     /// While it is unsure, a gateway decides nothing new.
     pub fn set_unsure(&self, is_unsure: bool, asks_the_beacon: bool) {
         self.asks_the_beacon
@@ -170,6 +174,15 @@ impl Books {
         Ok(count)
     }
 
+    /// Counts one within the caller's transaction, unless this gateway is unsure. Restored books would then catch up with
+    /// the count that an absent twin's witness has. So that waits until the books have been spoken for.
+    pub(super) async fn count_if_sure(&self, session: &mut Session) -> Result<()> {
+        if !self.is_unsure() {
+            add_one(session, "decisions").await?;
+        }
+        Ok(())
+    }
+
     /// Books with an alarm sign nothing, and the operator must still be able to set their blocks again.
     pub async fn needs_marks(&self) -> Result<bool> {
         Ok(!self.beacons_outputs().await?.is_empty() && !self.has_alarm().await?)
@@ -193,7 +206,14 @@ impl Books {
         );
         let outputs = session.query(&sql, vec![BEACON.into()]).await?;
         drop(session);
-        self.large_enough(outputs).await
+        let outputs = self.large_enough(outputs).await?;
+        (self.has_beacon).store(!outputs.is_empty(), Ordering::Release);
+        Ok(outputs)
+    }
+
+    /// Whether a snapshot of this machine would have the books in it, and the ledger could show that.
+    pub fn may_be_a_snapshot(&self) -> bool {
+        self.database.is_local() && self.has_beacon.load(Ordering::Acquire)
     }
 
     /// Those of `outputs` that have their asset's least amount, as the books know it now.
@@ -241,7 +261,7 @@ async fn read(session: &mut Session) -> Result<WatchRow> {
     Ok(row.unwrap_or_default())
 }
 
-pub(super) async fn add_one(session: &mut Session, column: &'static str) -> Result<u64> {
+async fn add_one(session: &mut Session, column: &'static str) -> Result<u64> {
     let sql = format!(
         "INSERT INTO watch (id, {column}) VALUES (1, 1)
          ON CONFLICT (id) DO UPDATE SET {column} = watch.{column} + 1 RETURNING {column}"

@@ -25,6 +25,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use futures_util::future::BoxFuture;
 use tokio::sync::{Mutex, broadcast, mpsc, watch};
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{Instant, sleep, timeout};
@@ -39,6 +40,7 @@ pub use self::opening::opening;
 use self::search::{Found, Search};
 use self::waiting::Waiting;
 use crate::books::{AppliedLedger, Books, Trust};
+use crate::database;
 use crate::metrics::Metrics;
 
 /// Seals reach a node a little after it has closed a ledger.
@@ -50,6 +52,10 @@ const READ_AHEAD_LEDGERS: usize = 32;
 /// A transaction takes no more ledgers once they make this many outputs, so that it stays short and small while catching up.
 const POSTING_OUTPUTS: usize = 4_000;
 const FEED_LENGTH: usize = 256;
+
+/// Gives the books what they may lack to post those ledgers.
+pub type BeforePosting =
+    Box<dyn Fn(&[AppliedLedger]) -> BoxFuture<'_, database::Result<()>> + Send + Sync>;
 
 /// Says that the books have moved on.
 pub enum Posting {
@@ -101,6 +107,8 @@ pub struct Follower {
     restarts: Restarts,
     feed: Feed,
     metrics: Arc<Metrics>,
+    /// If the firm has partners.
+    recall: Option<BeforePosting>,
     /// The last ledger that the feed has told of. Whoever posts holds the lock, and waits for no node meanwhile.
     announced: Mutex<u64>,
     /// The place of the node whose ledgers were posted last.
@@ -114,8 +122,10 @@ impl Follower {
         restarts: Restarts,
         feed: Feed,
         metrics: Arc<Metrics>,
+        recall: Option<BeforePosting>,
     ) -> Follower {
         Follower {
+            recall,
             books,
             firm: firm.into(),
             restarts,
@@ -306,6 +316,9 @@ impl Follower {
                 .map_or(rest.len(), |last| last + 1);
             let part;
             (part, rest) = rest.split_at(length);
+            if let Some(recall) = &self.recall {
+                recall(part).await?;
+            }
             let began = Instant::now();
             self.books
                 .post(part, run.new_trust.as_ref().filter(|_| rest.is_empty()))

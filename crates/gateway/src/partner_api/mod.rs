@@ -83,6 +83,7 @@ impl PartnerServer {
             Request::Announce(announcement) => {
                 json!(self.payees.accept(firm, *announcement).await?)
             }
+            Request::Recall(sought) => json!(self.payees.recall(firm, &sought).await?),
             Request::Quote(wanted) => {
                 json!(desk()?.quote(firm, wanted).await?.encode())
             }

@@ -2,19 +2,26 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use serde_json::{Value, json};
 use trellis_ledger::AssetId;
 
+use crate::announcement::{Announcement, Sought};
 use crate::books::{AnnouncementRow, Books, CustomerRow, Particulars};
 use crate::clock::now_ms;
 use crate::config::Remittances;
 use crate::error::{ApiError, ErrorCode};
 use crate::ivms101::{Ivms101, Person};
-use crate::model::{Payee, Verdict, check_details, check_text};
+use crate::model::{Payee, Verdict, check_text};
 use crate::money::Money;
-use crate::partners::{Acceptance, Announcement, Partners, Wanted};
+use crate::partners::{Acceptance, MOST_SOUGHT, Partners, Wanted};
 use crate::webhooks::Webhooks;
+
+/// Encrypted, that much still fits in a reply. So does any one announcement, as it did in a request.
+const RECALLED_BYTES: usize = 16 << 10;
+/// The asker's books may be a little ahead of these, which get this many pauses to catch up.
+const RECALL_PAUSES: (u32, Duration) = (30, Duration::from_millis(100));
 
 pub struct Payees {
     books: Arc<Books>,
@@ -58,19 +65,11 @@ impl Payees {
     ) -> Result<Acceptance, ApiError> {
         let (assets, details) = (self.books.assets(), &announcement.details);
         let received = assets.check(announcement.received)?;
-        check_details(details)?;
+        announcement.check()?;
         let (originator, named) = (&announcement.originator, &announcement.beneficiary);
-        originator
-            .iter()
-            .try_for_each(Person::check_as_originator)?;
-        named.iter().try_for_each(Person::check)?;
         if announcement.expires_ms > now_ms() + 2 * self.books.lifetime_ms() {
             return Err(ErrorCode::BadRequest.because("no payment can expire that late"));
         }
-        announcement
-            .id
-            .iter()
-            .try_for_each(|id| check_text("an id", id))?;
         let reference = hex::encode(announcement.reference(firm));
         let refund_of = announcement.refund_of.map(|_| announcement.payee.clone());
         let payee = &announcement.payee;
@@ -86,7 +85,7 @@ impl Payees {
                 (originator.clone(), announcement.payer),
                 (named.clone().or(known.clone()), customer.address),
             )),
-            fee: None,
+            ..Particulars::default()
         };
         if refund_of.is_none() {
             let proposal = json!({
@@ -119,6 +118,32 @@ impl Payees {
             address: customer.address,
             beneficiary: known,
         })
+    }
+
+    /// Tells a payee's firm again what this one announced to it.
+    pub(super) async fn recall(
+        &self,
+        firm: &str,
+        sought: &[Sought],
+    ) -> Result<Vec<Announcement>, ApiError> {
+        if sought.len() > MOST_SOUGHT {
+            return Err(ErrorCode::BadRequest.because("it asks about too many payments"));
+        }
+        let last = sought.iter().map(|it| it.ledger).max().unwrap_or(0);
+        for _ in 0..RECALL_PAUSES.0 {
+            if self.books.progress().await?.ledger >= last {
+                let (mut found, mut bytes) = (self.books.announced_to(firm, sought).await?, 0);
+                let is_full = |terms: &Announcement| {
+                    bytes += json!(terms).to_string().len();
+                    bytes > RECALLED_BYTES
+                };
+                let fitting = found.iter().position(is_full);
+                found.truncate(fitting.map_or(usize::MAX, |count| count.max(1)));
+                return Ok(found);
+            }
+            tokio::time::sleep(RECALL_PAUSES.1).await;
+        }
+        Err(ErrorCode::TryLater.because("it has not seen those ledgers yet"))
     }
 
     /// Refusing a remittance here spares a refund, but decides nothing else: the money is screened again when it

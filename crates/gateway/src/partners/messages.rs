@@ -5,17 +5,18 @@ use std::time::Duration;
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use serde::{Deserialize, Serialize};
 use trellis_client::api::Address;
-use trellis_ledger::{AssetId, Domain, Hash, Payment};
+use trellis_ledger::{AssetId, Hash, Payment};
 
+use crate::announcement::{Announcement, Sought};
 use crate::error::{ApiError, ErrorCode};
 use crate::ivms101::Person;
-use crate::model::Details;
 use crate::money::Money;
 
 pub const PATH: &str = "/partner/v1";
 /// How long a sender has to sign, before the desk offers the same outputs to others.
 pub const LEASE_TIME: Duration = Duration::from_secs(5);
-const REFERENCE: Domain = Domain::new("trellis/remittance");
+/// In one [`Request::Recall`].
+pub const MOST_SOUGHT: usize = 64;
 
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -34,27 +35,8 @@ pub enum Request {
     Lease { quote: String },
     /// The payment has the sender's signature, and zeros for the desk's.
     Settle { quote: String, payment: Payment },
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Announcement {
-    /// Random.
-    pub nonce: Hash,
-    /// The sender's address. The desk learns the reference too, and could otherwise pay in the sender's name.
-    pub payer: Address,
-    /// An id or a phone number. For a refund, it is the `id` that the remittance was announced with.
-    pub payee: String,
-    /// The payment's id at the sender's firm, by which it can be refunded.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub id: Option<String>,
-    /// The reference of the remittance that it returns.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub refund_of: Option<[u8; 16]>,
-    pub received: Money,
-    pub originator: Option<Person>,
-    pub beneficiary: Option<Person>,
-    pub details: Details,
-    pub expires_ms: u64,
+    /// Gets the [`Announcement`]s of those that were remittances to the asker, or as many of them as fit in a reply.
+    Recall(Vec<Sought>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -63,20 +45,6 @@ pub struct Acceptance {
     pub address: Address,
     /// Who the payee is, if the announcement did not say and its firm knows.
     pub beneficiary: Option<Person>,
-}
-
-impl Announcement {
-    /// What the payment carries on the ledger. It tells an onlooker nothing, and no other firm can announce it. It
-    /// covers all the terms, so a remittance cannot pass for another that has been screened. A refund's is followed by
-    /// that of the remittance, so that the ledger itself remembers which have been returned.
-    pub fn reference(&self, sender_firm: &str) -> Vec<u8> {
-        let terms = serde_json::to_vec(self).expect("an announcement has only strings for keys");
-        let own = &REFERENCE.hash_of(&(sender_firm, terms)).0[..16];
-        own.iter()
-            .chain(self.refund_of.iter().flatten())
-            .copied()
-            .collect()
-    }
 }
 
 /// An exchange with one side fixed. A quote gives the other.

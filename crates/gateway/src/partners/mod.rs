@@ -8,7 +8,8 @@
 //! | signs, commits, and asks to settle | the desk | checks that its part is as leased, signs last, commits, and submits the payment |
 //!
 //! Nobody reports back: each of the three learns the outcome from the ledger. The desk signs last, so a sender that dies
-//! ties up the desk's money only until the lease lapses.
+//! ties up the desk's money only until the lease lapses. A payee's firm whose books were restored asks the
+//! sender's to *recall* the announcements of remittances that have been paid.
 
 mod client;
 mod identity;
@@ -17,5 +18,5 @@ mod privacy;
 
 pub use self::client::Partners;
 pub use self::identity::{Certificate, Context, Envelope, Identity};
-pub use self::messages::{Acceptance, Announcement, DeskQuote, LEASE_TIME, PATH, Request, Wanted};
+pub use self::messages::{Acceptance, DeskQuote, LEASE_TIME, MOST_SOUGHT, PATH, Request, Wanted};
 pub use self::privacy::{Conversation, DecryptionKey, Unreadable};

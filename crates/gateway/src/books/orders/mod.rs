@@ -18,17 +18,23 @@ pub use self::order::{
 };
 use super::Books;
 use crate::database::Result;
+use crate::error::ErrorCode;
 
 impl Books {
     /// Each order comes with whether it has been blocked before. After an error, the decisions may or may not have been
-    /// committed; sending the same orders again finds out.
+    /// committed; sending the same orders again finds out. Nothing new is decided unless `is_current`: see `crate::tip`.
     pub async fn decide_by(
         &self,
         orders: &[(&Order, bool)],
+        is_current: bool,
         clock: impl Fn() -> u64,
     ) -> Result<Decided> {
         let mut session = self.database.transaction().await?;
-        let standing = self.lock_for_signing(&mut session, clock()).await?;
+        let mut standing = self.lock_for_signing(&mut session, clock()).await?;
+        if !is_current && standing.readiness.is_ok() {
+            let why = "the books are behind every node that answers; send the same request again";
+            standing.readiness = Err(ErrorCode::TryLater.because(why));
+        }
         // The wait for the lock must not count against the payments' lifetime.
         let now_ms = clock();
         let all = Vec::from_iter(orders.iter().map(|(order, _)| *order));
@@ -45,7 +51,7 @@ impl Books {
 
     #[cfg(test)]
     pub async fn decide(&self, orders: &[(&Order, bool)], now_ms: u64) -> Result<Decided> {
-        self.decide_by(orders, || now_ms).await
+        self.decide_by(orders, true, || now_ms).await
     }
 
     /// Frees the outputs of a reservation that will lead to no payment, unless another has taken them since it lapsed.

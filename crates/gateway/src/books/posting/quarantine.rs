@@ -21,6 +21,8 @@ pub(super) struct Quarantine {
     blocked_until_ms: HashMap<String, u64>,
     /// Restored books cannot know which of the credits that they find again a block or a person had stopped.
     finds_again: bool,
+    /// Whether the books may have lost announcements.
+    pub is_in_doubt: bool,
     reviews: Vec<ReviewRow>,
     marks: Vec<Value>,
 }
@@ -40,6 +42,7 @@ impl Quarantine {
         if books.has_other_rules(rules.as_ref()) {
             return Err(DatabaseError::OtherRules);
         }
+        quarantine.is_in_doubt = has_alarm || books.is_unsure();
         if books.policy.is_some() {
             quarantine.finds_again = has_alarm;
             let customers = created.iter().map(|row| &row.customer).collect();
@@ -50,7 +53,7 @@ impl Quarantine {
 
     /// For a rescan, which finds credits again even if there is no alarm, and for a posting that raises one.
     pub fn distrust_all(&mut self, books: &Books) {
-        self.finds_again = books.policy.is_some();
+        (self.finds_again, self.is_in_doubt) = (books.policy.is_some(), true);
     }
 
     /// The outputs must have been inserted.

@@ -4,6 +4,7 @@ use serde_json::json;
 use trellis_ledger::Header;
 
 use super::{Applied, Posting};
+use crate::announcement::REFERENCE_BYTES;
 use crate::books::inquiries;
 use crate::books::rows::{EntryRow, LEASE_ID};
 use crate::database::{Result, Session};
@@ -14,6 +15,10 @@ impl Posting<'_> {
     /// payee that signed beside the payer gave something in return, so what it got is the price of a trade.
     pub(super) fn match_announcement(&mut self, entry: &mut EntryRow, applied: &Applied) {
         let Some(announced) = self.announcements.get_mut(&entry.reference) else {
+            let length = applied.payment.view().reference().len();
+            let is_like_one = [REFERENCE_BYTES, 2 * REFERENCE_BYTES].contains(&length);
+            let is_unknown = self.quarantine.is_in_doubt && entry.kind == EntryKind::Deposit;
+            entry.may_be_remittance = (is_unknown && is_like_one).into();
             return;
         };
         let payment = applied.payment.view();

@@ -160,6 +160,7 @@ impl Posting<'_> {
             counterparty: None,
             firm: None,
             reference: String::new(),
+            may_be_remittance: 0,
         };
         *self.days.entry((entry.day, row.asset)).or_default() += entry.amount;
         (self.quarantine).examine(self.books, &mut entry, [row].into_iter(), None, None);

@@ -160,7 +160,7 @@ async fn a_credit_from_anyone_but_the_announced_payer_is_a_deposit() {
 #[test]
 fn a_remittance_cannot_take_the_reference_of_one_that_passed_screening() {
     let reference = |sender_name: &str, units| {
-        let announcement = crate::partners::Announcement {
+        let announcement = crate::announcement::Announcement {
             id: None,
             refund_of: None,
             nonce: Hash::default(),

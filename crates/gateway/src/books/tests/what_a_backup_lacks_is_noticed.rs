@@ -1,7 +1,10 @@
 //! Restored books find out by themselves which keys have paid, and that they may lack something.
 
+use trellis_client::api::Address;
+
 use super::known_gaps_are_closed::refund;
 use super::*;
+use crate::announcement::Announcement;
 use crate::clock::now_ms;
 
 /// Ann has 40, and has paid `order` since the backup. The books have resumed.
@@ -75,21 +78,63 @@ async fn a_key_that_was_refused_since_the_backup_does_not_pay_after_the_books_re
     );
 }
 
-/// Only the two firms' books had the announcement, and the ledger has no more than its hash.
-#[tokio::test]
-#[should_panic(expected = "it is told as a deposit")] // Expected to fail: bug 29.
-async fn a_remittance_that_came_since_the_backup_is_still_a_remittance() {
+/// Ann has been paid a remittance from east since the backup. If `firm` is asked, it recalls `recalled` of the terms.
+async fn having_lost_a_remittance(
+    firm: &str,
+    recalled: fn(Announcement) -> Announcement,
+) -> Fixture {
     let mut fixture = Fixture::new().await;
     fixture.back_up().await;
-    (fixture.books.announce(&announcement("ann", GETS)).await).unwrap();
+    let terms = Announcement {
+        nonce: Hash([3; 32]),
+        payer: Address(stranger().public()),
+        payee: "+254700000001".into(),
+        id: None,
+        refund_of: None,
+        received: GETS,
+        originator: None,
+        beneficiary: None,
+        details: Default::default(),
+        expires_ms: EXPIRY_MS,
+    };
     let paid = [output(fixture.address("ann"), GETS.asset, GETS.units)];
-    let lost = [fixture.close(1, &[fixture.payment(&[0], &paid, b"reference")])];
-    fixture.put_back(&lost).await;
+    let lost = [fixture.close(1, &[fixture.payment(&[0], &paid, &terms.reference("east"))])];
+    fixture.put_back(&[]).await;
+    let books = &fixture.books;
+    for paid in books.unannounced(&lost).await.unwrap() {
+        let again = books.announce_again(&paid, firm, recalled(terms.clone()));
+        again.await.unwrap();
+    }
+    books.post(&lost, None).await.unwrap();
+    fixture
+}
+
+#[tokio::test]
+async fn a_remittance_that_came_since_the_backup_is_still_a_remittance() {
+    let fixture = having_lost_a_remittance("east", |terms| terms).await;
     assert_eq!(
         fixture.history("ann").await,
         ["RemittanceReceived 1"],
         "it is told as a deposit"
     );
+}
+
+#[tokio::test]
+async fn no_partner_can_recall_other_terms_and_the_credit_then_says_that_it_may_be_a_remittance() {
+    let changed = |terms| Announcement {
+        id: Some("another".into()),
+        ..terms
+    };
+    for fixture in [
+        having_lost_a_remittance("west", |terms| terms).await,
+        having_lost_a_remittance("east", changed).await,
+    ] {
+        let page = fixture.books.history("ann", None, 1).await.unwrap();
+        let entry = &page.entries[0];
+        assert_eq!((&entry.firm, entry.may_be_remittance), (&None, Some(true)));
+        let events = fixture.books.lease_events(10, 20, 10).await.unwrap();
+        assert!(events[0].body.contains(r#""may_be_remittance":true"#));
+    }
 }
 
 /// She had spent the remittance before the change of seed, so no sweep shows that a seed is missing.
@@ -189,9 +234,7 @@ async fn an_image_without_a_beacon_does_not_resume_without_a_block_that_it_lost(
     assert!(unrestored.controls, "the lost block went unnoticed");
 }
 
-/// It looks just like an operator's edit.
 #[tokio::test]
-#[should_panic(expected = "the older file was put in force")] // Expected to fail: bug 29.
 async fn an_older_gateway_toml_beside_whole_books_brings_back_no_revoked_token() {
     let fixture = Fixture::new().await;
     for tokens in [&["kept", "revoked"][..], &["kept"], &["kept", "revoked"]] {
@@ -200,6 +243,25 @@ async fn an_older_gateway_toml_beside_whole_books_brings_back_no_revoked_token()
     }
     let has_alarm = fixture.books.has_alarm().await.unwrap();
     assert!(has_alarm, "the older file was put in force");
+}
+
+#[tokio::test]
+async fn edits_that_bring_nothing_back_raise_no_alarm_and_older_rules_do() {
+    let fixture = Fixture::new().await;
+    for (tokens, limit, is_older) in [
+        (&["kept"][..], 10, false),
+        (&["kept", "for a day"], 10, false),
+        (&["kept"], 10, false),
+        (&["kept"], 5, false),
+        (&["kept"], 5, false),
+        (&["kept", "new"], 10, true),
+    ] {
+        let settings = serde_json::json!({ "tokens": tokens, "rules": { "limit": limit } });
+        fixture.books.note_settings(&settings).await.unwrap();
+        assert_eq!(fixture.books.has_alarm().await.unwrap(), is_older);
+    }
+    assert!(fixture.may_resume().await);
+    assert_eq!(fixture.new_key("no prefix").await, "no prefix");
 }
 
 /// Only the signatures of the same payer and price are tried, so it is the missing prefix that stops this one.
@@ -255,7 +317,8 @@ async fn a_key_that_paid_for_a_customer_whom_the_books_still_lack_is_not_called_
     );
 }
 
-/// Two fixtures that have done the same stand for a machine and its snapshot, which has read no ledger since.
+/// Two fixtures that have done the same stand for a machine and its snapshot, which has read no ledger since. A node
+/// that lies or lags has told it that there is none.
 #[tokio::test]
 #[should_panic(expected = "a key that was `unpaid` paid")] // Expected to fail: bug 24.
 async fn a_young_snapshot_whose_clock_goes_on_does_not_pay_a_key_that_was_refused_since() {

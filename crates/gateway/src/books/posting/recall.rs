@@ -1,0 +1,135 @@
+//! Both firms' parts in getting back the announcements that restored books have lost. `crate::recall` does the asking.
+
+use std::collections::HashSet;
+
+use serde_json::json;
+use trellis_client::api::Address;
+
+use super::{AppliedLedger, customers_outputs, holders_of};
+use crate::announcement::{Announcement, REFERENCE_BYTES, Sought};
+use crate::books::Books;
+use crate::books::rows::*;
+use crate::database::Result;
+use crate::ivms101::{Ivms101, Person};
+use crate::model::PaymentKind;
+
+/// A payment to customers that looks like a remittance, and of which the books have no announcement.
+pub struct Unannounced {
+    pub sought: Sought,
+    pub reference: Vec<u8>,
+    credits: Vec<(OutputRow, Address)>,
+}
+
+impl Books {
+    /// Those of `run` that the books have yet to post. There are none unless the books may have lost something.
+    pub async fn unannounced(&self, run: &[AppliedLedger]) -> Result<Vec<Unannounced>> {
+        let payments = run.iter().flat_map(|ledger| &ledger.payments);
+        let alike = payments.filter(|it| it.payment.view().reference().len() == REFERENCE_BYTES);
+        let mut alike = Vec::from_iter(alike);
+        if alike.is_empty() || !(self.is_unsure() || self.has_alarm().await?) {
+            return Ok(Vec::new());
+        }
+        let posted = self.progress().await?.ledger;
+        alike.retain(|applied| applied.ledger > posted);
+        let mut session = self.database.read().await?;
+        let references = (alike.iter()).map(|it| hex::encode(it.payment.view().reference()));
+        let (head, references) = ("SELECT reference", references.collect());
+        let known = session.query_by::<(String,)>(head, ANNOUNCEMENT_REFERENCE, references, "");
+        let known = HashSet::<_>::from_iter(known.await?);
+        let outputs = customers_outputs(&mut session, &alike).await?;
+        let mut found = Vec::new();
+        for applied in alike {
+            let payment = applied.payment.view();
+            // A payer's change is no credit.
+            let credit = |(number, output): (u64, trellis_ledger::Output)| {
+                let row = outputs.binary_search_by_key(&number, |row| row.number);
+                let row = row.ok().filter(|_| !payment.lists_signer(&output.owner))?;
+                Some((outputs[row].clone(), Address(output.owner)))
+            };
+            let credits = applied.outputs().zip(payment.outputs()).filter_map(credit);
+            let (credits, reference) = (Vec::from_iter(credits), payment.reference().to_vec());
+            if let Some(payer) = payment.signers().next().map(Address)
+                && !credits.is_empty()
+                && !known.contains(&(hex::encode(&reference),))
+            {
+                let (ledger, place) = (applied.ledger, applied.place);
+                found.push(Unannounced {
+                    sought: Sought {
+                        payer,
+                        ledger,
+                        place,
+                    },
+                    reference,
+                    credits,
+                });
+            }
+        }
+        Ok(found)
+    }
+
+    /// Keeps `terms` as the lost books did, if they are what `firm` hashed into the reference of `paid`. The payee is
+    /// whoever got the money, since a phone number may have changed hands. The posting checks the rest, as it always does.
+    pub async fn announce_again(
+        &self,
+        paid: &Unannounced,
+        firm: &str,
+        terms: Announcement,
+    ) -> Result<()> {
+        let money = (terms.received.asset, terms.received.units);
+        let credit = (paid.credits.iter()).find(|(row, _)| (row.asset, row.amount) == money);
+        let Some((output, address)) = credit.filter(|_| terms.reference(firm) == paid.reference)
+        else {
+            return Ok(());
+        };
+        let mut session = self.database.read().await?;
+        let payee: Vec<CustomerRow> = session.select(CUSTOMER_ID, vec![&output.customer]).await?;
+        drop(session);
+        let name = payee.first().and_then(|row| row.name.as_deref());
+        let beneficiary = (terms.beneficiary).or(Person::of_customer(&output.customer, name));
+        let parties = Ivms101::new((terms.originator, terms.payer), (beneficiary, *address));
+        let particulars = Particulars {
+            details: terms.details,
+            ivms101: Some(parties),
+            ..Particulars::default()
+        };
+        let row = AnnouncementRow {
+            reference: hex::encode(&paid.reference),
+            firm: firm.into(),
+            payer: terms.payer,
+            senders_id: terms.id,
+            refund_of: None,
+            customer: output.customer.clone(),
+            asset: output.asset,
+            amount: output.amount,
+            particulars: particulars.encode(),
+            expires_ms: terms.expires_ms,
+            ledger: None,
+        };
+        self.announce(&row).await
+    }
+
+    /// What this firm announced to `firm` of those payments, for the ones that were its remittances to that firm.
+    pub async fn announced_to(&self, firm: &str, sought: &[Sought]) -> Result<Vec<Announcement>> {
+        let mut session = self.database.read().await?;
+        let payers = holders_of(&mut session, sought.iter().map(|it| it.payer.0).collect()).await?;
+        let key = |it: &Sought| {
+            let (ledger, place) = (i64::try_from(it.ledger), i64::try_from(it.place));
+            let customer = &payers.get(&it.payer.0)?.id;
+            Some(json!({ "customer": customer, "ledger": ledger.ok()?, "place": place.ok()? }))
+        };
+        let keys = Vec::from_iter(sought.iter().filter_map(key));
+        let sql = "SELECT * FROM payments WHERE id IN (SELECT payment FROM entries
+            WHERE (customer, ledger, place) IN (SELECT customer, ledger, place FROM given))";
+        let rows: Vec<PaymentRow> = session.query_given("entries", &keys, sql, vec![]).await?;
+        let terms = |row: PaymentRow| {
+            let is_theirs =
+                row.kind == PaymentKind::Remittance && row.firm.as_deref() == Some(firm);
+            let kept = Particulars::decode(row.particulars.as_deref().filter(|_| is_theirs));
+            Some(Announcement {
+                details: kept.details,
+                ..kept.announced?
+            })
+        };
+        Ok(rows.into_iter().filter_map(terms).collect())
+    }
+}
