@@ -52,18 +52,56 @@ since a payment is promised its whole lifetime and a few bits would stop innocen
 while the firm was down hid all its payments, and the new books were ready. They now read on past deposits, for up to 30 s at each node.
 `a stranger's dust does not hide that the beacon has paid` failed before and passes now. A flood that takes longer than that to read still hides them.
 
-**What is left.** Take two histories that leave the same bytes on the machine and the same ledger, in one of which a key was answered `unpaid`.
-A gateway acts alike in both. So it either pays that key, or never again pays without an operator. Each of these has a test that is
-expected to fail, in `what_a_backup_lacks_is_noticed.rs` or `hidden_pasts.test.js` unless another place is named.
+## Forgotten keys after `resume`
 
-- A snapshot with the machine's memory and no beacon is such a pair (`reboots.test.js`).
-- So are empty books on a new machine with no beacon, against a firm's very first start (`predecessors.test.js`). With customers who have
-  paid, the alarm comes only once one of them is created again.
-- After `resume`, a key that was refused or expired since the backup may pay (`a_key_that_was_refused_since_the_backup_…`). The beacon shows that
-  something was refused, and not what. Only a second store for every refused key would mend it. The ledger could be that store, at three or four keys
-  for each payment of the beacon, but then a customer without money could make the firm fill ledgers. That was not built.
-- A key is recognised only with its payer and price, so not for a customer whom the books still lack, nor in a request for another amount, nor if
-  it paid under 0.1.0. Trying each key against all signatures would cost every later payment two hashes for each payment that was ever lost.
-- A snapshot whose clock goes on from the snapshot's time shows no gap. With a beacon it is found once the books have caught up. What it signs until
-  then has expired already, unless the snapshot is younger than a payment's lifetime. Closing that takes a question to a node before every batch.
-- A twin that joined after the backup is not in its list of witnesses, so without a beacon one that was stopped before then still speaks alone.
+Those mends left four ways for a forgotten key to be decided again: one that was refused or expired since the backup, and one that had paid and came with
+another amount or payer, or for a customer whom the books lacked, or that had paid under 0.1.0.
+
+**The cause** of all four is that books took every unknown key for a new one.
+
+**The fix.** The key must show that it is new (`books/key_prefix.rs`). Books that resume from doubt draw a random prefix, and decide an unknown key only if it begins
+with that. No lost books can have answered such a key. Any other gets `stale_key`, which is not `unpaid`. A key whose prefix is newer than the books' own raises an alarm.
+
+**Tests.** The four tests of those cases in `what_a_backup_lacks_is_noticed.rs` were expected to fail, and now pass with their bodies unchanged. Three more there,
+one in `reboots.test.js` and one in `hidden_pasts.test.js` cover a second restore, `--nothing-lost`, and a prefix of later books.
+
+**What it cost.** After a restore a back end pays nothing until its new keys have the prefix. An order that was under way gets no final answer unless its signature is recognised,
+so the firm must look in the payer's history. The same goes for an alarm that lost nothing, unless the operator adds `--nothing-lost`, and always after a thief's spend. Migration 0100.
+
+**Set aside.** A header that names the restore would be added to every retry by the back end's HTTP client, and so show nothing about the key. A filter of keys in a file is lost with
+the machine, and one on the ledger lets a customer without money make the firm fill ledgers.
+
+## A snapshot whose clock goes on
+
+**The attempt.** A gateway with a beacon and a local database asks its nodes for the newest ledger before each batch that has a key, and waits until the books are as far as one of them (`tip.rs`).
+By then they have met the lost books' payments. `keeps books from deciding a key before they have the ledgers that a node has`, in `beacons.test.js`, stages what such a gateway sees. No real snapshot was taken.
+
+**What it cost.** For those gateways, a round trip to a node for each batch, and the wait for a ledger that the node has and the books lack. While no node answers, new keys get `try_later` at once and not after 30 s.
+This was not measured under load.
+
+**It mends only part.** A node that lies or lags defeats it, and so does a snapshot that is taken between the question and the batch. Waiting for the highest answer would let one liar stop the firm.
+
+## A twin that joined after the backup
+
+If no gateway was running when it joined, an operator had to `resume`, which now draws a prefix. Earlier books decide none of the twin's keys, and stop at the first that they meet.
+
+**An attempt that failed** counted each request for a witness as a decision. That let restored books catch up with the count in an absent twin's witness, and `a twin that was stopped does not speak…` failed. It was undone.
+But it showed that any `PUT` or expiry at the waiting twin did the same. A gateway that is unsure now counts nothing, and such answers wait, for up to 10 s. It counts once when it has been spoken for.
+`nor does what it is asked meanwhile make up for the decisions that were lost` failed before and passes now. An operator's `import` or `rotate` in that time still counts.
+
+## What is left, and why
+
+A gateway acts on its own bytes, its clock and what it receives. Where two histories agree in all three, it does the same in both. Each case below is such a pair, and has a test that is expected to fail.
+
+- **No beacon, and a snapshot with memory** (`reboots.test.js`). In history A the machine is saved, answers key K with `unpaid`, and is put back. In history B it is only saved and put back. A refusal moves no money,
+  and without a beacon the gateway signs nothing for it, so the ledger is the same. Then a deposit comes, and K. B must pay it and A must not.
+- **No beacon, and empty books on a new machine** (`predecessors.test.js`). A is the same, and B is a firm's very first start.
+- **No beacon, and a twin that joined while this gateway was down** (`hidden_pasts.test.js`). B is a plain restart of a lone gateway. The test demands an alarm at the start, which B must not have.
+  The twin's keys are now safe, unless the operator gave `--nothing-lost`. Its blocks are lost until one of its keys comes.
+- **A young snapshot whose clock goes on, before a node that lags** (`a_young_snapshot_…`). In B no time has passed, and the node tells the truth.
+
+The first three end only if something outside the machine changes before each refusal or block is answered, and that is the beacon. So the one way left is to give no such answer without a funded beacon.
+But `images.test.js`, which first showed this bug, demands `unpaid: true` and an answered block from a gateway that has none, in its controls too.
+
+The last ends only if each payment is held back, once signed, until a ledger has applied something that this gateway signed after it, since no other sign of the present is beyond a node's power to withhold or replay.
+Every payment would then take two or three ledgers, and an issuer who froze the beacon would stop all the firm's payments. That is possible, and was not built.

@@ -29,11 +29,32 @@ Migration 0080. The refusal does not say which customer differs.
 two blocks again could thus resume without the other, although a twin with the right fingerprint had started meanwhile. Under an alarm the version now
 only counts up, and it follows the clock again from `resume` on. `a_twins_fingerprint_counts_although_blocks_were_set_again_before_it_started` failed before and passes now.
 
-**What is left.** Each has a test in `what_a_backup_lacks_is_noticed.rs` that is expected to fail.
+## A remittance that was told again as a deposit
 
-- With no beacon, images of all the gateways' machines put back every copy of the fingerprint. Books that lost a block and books that lost
-  none are then the same bytes before the same ledger, so no check can tell them apart. A twin's file counts only if that twin is started before `resume`.
-- An older `gateway.toml` beside books that have lost nothing looks like an operator's edit, and is put in force.
-- A remittance whose announcement is lost is still told again as a deposit, under its old `webhook-id`. The ledger has only the announcement's
-  hash, so the payee's firm cannot mend this alone. The sender's firm could announce it again if it kept the terms and was asked, which needs a new
-  message between partners. That was not built. `a_remittance_that_came_since_the_backup_is_still_a_remittance` is expected to fail.
+**The cause.** The announcement was lost with the books, and the ledger has only its hash.
+
+**The fix.** The sender's firm keeps the terms that it announced. Before books in doubt post a credit that has such a reference and no announcement, they ask all partners for it (`recall.rs`).
+The reference is a hash of the terms and the sender's name, so no partner can claim another's payment. The credit is then entered and told as it was the first time. One that no partner owns to is a deposit
+with `may_be_remittance: true`. A new type of event was set aside, since a back end that did not know it would miss the money.
+
+**Tests.** `a_remittance_that_came_since_the_backup_is_still_a_remittance` was expected to fail. It now has a sender's terms, and keeps its assertion. `restored books get a remittance's terms back from its sender, and say so if they cannot`,
+in `restores.test.js`, runs two firms.
+
+**What it cost.** A new request between partners, and the terms once more with each remittance that is sent, without the details. One more query for each posting that has a reference of 16 bytes. While books are in doubt,
+a partner can hold up a posting for 15 s, and all partners learn which such payments went to the firm's customers. Migration 0101. None of this was measured under load.
+
+**Its limits.** A refund, a remittance that 0.1.0 sent, one whose sender is down or was restored too, and one that only a rescan finds are marked, and not recalled. Nobody asks again later.
+
+## An older `gateway.toml` beside whole books
+
+**The fix.** An edit adds something new or takes something away, while an older file brings something back. The books keep a digest of each token, partner and set of rules that they have seen, and raise an alarm if one returns (`books/grants.rs`).
+`an_older_gateway_toml_beside_whole_books_brings_back_no_revoked_token` was expected to fail, and passes unchanged.
+
+**What it cost.** Going back to earlier rules or an earlier partner on purpose needs `resume`. So does a twin that restarts before it has the new file. Under the alarm the returned token pays nothing, but its other scopes work.
+A file from before the upgrade is not recognised.
+
+## What is left, and why
+
+With no beacon, images of all the gateways' machines put back every copy of the fingerprint. Take a history in which a customer was blocked after the images were made, and one in which nothing happened. A block moves no money, so both
+leave the same bytes before the same ledger, and `resume` does the same in both. It must let the second go on, so it cannot stop the first. A twin's file counts only if that twin is started before `resume`.
+Only a store outside the machines mends that, and the beacon is one. [Bug 24](bug-24-a-restored-image-pays-again.md) says why it is not required. `an_image_without_a_beacon_does_not_resume_without_a_block_that_it_lost` is expected to fail.

@@ -296,3 +296,8 @@ Tests that were only added to, or that only follow a changed interface with the 
 | `a_validator_that_trails_votes_again_as_soon_as_the_network_needs_it` | Its second half moved into a function, which a new test shares. | The seeds, the 60 s and the bound of 5 s are the same. | A reader who did not write it: as strict. The lines moved unchanged. |
 | `new_payments_do_not_wait_for_the_backlog_of_a_blackout_…` (bug 103) | Its body moved into a function that takes the seed, which a new marked test shares. For a time it also lost its bound on the backlog, which a change to the system had made fail. | Its seed, workload and bounds are the same again. | A reader who did not write it: without that bound it was looser, and no permitted replacement. The change to the system was undone, and the bound is back. |
 | The gateway tests' restore of a PostgreSQL dump | It is made again, up to five times, if PostgreSQL undoes it to end a deadlock with a running gateway. | That failed `restores.test.js` once, before its fault had happened. The restore is one transaction, and no assertion or other error is excused. | A reader who did not write it: as strict. An attempt that is undone leaves nothing, the fault still happens once beside the running gateway, and a sixth deadlock or any other error fails the test. |
+| The gateway's Rust tests that pay or refund after `resume` (bug 24): `known_gaps_are_closed`, `warnings_are_not_enough`, `holds_outlast_a_restore`, `holds_survive_any_order`, `rescans_find_the_lost_books`, `restored_books_do_no_harm`, `resume_takes_nothing_on_trust`, `what_a_backup_lacks_is_noticed` | A new key begins with the books' key prefix. Five tests lost their marks. `payments_get_a_chance` passes one more argument. | Without the prefix every such order gets `stale_key`, and a test that it does not pay would pass for nothing. No assertion, seed or limit changed. | Not yet |
+| `a_remittance_that_came_since_the_backup_is_still_a_remittance` (bug 29) | It lost its mark. Its payment has a real reference, and the sender's terms are handed to the books before they post it. | The assertion is the same. As it stood, no other firm had a part in it, and no mend could pass it. | Not yet |
+| `Firm.settle`, `holds.test.js`, `predecessors.test.js` and `hidden_pasts.test.js` (bug 24) | New keys begin with the prefix that `resume` printed. The tests of the late twin and of the stopped twin each moved into a function, which a new test shares. | No assertion changed. | Not yet |
+| The campaign's back end, and `restore.js` (bugs 24 and 29) | A remittance that was begun after the lost books had stopped takes a new key if it gets `stale_key`, which is then no final answer. A remittance may be told again as a deposit only with `may_be_remittance`. | The ledger must still show each at most once, and all that were under way at the restore keep their keys. The second change is stricter. | Not yet |
+| The back end of the outside check of gateways (bug 24) | Orders that were begun after the lost books had stopped are sent with the key prefix once it is known, and `stale_key` is a reason to send them again. The restore begins a second later. | The judge is unchanged, and takes both forms of a key for one. | Not yet |
