@@ -301,3 +301,4 @@ Tests that were only added to, or that only follow a changed interface with the 
 | `Firm.settle`, `holds.test.js`, `predecessors.test.js` and `hidden_pasts.test.js` (bug 24) | New keys begin with the prefix that `resume` printed. The tests of the late twin and of the stopped twin each moved into a function, which a new test shares. | No assertion changed. | Not yet |
 | The campaign's back end, and `restore.js` (bugs 24 and 29) | A remittance that was begun after the lost books had stopped takes a new key if it gets `stale_key`, which is then no final answer. A remittance may be told again as a deposit only with `may_be_remittance`. | The ledger must still show each at most once, and all that were under way at the restore keep their keys. The second change is stricter. | Not yet |
 | The back end of the outside check of gateways (bug 24) | Orders that were begun after the lost books had stopped are sent with the key prefix once it is known, and `stale_key` is a reason to send them again. The restore begins a second later. | The judge is unchanged, and takes both forms of a key for one. | Not yet |
+| `a_receipt_from_between_two_changes_of_the_map_…` | It demanded exactly one map in the proof, and failed in 2 runs of 40: a node answers once any three keys have sealed, and two maps are right if the newest key is among them. It now demands that the proof has a map, that none can be left out, and that each is refused with two seals. | With one map that is all it asked before. `one_map_leads_past_three_rotations_…` asks for exactly one where the seals are fixed. | Not yet |
