@@ -1,4 +1,4 @@
-# Bug 47: a thin link filled with copies (mended in part)
+# Bug 47: a thin link filled with copies
 
 ## How it showed
 
@@ -85,12 +85,47 @@ There are two new requests, each with its reply. A node that trails does not vot
 
 In the simulator, shortages of bandwidth or cores at all seven validators, or of bandwidth at three, left all of them voting.
 
-## Still open
+## The last two cases, and their mend
 
-A node takes any link of 1.2 Mbit/s for wide enough, so where the votes need more than that, it stops trailing and falls behind again. Among 16 validators at 1.6 Mbit/s it was up to 194 ledgers behind.
-`so_does_one_on_a_wider_link_among_more_validators` is expected to fail. The rate could grow with the number of peers, but a probe of a few kilobytes cannot tell 20 Mbit/s from 200, and a node
-that wrongly goes on trailing is missing from every vote. That has not been tried.
+### Behind 400 kbit/s, real processes did not get level under load
 
-**With real processes, a watcher whose link the ledgers fill by over two fifths misses the outside check's bound.** Eight processes closed about 23 ledgers a second, with 20 payments a second, on four busy cores. The watcher was behind 400 kbit/s,
-and 600 ledgers behind. Before the mends above it got within 43, lost its spells of trailing to the backlog, and was 659 behind after 94 s. In a run after them it was 206 behind after 98 s and still gaining, and never came to trail. A validator at 20 payments a second then got level in 73 s of the 96 allowed, and trailed for the last few.
-At 5 payments a second it got level in time, and so did a validator at 20 before those mends. No test in CI shows this.
+With 20 payments a second, the ledgers took two fifths of the link, and a watcher and a validator were 348 and 424 ledgers behind when the outside check's time was up. A log of every message showed where the rest of the link went.
+
+- **Relays ignored `FarBehind`.** A node that had just started asked for relays, since its full link made peers seem silent. Votes and seals were then relayed to it whatever it declined, and took a third of the link for over a minute. Now nothing live is relayed to a node that declines it.
+- **It declined too late, and not to all.** It waited 2 s, and told only those who seemed far ahead, which a peer does not if its messages are queued. While history is slow, it now tells all at once.
+- **Its reminders filled the link.** They were held back only once a request had timed out. Now one slow reply is enough, and a failed poll asks for no relays then either.
+- **Requests timed out behind each other.** It had 24 open, which is 7 s of the link, and each quick reply took its patience back. The node now measures the rate of history. Below 1.2 Mbit/s it asks for 0.8 s's worth at a time, and waits at least 6 s while bytes come.
+- **It had to fall back once before it trailed.** Now it trails as soon as it is level, if that rate was less than the votes need.
+
+With eight real processes, a watcher and a validator then got level in all eight runs (four seeds), after 39 to 63 s of the 79 to 109 allowed. Before, neither did in the run that was repeated.
+Those runs came before the node declined to all, counted quick replies, and noticed a backlog sooner.
+
+`a_validator_gets_level_though_the_ledgers_take_over_a_third_of_400_kbit_s`, `a_watcher_does_so_too` and `so_does_one_whose_links_come_up_one_after_another` stage this in the simulator. The last failed until the node declined to all, and counted quick replies in its rate.
+The same staging at 22 ledgers a second had left the old programs 40 to 420 behind after 70 s, in three seeds. The simulator's nodes asked for no relays there, so `nothing_live_is_relayed_to_a_subscriber_that_has_declined_it` tests that alone.
+
+### Any link of 1.2 Mbit/s passed for wide enough
+
+Among 16 validators at 1.6 Mbit/s, a node stopped trailing and fell up to 194 ledgers behind, again and again. Now it works out what the votes need, from the pace, the validators near it and the payments (`recovery/catch_up/probe.rs`).
+A probe grows from 16 headers to what that rate brings in 30 ms. A ping goes with it, since a round trip that was measured on a full link made any probe seem quick.
+A large probe can fail on a wide link, for TCP's slow start. So at first no more than 3.6 Mbit/s is asked for, and more only after a relapse has shown that to be too little.
+`so_does_one_on_a_wider_link_among_more_validators` was expected to fail, and passes. `so_does_one_that_trails_among_more_validators` shows that it votes again.
+
+A backlog is also noticed sooner: after one window of ledgers and not three, and by a pong that is overdue as well as by one that was late.
+
+### What that cost
+
+- A node can trail on a link that would just have carried the votes. With a first setting that asked for a fifth more, one seed of four did so for a minute, on a link with half as much again as the votes need.
+- A liar that drips its replies to a node which is catching up can make it trail, until three other peers have answered a probe, or the network needs it. It can also hold that node to three open requests, until other replies have raised the rate.
+- Probes over 3.6 Mbit/s were not tried on real TCP over long links. If they fail there, a node that has trailed twice in ten minutes stays out of the votes for ten more, unless the network needs it.
+- No format changed.
+
+### What failed
+
+- In one seed, a network that came to need a trailing node stood still for 5.01 s. The last ledgers took long to prove, and the node's 1.5 s of patience began only then. It now also stops once no peer's tip has moved for that long. In four seeds the stall was 3.0 to 4.0 s.
+- Asking for fewer bodies at once, by itself, slowed the catching up. The quick replies took all patience back, so that each run of headers came twice.
+- A rate that counted only the time of slow replies came out too high, since short replies that follow each other are never slow.
+
+## What remains slow
+
+A node whose link shrinks while it is level must read all that its peers had queued before it noticed. At 400 kbit/s, it was level after 34 s among 7 validators, where it took 50. Among 16, the votes are five times the link:
+in two seeds it was up to 1,770 ledgers behind, and gained about 25 a second from the 115th second on. Ending its connections would drop that queue, but was not tried.

@@ -41,6 +41,26 @@ Both of these held back the retries of those whom a congested lane had refused.
 - A bound on retries began at a megabyte for the whole network, grew by half each second while payments were prompt, and halved while they were late. The third gave 4.7, 5.4 and 4.9 s, and
   with a longer wait, 3.3 and 2.1 s for the last two seeds. That is promising, but it would be a second mechanism beside that of [bug 103](bug-103-a-backlog-passes-for-an-overload.md). It would be better to have a congested lane start that one, and a late payment shrink it.
 
+A third attempt was measured on links that are two thirds full (7.5 Mbit/s), where the p99 is 0.95 s when calm. From a congestion on, a lane took a retry only while less than a bound was pending. The bound began at the
+congested lane's limit, and grew by the second while payments were prompt, and shrank while they were not. It was kept beside the lane's window, since bug 103's quota goes by the checks, which do not queue here.
+
+| | p99 for seeds 1 to 4, s | Still waiting 31 s after the shortage |
+| --- | --- | --- |
+| As it is | 10.8, 13.7, 12.8, 14.9 | 2,600 to 12,700 |
+| Growing by 20% and shrinking by 30% | 10.0, 2.7, 14.2, 15.4 | 9,400 to 31,400 |
+| That, with no new payment refused in the first 5 s of a later congestion | 4.4, 4.2, 14.1, 15.2 | 4,600 to 31,600 |
+| Growing by 15%, and shrinking by 50% whenever a payment has waited 1.3 s | 2.9, 12.1, 15.2, 15.6 | 22,700 to 32,000 |
+| Never growing, so that next to no retry is taken | Not run, not run, 14.7, 15.4 | 29,300 and 36,800 |
+| No bound, and no lane is ever blamed for being late | 15.6, 15.9, 15.2, 15.3 | 30,800 to 45,900 |
+| The first bound, and no lane is ever blamed | 3.0, 2.3, 10.4, 13.7 | 4,500 to 20,700 |
+
+The median fell from about 4 s to 1 or 2 s, but no setting held for more than two seeds of four, and the backlog took much longer to go. So it was not kept. **Retries are not the whole cause,** as the fifth row shows. Two more things were seen in those runs:
+
+- A lane can end the shortage with thousands of payments pending (7,196 in seed 4), which its own uplink needs over 15 s to send. New payments there wait behind them, or are refused.
+- Some nodes then send a tenth of what others do for 25 s, while two or three uplinks stay full. That fits lanes being left out, and distrusted as forwarders, for lateness during the shortage, but it was not traced.
+
+A mend probably has to do all three: hold retries back, send new payments ahead of old ones, and forgive the lateness of a shortage.
+
 ## Still open
 
 A larger network, or one with fuller links, can still be over 5 s a quarter of a minute after the shortage. Nothing was run at full size.

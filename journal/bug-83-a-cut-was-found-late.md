@@ -25,7 +25,25 @@ An assertion beside the limits adds the times up to 3 s.
 **What no fix can do.** Beyond round trips of about a second, a probe and a poll do not fit in 3 s. A node that is given no processor cannot tell its peers' silence from its own deafness, so it counts only the time in which it
 listened, and a frozen one tells its clients nothing. They need a timeout of their own.
 
-## Still open: a node that is short of processor time
+## A node that is short of processor time
 
-The argument above covers a frozen node, but not one that takes a turn each second and reads its sockets in it. That one counts only 300 ms of each second, and so misses the 3 s.
-The test `a_node_whose_every_turn_is_late_finds_a_cut_within_three_seconds_too` is expected to fail. A fix must know that all which arrived in a gap has been read before it counts the gap, or overloaded nodes would send their clients away. None was tried.
+**The cause.** The argument above covers a frozen node, but not one that takes a turn each second and reads its sockets in it. That one counted only 300 ms of each second, and needed a probe and then a poll.
+
+**The fix.** Before each turn the driver says when the last turn's votes had been written, and up to when the sockets have been read (`Listened`). A late turn with waiting clients begins a poll at once. That poll
+fails when its pings have been out, by those two times, for 1 s while most peers have sent nothing, or for 1.5 s while a blocking set has sent nothing or most have not answered.
+Two things keep an overloaded node from blaming its peers. Only pings of a late turn count, so one pause of a whole machine is not enough. And a peer of which a turn has taken 110 messages does not count, since more may wait in its socket.
+
+**Tests.** `a_node_whose_every_turn_is_late_finds_a_cut_within_three_seconds_too` was expected to fail, and passes. `so_it_does_whatever_the_gap_up_to_a_second_and_in_an_even_split_too` tries 70 gaps, and
+`a_late_node_that_cannot_get_through_its_sockets_does_not_count_the_gaps` is the control. No test in CI covers the real driver's part. It was tried by hand on ten processes, of which one ran for 40 ms at a time and was then cut off:
+
+| Stopped for | Requests were held before | And with a first form of the fix |
+| --- | --- | --- |
+| 0.5 s | 2.1 s | 1.5 s |
+| 0.7 s | 3.4 s | 1.6 s |
+| 0.9 s, twice | 4.1 and 4.9 s | 3.0 and 1.9 s |
+
+**Cost.** Each late turn with waiting clients pings all trusted peers, where it pinged one. If all nodes are so starved that most answers take 1.5 s, they send their clients away, as a healthy node among them always did. No format changed.
+
+**What no fix can do.** Say that turns are T apart, and a cut comes just after the answers to one turn's pings. The next turn sees those answers, so only the one after it can see any silence, 2T after the cut.
+So no node with T over 1.5 s can keep to 3 s. Between 1 and 1.5 s, a node that hears nothing does keep to it by the rules above, but an even split takes three turns: one turn's silence of a few peers is no reason to send clients away.
+A node that is heard by nobody, and also gets more votes than it can read, cannot know that no answer is among them. It goes by the slow clock, as before.

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use tokio::sync::watch;
 use trellis_ledger::Ledger;
-use trellis_replica::{Effect, Halt, Now, Replica, Stage};
+use trellis_replica::{Effect, Halt, Listened, Now, Replica, Stage};
 
 use crate::answer_queue::AnswerQueue;
 use crate::checker::Checker;
@@ -25,6 +25,8 @@ const LAST_WORDS: Duration = Duration::from_millis(200);
 const PROGRESS_GAP_MS: u64 = 2_000;
 /// Ledgers may close many times a second. One in this time is logged.
 const CLOSED_GAP_MS: u64 = 900;
+/// For a turn that comes this long after the last, the sockets are read twice.
+const READ_AGAIN: Duration = Duration::from_millis(100);
 const SLOW_TURN: Duration = Duration::from_millis(750);
 
 pub(crate) struct Turns {
@@ -67,6 +69,7 @@ impl Turns {
             self.note_length(began.elapsed());
 
             self.links.flush();
+            let sent_ms = self.clock.now().steady_ms;
 
             let checks_due = self.checker.deadline();
             let deadline = self.clock.instant(self.replica.deadline());
@@ -76,16 +79,29 @@ impl Turns {
             // A timer that fell due during the turn says nothing about load.
             self.replica
                 .note_tick(awake.saturating_duration_since(next_turn.max(ended.min(tick))));
-            if !self.links.receive(
-                checks_due.map_or(deadline, |due| due.min(deadline)),
-                &mut entries,
-            ) {
+            let until = checks_due.map_or(deadline, |due| due.min(deadline));
+            let Some(read_ms) = self.receive(began, until, &mut entries) else {
                 return Ok(());
-            }
+            };
+            self.replica.note_listened(Listened { sent_ms, read_ms });
             if checks_due.is_some_and(|due| due <= Instant::now()) {
                 self.checker.hurry();
             }
         }
+    }
+
+    /// Returns the time up to which all votes have been read, or `None` once the inbox is closed.
+    fn receive(&self, last_turn: Instant, until: Instant, entries: &mut Vec<Entry>) -> Option<u64> {
+        let began_ms = self.clock.now().steady_ms;
+        if !self.links.receive(until, entries) {
+            return None;
+        }
+        let woken_ms = self.clock.now().steady_ms;
+        if last_turn.elapsed() < READ_AGAIN {
+            return Some(began_ms);
+        }
+        // We may have been without a processor since we last looked, or have found more than one look takes.
+        (self.links.receive(Instant::now(), entries)).then_some(woken_ms)
     }
 
     /// From outside, a disk that stalls looks just like peers that are silent.

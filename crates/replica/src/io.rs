@@ -36,6 +36,15 @@ pub enum Input {
     Recalled(Box<Recalled>),
 }
 
+/// What a driver knows of the time between two turns, by the steady clock. See [`crate::Replica::note_listened`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Listened {
+    /// The votes of the last turn had been written to their sockets by then.
+    pub sent_ms: u64,
+    /// The sockets of votes have been read since then, and what they held goes into the next turn.
+    pub read_ms: u64,
+}
+
 /// Whatever an effect depends on is already durable.
 #[derive(Clone, Debug)]
 pub enum Effect {

@@ -97,7 +97,7 @@ pub use governance::EditNotTaken;
 pub use halt::Halt;
 pub use header_run::HeaderRun;
 pub use history::{HistoryReply, HistoryRequest, LedgerBody, serve};
-pub use io::{Effect, Input, SLOW_REPLY_MS};
+pub use io::{Effect, Input, Listened, SLOW_REPLY_MS};
 pub use joining::Joining;
 pub use journal::{Fork, Journal, JournalEntry, Loss, Vote};
 pub use map_history::MapHistory;

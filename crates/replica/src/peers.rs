@@ -17,6 +17,8 @@ const UNMEASURED_DELAY_MS: u64 = 150;
 const MAX_DELAY_MS: u64 = 600;
 /// A node that is waiting asks for repeats half as often as this at most.
 const REPEAT_GAP_MS: u64 = 1_000;
+/// A driver may put off a peer's further votes to the next turn, but not before it has read this many.
+const SURELY_READ_MESSAGES: u32 = 110;
 
 /// What one ping showed, worked out as NTP does.
 #[derive(Clone, Copy)]
@@ -38,6 +40,8 @@ struct Peer {
     /// The newest version of the protocol that it says it can run, or 0 until it has said.
     newest_protocol: u16,
     heard_ms: u64,
+    /// How many of its messages were taken in then.
+    heard_at_once: u32,
     /// The last two, newest first.
     samples: [Option<Sample>; 2],
     /// The least of all samples on this link, which shows its length however busy either end is now.
@@ -68,6 +72,7 @@ impl Peers {
             moved_ms: now.steady_ms,
             newest_protocol: 0,
             heard_ms: now.steady_ms,
+            heard_at_once: 0,
             samples: [None; 2],
             least_one_way_ms: u64::MAX,
             region: None,
@@ -99,7 +104,8 @@ impl Peers {
 
     pub fn heard_from(&mut self, now: Now, key: &PublicKey) {
         if let Some(peer) = self.by_key.get_mut(key) {
-            peer.heard_ms = now.steady_ms;
+            let before = u32::from(peer.heard_ms == now.steady_ms) * peer.heard_at_once;
+            (peer.heard_ms, peer.heard_at_once) = (now.steady_ms, before.saturating_add(1));
         }
     }
 
@@ -143,6 +149,11 @@ impl Peers {
 
     pub fn is_following(&mut self, key: &PublicKey) {
         self.far_behind.remove(key);
+    }
+
+    /// Whether the peer wants no live messages for now.
+    pub fn declines(&self, now: Now, key: &PublicKey) -> bool {
+        (self.far_behind.get(key)).is_some_and(|until_ms| *until_ms > now.steady_ms)
     }
 
     pub fn far_behind(&self, now: Now) -> NodeSet {
@@ -200,6 +211,11 @@ impl Peers {
             let least_ms = peer.least_one_way_ms.saturating_add(delay_ms / 2);
             peer.samples[0].is_some_and(|it| it.one_way_ms >= least_ms)
         })
+    }
+
+    /// Those who have answered some ping, but none that left since `since_ms`.
+    pub fn unmeasured_since(&self, since_ms: u64) -> NodeSet {
+        self.those(|peer| peer.samples[0].is_some_and(|it| it.sent_ms < since_ms))
     }
 
     /// The length of the link, however busy it is now. It is 0 until that has been measured.
@@ -271,6 +287,11 @@ impl Peers {
 
     pub fn heard_since(&self, since_ms: u64) -> NodeSet {
         self.those(|peer| peer.heard_ms >= since_ms)
+    }
+
+    /// Those of whom a turn since `since_ms` has taken so many messages that it may have left others in the socket.
+    pub fn with_more_to_read(&self, since_ms: u64) -> NodeSet {
+        self.those(|peer| peer.heard_ms >= since_ms && peer.heard_at_once >= SURELY_READ_MESSAGES)
     }
 
     pub fn one_way_ms(&self, key: &PublicKey) -> u64 {

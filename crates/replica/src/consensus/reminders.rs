@@ -78,12 +78,14 @@ impl Consensus {
     /// A node that stays far behind has no use for live votes and batches, which on a thin link would leave too little
     /// room for history. So it tells those who are ahead, and does so again before they forget. Nodes in lockstep
     /// still agree on each slot, and may relay for each other, so they decline nothing. A node that trails
-    /// declines however near it is.
+    /// declines however near it is. Each second of live messages can hold a thin link up for several, so a node that
+    /// `needs_link` for history does not wait to see whether it stays behind.
     pub fn decline_live_messages(
         &mut self,
         cx: &mut Context,
         in_lockstep: bool,
         is_trailing: bool,
+        needs_link: bool,
     ) {
         let (reminders, now_ms) = (&mut self.reminders, cx.now.steady_ms);
         if in_lockstep || !is_trailing && !cx.is_behind_by(LAST_WINDOWS) {
@@ -93,12 +95,13 @@ impl Consensus {
         let since_ms = *reminders.far_behind_since_ms.get_or_insert(now_ms);
         let due_ms = match reminders.declined_ms {
             Some(at_ms) if since_ms < at_ms + OVERDUE_MS => at_ms + OVERDUE_MS / 2,
-            _ if is_trailing => since_ms,
+            _ if is_trailing || needs_link => since_ms,
             _ => since_ms + OVERDUE_MS,
         };
         if cx.is_due(due_ms) {
             reminders.declined_ms = Some(now_ms);
-            let ahead = match is_trailing {
+            // A peer whose messages queue on our link seems no further than we are.
+            let ahead = match is_trailing || needs_link {
                 true => cx.peers.linked(),
                 false => cx.peers.at_least(cx.tip() + cx.windows(LAST_WINDOWS)),
             };

@@ -5,6 +5,8 @@ pub(super) const IDLE_MS: u64 = 1_000;
 
 /// A slot is overdue this long after its proposal was due. Reminders to peers then go out as far apart.
 pub(crate) const OVERDUE_MS: u64 = 2_000;
+/// How often a node that takes turns pings every peer.
+pub(crate) const PING_ALL_MS: u64 = 5_000;
 /// A linked peer that has said nothing for this long, though reminded, is taken to be cut off from us.
 pub(super) const UNHEARD_MS: u64 = 2 * OVERDUE_MS;
 

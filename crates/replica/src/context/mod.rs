@@ -26,7 +26,9 @@ use crate::rng::SeededRng;
 use crate::{Counters, Effect, Message};
 
 pub(crate) use disk_shares::Share;
-pub(crate) use limits::{BUSY_LATENESS_US, MAX_RELAYED_PER_SECOND, OVERDUE_MS, SUBSCRIPTION_MS};
+pub(crate) use limits::{
+    BUSY_LATENESS_US, MAX_RELAYED_PER_SECOND, OVERDUE_MS, PING_ALL_MS, SUBSCRIPTION_MS,
+};
 pub(crate) use rate_limits::{Cause, Cost, Relayed};
 pub(crate) use shared::Shared;
 pub(crate) use view::View;
@@ -225,10 +227,20 @@ impl Context<'_> {
         bytes: usize,
         message: impl FnOnce() -> Message,
     ) {
-        let to = self
+        let mut to = self
             .outbox
             .subscriptions
             .recipients(self.view.now, author, from);
+        if to.is_empty() {
+            return;
+        }
+        // A subscription outlasts its use, and on a thin link it would crowd out the history that its node now needs.
+        let (message, now) = (message(), self.view.now);
+        let is_new_seal = matches!(&message, Message::Seals { header, .. }
+            if header.sequence.saturating_add(self.window()) > self.tip());
+        if message.is_live() || is_new_seal {
+            to.retain(|peer| !self.view.peers.declines(now, peer));
+        }
         let per_second = self
             .outbox
             .subscriptions
@@ -239,10 +251,7 @@ impl Context<'_> {
             _ => Cause::ThirdParty,
         };
         if !to.is_empty() && self.charge(from, cost, cause) {
-            self.emit(Effect::Send {
-                to,
-                message: message(),
-            });
+            self.emit(Effect::Send { to, message });
         }
     }
 }

@@ -1,5 +1,6 @@
 use super::limits::{FORGER_MS, MAX_FORGERIES};
 use super::{Cause, Cost, Relayed};
+use crate::Message;
 use crate::test_node::{ME, PEERS, TestNode, key};
 
 #[test]
@@ -89,4 +90,20 @@ fn a_busy_node_checks_of_one_signer_what_the_pace_explains_and_forgeries_use_up_
         passed(&mut node, &relay, &liar, Relayed::Statement, true),
         200
     );
+}
+
+#[test]
+fn nothing_live_is_relayed_to_a_subscriber_that_has_declined_it() {
+    let (mut node, [subscriber, author]) = (TestNode::new(), [0, 1].map(|it| key(PEERS[it])));
+    let (now, batch) = (node.view().now, node.batch(PEERS[1], Vec::new(), &[]));
+    (node.cx().subscriptions()).subscribe(now, subscriber, author, false);
+    let copies = |node: &mut TestNode| {
+        (node.cx()).relay(&author, &author, 1, || Message::Batch(batch.clone()));
+        node.sent().len()
+    };
+    assert_eq!(copies(&mut node), 1);
+    node.declines(PEERS[0], 2_000);
+    assert_eq!(copies(&mut node), 0);
+    node.wait(2_000);
+    assert_eq!(copies(&mut node), 1);
 }

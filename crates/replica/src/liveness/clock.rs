@@ -1,7 +1,7 @@
 //! The time for which this node has been listening.
 //!
 //! Silence says nothing about a peer while our own process is frozen or starved. So, like the ticks of a Raft library,
-//! this clock drops what it misses. A starved node finds a cut later than a healthy one, but it does find it.
+//! this clock drops what it misses. So that a starved node still finds a cut in time, its polls also go by [`crate::Listened`].
 
 use super::limits::MAX_GAP_MS;
 use crate::Now;
@@ -10,7 +10,7 @@ use crate::Now;
 pub(super) struct ListeningClock {
     listened_ms: u64,
     /// By the steady clock.
-    read_at_ms: u64,
+    pub read_at_ms: u64,
     /// When it last dropped some time, by the steady clock.
     pub resumed_ms: u64,
 }

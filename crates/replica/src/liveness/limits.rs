@@ -18,6 +18,10 @@ pub(super) const MAX_ROUND_TRIP_MS: u64 = 3_000;
 pub(super) const ANSWER_MARGIN_MS: u64 = 150;
 /// A poll ends this soon if a blocking set says nothing at all, unless the way to them is too long for that.
 pub(super) const SPLIT_POLL_MS: u64 = 1_600;
+/// A poll that a late turn began fails once its pings have been out this long, if most peers have sent nothing at all...
+pub(super) const LATE_SILENCE_MS: u64 = 1_000;
+/// ...and after this long if a blocking set has not, or most have only left it unanswered.
+pub(super) const LATE_POLL_MS: u64 = 1_500;
 /// What we sent before we were cut off is in a ledger this soon, if ever.
 pub(super) const IN_FLIGHT_WINDOWS: u64 = 2;
 /// Peers that answer but leave a slot open for this long are of no use to a client either.
@@ -30,6 +34,8 @@ const _: () = assert!(PING_INTERVAL_MS < MAX_GAP_MS);
 const _: () = assert!(INITIAL_ROUND_TRIP_MS <= MAX_MEAN_ROUND_TRIP_MS);
 // However quick the links, a poll outlasts one late turn of our own.
 const _: () = assert!(MAX_GAP_MS < PING_INTERVAL_MS + ANSWER_MARGIN_MS);
+// The three seconds with turns that are up to a second apart: a wait for the next, and then two more, or shorter ones.
+const _: () = assert!(LATE_SILENCE_MS <= LATE_POLL_MS && 2 * LATE_POLL_MS <= 3_000);
 // The three seconds in a split: a wait for the next turn, the silence that begins a poll, and that poll.
 const _: () = assert!(
     MAX_GAP_MS + ANSWER_MARGIN_MS + MAX_MEAN_ROUND_TRIP_MS * 3 / 2 + SPLIT_POLL_MS <= 3_000

@@ -10,6 +10,9 @@
 //!
 //! While slots overlap, each brings a message from every trusted validator, which is a heartbeat. So a node also polls
 //! once most of them have missed two, and that poll is a short one.
+//!
+//! A node whose turns come late has no time for a probe and then a poll, so each late turn begins a poll. For that poll the
+//! gaps between turns count too, as far as the driver vouches that the pings had left, and that what came has been read.
 
 mod clock;
 mod limits;
@@ -23,12 +26,12 @@ use trellis_quorum::{NodeId, NodeSet};
 
 use self::clock::ListeningClock;
 use self::limits::{
-    ANSWER_MARGIN_MS, IN_FLIGHT_WINDOWS, INITIAL_ROUND_TRIP_MS, MAX_MEAN_ROUND_TRIP_MS,
-    MAX_ROUND_TRIP_MS, MAX_STALLED_MS, PING_INTERVAL_MS, PROBE_BACKOFF_MS, SPLIT_POLL_MS,
-    STALLED_MS,
+    ANSWER_MARGIN_MS, IN_FLIGHT_WINDOWS, INITIAL_ROUND_TRIP_MS, LATE_POLL_MS, LATE_SILENCE_MS,
+    MAX_GAP_MS, MAX_MEAN_ROUND_TRIP_MS, MAX_ROUND_TRIP_MS, MAX_STALLED_MS, PING_INTERVAL_MS,
+    PROBE_BACKOFF_MS, SPLIT_POLL_MS, STALLED_MS,
 };
-use crate::Now;
 use crate::context::{Context, OVERDUE_MS, View};
+use crate::{Listened, Now};
 
 /// What the other components know that bears on a poll.
 #[derive(Clone, Copy)]
@@ -67,6 +70,16 @@ struct Poll {
     /// The same by the steady clock.
     began_steady_ms: u64,
     answered: BTreeSet<PublicKey>,
+    late_pings: LatePings,
+}
+
+/// The first pings that a poll has sent in a late turn. Earlier ones may have sat out a pause of the whole machine.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum LatePings {
+    None,
+    Queued,
+    /// They had left by `sent_ms`, and all that came before `read_ms` has been read, by the steady clock.
+    Out(Listened),
 }
 
 /// Its times are by the listening clock, but for `closed_ms`.
@@ -90,6 +103,8 @@ pub(crate) struct Liveness {
     slowest: (u64, u64),
     /// The slot in which we last sought a way around.
     sought_in_slot: u64,
+    /// Whether a turn has come late since clients last waited.
+    was_late: bool,
 }
 
 impl Liveness {
@@ -123,6 +138,19 @@ impl Liveness {
         }
         if took_ms <= MAX_ROUND_TRIP_MS {
             self.round_trip_ms = Some(MAX_MEAN_ROUND_TRIP_MS.min((7 * mean_ms + took_ms) / 8));
+        }
+    }
+
+    /// `due_ms` is when the coming turn was asked for.
+    pub fn on_listened(&mut self, listened: Listened, due_ms: u64) {
+        self.was_late |= listened.read_ms > due_ms.saturating_add(MAX_GAP_MS - PING_INTERVAL_MS)
+            && listened.read_ms > self.clock.read_at_ms + MAX_GAP_MS;
+        if let Some(Poll { late_pings, .. }) = &mut self.poll {
+            match late_pings {
+                LatePings::None => {}
+                LatePings::Queued => *late_pings = LatePings::Out(listened),
+                LatePings::Out(since) => since.read_ms = listened.read_ms,
+            }
         }
     }
 
@@ -167,6 +195,7 @@ impl Liveness {
         let awaited_ms = signs.due_ms.max(self.closed_ms);
         self.awaited_ms = awaited_ms;
         let overdue_ms = cx.now.steady_ms.saturating_sub(awaited_ms);
+        let is_late = signs.has_clients && std::mem::take(&mut self.was_late);
         let events = self.conclude_poll(cx, now_ms, overdue_ms, &signs);
         // Nobody need speak before a slot is due.
         let since_ms = cx.now.steady_ms.saturating_sub(2 * signs.interval_ms);
@@ -181,6 +210,7 @@ impl Liveness {
         // No probe goes to a peer that we have no link with.
         let is_suspicious = has_missed_beats
             || seems_split
+            || is_late
             || blocks(cx, others(cx) - cx.peers.linked())
             || matches!(self.reach, Reach::CutOff { .. } | Reach::Relayed)
             || self.reach == Reach::Direct && cx.is_due(awaited_ms + self.patience_ms(cx.now))
@@ -193,12 +223,22 @@ impl Liveness {
                 began_ms: now_ms,
                 began_steady_ms: cx.now.steady_ms,
                 answered: BTreeSet::new(),
+                late_pings: LatePings::None,
             });
         }
         let has_reason =
             signs.has_clients || self.poll.is_some() || cx.is_due(awaited_ms + OVERDUE_MS);
-        if begins_poll || has_reason && is_due(cx, now_ms, self.pinged_ms + PING_INTERVAL_MS) {
+        if begins_poll
+            || is_late
+            || has_reason && is_due(cx, now_ms, self.pinged_ms + PING_INTERVAL_MS)
+        {
             self.ping(cx, now_ms);
+        }
+        if let Some(poll) = &mut self.poll
+            && is_late
+            && poll.late_pings == LatePings::None
+        {
+            poll.late_pings = LatePings::Queued;
         }
         events
     }
@@ -235,7 +275,7 @@ impl Liveness {
         // Clients need not wait for the end of a poll that has shown a cut to be over.
         let has_healed = matches!(self.reach, Reach::CutOff { .. }) && reach != self.reach;
         // Nor may an answered poll run on, since it would not notice a new cut.
-        let ends_early = has_healed || !is_cut_off;
+        let ends_early = has_healed || !is_cut_off || has_failed_meanwhile(cx, poll, silent);
         let deadline_ms =
             poll.began_ms + self.timeout_ms(cx, poll, silent | self.fallen_silent(cx, now_ms));
         if !ends_early && !is_due(cx, now_ms, deadline_ms) {
@@ -351,6 +391,25 @@ impl Liveness {
             false => answers * answer_ms,
         }
     }
+}
+
+/// Whether `silent` have had their time to answer, if the gaps between our turns count.
+fn has_failed_meanwhile(view: &View, poll: &Poll, silent: NodeSet) -> bool {
+    let LatePings::Out(Listened { sent_ms, read_ms }) = poll.late_pings else {
+        return false;
+    };
+    // Our own lateness is in every recent round trip, so this goes by the shortest.
+    let out_ms = read_ms.saturating_sub(sent_ms);
+    let had_time = |node: &NodeId| {
+        let round_trip_ms = view.peers.least_round_trip_ms(&view.key_of(*node));
+        round_trip_ms.min(MAX_ROUND_TRIP_MS) + ANSWER_MARGIN_MS <= out_ms
+    };
+    let silent = silent.iter().filter(had_time).collect::<NodeSet>();
+    let silent = silent - view.peers.with_more_to_read(read_ms);
+    let unheard_for = |ms| silent - view.peers.heard_since(read_ms.saturating_sub(ms) + 1);
+    out_ms >= LATE_SILENCE_MS && are_most(view, unheard_for(LATE_SILENCE_MS))
+        || out_ms >= LATE_POLL_MS
+            && (are_most(view, silent) || blocks(view, unheard_for(LATE_POLL_MS)))
 }
 
 /// Whether `nodes` are over two thirds of the trusted peers of other firms.

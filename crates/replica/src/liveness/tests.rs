@@ -1,8 +1,9 @@
 use trellis_quorum::NodeSet;
 
+use super::limits::PING_INTERVAL_MS;
 use super::{Liveness, Reach, Signs, Stall};
-use crate::Message;
 use crate::test_node::{PEERS, TestNode, key};
+use crate::{Listened, Message};
 
 /// A node whose clients are waiting.
 struct Detector {
@@ -36,7 +37,10 @@ impl Detector {
                 heard_through_relays: self.relayed,
             };
             events.extend(self.liveness.step(&mut self.node.cx(), signs));
+            let sent_ms = self.node.view().now.steady_ms;
             self.node.wait(self.turn_ms);
+            let read_ms = self.node.view().now.steady_ms;
+            (self.liveness).on_listened(Listened { sent_ms, read_ms }, sent_ms + PING_INTERVAL_MS);
             for ping in self.node.sent() {
                 assert!(matches!(ping.message, Message::Ping(_)));
                 for peer in answering.iter().filter(|it| ping.to.contains(&key(it))) {
@@ -89,12 +93,40 @@ fn a_node_whose_every_turn_is_late_finds_a_cut_and_nothing_else() {
 }
 
 #[test]
-#[should_panic(expected = "the cut was not found")] // Expected to fail: bug 83.
 fn a_node_whose_every_turn_is_late_finds_a_cut_within_three_seconds_too() {
     let mut detector = Detector::new();
     detector.turn_ms = 1_000;
     assert_eq!(detector.run(20_000, &PEERS), 0);
     assert_eq!(detector.run(3_000, &[]), 1, "the cut was not found");
+}
+
+/// The cut may have come just after the turn before, so the last turn that counts is one gap short of three seconds.
+#[test]
+fn so_it_does_whatever_the_gap_up_to_a_second_and_in_an_even_split_too() {
+    for turn_ms in (310..=1_000).step_by(10) {
+        for answering in [&[], &PEERS[..2]] {
+            let mut detector = Detector::new();
+            detector.turn_ms = turn_ms;
+            assert_eq!(detector.run(20_000, &PEERS), 0);
+            assert_eq!(detector.run(3_000, answering), 1, "at {turn_ms} ms");
+            detector.run(3_000, &PEERS);
+            assert!(!detector.liveness.is_stalled());
+        }
+    }
+}
+
+/// Its answers may be among the messages that it has yet to read.
+#[test]
+fn a_late_node_that_cannot_get_through_its_sockets_does_not_count_the_gaps() {
+    let mut detector = Detector::new();
+    detector.turn_ms = 1_000;
+    detector.run(20_000, &PEERS);
+    for _ in 0..3 {
+        for peer in PEERS {
+            (0..128).for_each(|_| detector.node.hear(peer));
+        }
+        assert_eq!(detector.run(1_000, &[]), 0);
+    }
 }
 
 /// The answers are in its sockets, but its first turn comes before they are read.

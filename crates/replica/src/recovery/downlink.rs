@@ -17,10 +17,11 @@ use trellis_ledger::PublicKey;
 use trellis_quorum::NodeSet;
 
 use super::limits::{
-    BUSY_MS, MAX_PATIENCE, PATIENCE_FACTOR, PATIENCE_WITH_LIARS, REQUEST_TIMEOUT_MS, THIN_MS,
+    AWAITED_MS, BUSY_MS, MAX_PATIENCE, MEASURED_MS, PATIENCE_FACTOR, PATIENCE_WITH_LIARS,
+    REQUEST_TIMEOUT_MS, THIN_MS, WIDE_BYTES_PER_MS,
 };
-use crate::Now;
 use crate::context::View;
+use crate::{Now, SLOW_REPLY_MS};
 
 #[derive(Default)]
 pub(super) struct Downlink {
@@ -35,6 +36,27 @@ pub(super) struct Downlink {
     thin_until_ms: u64,
     /// The peers that we gave up on while the link was busy, each with the time until which its reply counts as arriving.
     overdue: BTreeMap<PublicKey, u64>,
+    meter: Meter,
+}
+
+/// What has come since replies began to be slow.
+#[derive(Default)]
+struct Meter {
+    bytes: u64,
+    /// For how long history was arriving, and for how much of that it was a slow reply.
+    used_ms: u64,
+    slow_ms: u64,
+    seen_ms: u64,
+}
+
+impl Meter {
+    /// Something has arrived. Returns how much time that accounts for.
+    fn tick(&mut self, now: Now) -> u64 {
+        let seen_ms = std::mem::replace(&mut self.seen_ms, now.steady_ms);
+        let gap_ms = (now.steady_ms - seen_ms).min(2 * SLOW_REPLY_MS);
+        self.used_ms += gap_ms;
+        gap_ms
+    }
 }
 
 impl Downlink {
@@ -59,6 +81,10 @@ impl Downlink {
     }
 
     pub fn on_bytes(&mut self, now: Now, peer: PublicKey) {
+        if !self.is_slow(now) {
+            self.forget_rate();
+        }
+        self.meter.slow_ms += self.meter.tick(now);
         self.busy_until_ms = now.steady_ms + BUSY_MS;
         if self.is_thin(now) {
             self.thin_until_ms = now.steady_ms + THIN_MS;
@@ -68,6 +94,31 @@ impl Downlink {
 
     pub fn on_short_reply(&mut self, now: Now) {
         self.busy_until_ms = now.steady_ms + BUSY_MS;
+    }
+
+    pub fn forget_rate(&mut self) {
+        self.meter = Meter::default();
+    }
+
+    pub fn count(&mut self, now: Now, bytes: u64) {
+        self.meter.tick(now);
+        self.meter.bytes += bytes;
+    }
+
+    /// The rate at which history has come since replies began to be slow, once that has lasted long enough to tell.
+    pub fn bytes_per_ms(&self, now: Now) -> Option<u64> {
+        let is_known = self.is_slow(now) && self.meter.slow_ms >= MEASURED_MS;
+        is_known.then(|| self.meter.bytes / self.meter.used_ms)
+    }
+
+    /// Replies share a thin link, so if many are awaited they are all late, and each that is given up comes twice.
+    pub fn most_awaited_bytes(&self, now: Now) -> u64 {
+        self.low_rate(now).map_or(u64::MAX, |it| it * AWAITED_MS)
+    }
+
+    /// The rate, if whole replies have come, but only as over a thin link.
+    fn low_rate(&self, now: Now) -> Option<u64> {
+        (self.bytes_per_ms(now)).filter(|it| (1..WIDE_BYTES_PER_MS).contains(it))
     }
 
     pub fn on_reply(&mut self, peer: &PublicKey) {
@@ -87,7 +138,9 @@ impl Downlink {
 
     /// For a wait that began at `since_ms` and has run out: until when it goes on, if it does.
     pub fn reprieve_ms(&self, now: Now, since_ms: u64) -> Option<u64> {
-        let most_ms = since_ms + REQUEST_TIMEOUT_MS * PATIENCE_FACTOR.pow(self.patience);
+        // Short replies come in time on a thin link too, but the next run of headers will not.
+        let patience = self.patience.max(self.low_rate(now).is_some().into());
+        let most_ms = since_ms + REQUEST_TIMEOUT_MS * PATIENCE_FACTOR.pow(patience);
         Some(most_ms.min(self.busy_until_ms)).filter(|until_ms| now.steady_ms < *until_ms)
     }
 

@@ -6,8 +6,9 @@ use std::sync::{Arc, Weak};
 use trellis_ledger::{Batch, Header, Ledger, PublicKey};
 
 use super::limits::{
-    BYTES_PER_PAYMENT, OVERTAKEN_TIMEOUT_MS, OVERTAKERS, PROMPT_LEAD, PROMPT_MS, REQUEST_BYTES,
-    REST_MS, THIN_LEDGERS, THIN_REQUESTS_OF_ONE, WINDOW_BYTES, WINDOW_REQUESTS,
+    BYTES_PER_PAYMENT, EMPTY_BODY_BYTES, LEAST_REQUESTS, OVERTAKEN_TIMEOUT_MS, OVERTAKERS,
+    PROMPT_LEAD, PROMPT_MS, REQUEST_BYTES, REST_MS, THIN_LEDGERS, THIN_REQUESTS_OF_ONE,
+    WINDOW_BYTES, WINDOW_REQUESTS,
 };
 use super::sources::Sources;
 use crate::history::MAX_LEDGERS;
@@ -18,6 +19,8 @@ use crate::{Fetched, HistoryRequest, Now};
 struct Request {
     peer: PublicKey,
     count: u64,
+    /// The likely size of its reply.
+    bytes: u64,
     sent_ms: u64,
     until_ms: u64,
     overtakers: usize,
@@ -117,6 +120,7 @@ impl Downloads {
                 None => sources.candidates(now, peers, from + count - 1),
             };
             if is_wanted
+                && self.has_room(sources.downlink.most_awaited_bytes(now))
                 && let Some(peer) = sources.quickest(now, &self.free(candidates(), of_each), rng)
             {
                 let (sent_ms, until_ms) = (now.steady_ms, sources.deadline_ms(now, &peer, bytes));
@@ -125,6 +129,7 @@ impl Downloads {
                     Request {
                         peer,
                         count,
+                        bytes: bytes + count * EMPTY_BODY_BYTES,
                         sent_ms,
                         until_ms,
                         overtakers: 0,
@@ -165,6 +170,11 @@ impl Downloads {
             );
         }
         (count, bytes)
+    }
+
+    fn has_room(&self, most_bytes: u64) -> bool {
+        self.asked.len() < LEAST_REQUESTS
+            || self.asked.values().map(|it| it.bytes).sum::<u64>() < most_bytes
     }
 
     /// Those of `peers` that have fewer than `width` requests open, and how many they have.

@@ -118,9 +118,19 @@ pub(super) const THIN_MS: u64 = 10_000;
 pub(super) const THIN_LEDGERS: u32 = 16;
 /// ...and one peer may have this many open, so that the link does not stand idle between them.
 pub(super) const THIN_REQUESTS_OF_ONE: usize = 14;
+/// Its rate counts as known once slow replies have been arriving for this long.
+pub(super) const MEASURED_MS: u64 = 1_000;
+/// If that is low, no more bodies are asked for at once than it brings in this time...
+pub(super) const AWAITED_MS: u64 = 800;
+/// ...where each is reckoned at this much beside its payments...
+pub(super) const EMPTY_BODY_BYTES: u64 = 400;
+/// ...but this many requests may always be open.
+pub(super) const LEAST_REQUESTS: usize = 3;
 
 // Trailing the network.
 
+/// What each validator near us sends for each slot: its statements and its seal, with their packets' headers.
+pub(super) const VOTE_BYTES: u64 = 1_000;
 /// A node on a thin link trails, if it has to catch up again within this time of getting level.
 pub(super) const RELAPSE_MS: u64 = 30_000;
 /// So it does if live messages have come to wait this long on its link...
@@ -133,10 +143,13 @@ pub(super) const MAX_TRAILING_MS: u64 = 600_000;
 pub(super) const PROBE_EVERY_MS: u64 = 5_000;
 /// ...by asking for this many headers more than it needs...
 pub(super) const PROBE_HEADERS: u64 = 16;
-/// ...and stops once they come at this rate, which is 1.2 Mbit/s...
+/// ...and stops once they come at this rate, which is 1.2 Mbit/s, or at what the votes need if that is more...
 pub(super) const WIDE_BYTES_PER_MS: u64 = 150;
 /// ...this many times in a row, since one peer's round trip may be measured wrong.
 pub(super) const QUICK_PROBES: u32 = 3;
+/// A probe for this rate, which is 3.6 Mbit/s, still fits in TCP's first window. A higher one is asked of a link only once
+/// that has proved too low.
+pub(super) const SURELY_SHOWN_BYTES_PER_MS: u64 = 3 * WIDE_BYTES_PER_MS;
 
 // Repairing the store.
 

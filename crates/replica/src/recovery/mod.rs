@@ -88,6 +88,10 @@ impl Recovery {
     }
 
     pub fn on_history_arrived(&mut self, view: &View, peer: &PublicKey, reply: &HistoryReply) {
+        if self.sources.downlink.is_slow(view.now) {
+            let bytes = borsh::object_length(reply).unwrap_or_default();
+            self.sources.downlink.count(view.now, bytes as u64);
+        }
         // Short replies are never slow to arrive, but on a thin link others queue behind them all the same.
         if self.sources.downlink.is_thin(view.now) && !matches!(reply, HistoryReply::Unavailable(_))
         {

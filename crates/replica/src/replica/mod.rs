@@ -27,8 +27,8 @@ use crate::recovery::{Advice, Records, Recovery};
 use crate::seals::Seals;
 use crate::vote_journal::VoteJournal;
 use crate::{
-    Answer, Config, Counters, Effect, Envelope, Evidence, Halt, Message, Now, Recovered, Stage,
-    Status, Storage, TryLater, Vote,
+    Answer, Config, Counters, Effect, Envelope, Evidence, Halt, Listened, Message, Now, Recovered,
+    Stage, Status, Storage, TryLater, Vote,
 };
 
 pub struct Replica {
@@ -342,6 +342,11 @@ impl Replica {
         }
         let is_busy = !self.tick().is_zero() && self.consensus.lateness_us() >= BUSY_LATENESS_US;
         (self.shared).set_busy(is_busy.then(|| self.consensus.interval_ms()));
+    }
+
+    /// Call it before each turn. Without it, a node whose turns come late cannot tell its peers' silence from its own deafness.
+    pub fn note_listened(&mut self, listened: Listened) {
+        self.liveness.on_listened(listened, self.deadline());
     }
 
     /// How long ago the next ledger was due to be proposed. It is 0 while the network rests.

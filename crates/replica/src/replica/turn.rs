@@ -403,7 +403,8 @@ impl Replica {
         let in_lockstep = self.recovery.is_in_lockstep();
         let cx = &mut self.shared.context();
         let is_trailing = self.recovery.declines_live_messages(cx) && !in_lockstep;
-        (self.consensus).decline_live_messages(cx, in_lockstep, is_trailing);
+        let needs_link = self.recovery.needs_link_for_history(cx);
+        (self.consensus).decline_live_messages(cx, in_lockstep, is_trailing, needs_link);
         if !self.recovery.is_replaying()
             && !is_trailing
             && !self.slot_progress().is_decided
@@ -442,6 +443,8 @@ impl Replica {
             let cx = &mut self.shared.context();
             match event {
                 Stall::Found => self.mempool.turn_clients_away(cx),
+                // The answers are then probably waiting behind history on our own link, where relays would add to them.
+                Stall::SeekWayAround if self.recovery.needs_link_for_history(cx) => {}
                 Stall::SeekWayAround => {
                     self.consensus.ask_for_relays(cx);
                     let cut = self.mempool.carry(cx, Vec::new());

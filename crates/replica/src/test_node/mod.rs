@@ -166,6 +166,16 @@ impl TestNode {
         self.shared.peers_mut().reached(&key(peer), sequence);
     }
 
+    pub fn declines(&mut self, peer: &str, for_ms: u64) {
+        let until_ms = self.view().now.steady_ms + for_ms;
+        self.shared.peers_mut().is_far_behind(key(peer), until_ms);
+    }
+
+    pub fn hear(&mut self, peer: &str) {
+        let now = self.view().now;
+        self.shared.peers_mut().heard_from(now, &key(peer));
+    }
+
     pub fn measure_round_trip(&mut self, peer: &str, ms: u64) {
         let sent_ms = self.now.wall_ms - ms;
         (self.shared.peers_mut()).measured(self.now, &key(peer), sent_ms, sent_ms + ms / 2);

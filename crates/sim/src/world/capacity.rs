@@ -4,7 +4,7 @@
 use std::rc::Rc;
 
 use trellis_ledger::Batch;
-use trellis_replica::{Channel, Effect, Input};
+use trellis_replica::{Channel, Effect, Input, Listened};
 
 use super::World;
 use crate::capacity::{Capacity, Direction, Processor, Route, Work, Write, cost};
@@ -94,6 +94,10 @@ impl World {
             let done_ms = self.pay_for_reading(at, &writes) / 1_000;
             let now_ms = self.now_ms;
             let process = self.running(at);
+            process.replica.note_listened(Listened {
+                sent_ms: process.busy_until_ms + process.steady_offset_ms,
+                read_ms: now_ms + process.steady_offset_ms,
+            });
             process.read = Some(writes);
             if done_ms > now_ms {
                 (process.busy_until_ms, process.next_turn_ms) = (done_ms, None);

@@ -6,6 +6,7 @@ use trellis_ledger::{Hash, Header, PublicKey};
 use trellis_quorum::NodeSet;
 
 use super::{Beginning, UnprovedRun};
+use crate::Message;
 use crate::context::{Context, View};
 use crate::history::MAX_HEADERS;
 use crate::progress::SlotProgress;
@@ -14,7 +15,6 @@ use crate::recovery::downloads::Downloads;
 use crate::recovery::limits::{FAR_WINDOWS, HEADERS_TIMEOUT_MS, SLOT_PATIENCE_MS};
 use crate::recovery::proof::Records;
 use crate::seal_book::SealBook;
-use crate::{HistoryRequest, Message};
 
 /// Peers should be asked for their seals on the ledger of this sequence.
 pub(crate) struct SealsWanted(pub u64);
@@ -138,9 +138,10 @@ impl Recovery {
         };
         let candidates = self.sources.candidates(cx.now, cx.peers, reached);
         let candidates = self.header_sources.usable(cx.now, candidates.into_iter());
-        if let Some(peer) = cx.rng.pick(&candidates) {
+        let probed = self.probed_peer().filter(|it| candidates.contains(it));
+        if let Some(peer) = probed.or_else(|| cx.rng.pick(&candidates)) {
             let until_ms = (self.sources).backed_off_ms(cx.now, &peer, HEADERS_TIMEOUT_MS);
-            let from = self.first_header_wanted(cx);
+            let request = self.headers_wanted(cx, &peer);
             self.catch_up.newer_set = None;
             self.catch_up.asked_ms = cx.now.steady_ms;
             self.catch_up.owing_headers.insert(peer);
@@ -153,11 +154,6 @@ impl Recovery {
                 backing: Default::default(),
                 later_keys: Default::default(),
             });
-            // A node that trails measures its link by whole headers.
-            let request = match self.sources.downlink.is_slow(cx.now) && !self.is_trailing() {
-                true => HistoryRequest::HeaderRun { from },
-                false => HistoryRequest::Headers { from },
-            };
             cx.send(peer, Message::HistoryRequest(request));
             cx.wake_at(until_ms);
         }

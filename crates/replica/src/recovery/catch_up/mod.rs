@@ -8,6 +8,7 @@ mod headers;
 mod later_keys;
 mod lockstep;
 mod newer_set;
+mod probe;
 mod replay;
 mod trailing;
 
@@ -122,12 +123,18 @@ impl Recovery {
         (self.catch_up.first_run_ms).filter(|_| !self.is_fetching_snapshot())
     }
 
-    /// Whether we are far behind, and headers are coming over a thin link. What peers would send for our open slot would
-    /// only hold those up.
+    /// Whether we are far behind, and history is slow to come. Whatever else peers send would only hold it up.
+    pub fn needs_link_for_history(&self, view: &View) -> bool {
+        self.sources.downlink.is_slow(view.now) && view.is_behind_by(FAR_WINDOWS)
+    }
+
+    /// Whether that holds, and a run of headers or its seals are still on their way, so that the open slot can wait.
     pub fn needs_link_for_headers(&self, view: &View) -> bool {
-        self.sources.downlink.is_thin(view.now)
-            && view.is_behind_by(FAR_WINDOWS)
-            && (self.catch_up.unproved.as_ref()).is_some_and(|run| run.headers.is_empty())
+        let is_coming = |run: &UnprovedRun| {
+            run.headers.is_empty()
+                || run.lockstep.is_none() && view.now.steady_ms < run.seals_overdue_ms()
+        };
+        self.needs_link_for_history(view) && self.catch_up.unproved.as_ref().is_some_and(is_coming)
     }
 
     /// The tip has moved on by one ledger, by whichever way.

@@ -4,7 +4,7 @@ use trellis_ledger::{Batch, Ledger, Summary};
 
 use super::lockstep::Lockstep;
 use super::{CatchUp, UnprovedRun};
-use crate::context::{Context, View};
+use crate::context::Context;
 use crate::recovery::Recovery;
 use crate::recovery::limits::{
     FALLBACK_MS, FAR_WINDOWS, PREPARED_BYTES, REPLAY_BYTES_PER_TURN, STARVED_MS,
@@ -67,10 +67,10 @@ impl Recovery {
     }
 
     /// After a run has been replayed. Returns whether that was the last.
-    pub fn finish_if_level(&mut self, view: &View) -> bool {
-        let is_level = !view.is_behind_by(FAR_WINDOWS);
+    pub fn finish_if_level(&mut self, cx: &Context) -> bool {
+        let is_level = !cx.is_behind_by(FAR_WINDOWS);
         if let Some(began) = self.catch_up.began.take_if(|_| is_level) {
-            self.trail_after_relapse(view, began.at_ms);
+            self.trail_if_too_thin(cx, began.at_ms);
         }
         is_level
     }

@@ -1,18 +1,20 @@
 //! Trailing the network, for a node whose link can carry the ledgers but not the votes on them.
 //!
 //! Each validator's votes and seal weigh more than an empty ledger. Such a node gets level, takes live messages again, and
-//! is soon far behind, with its link full of stale ones. So once that has happened, it goes on declining them, and
-//! fetches each few ledgers as soon as they are sealed. It does not vote meanwhile.
+//! is soon far behind, with its link full of stale ones. So once that has happened, or its catching up has shown that it would,
+//! it goes on declining them, and fetches each few ledgers as soon as they are sealed. It does not vote meanwhile.
 //!
 //! It stops as soon as the network stands still, which may be for want of its vote, or its link proves wide enough.
 
-use trellis_ledger::{Header, PublicKey};
+use trellis_ledger::PublicKey;
 
-use crate::context::{Context, View};
+use super::probe::{Probes, needed_bytes_per_ms};
+use crate::HistoryRequest;
+use crate::context::{Context, PING_ALL_MS, View};
 use crate::recovery::Recovery;
 use crate::recovery::limits::{
-    BACKLOG_MS, FAR_WINDOWS, MAX_TRAILING_MS, PROBE_EVERY_MS, PROBE_HEADERS, QUICK_PROBES,
-    RELAPSE_MS, REST_MS, SLOT_PATIENCE_MS, STARVED_MS, SWAMPED_MS, WIDE_BYTES_PER_MS,
+    BACKLOG_MS, MAX_TRAILING_MS, RELAPSE_MS, REST_MS, SLOT_PATIENCE_MS, STARVED_MS,
+    SURELY_SHOWN_BYTES_PER_MS, SWAMPED_MS,
 };
 
 #[derive(Default)]
@@ -26,6 +28,8 @@ pub(super) struct Trailing {
     swamped_ms: Option<u64>,
     /// When we last closed a ledger by agreement.
     agreed_ms: u64,
+    /// The rate at which probes have ended the last spell, and when. If another soon follows, that was too little.
+    passed: Option<(u64, u64)>,
 }
 
 struct Spell {
@@ -34,14 +38,17 @@ struct Spell {
     moved_ms: u64,
     /// The last ledger of the latest run of headers, and since when we have known of it. The network may have stood still since.
     newest: (u64, u64),
-    next_probe_ms: u64,
-    /// How many probes in a row have come as over a wide link.
-    quick_probes: u32,
+    probes: Probes,
 }
 
 fn are_others_ahead(view: &View) -> bool {
     let ahead = view.peers.at_least(view.tip() + 1);
     !ahead.is_empty() && view.membership.is_blocking(&ahead)
+}
+
+fn are_others_still(view: &View) -> bool {
+    let since_ms = view.now.steady_ms.saturating_sub(SLOT_PATIENCE_MS);
+    view.peers.coming_up_to(u64::MAX, since_ms).is_empty()
 }
 
 impl Recovery {
@@ -57,17 +64,20 @@ impl Recovery {
 
     /// For a ledger that we have closed by agreement. A node that was level when its link got thin hears of its peers' tips
     /// as late as of their votes, so it seems to keep up. But its pings are as late, and the ledgers show by their times
-    /// that the network had long closed them when we were windows before.
+    /// that the network had long closed them when we were over a window before.
     pub fn look_for_backlog(&mut self, view: &View) {
         let (trailing, tip) = (&mut self.catch_up.trailing, view.state.tip());
         trailing.agreed_ms = view.now.steady_ms;
         let (marked, marked_ms) = trailing.mark;
-        if tip.sequence < marked + view.windows(FAR_WINDOWS) {
+        if tip.sequence <= marked + view.window() {
             return;
         }
         trailing.mark = (tip.sequence, view.now.wall_ms);
         // The times alone would also fit a clock of ours that is wrong.
-        let delayed = view.peers.delayed_by(BACKLOG_MS);
+        // The worse the backlog, the later comes the pong that would show it, so one that is overdue counts too.
+        let pinged_ms = (view.now.steady_ms).saturating_sub(BACKLOG_MS + PING_ALL_MS);
+        let delayed = view.peers.delayed_by(BACKLOG_MS)
+            | view.peers.unmeasured_since(pinged_ms) & view.recently_heard();
         if tip.close_time_ms.saturating_add(BACKLOG_MS) < marked_ms
             && !delayed.is_empty()
             && view.membership.is_blocking(&delayed)
@@ -77,17 +87,26 @@ impl Recovery {
     }
 
     /// A catching up that began at `began_ms` has got level.
-    pub(super) fn trail_after_relapse(&mut self, view: &View, began_ms: u64) {
+    pub(super) fn trail_if_too_thin(&mut self, view: &Context, began_ms: u64) {
         let (trailing, now_ms) = (&mut self.catch_up.trailing, view.now.steady_ms);
-        let has_relapsed = (trailing.level_ms.take()).is_some_and(|it| began_ms < it + RELAPSE_MS);
-        let is_thin = self.sources.downlink.is_thin(view.now);
-        // A machine that is short of cores has a backlog too, but its history comes quickly.
-        let was_swamped = (trailing.swamped_ms.take()).is_some_and(|it| {
-            began_ms < it + RELAPSE_MS && self.sources.downlink.was_slow_since(it)
-        });
         if let Some(spell) = &mut trailing.spell {
             spell.moved_ms = now_ms;
-        } else if is_thin && has_relapsed || was_swamped {
+            return;
+        }
+        let downlink = &self.sources.downlink;
+        let has_relapsed = (trailing.level_ms.take()).is_some_and(|it| began_ms < it + RELAPSE_MS);
+        // A machine that is short of cores has a backlog too, but its history comes quickly.
+        let was_swamped = (trailing.swamped_ms.take())
+            .is_some_and(|it| began_ms < it + RELAPSE_MS && downlink.was_slow_since(it));
+        // One slow liar can make the link seem too thin, so at first it need only reach a rate that probes are sure to show.
+        let needed = needed_bytes_per_ms(view);
+        let wide = match trailing.passed {
+            Some((rate, at_ms)) if now_ms < at_ms + MAX_TRAILING_MS => needed.max(2 * rate),
+            _ => needed.min(SURELY_SHOWN_BYTES_PER_MS),
+        };
+        let rate = downlink.bytes_per_ms(view.now).filter(|_| !view.is_busy());
+        let would_relapse = rate.is_some_and(|it| it < needed.min(wide));
+        if would_relapse || was_swamped || has_relapsed && downlink.is_thin(view.now) {
             tracing::warn!(
                 "this node's link is too thin for the votes; it follows the ledgers without voting"
             );
@@ -95,10 +114,9 @@ impl Recovery {
                 until_ms: now_ms + MAX_TRAILING_MS,
                 moved_ms: now_ms,
                 newest: (view.tip(), now_ms),
-                next_probe_ms: now_ms,
-                quick_probes: 0,
+                probes: Probes::new(view, wide),
             });
-        } else if is_thin {
+        } else if downlink.is_thin(view.now) {
             trailing.level_ms = Some(now_ms);
         }
     }
@@ -116,6 +134,8 @@ impl Recovery {
             (Some(spell), true) => spell
                 .until_ms
                 .min(spell.moved_ms.max(agreed_ms) + STARVED_MS),
+            // Proving the last ledgers can take a while, and our peers' tips may have stood still all that time.
+            (Some(_), false) if are_others_still(cx) => 0,
             (Some(spell), false) => {
                 let reached_ms = match spell.newest {
                     (sequence, since_ms) if sequence == cx.tip() => since_ms,
@@ -135,21 +155,31 @@ impl Recovery {
 
     fn stop_trailing(&mut self, view: &View) {
         tracing::info!("taking live messages again");
+        // Or the next few ledgers that we fetch would begin another spell, though the network may be waiting for us.
+        self.sources.downlink.forget_rate();
         self.catch_up.trailing = Trailing {
             level_ms: Some(view.now.steady_ms),
             ..Trailing::default()
         };
     }
 
-    /// The first header to ask for. Now and then we ask for some that we have, to see how long they take.
-    pub(super) fn first_header_wanted(&mut self, view: &View) -> u64 {
-        match &mut self.catch_up.trailing.spell {
-            Some(spell) if spell.next_probe_ms <= view.now.steady_ms => {
-                spell.next_probe_ms = view.now.steady_ms + PROBE_EVERY_MS;
-                // A run ends where the trust map changes, so after a change this one may bring nothing new.
-                view.tip().saturating_sub(PROBE_HEADERS) + 1
+    /// The peer whose connection a probe is in the middle of trying.
+    pub(super) fn probed_peer(&self) -> Option<PublicKey> {
+        self.catch_up.trailing.spell.as_ref()?.probes.peer()
+    }
+
+    /// What to ask `peer` for. Now and then that includes some headers that we have, to see how long they take.
+    pub(super) fn headers_wanted(&mut self, cx: &mut Context, peer: &PublicKey) -> HistoryRequest {
+        let (spell, from) = (self.catch_up.trailing.spell.as_mut(), cx.tip() + 1);
+        match spell.and_then(|spell| spell.probes.begin(cx, peer)) {
+            // A run ends where the trust map changes, so after a change this one may bring nothing new.
+            Some(size) => HistoryRequest::Headers {
+                from: cx.tip().saturating_sub(size) + 1,
+            },
+            None if self.is_trailing() || self.sources.downlink.is_slow(cx.now) => {
+                HistoryRequest::HeaderRun { from }
             }
-            _ => view.tip() + 1,
+            None => HistoryRequest::Headers { from },
         }
     }
 
@@ -161,22 +191,15 @@ impl Recovery {
         }
     }
 
-    /// `from` has sent `count` headers. A liar can be slow, but cannot be quicker than our link.
+    /// `from` has sent the `count` headers that we last asked for.
     pub(super) fn measure_link(&mut self, view: &View, from: &PublicKey, count: usize) {
-        let spell = self.catch_up.trailing.spell.as_mut();
-        let Some(spell) = spell.filter(|_| count as u64 >= PROBE_HEADERS) else {
-            return;
-        };
         let took_ms = view.now.steady_ms - self.catch_up.asked_ms;
-        let on_the_link_ms = took_ms.saturating_sub(view.peers.least_round_trip_ms(from));
-        if on_the_link_ms * WIDE_BYTES_PER_MS > (count * size_of::<Header>()) as u64 {
-            spell.quick_probes = 0;
-            return;
-        }
-        spell.quick_probes += 1;
-        spell.next_probe_ms = view.now.steady_ms;
-        if spell.quick_probes >= QUICK_PROBES {
+        if let Some(Spell { probes, .. }) = &mut self.catch_up.trailing.spell
+            && probes.end(view, from, count, took_ms)
+        {
+            let passed = Some((probes.bytes_per_ms, view.now.steady_ms));
             self.stop_trailing(view);
+            self.catch_up.trailing.passed = passed;
         }
     }
 }
