@@ -6,10 +6,10 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { isFinal } from "./check.js";
 import { eventually, trellis } from "./processes.js";
 
-/** Books that have forgotten a remittance's announcement report the same credit, under the same id, as a deposit. */
+/** If no partner can recall a forgotten announcement, the same credit is reported under the same id as a deposit that may be a remittance. */
 function isRetoldAsDeposit(first, again) {
   const isSame = (field) => first.data[field] === again.data[field];
-  return first.type === "remittance.received" && again.type === "deposit.received" && ["customer", "asset", "amount", "ledger", "ledger_payment"].every(isSame);
+  return first.type === "remittance.received" && again.type === "deposit.received" && again.data.may_be_remittance && ["customer", "asset", "amount", "ledger", "ledger_payment"].every(isSame);
 }
 
 /** Returns the ledgers whose payments the firm's books may have forgotten. `down` keeps other faults off its machines. */
@@ -35,6 +35,7 @@ export async function restore(firm, random, { remittances, send, down, onBackup 
 
   await Promise.all(gateways.map((gateway) => gateway.kill()));
   const [restoredMs, doubtful] = [Date.now(), [...open, ...remittances.slice(startedBefore).filter(({ sender }) => sender === name)]];
+  for (const remittance of doubtful) remittance.isDoubtful = true;
   // Only a credit that the lost books had posted can be told a second time.
   const lastPosted = (await database.query("SELECT ledger FROM progress"))[0].ledger;
   firm.receiver.mayDiffer = (first, again) => after < first.data.ledger && first.data.ledger <= lastPosted && isRetoldAsDeposit(first, again);
