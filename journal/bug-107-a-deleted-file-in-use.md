@@ -16,3 +16,6 @@ The outside check's scenario held when it was run again with the same seed, thou
 
 **The cost.** Two calls of `stat` for each file at each sync, which were not measured. Putting a segment back holds up the node for as long as copying it takes. A validator now stops if its vote mark's folder is removed while it runs.
 And a mark that is deleted on purpose, to give a node amnesia, comes back with the next vote, so the node must be stopped first.
+
+**An attack** on a real validator under load found no fault. In each of 19 runs its journal's files, its mark and its log's segments were deleted or replaced by copies at random, and it was then killed. It came back without amnesia,
+fetched the finished segments that it had lost, and passed an audit.

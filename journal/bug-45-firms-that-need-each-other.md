@@ -30,3 +30,6 @@ Two other ways were turned down. Slowing the others down gives a brake to as few
 `a_pledge_binds_its_node_and_counts_toward_its_height` hold a node to its word.
 
 **The cost.** One new message of up to 8 KB, sent only in lockstep, and a new entry in the vote journal, which 0.1.0 cannot read. A node holds up to 512 pledged values of each validator.
+
+**A second attack on pledges** found no fault. The liar `Perjure` pledges what it has not accepted, and also lies in `HeldUp`, `HeaderRun`, `Bodies` and commits. Some drawn runs now have it. Those are too short for honest pledges,
+so `pledges_hold_under_drawn_faults.rs` draws faults, liars and edits around two firms that were away. 460 seeds of a wider form of it held.

@@ -41,3 +41,6 @@ A quorum that prepared the old value shares an honest node with the survivors of
 Such a restart comes one ledger later, or up to a window later if an edit is scheduled. If few survivors have that proposal, the rounds of the other leaders may fail meanwhile.
 
 **What has no such proof.** A change that 0.1.0 agreed, or whose value was already locked at the upgrade, names no outcome. Nor need an unproved restart. It needs a quorum's seals, as it did in 0.1.0.
+
+**A second attack** found one more victim of [bug 109](bug-109-a-decided-proposal-pushed-out.md), and no fork. In 500 simulated restarts with pending edits, snapshots, liars and faults, every change of the map named its header, and the survivors went on.
+About one in seventy needed a second plan, as the guide foresees. Five real nodes of 0.1.0 were killed among payments and edits and then upgraded, 19 times. Each time they confirmed a payment and an edit, and passed an audit.
