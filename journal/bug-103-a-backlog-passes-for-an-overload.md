@@ -1,6 +1,6 @@
 # Bug 103: after a blackout, new payments waited behind its backlog
 
-**Partly mended.** See what is still open, at the end.
+**Mended,** by the last of the steps below.
 
 **How it showed.** All 137 nodes of `meridian.toml` lost power for 25 s at 6,000 payments a second (`workloads/peak-blackout.toml`). The payments that fell due
 from 8 to 23 s after the start had a p99 of 27 s, and those of the next 20 s one of 6.3 s. The machine can confirm about 11,500 a second.
@@ -33,9 +33,31 @@ some of the backlog after 44 s. Two of the eight that counted the early checks h
 
 **What was set aside.** Giving new payments precedence over retries across firms in every overload. Clients say which is which, so a firm's fair share would rest on the word of the other firms' clients.
 
-**Still open.** The settings fit the seed that they were chosen on. Of the test's seeds 1 to 18, six fail (2, 7, 13, 15, 17 and 18), with a p99 of 9.2 to 14.3 s in the first ten seconds. In four of those it was also over 5 s in the next ten.
-`new_payments_do_not_wait_for_such_a_backlog_whatever_the_seed` is expected to fail. That test has 1,500 payments a second, so it says nothing of the gentle growth from 5,000 on.
+At `eb416b00`, one run at full size then gave 3.6 and 2.4 s.
+
+**What that left.** The settings fitted the seed that they were chosen on. Of the test's seeds 1 to 18, six failed (2, 7, 13, 15, 17 and 18), with a p99 of 9.2 to 14.3 s in the first ten seconds.
 
 **An attempt that was undone.** In a trace of seed 2, the quotas of nodes with short queues drifted up, the others' queues passed for an overload, and the busiest firms then refused new payments. So we had the quota shrink at every node
 during an overload. Five of those six seeds then had a p99 under 2 s, and seed 18 one of 19 s. But some of the backlog still waited after 44 s, which failed the test. And a reader found that a firm which floods could again keep retries
-out until they expire, at any node whose own checks keep up. Counting an overload as crowding would end that after 10 s, and has not been tried.
+out until they expire, at any node whose own checks keep up.
+
+## The last mend
+
+**The cause.** The quota was there to keep the backlog from becoming an overload, and everything hung on its never failing to. But checks wait up to 500 ms to make a group, so the quota's target of 450 ms lay within the noise,
+and an overload begins at 1 s. In traces of three failing seeds, every new payment that was refused was refused by its firm's share, nearly all at the busiest firm, while queues were mostly under a second.
+Each became a retry, and waited behind the backlog. A lower target made overloads rarer, but left processors idle, so that the backlog took 41 s of the 44 that the test allows.
+
+**The fix** makes such an overload harmless.
+
+- While the backlog's quota lasts, new payments are not held to their firm's share, and leave no debt in it. They still count against it, so the retries make the room.
+- That ends while the overload is severe, with a queue of 1.8 s at a blocking set, and for good after 3 s of that. So a true flood of new payments after a stall is still shed.
+- A queue of 1.2 s at a blocking set shrinks the backlog's quota at every node, and counts as crowding. So a flood ends the quota after 10 s at a node whose own checks keep up, too.
+- The target can then be 650 ms. It stays 450 ms from 5,000 payments a second on, where groups fill sooner.
+
+**The tests.** `new_payments_do_not_wait_for_such_a_backlog_whatever_the_seed` has lost its mark. Over seeds 1 to 39, the worst p99 of the three stretches was 2.0 to 2.7 s, and the backlog was gone after 26 to 35 s.
+Two tests at the end of `a_backlog_starves_no_retry.rs` hold the limits of the exemption. The simulated network has 1,500 payments a second, so it says nothing of the gentle growth from 5,000 on.
+
+**The settings matter little now.** On six seeds each, targets of 600, 700 and 900 ms all had a p99 of 2.1 to 2.8 s, and were rid of the backlog after 26 to 34 s. The exemption alone, with the old target, had 1.9 s and 37 to 41 s.
+Shrinking the quota when a node's own payments wait over 2.2 s, with the last of those targets, gained little and was not kept.
+
+**The cost.** While a backlog lasts, a firm whose clients call everything new can take more than its share, as long as the queue stays under 1.8 s. The other firms' new payments still pass, and their retries wait longer. No format changed.

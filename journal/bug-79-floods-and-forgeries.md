@@ -69,6 +69,8 @@ Before this second mend, one run each on one machine: six outer validators that 
 it by [bug 104](bug-104-a-lost-handoff-was-noticed-late.md). `peak-rebuilds.toml` gave 9.0 s in its last phase, in which a firm floods, five validators rebuild and three firms are cut off. There many nodes' turns took over 0.75 s,
 and two of the firms that were cut off had been leading.
 
+At `eb416b00`, again one run each, `peak-rebuilds.toml` gave 2.5 s at worst, and the flood with rebuilds 1.9 s. `peak-liars.toml` gave 1.9, 2.2 and 2.0 s, and then **6.6 s** under [its flood](#the-labs-flood).
+
 ## What an attack on that mend found
 
 **A new bug: a liar could silence an honest signer.** A node that has just started has heard none of a signer's old statements, so each that a liar replayed was newer than the last, and used up the
@@ -85,14 +87,6 @@ judges another firm's payments first, and checks the signatures only of those th
 Floods of `WantSeal` and of `RecoveryRequest`, each of which costs a signature, kept the p99 within 5 s. With every node made to count as busy, 200 of the simulator's
 scenarios, and the 25 named for relays and lockstep, found nothing that failed for that reason.
 
-## Still open
-
-A forged tip makes a node collect the seals on that ledger, and a firm can then spend all its tokens on true ones, ledger after ledger.
-`payments_are_prompt_on_busy_machines_beside_true_seals_on_old_ledgers` is expected to fail, with a p99 of 18.7 s. No fix was tried. Receipts and catching up need such seals in bursts.
-
-By reading, a firm can also still spend its tokens on forged answers to our own requests, on forged words that a restart is installed, on sound handoffs that an overloaded node then refuses, and on
-the true statements of honest nodes that do not reach us otherwise. With one slot at a time there are no ticks, so a node never counts as busy.
-
 ## A flood of statements kept its relays
 
 **How it showed.** `nor_is_a_flood_multiplied_at_the_shipped_pace` allows 30,000 more messages than in a calm run, and three seeds gave 29,937, 30,829 and 29,677.
@@ -101,3 +95,47 @@ the true statements of honest nodes that do not reach us otherwise. With one slo
 
 **The fix.** A peer's own new statements cost one token each from a slot's 17th round on. They are taken whether or not it can pay. Honest nodes that come to such rounds take seconds over each.
 The same seeds now give 10,030, 10,640 and 9,804, and the test is unchanged.
+
+## True seals on old ledgers
+
+A forged tip makes a node collect the seals on that ledger, and a firm could then spend all its tokens on true ones, ledger after ledger. The p99 was 18.7 s.
+
+Each peer now has a second bucket, of 25 tokens a second and 75 for a firm, for work that no slot waits for. On a busy node it pays for a tip that differs on an old ledger, and for each check of a seal on one,
+unless catching up needs that ledger. A surcharge on the usual bucket would have let a client that asks for old receipts use up the tokens of honest relays.
+`payments_are_prompt_on_busy_machines_beside_true_seals_on_old_ledgers` has lost its mark.
+
+A busy node may now take longer over an old receipt or the proof of an old fork, if it needs more than 100 seals from one peer. A signer's own seal needs no check, and is not limited.
+
+## The lab's flood
+
+**What it cost.** We simulated `meridian.toml` with four top-tier firms that flood, on machines of 0.23 cores, and counted messages. The three nodes that we asked did not count a single liar as flooding. Each honest node sent the liars some
+800 relayed statements and seals a second, mostly in packets of their own, and 50 replies from its history. That explains most of the 17 ms a second that the flood cost it, on top of 79 and with fewer ledgers.
+
+**The causes.**
+
+1. A `Waiting` about a slot that its sender has passed counted as a third party's work, since relays ask so for late seals. Such work is dropped before it can overrun the limit. The liars claim to have passed every slot,
+   so they never overran it, and kept their subscriptions at every node.
+2. A peer that did overrun its limit was still served up to that limit, and a request for history costs one token.
+3. The budget for relays bounds copies, but what costs is packets. Twelve subscribers have twelve times as many.
+4. Each hash in a request for batches cost a search of the last ledgers.
+
+**The mends.**
+
+1. A request for relays is always its sender's own. One that repeats itself within a second, in the same slots, costs three times as much.
+2. A peer that floods pays 15 tokens of the small bucket for each request for data. An honest node that overruns its limit once loses 4 s of answers, in which its usual bucket fills. Reminders, pings and a start's questions are answered as before.
+3. A busy node holds copies of statements and seals for 10 ms for each subscriber but one, and 100 ms at most.
+4. One search serves for a whole request.
+
+The three tests of `a_flood_gets_few_answers.rs` show the first two, and failed before. And `a_busy_node_relays_for_several_subscribers_in_few_packets` shows the third. The fourth has no test. No format changed.
+
+## Still open
+
+A node must read a message before it can find it useless, and a link lets through 2,000 a second, or 64 MB on the lanes' channel. Nearly all that is left of the lab's flood is that. In one run, 1,900 useless messages a second of under 1 KB from each of a firm's nodes kept the p99 of the tests' small
+machines within 5 s. But 30 MB a second from one firm do not. `payments_are_prompt_on_busy_machines_beside_ten_megabytes_a_second_of_useless_handoffs` is expected to fail.
+
+Reading more slowly from a peer that floods was not tried. It would not pass that test, whose liars need not overrun their limit. Reading more slowly after any useless message would let a liar hold up the honest nodes that forward its batches.
+And a firm may send `max_firm_bytes` a second in its own lanes, so no rule on links can help a machine that is too small for that.
+
+By reading, a firm can also still spend its tokens on forged answers to our own requests, on forged words that a restart is installed, on sound handoffs that an overloaded node then refuses, and on
+the true statements of honest nodes that do not reach us otherwise. One subscription in 20 s still gets it the budget for relays, and in a large network the copies of its own messages then take a packet each.
+With one slot at a time there are no ticks, so a node never counts as busy.

@@ -280,6 +280,17 @@ impl Message {
             || matches!(self, Proposal(_) | Outline(_) | Batch(_) | Forwarded(_))
     }
 
+    /// Whether it asks us to look something up and send it. Reminders, pings and a start's questions are not among these.
+    pub(crate) fn asks_for_data(&self) -> bool {
+        use Message::*;
+        matches!(self, WantProposal(_) | WantBatches(_) | WantOutlined(_))
+            || matches!(self, WantSeals(_) | WantSeal(_) | WantCommits(_))
+            || matches!(
+                self,
+                HistoryRequest(_) | WantSnapshots { .. } | WantLaterEdits { .. }
+            )
+    }
+
     /// The batches that it carries on the lanes' channel.
     pub fn batches(&self) -> &[Batch] {
         match self {

@@ -75,9 +75,13 @@ impl SealBook {
     }
 
     pub fn accepts(&self, view: &View, sequence: u64) -> bool {
+        self.needs(view, sequence) || self.wanted.iter().any(|wanted| wanted.sequence == sequence)
+    }
+
+    /// Whether our own progress may depend on this ledger's seals. The others are wanted for a peer's or a client's sake.
+    pub fn needs(&self, view: &View, sequence: u64) -> bool {
         sequence.abs_diff(view.tip()) <= view.windows(KEPT_WINDOWS)
             || self.proving.contains(&sequence)
-            || self.wanted.iter().any(|wanted| wanted.sequence == sequence)
     }
 
     pub fn held(&self, sequence: u64, signer: &PublicKey) -> Option<(&Header, Seal)> {

@@ -40,6 +40,7 @@ pub(super) struct Controller {
     reports: Reports,
     /// We are overloaded by our own evidence until then.
     until_ms: u64,
+    gain_percent: u64,
 }
 
 impl Controller {
@@ -54,6 +55,11 @@ impl Controller {
     /// The bytes a second that were checked in the last few seconds.
     pub fn checked_rate(&self) -> u64 {
         self.firms.total_rate()
+    }
+
+    /// In an overload, the share of what is being served that may be let in. The longer the queue, the less that is.
+    pub fn gain_percent(&self) -> u64 {
+        self.gain_percent
     }
 
     /// Returns our quota in bytes a second, if there is an overload.
@@ -86,6 +92,13 @@ impl Controller {
             quota,
             "set the admission quota, in bytes a second"
         );
+        let of_all = scaled(capacity, 100, self.firms.total_rate().max(MIN_RATE));
+        let of_ours = scaled(
+            self.own_firm.capacity(),
+            100,
+            self.firms.rate_of(&our_firm).max(1),
+        );
+        self.gain_percent = of_all.min(of_ours);
         Some(quota)
     }
 

@@ -38,8 +38,8 @@ pub(super) const MEMORY_MS: u64 = 10_000;
 
 /// A ledger that is this much later than any rest marks a stall that leaves a backlog.
 pub(super) const LONG_STALL_MS: u64 = 4_000;
-/// The backlog's quota grows while checks wait no longer than this. On a busy node they wait for 300 ms anyway.
-pub(super) const BACKLOG_TARGET_MS: u64 = 450;
+/// The backlog's quota grows while checks wait no longer than this. They wait up to 500 ms anyway, to make a group.
+pub(super) const BACKLOG_TARGET_MS: u64 = 650;
 /// It grows for this long after a refusal, which is longer than a gateway or the SDK pauses between tries.
 pub(super) const BACKLOG_GROWTH_MS: u64 = 2_500;
 /// What a sample leaves of that quota, while it may grow and while it must shrink.
@@ -49,7 +49,17 @@ pub(super) const BACKLOG_CUT_PERCENT: u64 = 90;
 /// second in all, which is 5,000 plain payments, it grows more gently on a busy node.
 pub(super) const HEAVY_RATE: u64 = 4 * MIN_RATE;
 pub(super) const HEAVY_GROWTH_PERCENT: u64 = 103;
+/// Groups then fill soon, so a shorter wait is a queue.
+pub(super) const HEAVY_TARGET_MS: u64 = 450;
+/// The quota also shrinks where checks keep up, while an overload lets in less than this share of what is being served.
+/// That is a queue of 1.2 s at a blocking set.
+pub(super) const BACKLOG_GAIN_PERCENT: u64 = 80;
+/// Below this share, which is a queue of 1.8 s, the overload is severe, and new payments must keep to their firm's share too...
+pub(super) const SEVERE_GAIN_PERCENT: u64 = 55;
+/// ...and after this much of that they must for good, since the backlog's quota has shrunk and is not the cause.
+pub(super) const MAX_SEVERE_MS: u64 = 3_000;
 
 const _: () = assert!(BACKLOG_TARGET_MS < TARGET_MS);
+const _: () = assert!(MIN_GAIN_PERCENT < SEVERE_GAIN_PERCENT);
 const _: () = assert!(LEAST_TARGET_MS < TARGET_MS && TARGET_MS < INTERVAL_MS);
 const _: () = assert!(INTERVAL_MS <= RATE_WINDOW_MS);

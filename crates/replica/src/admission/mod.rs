@@ -19,7 +19,7 @@ use std::collections::BTreeMap;
 
 use trellis_ledger::PublicKey;
 
-use self::backlog::Backlog;
+use self::backlog::{Backlog, Checks};
 use self::controller::{Controller, Sample};
 use self::limits::{FULL_PERCENT, SAMPLE_MS, TOO_FAR_BEHIND_WINDOWS, TOO_OLD_MS};
 use self::quota::Quota;
@@ -182,8 +182,19 @@ impl Admission {
         };
         let over_ms = sample.over_ms;
         let rate = self.controller.step(cx, sample);
-        let checked = self.controller.checked_rate();
-        self.backlog = Backlog::step(self.backlog, cx, over_ms, checked, unchecked);
+        let checks = Checks {
+            over_ms,
+            checked: self.controller.checked_rate(),
+            unchecked,
+            gain_percent: rate.map_or(100, |_| self.controller.gain_percent()),
+        };
+        self.backlog = Backlog::step(self.backlog, cx, checks);
+        // A debt for new payments that were let past the quota would later shut a busy firm's clients out for many seconds.
+        if let Some(quota) = &mut self.quota
+            && self.backlog.is_some_and(|it| it.explains_overload())
+        {
+            quota.forgive(now_ms);
+        }
         self.quota = match (self.quota, rate) {
             (Some(quota), Some(rate)) => Some(quota.with_rate(now_ms, rate)),
             (None, Some(rate)) => {
@@ -216,6 +227,7 @@ impl Admission {
             _ => room,
         };
         match (submitter.counts_as(), &self.quota) {
+            (Some(Try::First), _) if self.backlog.is_some_and(|it| it.explains_overload()) => room,
             (Some(which), Some(quota)) => room.min(quota.room(view.now.steady_ms, which)),
             _ => room,
         }

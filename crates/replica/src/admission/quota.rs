@@ -45,6 +45,11 @@ impl Quota {
         (self.bytes_at(now_ms) - kept).max(0) as u64
     }
 
+    /// What has been taken beyond the quota is not owed.
+    pub fn forgive(&mut self, now_ms: u64) {
+        (self.bytes, self.filled_ms) = (self.bytes_at(now_ms).max(0), now_ms);
+    }
+
     pub fn take(&mut self, bytes: u64) {
         self.bytes = self.bytes.saturating_sub_unsigned(bytes);
     }

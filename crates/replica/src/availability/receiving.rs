@@ -1,5 +1,7 @@
 //! Taking in the batches of other lanes, and serving them to peers that lack them.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use trellis_ledger::{Batch, Hash, MAX_BATCH_BYTES, PublicKey, check_authors};
 
 use super::Availability;
@@ -218,12 +220,20 @@ impl Availability {
     }
 
     pub(super) fn serve_batches(&self, cx: &mut Context, to: PublicKey, hashes: &[Hash]) {
-        for hash in hashes.iter().take(MAX_WANTED_BATCHES) {
-            let mut closed = cx.chain.last_ledgers().flat_map(|ledger| &ledger.batches);
-            if let Some(batch) = self
-                .pool
-                .get(hash)
-                .or_else(|| closed.find(|it| it.hash() == *hash))
+        let hashes = &hashes[..hashes.len().min(MAX_WANTED_BATCHES)];
+        // One pass serves for all, or each hash that a liar made up would cost a search of thousands of batches.
+        let mut sought =
+            BTreeSet::from_iter(hashes.iter().filter(|it| self.pool.get(it).is_none()));
+        let mut closed = BTreeMap::new();
+        for batch in cx.chain.last_ledgers().flat_map(|ledger| &ledger.batches) {
+            if sought.is_empty() {
+                break;
+            } else if sought.remove(&batch.hash()) {
+                closed.insert(batch.hash(), batch);
+            }
+        }
+        for hash in hashes {
+            if let Some(batch) = self.pool.get(hash).or(closed.get(hash).copied())
                 && cx.charge(&to, Cost::of_sending(batch.size()), Cause::Fetch)
             {
                 cx.send(to, Message::Batch(batch.clone()));

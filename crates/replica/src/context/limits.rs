@@ -30,6 +30,9 @@ pub(super) const LEAST_CHECKS_PER_SIGNER: u64 = 10;
 pub(super) const CHECKS_KEPT_FOR_STATEMENTS: u64 = 20;
 /// And a check that only a start has a use for costs this many more tokens.
 pub(super) const BUSY_SURCHARGE: u64 = 15;
+/// What a peer may have us spend on things that no slot of ours waits for, while we are busy or it floods. A firm's nodes
+/// together get no more than three would.
+pub(super) const SPARE_TOKENS_PER_SECOND: u64 = 25;
 /// A peer's bucket holds this much time's worth of tokens.
 pub(super) const TOKEN_BURST_MS: u64 = 4_000;
 /// Work that third parties cause must leave a peer this many tokens for its own messages.
@@ -54,6 +57,10 @@ pub(super) const OWN_RATE_PERCENT: u64 = 95;
 pub(crate) const SUBSCRIPTION_MS: u64 = 20_000;
 /// The copies that we relay for all subscribers together: enough for one validator's traffic, both ways, among 130.
 pub(super) const RELAY_COPIES_PER_SECOND: u64 = 800;
+/// A busy node holds its copies this long for each subscriber but one, so that all together cost about 100 packets a second...
+pub(super) const RELAY_WAIT_MS: u64 = 10;
+/// ...but never for longer than this.
+pub(super) const MAX_RELAY_WAIT_MS: u64 = 100;
 /// A slot's messages come together, so a subscriber's bucket holds this much time's worth.
 pub(super) const RELAY_BURST_MS: u64 = 3_000;
 

@@ -129,16 +129,25 @@ impl Context<'_> {
 
     /// Whether `peer`'s rate limit allows work of this cost. If not, drop its message like one that was lost.
     pub fn charge(&mut self, peer: &PublicKey, cost: Cost, cause: Cause) -> bool {
-        let roster = self.view.roster();
-        let firm = roster.id(peer).map(|node| {
-            let firm = &roster.map().firms[roster.firm_index(node)];
-            Firm {
-                admin: firm.admin,
-                nodes: firm.nodes.len() as u64,
-            }
-        });
+        let firm = self.firm_of(peer);
         *peer == self.key
             || (self.outbox.rate_limits).charge(self.view.now, peer, firm, cost, cause)
+    }
+
+    /// Whether we can spare `peer` work of this cost, for which no slot of ours waits. It comes on top of the rate limit.
+    pub fn can_spare(&mut self, peer: &PublicKey, cost: Cost) -> bool {
+        let firm = self.firm_of(peer);
+        !(self.is_busy() || self.peers.is_flooding(self.now, peer))
+            || (self.outbox.rate_limits).charge_spare(self.view.now, peer, firm, cost)
+    }
+
+    fn firm_of(&self, peer: &PublicKey) -> Option<Firm> {
+        let roster = self.view.roster();
+        let firm = &roster.map().firms[roster.firm_index(roster.id(peer)?)];
+        Some(Firm {
+            admin: firm.admin,
+            nodes: firm.nodes.len() as u64,
+        })
     }
 
     pub fn disk_shares(&self) -> &DiskShares {
@@ -196,6 +205,7 @@ impl Context<'_> {
         let allowance = self.outbox.rate_limits.allowance_of(now, signer, relayed);
         if allowance.is_some_and(|(left, reserve)| !left.holds(1 + reserve))
             || self.has_forged(from, signer)
+            || matches!(relayed, Relayed::OldSeal) && !self.can_spare(from, Cost::SIGNATURE)
             || !(is_paid_for || self.charge(from, Cost::SIGNATURE, Cause::ThirdParty))
         {
             return false;
@@ -238,11 +248,14 @@ impl Context<'_> {
             0 => Cause::Chatter,
             _ => Cause::ThirdParty,
         };
-        if !to.is_empty() && self.charge(from, cost, cause) {
-            self.emit(Effect::Send {
-                to,
-                message: message(),
-            });
+        if to.is_empty() || !self.charge(from, cost, cause) {
+            return;
         }
+        let (message, wait_ms) = (message(), self.outbox.subscriptions.wait_ms());
+        if self.is_busy() && bytes == 0 && wait_ms > 0 {
+            let nodes = to.iter().filter_map(|key| self.roster().id(key)).collect();
+            return self.piggyback_to(nodes, message, wait_ms);
+        }
+        self.emit(Effect::Send { to, message });
     }
 }

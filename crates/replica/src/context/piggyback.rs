@@ -20,7 +20,7 @@ pub(super) struct Piggyback {
 }
 
 impl Piggyback {
-    /// Holds one of our own messages for `to`, until `until_ms` at the latest.
+    /// Holds a message for `to`, until `until_ms` at the latest.
     pub fn hold(&mut self, to: NodeSet, message: Message, until_ms: u64) {
         if to.is_empty() {
             return;

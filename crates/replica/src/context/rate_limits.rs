@@ -9,6 +9,8 @@
 //! A few percent of a core may be more than a busy machine has left. But a busy node needs its honest relays most, so it
 //! does not lower their limits. It bounds the two things that they hardly cause: checks that fail, by sender and signer,
 //! and checks that pass, by signer. Only a liar has more fresh signatures than the pace of slots explains.
+//!
+//! What no slot waits for also comes out of a second, much smaller bucket, while we are busy or the peer floods.
 
 use std::collections::BTreeSet;
 
@@ -19,7 +21,7 @@ use super::limits::{
     BUSY_SURCHARGE, BYTES_PER_TOKEN, CHECKS_KEPT_FOR_STATEMENTS, CHECKS_PER_SIGNER_AND_SLOT,
     COLLEAGUE_TOKENS_PER_SECOND, FIRM_COMMON_TOKENS_PER_SECOND, FIRM_DIVIDED_TOKENS_PER_SECOND,
     FORGER_MS, LEAST_CHECKS_PER_SIGNER, MAX_FORGERIES, PACKED_BYTES_PER_TOKEN, RESERVED_TOKENS,
-    TOKEN_BURST_MS, TOKENS_PER_SECOND,
+    SPARE_TOKENS_PER_SECOND, TOKEN_BURST_MS, TOKENS_PER_SECOND,
 };
 use crate::token_bucket::TokenBucket;
 use crate::{Message, Now};
@@ -52,6 +54,8 @@ pub(crate) enum Relayed {
     DistantStatement,
     /// A seal, or evidence. A signer has only one good seal on each ledger, and we may need many ledgers' at once.
     Proof,
+    /// A seal on an old ledger that catching up does not need. A liar holds true ones without end.
+    OldSeal,
     /// A batch that we did not ask for. Its message has paid for the check.
     Batch,
 }
@@ -124,6 +128,11 @@ impl Cost {
         Cost(messages as u64)
     }
 
+    /// What comes on top of the price of a request to relay so many nodes, if it was needless.
+    pub fn of_asking_again(unheard: usize) -> Cost {
+        Cost(2 * unheard as u64)
+    }
+
     pub fn of_relaying(copies: usize, bytes: usize, per_second: u64) -> Cost {
         let least = TOKENS_PER_SECOND.div_ceil(per_second);
         Cost((copies as u64).max(least) + Cost::of_sending(copies * bytes).0)
@@ -152,6 +161,8 @@ enum Account {
     Colleague,
     /// The good signatures of one node that others have passed on.
     Signer,
+    /// What we can spare for the peer, of work that no slot of ours waits for.
+    Spare,
 }
 
 #[derive(Default)]
@@ -224,6 +235,18 @@ impl RateLimits {
         (self.bucket(now, peer, Account::Colleague, COLLEAGUE_TOKENS_PER_SECOND)).take(tokens, 0)
     }
 
+    pub fn charge_spare(
+        &mut self,
+        now: Now,
+        peer: &PublicKey,
+        firm: Option<Firm>,
+        Cost(tokens): Cost,
+    ) -> bool {
+        let nodes = firm.map_or(1, |firm| firm.nodes);
+        let per_second = 3 * SPARE_TOKENS_PER_SECOND / nodes.max(3);
+        (self.bucket(now, peer, Account::Spare, per_second)).take(tokens, 0)
+    }
+
     /// What is left of the checks that `signer` may cause, and how many of them this kind must leave. `None` is no limit.
     pub fn allowance_of(
         &mut self,
@@ -232,7 +255,7 @@ impl RateLimits {
         relayed: Relayed,
     ) -> Option<(&mut TokenBucket, u64)> {
         let reserve = match relayed {
-            Relayed::Proof => return None,
+            Relayed::Proof | Relayed::OldSeal => return None,
             Relayed::Statement => 0,
             Relayed::DistantStatement | Relayed::Batch => CHECKS_KEPT_FOR_STATEMENTS,
         };

@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 use trellis_ledger::PublicKey;
 
 use super::limits::{
-    MAX_RELAYED_PER_SECOND, MAX_RELAYED_PER_SLOT, RELAY_BURST_MS, RELAY_COPIES_PER_SECOND,
-    SUBSCRIPTION_MS,
+    MAX_RELAY_WAIT_MS, MAX_RELAYED_PER_SECOND, MAX_RELAYED_PER_SLOT, RELAY_BURST_MS,
+    RELAY_COPIES_PER_SECOND, RELAY_WAIT_MS, SUBSCRIPTION_MS,
 };
 use crate::Now;
 use crate::token_bucket::TokenBucket;
@@ -100,6 +100,13 @@ impl RelaySubscriptions {
             true => MAX_RELAYED_PER_SECOND.max(self.paced_per_second),
             false => MAX_RELAYED_PER_SECOND,
         }
+    }
+
+    /// How long a busy node lets a copy wait for others. The budget bounds the copies, but what costs is their packets,
+    /// and the more subscribers share it, the fewer copies share a packet.
+    pub(super) fn wait_ms(&self) -> u64 {
+        let others = self.budget.0.len().saturating_sub(1) as u64;
+        MAX_RELAY_WAIT_MS.min(others * RELAY_WAIT_MS)
     }
 
     /// Takes one copy from `subscriber`'s share, if it has one left.

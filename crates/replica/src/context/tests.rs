@@ -1,5 +1,6 @@
-use super::limits::{FORGER_MS, MAX_FORGERIES};
+use super::limits::{FORGER_MS, MAX_FORGERIES, RELAY_WAIT_MS};
 use super::{Cause, Cost, Relayed};
+use crate::Message;
 use crate::test_node::{ME, PEERS, TestNode, key};
 
 #[test]
@@ -89,4 +90,22 @@ fn a_busy_node_checks_of_one_signer_what_the_pace_explains_and_forgeries_use_up_
         passed(&mut node, &relay, &liar, Relayed::Statement, true),
         200
     );
+}
+
+#[test]
+fn a_busy_node_relays_for_several_subscribers_in_few_packets() {
+    let (mut node, [author, first, second]) = (TestNode::new(), [0, 1, 2].map(|it| key(PEERS[it])));
+    let now = node.view().now;
+    for subscriber in [first, second] {
+        (node.cx().subscriptions()).subscribe(now, subscriber, author, false);
+    }
+    let relay = |node: &mut TestNode| {
+        node.cx().relay(&author, &author, 0, || Message::Due(1));
+        node.sent().len()
+    };
+    assert_eq!(relay(&mut node), 1);
+    node.set_busy(Some(250));
+    assert_eq!(relay(&mut node), 0);
+    node.wait(RELAY_WAIT_MS);
+    assert_eq!(relay(&mut node), 2);
 }

@@ -65,6 +65,13 @@ impl Replica {
         if !cx.charge(&from, Cost::of(&message), cause) {
             return Ok(());
         }
+        // A peer that floods gets only a trickle of answers. If it is honest, its bucket fills meanwhile.
+        if message.asks_for_data()
+            && cx.peers.is_flooding(cx.now, &from)
+            && !cx.can_spare(&from, Cost::SURCHARGE)
+        {
+            return Ok(());
+        }
         let ledgers = match message {
             Message::WantLaterEdits { tip } => later_changes_of_keys(cx, &from, tip),
             _ => ledgers_named_by(&message, cx.window()),
@@ -251,7 +258,10 @@ impl Replica {
             | Message::WantCommits(_)
             | Message::WantLaterEdits { .. }
             | Message::WantSnapshots { .. } => true,
-            Message::Waiting { slot, .. } => self.shared.peers().has_reached(from, *slot),
+            // A relay asks for late seals on a subscriber's behalf. But nobody asks for relays on another's.
+            Message::Waiting { slot, unheard } => {
+                unheard.is_empty() && self.shared.peers().has_reached(from, *slot)
+            }
             _ => false,
         };
         match is_for_others {
@@ -362,7 +372,11 @@ impl Replica {
         }
         let slots = peers.grant_repeats(now, &from, window);
         let cx = &mut self.shared.context();
-        let cost = Cost::of_passing_on(2 * slots.clone().count().saturating_sub(1));
+        let cost = match slots.is_empty() {
+            // It has only just had its answer, and its relays hold for long. Honest nodes seldom ask again so soon.
+            true => Cost::of_asking_again(unheard.len()),
+            false => Cost::of_passing_on(2 * slots.clone().count().saturating_sub(1)),
+        };
         if !cx.charge(&from, cost, Cause::Sender) {
             return Ok(());
         }

@@ -82,9 +82,13 @@ impl Seals {
             let pair = [(sealed.clone(), held), (header.clone(), *seal)];
             return Received::Contradiction(Evidence::Seals(Box::new(pair)));
         }
+        let relayed = match header.sequence > cx.tip() || self.book.needs(cx, header.sequence) {
+            true => Relayed::Proof,
+            false => Relayed::OldSeal,
+        };
         // As with statements, the link vouches for a peer's own seal. Whoever gets it from us checks it.
         let is_vouched = is_direct
-            || cx.check_relayed(from, &seal.signer, Relayed::Proof, |view| {
+            || cx.check_relayed(from, &seal.signer, relayed, |view| {
                 seal.is_for(view.network, header)
             });
         if !is_vouched {
@@ -121,6 +125,7 @@ impl Seals {
         let request = Message::WantSeals(theirs.sequence);
         if is_affordable
             && cx.chain.rival_of(theirs)?.is_some()
+            && (self.book.needs(cx, theirs.sequence) || cx.can_spare(&from, Cost::of(&request)))
             && cx.charge(&from, Cost::of(&request), Cause::ThirdParty)
         {
             self.book.want(theirs.sequence);

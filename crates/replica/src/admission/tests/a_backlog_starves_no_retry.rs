@@ -1,6 +1,7 @@
 use std::collections::BTreeMap;
 
-use crate::admission::limits::{MIN_RATE, SAMPLE_MS, TARGET_MS};
+use crate::OverloadReport;
+use crate::admission::limits::{MAX_SEVERE_MS, MIN_RATE, SAMPLE_MS, TARGET_MS};
 use crate::admission::{Admission, Health, Submitter, Try};
 use crate::progress::Pace;
 use crate::test_node::{PEERS, TestNode, key};
@@ -9,6 +10,7 @@ const PAYMENT_BYTES: u64 = 256;
 /// What the backlog's quota starts from, in bytes a second.
 const LEAST: u64 = MIN_RATE / 5;
 const RETRY: Submitter = Submitter::Client(Try::Again);
+const NEW: Submitter = Submitter::Client(Try::First);
 const FIT: Health = Health {
     is_serving: true,
     is_stalled: false,
@@ -61,6 +63,23 @@ impl Door {
             self.node.move_clock(self.ahead_ms);
             self.sample();
         }
+    }
+
+    /// Our own checks keep up, but all peers report that they can take only this share of what is being served. Retries
+    /// keep coming, and the bytes that are taken of them in the last sample are returned.
+    fn pass_in_overload(&mut self, ms: u64, percent: u64) -> u64 {
+        let capacity = MIN_RATE * percent / 100;
+        (0..ms / SAMPLE_MS).fold(0, |_, _| {
+            for peer in PEERS {
+                (self.admission).on_report(
+                    &self.node.view(),
+                    key(peer),
+                    OverloadReport { capacity },
+                );
+            }
+            self.pass(SAMPLE_MS);
+            self.offer(RETRY, LEAST)
+        })
     }
 
     /// Returns how many of these bytes were taken on.
@@ -137,4 +156,30 @@ fn payments_that_another_firm_hands_us_are_no_backlog() {
     let mut door = Door::after_a_stall();
     door.pass(SAMPLE_MS);
     assert_eq!(door.offer(Submitter::OtherFirm, 1 << 20), 1 << 20);
+}
+
+#[test]
+fn new_payments_keep_to_their_firms_share_only_in_an_overload_that_the_backlog_cannot_explain() {
+    let (mut door, many) = (Door::after_a_stall(), 4 * MIN_RATE);
+    door.pass_in_overload(1_000, 90);
+    assert_eq!(door.offer(NEW, many), many);
+    // What went past the quota is not owed.
+    door.pass_in_overload(SAMPLE_MS, 90);
+    door.pass_in_overload(1_000, 50);
+    assert!((1..MIN_RATE).contains(&door.offer(NEW, many)));
+    door.pass_in_overload(1_000, 90);
+    assert_eq!(door.offer(NEW, many), many);
+
+    door.pass_in_overload(MAX_SEVERE_MS, 50);
+    door.pass_in_overload(1_000, 90);
+    assert!(door.offer(NEW, many) < MIN_RATE);
+}
+
+#[test]
+fn an_overload_elsewhere_shrinks_the_backlogs_quota_but_not_for_long() {
+    let mut door = Door::after_a_stall();
+    let taken = door.pass_in_overload(6_000, 70);
+    assert!(taken < LEAST / 10, "{taken}");
+    door.pass_in_overload(10_000, 70);
+    assert!(door.admission.backlog.is_none());
 }
