@@ -297,3 +297,16 @@ Tests that were only added to, or that only follow a changed interface with the 
 | `new_payments_do_not_wait_for_the_backlog_of_a_blackout_…` (bug 103) | Its body moved into a function that takes the seed, which a new marked test shares. For a time it also lost its bound on the backlog, which a change to the system had made fail. | Its seed, workload and bounds are the same again. | A reader who did not write it: without that bound it was looser, and no permitted replacement. The change to the system was undone, and the bound is back. |
 | The gateway tests' restore of a PostgreSQL dump | It is made again, up to five times, if PostgreSQL undoes it to end a deadlock with a running gateway. | That failed `restores.test.js` once, before its fault had happened. The restore is one transaction, and no assertion or other error is excused. | A reader who did not write it: as strict. An attempt that is undone leaves nothing, the fault still happens once beside the running gateway, and a sixth deadlock or any other error fails the test. |
 | `payments_are_prompt_on_busy_machines_beside_true_seals_on_old_ledgers` (bug 79) and `new_payments_do_not_wait_for_such_a_backlog_whatever_the_seed` (bug 103) | Their marks are gone. The second runs its seeds on eight threads. | No assertion, seed or limit changed. A new marked test shows what is left of 79. | Not yet |
+| The simulator's oracle of steps (bug 39) | It also allows a vote to prepare whose other voters make a quorum with those whose locks do not bar the value. | That is the new step of `no_wedge.py`, which is proved and has controls. Nothing else is allowed that was not. | Not yet |
+| `survivors_that_are_locked_on_a_plain_value_halt_nobody_though_few_are_left` (bug 39) | Its mark is gone, and its staging is split into two functions that new tests share. | No assertion, seed or limit changed. | Not yet |
+| The gateway's Rust tests that pay or refund after `resume` (bug 24): `known_gaps_are_closed`, `warnings_are_not_enough`, `holds_outlast_a_restore`, `holds_survive_any_order`, `rescans_find_the_lost_books`, `restored_books_do_no_harm`, `resume_takes_nothing_on_trust`, `what_a_backup_lacks_is_noticed` | A new key begins with the books' key prefix. Five tests lost their marks. `payments_get_a_chance` passes one more argument. | Without the prefix every such order gets `stale_key`, and a test that it does not pay would pass for nothing. No assertion, seed or limit changed. | Not yet |
+| `a_remittance_that_came_since_the_backup_is_still_a_remittance` (bug 29) | It lost its mark. Its payment has a real reference, and the sender's terms are handed to the books before they post it. | The assertion is the same. As it stood, no other firm had a part in it, and no mend could pass it. | Not yet |
+| `Firm.settle`, `holds.test.js`, `predecessors.test.js` and `hidden_pasts.test.js` (bug 24) | New keys begin with the prefix that `resume` printed. The tests of the late twin and of the stopped twin each moved into a function, which a new test shares. | No assertion changed. | Not yet |
+| The campaign's back end, and `restore.js` (bugs 24 and 29) | A remittance that was begun after the lost books had stopped takes a new key if it gets `stale_key`, which is then no final answer. A remittance may be told again as a deposit only with `may_be_remittance`. | The ledger must still show each at most once, and all that were under way at the restore keep their keys. The second change is stricter. | Not yet |
+| The back end of the outside check of gateways (bug 24) | Orders that were begun after the lost books had stopped are sent with the key prefix once it is known, and `stale_key` is a reason to send them again. The restore begins a second later. | The judge is unchanged, and takes both forms of a key for one. | Not yet |
+| `a_receipt_from_between_two_changes_of_the_map_…` | It demanded exactly one map in the proof, and failed in 2 runs of 40: a node answers once any three keys have sealed, and two maps are right if the newest key is among them. It now demands that the proof has a map, that none can be left out, and that each is refused with two seals. | With one map that is all it asked before. `one_map_leads_past_three_rotations_…` asks for exactly one where the seals are fixed. | Not yet |
+| The gateway tests' wallet (`startNetwork` in `processes.js`) | Every command that pays waits for the last one of the same key, where only issues did. | A freeze that met another test's deposit was refused by the wallet's lock, before the test had staged anything. No test's text changed, and nothing is tried again. | Not yet |
+| `devnet.test.js`, `an asset with 18 decimals…` and `daily limits of a customer…` | They do not begin in the last two minutes of a day (UTC). | They count on one day's books. No assertion or limit changed. | Not yet |
+| The end of the gateway tests' PostgreSQL servers, and the two tests with a false clock in `outages.test.js` | A server is told to quit once its test is over. The gateway with the false clock keeps its witness in the firm's folder, like all others. | Only tidying up changed. A server that a test crashes is still killed. | Not yet |
+| The SDK's tests against a devnet, and `holdings` in `tests/wallets/users.js` | Before a balance is read, or money is spent through another connection, the nodes must have the newest ledger of any. The devnet's folder is removed with up to ten attempts. | It waits for a ledger, and not for the expected amount, so a payment too many or too few still fails. The test of a frozen node, which has a time limit, is untouched. | Not yet |
+| `isFitForAll` and `rows` in `tests/gateway/browser.js` | They first wait until the page has loaded. | The same checks run once, now always on the whole page with its styles. | Not yet |
