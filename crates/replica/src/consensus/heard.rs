@@ -6,7 +6,7 @@ use std::ops::Range;
 use trellis_ledger::PublicKey;
 use trellis_scp::Kind;
 
-use super::limits::HEARD_WINDOWS;
+use super::limits::{FORGER_MEMORY_MS, HEARD_WINDOWS};
 use crate::Envelope;
 use crate::context::View;
 
@@ -15,6 +15,25 @@ type Said = BTreeMap<(u64, Kind), Envelope>;
 
 #[derive(Default)]
 pub(super) struct Heard(BTreeMap<PublicKey, Said>);
+
+/// The keys whose statements we have lately dropped because no ledger is near their slots, and until when that counts.
+#[derive(Default)]
+pub(super) struct Forgers(BTreeMap<PublicKey, u64>);
+
+impl Forgers {
+    pub fn note(&mut self, view: &View, keys: impl Iterator<Item = PublicKey>) {
+        let now_ms = view.now.steady_ms;
+        self.0.retain(|_, until_ms| now_ms < *until_ms);
+        self.0
+            .extend(keys.map(|key| (key, now_ms + FORGER_MEMORY_MS)));
+    }
+
+    /// Whether `envelope` is another such statement of one of them.
+    pub fn is_at_it_again(&self, view: &View, envelope: &Envelope) -> bool {
+        (self.0.get(&envelope.node)).is_some_and(|until_ms| view.now.steady_ms < *until_ms)
+            && envelope.frontier() > view.chain.furthest_possible_slot(view.now)
+    }
+}
 
 /// Whether a statement in `slot` is worth keeping, from a node whose highest is in slot `last`.
 ///

@@ -40,7 +40,7 @@ use trellis_scp::Paths;
 use self::advice::Advisers;
 use self::audience::FarAudience;
 use self::congestion::Congestion;
-use self::heard::Heard;
+use self::heard::{Forgers, Heard};
 use self::open_slot::OpenSlot;
 use self::pacing::Pacer;
 use self::placement::Placement;
@@ -57,6 +57,7 @@ pub(crate) struct Consensus {
     slots: VecDeque<OpenSlot>,
     journal: VoteJournal,
     heard: Heard,
+    forgers: Forgers,
     pledges: Pledges,
     pacer: Pacer,
     congestion: Congestion,
@@ -87,6 +88,7 @@ impl Consensus {
             slots: VecDeque::new(),
             journal,
             heard,
+            forgers: Forgers::default(),
             pledges: Pledges::default(),
             pacer: Pacer::new(view, advised_ms),
             congestion,

@@ -20,6 +20,13 @@ impl Consensus {
         let Some(node) = cx.roster().validator(&envelope.node) else {
             return;
         };
+        // To take it would cost a sync of the journal at the next ledger, to drop it again. And no honest node signs such.
+        if self.forgers.is_at_it_again(cx, &envelope) {
+            if envelope.node == *from {
+                cx.note_flood(from);
+            }
+            return;
+        }
         let (slot, newest) = (envelope.slot, self.journal.heard().get(&envelope.node));
         let is_newest = newest.is_none_or(|held| held.position() < envelope.position());
         let is_news = self.heard.is_news(cx, &envelope);
@@ -364,6 +371,8 @@ impl Consensus {
     pub fn forget_forgeries(&mut self, view: &View) {
         if !self.is_left_behind(view) {
             let last_slot = view.chain.furthest_possible_slot(view.now);
+            let forged = (self.journal.heard().values()).filter(|it| it.frontier() > last_slot);
+            self.forgers.note(view, forged.map(|it| it.node));
             self.journal.forget_beyond(last_slot);
             self.heard.forget_beyond(last_slot);
         }

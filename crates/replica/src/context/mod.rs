@@ -134,6 +134,11 @@ impl Context<'_> {
             || (self.outbox.rate_limits).charge(self.view.now, peer, firm, cost, cause)
     }
 
+    /// Treats `peer` as if it had overrun its rate limit. It must be for something that nobody else can have made it send.
+    pub fn note_flood(&mut self, peer: &PublicKey) {
+        self.outbox.rate_limits.overrun.insert(*peer);
+    }
+
     /// Whether we can spare `peer` work of this cost, for which no slot of ours waits. It comes on top of the rate limit.
     pub fn can_spare(&mut self, peer: &PublicKey, cost: Cost) -> bool {
         let firm = self.firm_of(peer);

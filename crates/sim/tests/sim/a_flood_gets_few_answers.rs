@@ -24,6 +24,17 @@ fn flood(world: &mut World, seconds: u64, message: &Message) {
     }
 }
 
+fn claim_of_the_last_slot(world: &World) -> Message {
+    Message::Statement(Envelope {
+        node: world.map().firms[LIAR].nodes[0].key,
+        slot: u64::MAX,
+        lead: 0,
+        serial: 0,
+        statement: prepare(1, Value([0; 32])),
+        signature: Signature([0; 64]),
+    })
+}
+
 fn replies_to_the_liar(world: &mut World) -> u64 {
     let readings = world.read_meter();
     let received = readings.labels.iter().zip(&readings.traffic[LIAR].labelled);
@@ -35,19 +46,10 @@ fn replies_to_the_liar(world: &mut World) -> u64 {
 fn a_peer_that_keeps_asking_for_relays_floods_though_it_claims_to_be_far_ahead() {
     let mut world = started();
     let unheard = Vec::from_iter(world.map().firms.iter().map(|firm| firm.nodes[0].key));
-    let claim = Envelope {
-        node: unheard[LIAR],
-        slot: u64::MAX,
-        lead: 0,
-        serial: 0,
-        statement: prepare(1, Value([0; 32])),
-        signature: Signature([0; 64]),
-    };
     let request = Message::Waiting { slot: 1, unheard };
-    for _ in 0..50 {
-        world.forge(LIAR, &[0], Message::Statement(claim.clone()));
-        world.run_for(10).unwrap();
-    }
+    world.forge(LIAR, &[0], claim_of_the_last_slot(&world));
+    world.run_for(1_000).unwrap();
+    assert!(world.replica(0).unwrap().flooding().is_empty());
     flood(&mut world, 2, &request);
     assert_eq!(world.replica(0).unwrap().flooding().len(), 1);
 }
@@ -81,4 +83,20 @@ fn a_peer_that_asks_again_and_again_for_the_same_relays_floods() {
         world.run_for(250).unwrap();
     }
     assert_eq!(world.replica(0).unwrap().flooding().len(), 1);
+}
+
+#[test]
+fn a_peer_that_goes_on_signing_for_impossible_slots_floods_until_it_has_stopped() {
+    let mut world = started();
+    world.forge(LIAR, &[0], claim_of_the_last_slot(&world));
+    world.run_for(1_000).unwrap();
+    world.close_ledgers(3).unwrap();
+    assert!(world.replica(0).unwrap().flooding().is_empty());
+    for _ in 0..20 {
+        world.forge(LIAR, &[0], claim_of_the_last_slot(&world));
+        world.run_for(100).unwrap();
+    }
+    assert_eq!(world.replica(0).unwrap().flooding().len(), 1);
+    world.run_for(6_000).unwrap();
+    assert!(world.replica(0).unwrap().flooding().is_empty());
 }
