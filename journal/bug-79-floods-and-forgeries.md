@@ -128,6 +128,19 @@ A busy node may now take longer over an old receipt or the proof of an old fork,
 
 The three tests of `a_flood_gets_few_answers.rs` show the first two, and failed before. And `a_busy_node_relays_for_several_subscribers_in_few_packets` shows the third. The fourth has no test. No format changed.
 
+**That was not enough.** One run at full size still gave 5.9 s, on a machine of which other work took four cores. The liars' nodes had still been sent much. Some had stopped voting, so their flood had
+probably sunk below the limit. And their statements for impossible slots had been taken, dropped and taken again at every ledger, which cost each node a write of its journal each time, and all nodes 42,000 warnings.
+
+So once a node has dropped such a statement, it takes no other of that key for 10 s, and a peer that sends one of its own meanwhile counts as flooding.
+`a_peer_that_goes_on_signing_for_impossible_slots_floods_until_it_has_stopped` shows that. This catches only a liar as careless as the lab's. A careful one is held by the other rules, to its rate limit and the budget for relays.
+
+**Measured** on 42 real nodes, of which 12 flood, with ledgers 400 ms apart and 300 payments a second. These are the ms of processor time a second that the flood added to the mean node's 47 to 64. The machine was loaded with other work, so they are rough.
+
+| | An honest node | A liar |
+| --- | --- | --- |
+| `eb416b00`, four runs | 24, 40, 21, 16 | 45, 68, 44, 34 |
+| With all these mends, two runs | 8, 20 | 10, 18 |
+
 ## Still open
 
 A node must read a message before it can find it useless, and a link lets through 2,000 a second, or 64 MB on the lanes' channel. Nearly all that is left of the lab's flood is that. In one run, 1,900 useless messages a second of under 1 KB from each of a firm's nodes kept the p99 of the tests' small
