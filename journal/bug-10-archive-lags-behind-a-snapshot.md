@@ -19,3 +19,12 @@ An archive that takes over two intervals for a single part still gets no restore
 
 That costs the room of a third snapshot, and of the outputs that are spent during the copy. A folder whose budget has no room for those gets a restore point only if the copy
 takes under two intervals, as before. A restart begins the copy again with the newest snapshot.
+
+**An attack on that** found that one failed request could still lose the whole copy. After each part the node looks for its mark, and if that failed it forgot the copy and began with the newest
+snapshot. So a slow archive that failed a request now and then never got a restore point. Now only that one step is made again.
+`a_slow_archive_gets_a_snapshot_though_a_request_fails_now_and_then` failed before, and passes.
+
+The attack also let a copy last until the snapshot's own ledger and the headers around it had been pruned, and restored a node from the result. That held: `a_snapshot_whose_copy_outlasts_its_ledger_restores_a_node`.
+
+**The limits above break no promise.** They are an archive that needs two intervals for one part, a budget with no room for a third snapshot, and a restart during each copy. Ledgers go first in each case, so the archive
+lags no more for it, and it still rebuilds a node. The restore only replays from an older snapshot, or from the genesis, as [the guide](../docs/operating/archive.md#restoring-from-an-archive) says.

@@ -181,10 +181,11 @@ impl Archiver {
             shared: &self.shared,
             archive: &*self.archive,
         };
+        let before = self.snapshots.clone();
         let has_copied = self.snapshots.copy_next(&volumes, last)?;
-        // The archive may have been moved away meanwhile, and the part put into its empty place.
+        // The archive may have been moved away meanwhile, and the part put into its empty place. Only that step is in doubt.
         if has_copied && let Err(error) = self.identify() {
-            self.snapshots = SnapshotCopier::default();
+            self.snapshots = before;
             return Err(error);
         }
         Ok(has_copied)

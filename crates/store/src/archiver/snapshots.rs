@@ -14,7 +14,7 @@ use crate::snapshots::HeldSnapshot;
 /// Replaying a ledger costs about as much as replaying this many outputs, even if it is empty.
 const OUTPUTS_A_LEDGER: u64 = 64;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct SnapshotCopier {
     /// How far the node's newest restore point is. `None` until this run has looked for it.
     last_progress: Option<u64>,

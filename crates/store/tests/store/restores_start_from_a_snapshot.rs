@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::mpsc::channel;
 use std::time::Duration;
 
@@ -13,7 +13,7 @@ use trellis_replica::{Storage, is_read_at_start};
 use trellis_store::index::Index;
 use trellis_store::{Archive, Options, Restored, restore};
 
-use crate::archived_history_is_served::{MemoryArchive, run_to};
+use crate::archived_history_is_served::{MemoryArchive, run_to, segments};
 use crate::chain::{Chain, key};
 use crate::node::{Node, founded};
 use crate::pruning_loses_nothing_and_never_stops::chain_with_a_change;
@@ -360,4 +360,86 @@ fn a_snapshot_is_kept_for_the_archive_only_while_its_copy_gains_and_the_folder_h
         assert!(!run_to(&mut node, 200));
         node.assert_whole();
     }
+}
+
+/// Archives the ledgers and one part of a snapshot for every five ledgers, and calls `between` after each such round.
+fn copy_slowly(node: &mut Node, last: u64, mut between: impl FnMut(&mut Node)) {
+    while node.tip() < last {
+        node.run_to(node.tip() + 5).unwrap();
+        let archiver = node.archiver.as_mut().unwrap();
+        while archiver.unarchived_ledgers() > 0 {
+            _ = archiver.archive_next(u64::MAX);
+        }
+        _ = archiver.archive_next(u64::MAX);
+        between(node);
+    }
+}
+
+/// By the time that the copy ends, the snapshot's ledger has been pruned, together with the headers on both sides of it.
+#[test]
+fn a_snapshot_whose_copy_outlasts_its_ledger_restores_a_node() {
+    let (chain, archive) = (
+        Chain::with_pace(10, 300, 60_000),
+        Arc::<MemoryArchive>::default(),
+    );
+    let (tape, mut options) = (founded(&chain), options_of(&key(), &archive));
+    options.snapshots.as_mut().unwrap().chunk_outputs = 1;
+    let mut node = Node::open_with(&chain, &tape, options);
+    let has_point = || !archive.list("restore-points").unwrap().is_empty();
+    while !has_point() {
+        let last = node.tip() + 5;
+        copy_slowly(&mut node, last, |node| {
+            // Asking for more than it can free would make it let go of the snapshot.
+            if segments(&tape) > 16 {
+                node.archiver.as_mut().unwrap().prune(1).unwrap();
+            }
+        });
+    }
+    assert!(!tape.image().contains_key("ledger-index-00000001"));
+
+    let tape = Tape::default();
+    let restored = restore_as(&key(), &chain, &tape, &archive);
+    assert_eq!((restored.replayed_from, restored.tip), (20, node.tip()));
+    Node::open_with(&chain, &tape, options_of(&key(), &archive)).assert_whole();
+}
+
+/// After every tenth part of a snapshot, it fails one request for the node's mark.
+#[derive(Default)]
+struct Unsteady {
+    archive: MemoryArchive,
+    parts: AtomicU64,
+    fails: AtomicBool,
+}
+
+impl Archive for Unsteady {
+    fn put(&self, object: &str, bytes: Vec<u8>) -> io::Result<()> {
+        if object.starts_with("snapshots/") && self.parts.fetch_add(1, Ordering::Relaxed) % 10 == 9
+        {
+            self.fails.store(true, Ordering::Relaxed);
+        }
+        self.archive.put(object, bytes)
+    }
+
+    fn get(&self, object: &str) -> io::Result<Option<Vec<u8>>> {
+        if object.starts_with("marks/") && self.fails.swap(false, Ordering::Relaxed) {
+            return Err(io::Error::other("it is busy"));
+        }
+        self.archive.get(object)
+    }
+
+    fn list(&self, folder: &str) -> io::Result<Vec<String>> {
+        self.archive.list(folder)
+    }
+}
+
+#[test]
+fn a_slow_archive_gets_a_snapshot_though_a_request_fails_now_and_then() {
+    let (chain, archive) = (Chain::new(400), Arc::<Unsteady>::default());
+    let mut options = options_of(&key(), &Arc::default());
+    options.archive = Some(archive.clone());
+    options.snapshots.as_mut().unwrap().chunk_outputs = 1;
+    let mut node = Node::open_with(&chain, &founded(&chain), options);
+    copy_slowly(&mut node, 400, |_| {});
+    let points = archive.list("restore-points").unwrap();
+    assert!(!points.is_empty(), "the archive has no restore point");
 }
