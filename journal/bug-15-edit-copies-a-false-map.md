@@ -15,7 +15,10 @@ can only shorten an edit's life. `--network` pins the network, for a key that se
 older map failed before, and pass now.
 
 **The cost.** Those four wait for the next ledger, which is up to 8 s on an idle network, and fail on a stalled one. After a restart of the
-network they need `--restarts-in`. A machine whose clock is over 50 s ahead cannot draft them. One whose clock is slow lets the node hide a
-change that is younger than the error.
+network they need `--restarts-in`. A machine whose clock is over 50 s ahead cannot draft them.
+
+**A slow clock still let the node hide a change** that was younger than the error. It proved the firm's newest serial and an older map, and the admin signed a valid edit that brought the replaced key back.
+Now the map must also be of no earlier ledger than the serial. If both are old, the edit is void. "nor can it if the admin's clock is slow" failed before, and passes. It costs nothing.
+With `--unproved-serial` there is no such ledger, and the node is trusted anyway.
 
 **The serial,** and the decision that a motion follows, are proved too: see [bug 72](bug-72-serials-used-up-in-the-ledger.md).

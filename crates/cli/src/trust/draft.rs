@@ -164,9 +164,10 @@ impl Draft {
             .clone()
             .context("name the firm that asks, with --firm")?;
         // This comes first, so that a decision which the copied rules lack makes the motion void.
-        let (serial, decisions) = self.predecessors(node, network, &firm).await?;
+        let (serial, decisions, as_of) = self.predecessors(node, network, &firm).await?;
         let change = if self.what.copies_from_the_network() {
-            let proved = Proved::read(node, network.network, &firm, &self.restarts_in).await?;
+            let proved =
+                Proved::read(node, network.network, &firm, as_of, &self.restarts_in).await?;
             self.change(&firm, &proved.map, &proved.rulebook)?
         } else {
             self.change(&firm, situation.roster.map(), &network.rulebook())?
@@ -190,22 +191,22 @@ impl Draft {
         })
     }
 
-    /// The firm's next serial, and the firms' decisions if those are proved.
+    /// The firm's next serial, the firms' decisions if those are proved, and the ledger that proves them.
     async fn predecessors(
         &self,
         node: &Client,
         network: &Network,
         firm: &str,
-    ) -> Result<(u64, Option<Decisions>)> {
+    ) -> Result<(u64, Option<Decisions>, u64)> {
         if self.unproved_serial {
-            return Ok((node.edits().await?.next_serial(firm), None));
+            return Ok((node.edits().await?.next_serial(firm), None, 0));
         }
-        let motions = proved::motions(node, network.network, &self.restarts_in).await.context(
+        let (motions, as_of) = proved::motions(node, network.network, &self.restarts_in).await.context(
             "the node does not prove the firm's last serial; ask another node. If the network has been restarted, give \
              --restarts-in. If the node is your own, and runs version 0.1.0 or lacks seals, give --unproved-serial",
         )?;
         let last = motions.latest.get(firm).map_or(0, |it| it.edit.serial);
-        Ok((last.saturating_add(1), Some(motions.decisions)))
+        Ok((last.saturating_add(1), Some(motions.decisions), as_of))
     }
 
     fn change(&self, firm: &str, map: &TrustMap, rulebook: &Rulebook) -> Result<Change> {

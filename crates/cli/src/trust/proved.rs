@@ -24,11 +24,13 @@ pub struct Proved {
 
 impl Proved {
     /// Waits for a ledger that closes after now. An older one would let the node hide a change, and so bring back a key that
-    /// has just been replaced.
+    /// has just been replaced. This machine's clock may be slow, so it is also no earlier than ledger `since`, from which the
+    /// edit takes its serial.
     pub async fn read(
         node: &Client,
         network: Hash,
         firm: &str,
+        since: u64,
         restarts_in: &Path,
     ) -> Result<Proved> {
         let (began, began_ms) = (Instant::now(), now_ms());
@@ -42,7 +44,8 @@ impl Proved {
                  If the network has been restarted, give --restarts-in",
             )?;
             let roster = &verifier.newest().roster;
-            if sealed.header.close_time_ms >= began_ms && sealed.header.trust_map == roster.hash() {
+            let is_new = sealed.header.close_time_ms >= began_ms && sealed.header.sequence >= since;
+            if is_new && sealed.header.trust_map == roster.hash() {
                 return Ok(Proved {
                     map: roster.map().clone(),
                     rulebook: sealed.rulebook,
@@ -57,8 +60,8 @@ impl Proved {
     }
 }
 
-/// Each firm's latest edit and the firms' last decision, as of some ledger. An old one can only make a new edit void.
-pub async fn motions(node: &Client, network: Hash, restarts_in: &Path) -> Result<Motions> {
+/// Each firm's latest edit and the firms' last decision, and the ledger that they are as of. An old one can only make a new edit void.
+pub async fn motions(node: &Client, network: Hash, restarts_in: &Path) -> Result<(Motions, u64)> {
     // Any quorum convinces a reader who names no firm. The firm's own may be the very thing that has failed.
     let mut first = Follower::from_genesis(&genesis_of(node, network).await?, "");
     first.restarts = restarts::installed(restarts_in, &network)?;
@@ -83,11 +86,10 @@ pub async fn motions(node: &Client, network: Hash, restarts_in: &Path) -> Result
     let sealed = sealed.await?;
     // The genesis has no seals, and no edits.
     if sealed.header.sequence == 0 {
-        return Ok(Motions::default());
+        return Ok((Motions::default(), 0));
     }
-    sealed
-        .open()
-        .context("its edits are not those of its ledger")
+    let motions = (sealed.open()).context("its edits are not those of its ledger")?;
+    Ok((motions, sealed.header.sequence))
 }
 
 async fn genesis_of(node: &Client, network: Hash) -> Result<Genesis> {
