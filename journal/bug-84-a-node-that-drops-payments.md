@@ -1,5 +1,7 @@
 # Bug 84: a node that dropped payments cost each of a gateway's 3.7 s
 
+**Mended where the network confirms quickly, and open where it does not:** see [the last part](#what-is-still-open).
+
 **How it showed.** The first of `nodes` answered `pending` to every payment, and dropped it. Each waited to be sent again.
 
 **The cause.** A node became the favourite by saying that it took payments on, and nothing took that back.
@@ -32,3 +34,18 @@ network is more than half a second. No gateway can spare them that without copyi
 
 **Attempts that failed.** Two probes a second, and one for every 32 payments. In the model, a gateway with ten payments a second used up its savings, and a payment
 then waited 600 ms. Sending every payment to two nodes was not tried, since it would double what the network carries.
+
+## A node that drops only some
+
+The favourite lost its place only if one posting left more of its payments behind than it got through. A node that dropped one in ten kept it for good, so the cost was not paid "once", as the guide says.
+Now each payment that is left behind is a debt, which a hundred that get through pay off, and a debt of more than eight costs the place. `a_node_that_drops_only_some_payments_loses_its_place_too` failed before, and passes.
+A node that drops under one in a hundred still keeps its place. An honest one that is overtaken by 0.2 s that often now loses it.
+
+## What is still open
+
+The guide said that a lying node costs under half a second, and the finding holds it to that for payments. Where a confirmation takes a second, a payment that is dropped and is no probe costs over a second more.
+`on_a_slow_network_too_it_costs_under_half_a_second` is expected to fail.
+
+**Why we know no fix.** To cost under half a second, a payment must reach an honest node within half a second of being sent. Take two runs on a network that confirms in a second: in one the favourite is honest, and in the other it drops
+that payment. For the first second the gateway sees the same in both, since a node says `pending` only of what it was given itself. So it must send the copy in both, and so for every payment. That doubles what the network checks and
+carries, which would cost far more than it saves. A node could instead say whether it has seen a payment in a peer's batch, but that needs an index of all open batches, and a question for each payment.

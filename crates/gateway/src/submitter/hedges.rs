@@ -17,6 +17,11 @@ const PROBE_TIME: Duration = Duration::from_millis(200);
 const MOST_SAVED_PROBES: u32 = 8;
 /// The outbox has sent a payment again several times by then.
 const FORGOTTEN: Duration = Duration::from_secs(8);
+/// It takes this many payments that the favourite gets through to make up for one that it has left behind. So a node that
+/// drops enough to show in the p99 falls ever further into debt.
+const DEBT_OF_A_DROP: usize = 100;
+/// What a favourite may owe and keep its place. An honest node loses a request now and then.
+const MOST_DEBT: usize = 8 * DEBT_OF_A_DROP;
 
 struct Sent {
     id: Hash,
@@ -35,6 +40,8 @@ pub struct Hedges {
     /// In units of [`PROBE_TIME`], as of `earned_at`.
     saved: Duration,
     earned_at: Instant,
+    /// The favourite, and what it owes for the payments that it has left behind.
+    debt: (usize, usize),
 }
 
 impl Hedges {
@@ -43,6 +50,7 @@ impl Hedges {
             waiting: VecDeque::new(),
             saved: MOST_SAVED_PROBES * PROBE_TIME,
             earned_at: now,
+            debt: (0, 0),
         }
     }
 
@@ -104,7 +112,15 @@ impl Hedges {
         let is_overtaken = |sent: &Sent| Some(sent.at) <= overtaken_until;
         let favourites = |sent: &&Sent| !sent.is_copied && sent.node == favourite;
         let left_behind = self.waiting.iter().filter(favourites);
-        let has_lost = left_behind.filter(|sent| is_overtaken(sent)).count() > unaided;
+        let left_behind = left_behind.filter(|sent| is_overtaken(sent)).count();
+        let owed = if self.debt.0 == favourite {
+            self.debt.1
+        } else {
+            0
+        };
+        let owed = (owed + DEBT_OF_A_DROP * left_behind).saturating_sub(unaided);
+        let has_lost = left_behind > unaided || owed > MOST_DEBT;
+        self.debt = (favourite, if has_lost { 0 } else { owed });
         let due = self.waiting.iter_mut().filter(|sent| {
             !sent.is_copied && (is_overtaken(sent) || (has_lost && sent.node == favourite))
         });
@@ -131,10 +147,15 @@ mod tests {
     /// ago. Node 0 holds each payment for `held_ms` first. Returns the longest wait, the share that was copied in
     /// percent, and the last favourite.
     fn play(gap_ms: u64, network_ms: u64, held_ms: u64) -> (u64, u64, usize) {
+        play_where(gap_ms, network_ms, |_| held_ms)
+    }
+
+    /// How long node 0 holds a payment depends on when that was sent.
+    fn play_where(gap_ms: u64, network_ms: u64, held_ms: impl Fn(u64) -> u64) -> (u64, u64, usize) {
         let (began, key) = (Instant::now(), SecretKey::from_seed([1; 32]));
         let (mut hedges, mut favourite) = (Hedges::new(began), 0);
         let id_of = |ms: u64| Hash(std::array::from_fn(|place| ms.to_le_bytes()[place % 8]));
-        let delay_ms = |node| network_ms + if node == 0 { held_ms } else { 0 };
+        let delay_ms = |node, ms| network_ms + if node == 0 { held_ms(ms) } else { 0 };
         // When each is applied, by when it was sent, which it also carries as its expiry.
         let mut due = BTreeMap::<u64, u64>::new();
         let (mut longest_ms, mut copied) = (0, 0);
@@ -153,7 +174,7 @@ mod tests {
                 };
                 let payment = draft.sign(&Hash::default(), &[&key]).unwrap();
                 hedges.note_sent(id_of(ms), payment, favourite, now);
-                due.insert(ms, ms + delay_ms(favourite));
+                due.insert(ms, ms + delay_ms(favourite, ms));
             }
             let mut copies = hedges.probes(now);
             if ms % 50 == 0 {
@@ -166,7 +187,7 @@ mod tests {
             }
             for (node, payment) in copies {
                 let due_ms = due.entry(payment.view().expiry_ms());
-                due_ms.and_modify(|due_ms| *due_ms = (*due_ms).min(ms + delay_ms(node ^ 1)));
+                due_ms.and_modify(|due_ms| *due_ms = (*due_ms).min(ms + delay_ms(node ^ 1, ms)));
                 copied += 1;
             }
         }
@@ -192,6 +213,23 @@ mod tests {
         let (longest_ms, _, favourite) = play(5, 1_000, 60_000);
         assert!(longest_ms < 2 * 1_000 + 500, "{longest_ms} ms");
         assert_eq!(favourite, 1);
+    }
+
+    #[test]
+    fn a_node_that_drops_only_some_payments_loses_its_place_too() {
+        for one_in in [3, 10, 50] {
+            let held_ms = |ms| if ms % (5 * one_in) == 0 { 60_000 } else { 0 };
+            let (.., favourite) = play_where(5, 1_000, held_ms);
+            assert_eq!(favourite, 1, "it dropped one in {one_in}");
+        }
+    }
+
+    /// Until a copy has been confirmed, a drop looks like a slow network.
+    #[test]
+    #[should_panic(expected = "on top of the network's")] // Expected to fail: bug 84.
+    fn on_a_slow_network_too_it_costs_under_half_a_second() {
+        let extra_ms = play(5, 1_000, 60_000).0 - 1_000;
+        assert!(extra_ms < 500, "{extra_ms} ms on top of the network's");
     }
 
     #[test]
