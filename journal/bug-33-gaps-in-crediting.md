@@ -34,5 +34,22 @@ books, or slow, the output was left out for good. Now all nodes must say so, or 
 `a_liar_cannot_have_outputs_of_the_genesis_left_out_while_an_honest_node_lags` failed before and passes now. The cost: if lost books did spend it, a node is down
 and no other has the indexes, that customer's history waits until the node is back or a rescan has run.
 
-**Two delays that were found by reading, and have no test.** If one of a gateway's nodes is down, and no other can show the payment that spent an output of the genesis, that output stays undecided until the node is back.
-They are taken 64 at a time, so that many of them hold up the rest. And a node that serves a history slowly can hold up each look for a foreign payment for 30 s.
+## What those mends had left
+
+Four of their limits broke a promise or the finding. The tests are in `the_past_needs_no_rescan.rs`, and each failed before its mend.
+
+| Limit | Mend | Test |
+| --- | --- | --- |
+| If all of `nodes` lied, as a gateway's only node can, an output was left out for good. A lying node may only delay a credit | Only other holders of the seed can have spent it. So the nodes' word counts only beside a sign of those: a payment that the customer's key signed, or an alarm that the books were restored. Otherwise the gateway keeps asking | `a_gateways_only_node_can_delay_…` |
+| With such a sign, one liar could have a spent output credited if the honest nodes had no indexes | Such books decide only if no node contradicts the others, or the signed payment has that very input | `restored_books_decide_on_an_output_…` |
+| 64 undecided outputs held up all others, for as long as a node was down | Each round goes through all of them | `outputs_of_the_genesis_that_are_in_dispute_…` |
+| If no node gave the chunks in the first 6 s, a payment that needed their outputs was refused for good, and those then appeared behind a reader's cursor | Until the last chunk is read, a payment that lacks money waits, and so does each history | `until_the_genesis_has_been_read_…` |
+
+The second rule also mends the reverse, which was found by reading: any one foreign payment let a liar have all of that customer's outputs left out. A unit test in `past.rs` has that rule, but no test has real nodes show such a payment.
+
+**What that cost.** New books give no `insufficient_funds` and no history until they have read the genesis, which takes longer the more outputs it has. A customer whose output is in dispute gets neither until the nodes agree, or a rescan from
+the genesis has run. The log names the first such customer. While 2,000 outputs are in dispute, that holds for every customer.
+
+**What is left, and why it breaks no promise.** The gateway's promises assume that no other books have had its seed. No output of a customer can then be spent unknown to it, and each is credited. Where other books have, no header proves
+that an output is unspent. So a spent one is still credited if only liars answer, or if the books have no sign of the others at all, and an unspent one is left out if the books have a sign and all nodes lie. Reconciliation shows either.
+Books that have no sign are [bug 24](bug-24-a-restored-image-pays-again.md). A node that serves a history slowly can hold up a round for 30 s, which is a delay, and so within the promise.

@@ -33,7 +33,19 @@ count SQLite's steps. Both failed before and pass now.
 
 **What it cost.** The first start builds that index anew. Holding or refusing a credit writes its outputs once more. An order that lacks free money makes one more query.
 A customer who would have enough only with over 127 outputs that are still being screened now gets `insufficient_funds`, as with a held credit, and not `too_fragmented`.
-To tell those two refusals apart, the gateway still adds up all the *cleared* outputs of a customer who has over 127.
 
 **Attempts that failed.** None was run. A partial index of the cleared outputs would pass the first test only: an order that waits for its customer's change would
 still read all the dust that is held.
+
+## Dust that is cleared
+
+To tell `too_fragmented` from `insufficient_funds`, the gateway still added up all of a customer's cleared outputs under the lock for signing. Whoever had sent itself dust could so hold up every other payment, by ordering too much.
+
+**The fix.** No more than 1,024 are added up under the lock. If that does not settle it, nothing is decided. The request adds up the rest on a connection for reading, and is tried again with that sum, which serves once and only chooses between the two refusals.
+
+**The tests.** `other_orders_do_not_wait_for_a_customers_cleared_dust_to_be_added_up` counted 241,289 steps beside 10,000 outputs and 40,039 beside 1,250 before, and passes now. The test after it, and `books.test.js` on both databases, want the true refusals.
+
+**What it cost.** Such a refusal takes one more transaction.
+
+**The other limits break no promise.** A flood whose ledger no node holds is delayed and not lost, and a gateway needs such a node for any ledger that it has missed. And `insufficient_funds` is true of a customer whose money
+is still being screened, since that cannot be spent or merged yet.

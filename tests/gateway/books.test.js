@@ -96,6 +96,9 @@ for (const kind of Object.keys(COLUMNS)) {
       const credits = (kind) => [...firm.receiver.events.values()].filter(({ type, data }) => type === `${kind}.received` && data.customer === "eve");
       await eventually("each is reported", () => credits("deposit").length === count && credits("transfer").length === 1);
       assert.equal((await firm.reconcile()).exitCode, 0);
+      // Her outputs are too many to be added up while other orders wait.
+      const refusal = async (amount) => (await firm.settle("/v1/payments", { from: "eve", to: "fay", amount, asset: "USD" })).code;
+      assert.deepEqual([await refusal("251"), await refusal("251.01")], ["too_fragmented", "insufficient_funds"]);
     });
 
     test("an asset with 18 decimals is exact up to the largest supply, and so are totals beyond it", async () => {

@@ -30,6 +30,7 @@ struct Job {
 
 #[derive(Clone)]
 pub struct Intake {
+    books: Arc<Books>,
     jobs: mpsc::Sender<Job>,
     feed: Feed,
     webhooks: Option<Arc<Webhooks>>,
@@ -45,6 +46,12 @@ impl Intake {
         metrics: Arc<Metrics>,
     ) -> (Intake, impl Future<Output = Infallible>) {
         let (jobs, mut queue) = mpsc::channel(MAX_QUEUE);
+        let intake = Intake {
+            books: books.clone(),
+            jobs,
+            feed,
+            webhooks,
+        };
         let work = async move {
             let mut batch = Vec::new();
             while queue.recv_many(&mut batch, MAX_BATCH).await > 0 {
@@ -52,27 +59,28 @@ impl Intake {
             }
             std::future::pending().await
         };
-        (
-            Intake {
-                jobs,
-                feed,
-                webhooks,
-            },
-            work,
-        )
+        (intake, work)
     }
 
     /// An order that is blocked is tried again after each ledger, for as long as `patience` lasts. One that must be
     /// screened is tried again with the answer, which no transaction waits for.
     pub async fn decide(&self, order: Order, patience: Duration) -> Result<Decision, ApiError> {
         let (order, deadline) = (Arc::new(order), Instant::now() + patience);
-        let mut had_to_wait = false;
+        let (mut had_to_wait, mut has_counted) = (false, false);
         loop {
             let mut postings = self.feed.subscribe();
             match self.try_once(order.clone(), had_to_wait).await? {
                 Decision::Blocked if Instant::now() < deadline => had_to_wait = true,
                 Decision::Unscreened(proposal) => {
                     self.screen(&order, *proposal).await;
+                    continue;
+                }
+                Decision::Uncounted(_) if has_counted && Instant::now() >= deadline => {
+                    return Ok(Decision::Blocked);
+                }
+                Decision::Uncounted(account) => {
+                    self.books.add_up(account).await?;
+                    has_counted = true;
                     continue;
                 }
                 decision => return Ok(decision),

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -31,6 +31,9 @@ const PAGE: u32 = 1_000;
 /// Pages of different ledgers may have more owners between them than any one list.
 const MOST_LISTED: usize = 2 * MAX_FROZEN_OWNERS;
 
+/// The nodes are asked again every second, and the log needs to hear of it only once.
+static DISPUTED: Once = Once::new();
+
 type Result<T> = std::result::Result<T, SetupError>;
 type FrozenLists = BTreeMap<AssetId, BTreeSet<PublicKey>>;
 type ListHashes = BTreeMap<AssetId, Hash>;
@@ -42,6 +45,33 @@ enum Step {
     NoneLeft,
     /// No node helped.
     Stuck,
+}
+
+/// A payment that a customer's key has signed, and the books have not made.
+struct Foreign {
+    id: Hash,
+    /// Those that the key has signed for.
+    inputs: Vec<u64>,
+}
+
+/// What the nodes say of an output of the genesis. An honest one may be down, slow or behind.
+#[derive(Default)]
+struct Word {
+    some_say_unspent: bool,
+    some_say_spent: bool,
+    all_say_spent: bool,
+}
+
+impl Word {
+    /// Only other holders of the seed can have spent it. So without a sign of those, no number of nodes can have it left
+    /// out. With one, their word counts if they agree.
+    fn is_spent(&self, number: u64, foreign: Option<&Foreign>, is_in_doubt: bool) -> Option<bool> {
+        if !self.some_say_spent || foreign.is_none() && !is_in_doubt {
+            return self.some_say_unspent.then_some(false);
+        }
+        let spends_it = |payment: &Foreign| payment.inputs.contains(&number);
+        (self.all_say_spent || foreign.is_some_and(spends_it)).then_some(true)
+    }
 }
 
 pub struct Past {
@@ -86,13 +116,14 @@ impl Past {
         let Some(foreign) = self.foreign_payment(&customer).await else {
             return Ok(Step::Stuck);
         };
+        let foreign = foreign.map(|payment| payment.id);
         self.books.note_examined(&customer, foreign).await?;
         Ok(Step::Taken)
     }
 
     /// A payment that the customer's key has signed and the books have not made, unless no node answers. The signature is
     /// checked, so no node can make one up.
-    async fn foreign_payment(&self, customer: &str) -> Option<Option<Hash>> {
+    async fn foreign_payment(&self, customer: &str) -> Option<Option<Foreign>> {
         let ask = |node| timeout(DOWNLOAD_TIME, self.foreign_payment_at(node, customer));
         let (mut answers, mut found) = (
             FuturesUnordered::from_iter(self.nodes.iter().map(ask)),
@@ -100,7 +131,7 @@ impl Past {
         );
         while let Some(answer) = answers.next().await {
             match answer {
-                Ok(Some(Some(id))) => return Some(Some(id)),
+                Ok(Some(Some(payment))) => return Some(Some(payment)),
                 Ok(Some(None)) => found = Some(None),
                 Ok(None) | Err(_) => {}
             }
@@ -108,7 +139,7 @@ impl Past {
         found
     }
 
-    async fn foreign_payment_at(&self, node: &Client, customer: &str) -> Option<Option<Hash>> {
+    async fn foreign_payment_at(&self, node: &Client, customer: &str) -> Option<Option<Foreign>> {
         let network = self.books.network();
         for address in self.books.seeds().addresses(customer) {
             for (ledger, id) in last_spends(node, &address).await? {
@@ -116,36 +147,33 @@ impl Past {
                     continue;
                 }
                 let ledger = timeout(ANSWER_TIME, node.ledger(ledger)).await.ok()?.ok()?;
-                let is_proved = ledger.applied().any(|(payment, _)| {
+                let proof = ledger.applied().find(|(payment, _)| {
                     payment.lists_signer(&address)
                         && payment.id(&network) == id
                         && payment.is_signed(&id)
                 });
-                return Some(is_proved.then_some(id));
+                let inputs = proof.map(|(payment, _)| payment.inputs_of(address).collect());
+                return Some(inputs.map(|inputs| Foreign { id, inputs }));
             }
         }
         Some(None)
     }
 
-    /// Credits some outputs of the genesis, or else reads its next chunk.
+    /// Credits the claimed outputs of the genesis that can be decided, or else reads its next chunk.
     async fn inherit(&self) -> Result<Step> {
-        let claimed = self.books.claimed_first_outputs().await?;
-        let mut step = Step::NoneLeft;
-        if !claimed.is_empty() {
-            let ledger = self.books.progress().await?.ledger;
-            let verdicts = join_all(claimed.iter().map(|row| self.is_spent(row, ledger))).await;
-            let (mut unspent, mut spent) = (Vec::new(), Vec::new());
-            for (row, is_spent) in claimed.into_iter().zip(verdicts) {
-                match is_spent {
-                    Some(false) => unspent.push(row),
-                    Some(true) => spent.push(row.number),
-                    None => step = Step::Stuck,
-                }
+        let (mut step, mut first) = (Step::NoneLeft, 0);
+        loop {
+            let claimed = self.books.claimed_first_outputs(first).await?;
+            let Some(last) = claimed.last() else { break };
+            first = last.number + 1;
+            if self.settle(claimed).await? {
+                step = Step::Taken;
+            } else if step == Step::NoneLeft {
+                step = Step::Stuck;
             }
-            if !(unspent.is_empty() && spent.is_empty()) {
-                self.books.settle_first_outputs(unspent, spent).await?;
-                return Ok(Step::Taken);
-            }
+        }
+        if step == Step::Taken {
+            return Ok(step);
         }
         let Some(index) = self.books.unread_chunk().await? else {
             return Ok(step);
@@ -166,30 +194,64 @@ impl Past {
         Ok(Step::Taken)
     }
 
-    /// Whether an output was spent in the ledgers up to the books' `ledger`, or since. Only other holders of the seed can
-    /// have done that, so unless all nodes say so, one must show their signature. An honest node may be slow, or lag.
-    async fn is_spent(&self, row: &OutputRow, ledger: u64) -> Option<bool> {
-        if ledger == 0 {
-            return Some(false);
+    /// Returns whether any of them could be decided.
+    async fn settle(&self, claimed: Vec<OutputRow>) -> Result<bool> {
+        let ledger = self.books.progress().await?.ledger;
+        let credited = self.books.credited_first_outputs(&claimed).await?;
+        let (done, claimed): (Vec<_>, Vec<_>) =
+            (claimed.into_iter()).partition(|row| credited.contains(&row.number));
+        let words = join_all(claimed.iter().map(|row| self.word_on(row, ledger))).await;
+        let disputed = (claimed.iter().zip(&words)).filter(|(_, word)| word.some_say_spent);
+        let owners = BTreeSet::from_iter(disputed.map(|(row, _)| row.customer.clone()));
+        let found = join_all(owners.iter().map(|id| self.foreign_payment(id))).await;
+        let foreign = BTreeMap::from_iter(owners.into_iter().zip(found));
+        let is_in_doubt = self.books.are_in_doubt().await?;
+
+        let (mut unspent, mut spent) = (done, Vec::new());
+        for (row, word) in claimed.into_iter().zip(words) {
+            let foreign = foreign
+                .get(&row.customer)
+                .and_then(|it| it.as_ref()?.as_ref());
+            match word.is_spent(row.number, foreign, is_in_doubt) {
+                Some(false) => unspent.push(row),
+                Some(true) => spent.push(row.number),
+                None if word.some_say_spent => DISPUTED.call_once(|| {
+                    tracing::warn!(
+                        customer = row.customer,
+                        output = row.number,
+                        "a node says that an output of the genesis is spent, and none proves it, so its customer waits; \
+                         list an honest node with indexes, or run `trellis gateway rescan`"
+                    )
+                }),
+                None => {}
+            }
         }
-        let ask = |node| timeout(ANSWER_TIME, Client::output(node, row.number));
-        let replies = join_all(self.nodes.iter().map(ask)).await;
-        let (mut say_spent, mut is_unspent) = (0, false);
-        for reply in replies.into_iter().flatten().flatten() {
-            say_spent += usize::from(reply.status == OutputStatus::Spent);
-            is_unspent |=
-                matches!(reply.status, OutputStatus::Unspent { .. }) && reply.as_of >= ledger;
+        if unspent.is_empty() && spent.is_empty() {
+            return Ok(false);
         }
-        let is_proved = async || {
-            self.foreign_payment(&row.customer)
-                .await
-                .flatten()
-                .is_some()
+        self.books.settle_first_outputs(unspent, spent).await?;
+        Ok(true)
+    }
+
+    /// `ledger` is the books' own.
+    async fn word_on(&self, row: &OutputRow, ledger: u64) -> Word {
+        let mut word = Word {
+            some_say_unspent: ledger == 0,
+            ..Word::default()
         };
-        if say_spent == self.nodes.len() || (say_spent > 0 && is_proved().await) {
-            return Some(true);
+        if ledger > 0 {
+            let ask = |node| timeout(ANSWER_TIME, Client::output(node, row.number));
+            let replies = join_all(self.nodes.iter().map(ask)).await;
+            let mut say_spent = 0;
+            for reply in replies.into_iter().flatten().flatten() {
+                say_spent += usize::from(reply.status == OutputStatus::Spent);
+                word.some_say_unspent |=
+                    matches!(reply.status, OutputStatus::Unspent { .. }) && reply.as_of >= ledger;
+            }
+            (word.some_say_spent, word.all_say_spent) =
+                (say_spent > 0, say_spent == self.nodes.len());
         }
-        is_unspent.then_some(false)
+        word
     }
 
     /// Each node is asked by itself, so that a liar holds up no other.
@@ -322,5 +384,24 @@ async fn repeat<F: Future<Output = Result<Step>>>(step: impl Fn() -> F) -> Infal
                 sleep(PAUSE_AFTER_FAILURE).await;
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_foreign_payment_lets_one_node_have_only_its_own_inputs_left_out() {
+        let (id, inputs) = (Hash::default(), vec![3]);
+        let foreign = Some(&Foreign { id, inputs });
+        let word = |all_say_spent: bool| Word {
+            some_say_unspent: !all_say_spent,
+            some_say_spent: true,
+            all_say_spent,
+        };
+        assert_eq!(word(false).is_spent(3, foreign, false), Some(true));
+        assert_eq!(word(false).is_spent(4, foreign, false), None);
+        assert_eq!(word(true).is_spent(4, foreign, false), Some(true));
     }
 }

@@ -2,9 +2,12 @@
 
 use std::collections::{HashMap, HashSet};
 use std::ops::Range;
+use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use trellis_ledger::{AssetId, Output, PublicKey};
 
+use super::Books;
 use super::awaited::Awaited;
 use super::freezes::frozen_among;
 pub use super::rows::Account;
@@ -17,6 +20,10 @@ use crate::money::{Assets, Money};
 pub const MAX_INPUTS: usize = 127;
 /// The most outputs that change is cut into.
 pub const MAX_CHANGE_OUTPUTS: u64 = 8;
+/// No more of an account's outputs are added up while other orders wait.
+const MOST_ADDED_UP: u64 = 1_024;
+/// A sum that no transaction has taken in this time was for an order that has been given up.
+const TOTAL_LIFE: Duration = Duration::from_secs(2);
 
 /// The index of an account's outputs has them in this order, so that dust in one stage costs nothing to those who read
 /// another. It is 2 for those that wait for a person or were refused, which no order reads.
@@ -33,6 +40,8 @@ pub enum Shortage {
     Frozen,
     Insufficient,
     Fragmented,
+    /// It is one of those two, but the outputs are too many to add up under the lock for signing.
+    Uncounted,
     /// The payment or its change would be below this least amount, so no ledger would apply it.
     BelowLeast(u64),
 }
@@ -46,7 +55,7 @@ impl Shortage {
             assets.code(price.asset)
         );
         match self {
-            Shortage::Held => None,
+            Shortage::Held | Shortage::Uncounted => None,
             Shortage::Frozen => Some(ErrorCode::Frozen.because(format!(
                 "the issuer of {} has frozen {customer}", assets.code(price.asset)
             ))),
@@ -117,7 +126,7 @@ pub struct Coins {
     /// Its largest outputs, free or held. Loaded only where the free ones do not cover all that is wanted.
     all: HashMap<Account, Vec<OutputRow>>,
     /// All that it has, where that is more outputs than `all` takes, and those do not cover what is wanted.
-    totals: HashMap<Account, u128>,
+    totals: HashMap<Account, Total>,
     /// Those that lack money, and whose customer may have a bulk deposit that waits to be credited.
     awaiting: HashSet<Account>,
     /// For each account that began with [`MAX_INPUTS`] free outputs, the smallest amount among them.
@@ -141,6 +150,7 @@ struct AssetRow {
 impl Coins {
     /// `wanted` is the total that the transaction may spend of each account.
     pub async fn load(
+        books: &Books,
         session: &mut Session,
         wanted: &HashMap<Account, u128>,
         customers: &HashMap<String, CustomerRow>,
@@ -164,8 +174,11 @@ impl Coins {
             free.get(*account).map_or(0, |rows| sum(rows)) < **total + u128::from(change)
         };
         let short = Vec::from_iter(wanted.iter().filter(is_short).map(|(account, _)| account));
-        let sql = "SELECT 1 FROM deferred UNION ALL SELECT 1 FROM first_outputs WHERE customer IS NOT NULL LIMIT 1";
-        let has_deferred = !short.is_empty() && session.first::<()>(sql, vec![]).await?.is_some();
+        let sql = "SELECT 1 FROM deferred UNION ALL SELECT 1 FROM first_outputs WHERE customer IS NOT NULL
+            UNION ALL SELECT 1 FROM progress WHERE chunks_read < $1 LIMIT 1";
+        let chunks = books.genesis_chunks();
+        let has_deferred =
+            !short.is_empty() && (session.first::<()>(sql, vec![chunks.into()]).await?).is_some();
         let mut all = largest(session, short, FOR_EVER).await?;
         let lacks = |(account, rows): &(&Account, &Vec<OutputRow>)| {
             let change = least.get(&account.asset).copied().unwrap_or(0);
@@ -174,14 +187,14 @@ impl Coins {
         let mut awaiting = HashSet::from_iter(all.iter().filter(lacks).map(|(it, _)| it.clone()));
         if !awaiting.is_empty() {
             // The outputs are read once more after the queue, so a deposit that is credited meanwhile is in one of the two.
-            let awaited = Awaited::load(session, FOR_EVER).await?;
+            let awaited = Awaited::load(session, FOR_EVER, chunks).await?;
             all.extend(largest(session, awaiting.iter().collect(), FOR_EVER).await?);
             awaiting.retain(|account| awaited.may_credit(&account.customer));
         }
         let mut totals = HashMap::new();
         for (account, rows) in &all {
             if rows.len() == MAX_INPUTS && sum(rows) < wanted[account] {
-                totals.insert(account.clone(), total(session, account).await?);
+                totals.insert(account.clone(), books.totals.of(session, account).await?);
             }
         }
         let last = |(account, rows): (&Account, &Vec<OutputRow>)| {
@@ -258,10 +271,13 @@ impl Coins {
         if self.free.get(account).map_or(0, |rows| sum(rows)) >= units + beside {
             return Ok(());
         }
-        let has_enough = (self.totals.get(account)).is_some_and(|total| *total >= units);
+        let total = self.totals.get(account);
+        let has_enough = total.is_some_and(|total| total.units >= units);
+        let may_have_more = total.is_some_and(|total| !total.is_whole);
         Err(match self.all.get(account) {
             _ if self.awaiting.contains(account) => Shortage::Held,
             Some(all) if sum(all) < units && has_enough => Shortage::Fragmented,
+            Some(all) if sum(all) < units && may_have_more => Shortage::Uncounted,
             Some(all) if sum(all) < units => Shortage::Insufficient,
             // If they were not loaded, there was enough until earlier orders of this transaction took it.
             _ => Shortage::Held,
@@ -343,23 +359,61 @@ pub fn sum(rows: &[OutputRow]) -> u128 {
     rows.iter().map(|row| u128::from(row.amount)).sum()
 }
 
-/// Of the outputs that are being screened it counts no more than a payment could spend, since they cannot be merged yet.
-async fn total(session: &mut Session, account: &Account) -> Result<u128> {
+#[derive(Clone, Copy)]
+struct Total {
+    units: u128,
+    /// Otherwise the account has at least that much.
+    is_whole: bool,
+}
+
+/// What accounts with very many outputs came to, when they were added up outside the lock for signing. Each sum serves the
+/// next transaction that needs it. It only chooses between two refusals, so a sum that is a moment old will do.
+#[derive(Default)]
+pub(super) struct Totals(Mutex<HashMap<Account, (Total, Instant)>>);
+
+impl Totals {
+    async fn of(&self, session: &mut Session, account: &Account) -> Result<Total> {
+        let counted = self.0.lock().remove(account);
+        match counted.filter(|(_, at)| at.elapsed() < TOTAL_LIFE) {
+            Some((total, _)) => Ok(total),
+            None => total(session, account, MOST_ADDED_UP).await,
+        }
+    }
+}
+
+impl Books {
+    /// For an order that was [`Shortage::Uncounted`], before it is tried again.
+    pub async fn add_up(&self, account: Account) -> Result<()> {
+        let total = total(&mut self.database.read().await?, &account, i64::MAX as u64).await?;
+        let mut totals = self.totals.0.lock();
+        totals.retain(|_, (_, at)| at.elapsed() < TOTAL_LIFE);
+        totals.insert(account, (total, Instant::now()));
+        Ok(())
+    }
+}
+
+/// It reads up to `most` cleared outputs. Of those that are being screened it counts no more than a payment could spend,
+/// since they cannot be merged yet.
+async fn total(session: &mut Session, account: &Account, most: u64) -> Result<Total> {
     #[derive(sqlx::FromRow)]
-    struct Total {
+    struct Found {
         #[sqlx(try_from = "Cell")]
         units: i128,
+        count: i64,
     }
     let whole = session.sum("true");
     let sql = format!(
-        "SELECT {whole} AS units FROM outputs WHERE customer = $1 AND asset = $2 AND {STAGE} = {CLEARED}"
+        "SELECT {whole} AS units, COUNT(*) AS count
+         FROM (SELECT * FROM outputs WHERE customer = $1 AND asset = $2 AND {STAGE} = {CLEARED} LIMIT $3) AS cleared"
     );
     let (customer, asset) = (account.customer.as_str(), u64::from(account.asset));
-    let found: Total = session
-        .one(&sql, vec![customer.into(), asset.into()])
-        .await?;
+    let params = vec![customer.into(), asset.into(), most.into()];
+    let found: Found = session.one(&sql, params).await?;
     let screened = largest_in(session, vec![account], FOR_EVER, &[SCREENING]).await?;
-    Ok(found.units.unsigned_abs() + sum(&screened[account]))
+    Ok(Total {
+        units: found.units.unsigned_abs() + sum(&screened[account]),
+        is_whole: found.count.unsigned_abs() < most,
+    })
 }
 
 /// For each account, its largest outputs that are free at `time_ms`, largest first.

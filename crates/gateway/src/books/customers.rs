@@ -208,7 +208,7 @@ impl Books {
         );
         while self.awaits_deposit(customer, ledger).await? {
             if Instant::now() >= deadline {
-                return Err(ErrorCode::TryLater.because("bulk deposits are still being credited"));
+                return Err(ErrorCode::TryLater.because("deposits are still being credited"));
             }
             sleep(HISTORY_POLL).await;
         }
@@ -241,7 +241,8 @@ impl Books {
     }
 
     async fn awaits_deposit(&self, customer: &str, ledger: u64) -> Result<bool> {
-        let awaited = Awaited::load(&mut self.database.read().await?, ledger).await?;
+        let mut session = self.database.read().await?;
+        let awaited = Awaited::load(&mut session, ledger, self.genesis_chunks()).await?;
         Ok(awaited.may_credit(customer))
     }
 

@@ -108,6 +108,7 @@ pub struct Books {
     rules: OnceLock<String>,
     audit_log: AuditLog,
     bulk: Bulk,
+    totals: coins::Totals,
 }
 
 /// Whose books a gateway expects to find.
@@ -217,6 +218,7 @@ impl Books {
             decisions_mark,
             fingerprint_file,
             asks_the_beacon: AtomicBool::new(false),
+            totals: Default::default(),
             witness: OnceLock::new(),
             is_unsure: AtomicBool::new(false),
         };

@@ -102,7 +102,7 @@ impl<'a> Batch<'a> {
             precedents: load_precedents(session, orders).await?,
             gate: Gate::load(books, session, orders, &customers, now_ms).await?,
             refunds: Refunds::load(session, orders).await?,
-            coins: Coins::load(session, &wanted, &customers, now_ms).await?,
+            coins: Coins::load(books, session, &wanted, &customers, now_ms).await?,
             customers,
             named: named.into_iter().map(|row| (row.number, row)).collect(),
             leases,
@@ -173,6 +173,7 @@ impl<'a> Batch<'a> {
             Stop::Refused(error) => Decision::Refused(error),
             Stop::Blocked => Decision::Blocked,
             Stop::Unscreened(proposal) => Decision::Unscreened(proposal),
+            Stop::Uncounted(account) => Decision::Uncounted(account),
         })
     }
 
@@ -466,6 +467,9 @@ impl<'a> Batch<'a> {
     }
 
     fn stop_for(&self, shortage: &Shortage, customer: &str, price: Money) -> Stop {
+        if *shortage == Shortage::Uncounted {
+            return Stop::Uncounted(Account::new(customer, price.asset));
+        }
         let refusal = shortage.refusal(&self.books.assets, customer, price);
         refusal.map_or(Stop::Blocked, Stop::Refused)
     }

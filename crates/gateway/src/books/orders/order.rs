@@ -9,7 +9,7 @@ use trellis_client::api::{Address, Amount};
 use trellis_ledger::{AssetId, Freeze, Hash, Output, Payment, PublicKey};
 
 use crate::books::coins::{MAX_CHANGE_OUTPUTS, MAX_INPUTS};
-use crate::books::rows::{CustomerRow, Holder, OutboxRow, PaymentRow, RefusalRow};
+use crate::books::rows::{Account, CustomerRow, Holder, OutboxRow, PaymentRow, RefusalRow};
 use crate::error::{ApiError, ErrorCode};
 use crate::keys::Keys;
 use crate::model::{PaymentKind, Proposal, Screening};
@@ -203,6 +203,8 @@ pub enum Decision {
     Blocked,
     /// Nothing was decided. The screening service must be asked this first.
     Unscreened(Box<Proposal>),
+    /// Nothing was decided. This account must be [added up](crate::books::Books::add_up) first.
+    Uncounted(Account),
 }
 
 /// Why an order leads to no payment.
@@ -210,6 +212,7 @@ pub enum Stop {
     Refused(ApiError),
     Blocked,
     Unscreened(Box<Proposal>),
+    Uncounted(Account),
 }
 
 impl From<ApiError> for Stop {

@@ -12,7 +12,7 @@ use trellis_ledger::{GENESIS_CHUNK_OUTPUTS, Genesis, Output};
 use super::rescan::{FIRST_OUTPUT_NUMBER, entered_first_outputs};
 use super::{Posting, holders_of};
 use crate::books::rows::OutputRow;
-use crate::books::{Books, lock_for_posting};
+use crate::books::{Books, doubts, lock_for_posting};
 use crate::database::{DatabaseError, Result, Session};
 
 const CLAIMED_AT_ONCE: u64 = 64;
@@ -51,11 +51,13 @@ impl Books {
         session.execute(sql, vec![index.into()]).await
     }
 
-    /// Some of those that wait to be credited.
-    pub async fn claimed_first_outputs(&self) -> Result<Vec<OutputRow>> {
-        let sql = "SELECT number, output FROM first_outputs WHERE customer IS NOT NULL ORDER BY number LIMIT $1";
+    /// The next few of those that wait to be credited, by rising number from `first` on.
+    pub async fn claimed_first_outputs(&self, first: u64) -> Result<Vec<OutputRow>> {
+        let sql = "SELECT number, output FROM first_outputs WHERE customer IS NOT NULL AND number >= $2 ORDER BY number LIMIT $1";
         let mut session = self.database.read().await?;
-        let rows: Vec<(i64, String)> = session.query(sql, vec![CLAIMED_AT_ONCE.into()]).await?;
+        let rows: Vec<(i64, String)> = session
+            .query(sql, vec![CLAIMED_AT_ONCE.into(), first.into()])
+            .await?;
         let mut outputs = Vec::new();
         for (number, text) in rows {
             let damaged = |_| DatabaseError::Unexpected("a damaged output of the genesis".into());
@@ -73,6 +75,17 @@ impl Books {
             ))
         };
         Ok(outputs.into_iter().filter_map(to_row).collect())
+    }
+
+    /// The numbers of those that a rescan has credited.
+    pub async fn credited_first_outputs(&self, rows: &[OutputRow]) -> Result<HashSet<u64>> {
+        entered_first_outputs(&mut self.database.read().await?, rows).await
+    }
+
+    /// Whether the books have a sign that other books have had their seed, for which no operator has answered yet.
+    pub async fn are_in_doubt(&self) -> Result<bool> {
+        let doubts = doubts::read(&mut self.database.read().await?).await?;
+        Ok(doubts.doubted_ms.is_some())
     }
 
     /// Credits the `unspent` ones, unless a twin or a rescan has. The `spent` ones are left to a rescan.

@@ -13,9 +13,14 @@ use crate::past::Past;
 
 /// It gives `chunk` as the genesis, and says the same of every output.
 async fn node(chunk: Vec<u8>, is_spent: bool) -> Client {
+    node_where(chunk, if is_spent { u64::MAX } else { 0 }).await
+}
+
+/// It says that the outputs below that number are spent.
+async fn node_where(chunk: Vec<u8>, first_unspent: u64) -> Client {
     let status = async move |Path(number): Path<u64>| {
         let output = (number, output(stranger().public(), USD, 1)).into();
-        let status = if is_spent {
+        let status = if number < first_unspent {
             OutputStatus::Spent
         } else {
             OutputStatus::Unspent { output }
@@ -129,6 +134,81 @@ async fn a_liar_cannot_have_outputs_of_the_genesis_left_out_while_an_honest_node
     fixture.execute("UPDATE progress SET ledger = 99").await;
     fixture.learn_from(nodes).await;
     assert_eq!(fixture.amounts("ann").await, ["70"]);
+}
+
+#[tokio::test]
+async fn a_gateways_only_node_can_delay_outputs_of_the_genesis_but_not_have_them_left_out() {
+    let mut fixture = Fixture::new().await;
+    let chunk = fixture.endow("ann");
+    fixture.post(1, &[]).await;
+    (fixture.learn_from(vec![node(chunk.clone(), true).await])).await;
+    let early = fixture.decide(Order::Pay(pay("rent", 4))).await;
+    assert!(matches!(early, Decision::Blocked), "{early:?}");
+    fixture.learn_from(vec![node(chunk, false).await]).await;
+    assert_eq!(fixture.amounts("ann").await, ["70"]);
+}
+
+/// The nodes have no indexes, so none can show a payment.
+#[tokio::test]
+async fn restored_books_decide_on_an_output_of_the_genesis_only_if_their_nodes_agree() {
+    let mut fixture = Fixture::new().await;
+    let chunk = fixture.endow("ann");
+    fixture.post(1, &[]).await;
+    fixture.books.declare_restore().await.unwrap();
+    let honest = node_where(chunk.clone(), 4).await;
+    let liar = node(chunk, false).await;
+    fixture.learn_from(vec![honest.clone(), liar]).await;
+    assert_eq!(fixture.amounts("ann").await, ["42"]);
+    fixture.learn_from(vec![honest]).await;
+    assert_eq!(fixture.amounts("ann").await, ["42"]);
+    fixture.books.whole_history("ann", None, 9).await.unwrap();
+}
+
+/// One node is down. The other calls the first hundred spent.
+#[tokio::test]
+async fn outputs_of_the_genesis_that_are_in_dispute_hold_up_no_others() {
+    let mut fixture = Fixture::new().await;
+    let owners = [vec!["ann"; 100], vec!["desk"]].concat();
+    let outputs = Vec::from_iter(owners.iter().map(|id| output(fixture.address(id), USD, 7)));
+    let chunk = fixture.books.genesis.fund(&outputs).unwrap();
+    fixture.execute("UPDATE progress SET ledger = 99").await;
+    let down = Client::new("127.0.0.1:1").unwrap();
+    (fixture.learn_from(vec![down, node_where(chunk, 100).await])).await;
+    assert_eq!(fixture.amounts("desk").await, ["7"]);
+}
+
+#[tokio::test]
+async fn until_the_genesis_has_been_read_no_payment_lacks_money_and_no_history_is_whole() {
+    let mut fixture = Fixture::new().await;
+    let chunk = fixture.endow("ann");
+    fixture.post(1, &[]).await;
+    let early = fixture.decide(Order::Pay(pay("rent", 4))).await;
+    assert!(matches!(early, Decision::Blocked), "{early:?}");
+    let history = fixture.books.whole_history("ann", None, 99);
+    let patience = std::time::Duration::from_millis(300);
+    assert!(tokio::time::timeout(patience, history).await.is_err());
+
+    fixture.learn_from(vec![node(chunk, false).await]).await;
+    let history = fixture.books.whole_history("ann", None, 99).await.unwrap();
+    assert_eq!(history.entries.len(), 10);
+    let decision = fixture.decide(Order::Pay(pay("more", 71))).await;
+    assert_eq!(refusal(decision), ErrorCode::InsufficientFunds);
+}
+
+/// The books then spend them, so the nodes' word is true, and no foreign payment will ever bear it out.
+#[tokio::test]
+async fn outputs_that_a_rescan_credited_before_the_genesis_was_read_are_not_waited_for() {
+    let mut fixture = Fixture::new().await;
+    let chunk = fixture.endow("ann");
+    let ledger = fixture.close(1, &[]);
+    let (books, mut rescan) = (&fixture.books, Rescan::after(0));
+    (books.post(std::slice::from_ref(&ledger), None).await).unwrap();
+    books.rescan_genesis(&mut rescan, 0, &chunk).await.unwrap();
+    books.rescan(&mut rescan, ledger).await.unwrap();
+    books.finish_rescan(&rescan).await.unwrap().unwrap();
+    fixture.learn_from(vec![node(chunk, true).await]).await;
+    let history = fixture.books.whole_history("ann", None, 99).await.unwrap();
+    assert_eq!(history.entries.len(), 10);
 }
 
 #[tokio::test]
