@@ -1,6 +1,6 @@
 # Bug 38: one withheld seal on a change of the map kept a new validator out
 
-**Mended.** The rule of the first fix has since been replaced by that of [bug 92](bug-92-fewer-retired-keys-mislead.md), and the last parts of this page say how things stand.
+**Mended, but for [one case](#what-is-still-open).** The rule of the first fix has since been replaced by that of [bug 92](bug-92-fewer-retired-keys-mislead.md), and the last parts of this page say how things stand.
 
 **How it showed.** Of four firms that each need three, one lost its key and replaced it. A liar voted for that ledger and never sealed it. Two seals were all there
 would ever be, so the new validator never got past the change, and the network halted once the liar stopped. No later node or client could have followed it either.
@@ -48,5 +48,18 @@ counted for nothing, since `later_keys.rs` wanted a quorum's seals. It now takes
 
 **The cost.** Two new messages, and `commits` in `MapChange`, so old and new nodes cannot link. Such a change takes some kilobytes more, for good.
 
-**What it assumes.** Some node that lasts got the certificate of the change's slot. A node can also close a slot on its peers' acceptances, so one that is lost for good within that very slot could be the only honest one that had it.
-That was found by reading, and has no test.
+The greedy search breaks no promise. It can only make a reader wait, and only one whose own firm has not yet sealed the change.
+
+## What is still open
+
+The proof of such a change is its commit certificate, so some honest node that lasts must get that. But a node can also close a slot on its peers' acceptances. Say that seven firms each need five, two lie, and one replaces a lost key.
+The liars give their votes to commit to one honest validator alone, whose own copy of the certificate does not get through. The other three are convinced by those three's acceptances, and close the ledger. They ask for the certificate at once.
+If that validator is lost for good just then, the change has four seals and no certificate, and no new node or wallet gets past it until a liar gives its seal.
+
+`a_change_stays_provable_though_the_one_honest_holder_of_its_certificate_is_lost_at_once` is expected to fail, and did at each of twelve seeds. Its control, in which the holder lasts a minute longer, passed at each.
+
+| Idea, none of which was built | |
+| --- | --- |
+| Send the certificate ahead of the acceptance | It makes the case rarer, but the certificate can still be lost |
+| In a slot that may change the map, let only seals convince a node that lacks the certificate | The first honest node to close would then have a quorum whose honest members all hold it. But it changes rule 3, on which validators that are no voters and the ways out of a half installed restart rely for progress. It needs its own case in `proof/no_wedge.py` |
+| Take a quorum's acceptances as a proof too | They sign the same value, and every node that closed on them has them. It needs a new form of `Commit` in the log, the archive, both wallets and the outside check |

@@ -1,5 +1,7 @@
 # Bug 58: nothing bounded how fast one lying firm could fill every disk
 
+**The rate is bounded now. That a liar can fill a disk at that rate is [still open](#what-is-still-open).**
+
 ## How it showed
 
 `max_firm_bytes` bounded a firm's bytes in one ledger, but dozens of ledgers can close in a second, and by default every node keeps them all.
@@ -48,3 +50,14 @@ Afterwards no payment was refused, ledgers took all that came, and no node fetch
 No format changed. A firm can send 95% of `max_firm_bytes` a second, which at the default is 59,000 plain payments, where quick ledgers used to allow more. The highest rate that we have measured, 192,000 a second, was 48,000 for each firm.
 A firm whose own lanes have all failed can hand one validator that rate divided by the number of validators, once ten minutes' worth is used up. Among 130 validators that is 480 plain payments a second for each.
 Speed was not measured. It adds a few look-ups for each batch.
+
+## What is still open
+
+An honest quorum must make progress beside a liar, and a full disk stops a node. By default a node keeps every ledger, so a liar that stays under its ceiling still stops every node that has no budget, if nobody acts in time.
+`a_liar_that_keeps_under_its_ceiling_fills_no_disk` is expected to fail, and its control passes.
+
+**Why no rule can mend it.** Junk can be valid payments among the liar's own addresses, which no node can tell from an honest firm's. Payments cost nothing, and a node must keep each that it has confirmed. So whatever rate honest firms are allowed
+fills a disk of any size. A lower default would only move the day: to let one firm send the peak it must be 1.2 MB a second, which is 100 GB a day. It would also shrink that firm's share of each ledger, so we did not change it.
+
+**What an operator can do.** An archive and a budget bound the log, and the junk rules bound the unspent outputs. The archive still grows. The alert `TrellisDiskFilling` gives six hours' notice, and a liar can be expelled without its consent.
+Fresh credit at a start is 2 s of the ceiling for a firm's lanes, which changes none of this.

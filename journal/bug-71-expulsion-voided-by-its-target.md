@@ -29,6 +29,9 @@ The test with real processes was seen to fail when the command sends no signatur
 **Its limits.** A motion in the old form, which only 0.1.0 needs, keeps the old rule. A signer that a refused motion needs can, by replacing its key within the ten minutes, keep that motion
 open to other signatures until it expires. No ledger can tell that from the early trick. Such a motion still needs a quorum's signatures and the safety check, and its sponsor's next edit ends it.
 
+Neither limit breaks a promise. The signers choose the form, and the command drafts the old one only through a node of 0.1.0, which cannot link with an upgraded network, and only with `--unproved-serial`. A file from before the upgrade is drafted anew, as the
+changelog says. And a motion that is kept open can take effect only once, with the keys that it needs, before the expiry that they signed, and if it is safe then. Whoever holds a signed file can already wait as long before sending it.
+
 **The tests.** `a_firm_cannot_void_its_own_expulsion_by_signing_it` in the simulator, `no_signer_can_void_a_vote` in the ledger's tests,
 `tests/wallets/a_motion_outlasts_its_opponent.test.js` with real processes, and the vectors' `more_approvals` and `precedents`, which the outside check replays.
 

@@ -14,6 +14,6 @@ that came later does not count, since decisions before it may have no mark. The 
 
 **What it cost.** One small query for each refusal and change, with a beacon.
 
-**What is left.** If the least amount is raised and lowered again, both after the image was made, and the lost gateway never ran after the
-second motion, decisions between the two have no mark. A frozen beacon is not treated in this way, since a thaw would make that gap common: its
+**A least amount that is raised and lowered again** after the image was made leaves the decisions between the two motions without a mark. That has since been mended with bug 24: any change of the rules that a
+gateway posts while it waits for the beacon raises an alarm. The test is "speaks for no books if a least amount has come and gone meanwhile". A frozen beacon is not treated as one without money, since a thaw would make that gap common: its
 firm's answers wait until it is thawed, or is given another asset.

@@ -296,3 +296,7 @@ Tests that were only added to, or that only follow a changed interface with the 
 | `a_validator_that_trails_votes_again_as_soon_as_the_network_needs_it` | Its second half moved into a function, which a new test shares. | The seeds, the 60 s and the bound of 5 s are the same. | A reader who did not write it: as strict. The lines moved unchanged. |
 | `new_payments_do_not_wait_for_the_backlog_of_a_blackout_…` (bug 103) | Its body moved into a function that takes the seed, which a new marked test shares. For a time it also lost its bound on the backlog, which a change to the system had made fail. | Its seed, workload and bounds are the same again. | A reader who did not write it: without that bound it was looser, and no permitted replacement. The change to the system was undone, and the bound is back. |
 | The gateway tests' restore of a PostgreSQL dump | It is made again, up to five times, if PostgreSQL undoes it to end a deadlock with a running gateway. | That failed `restores.test.js` once, before its fault had happened. The restore is one transaction, and no assertion or other error is excused. | A reader who did not write it: as strict. An attempt that is undone leaves nothing, the fault still happens once beside the running gateway, and a sixth deadlock or any other error fails the test. |
+| `node` in `the_past_needs_no_rescan.rs`, and `play` in `hedges.rs` (bugs 33 and 84) | Each now calls a more general helper, which new tests share. | The old tests get the same node and the same model. | Not yet |
+| "bulk deposits that wait are each credited once…" in `books.test.js` (bug 85) | It ends with two more orders, and wants their exact refusals. | Stricter. | Not yet |
+| "cannot bring back a key that was just replaced…", and the slow clock of `a_slow_clock_does_not_stop_a_wallet.test.js` (bug 15) | Each moved into a function, which a new test shares. | No lie, assertion or offset changed. | Not yet |
+| The simulator's topics (bug 38) | A node can be deaf to votes to commit alone. | No drawn run uses it. | Not yet |

@@ -115,6 +115,8 @@ pub enum Topic {
     Proposals,
     PrepareVotes,
     CommitVotes,
+    /// The same, but acceptances and certificates get through.
+    CommitVotesAlone,
     AcceptedCommits,
     Seals,
     RecoveryResponses,
@@ -148,6 +150,9 @@ impl Topic {
             | (Topic::Seals, Message::Closed { .. } | Message::Seals { .. })
             | (Topic::RecoveryResponses, Message::RecoveryResponse(_))
             | (Topic::History, Message::HistoryReply(_)) => true,
+            (Topic::CommitVotesAlone, Message::Statement(said)) => {
+                said.statement.kind() == Kind::Commit
+            }
             (Topic::Slot(slot), Message::Statement(said)) => said.slot == slot,
             (Topic::Slot(slot), Message::Certificate { slot: its, .. }) => *its == slot,
             (Topic::CertificatesUpTo(last), Message::Certificate { slot, .. }) => *slot <= last,

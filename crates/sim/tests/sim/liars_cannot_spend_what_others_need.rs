@@ -10,7 +10,7 @@ use trellis_replica::{Envelope, Message, RecoveryResponse};
 use trellis_scp::{Ballot, Statement, Value};
 use trellis_sim::liars::Lie;
 use trellis_sim::network::test_key;
-use trellis_sim::{Broken, Graph, Plan, World};
+use trellis_sim::{Broken, Fault, Graph, Plan, World};
 
 use crate::stage::{Scene, WINDOW, never_resting, nodes, play, spaced, with_liars};
 
@@ -323,6 +323,42 @@ fn quicker_ledgers_let_a_firm_store_no_more_junk_than_its_ceiling_in_a_second() 
         );
         Ok(())
     });
+}
+
+/// The honest nodes have neither an archive nor a budget, and their disks have room for twenty seconds at the ceiling.
+/// For forty seconds, the liar sends five batches a second, each with that many payments of junk.
+fn assert_the_disks_last(junk_payments: usize) {
+    let plan = Plan {
+        payment_gap_ms: None,
+        large_files: true,
+        ..spaced(plan(), 1_000)
+    };
+    let room = 20 * plan.charter.max_firm_bytes;
+    play(plan, |world| {
+        for machine in HONEST {
+            world.begin(Fault::FullDisk { machine, room });
+        }
+        for number in 0..200 {
+            let batch = junk(world, LIARS[0], number, junk_payments);
+            world.forge(LIARS[0], &HONEST, Message::Batch(batch));
+            world.run_for(200)?;
+            let have_room = HONEST.iter().all(|at| world.replica(*at).is_some());
+            assert!(have_room, "one firm's junk has filled a disk");
+        }
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "has filled a disk")] // Expected to fail: bug 58.
+fn a_liar_that_keeps_under_its_ceiling_fills_no_disk() {
+    assert_the_disks_last(16);
+}
+
+/// The control.
+#[test]
+fn those_disks_last_beside_a_firm_that_sends_little() {
+    assert_the_disks_last(1);
 }
 
 fn send_bad_signature(world: &mut World, number: u64) {
