@@ -15,7 +15,7 @@ failed before, and pass now. The narrower race, after an orderly stop, did not s
 
 **The cost.** Two syncs for each group of writes, in place of one. Lines have a third element, which 0.1.0 passes over, but a journal to
 which 0.1.0 then adds lines is refused. Lines that 0.1.0 wrote have no checksum. A program of 0.1.0 does not see the new lock.
-`BrowserJournal` is unchanged, and cannot tell if the browser has cleared its storage.
+`BrowserJournal` is unchanged, and cannot tell if the browser has cleared its storage. That breaks no promise, which is for crashes and false answers: no wallet can tell a journal that is wholly gone from a new one.
 
 **A second way to two holders.** If the journal's path was a link to a file that did not exist yet, the first program locked the link's name, and
 every later one the file's. The file is now made before its real path is looked up. The last test of `sdk/test/journal.test.ts` failed before that.

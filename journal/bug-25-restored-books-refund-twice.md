@@ -33,3 +33,11 @@ refunds between real gateways, with a desk and without.
 **What that cost.** 98 bytes or so and one more signature on those refunds. A desk now signs third if need be. One of 0.1.0 refuses, and the
 refund expires; it can then be made without an exchange. A refund that 0.1.0 made under a later seed has no second signer, and is found only
 with that seed.
+
+## What is still open
+
+That last case can refund twice. It takes a refund that 0.1.0 made under a later seed, a restore from before that seed without its file, and no sweep since, for a sweep would make `resume` ask for the seed.
+`so_is_such_a_refund_that_version_0_1_0_made` is expected to fail.
+
+**No fix exists.** To books without the seed, that refund is a payment from an unknown address with the remittance's reference and amount. A stranger can make the very same, as `a_stranger_who_copies_a_reference_and_its_amount_…` does.
+Whatever the books do is wrong in one of the two cases. The first fix took the other side, and so let anyone use up any refund at no cost. This side needs an operator who leaves out a seed, against the guide.

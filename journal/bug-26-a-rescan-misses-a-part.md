@@ -10,5 +10,16 @@ that a second finds nothing.
 
 **Tests.** That test failed before and passes now. `a_second_rescan_credits_no_part_of_a_payment_again` is new.
 
-**What it cost.** A column in migration 0070. It does not help for a change of seed that the books made before the upgrade. The corrected
-entry is reported again with its whole amount, under another `webhook-id`, so a back end must go by `customer` and `cursor`.
+**What it cost.** A column in migration 0070. It does not help for a change of seed that the books made before the upgrade.
+That breaks no promise of this version: only books that 0.1.0 had already put wrong are left so, and reconciliation shows it.
+
+## The part was then reported twice
+
+The corrected entry was reported again with its whole amount, under another `webhook-id`. The guide tells a back end to go by that id, even after a restore, so it heard of 10 and of 210, where 210 had come.
+
+**The fix.** A payment to several addresses of one customer is reported once for each address, with that part's amount. The first part has the id that books without the later seeds give it, and the others have their seed in theirs.
+So all books give the same events. The history still has one entry. Leaving the amount out of the id was set aside: a back end that had heard only of the 10 would have dropped the correction as a copy.
+
+**The test.** `a_payment_to_an_old_and_a_new_address_is_reported_once_by_books_that_learn_the_seed_late` failed before, and passes.
+
+**What it cost.** Such events share a `cursor`. If 0.1.0 reported such a payment whole, and books from before it are restored under this version, its parts come under new ids.

@@ -314,7 +314,7 @@ impl<'a> Posting<'a> {
             if kind == EntryKind::UnknownSpend {
                 self.remember(&entry, applied);
             }
-            self.report_entry(&entry);
+            self.report_by_address(&entry, applied, &partial);
             self.entries.push(entry);
         }
     }
@@ -408,7 +408,31 @@ impl<'a> Posting<'a> {
             .collect()
     }
 
-    fn report_entry(&mut self, entry: &EntryRow) {
+    /// A payment to several addresses of one customer is reported once for each. Books that lack the later seeds see only the
+    /// first of them, and a rescan only the rest, and each must give the same events as books that see them all.
+    fn report_by_address(&mut self, entry: &EntryRow, applied: &Applied, partial: &[Movement]) {
+        let is_its = |customer: &str, asset| customer == entry.customer && asset == entry.asset;
+        let mut by_seed = BTreeMap::<u32, i128>::new();
+        for row in applied.outputs().filter_map(|it| self.created.get(&it)) {
+            if is_its(&row.customer, row.asset) {
+                *by_seed.entry(row.seed).or_default() += i128::from(row.amount);
+            }
+        }
+        let has_first = partial.iter().any(|it| is_its(&it.customer, it.asset));
+        if entry.kind == EntryKind::UnknownSpend || by_seed.len() + usize::from(has_first) < 2 {
+            return self.report_entry(entry, None);
+        }
+        for (place, (seed, amount)) in by_seed.into_iter().enumerate() {
+            let part = EntryRow {
+                amount,
+                ..entry.clone()
+            };
+            self.report_entry(&part, (has_first || place > 0).then_some(seed));
+        }
+    }
+
+    /// `later_seed` is that of the address, if the entry is a part of a credit, and not its first.
+    fn report_entry(&mut self, entry: &EntryRow, later_seed: Option<u32>) {
         let kind = match entry.kind {
             EntryKind::Deposit => "deposit.received",
             EntryKind::TransferReceived => "transfer.received",
@@ -429,7 +453,8 @@ impl<'a> Posting<'a> {
         }
         // Only what the ledger says goes into the id. Books that have lost an announcement take a remittance for a
         // deposit, and it must still be the same event.
-        let subject = format!("{} {} {}", entry.cursor(), entry.customer, entry.amount);
+        let mut subject = format!("{} {} {}", entry.cursor(), entry.customer, entry.amount);
+        subject.extend(later_seed.map(|seed| format!(" {seed}")));
         self.report(kind, &subject, entry.close_time_ms, shown);
     }
 

@@ -163,7 +163,7 @@ impl Posting<'_> {
         };
         *self.days.entry((entry.day, row.asset)).or_default() += entry.amount;
         (self.quarantine).examine(self.books, &mut entry, [row].into_iter(), None, None);
-        self.report_entry(&entry);
+        self.report_entry(&entry, None);
         self.entries.push(entry);
     }
 }
