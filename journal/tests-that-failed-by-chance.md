@@ -64,3 +64,28 @@ No promise broke. Both passed when the step ran without the simulators. The test
 A network of `tests/operating` once found another network's node at one of its addresses. Those tests had fixed ports from 29,000 on, and the lab, whose tests
 run beside them, draws its own from 23,040 to 32,000. They now begin at 17,000. The gateway's tests begin at 19,000, so that forty of their blocks fit below the lab's.
 Two of the operating tests had also been given blocks that others had. No assertion changed.
+
+## Two programs that paid from one key
+
+`new books know of a freeze from before they began` failed on a slower machine, and in 2 of 6 runs on a busy one. The gateway had no part in it. The tests of that file share a network and run
+side by side. Their deposits took turns, but this test's freeze did not, so the mint's wallet rightly refused it while a deposit was under way: "another program is paying from …".
+Now every command of the tests' wallet that pays waits for the last one of the same key. A deposit that fails also no longer fails all later ones. No test changed.
+
+## Failures that were waiting to happen
+
+None of these was seen to fail a test.
+
+| Cause | What it would have done | Now |
+| --- | --- | --- |
+| Each PostgreSQL server was killed at the end of its test. It left about 1 MB in `/dev/shm`, and a System V segment. | Linux allows 4,096 such segments, and one machine had gathered 636 in a few hours. A container's `/dev/shm` has 64 MB. Once either is full, no server starts. | A server is told to quit. Gateways keep their witnesses in the test's folder, and the test with a false clock removes what its library leaves. |
+| A site hands out ports from a block of 100, and did not stop at its end. | A file with a few more firms would have used the next block, and failed only when another file had claimed it. | That is an error in every run. |
+| Three tests read one day's books or limits. | They would have failed across midnight (UTC). | Like the tutorial's, they first wait for the next day if this one has under two minutes left. |
+
+## Found by pausing nodes at random
+
+The JavaScript tests ran in loops on six busy cores. In half of the loops, each node and gateway was also stopped about every three seconds, for 50 to 500 ms.
+
+| Test | How often | Cause | Now |
+| --- | --- | --- | --- |
+| The SDK's `a sender that dies holds up a desk's only output briefly…` | 1 of 12 | One node confirmed a payment, and the balance was read at once from another, which was a ledger behind. The API allows that. The SDK turns to a second node after as little as 100 ms, so many of its tests and of the wallets' could fail so. | They wait until the nodes have the newest ledger of any, and then read the balance once. |
+| `on a phone, staff find a payment…` | 1 of 6, and in the one run with a late stylesheet | It measured a page whose stylesheet had not arrived, and so found that it scrolls sideways. | A page is measured and read once it has loaded. It passes with a stylesheet that is 700 ms late. |
