@@ -296,4 +296,4 @@ Tests that were only added to, or that only follow a changed interface with the 
 | `a_validator_that_trails_votes_again_as_soon_as_the_network_needs_it` | Its second half moved into a function, which a new test shares. | The seeds, the 60 s and the bound of 5 s are the same. | A reader who did not write it: as strict. The lines moved unchanged. |
 | `new_payments_do_not_wait_for_the_backlog_of_a_blackout_…` (bug 103) | Its body moved into a function that takes the seed, which a new marked test shares. For a time it also lost its bound on the backlog, which a change to the system had made fail. | Its seed, workload and bounds are the same again. | A reader who did not write it: without that bound it was looser, and no permitted replacement. The change to the system was undone, and the bound is back. |
 | The gateway tests' restore of a PostgreSQL dump | It is made again, up to five times, if PostgreSQL undoes it to end a deadlock with a running gateway. | That failed `restores.test.js` once, before its fault had happened. The restore is one transaction, and no assertion or other error is excused. | A reader who did not write it: as strict. An attempt that is undone leaves nothing, the fault still happens once beside the running gateway, and a sixth deadlock or any other error fails the test. |
-| `a_receipt_from_between_two_changes_of_the_map_…` | It demanded exactly one map in the proof, and failed in 2 runs of 40: a node answers once any three keys have sealed, and two maps are right if the newest key is among them. It now demands that the proof has a map, that none can be left out, and that each is refused with two seals. | With one map that is all it asked before. `one_map_leads_past_three_rotations_…` asks for exactly one where the seals are fixed. | Not yet |
+| `a_receipt_from_between_two_changes_of_the_map_…` | It demanded exactly one map in the proof, and failed in 2 runs of 40: a node answers once any three keys have sealed, and two maps are right if the newest key is among them. It now demands that the proof has a map, that none can be left out, and that each is refused with two seals. | With one map that is all it asked before. `one_map_leads_past_three_rotations_…` asks for exactly one where the seals are fixed. | A reader who did not write it, by reading: as strict. The protocol promises that no map is needless, and not that one is enough, so the old count was wrong. A needless map still fails, and each map is now tried with two seals, where one was. Taking out the commits changes nothing where the seals prove the map, since the wallet then keeps none. |

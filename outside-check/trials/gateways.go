@@ -437,25 +437,8 @@ func floodsHoldUpNoCustomer(t *trial) {
 	a, b := t.Nodes[0], t.Nodes[1]
 	g := t.gateway(a, url(a), partnership(a, b, ""))
 	g.open()
-	for i := range 50 {
-		g.funded(fmt.Sprint("c-", i), b)
-	}
+	p99 := g.customersPay(b)
 	dust := slices.Repeat([]protocol.Output{{Owner: g.create("target", object{}), Amount: 1}}, 254)
-	p99 := func(phase string) time.Duration {
-		waits := make([]time.Duration, 500)
-		var payments []func()
-		for i := range waits {
-			payments = append(payments, func() {
-				time.Sleep(time.Duration(i) * 20 * time.Millisecond)
-				began := time.Now()
-				g.confirm(fmt.Sprint("POST /v1/payments#", phase, i), order(fmt.Sprint("c-", i%50), public(owner), "0.01"))
-				waits[i] = time.Since(began)
-			})
-		}
-		together(payments...)
-		slices.Sort(waits)
-		return waits[len(waits)*99/100]
-	}
 	var over atomic.Bool
 	var flooded time.Duration
 	var requests, outputs atomic.Int64
@@ -481,4 +464,26 @@ func floodsHoldUpNoCustomer(t *trial) {
 	after := p99("after")
 	t.note("p99 was %v before, %v beside %d strangers' requests and %d outputs of dust, and %v after", before, flooded, requests.Load(), outputs.Load(), after)
 	require(flooded < 2*max(before, after), "the floods doubled the customers' p99")
+}
+
+// customersPay funds 50 customers. It gives a function that has them pay 50 times a second for 10 s, and gives the p99 of their waits.
+func (g *gateway) customersPay(through *node) func(phase string) time.Duration {
+	for i := range 50 {
+		g.funded(fmt.Sprint("c-", i), through)
+	}
+	return func(phase string) time.Duration {
+		waits := make([]time.Duration, 500)
+		var payments []func()
+		for i := range waits {
+			payments = append(payments, func() {
+				time.Sleep(time.Duration(i) * 20 * time.Millisecond)
+				began := time.Now()
+				g.confirm(fmt.Sprint("POST /v1/payments#", phase, i), order(fmt.Sprint("c-", i%50), public(owner), "0.01"))
+				waits[i] = time.Since(began)
+			})
+		}
+		together(payments...)
+		slices.Sort(waits)
+		return waits[len(waits)*99/100]
+	}
 }

@@ -61,13 +61,23 @@ var entries = []entry{
 	{"gateway-access", scopesAndPartnersAreEnforced, false},
 	{"gateway-records", seedsFreezesAndRecordsHold, false},
 	{"gateway-audit", replaysAreTheSameAndTamperingShows, false},
+	{"gateway-resume", resumedBooksBelieNoAnswer, true},
+	{"partner-recall", restoredBooksTakeNoPartnersWord, true},
+	{"partner-desk", aLyingDeskTakesNoMoney, false},
+	{"partner-sender", aLyingSenderGetsOnlyWhatWasAgreed, false},
+	{"partner-payee", aLyingPayeeBeliesNoAnswer, false},
+	{"partner-nonsense", nonsenseStopsNoGateway, false},
 	{"sdk-keys", theSDKPaysEachKeyOnce, false},
 	{"sdk-exchange", theSDKSignsOnlyWhatItAskedFor, false},
 	{"sdk-proofs", withSDK(aWalletAcceptsOnlyWhatSealsProve), false},
 	{"sdk-retired-keys", withSDK(twoRetiredKeysMisleadNoReader), false},
+	{"absence", aLongAbsenceIsMadeUp, true},
+	{"old-seals", aFloodOfOldSealsHoldsUpNoPayment, true},
+	{"half-batches", batchesForSomeHoldUpNoPayment, true},
 	{"laggard", aLiarKeepsNoLaggardBehind, true},
 	{"overload", anOverloadIsRefusedAndShared, true},
 	{"gateway-floods", floodsHoldUpNoCustomer, true},
+	{"partner-flood", aPartnersFloodHoldsUpNoCustomer, true},
 	{"upgrade", nodesAreUpgradedOneByOne, true},
 	{"upgrade-together", nodesAreUpgradedTogether, true},
 }
@@ -128,8 +138,9 @@ func attempt(e entry, dir string) (held bool) {
 		}
 	}()
 	must(os.Mkdir(dir, 0o755))
-	e.run(t)
-	t.judge()
+	if e.run(t); !t.tooLongToReplay {
+		t.judge()
+	}
 	return true
 }
 

@@ -124,7 +124,11 @@ func (p *tap) carry(from, to *link.Conn, channel link.Channel) {
 
 // forge sends a message in the liar's name, if it has a link to that node.
 func (p *tap) forge(to *node, channel link.Channel, fields ...any) {
-	message, wanted := protocol.Encode(fields...), route{public(value(to.Secret())), channel}
+	p.say(to, channel, protocol.Encode(fields...))
+}
+
+func (p *tap) say(to *node, channel link.Channel, message []byte) {
+	wanted := route{public(value(to.Secret())), channel}
 	for m, leads := range p.mouths.Range {
 		if leads == wanted {
 			m.(*mouth).say(message)

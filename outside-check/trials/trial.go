@@ -58,6 +58,8 @@ type trial struct {
 	restarted bool
 	// Whether the SDK verifies receipts, and not `trellis wallet`.
 	usesSDK bool
+	// Whether the trial has compared the ledgers itself, since they would not fit in memory.
+	tooLongToReplay bool
 	// The owner's outputs that no payment is under way for, by asset.
 	coins [2]chan coin
 	// The ledger that was named for each confirmed payment, by its id.

@@ -1,0 +1,170 @@
+package main
+
+import (
+	"crypto/ecdh"
+	"crypto/ed25519"
+	"crypto/rand"
+	"encoding/base64"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"trellis/outside-check/protocol"
+)
+
+// The key of the money with which the lying partner pays and trades.
+var crook = secretOf(4)
+
+// A partner stands for the gateway of firm c, with a true certificate, and says whatever a trial wants.
+type partner struct {
+	t           *trial
+	url         string
+	key         ed25519.PrivateKey
+	certificate json.RawMessage
+	// Gives the reply, `{"Ok": …}` or `{"Err": …}`, to a request such as "lease". It is set before any gateway starts.
+	answer func(kind string, request object) any
+}
+
+type envelope struct {
+	Certificate json.RawMessage `json:"certificate"`
+	Sent        uint64          `json:"sent_ms"`
+	Message     string          `json:"message"`
+	Signature   string          `json:"signature"`
+}
+
+func agreed(what any) object { return object{"Ok": what} }
+
+func refused(code string) object {
+	return object{"Err": object{"code": code, "message": "so says c", "retry": false, "unpaid": true}}
+}
+
+func money(asset uint16, units uint64) object { return object{"asset": asset, "units": units} }
+
+func number(v any) (n uint64) { fmt.Sscan(fmt.Sprint(v), &n); return n }
+
+func nonce() protocol.Hash { return protocol.H("nonce", rand.Text()) }
+
+// withPartner opens a network with honest gateways at a and b, of which b is a desk, and a liar at c.
+func (t *trial) withPartner(l layout, answer func(kind string, request object) any) (a, b *gateway, c *partner) {
+	t.found(l)
+	t.open()
+	c = &partner{t: t, key: secretOf(5), answer: answer}
+	t.trellis("gateway", "certify", "--network", t.Hash.String(), "--firm", "c", "--key", "c/admin.key", "--out", "c/certificate.json",
+		"--gateway-key", public(c.key).String())
+	c.certificate = value(os.ReadFile(filepath.Join(t.dir, "c/certificate.json")))
+	static := value(ecdh.X25519().GenerateKey(rand.Reader))
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, q *http.Request) {
+		var e envelope
+		var asker struct{ Firm string }
+		if body, err := io.ReadAll(q.Body); err != nil || json.Unmarshal(body, &e) != nil || json.Unmarshal(e.Certificate, &asker) != nil {
+			return
+		}
+		var said any = agreed(hex.EncodeToString(static.PublicKey().Bytes()))
+		if strings.HasPrefix(e.Message, `{"private"`) {
+			request, respond := converse(static, asker.Firm, value(base64.StdEncoding.DecodeString(parse([]byte(e.Message))["private"].(string))))
+			said = agreed(respond(value(json.Marshal(c.hear(request)))))
+		} else if e.Message != `"key"` {
+			said = c.hear([]byte(e.Message))
+		}
+		w.Write(value(json.Marshal(c.seal(said, uint8(1), protocol.Signature(value(hex.DecodeString(e.Signature)))))))
+	}))
+	t.undo = append(t.undo, func() { server.CloseClientConnections(); server.Listener.Close() })
+	settings := func(own, other *node, line string) string {
+		text := strings.Replace(partnership(own, other, ""), "[remittances.partners]", line+"\n[remittances.partners]", 1)
+		return text + fmt.Sprintf("c = [%q]\n", server.URL)
+	}
+	na, nb := t.Nodes[0], t.Nodes[1]
+	a, b = t.gateway(na, url(na), settings(na, nb, "default_desk = 'b'")), t.gateway(nb, url(nb), settings(nb, na, "desk_customer = 'desk'"))
+	together(a.open, b.open)
+	return a, b, c
+}
+
+func (c *partner) hear(message []byte) any {
+	var request map[string]json.RawMessage
+	json.Unmarshal(message, &request) // A request of a form that it does not know is turned away.
+	for kind, body := range request {
+		if body[0] != '{' {
+			body = []byte("{}")
+		}
+		if c.answer != nil {
+			if said := c.answer(kind, parse(body)); said != nil {
+				return said
+			}
+		}
+	}
+	return refused("bad_request")
+}
+
+func (c *partner) seal(message any, context ...any) envelope {
+	text, now := string(value(json.Marshal(message))), expiry(0)
+	digest := protocol.H("gateway-message", append(append([]any{c.t.Hash, "c"}, context...), now, text)...)
+	return envelope{c.certificate, now, text, hex.EncodeToString(ed25519.Sign(c.key, digest[:]))}
+}
+
+// try asks once. It gives what was agreed, or else an error's code, which is try_later if no signed reply came.
+func (c *partner) try(g *gateway, request any) (result any, code string) {
+	var e envelope
+	r := ask("POST", "http://"+g.partnersAddress+"/partner/v1", c.seal(request, uint8(0), g.firm))
+	if json.Unmarshal(r.Body, &e) != nil || e.Message == "" {
+		return nil, "try_later"
+	}
+	said := parse([]byte(e.Message))
+	if refusal, is := said["Err"].(object); is {
+		return nil, refusal["code"].(string)
+	}
+	return said["Ok"], ""
+}
+
+// insist asks until the gateway has made up its mind.
+func (c *partner) insist(g *gateway, request any) (result any, code string) {
+	require(within(patience, func() bool { result, code = c.try(g, request); return code != "try_later" && code != "funds_in_use" }),
+		"for two minutes %v got %s", request, code)
+	return result, code
+}
+
+func encodeQuote(quote any) string {
+	return base64.RawURLEncoding.EncodeToString(value(json.Marshal(quote)))
+}
+
+func decodeQuote(text any) object {
+	return parse(value(base64.RawURLEncoding.DecodeString(text.(string))))
+}
+
+// give makes that many equal outputs in one payment.
+func (t *trial) give(to protocol.Key, asset uint16, amount uint64, count int) (coins []coin) {
+	outputs := make([]protocol.Output, count)
+	for i := range outputs {
+		outputs[i] = protocol.Output{Owner: to, Asset: asset, Amount: amount}
+	}
+	first := t.settle(t.Nodes[2], "that funds someone", asset, nil, outputs...).FirstOutput
+	for i, output := range outputs {
+		coins = append(coins, coin{output, first + uint64(i)})
+	}
+	return coins
+}
+
+// signAs puts a key's signature in its places, and leaves zeros in those that have none.
+func (t *trial) signAs(p *protocol.Payment, secret ed25519.PrivateKey) *protocol.Payment {
+	id := p.ID(t.Hash)
+	p.Signatures = append(p.Signatures, make([]protocol.Signature, len(p.Signers))...)[:len(p.Signers)]
+	for i, signer := range p.Signers {
+		if signer == public(secret) {
+			p.Signatures[i] = protocol.Signature(ed25519.Sign(secret, id[:]))
+		}
+	}
+	return p
+}
+
+// isSound requires that a gateway which has been lied to is ready and still pays, and that its books are the ledger's.
+func (g *gateway) isSound() {
+	g.funded("bystander", g.t.Nodes[2])
+	g.confirm("POST /v1/payments#bystander", order("bystander", public(owner), "1.00"))
+	g.reconciles()
+	require(!strings.Contains(string(value(os.ReadFile(g.folder+".log"))), "panicked"), "the gateway of %s has panicked", g.firm)
+}
