@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout_at};
+use trellis_client::Client;
 
 use crate::books::{Books, Decision, Order};
 use crate::clock::now_ms;
@@ -14,6 +15,7 @@ use crate::follower::Feed;
 use crate::metrics::Metrics;
 use crate::model::Proposal;
 use crate::submitter::Submitter;
+use crate::tip::reach_tip;
 use crate::webhooks::Webhooks;
 
 const MAX_BATCH: usize = 1_024;
@@ -30,6 +32,7 @@ struct Job {
 
 #[derive(Clone)]
 pub struct Intake {
+    books: Arc<Books>,
     jobs: mpsc::Sender<Job>,
     feed: Feed,
     webhooks: Option<Arc<Webhooks>>,
@@ -39,27 +42,31 @@ impl Intake {
     /// The future does the work, and must be run.
     pub fn new(
         books: Arc<Books>,
+        nodes: Vec<Client>,
         feed: Feed,
         submitter: Submitter,
         webhooks: Option<Arc<Webhooks>>,
         metrics: Arc<Metrics>,
     ) -> (Intake, impl Future<Output = Infallible>) {
         let (jobs, mut queue) = mpsc::channel(MAX_QUEUE);
+        let intake = Intake {
+            books: books.clone(),
+            jobs,
+            feed: feed.clone(),
+            webhooks,
+        };
         let work = async move {
             let mut batch = Vec::new();
             while queue.recv_many(&mut batch, MAX_BATCH).await > 0 {
-                commit(&books, std::mem::take(&mut batch), &submitter, &metrics).await;
+                let jobs = std::mem::take(&mut batch);
+                let must_ask =
+                    books.may_be_a_snapshot() && jobs.iter().any(|it| it.order.claim().is_some());
+                let is_current = !must_ask || reach_tip(&books, &nodes, &feed).await;
+                commit(&books, jobs, is_current, &submitter, &metrics).await;
             }
             std::future::pending().await
         };
-        (
-            Intake {
-                jobs,
-                feed,
-                webhooks,
-            },
-            work,
-        )
+        (intake, work)
     }
 
     /// An order that is blocked is tried again after each ledger, for as long as `patience` lasts. One that must be
@@ -74,6 +81,11 @@ impl Intake {
                 Decision::Unscreened(proposal) => {
                     self.screen(&order, *proposal).await;
                     continue;
+                }
+                Decision::Refused(error) if error.code == ErrorCode::StaleKey => {
+                    let key = order.claim().and_then(|it| it.idempotency_key.as_deref());
+                    self.books.doubt_by_key(key.unwrap_or_default()).await?;
+                    return Ok(Decision::Refused(error));
                 }
                 decision => return Ok(decision),
             }
@@ -112,10 +124,16 @@ impl Intake {
     }
 }
 
-async fn commit(books: &Books, batch: Vec<Job>, submitter: &Submitter, metrics: &Metrics) {
+async fn commit(
+    books: &Books,
+    batch: Vec<Job>,
+    is_current: bool,
+    submitter: &Submitter,
+    metrics: &Metrics,
+) {
     let began = Instant::now();
     let orders = Vec::from_iter(batch.iter().map(|job| (&*job.order, job.had_to_wait)));
-    match books.decide_by(&orders, now_ms).await {
+    match books.decide_by(&orders, is_current, now_ms).await {
         Ok(decided) => {
             metrics
                 .order_batch_seconds

@@ -110,6 +110,9 @@ pub struct Entry {
     pub refund_of: Option<String>,
     /// If this is not null, the credit cannot be spent unless that review has been allowed.
     pub review: Option<String>,
+    /// Only on a deposit that restored books cannot tell from a remittance or a refund, since no partner has owned to it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub may_be_remittance: Option<bool>,
     /// What the sender's firm said, for a remittance received.
     #[schema(value_type = BTreeMap<String, String>)]
     pub details: Details,
@@ -324,6 +327,8 @@ pub struct Status {
     pub in_sync: bool,
     /// Signs that the books are out of date. `trellis gateway resume` shows them.
     pub alarms: u64,
+    /// What every new idempotency key must begin with. It is empty until the books have resumed after a restore.
+    pub key_prefix: String,
     pub pending_payments: u64,
     /// Bulk deposits in those ledgers that are yet to be credited.
     pub pending_deposits: u64,

@@ -1,7 +1,10 @@
 //! Restored books find out by themselves which keys have paid, and that they may lack something.
 
+use trellis_client::api::Address;
+
 use super::known_gaps_are_closed::refund;
 use super::*;
+use crate::announcement::Announcement;
 use crate::clock::now_ms;
 
 /// Ann has 40, and has paid `order` since the backup. The books have resumed.
@@ -19,7 +22,7 @@ async fn having_forgotten(order: Pay) -> Fixture {
 #[tokio::test]
 async fn a_key_that_restored_books_have_forgotten_does_not_pay_again() {
     for payee in ["desk", "ann"] {
-        let order = |key| Pay {
+        let order = |key: &str| Pay {
             recipient: Recipient::Customer,
             payee: payee.into(),
             ..pay(key, 4)
@@ -32,7 +35,8 @@ async fn a_key_that_restored_books_have_forgotten_does_not_pay_again() {
             (error.code, error.retry, error.unpaid),
             (ErrorCode::KeyReused, false, false)
         );
-        let next = fixture.decide(Order::Pay(order("next month's"))).await;
+        let key = fixture.new_key("next month's").await;
+        let next = fixture.decide(Order::Pay(order(&key))).await;
         assert!(matches!(next, Decision::Payment(_)), "{next:?}");
     }
 }
@@ -58,7 +62,6 @@ async fn a_forgotten_remittance_that_took_all_the_money_is_not_called_unpaid() {
 
 /// A refusal has no payment of its own that could carry its key.
 #[tokio::test]
-#[should_panic(expected = "a key that was `unpaid` paid")] // Expected to fail: bug 24.
 async fn a_key_that_was_refused_since_the_backup_does_not_pay_after_the_books_resume() {
     let mut fixture = Fixture::new().await;
     fixture.back_up().await;
@@ -75,21 +78,63 @@ async fn a_key_that_was_refused_since_the_backup_does_not_pay_after_the_books_re
     );
 }
 
-/// Only the two firms' books had the announcement, and the ledger has no more than its hash.
-#[tokio::test]
-#[should_panic(expected = "it is told as a deposit")] // Expected to fail: bug 29.
-async fn a_remittance_that_came_since_the_backup_is_still_a_remittance() {
+/// Ann has been paid a remittance from east since the backup. If `firm` is asked, it recalls `recalled` of the terms.
+async fn having_lost_a_remittance(
+    firm: &str,
+    recalled: fn(Announcement) -> Announcement,
+) -> Fixture {
     let mut fixture = Fixture::new().await;
     fixture.back_up().await;
-    (fixture.books.announce(&announcement("ann", GETS)).await).unwrap();
+    let terms = Announcement {
+        nonce: Hash([3; 32]),
+        payer: Address(stranger().public()),
+        payee: "+254700000001".into(),
+        id: None,
+        refund_of: None,
+        received: GETS,
+        originator: None,
+        beneficiary: None,
+        details: Default::default(),
+        expires_ms: EXPIRY_MS,
+    };
     let paid = [output(fixture.address("ann"), GETS.asset, GETS.units)];
-    let lost = [fixture.close(1, &[fixture.payment(&[0], &paid, b"reference")])];
-    fixture.put_back(&lost).await;
+    let lost = [fixture.close(1, &[fixture.payment(&[0], &paid, &terms.reference("east"))])];
+    fixture.put_back(&[]).await;
+    let books = &fixture.books;
+    for paid in books.unannounced(&lost).await.unwrap() {
+        let again = books.announce_again(&paid, firm, recalled(terms.clone()));
+        again.await.unwrap();
+    }
+    books.post(&lost, None).await.unwrap();
+    fixture
+}
+
+#[tokio::test]
+async fn a_remittance_that_came_since_the_backup_is_still_a_remittance() {
+    let fixture = having_lost_a_remittance("east", |terms| terms).await;
     assert_eq!(
         fixture.history("ann").await,
         ["RemittanceReceived 1"],
         "it is told as a deposit"
     );
+}
+
+#[tokio::test]
+async fn no_partner_can_recall_other_terms_and_the_credit_then_says_that_it_may_be_a_remittance() {
+    let changed = |terms| Announcement {
+        id: Some("another".into()),
+        ..terms
+    };
+    for fixture in [
+        having_lost_a_remittance("west", |terms| terms).await,
+        having_lost_a_remittance("east", changed).await,
+    ] {
+        let page = fixture.books.history("ann", None, 1).await.unwrap();
+        let entry = &page.entries[0];
+        assert_eq!((&entry.firm, entry.may_be_remittance), (&None, Some(true)));
+        let events = fixture.books.lease_events(10, 20, 10).await.unwrap();
+        assert!(events[0].body.contains(r#""may_be_remittance":true"#));
+    }
 }
 
 /// She had spent the remittance before the change of seed, so no sweep shows that a seed is missing.
@@ -107,8 +152,9 @@ async fn a_refund_under_a_seed_that_the_books_have_no_sign_of_is_still_the_one_r
     std::fs::remove_file(fixture.books.seeds.file(1)).unwrap();
     fixture.put_back(&lost).await;
     assert!(fixture.may_resume().await);
+    let key = fixture.new_key("second").await;
     assert_eq!(
-        refusal(fixture.decide(refund("second")).await),
+        refusal(fixture.decide(refund(&key)).await),
         ErrorCode::AlreadyRefunded
     );
 }
@@ -188,9 +234,7 @@ async fn an_image_without_a_beacon_does_not_resume_without_a_block_that_it_lost(
     assert!(unrestored.controls, "the lost block went unnoticed");
 }
 
-/// It looks just like an operator's edit.
 #[tokio::test]
-#[should_panic(expected = "the older file was put in force")] // Expected to fail: bug 29.
 async fn an_older_gateway_toml_beside_whole_books_brings_back_no_revoked_token() {
     let fixture = Fixture::new().await;
     for tokens in [&["kept", "revoked"][..], &["kept"], &["kept", "revoked"]] {
@@ -201,9 +245,27 @@ async fn an_older_gateway_toml_beside_whole_books_brings_back_no_revoked_token()
     assert!(has_alarm, "the older file was put in force");
 }
 
-/// Only the signatures of the same payer and price are tried.
 #[tokio::test]
-#[should_panic(expected = "a forgotten key paid again")] // Expected to fail: bug 24.
+async fn edits_that_bring_nothing_back_raise_no_alarm_and_older_rules_do() {
+    let fixture = Fixture::new().await;
+    for (tokens, limit, is_older) in [
+        (&["kept"][..], 10, false),
+        (&["kept", "for a day"], 10, false),
+        (&["kept"], 10, false),
+        (&["kept"], 5, false),
+        (&["kept"], 5, false),
+        (&["kept", "new"], 10, true),
+    ] {
+        let settings = serde_json::json!({ "tokens": tokens, "rules": { "limit": limit } });
+        fixture.books.note_settings(&settings).await.unwrap();
+        assert_eq!(fixture.books.has_alarm().await.unwrap(), is_older);
+    }
+    assert!(fixture.may_resume().await);
+    assert_eq!(fixture.new_key("no prefix").await, "no prefix");
+}
+
+/// Only the signatures of the same payer and price are tried, so it is the missing prefix that stops this one.
+#[tokio::test]
 async fn a_forgotten_key_does_not_pay_again_for_another_amount() {
     let mut fixture = having_forgotten(pay("rent", 4)).await;
     let again = fixture.decide(Order::Pay(pay("rent", 5))).await;
@@ -215,7 +277,6 @@ async fn a_forgotten_key_does_not_pay_again_for_another_amount() {
 
 /// Its signature has no salt.
 #[tokio::test]
-#[should_panic(expected = "a forgotten key paid again")] // Expected to fail: bug 24.
 async fn a_forgotten_key_that_paid_under_version_0_1_0_does_not_pay_again() {
     let unsalted = Pay {
         claim: Claim {
@@ -234,7 +295,6 @@ async fn a_forgotten_key_that_paid_under_version_0_1_0_does_not_pay_again() {
 
 /// The books never see the payments of an address that they do not know.
 #[tokio::test]
-#[should_panic(expected = "a key that has paid is called unpaid")] // Expected to fail: bug 24.
 async fn a_key_that_paid_for_a_customer_whom_the_books_still_lack_is_not_called_unpaid() {
     let mut fixture = Fixture::new().await;
     fixture.back_up().await;
@@ -257,7 +317,8 @@ async fn a_key_that_paid_for_a_customer_whom_the_books_still_lack_is_not_called_
     );
 }
 
-/// Two fixtures that have done the same stand for a machine and its snapshot, which has read no ledger since.
+/// Two fixtures that have done the same stand for a machine and its snapshot, which has read no ledger since. A node
+/// that lies or lags has told it that there is none.
 #[tokio::test]
 #[should_panic(expected = "a key that was `unpaid` paid")] // Expected to fail: bug 24.
 async fn a_young_snapshot_whose_clock_goes_on_does_not_pay_a_key_that_was_refused_since() {
@@ -277,4 +338,60 @@ async fn a_young_snapshot_whose_clock_goes_on_does_not_pay_a_key_that_was_refuse
         !matches!(again, Decision::Payment(_)),
         "a key that was `unpaid` paid"
     );
+}
+
+#[tokio::test]
+async fn only_a_key_with_the_newest_prefix_is_decided_and_an_older_one_is_not_called_unpaid() {
+    let mut fixture = having_forgotten(pay("rent", 4)).await;
+    let (paid, unsent) = (fixture.new_key("paid").await, fixture.new_key("x").await);
+    fixture.decide(Order::Pay(pay(&paid, 1))).await;
+    fixture.books.declare_restore().await.unwrap();
+    assert!(fixture.may_resume().await);
+    for key in ["unsent", &unsent] {
+        let declined = Order::Refuse(claim(key), ErrorCode::Declined.because("no"));
+        for order in [Order::Pay(pay(key, 1)), Order::Pay(pay(key, 999)), declined] {
+            let Decision::Refused(error) = fixture.decide(order).await else {
+                panic!("an old key paid");
+            };
+            let answer = (error.code, error.retry, error.unpaid);
+            assert_eq!(answer, (ErrorCode::StaleKey, false, false));
+        }
+        fixture.books.doubt_by_key(key).await.unwrap();
+    }
+    // A key that the books know keeps its answer.
+    for key in [paid, fixture.new_key("new").await] {
+        let decision = fixture.decide(Order::Pay(pay(&key, 1))).await;
+        assert!(matches!(decision, Decision::Payment(_)), "{decision:?}");
+    }
+}
+
+/// As when a twin has joined on an operator's word, and the first gateway comes back on a backup from before that.
+#[tokio::test]
+async fn books_that_were_put_back_unnoticed_do_not_decide_a_key_of_later_ones() {
+    let mut later = having_forgotten(pay("rent", 4)).await;
+    let key = later.new_key("refused").await;
+    let first = later.decide(Order::Pay(pay(&key, 50))).await;
+    assert_eq!(refusal(first), ErrorCode::InsufficientFunds);
+    let mut earlier = Fixture::new().await;
+    earlier.deposit("ann", USD, &[50]).await;
+    let again = earlier.decide(Order::Pay(pay(&key, 50))).await;
+    assert_eq!(refusal(again), ErrorCode::StaleKey);
+    earlier.books.doubt_by_key(&key).await.unwrap();
+    assert!(earlier.books.has_alarm().await.unwrap());
+}
+
+#[tokio::test]
+async fn an_operators_word_spares_a_new_prefix_only_if_no_alarm_shows_a_loss() {
+    for (shows_a_loss, nothing_lost) in [(false, true), (false, false), (true, true)] {
+        let fixture = Fixture::new().await;
+        let books = &fixture.books;
+        books.suspect_image().await.unwrap();
+        if shows_a_loss {
+            books.declare_restore().await.unwrap();
+        }
+        let seen = books.alarms().await.unwrap().code();
+        assert!(books.clear_alarms_on(&seen, nothing_lost).await.unwrap());
+        let has_prefix = books.key_prefix().await.unwrap().is_some();
+        assert_eq!(has_prefix, shows_a_loss || !nothing_lost);
+    }
 }
