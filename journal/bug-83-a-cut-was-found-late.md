@@ -36,11 +36,11 @@ Two things keep an overloaded node from blaming its peers. Only pings of a late 
 **Tests.** `a_node_whose_every_turn_is_late_finds_a_cut_within_three_seconds_too` was expected to fail, and passes. `so_it_does_whatever_the_gap_up_to_a_second_and_in_an_even_split_too` tries 70 gaps, and
 `a_late_node_that_cannot_get_through_its_sockets_does_not_count_the_gaps` is the control. No test in CI covers the real driver's part. It was tried by hand on ten processes, of which one ran for 40 ms at a time and was then cut off:
 
-| Stopped for | Requests were held before | And with a first form of the fix |
-| --- | --- | --- |
-| 0.5 s | 2.1 s | 1.5 s |
-| 0.7 s | 3.4 s | 1.6 s |
-| 0.9 s, twice | 4.1 and 4.9 s | 3.0 and 1.9 s |
+| Stopped for | Requests were held before | With a first form of the fix | Once lateness counted without clients too |
+| --- | --- | --- | --- |
+| 0.5 s | 2.1 s | 1.5 s | 1.9 s |
+| 0.7 s | 3.4 s | 1.6 s | 1.7 s |
+| 0.9 s, twice | 4.1 and 4.9 s | 3.0 and 1.9 s | 1.3 and 1.0 s |
 
 **Cost.** Each late turn with waiting clients pings all trusted peers, where it pinged one. If all nodes are so starved that most answers take 1.5 s, they send their clients away, as a healthy node among them always did. No format changed.
 
