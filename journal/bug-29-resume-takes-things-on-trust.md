@@ -43,7 +43,10 @@ in `restores.test.js`, runs two firms.
 **What it cost.** A new request between partners, and the terms once more with each remittance that is sent, without the details. One more query for each posting that has a reference of 16 bytes. While books are in doubt,
 a partner can hold up a posting for 15 s, and all partners learn which such payments went to the firm's customers. Migration 0101. None of this was measured under load.
 
-**Its limits.** A refund, a remittance that 0.1.0 sent, one whose sender is down or was restored too, and one that only a rescan finds are marked, and not recalled. Nobody asks again later.
+**A reading of that** found that the hash does not show that the announcement was ever accepted. A partner could have paid one that was declined, or paid another customer, and turned that deposit into a remittance at the next restore.
+An acceptance now has a *receipt*, a tag under the payee's firm's seed over the reference and the customer, and a recall counts only with it. `what_was_not_accepted_cannot_be_recalled_…` has the case. It was written with the mend, and not run before it.
+
+**Its limits.** A refund, a remittance that 0.1.0 sent or accepted, one whose sender is down or was restored too, and one that only a rescan finds are marked, and not recalled. Nobody asks again later.
 
 ## An older `gateway.toml` beside whole books
 

@@ -63,3 +63,10 @@ pub struct Sought {
     /// Among the payments that its ledger applied.
     pub place: u64,
 }
+
+/// An announcement, with the payee's firm's own proof that it accepted it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Accepted {
+    pub terms: Announcement,
+    pub receipt: Hash,
+}

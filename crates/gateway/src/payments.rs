@@ -16,7 +16,7 @@ use tokio::sync::broadcast;
 use tokio::time::{Instant, timeout_at};
 use trellis_ledger::{AssetId, Hash, MAX_REFERENCE_BYTES, PublicKey};
 
-use crate::announcement::Announcement;
+use crate::announcement::{Accepted, Announcement};
 use crate::books::{
     Books, Claim, Decision, Order, Origin, Particulars, Pay, PaymentRow, Recipient, Reservation,
     Reserve,
@@ -347,7 +347,7 @@ impl Payments {
             expires_ms,
         };
         let reference = announcement.reference(partners.own_firm());
-        let announced = Announcement {
+        let terms = Announcement {
             details: Details::default(),
             ..announcement.clone()
         };
@@ -362,7 +362,7 @@ impl Payments {
                 (beneficiary, payee.address),
             )),
             fee: quote.as_ref().map(|quote| quote.fee),
-            announced: Some(announced),
+            announced: payee.receipt.map(|receipt| Accepted { terms, receipt }),
         };
         let exchange = match &quote {
             Some(quote) => Some(partners.lease(quote).await?),

@@ -1,7 +1,8 @@
 //! Asking partners for the announcements that restored books have lost, before the ledgers that paid them are posted.
 //!
 //! Nothing on the ledger says which firm sent a payment, so all partners are asked. None can lay claim to another's
-//! payment, or change the terms of its own, since the reference is a hash of the terms and of the firm's name. A credit
+//! payment, or change the terms of its own, since the reference is a hash of the terms and of the firm's name. Nor can it bring
+//! up one that was declined or never made, since it must show the receipt that this firm gave for it. A credit
 //! that no partner owns to in time is entered as a deposit that `may_be_remittance`.
 
 use std::collections::HashMap;
@@ -76,11 +77,11 @@ impl Recall {
         let mut open = Vec::from_iter(part);
         while !open.is_empty() {
             let (sought, before) = (open.iter().map(|it| it.sought).collect(), open.len());
-            for terms in self.partners.recall(firm, sought).await? {
-                let reference = terms.reference(firm);
+            for accepted in self.partners.recall(firm, sought).await? {
+                let reference = accepted.terms.reference(firm);
                 // Anyone can copy a reference onto another payment.
                 for paid in Vec::from_iter(open.extract_if(.., |it| it.reference == reference)) {
-                    (self.books.announce_again(paid, firm, terms.clone())).await?;
+                    (self.books.announce_again(paid, firm, accepted.clone())).await?;
                 }
             }
             if open.len() == before {

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use trellis_client::api::Address;
 use trellis_ledger::{AssetId, Hash, Header, Output};
 
-use crate::announcement::Announcement;
+use crate::announcement::Accepted;
 use crate::clock::now_ms;
 use crate::database::{self, Cell, Key, Session, read_as};
 use crate::error::ErrorCode;
@@ -186,7 +186,7 @@ pub struct Particulars {
     pub fee: Option<u64>,
     /// What the sender's firm announced, without the details, so that it can say it again.
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub announced: Option<Announcement>,
+    pub announced: Option<Accepted>,
 }
 
 impl Particulars {

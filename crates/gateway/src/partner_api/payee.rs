@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde_json::{Value, json};
 use trellis_ledger::AssetId;
 
-use crate::announcement::{Announcement, Sought};
+use crate::announcement::{Accepted, Announcement, Sought};
 use crate::books::{AnnouncementRow, Books, CustomerRow, Particulars};
 use crate::clock::now_ms;
 use crate::config::Remittances;
@@ -117,6 +117,7 @@ impl Payees {
         Ok(Acceptance {
             address: customer.address,
             beneficiary: known,
+            receipt: Some(self.books.receipt_for(&row.reference, &row.customer)),
         })
     }
 
@@ -125,7 +126,7 @@ impl Payees {
         &self,
         firm: &str,
         sought: &[Sought],
-    ) -> Result<Vec<Announcement>, ApiError> {
+    ) -> Result<Vec<Accepted>, ApiError> {
         if sought.len() > MOST_SOUGHT {
             return Err(ErrorCode::BadRequest.because("it asks about too many payments"));
         }
@@ -133,8 +134,8 @@ impl Payees {
         for _ in 0..RECALL_PAUSES.0 {
             if self.books.progress().await?.ledger >= last {
                 let (mut found, mut bytes) = (self.books.announced_to(firm, sought).await?, 0);
-                let is_full = |terms: &Announcement| {
-                    bytes += json!(terms).to_string().len();
+                let is_full = |accepted: &Accepted| {
+                    bytes += json!(accepted).to_string().len();
                     bytes > RECALLED_BYTES
                 };
                 let fitting = found.iter().position(is_full);

@@ -14,7 +14,7 @@ use trellis_ledger::Payment;
 use super::identity::{Certificate, Context, Envelope, Identity, Impostor};
 use super::messages::{Acceptance, DeskQuote, PATH, Request, Wanted};
 use super::privacy::{Conversation, EncryptionKey, Unreadable};
-use crate::announcement::{Announcement, Sought};
+use crate::announcement::{Accepted, Announcement, Sought};
 use crate::books::DeskLeg;
 use crate::clock::now_ms;
 use crate::error::{ApiError, ErrorCode};
@@ -113,16 +113,8 @@ impl Partners {
         self.firms.keys().map(String::as_str)
     }
 
-    /// It leaves out those that no payee's firm would have accepted.
-    pub async fn recall(
-        &self,
-        firm: &str,
-        sought: Vec<Sought>,
-    ) -> Result<Vec<Announcement>, ApiError> {
-        let mut found: Vec<Announcement> =
-            self.ask_privately(firm, &Request::Recall(sought)).await?;
-        found.retain(|terms| terms.check().is_ok() && i64::try_from(terms.expires_ms).is_ok());
-        Ok(found)
+    pub async fn recall(&self, firm: &str, sought: Vec<Sought>) -> Result<Vec<Accepted>, ApiError> {
+        self.ask_privately(firm, &Request::Recall(sought)).await
     }
 
     pub async fn quote(&self, desk: &str, wanted: Wanted) -> Result<DeskQuote, ApiError> {

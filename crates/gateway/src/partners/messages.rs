@@ -35,7 +35,7 @@ pub enum Request {
     Lease { quote: String },
     /// The payment has the sender's signature, and zeros for the desk's.
     Settle { quote: String, payment: Payment },
-    /// Gets the [`Announcement`]s of those that were remittances to the asker, or as many of them as fit in a reply.
+    /// Gets an `Accepted` for each of those that were remittances to the asker, or as many of them as fit in a reply.
     Recall(Vec<Sought>),
 }
 
@@ -45,6 +45,9 @@ pub struct Acceptance {
     pub address: Address,
     /// Who the payee is, if the announcement did not say and its firm knows.
     pub beneficiary: Option<Person>,
+    /// For the sender's firm to keep, and to show if it is asked to recall the announcement. Version 0.1.0 gives none.
+    #[serde(default)]
+    pub receipt: Option<Hash>,
 }
 
 /// An exchange with one side fixed. A quote gives the other.

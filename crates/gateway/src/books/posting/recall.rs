@@ -4,9 +4,10 @@ use std::collections::HashSet;
 
 use serde_json::json;
 use trellis_client::api::Address;
+use trellis_ledger::Hash;
 
 use super::{AppliedLedger, customers_outputs, holders_of};
-use crate::announcement::{Announcement, REFERENCE_BYTES, Sought};
+use crate::announcement::{Accepted, REFERENCE_BYTES, Sought};
 use crate::books::Books;
 use crate::books::rows::*;
 use crate::database::Result;
@@ -67,16 +68,24 @@ impl Books {
         Ok(found)
     }
 
-    /// Keeps `terms` as the lost books did, if they are what `firm` hashed into the reference of `paid`. The payee is
-    /// whoever got the money, since a phone number may have changed hands. The posting checks the rest, as it always does.
+    /// Shows that this firm accepted the announcement with that reference, for that customer. It needs only the seed.
+    pub fn receipt_for(&self, reference: &str, customer: &str) -> Hash {
+        let subject = format!("{reference} {customer}");
+        self.keys.tag("announcement", subject.as_bytes())
+    }
+
+    /// Keeps `terms` as the lost books did, if they are what `firm` hashed into the reference of `paid`, and if those
+    /// books accepted them for a customer whom it credits. The posting checks the rest, as it always does.
     pub async fn announce_again(
         &self,
         paid: &Unannounced,
         firm: &str,
-        terms: Announcement,
+        Accepted { terms, receipt }: Accepted,
     ) -> Result<()> {
-        let money = (terms.received.asset, terms.received.units);
-        let credit = (paid.credits.iter()).find(|(row, _)| (row.asset, row.amount) == money);
+        let reference = hex::encode(&paid.reference);
+        let mut credits = paid.credits.iter();
+        let credit =
+            credits.find(|(row, _)| self.receipt_for(&reference, &row.customer) == receipt);
         let Some((output, address)) = credit.filter(|_| terms.reference(firm) == paid.reference)
         else {
             return Ok(());
@@ -93,14 +102,14 @@ impl Books {
             ..Particulars::default()
         };
         let row = AnnouncementRow {
-            reference: hex::encode(&paid.reference),
+            reference,
             firm: firm.into(),
             payer: terms.payer,
             senders_id: terms.id,
             refund_of: None,
             customer: output.customer.clone(),
-            asset: output.asset,
-            amount: output.amount,
+            asset: terms.received.asset,
+            amount: terms.received.units,
             particulars: particulars.encode(),
             expires_ms: terms.expires_ms,
             ledger: None,
@@ -109,7 +118,7 @@ impl Books {
     }
 
     /// What this firm announced to `firm` of those payments, for the ones that were its remittances to that firm.
-    pub async fn announced_to(&self, firm: &str, sought: &[Sought]) -> Result<Vec<Announcement>> {
+    pub async fn announced_to(&self, firm: &str, sought: &[Sought]) -> Result<Vec<Accepted>> {
         let mut session = self.database.read().await?;
         let payers = holders_of(&mut session, sought.iter().map(|it| it.payer.0).collect()).await?;
         let key = |it: &Sought| {
@@ -125,10 +134,9 @@ impl Books {
             let is_theirs =
                 row.kind == PaymentKind::Remittance && row.firm.as_deref() == Some(firm);
             let kept = Particulars::decode(row.particulars.as_deref().filter(|_| is_theirs));
-            Some(Announcement {
-                details: kept.details,
-                ..kept.announced?
-            })
+            let mut accepted = kept.announced?;
+            accepted.terms.details = kept.details;
+            Some(accepted)
         };
         Ok(rows.into_iter().filter_map(terms).collect())
     }

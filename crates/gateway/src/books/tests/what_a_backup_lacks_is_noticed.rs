@@ -4,7 +4,7 @@ use trellis_client::api::Address;
 
 use super::known_gaps_are_closed::refund;
 use super::*;
-use crate::announcement::Announcement;
+use crate::announcement::{Accepted, Announcement};
 use crate::clock::now_ms;
 
 /// Ann has 40, and has paid `order` since the backup. The books have resumed.
@@ -81,6 +81,7 @@ async fn a_key_that_was_refused_since_the_backup_does_not_pay_after_the_books_re
 /// Ann has been paid a remittance from east since the backup. If `firm` is asked, it recalls `recalled` of the terms.
 async fn having_lost_a_remittance(
     firm: &str,
+    accepted_for: &str,
     recalled: fn(Announcement) -> Announcement,
 ) -> Fixture {
     let mut fixture = Fixture::new().await;
@@ -102,7 +103,9 @@ async fn having_lost_a_remittance(
     fixture.put_back(&[]).await;
     let books = &fixture.books;
     for paid in books.unannounced(&lost).await.unwrap() {
-        let again = books.announce_again(&paid, firm, recalled(terms.clone()));
+        let receipt = books.receipt_for(&hex::encode(&paid.reference), accepted_for);
+        let terms = recalled(terms.clone());
+        let again = books.announce_again(&paid, firm, Accepted { terms, receipt });
         again.await.unwrap();
     }
     books.post(&lost, None).await.unwrap();
@@ -111,7 +114,7 @@ async fn having_lost_a_remittance(
 
 #[tokio::test]
 async fn a_remittance_that_came_since_the_backup_is_still_a_remittance() {
-    let fixture = having_lost_a_remittance("east", |terms| terms).await;
+    let fixture = having_lost_a_remittance("east", "ann", |terms| terms).await;
     assert_eq!(
         fixture.history("ann").await,
         ["RemittanceReceived 1"],
@@ -120,14 +123,16 @@ async fn a_remittance_that_came_since_the_backup_is_still_a_remittance() {
 }
 
 #[tokio::test]
-async fn no_partner_can_recall_other_terms_and_the_credit_then_says_that_it_may_be_a_remittance() {
+async fn what_was_not_accepted_cannot_be_recalled_and_the_credit_says_that_it_may_be_a_remittance()
+{
     let changed = |terms| Announcement {
         id: Some("another".into()),
         ..terms
     };
     for fixture in [
-        having_lost_a_remittance("west", |terms| terms).await,
-        having_lost_a_remittance("east", changed).await,
+        having_lost_a_remittance("west", "ann", |terms| terms).await,
+        having_lost_a_remittance("east", "desk", |terms| terms).await,
+        having_lost_a_remittance("east", "ann", changed).await,
     ] {
         let page = fixture.books.history("ann", None, 1).await.unwrap();
         let entry = &page.entries[0];
