@@ -7,7 +7,6 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use trellis_ledger::{AssetId, Output, PublicKey};
 
-use super::Books;
 use super::awaited::Awaited;
 use super::freezes::frozen_among;
 pub use super::rows::Account;
@@ -150,7 +149,8 @@ struct AssetRow {
 impl Coins {
     /// `wanted` is the total that the transaction may spend of each account.
     pub async fn load(
-        books: &Books,
+        counted: &Totals,
+        genesis_chunks: u64,
         session: &mut Session,
         wanted: &HashMap<Account, u128>,
         customers: &HashMap<String, CustomerRow>,
@@ -176,9 +176,11 @@ impl Coins {
         let short = Vec::from_iter(wanted.iter().filter(is_short).map(|(account, _)| account));
         let sql = "SELECT 1 FROM deferred UNION ALL SELECT 1 FROM first_outputs WHERE customer IS NOT NULL
             UNION ALL SELECT 1 FROM progress WHERE chunks_read < $1 LIMIT 1";
-        let chunks = books.genesis_chunks();
-        let has_deferred =
-            !short.is_empty() && (session.first::<()>(sql, vec![chunks.into()]).await?).is_some();
+        let has_deferred = !short.is_empty()
+            && (session
+                .first::<()>(sql, vec![genesis_chunks.into()])
+                .await?)
+                .is_some();
         let mut all = largest(session, short, FOR_EVER).await?;
         let lacks = |(account, rows): &(&Account, &Vec<OutputRow>)| {
             let change = least.get(&account.asset).copied().unwrap_or(0);
@@ -187,14 +189,14 @@ impl Coins {
         let mut awaiting = HashSet::from_iter(all.iter().filter(lacks).map(|(it, _)| it.clone()));
         if !awaiting.is_empty() {
             // The outputs are read once more after the queue, so a deposit that is credited meanwhile is in one of the two.
-            let awaited = Awaited::load(session, FOR_EVER, chunks).await?;
+            let awaited = Awaited::load(session, FOR_EVER, genesis_chunks).await?;
             all.extend(largest(session, awaiting.iter().collect(), FOR_EVER).await?);
             awaiting.retain(|account| awaited.may_credit(&account.customer));
         }
         let mut totals = HashMap::new();
         for (account, rows) in &all {
             if rows.len() == MAX_INPUTS && sum(rows) < wanted[account] {
-                totals.insert(account.clone(), books.totals.of(session, account).await?);
+                totals.insert(account.clone(), counted.of(session, account).await?);
             }
         }
         let last = |(account, rows): (&Account, &Vec<OutputRow>)| {
@@ -369,7 +371,7 @@ struct Total {
 /// What accounts with very many outputs came to, when they were added up outside the lock for signing. Each sum serves the
 /// next transaction that needs it. It only chooses between two refusals, so a sum that is a moment old will do.
 #[derive(Default)]
-pub(super) struct Totals(Mutex<HashMap<Account, (Total, Instant)>>);
+pub struct Totals(Mutex<HashMap<Account, (Total, Instant)>>);
 
 impl Totals {
     async fn of(&self, session: &mut Session, account: &Account) -> Result<Total> {
@@ -379,13 +381,10 @@ impl Totals {
             None => total(session, account, MOST_ADDED_UP).await,
         }
     }
-}
 
-impl Books {
-    /// For an order that was [`Shortage::Uncounted`], before it is tried again.
-    pub async fn add_up(&self, account: Account) -> Result<()> {
-        let total = total(&mut self.database.read().await?, &account, i64::MAX as u64).await?;
-        let mut totals = self.totals.0.lock();
+    pub async fn add_up(&self, session: &mut Session, account: Account) -> Result<()> {
+        let total = total(session, &account, i64::MAX as u64).await?;
+        let mut totals = self.0.lock();
         totals.retain(|_, (_, at)| at.elapsed() < TOTAL_LIFE);
         totals.insert(account, (total, Instant::now()));
         Ok(())

@@ -168,6 +168,12 @@ impl Books {
             .collect())
     }
 
+    /// For an order whose account had too many outputs to be added up under the lock for signing, before it is tried again.
+    pub async fn add_up(&self, account: Account) -> Result<()> {
+        let mut session = self.database.read().await?;
+        self.totals.add_up(&mut session, account).await
+    }
+
     pub async fn balances(&self, customer: &str) -> Reply<Vec<Balance>> {
         let mut session = self.database.read().await?;
         let (amount, held) = (session.sum("true"), session.sum("held_by IS NOT NULL"));

@@ -102,7 +102,15 @@ impl<'a> Batch<'a> {
             precedents: load_precedents(session, orders).await?,
             gate: Gate::load(books, session, orders, &customers, now_ms).await?,
             refunds: Refunds::load(session, orders).await?,
-            coins: Coins::load(books, session, &wanted, &customers, now_ms).await?,
+            coins: Coins::load(
+                &books.totals,
+                books.genesis_chunks(),
+                session,
+                &wanted,
+                &customers,
+                now_ms,
+            )
+            .await?,
             customers,
             named: named.into_iter().map(|row| (row.number, row)).collect(),
             leases,

@@ -183,7 +183,8 @@ async fn so_is_such_a_refund_that_version_0_1_0_made() {
     std::fs::remove_file(fixture.books.seeds.file(1)).unwrap();
     fixture.put_back(&lost).await;
     assert!(fixture.may_resume().await);
-    let second = fixture.decide(refund("second")).await;
+    let key = fixture.new_key("second").await;
+    let second = fixture.decide(refund(&key)).await;
     assert!(
         !matches!(second, Decision::Payment(_)),
         "it signed a second refund"
