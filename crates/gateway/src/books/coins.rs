@@ -2,15 +2,14 @@
 
 use std::collections::{HashMap, HashSet};
 use std::ops::Range;
-use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
 use trellis_ledger::{AssetId, Output, PublicKey};
 
 use super::awaited::Awaited;
 use super::freezes::frozen_among;
 pub use super::rows::Account;
 use super::rows::{CustomerRow, FOR_EVER, OutputRow};
+use super::totals::{Total, Totals};
 use crate::database::{Cell, Result, Session};
 use crate::error::{ApiError, ErrorCode};
 use crate::money::{Assets, Money};
@@ -21,8 +20,6 @@ pub const MAX_INPUTS: usize = 127;
 pub const MAX_CHANGE_OUTPUTS: u64 = 8;
 /// No more of an account's outputs are added up while other orders wait.
 const MOST_ADDED_UP: u64 = 1_024;
-/// A sum that no transaction has taken in this time was for an order that has been given up.
-const TOTAL_LIFE: Duration = Duration::from_secs(2);
 
 /// The index of an account's outputs has them in this order, so that dust in one stage costs nothing to those who read
 /// another. It is 2 for those that wait for a person or were refused, which no order reads.
@@ -196,7 +193,11 @@ impl Coins {
         let mut totals = HashMap::new();
         for (account, rows) in &all {
             if rows.len() == MAX_INPUTS && sum(rows) < wanted[account] {
-                totals.insert(account.clone(), counted.of(session, account).await?);
+                let found = match counted.take(account) {
+                    Some(found) => found,
+                    None => total(session, account, MOST_ADDED_UP).await?,
+                };
+                totals.insert(account.clone(), found);
             }
         }
         let last = |(account, rows): (&Account, &Vec<OutputRow>)| {
@@ -361,39 +362,9 @@ pub fn sum(rows: &[OutputRow]) -> u128 {
     rows.iter().map(|row| u128::from(row.amount)).sum()
 }
 
-#[derive(Clone, Copy)]
-struct Total {
-    units: u128,
-    /// Otherwise the account has at least that much.
-    is_whole: bool,
-}
-
-/// What accounts with very many outputs came to, when they were added up outside the lock for signing. Each sum serves the
-/// next transaction that needs it. It only chooses between two refusals, so a sum that is a moment old will do.
-#[derive(Default)]
-pub struct Totals(Mutex<HashMap<Account, (Total, Instant)>>);
-
-impl Totals {
-    async fn of(&self, session: &mut Session, account: &Account) -> Result<Total> {
-        let counted = self.0.lock().remove(account);
-        match counted.filter(|(_, at)| at.elapsed() < TOTAL_LIFE) {
-            Some((total, _)) => Ok(total),
-            None => total(session, account, MOST_ADDED_UP).await,
-        }
-    }
-
-    pub async fn add_up(&self, session: &mut Session, account: Account) -> Result<()> {
-        let total = total(session, &account, i64::MAX as u64).await?;
-        let mut totals = self.0.lock();
-        totals.retain(|_, (_, at)| at.elapsed() < TOTAL_LIFE);
-        totals.insert(account, (total, Instant::now()));
-        Ok(())
-    }
-}
-
 /// It reads up to `most` cleared outputs. Of those that are being screened it counts no more than a payment could spend,
 /// since they cannot be merged yet.
-async fn total(session: &mut Session, account: &Account, most: u64) -> Result<Total> {
+pub async fn total(session: &mut Session, account: &Account, most: u64) -> Result<Total> {
     #[derive(sqlx::FromRow)]
     struct Found {
         #[sqlx(try_from = "Cell")]

@@ -171,7 +171,9 @@ impl Books {
     /// For an order whose account had too many outputs to be added up under the lock for signing, before it is tried again.
     pub async fn add_up(&self, account: Account) -> Result<()> {
         let mut session = self.database.read().await?;
-        self.totals.add_up(&mut session, account).await
+        let total = super::coins::total(&mut session, &account, i64::MAX as u64).await?;
+        self.totals.put(account, total);
+        Ok(())
     }
 
     pub async fn balances(&self, customer: &str) -> Reply<Vec<Balance>> {

@@ -43,6 +43,7 @@ mod search;
 mod statement;
 #[cfg(test)]
 mod tests;
+mod totals;
 mod twins;
 mod witness;
 
@@ -112,7 +113,7 @@ pub struct Books {
     rules: OnceLock<String>,
     audit_log: AuditLog,
     bulk: Bulk,
-    totals: coins::Totals,
+    totals: totals::Totals,
 }
 
 /// Whose books a gateway expects to find.
