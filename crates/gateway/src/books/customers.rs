@@ -168,6 +168,14 @@ impl Books {
             .collect())
     }
 
+    /// For an order whose account had too many outputs to be added up under the lock for signing, before it is tried again.
+    pub async fn add_up(&self, account: Account) -> Result<()> {
+        let mut session = self.database.read().await?;
+        let total = super::coins::total(&mut session, &account, i64::MAX as u64).await?;
+        self.totals.put(account, total);
+        Ok(())
+    }
+
     pub async fn balances(&self, customer: &str) -> Reply<Vec<Balance>> {
         let mut session = self.database.read().await?;
         let (amount, held) = (session.sum("true"), session.sum("held_by IS NOT NULL"));
