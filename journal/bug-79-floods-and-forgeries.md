@@ -141,6 +141,14 @@ So once a node has dropped such a statement, it takes no other of that key for 1
 | `eb416b00`, four runs | 24, 40, 21, 16 | 45, 68, 44, 34 |
 | With all these mends, two runs | 8, 20 | 10, 18 |
 
+These are all the runs of `peak-liars.toml` since, at full size and 0.45 of its length. None had the machine to itself.
+
+| Build | Seed | Cores that other work took | p99 by phase |
+| --- | --- | --- | --- |
+| Without the rule on impossible slots | 31337 | About 4 | 2.0, 1.4, 1.7, **5.9** |
+| With it | 31338 | About 11 | 2.1, 1.6, **6.5**, **20.6** |
+| With it | 31339 | About 4 | 2.1, 3.1, 3.7, 3.9 |
+
 ## Still open
 
 A node must read a message before it can find it useless, and a link lets through 2,000 a second, or 64 MB on the lanes' channel. Nearly all that is left of the lab's flood is that. In one run, 1,900 useless messages a second of under 1 KB from each of a firm's nodes kept the p99 of the tests' small
