@@ -112,6 +112,7 @@ pub struct Books {
     rules: OnceLock<String>,
     audit_log: AuditLog,
     bulk: Bulk,
+    totals: coins::Totals,
 }
 
 /// Whose books a gateway expects to find.
@@ -222,6 +223,7 @@ impl Books {
             fingerprint_file,
             asks_the_beacon: AtomicBool::new(false),
             has_beacon: AtomicBool::new(false),
+            totals: Default::default(),
             witness: OnceLock::new(),
             is_unsure: AtomicBool::new(false),
         };
