@@ -88,4 +88,4 @@ The JavaScript tests ran in loops on six busy cores. In half of the loops, each 
 | Test | How often | Cause | Now |
 | --- | --- | --- | --- |
 | The SDK's `a sender that dies holds up a desk's only output briefly…` | 1 of 12 | One node confirmed a payment, and the balance was read at once from another, which was a ledger behind. The API allows that. The SDK turns to a second node after as little as 100 ms, so many of its tests and of the wallets' could fail so. | They wait until the nodes have the newest ledger of any, and then read the balance once. |
-| `on a phone, staff find a payment…` | 1 of 6, and in the one run with a late stylesheet | It measured a page whose stylesheet had not arrived, and so found that it scrolls sideways. | A page is measured and read once it has loaded. It passes with a stylesheet that is 700 ms late. |
+| `on a phone, staff find a payment…` | 1 of 4, and in the one run with a late stylesheet | It measured a page whose stylesheet had not arrived, and so found that it scrolls sideways. | A page is measured and read once it has loaded. It passes with a stylesheet that is 700 ms late. |
