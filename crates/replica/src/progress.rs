@@ -35,6 +35,8 @@ pub(crate) struct Forecast {
     pub proposals: Vec<ComingProposal>,
     /// The usual time between two of them.
     pub interval_ms: u64,
+    /// Whether the next slot has lost a round, so that a leader may take over at any moment.
+    pub is_changing_leaders: bool,
     /// Whether leaders are waiting for a batch before they propose.
     pub is_resting: bool,
 }

@@ -123,6 +123,11 @@ impl Load {
         }
     }
 
+    /// Gives the machines other shares from now on.
+    pub fn share_out(&mut self, shares: impl IntoIterator<Item = u64>) {
+        self.shares = Vec::from_iter(shares);
+    }
+
     pub fn run(&mut self, world: &mut World, for_ms: u64) -> Verdict {
         for _ in 0..for_ms {
             for (at_ms, id, answer) in world.take_answers() {

@@ -10,6 +10,7 @@ use trellis_quorum::{MAX_NODES, NodeId, NodeSet};
 use super::Consensus;
 use super::limits::COMING_LEADERS;
 use super::open_slot::OpenSlot;
+use super::readiness::are_ledgers_spaced;
 use crate::context::{Context, View};
 use crate::rng::first_u64;
 
@@ -124,7 +125,8 @@ impl Consensus {
 
     /// Those who are not to lead the first round of `slot`. Skipping a leader that is down takes a quorum's requests, which is
     /// slowest where a bare quorum is left. Its members all hear each other, and so agree on who is down. So there a validator
-    /// that they need stands in. A node that sees it otherwise asks to skip the round, and the others follow.
+    /// that they need stands in. A node that sees it otherwise asks to skip the round, and the others follow. Between
+    /// spaced ledgers there is time to skip it, and who is down may change before the slot is due.
     pub(super) fn not_to_lead(&self, view: &View, slot: u64) -> NodeSet {
         let (advised, federation) = (
             self.advisers.passed_over(view, slot),
@@ -135,6 +137,7 @@ impl Consensus {
             leaders(view, slot, avoided)[0]
         });
         let has_stand_in = !down.is_empty()
+            && !are_ledgers_spaced(view)
             && view.membership.restart.is_none()
             && federation.holds_a_quorum(&up)
             && down.contains(first(advised))

@@ -23,18 +23,19 @@ mod pacing;
 mod placement;
 mod pledges;
 mod proposals;
+mod readiness;
 mod reminders;
 mod reputation;
 mod statements;
 #[cfg(test)]
 mod tests;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
 use trellis_ledger::Hash;
-use trellis_quorum::NodeSet;
+use trellis_quorum::{NodeId, NodeSet};
 use trellis_scp::Paths;
 
 use self::advice::Advisers;
@@ -66,6 +67,8 @@ pub(crate) struct Consensus {
     reminders: Reminders,
     /// A whole slot has been decided since this time, so every voter that is well has been heard since.
     heard_since_ms: u64,
+    /// While ledgers are spaced, our tip when a statement of each validator last came over its own link.
+    directly_heard: BTreeMap<NodeId, u64>,
     /// When we last closed a slot that had lacked a quorum.
     outage_ended_ms: u64,
     far_audience: FarAudience,
@@ -95,6 +98,7 @@ impl Consensus {
             placement: Placement::default(),
             reminders: Reminders::new(view),
             heard_since_ms: 0,
+            directly_heard: BTreeMap::new(),
             outage_ended_ms: 0,
             far_audience: FarAudience::default(),
             missing_leaders: NodeSet::EMPTY,
@@ -243,8 +247,13 @@ impl Consensus {
                 leader: self.first().scp.leader_of(2),
             });
         }
+        let first = self.first();
         Forecast {
             proposals,
+            is_changing_leaders: first.has_begun(view)
+                && first.scp.accepted().is_none()
+                && first.scp.requested() > 1
+                && view.now.steady_ms < first.schedule.due_ms + self.congestion.patience_ms(view),
             interval_ms: self.interval_ms(),
             is_resting: self.is_resting(),
         }

@@ -10,6 +10,7 @@ use super::Consensus;
 use super::host::Host;
 use super::limits::{HARD_WON_ROUND, LAST_FREE_ROUND, OUTAGE_FACTOR, OVERTIME_MS};
 use super::open_slot::begin_scp;
+use super::readiness::are_ledgers_spaced;
 use crate::context::{Cause, Context, Cost, Relayed, View};
 use crate::seal_book::SealBook;
 use crate::{Envelope, Evidence, JournalEntry, Message, Vote};
@@ -20,6 +21,9 @@ impl Consensus {
         let Some(node) = cx.roster().validator(&envelope.node) else {
             return;
         };
+        if envelope.node == *from && are_ledgers_spaced(cx) {
+            self.directly_heard.insert(node, cx.tip());
+        }
         let (slot, newest) = (envelope.slot, self.journal.heard().get(&envelope.node));
         let is_newest = newest.is_none_or(|held| held.position() < envelope.position());
         let is_news = self.heard.is_news(cx, &envelope);
@@ -153,6 +157,7 @@ impl Consensus {
         if self.slot(slot).scp.externalized().is_some() {
             return;
         }
+        self.probe_leaders(cx, slot);
         let (timing, position) = (self.timing(cx, slot), self.journal.next_position(slot));
         let open = self.slot_mut(slot);
         let nominated = open.scp.nominated().map(|value| Hash(value.0));
@@ -205,7 +210,8 @@ impl Consensus {
         let first_leaders = NodeSet::from_iter(first_leaders.map(|it| open.scp.leader_of(it)));
         let failing =
             (self.reputation).lately_failed(view, first_leaders - view.membership.only_me());
-        let absent = self.absent(view, first_leaders) | failing;
+        let absent =
+            self.absent(view, first_leaders) | failing | self.unready(view, slot, first_leaders);
         // Looking at every voter in every turn would cost too much.
         let is_late = start_ms.is_some_and(|at_ms| at_ms + step_ms <= view.now.steady_ms);
         let is_in_trouble = is_late && open.scp.phase() <= Phase::Prepare
@@ -367,6 +373,7 @@ impl Consensus {
     pub fn on_map_change(&mut self, view: &View) {
         self.placement = Default::default();
         self.far_audience = Default::default();
+        self.directly_heard.clear();
         self.congestion.on_map_change();
         self.reputation.on_map_change();
         self.heard.forget_retired(|key| view.chain.is_member(key));

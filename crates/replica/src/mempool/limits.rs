@@ -18,6 +18,8 @@ pub(super) const SMALL_BATCH_BYTES: usize = 3_000;
 pub(super) const LARGE_CUTS_PER_SLOT: u64 = 6;
 /// How long before its last cut for a proposal a lane makes an early one.
 pub(super) const EARLY_CUT_MS: u64 = 200;
+/// Between long ledgers, how long payments wait for others while the lane cannot count on one last cut for the proposal.
+pub(super) const HURRIED_CUT_MS: u64 = PACING_BURST_MS;
 
 // The window.
 

@@ -10,8 +10,8 @@ use trellis_ledger::{Batch, Checked, Hash, MAX_BATCH_BYTES, Payment};
 
 use super::Mempool;
 use super::limits::{
-    EARLY_CUT_MS, GATHER_MS, LARGE_CUTS_PER_SLOT, LONG_LEDGER_MS, PACED_CUTS_PER_SECOND,
-    PACING_BURST_MS, SHORT_LEDGER_CUT_MS, SMALL_BATCH_BYTES,
+    EARLY_CUT_MS, GATHER_MS, HURRIED_CUT_MS, LARGE_CUTS_PER_SLOT, LONG_LEDGER_MS,
+    PACED_CUTS_PER_SECOND, PACING_BURST_MS, SHORT_LEDGER_CUT_MS, SMALL_BATCH_BYTES,
 };
 use super::pending::Location;
 use crate::context::{Context, View};
@@ -57,8 +57,8 @@ impl Lane {
     }
 
     /// When the queued payments must go out: at the next moment that is just in time for some proposal, and otherwise
-    /// once the oldest has waited long enough.
-    fn cut_ms(&self, view: &View, forecast: &Forecast) -> u64 {
+    /// once the oldest has waited long enough. A lane that `is_paced` could not send at that moment what it had saved up.
+    fn cut_ms(&self, view: &View, forecast: &Forecast, is_paced: bool) -> u64 {
         let tuning = view.config.tuning;
         let has_slow_ledgers = view.charter().ledger_ms >= LONG_LEDGER_MS;
         let deadlines = forecast.proposals.iter().flat_map(|coming| {
@@ -73,6 +73,7 @@ impl Lane {
         });
         let next_ms = deadlines.filter(|at_ms| *at_ms >= self.oldest_ms).min();
         let longest_ms = match next_ms {
+            _ if has_slow_ledgers && (is_paced || forecast.is_changing_leaders) => HURRIED_CUT_MS,
             _ if has_slow_ledgers => tuning.cut_age_ms,
             _ if forecast.is_resting => GATHER_MS,
             _ if view.window() > 1 && self.bytes >= SMALL_BATCH_BYTES => {
@@ -118,10 +119,11 @@ impl Mempool {
         }
         let is_full = lane.bytes >= cx.config.tuning.cut_bytes;
         let gathered_ms = lane.oldest_ms + GATHER_MS;
+        let is_paced = self.window.pacing_rate(cx.now).is_some();
         // Even a full queue gathers, or a very busy lane would cut more batches than its peers' rate limits take.
         let at_ms = match self.has_lane(cx) {
-            true if is_full => lane.cut_ms(cx, &forecast(cx)).min(gathered_ms),
-            true => lane.cut_ms(cx, &forecast(cx)),
+            true if is_full => lane.cut_ms(cx, &forecast(cx), is_paced).min(gathered_ms),
+            true => lane.cut_ms(cx, &forecast(cx), is_paced),
             false => return cx.is_due(gathered_ms),
         };
         cx.is_due(at_ms.max(lane.paid_until_ms).max(self.paced_ms(cx)))

@@ -1,0 +1,26 @@
+# Bug 111: with ledgers 3 s apart, payments took over 5 s while two firms failed or returned
+
+**How it showed.** In [the outside check](outside-check.md), on seven firms that need five, up to 2% of payments took 5.1 to 5.9 s while two firms were down, frozen or returning. That broke L2 and L9.
+In the simulator, with six such faults in a run, 11 seeds of 100 had a payment of over 5 s, and the slowest took 6.5 s.
+
+A payment that just misses a proposal waits 3.2 s for the next, and a slot of a bare quorum takes 0.7 s. That leaves 1.1 s, and a failed round takes 0.5 to 0.8 s.
+
+**The causes, and the fixes.** The first four were traced in the simulator, and the fifth was read from the spans in a real node's log.
+
+1. **Leaders that could not lead were waited for,** up to three in a row. One that has frozen since the last slot still counts as up, and so does one that is linked again but starting, or fenced. One that had just replayed led without the batches that it had declined meanwhile, which
+   cost their payments a whole ledger. Voters now ping the first leaders before the slot, and skip those that do not answer, or that said nothing in the last slot (`consensus/readiness.rs`).
+2. **A node that came back kept a wrong schedule.** No slot may start sooner than half an interval after the one before, so each slot that it caught up with put it 1.5 s later. For several ledgers it led late, and cut its batches for the wrong moment.
+   It now goes by the winning proposal alone, and by its close time if a blocking set had closed the slot before that came.
+3. **Nodes differed over a stand-in.** Each chose it as the slot opened, over 2 s before it was due, from who was down just then. That cost two rounds. Between spaced ledgers there is now no stand-in, since there is time to skip.
+4. **Lanes cut only for the first two leaders.** While a later one took over, payments stayed in the queue for up to a second, missed it, and then waited 3 s more. A lane now cuts every 100 ms while leaders are changing.
+5. **A paced lane saved up.** After a late payment a lane sends at most 100 ms' worth at once, so its last cut for a proposal left most of a second's payments behind. It too now cuts every 100 ms. No test shows this one alone.
+
+The first three fixes apply from `ledger_ms = 2000`, and the last two from 1000. Nothing changes for a network with overlapping slots.
+
+**The test.** `payments_take_under_five_seconds_while_two_firms_fail_and_return` runs seven seeds, each of which failed before. Of 200 seeds, none has a payment of over 4.7 s.
+
+**The cost.** No format changes. A voter sends up to twelve pings for each spaced ledger. A leader that leaves a ping unanswered for a step, or that missed the last slot, loses that turn, but is not blamed. A slot that has lost a round has a few more batches.
+
+**Attempts that failed.** Capping the schedule at the present still left a returning node up to 0.6 s late. Sparing every leader that had been heard through a relay also spared one that died in mid-slot, since its last vote was relayed: that took 5.06 s.
+
+**What is left.** Two leaders that freeze in the last step before their slot still cost one failed round and one skip. A liar that answers pings and votes, and then does not lead, costs a round as before, and two of them in a row can still use up the margin. That was not staged.
