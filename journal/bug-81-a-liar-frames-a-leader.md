@@ -16,17 +16,34 @@
 **Cost.** The wire has one more message, which a voter sends up to three times in a slot in which it waited 40 ms for a batch. Outlines have another salt. On a lightly loaded network each node may send the leader a `Due` in each slot.
 A lying leader can pretend to be a victim, and so waste one window's turns in every 64 windows, and two more at first. An accomplice buys it as much again. An honest lane whose batches fail to reach a blocking set is left out by that leader for four windows.
 
-**What it rests on.** A leader learns of the lane only from a blocking set, or liars could have honest lanes left out. If the liar keeps its batches from fewer, withholds its own votes too, and the batches cannot be fetched within the round, the leader
-does not learn, and runs out of excuses. No test stages that, and nothing was tried on full links.
-
 **Attempts that failed.** Excusing the leader made things worse until it also excused itself: 4.2 s for a slot in the scenario of [bug 82](bug-82-lying-leaders-cost-too-much.md). A bound on a firm's batches in a proposal passes the first test, but does nothing against a few large ones.
 
-## Still open: batches that only some voters get
+## Batches that only some voters get
 
-**How it shows.** A silent liar gives each batch to three of six honest nodes, and fetches go unanswered. Within 30 windows every honest node advises against five honest firms or more. The test
-`no_honest_leader_is_passed_over_though_a_silent_liar_gives_each_batch_to_half_of_the_others` is expected to fail. Where fetches are answered, batches that were kept from one, two or three nodes framed nobody.
+**How it showed.** A silent liar gave each batch to three of six honest nodes, and fetches went unanswered. Within 30 windows every honest node advised against five honest firms or more.
+With each batch at four or five of the six, no slot closed for two minutes, since every leader listed what two others lacked.
 
-**The cause, by reading.** `HeldUp` is sent only once the batch has come, and the excuse for a batch that never came is granted only by those who lacked it. The voters who held it see just a failed round. Some leaders also blamed themselves, which was not traced.
+**The causes, and the fixes.**
 
-**What to try.** Those who lack a body as its round ends could tell all voters, and a blocking set of them would earn the leader the series of excuses that it can already get from each. That was not tried.
-It would not cover batches that are kept from fewer than a blocking set.
+1. Only those who lacked the batches excused the round. They now tell all voters as it ends, by a `HeldUp` that names the leader's own lane. One witness earns the leader the series of excuses that it could always get by listing a batch that does not exist.
+2. A leader learned only from a blocking set, but a round fails for fewer if the liar does not vote. The witnesses now count together with the accused firm, if they are more than may lie.
+3. Each batch was judged alone, so the liar could keep each from another node. A firm's batches in a proposal now count together, also for the leaders of later rounds.
+4. A leader looked the batches up in its pool when the slot closed, and an earlier slot might have taken them by then. It now notes the firm when the reports come, and witnesses name the lane to it at once.
+5. Failed rounds hold later slots back, at some nodes longer than at others, and the leaders of those seemed late. No other firm's leader is blamed in the slots that were open with an excused one.
+
+**Tests.** `no_honest_leader_is_passed_over_though_a_silent_liar_gives_each_batch_to_half_of_the_others` was expected to fail, and passes unchanged. `…_keeps_each_batch_from_only_two` is new, and its scenario stalled without the second fix.
+Of 200 seeds, 40 for each number of holders from one to five, 199 framed nobody. The other is the case below.
+
+**Cost.** No format changes. A voter that lacks a body as its round ends sends the voters one small message, and the leader up to three more. One liar and one honest node that is short of a firm's batches can have a leader that
+lost its slot leave that firm out for four windows, where it took a blocking set. A lying leader goes unblamed for a window after another firm's excused round.
+
+**Attempts that failed.** The first fix alone left a leader framed in 2 of the 12 runs that did not stall. Excusing only the slots that were due before the excused one closed was too little, since a slot's due time moves.
+
+## Still open: a node that the liar keeps behind
+
+**How it shows.** The liar gives its batches to all but one node, whose fetches go unanswered. The others decide without that node. It gets each ledger only from their history, over a second late, and so opens its own slots late and misses its turns.
+The others advise against it, and it against them. `a_node_that_cannot_fetch_the_batches_that_a_liar_keeps_from_it_alone_keeps_its_turns` is expected to fail. Its twin, in which fetches are answered, passes.
+
+**Why no rule of blame can keep its turns.** Take two runs. In one, firm A keeps its batches from the honest V, and V's requests are lost. In the other, A is honest, and V lies: it drops A's batches and the answers to its requests, and otherwise follows the protocol.
+Every third node gets the same messages in both. If they excuse V for ever, a liar wastes all its turns unpunished. If they leave A out on V's word, one liar can shut an honest firm out. So they must pass V over in both, which also keeps slots quick, since V is late.
+Only getting the batches to V helps, and that is what its fetches are for. V loses no payment and no vote by it. Nothing was tried on full links.

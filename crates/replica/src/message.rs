@@ -184,6 +184,7 @@ pub enum Message {
     /// The sender's own, for those who need it and are behind with it.
     Pledge(Pledge),
     /// In `slot`, the sender had to wait for a batch of `lane` that `proposer` listed. Both are numbers in the trust map.
+    /// If they are the same, the round of `proposer` ran out while the sender lacked what may be another firm's batches.
     HeldUp {
         slot: u64,
         proposer: u16,

@@ -1,7 +1,8 @@
 //! Telling a slow leader from one whose round another firm's batches held up.
 //!
 //! A leader lists what it was given in good faith. If the author kept a batch from others, only they can see that, so they tell
-//! all voters. They do so once the batch has come, since until then the leader may have made it up.
+//! all voters. They name its lane only once the batch has come, since until then the leader may have made it up. If the round ends
+//! first, they say just that, or those who do hold the batch would see nothing but a round that failed.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,7 +10,7 @@ use trellis_ledger::{Batch, Hash, Ledger, PublicKey};
 use trellis_quorum::{NodeId, NodeSet};
 
 use super::Availability;
-use super::bodies::SlotBodies;
+use super::holdings::can_fail_a_round;
 use super::limits::MAX_HOLD_UPS;
 use crate::Message;
 use crate::bodies::{FailedRound, HoldUp};
@@ -19,11 +20,18 @@ use crate::context::{Context, View};
 #[derive(Default)]
 pub(super) struct HoldUps {
     said: BTreeMap<NodeId, BTreeSet<HoldUp>>,
-    /// The leaders whose rounds ran out while we lacked what may have been another firm's batches.
+    /// The leaders whose rounds ran out while we or another validator lacked what may have been another firm's batches.
     unproven: NodeSet,
 }
 
 impl HoldUps {
+    /// One witness will do, since a lying leader can earn as much from everyone by listing a batch that does not exist.
+    fn note_unproven(&mut self, view: &View, witness: NodeId, leader: NodeId) {
+        if view.roster().firm_index(witness) != view.roster().firm_index(leader) {
+            self.unproven.insert(leader);
+        }
+    }
+
     /// Returns whether it was news. A leader answers for its own firm's batches, and that firm cannot speak for it.
     fn note(&mut self, view: &View, witness: NodeId, leader: NodeId, lane: NodeId) -> bool {
         let roster = view.roster();
@@ -97,21 +105,41 @@ impl Availability {
     }
 
     /// Large batches may not come before the slot is over. An outline does not even say whose they are.
-    pub(super) fn suspect_hold_up(&mut self, view: &View, failed: &FailedRound) {
+    pub(super) fn suspect_hold_up(&mut self, cx: &mut Context, failed: &FailedRound) {
+        let view = **cx;
         let Some(open) = self.slots.get_mut(&failed.slot) else {
             return;
         };
-        let own = view
-            .roster()
-            .nodes_of(view.roster().firm_index(failed.leader));
-        let lacks_others = match open.bodies.get(&failed.value) {
-            Some(body) => body.proposal.manifest.iter().any(|it| {
-                open.missing.contains_key(&it.hash) && own.iter().all(|node| node.0 != it.lane)
-            }),
-            None => self.outlines.proposer_of(&failed.value).is_some(),
+        let (roster, leader) = (view.roster(), failed.leader);
+        let mut lanes = BTreeMap::new();
+        let body = open.bodies.get(&failed.value);
+        let listed = body.into_iter().flat_map(|it| &it.proposal.manifest);
+        for entry in listed.filter(|it| open.missing.contains_key(&it.hash)) {
+            if usize::from(entry.lane) < roster.node_count() {
+                lanes.insert(roster.firm_index(NodeId(entry.lane)), entry.lane);
+            }
+        }
+        lanes.remove(&roster.firm_index(leader));
+        let is_outlined = body.is_none() && self.outlines.proposer_of(&failed.value).is_some();
+        if lanes.is_empty() && !is_outlined {
+            return;
+        }
+        open.hold_ups.unproven.insert(leader);
+        let (me, voters) = (
+            view.membership.only_me(),
+            view.membership.federation.voters(),
+        );
+        let held_up = |lane| Message::HeldUp {
+            slot: failed.slot,
+            proposer: leader.0,
+            lane,
         };
-        if lacks_others {
-            open.hold_ups.unproven.insert(failed.leader);
+        if voters.meets(&me) {
+            cx.send_to(voters - me, held_up(leader.0));
+            // The leader knows that they exist.
+            for lane in lanes.into_values().take(MAX_HOLD_UPS) {
+                cx.send_to(NodeSet::EMPTY.with(leader) - me, held_up(lane));
+            }
         }
     }
 
@@ -127,24 +155,14 @@ impl Availability {
         if let Some((open, witness)) = self.slots.get_mut(&slot).zip(roster.validator(from))
             && leader.index().max(lane.index()) < roster.node_count()
         {
-            open.hold_ups.note(view, witness, leader, lane);
+            match lane == leader {
+                true => open.hold_ups.note_unproven(view, witness, leader),
+                false => _ = open.hold_ups.note(view, witness, leader, lane),
+            }
         }
     }
 
-    /// The batches in our own proposal for a slot that a blocking set has told us it lacks.
-    pub(super) fn scarce_in_own_proposal<'a>(
-        &'a self,
-        view: &'a View,
-        open: &'a SlotBodies,
-    ) -> impl Iterator<Item = &'a Batch> {
-        let own = open.proposed.filter(|_| !open.holdings.is_empty());
-        let own = own.and_then(|value| open.bodies.get(&value));
-        let listed = own.into_iter().flat_map(|body| &body.proposal.manifest);
-        let listed = listed.filter_map(|it| self.pool.get(&it.hash));
-        listed.filter(|batch| open.holdings.is_scarce(view, batch))
-    }
-
-    /// If our own proposal lost the slot of `ledger`, leaves out the firms whose batches in it a blocking set lacked. They could
+    /// If our own proposal lost the slot of `ledger`, leaves out the firms whose batches in it too many lacked. They could
     /// otherwise spoil each of our turns, since they serve us promptly. More firms than may lie point to the network instead.
     /// Returns what held our round up, which we are the last to be able to see.
     pub(super) fn learn_from_lost_turn(
@@ -157,11 +175,9 @@ impl Availability {
         let Some(leader) = cx.membership.me.filter(|_| has_lost) else {
             return Vec::new();
         };
-        let scarce = self.scarce_in_own_proposal(cx, open);
-        let lanes = scarce.filter_map(|batch| roster.validator(&batch.lane()));
-        let mut firms = BTreeSet::from_iter(lanes.map(|lane| roster.firm_index(lane)));
+        let mut firms = open.holdings.scarce_firms.clone();
         for (it, witnesses) in open.hold_ups.witnesses() {
-            if it.leader == leader && cx.membership.is_blocking(&witnesses) {
+            if it.leader == leader && can_fail_a_round(cx, witnesses, it.firm) {
                 firms.extend(it.firm);
             }
         }

@@ -41,11 +41,16 @@ impl Consensus {
             let first = 1 + u32::from(self.has_stand_in(cx, open));
             for failed in first..round.min(QUICK_ROUNDS + 1) {
                 let leader = open.scp.leader_of(failed);
-                if !self.reputation.excuse(cx, leader, &body.hold_ups) {
+                if !self.reputation.excuse(cx, leader, &body.hold_ups)
+                    && !self.reputation.follows_a_hold_up(cx, leader)
+                {
                     self.reputation.penalize(cx, leader, Offence::MissedTurn);
                 }
             }
-            if round == 1 && self.has_slowed_its_slot(cx, &body) {
+            if round == 1
+                && self.has_slowed_its_slot(cx, &body)
+                && !self.reputation.follows_a_hold_up(cx, open.leader())
+            {
                 self.reputation.penalize(cx, open.leader(), Offence::Slow);
             }
         }

@@ -18,6 +18,8 @@ pub(super) struct Reputation {
     offences: BTreeMap<PublicKey, (Offence, u64)>,
     /// For a leader and a firm, the last time that the firm's batches excused the leader.
     excuses: BTreeMap<(PublicKey, Option<usize>), Excuse>,
+    /// For each firm, our tip when a leader of it was last excused.
+    excused_at: BTreeMap<usize, u64>,
     /// The validators of firms that have a lane left out for bad signatures. As leaders they could list its batches all the
     /// same, and have every node check them.
     pub forgers: Vec<PublicKey>,
@@ -70,7 +72,7 @@ impl Reputation {
         let tip = view.tip();
         let back_at = |it: &Excuse| it.tip + view.windows(LATE_LANE_WINDOWS.wait(it.earlier));
         (self.excuses).retain(|_, it| tip < back_at(it) + view.windows(LATE_LANE_WINDOWS.most));
-        hold_ups.iter().filter(|it| it.leader == leader).any(|it| {
+        let is_excused = hold_ups.iter().filter(|it| it.leader == leader).any(|it| {
             let key = (view.key_of(leader), it.firm);
             let earlier = match self.excuses.get(&key) {
                 Some(last) if tip < back_at(last) => return tip < last.tip + view.window(),
@@ -79,12 +81,25 @@ impl Reputation {
             };
             self.excuses.insert(key, Excuse { tip, earlier });
             true
-        })
+        });
+        if is_excused {
+            (self.excused_at).insert(view.roster().firm_index(leader), tip);
+        }
+        is_excused
+    }
+
+    /// Whether the tip's slot was open while a round of another firm than `leader`'s failed, and was excused. Such a round holds
+    /// later slots back, at some nodes longer than at others, so their leaders may seem late.
+    pub fn follows_a_hold_up(&self, view: &View, leader: NodeId) -> bool {
+        let own = view.roster().firm_index(leader);
+        let mut others = self.excused_at.iter().filter(|(firm, _)| **firm != own);
+        others.any(|(_, tip)| (tip + 1..tip + view.window()).contains(&view.tip()))
     }
 
     /// Firms have other numbers now.
     pub fn on_map_change(&mut self) {
         self.excuses.clear();
+        self.excused_at.clear();
     }
 
     /// A firm's validators fail and lie together, so all of them answer for one.
