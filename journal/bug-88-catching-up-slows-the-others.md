@@ -13,6 +13,10 @@ for every ledger. History is served by a thread of low priority, from files that
 **The test.** `a_node_closes_ledgers_while_any_read_for_a_latecomer_is_under_way` makes each use of the disk for ledgers, seals, chunks and snapshots last until the node has closed another ledger. So it does not depend on timing.
 It failed before at the very first read, and passes.
 
+**Links and processors.** `a_latecomer_slows_nobody.rs` holds the simulator to the lab's bound, on `small.toml` at 3,000 payments a second, with links of 50 Mbit/s so that catching up takes seconds. A central validator that fetched the genesis and every ledger left the
+others' p99 at 734 ms, from 740. One that voted for 8.7 s while skipped ledgers filled its link left it at 738, from 737. Eight runs with other seeds, links and disks gave 0.97 to 1.01 times. So nothing was found to mend there.
+The simulator gives each node a disk of its own, shares a link fairly among connections, and charges nothing for reading history or for checking skipped ledgers.
+
 **The lab** now fails a run in which the healthy nodes' p99 grows by more than 1.1 times, and `--latecomer-in DIR` puts the latecomer's data on another disk.
 
 **The cost.** None that we know of.
