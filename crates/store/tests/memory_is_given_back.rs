@@ -6,11 +6,12 @@
 mod chain;
 
 use std::alloc::System;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::channel;
 use std::{fs, io};
 
+use parking_lot::Mutex;
 use stats_alloc::{INSTRUMENTED_SYSTEM, StatsAlloc};
 use trellis_replica::Storage;
 use trellis_store::index::Index;
@@ -20,6 +21,9 @@ use crate::chain::{Chain, key};
 
 #[global_allocator]
 static HEAP: &StatsAlloc<System> = &INSTRUMENTED_SYSTEM;
+
+/// The tests share the count, so they take turns.
+static TURN: Mutex<()> = Mutex::new(());
 
 const VOLUME: u64 = 128;
 
@@ -45,6 +49,21 @@ impl Archive for FolderArchive {
         let names = entries.map(|it| it.file_name().to_string_lossy().replace('+', "/"));
         Ok(names.filter(|it| it.starts_with(folder)).collect())
     }
+}
+
+fn open(chain: &Chain, store: &Path, archive: &Path) -> Opened {
+    let disk = Arc::new(Folder::new(store).unwrap());
+    write_genesis(disk.clone(), &chain.genesis, &chain.first_outputs).unwrap();
+    Store::init(disk.clone(), key().public()).unwrap();
+    let options = Options {
+        archive: Some(Arc::new(FolderArchive(archive.into()))),
+        log_segment_bytes: 64 << 10,
+        checkpoint_ledgers: 16,
+        segment_outputs: 1_024,
+        volume_ledgers: VOLUME,
+        ..Options::tiny(&key())
+    };
+    Store::open(disk, options).unwrap()
 }
 
 /// Appends this many volumes of ledgers, and archives and prunes all that it can after each.
@@ -73,20 +92,10 @@ fn go_on(opened: &mut Opened, chain: &Chain, volumes: u64) {
 /// Indexes fall behind while they are folded. If the log is pruned meanwhile, they read those ledgers from the archive.
 #[test]
 fn what_indexes_that_were_behind_read_from_the_archive_does_not_stay_in_memory() {
+    let _turn = TURN.lock();
     let chain = Chain::with_pace(10, 12 * VOLUME, 60_000);
     let [store, archive, indexes] = [(); 3].map(|()| tempfile::tempdir().unwrap());
-    let disk = Arc::new(Folder::new(store.path()).unwrap());
-    write_genesis(disk.clone(), &chain.genesis, &chain.first_outputs).unwrap();
-    Store::init(disk.clone(), key().public()).unwrap();
-    let options = Options {
-        archive: Some(Arc::new(FolderArchive(archive.path().into()))),
-        log_segment_bytes: 64 << 10,
-        checkpoint_ledgers: 16,
-        segment_outputs: 1_024,
-        volume_ledgers: VOLUME,
-        ..Options::tiny(&key())
-    };
-    let opened = &mut Store::open(disk, options).unwrap();
+    let opened = &mut open(&chain, store.path(), archive.path());
     go_on(opened, &chain, 6);
     let before = live_bytes();
 
@@ -103,4 +112,33 @@ fn what_indexes_that_were_behind_read_from_the_archive_does_not_stay_in_memory()
     let kept = live_bytes() - before;
     println!("reading took {taken} bytes, and {kept} were kept");
     assert!(kept < taken / 10, "it keeps {kept} of {taken} bytes");
+}
+
+/// The heap is counted while no thread of the indexes runs, since their merges and folds take memory at times of their own.
+#[test]
+fn a_watchers_heap_stays_level_while_its_indexes_fold_and_its_log_is_pruned() {
+    const ROUNDS: u64 = 5;
+    let _turn = TURN.lock();
+    let chain = Chain::with_pace(10, ROUNDS * 7 * VOLUME, 60_000);
+    let [store, archive, indexes] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+    let opened = &mut open(&chain, store.path(), archive.path());
+    let round = |_| {
+        let (history, (report, reports)) = (opened.store.history(), channel());
+        let report = move |it| _ = report.send(it);
+        let index = Index::start(indexes.path(), history.clone(), Some(32 << 10), report).unwrap();
+        for _ in 0..2 {
+            go_on(opened, &chain, 2);
+            index.extend_to(history.tip());
+            assert!(reports.iter().any(|it| it == Some(history.tip())));
+        }
+        let first = index.read(&chain.step(1).ledger.header, |_| Ok(()));
+        assert!(first.is_err(), "the indexes have not been folded");
+        drop((index, reports));
+        go_on(opened, &chain, 3);
+        live_bytes()
+    };
+    let live = Vec::from_iter((0..ROUNDS).map(round));
+    let grown = live[live.len() - 1] - live[0];
+    println!("the heap was {live:?}");
+    assert!(grown < 100_000, "the heap grew by {grown} bytes: {live:?}");
 }
