@@ -17,7 +17,8 @@ A payment that just misses a proposal waits 3.2 s for the next, and a slot of a 
 
 The first three fixes apply from `ledger_ms = 2000`, and the last two from 1000. Nothing changes for a network with overlapping slots.
 
-**The test.** `payments_take_under_five_seconds_while_two_firms_fail_and_return` runs seven seeds, each of which failed before. Of 200 seeds, none has a payment of over 4.7 s.
+**The test.** `payments_take_under_five_seconds_while_two_firms_fail_and_return` runs seven seeds, each of which failed before. Of 200 seeds, none has a payment of over 4.7 s. The outside check's scenario, `crashes_at_3_s_ledgers` with the seed 27183,
+held in one run on real processes, at a load of 158 on 32 cores. Its slowest payment took 4.7 s.
 
 **The cost.** No format changes. A voter sends up to twelve pings for each spaced ledger. A leader that leaves a ping unanswered for a step, or that missed the last slot, loses that turn, but is not blamed. A slot that has lost a round has a few more batches.
 

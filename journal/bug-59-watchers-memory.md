@@ -1,6 +1,6 @@
 # Bug 59: a watcher's memory grew by a fifth in a long run
 
-**Memory that was never given back is found and mended. That it was this rise is likely, but the long run has not been repeated.**
+**Memory that was never given back is found and mended. A shortened repeat shows no rise. That it was this memory is likely, but the run has not been repeated at its full size.**
 
 **How it showed.** In [a run of 80 million payments](a-level-folder.md#at-two-fifths-of-the-size), the watcher went from 370 to 445 MB, and stayed there.
 
@@ -30,3 +30,22 @@ Validators have no indexes, and never read it. The rise was one step of 75 MB, a
 what the 768 ledgers added to the lists of pruned volumes.
 
 **The cost.** Whoever reads old history less often than that waits for the archive each time. The tests use one more library, `stats_alloc`.
+
+## The run again, shortened
+
+    trellis-lab run --network networks/quick.toml --workload workloads/steady.toml --ledger-ms 0 --wallets 0.03 --rate 0.6 --time 0.09 \
+        --archive FOLDER --disk-budget-mb 700 --index-budget-mb 61 --snapshot-every 4096 --out OUT
+
+At `eb416b00`, on four cores of a machine at a load of 100 to 190, that put 10.8 million payments through in 50 minutes, and passed. It was longer than the first run, with 69,564 ledgers, and every disk was at its budget.
+The watcher folded its indexes 138 times, and made 21 snapshots. This is the mean of its anonymous memory in each tenth of the run, in MB:
+
+| Tenth | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| The watcher | 73 | 99 | 109 | 101 | 101 | 105 | 115 | 109 | 127 | 104 |
+| The four validators | 45 | 60 | 66 | 61 | 63 | 68 | 71 | 70 | 80 | 75 |
+| The difference | 28 | 39 | 43 | 40 | 38 | 37 | 44 | 39 | 47 | 29 |
+
+So what a watcher has beyond a validator stayed level, and the step of 75 MB did not come. Two things are not shown. The old programs were not run at this size, so we do not know that it would have shown the step.
+And the validators rose by about 13 MB from the third tenth to the last two, as they did by 8 in the first run. That was not profiled.
+
+`a_watchers_heap_stays_level_while_its_indexes_fold_and_its_log_is_pruned` counts the heap through five rounds of folding, archiving and pruning. It grows by 9 KB in each round of seven volumes. That test guards against a new leak, and was not seen to fail.
