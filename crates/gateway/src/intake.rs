@@ -73,13 +73,21 @@ impl Intake {
     /// screened is tried again with the answer, which no transaction waits for.
     pub async fn decide(&self, order: Order, patience: Duration) -> Result<Decision, ApiError> {
         let (order, deadline) = (Arc::new(order), Instant::now() + patience);
-        let mut had_to_wait = false;
+        let (mut had_to_wait, mut has_counted) = (false, false);
         loop {
             let mut postings = self.feed.subscribe();
             match self.try_once(order.clone(), had_to_wait).await? {
                 Decision::Blocked if Instant::now() < deadline => had_to_wait = true,
                 Decision::Unscreened(proposal) => {
                     self.screen(&order, *proposal).await;
+                    continue;
+                }
+                Decision::Uncounted(_) if has_counted && Instant::now() >= deadline => {
+                    return Ok(Decision::Blocked);
+                }
+                Decision::Uncounted(account) => {
+                    self.books.add_up(account).await?;
+                    has_counted = true;
                     continue;
                 }
                 Decision::Refused(error) if error.code == ErrorCode::StaleKey => {

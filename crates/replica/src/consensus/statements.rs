@@ -21,6 +21,13 @@ impl Consensus {
         let Some(node) = cx.roster().validator(&envelope.node) else {
             return;
         };
+        // To take it would cost a sync of the journal at the next ledger, to drop it again. And no honest node signs such.
+        if self.forgers.is_at_it_again(cx, &envelope) {
+            if envelope.node == *from {
+                cx.note_flood(from);
+            }
+            return;
+        }
         if envelope.node == *from && are_ledgers_spaced(cx) {
             self.directly_heard.insert(node, cx.tip());
         }
@@ -370,6 +377,8 @@ impl Consensus {
     pub fn forget_forgeries(&mut self, view: &View) {
         if !self.is_left_behind(view) {
             let last_slot = view.chain.furthest_possible_slot(view.now);
+            let forged = (self.journal.heard().values()).filter(|it| it.frontier() > last_slot);
+            self.forgers.note(view, forged.map(|it| it.node));
             self.journal.forget_beyond(last_slot);
             self.heard.forget_beyond(last_slot);
         }
