@@ -93,6 +93,22 @@ fn a_busy_node_checks_of_one_signer_what_the_pace_explains_and_forgeries_use_up_
 }
 
 #[test]
+fn nothing_live_is_relayed_to_a_subscriber_that_has_declined_it() {
+    let (mut node, [subscriber, author]) = (TestNode::new(), [0, 1].map(|it| key(PEERS[it])));
+    let (now, batch) = (node.view().now, node.batch(PEERS[1], Vec::new(), &[]));
+    (node.cx().subscriptions()).subscribe(now, subscriber, author, false);
+    let copies = |node: &mut TestNode| {
+        (node.cx()).relay(&author, &author, 1, || Message::Batch(batch.clone()));
+        node.sent().len()
+    };
+    assert_eq!(copies(&mut node), 1);
+    node.declines(PEERS[0], 2_000);
+    assert_eq!(copies(&mut node), 0);
+    node.wait(2_000);
+    assert_eq!(copies(&mut node), 1);
+}
+
+#[test]
 fn a_busy_node_relays_for_several_subscribers_in_few_packets() {
     let (mut node, [author, first, second]) = (TestNode::new(), [0, 1, 2].map(|it| key(PEERS[it])));
     let now = node.view().now;
