@@ -42,7 +42,7 @@ type firm struct {
 	url, data, config string
 	backEnd, staff    string // tokens
 	deaf              atomic.Bool
-	// The back end gives up every order that it began before this time, as "After a restore" tells it to.
+	// The back end gives up every order that it began before this time and that has no answer yet.
 	restored atomic.Int64
 	// Orders numbered above this have met no books but the restored ones, and are sent with their key prefix once it is known.
 	lastOld  atomic.Int64
@@ -165,7 +165,7 @@ func (r *run) operate(f *firm, of, verb string, arguments ...string) string {
 // restore loses some seconds of a firm's books, with blocks and a new customer in them, and follows "After a restore".
 func (r *run) restore(f *firm) {
 	f.lock.Lock()
-	old := f.answered[max(0, len(f.answered)-300):]
+	old := max(0, len(f.answered)-300)
 	f.lock.Unlock()
 	backup, ids := filepath.Join(r.dir, "backup.sql"), filepath.Join(r.dir, "ids.csv")
 	ledger := r.insist(f, "GET /v1/status", nil).Ledger
@@ -207,9 +207,11 @@ func (r *run) restore(f *firm) {
 	start(f.gateways[1])
 	r.awaitGateways("the gateways were ready after the restore", func(s reply) bool { return s.InSync })
 
-	for _, o := range old { // The backup has these keys.
+	f.lock.Lock()
+	for _, o := range f.answered[old:] { // The backup has the first 300 of these keys, and has forgotten most of the others.
 		r.spawn(func() { r.insist(f, o.request, o.body) })
 	}
+	f.lock.Unlock()
 	for _, each := range r.firms { // Refunds are asked for again under new keys, also those that the books have forgotten.
 		each.lock.Lock()
 		for _, o := range each.answered[max(0, len(each.answered)-1000):] {

@@ -115,6 +115,12 @@ func (t *trial) match() {
 }
 
 func (t *trial) answers() {
+	var backedUp record.Micros // The backup began just after the firm was asked for its status.
+	for _, c := range t.calls {
+		if t.restored(c.firm) && c.route == "GET /v1/status" && c.Ended < t.restore.Began {
+			backedUp = max(backedUp, c.Ended)
+		}
+	}
 	for _, w := range t.wishes {
 		t.Require(map[bool]check.Promise{false: "once", true: "one-refund"}[w.refund], len(w.paid) <= 1, "paid %d times: %v", len(w.paid), w.first)
 		confirmed, refused := 0, 0
@@ -122,7 +128,10 @@ func (t *trial) answers() {
 			final, excused := &call{}, false
 			for _, c := range calls {
 				excused = excused || t.restored(c.firm) && (c.Began < t.restore.From || w.refund && c.got.Code == "not_found")
-				if c.sent.Reference != "" {
+				if t.restored(c.firm) && c.Began > t.restore.Until && final.Exchange != nil && final.Ended > backedUp && final.Began < t.restore.From &&
+					(c.got.Code == "stale_key" || c.got.Code == "key_reused" || w.refund && c.got.Code == "not_found") && !c.got.Unpaid {
+					t.Counts["forgotten keys that were sent again: "+c.got.Code]++ // The books need not know its answer, but may give it no other.
+				} else if c.sent.Reference != "" {
 					t.Require("same-answer", c.Status == 0 || c.got.Retry || c.got.Code == "key_reused", "another request under a known key: %v", c)
 				} else if final.Exchange != nil && (c.got.final() != "" || c.Began > final.Ended && c.Status != 0 && !c.got.Retry) {
 					t.Require("same-answer", c.got.final() == final.got.final(), "%v, after %v", c, final)
