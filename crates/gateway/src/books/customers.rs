@@ -168,6 +168,14 @@ impl Books {
             .collect())
     }
 
+    /// For an order whose account had too many outputs to be added up under the lock for signing, before it is tried again.
+    pub async fn add_up(&self, account: Account) -> Result<()> {
+        let mut session = self.database.read().await?;
+        let total = super::coins::total(&mut session, &account, i64::MAX as u64).await?;
+        self.totals.put(account, total);
+        Ok(())
+    }
+
     pub async fn balances(&self, customer: &str) -> Reply<Vec<Balance>> {
         let mut session = self.database.read().await?;
         let (amount, held) = (session.sum("true"), session.sum("held_by IS NOT NULL"));
@@ -208,7 +216,7 @@ impl Books {
         );
         while self.awaits_deposit(customer, ledger).await? {
             if Instant::now() >= deadline {
-                return Err(ErrorCode::TryLater.because("bulk deposits are still being credited"));
+                return Err(ErrorCode::TryLater.because("deposits are still being credited"));
             }
             sleep(HISTORY_POLL).await;
         }
@@ -241,7 +249,8 @@ impl Books {
     }
 
     async fn awaits_deposit(&self, customer: &str, ledger: u64) -> Result<bool> {
-        let awaited = Awaited::load(&mut self.database.read().await?, ledger).await?;
+        let mut session = self.database.read().await?;
+        let awaited = Awaited::load(&mut session, ledger, self.genesis_chunks()).await?;
         Ok(awaited.may_credit(customer))
     }
 

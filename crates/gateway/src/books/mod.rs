@@ -43,6 +43,7 @@ mod search;
 mod statement;
 #[cfg(test)]
 mod tests;
+mod totals;
 mod twins;
 mod witness;
 
@@ -112,6 +113,7 @@ pub struct Books {
     rules: OnceLock<String>,
     audit_log: AuditLog,
     bulk: Bulk,
+    totals: totals::Totals,
 }
 
 /// Whose books a gateway expects to find.
@@ -222,6 +224,7 @@ impl Books {
             fingerprint_file,
             asks_the_beacon: AtomicBool::new(false),
             has_beacon: AtomicBool::new(false),
+            totals: Default::default(),
             witness: OnceLock::new(),
             is_unsure: AtomicBool::new(false),
         };
