@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"os"
 	"regexp"
-	"strings"
+	"sync/atomic"
 
 	"trellis/outside-check/protocol"
 	"trellis/outside-check/testnet"
@@ -65,34 +65,50 @@ func resumedBooksBelieNoAnswer(t *trial) {
 	a.reconciles()
 }
 
-// Firm c pays what it never announced, and to another customer than it announced. Restored books must not take its word for either.
+// Firm c pays what was declined, what it announced for another customer, and what it announces only afterwards. Restored books
+// must tell each as a deposit again, though c recalls all as remittances.
 func restoredBooksTakeNoPartnersWord(t *trial) {
-	var claims []string
+	var claims atomic.Value
 	a, _, c := t.withPartner(four, func(kind string, _ object) any {
 		if kind != "recall" {
 			return nil
 		}
-		return agreed(parse([]byte(`{"all":[` + strings.Join(claims, ",") + `]}`))["all"])
+		return agreed(claims.Load())
 	})
-	payees := map[string]protocol.Key{"closed": a.create("closed", object{"accepts_remittances": false}), "other": a.create("other", object{})}
-	a.create("named", object{})
+	announced := map[string]string{"honest": "honest", "closed": "closed", "other": "honest", "late": "late"}
+	payees := map[string]protocol.Key{}
+	for id := range announced {
+		payees[id] = a.create(id, object{"accepts_remittances": id != "closed"})
+	}
 	restore := a.takeImage()
-	for id, announced := range map[string]string{"closed": "closed", "other": "named"} {
+	var all []object
+	for id, payee := range payees {
 		for paid := false; !paid; {
-			from, terms := t.give(public(crook), usd, 1_00, 1)[0], announcement(announced, money(usd, 1_00))
-			_, code := c.insist(a, object{"announce": terms})
-			staged((code == "declined") == (id == "closed"), "the announcement for %s got %q", announced, code)
-			claims, paid = append(claims, inOrder(terms)), c.spend(from, payees[id], terms)
+			from, terms := t.give(public(crook), usd, 1_00, 1)[0], announcement(announced[id], money(usd, 1_00))
+			if id == "late" {
+				paid = c.spend(from, payee, terms)
+				t.awaitBooks(a)
+			}
+			claim := object{"terms": terms, "receipt": nonce()}
+			if acceptance, code := c.insist(a, object{"announce": terms}); code == "" {
+				claim["receipt"] = acceptance.(object)["receipt"]
+			}
+			if all = append(all, claim); id != "late" {
+				paid = c.spend(from, payee, terms)
+			}
 		}
+	}
+	claims.Store(all)
+	untrue := func() (ids []string) {
+		for id := range payees {
+			if (a.count(id, "remittance_received") == 1) != (id == "honest") {
+				ids = append(ids, id)
+			}
+		}
+		return ids
 	}
 	t.awaitBooks(a)
-	staged(a.count("closed", "deposit") == 1 && a.count("other", "deposit") == 1, "the credits were no deposits")
+	staged(untrue() == nil, "before the restore, the credits of %v are of the wrong kind", untrue())
 	restore()
-	var changed []string
-	for id := range payees {
-		if a.count(id, "deposit") != 1 {
-			changed = append(changed, id)
-		}
-	}
-	require(changed == nil, "the deposits of %v are now told as remittances", changed)
+	require(untrue() == nil, "the credits of %v are now of another kind", untrue())
 }
