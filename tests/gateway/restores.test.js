@@ -5,7 +5,7 @@ import { copyFile, readFile, rename, rm, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
 
-import { Firm } from "./firms.js";
+import { Firm, http } from "./firms.js";
 import { Site, eventually, sqliteFile, startNetwork, startPostgres, trellis } from "./processes.js";
 
 const usd = (from, to, amount) => ({ from, to, amount, asset: "USD" });
@@ -164,6 +164,24 @@ describe("out-of-date books", { concurrency: true }, () => {
     assert.deepEqual(firm.receiver.faults, []);
     await sender.gateways[0].kill();
     assert.deepEqual((await historyOnceRestored()).map(({ kind, may_be_remittance }) => [kind, may_be_remittance]), Array(3).fill(["deposit", true]));
+  });
+
+  test("the back office's form for a refund works under a key prefix", async () => {
+    const sender = new Firm(site, network, "north", sqliteFile(site, "refunded"), { folder: "refunded" });
+    const firm = new Firm(site, network, "east", sqliteFile(site, "clerks"), { folder: "clerks" });
+    await Promise.all([sender.setUp([firm]), firm.setUp([sender])]);
+    await Promise.all([sender.addCustomer("ann", {}, { USD: "1" }), firm.addCustomer("bea")]);
+    await sender.settle("/v1/remittances", { ...usd("ann", "bea", "1"), firm: "east" });
+    await firm.receiver.expect("remittance.received", () => true);
+    await trellis("gateway", "restored", firm.config);
+    await firm.resume();
+    await firm.ready();
+    const page = (await firm.send("GET", "/office/customers?customer=bea")).body;
+    const [, action, key] = page.match(/action="([^"]+\/refund)".*?name="key" value="([^"]+)"/);
+    const headers = { authorization: `Bearer ${firm.token}`, "content-type": "application/x-www-form-urlencoded" };
+    const press = () => http(firm.gateways[0].url + action, { method: "POST", headers, body: `key=${key}&reason=mistake` });
+    assert.equal(await eventually("it has an answer", () => press().then(({ status }) => status < 500 && status)), 303);
+    await sender.receiver.expect("refund.received", () => true);
   });
 
   test("books that move to PostgreSQL keep their keys and their history, and the file stops paying", async () => {

@@ -153,6 +153,7 @@ async fn customer_body(api: &Api, name: &str, uri: &Uri) -> Reply<Markup> {
         .await?;
     let references = history.entries.iter().map(|entry| &entry.reference);
     let refunds = api.books.refunds_sent(references.collect()).await?;
+    let key_prefix = api.books.key_prefix().await?.unwrap_or_default();
     let limits = Vec::from_iter(
         controls
             .daily_limits
@@ -181,13 +182,13 @@ async fn customer_body(api: &Api, name: &str, uri: &Uri) -> Reply<Markup> {
             }
         }
         (table("History, newest first", 5, &["Time (UTC)", "Amount", "What", "Other side", "Refund"], html! {
-            @for entry in &history.entries { (entry_row(entry, refunds.get(&entry.reference))) }
+            @for entry in &history.entries { (entry_row(entry, refunds.get(&entry.reference), &key_prefix)) }
         }))
         (older(uri, history.next.as_deref()))
     })
 }
 
-fn entry_row(entry: &Entry, refund: Option<&PaymentStatus>) -> Markup {
+fn entry_row(entry: &Entry, refund: Option<&PaymentStatus>, key_prefix: &str) -> Markup {
     html! {
         tr {
             th scope="row" { (time(entry.close_time_ms)) }
@@ -198,7 +199,7 @@ fn entry_row(entry: &Entry, refund: Option<&PaymentStatus>) -> Markup {
                 (EntryKind::RemittanceReceived, Some(PaymentStatus::Confirmed)) => "refunded",
                 (EntryKind::RemittanceReceived, Some(_)) => "being refunded",
                 (EntryKind::RemittanceReceived, None) => form method="post" action={ "/office/remittances/" (entry.reference) "/refund" } {
-                    input type="hidden" name="key" value={ "office-" (hex::encode(rand::random::<[u8; 16]>())) };
+                    input type="hidden" name="key" value={ (key_prefix) "office-" (hex::encode(rand::random::<[u8; 16]>())) };
                     input name="reason" aria-label="Reason for the refund" placeholder="Reason" size="12" maxlength="200" required;
                     button { "Refund" }
                 },
