@@ -75,20 +75,20 @@ impl Books {
     }
 
     /// Keeps `terms` as the lost books did, if they are what `firm` hashed into the reference of `paid`, and if those
-    /// books accepted them for a customer whom it credits. The posting checks the rest, as it always does.
+    /// books accepted them for a customer whom it credits. The posting checks the rest, as it always does. Returns whether it did.
     pub async fn announce_again(
         &self,
         paid: &Unannounced,
         firm: &str,
         Accepted { terms, receipt }: Accepted,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let reference = hex::encode(&paid.reference);
         let mut credits = paid.credits.iter();
         let credit =
             credits.find(|(row, _)| self.receipt_for(&reference, &row.customer) == receipt);
         let Some((output, address)) = credit.filter(|_| terms.reference(firm) == paid.reference)
         else {
-            return Ok(());
+            return Ok(false);
         };
         let mut session = self.database.read().await?;
         let payee: Vec<CustomerRow> = session.select(CUSTOMER_ID, vec![&output.customer]).await?;
@@ -114,7 +114,7 @@ impl Books {
             expires_ms: terms.expires_ms,
             ledger: None,
         };
-        self.announce(&row).await
+        self.announce(&row).await.map(|()| true)
     }
 
     /// What this firm announced to `firm` of those payments, for the ones that were its remittances to that firm.
