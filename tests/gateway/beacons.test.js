@@ -59,28 +59,34 @@ describe("a beacon", { concurrency: true }, () => {
   });
 
   // To a gateway, a young snapshot whose clock goes on looks just like this: its books seem fresh, and the network is further.
-  test("keeps books from deciding a key before they have the ledgers that a node has", async () => {
-    const [port, node] = [site.ports(1), network.nodes[0].api];
-    let held;
-    const proxy = createServer(async (call, reply) => {
-      try {
-        const body = call.method === "POST" ? await buffer(call) : undefined;
-        const answer = await fetch(node + call.url, { method: call.method, body, headers: body && { "content-type": call.headers["content-type"] } });
-        reply.writeHead(answer.status, { "content-type": answer.headers.get("content-type") });
-        for await (const chunk of answer.body) {
-          if (call.url !== "/v1/ledgers/latest") await held;
-          if (reply.stream.destroyed) break;
-          reply.write(chunk);
+  async function decidesNoKeyWhileBehind(folder, whichLag) {
+    const node = network.nodes[0].api;
+    let held, lastSeen;
+    async function openProxy(lags) {
+      const port = site.ports(1);
+      const proxy = createServer(async (call, reply) => {
+        try {
+          const body = call.method === "POST" ? await buffer(call) : undefined;
+          const path = lags && lastSeen && call.url === "/v1/ledgers/latest" ? `/v1/ledgers/${lastSeen}` : call.url;
+          const answer = await fetch(node + path, { method: call.method, body, headers: body && { "content-type": call.headers["content-type"] } });
+          reply.writeHead(answer.status, { "content-type": answer.headers.get("content-type") });
+          for await (const chunk of answer.body) {
+            if (call.url !== "/v1/ledgers/latest") await held;
+            if (reply.stream.destroyed) break;
+            reply.write(chunk);
+          }
+          reply.end();
+        } catch {
+          reply.stream.destroy();
         }
-        reply.end();
-      } catch {
-        reply.stream.destroy();
-      }
-    });
-    await once(proxy.listen(port, "127.0.0.1"), "listening");
-    site.onClose(() => proxy.close());
-    const firm = await open("behind", { USD: "0.01" }, { nodes: [`http://127.0.0.1:${port}`] });
+      });
+      await once(proxy.listen(port, "127.0.0.1"), "listening");
+      site.onClose(() => proxy.close());
+      return `http://127.0.0.1:${port}`;
+    }
+    const firm = await open(folder, { USD: "0.01" }, { nodes: await Promise.all(whichLag.map(openProxy)) });
     await firm.addCustomer("ann", {}, { USD: "4" });
+    lastSeen = (await firm.call("GET", "/v1/status")).ledger;
     let release;
     held = new Promise((resolve) => (release = resolve));
     const tip = async () => (await http(`${node}/v1/ledgers/latest`)).body.header.sequence;
@@ -91,7 +97,9 @@ describe("a beacon", { concurrency: true }, () => {
     release();
     assert.equal(code, "try_later");
     assert.equal((await firm.settle("/v1/payments", order, { key: "once" })).status, "confirmed");
-  });
+  }
+  test("keeps books from deciding a key before they have the ledgers that a node has", () => decidesNoKeyWhileBehind("behind", [false]));
+  test("does so although one of three nodes is as far behind as they are", () => decidesNoKeyWhileBehind("lagging", [true, false, false]));
 
   test("whose money falls below a new least amount stops no answer, and speaks for no books", async () => {
     const [running, absent] = await Promise.all([open("running", { KES: "0.01" }, { database: await startPostgres(site, "running-postgres") }), open("absent", { KES: "0.01" })]);

@@ -32,7 +32,8 @@ impl Books {
         let mut session = self.database.transaction().await?;
         let mut standing = self.lock_for_signing(&mut session, clock()).await?;
         if !is_current && standing.readiness.is_ok() {
-            let why = "the books are behind every node that answers; send the same request again";
+            let why =
+                "too few nodes confirm that the books are up to date; send the same request again";
             standing.readiness = Err(ErrorCode::TryLater.because(why));
         }
         // The wait for the lock must not count against the payments' lifetime.
