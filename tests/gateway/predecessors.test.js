@@ -12,12 +12,14 @@ import { Site, eventually, sqliteFile, startNetwork, startPostgres } from "./pro
 const BEACON = "trellis.beacon";
 
 describe("books with a past", { concurrency: true }, () => {
-  let site, network;
+  let site, twinsSite, network;
   before(async () => {
     site = await Site.open();
+    // For its ports.
+    twinsSite = await Site.open();
     network = await startNetwork(site, { charter: { ledger_ms: 0, max_lifetime_ms: 20_000 } });
   });
-  after(() => site?.close());
+  after(() => Promise.all([site?.close(), twinsSite?.close()]));
 
   const create = (folder, { database = sqliteFile(site, folder), name = "north", ...options } = {}) => new Firm(site, network, name, database, { folder, ...options });
   async function open(folder, { hasBeacon, ...options } = {}) {
@@ -110,8 +112,8 @@ describe("books with a past", { concurrency: true }, () => {
     await firm.ready();
   });
 
-  async function theOtherTwinNoticesTheLoss(folder, meanwhile) {
-    const firm = create(folder, { gateways: 2 });
+  async function theOtherTwinNoticesTheLoss(folder, meanwhile, beforeItStops) {
+    const firm = new Firm(twinsSite, network, "north", sqliteFile(twinsSite, folder), { folder, gateways: 2 });
     await firm.configure([]);
     const [[first, twin], { location, execute }] = [firm.gateways, firm.database];
     await writeFile(twin.config, (await readFile(twin.config, "utf8")).replace('"last-ledger"', '"twins-last-ledger"'));
@@ -121,6 +123,7 @@ describe("books with a past", { concurrency: true }, () => {
       for (const gateway of firm.gateways) gateway.start();
       assert.deepEqual([await verdict(firm, 0), await verdict(firm, 1)], ["ready", "ready"], round);
     }
+    await beforeItStops?.(firm);
     await twin.kill();
     await execute(`.backup '${location}.dump'`);
     assert.equal((await pay(firm)).unpaid, true);
@@ -143,6 +146,31 @@ describe("books with a past", { concurrency: true }, () => {
     theOtherTwinNoticesTheLoss("busy", async (firm) => {
       for (const id of ["bea", "cal"]) await firm.send("PUT", `/v1/customers/${id}`, {}, { gateway: 1 });
     }));
+
+  const atTheTwin = (firm) => Object.assign(Object.create(firm), { config: firm.gateways[1].config });
+
+  test("nor does an operator's `import` there", () =>
+    theOtherTwinNoticesTheLoss("imported", async (firm) => {
+      for (const id of ["bea", "cal", "dee"]) await atTheTwin(firm).importCustomers([`${id},,`]);
+    }));
+
+  test("nor does `resume` after the alarm about its older gateway.toml, whose revoked token can do nothing until then", () => {
+    async function revokeAtTheFirst(firm) {
+      const older = await readFile(firm.config, "utf8");
+      await firm.gateways[0].kill();
+      await writeFile(firm.config, older.slice(0, older.lastIndexOf("[[token]]")));
+      firm.gateways[0].start();
+      await firm.ready();
+    }
+    async function resumeAtTheTwin(firm) {
+      const revoked = { gateway: 1, token: firm.tokensWithout.metrics };
+      const before = (await firm.send("PUT", "/v1/customers/eve", {}, revoked)).status;
+      await atTheTwin(firm).resume();
+      const after = (await firm.send("GET", "/v1/status", undefined, revoked)).status;
+      assert.deepEqual([before, after, await state(firm, 1)], [401, 200, "try_later"]);
+    }
+    return theOtherTwinNoticesTheLoss("older", resumeAtTheTwin, revokeAtTheFirst);
+  });
 
   test("`import` gives no address that an image could lose unnoticed", async () => {
     const firm = await open("import", { hasBeacon: true });

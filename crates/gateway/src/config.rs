@@ -187,6 +187,11 @@ impl Token {
         }
     }
 
+    /// Stands for it in the audit log and among the books' grants.
+    pub(crate) fn summary(&self) -> serde_json::Value {
+        serde_json::json!([self.name, hex::encode(&self.sha256.0[..4]), self.scopes])
+    }
+
     pub(crate) fn digest(secret: &str) -> Hash {
         Hash(Sha256::digest(secret).into())
     }

@@ -193,9 +193,7 @@ pub async fn serve(config: Config) -> Result<Infallible, SetupError> {
 
 async fn open_patiently(config: &Config) -> Result<(Opened, Option<Unsure>), SetupError> {
     // Tokens and rules change only with a start, so this is where the audit log learns of them.
-    let token =
-        |token: &Token| json!([token.name, hex::encode(&token.sha256.0[..4]), token.scopes]);
-    let tokens = Vec::from_iter(config.tokens.iter().map(token));
+    let tokens = Vec::from_iter(config.tokens.iter().map(Token::summary));
     let mut settings =
         json!({ "listen": config.listen, "tokens": tokens, "rules": config.compliance });
     // The rest of a URL may hold a password.
@@ -207,7 +205,7 @@ async fn open_patiently(config: &Config) -> Result<(Opened, Option<Unsure>), Set
     }
     // What an older file would allow again. Twins may differ in the rest, and in the order of their tokens.
     let rights = json!({
-        "tokens": BTreeSet::from_iter(config.tokens.iter().map(|it| token(it).to_string())),
+        "tokens": BTreeSet::from_iter(config.tokens.iter().map(|it| it.summary().to_string())),
         "rules": config.compliance.as_ref().map(Compliance::common),
         "partners": config.remittances.as_ref().map(|part| Vec::from_iter(part.partners.keys())),
     });

@@ -144,7 +144,7 @@ impl Watch {
     pub async fn secure(&self) -> Result<(), ApiError> {
         // Restored books that counted now could catch up with the witness of a twin that has yet to come back.
         let since = Instant::now();
-        while self.books.is_unsure() && !self.books.has_alarm().await? {
+        while self.books.is_unsure() && !self.books.are_in_doubt().await? {
             if since.elapsed() >= MARK_TIME {
                 return Err(ErrorCode::TryLater.because(
                     "it is in force, but the gateway is making sure that its books were not restored; send the same request again",
@@ -218,12 +218,12 @@ impl Watch {
         Ok(self.books.tend_witness().await?)
     }
 
-    /// It is also true once an alarm has left that to an operator.
+    /// It is also true once an alarm about a restore has left that to an operator.
     async fn is_spoken_for(&self, start: &Unsure) -> Result<bool, SetupError> {
         let books = &self.books;
         let is_vouched = books.watch_row().await?.vouched >= start.asked;
         let have_all_spoken = start.has_witness && !books.lacks_a_witness(start.asked).await?;
-        if is_vouched || have_all_spoken || (start.has_witness && books.has_alarm().await?) {
+        if is_vouched || have_all_spoken || (start.has_witness && books.are_in_doubt().await?) {
             return Ok(true);
         } else if start.has_beacon {
             // Lost books may have signed payments up to this start, which show only once they are applied.

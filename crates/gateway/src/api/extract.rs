@@ -38,12 +38,17 @@ impl FromRequestParts<Arc<Api>> for Caller {
             ErrorCode::Unauthorized
                 .because("send `Authorization: Bearer TOKEN` with one of this gateway's tokens")
         };
-        token_of(parts, api)
-            .map(|token| Caller {
-                name: token.name.clone(),
-                scopes: token.scopes.clone(),
-            })
-            .ok_or_else(unknown)
+        let token = token_of(parts, api).ok_or_else(unknown)?;
+        let grant = || token.summary().to_string().into();
+        if api.books.withholds("tokens", grant).await? {
+            return Err(ErrorCode::Unauthorized.because(
+                "that token was revoked, and counts again only once an operator has run `trellis gateway resume`",
+            ));
+        }
+        Ok(Caller {
+            name: token.name.clone(),
+            scopes: token.scopes.clone(),
+        })
     }
 }
 

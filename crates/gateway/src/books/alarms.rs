@@ -14,7 +14,7 @@ use trellis_ledger::{Domain, Hash};
 
 pub use super::rows::raise;
 use super::rows::{AlarmRow, Progress, cast_doubt, suspect_restore};
-use super::{Books, doubts, lock_for_posting, witness};
+use super::{Books, doubts, grants, lock_for_posting, witness};
 use crate::clock::now_ms;
 use crate::database::{Cell, DatabaseError, Result, Session};
 use crate::error::{ApiError, ErrorCode};
@@ -26,7 +26,8 @@ const ALARMS: Domain = Domain::new("trellis/gateway-alarms");
 pub(super) const MOVED: &str = "The books have moved to PostgreSQL. Set `database` to its URL, and resume here only if the move failed.";
 const STANDING: &str = "SELECT progress.*, EXISTS (SELECT 1 FROM alarms) AS has_alarm,
     EXISTS (SELECT 1 FROM forgotten) AS has_forgotten,
-    COALESCE((SELECT decisions FROM watch), 0) AS decisions FROM progress, owner";
+    COALESCE((SELECT decisions FROM watch), 0) AS decisions,
+    COALESCE((SELECT unwitnessed FROM watch), 0) AS unwitnessed FROM progress, owner";
 
 #[derive(sqlx::FromRow)]
 struct StandingRow {
@@ -42,6 +43,8 @@ struct StandingRow {
     knows_freezes: u8,
     #[sqlx(try_from = "Cell")]
     decisions: u64,
+    #[sqlx(try_from = "Cell")]
+    unwitnessed: u64,
 }
 
 #[derive(sqlx::FromRow)]
@@ -113,6 +116,7 @@ impl Books {
             has_forgotten,
             knows_freezes,
             decisions,
+            unwitnessed,
         } = session.one(sql, vec![]).await?;
         self.note_progress(&progress);
         // Books that are far behind may lack deposits, and payments signed then could expire unseen. And if they were
@@ -125,7 +129,7 @@ impl Books {
             ))
         } else if self.has_other_rules(rules.as_ref()) {
             Err(DatabaseError::OtherRules.into())
-        } else if is_unsure || decisions < decisions_seen {
+        } else if is_unsure || decisions < decisions_seen.least_count(unwitnessed) {
             Err(ErrorCode::TryLater.because(
                 "the gateway is making sure that its books were not restored; send the same request again",
             ))
@@ -248,7 +252,12 @@ impl Books {
         if is_seen {
             session.execute("DELETE FROM alarms", vec![]).await?;
             self.distrust_open_reviews(&mut session).await?;
+            grants::accept_last_file(&mut session).await?;
             let doubts = doubts::read(&mut session).await?;
+            // An operator who has only seen an older `gateway.toml` has said nothing of a restore.
+            if doubts.are_any() {
+                witness::note_operators_word(&mut session).await?;
+            }
             if doubts.has_lost != 0 || (doubts.doubted_ms.is_some() && !nothing_lost) {
                 self.draw_key_prefix(&mut session).await?;
             }
@@ -259,7 +268,6 @@ impl Books {
             }
             doubts::clear(&mut session).await?;
             self.supersede_lost_changes(&mut session).await?;
-            witness::note_operators_word(&mut session).await?;
         }
         session.commit().await?;
         Ok(is_seen)

@@ -29,6 +29,10 @@ pub struct Doubts {
 }
 
 impl Doubts {
+    pub fn are_any(&self) -> bool {
+        self.doubted_ms.is_some() || self.has_lost != 0
+    }
+
     /// The ledger after which a rescan must read, if one is owed.
     pub fn rescan_after(&self) -> Option<u64> {
         self.doubted_ledger.filter(|_| self.owed_rescans > 0)

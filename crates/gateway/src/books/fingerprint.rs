@@ -32,7 +32,7 @@ impl Books {
         let settings = self.digest(settings);
         let own = self.own_fingerprint(&mut session).await?;
         if own.settings != settings {
-            save_change(&mut session, Fingerprint { settings, ..own }).await?;
+            (self.save_change(&mut session, Fingerprint { settings, ..own })).await?;
             // So that the beacon carries it.
             self.count_if_sure(&mut session).await?;
         }
@@ -50,7 +50,7 @@ impl Books {
         let sql = "SELECT customer, blocked, daily_limits FROM controls WHERE customer = $1";
         let old = session.first(sql, vec![new.0.as_str().into()]).await?;
         own.controls ^= self.digest_controls(old.iter().chain([new]));
-        save_change(session, own).await
+        self.save_change(session, own).await
     }
 
     /// Brings the file up to the books, or raises an alarm if it is ahead of them.
@@ -93,9 +93,18 @@ impl Books {
         let lost = read(session).await?.1.unwrap_or_default();
         let own = self.own_fingerprint(session).await?;
         let version = own.version.max(lost.version);
-        save_change(session, Fingerprint { version, ..own }).await?;
+        (self.save_change(session, Fingerprint { version, ..own })).await?;
         let sql = "DELETE FROM fingerprints WHERE whose = $1";
         session.execute(sql, vec![LOST.into()]).await
+    }
+
+    /// Under an alarm, or while the gateway is unsure, the version does not follow the clock. The books would then seem newer
+    /// than a twin's file that they have yet to meet.
+    async fn save_change(&self, session: &mut Session, own: Fingerprint) -> Result<()> {
+        let sql = "SELECT 1 FROM alarms LIMIT 1";
+        let may_be_old = self.is_unsure() || session.first::<()>(sql, vec![]).await?.is_some();
+        let version = (own.version + 1).max(if may_be_old { 0 } else { now_ms() });
+        save(session, OWN, Fingerprint { version, ..own }).await
     }
 
     /// Books of an earlier version have none recorded.
@@ -175,15 +184,6 @@ async fn read(session: &mut Session) -> Result<(Option<Fingerprint>, Option<Fing
     Ok([OWN, LOST]
         .map(|whose| find(whose).map(|row| row.fingerprint))
         .into())
-}
-
-/// Under an alarm the version does not follow the clock, or the books would seem newer than a twin's file that they have
-/// yet to meet.
-async fn save_change(session: &mut Session, own: Fingerprint) -> Result<()> {
-    let sql = "SELECT 1 FROM alarms LIMIT 1";
-    let has_alarm = session.first::<()>(sql, vec![]).await?.is_some();
-    let version = (own.version + 1).max(if has_alarm { 0 } else { now_ms() });
-    save(session, OWN, Fingerprint { version, ..own }).await
 }
 
 async fn save(session: &mut Session, whose: &str, fingerprint: Fingerprint) -> Result<()> {

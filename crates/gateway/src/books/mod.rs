@@ -108,6 +108,8 @@ pub struct Books {
     asks_the_beacon: AtomicBool,
     /// Whether the beacon had money when that was last looked up.
     has_beacon: AtomicBool,
+    /// Whether this gateway started with a file that brought back a grant.
+    has_older_file: AtomicBool,
     policy: Option<Policy>,
     /// Stands for the rules that this gateway has put in force. An operator's command has none.
     rules: OnceLock<String>,
@@ -224,6 +226,7 @@ impl Books {
             fingerprint_file,
             asks_the_beacon: AtomicBool::new(false),
             has_beacon: AtomicBool::new(false),
+            has_older_file: AtomicBool::new(false),
             totals: Default::default(),
             witness: OnceLock::new(),
             is_unsure: AtomicBool::new(false),

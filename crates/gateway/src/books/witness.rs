@@ -27,6 +27,8 @@ pub struct WatchRow {
     #[sqlx(try_from = "Cell")]
     pub decisions: u64,
     #[sqlx(try_from = "Cell")]
+    unwitnessed: u64,
+    #[sqlx(try_from = "Cell")]
     pub marked: u64,
     #[sqlx(try_from = "Cell")]
     pub asked: u64,
@@ -35,6 +37,21 @@ pub struct WatchRow {
     #[sqlx(try_from = "Cell")]
     pub witnessed: u8,
     founded_in: Option<String>,
+}
+
+/// The counts of decisions that a gateway has seen the books at. Read them before the books.
+#[derive(Clone, Copy)]
+pub(super) struct Seen {
+    by_witness: u64,
+    by_file: u64,
+}
+
+impl Seen {
+    /// The count that whole books have. An operator's command cannot tell whether it counts on restored books, so what it
+    /// has added to them is `unwitnessed`, and makes up for nothing that a witness has seen.
+    pub fn least_count(self, unwitnessed: u64) -> u64 {
+        self.by_file.max(self.by_witness + unwitnessed)
+    }
 }
 
 #[derive(sqlx::FromRow)]
@@ -144,23 +161,33 @@ impl Books {
         let Some(witness) = self.witness.get() else {
             return Ok(());
         };
-        let (seen, row) = (self.decisions_seen(), self.watch_row().await?);
-        if row.decisions < seen || row.vouched < row.asked {
+        let (seen, mut row) = (self.decisions_seen(), self.watch_row().await?);
+        if row.unwitnessed > 0 && !self.is_unsure() {
+            let sql = "UPDATE watch SET unwitnessed = 0 WHERE decisions - unwitnessed >= $1";
+            let params = vec![seen.by_witness.into()];
+            self.database.write().await?.execute(sql, params).await?;
+            row = self.watch_row().await?;
+        }
+        if row.decisions < seen.least_count(row.unwitnessed) || row.vouched < row.asked {
             self.bookmark().await?;
             if !self.is_unsure.load(Ordering::Acquire) {
                 raise_to(&mut self.database.write().await?, "vouched", row.asked).await?;
             }
         }
-        witness.decisions.advance(row.decisions);
+        (witness.decisions).advance(row.decisions.saturating_sub(row.unwitnessed));
         self.keep_fingerprint().await?;
         self.report_witness(&witness.name, row.asked).await
     }
 
     /// Counts the decisions that have been committed so far as one more, and returns its number.
     pub async fn count_decision(&self) -> Result<u64> {
-        let seen = self.decisions_seen();
+        let (seen, witness) = (self.decisions_seen(), self.witness.get());
+        let own = u64::from(witness.is_none());
+        let sql = "INSERT INTO watch (id, decisions, unwitnessed) VALUES (1, 1, $1) ON CONFLICT (id) DO UPDATE
+            SET decisions = watch.decisions + 1, unwitnessed = watch.unwitnessed + excluded.unwitnessed RETURNING *";
         let mut session = self.begin_change().await?;
-        let mut count = add_one(&mut session, "decisions").await?;
+        let row: WatchRow = session.one(sql, vec![own.into()]).await?;
+        let (mut count, seen) = (row.decisions, seen.least_count(row.unwitnessed - own));
         if count <= seen {
             suspect_restore(&mut session, vec![went_back(seen)]).await?;
             count = seen + 1;
@@ -168,8 +195,8 @@ impl Books {
         }
         session.commit().await?;
         self.decisions_mark.advance(count);
-        if let Some(witness) = self.witness.get() {
-            witness.decisions.advance(count);
+        if let Some(witness) = witness {
+            witness.decisions.advance(count - row.unwitnessed);
         }
         Ok(count)
     }
@@ -183,9 +210,9 @@ impl Books {
         Ok(())
     }
 
-    /// Books with an alarm sign nothing, and the operator must still be able to set their blocks again.
+    /// Books in doubt sign nothing, and the operator must still be able to set their blocks again.
     pub async fn needs_marks(&self) -> Result<bool> {
-        Ok(!self.beacons_outputs().await?.is_empty() && !self.has_alarm().await?)
+        Ok(!self.beacons_outputs().await?.is_empty() && !self.are_in_doubt().await?)
     }
 
     /// A payment of the beacon that was signed after that decision has been confirmed.
@@ -228,15 +255,18 @@ impl Books {
         Ok(outputs)
     }
 
-    pub(super) fn decisions_seen(&self) -> u64 {
-        let witnessed = (self.witness.get()).map_or(0, |witness| witness.decisions.get());
-        witnessed.max(self.decisions_mark.get())
+    pub(super) fn decisions_seen(&self) -> Seen {
+        Seen {
+            by_witness: (self.witness.get()).map_or(0, |witness| witness.decisions.get()),
+            by_file: self.decisions_mark.get(),
+        }
     }
 
     /// The sign of a restore, if the books lack decisions that the witness has seen. It is given only once.
     pub(super) async fn lost_decisions(&self, session: &mut Session) -> Result<Option<String>> {
-        let seen = self.decisions_seen();
-        if read(session).await?.decisions >= seen {
+        let (seen, row) = (self.decisions_seen(), read(session).await?);
+        let seen = seen.least_count(row.unwitnessed);
+        if row.decisions >= seen {
             return Ok(None);
         }
         raise_to(session, "decisions", seen).await?;

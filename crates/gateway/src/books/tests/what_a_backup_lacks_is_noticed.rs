@@ -432,3 +432,127 @@ async fn an_operators_word_spares_a_new_prefix_only_if_no_alarm_shows_a_loss() {
         assert_eq!(has_prefix, shows_a_loss || !nothing_lost);
     }
 }
+
+/// As the migration finds books of that version, whose alarms came with no doubts.
+#[tokio::test]
+async fn an_alarm_of_version_0_1_0_shows_a_loss_whatever_the_operator_says() {
+    let mut fixture = Fixture::new().await;
+    for sql in [
+        "INSERT INTO alarms (what) VALUES ('The books went back from ledger 9 or later to ledger 5.')",
+        "ALTER TABLE watch DROP COLUMN unwitnessed",
+        "ALTER TABLE grants DROP COLUMN is_in_file",
+        "DELETE FROM _sqlx_migrations WHERE version = 102",
+    ] {
+        fixture.execute(sql).await;
+    }
+    fixture.reopen("books", 0).await;
+    let seen = fixture.books.alarms().await.unwrap().code();
+    assert!(fixture.books.clear_alarms_on(&seen, true).await.unwrap());
+    assert!(fixture.books.key_prefix().await.unwrap().is_some());
+}
+
+/// The command runs on another machine, whose files have not seen the lost refusal.
+#[tokio::test]
+async fn an_operators_commands_do_not_make_up_for_lost_decisions_and_raise_no_false_alarm() {
+    for is_restored in [false, true] {
+        let mut fixture = Fixture::new().await;
+        let witness = PathBuf::from(fixture.path("witness"));
+        fixture.books.take_witness(&witness).await.unwrap();
+        fixture.books.count_decision().await.unwrap();
+        std::fs::remove_file(fixture.path("last-ledger.decisions")).unwrap();
+        if is_restored {
+            fixture.execute("UPDATE watch SET decisions = 0").await;
+        }
+        fixture.reopen("books", 0).await;
+        for _ in 0..3 {
+            fixture.books.count_decision().await.unwrap();
+        }
+        assert!(!fixture.books.has_alarm().await.unwrap());
+        fixture.books.take_witness(&witness).await.unwrap();
+        assert_eq!(fixture.books.has_alarm().await.unwrap(), is_restored);
+    }
+}
+
+#[tokio::test]
+async fn a_running_gateway_witnesses_an_import_and_so_notices_its_loss() {
+    let fixture = Fixture::new().await;
+    let (books, witness) = (&fixture.books, PathBuf::from(fixture.path("witness")));
+    books.take_witness(&witness).await.unwrap();
+    let command = fixture.open("books", 0).await;
+    command.count_decision().await.unwrap();
+    books.tend_witness().await.unwrap();
+    assert!(!books.has_alarm().await.unwrap());
+    (fixture.execute("UPDATE watch SET decisions = 0, unwitnessed = 0")).await;
+    books.tend_witness().await.unwrap();
+    assert!(books.has_alarm().await.unwrap());
+}
+
+/// No alarm stands yet, since the twin that has seen the block is still down.
+#[tokio::test]
+async fn a_twins_fingerprint_counts_although_a_gateway_that_was_unsure_has_set_a_block() {
+    let mut fixture = Fixture::with_rules(false).await;
+    fixture.block("ann").await;
+    fixture.books.keep_fingerprint().await.unwrap();
+    let twins = fixture.swap_fingerprint_file(&[]);
+    for table in ["controls", "fingerprints"] {
+        fixture.execute(&format!("DELETE FROM {table}")).await;
+    }
+    fixture.reopen("books", 0).await;
+    fixture.books.set_unsure(true, false);
+    fixture.block("desk").await;
+    fixture.swap_fingerprint_file(&twins);
+    fixture.reopen("books", 0).await;
+    assert!(fixture.books.unrestored().await.unwrap().controls);
+}
+
+#[tokio::test]
+async fn a_token_that_came_back_counts_only_if_an_operator_accepts_the_file_that_has_it() {
+    for is_meant in [false, true] {
+        let fixture = Fixture::new().await;
+        let file = |tokens: [&str; 2]| serde_json::json!({ "tokens": tokens });
+        let (older, newer) = (file(["kept", "revoked"]), file(["kept", "new"]));
+        let (books, twin) = (&fixture.books, fixture.open("books", 0).await);
+        let withholds = async |books: &Books, token: &str| {
+            books.withholds("tokens", || token.into()).await.unwrap()
+        };
+        for settings in [&older, &newer, &older, &older] {
+            books.note_settings(settings).await.unwrap();
+        }
+        assert!(withholds(books, "revoked").await && !withholds(books, "kept").await);
+        if !is_meant {
+            twin.note_settings(&newer).await.unwrap();
+            assert!(!withholds(&twin, "new").await);
+        }
+        assert!(fixture.may_resume().await);
+        assert_eq!(withholds(books, "revoked").await, !is_meant);
+    }
+}
+
+#[tokio::test]
+async fn clearing_the_alarm_about_an_older_file_speaks_for_no_twin_that_is_down() {
+    let fixture = Fixture::new().await;
+    let witness = PathBuf::from(fixture.path("witness"));
+    let twin = fixture.open("books", 0).await;
+    twin.take_witness(&witness).await.unwrap();
+    for tokens in [&["revoked"][..], &[], &["revoked"]] {
+        let settings = serde_json::json!({ "tokens": tokens });
+        fixture.books.note_settings(&settings).await.unwrap();
+    }
+    assert!(fixture.may_resume().await);
+    assert!(fixture.books.lacks_a_witness(1).await.unwrap());
+}
+
+#[tokio::test]
+async fn answers_wait_for_the_beacon_under_the_alarm_about_an_older_file() {
+    let mut fixture = Fixture::new().await;
+    let beacon = vec![(BEACON.into(), CustomerDetails::default())];
+    fixture.books.put_customers(beacon).await.unwrap();
+    fixture.deposit(BEACON, USD, &[1]).await;
+    for tokens in [&["revoked"][..], &[], &["revoked"]] {
+        let settings = serde_json::json!({ "tokens": tokens });
+        fixture.books.note_settings(&settings).await.unwrap();
+    }
+    assert!(fixture.books.needs_marks().await.unwrap());
+    fixture.books.declare_restore().await.unwrap();
+    assert!(!fixture.books.needs_marks().await.unwrap());
+}
