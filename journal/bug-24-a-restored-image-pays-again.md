@@ -80,6 +80,11 @@ By then they have met the lost books' payments. `keeps books from deciding a key
 This was not measured under load.
 
 **It mends only part.** A node that lies or lags defeats it, and so does a snapshot that is taken between the question and the batch. Waiting for the highest answer would let one liar stop the firm.
+Nor does any ledger show a payment that the lost books signed and the network has yet to apply.
+
+**An attack on that** noted that the node which answers first is the one on the same machine, and so in the same snapshot. The books must now be as far as half of the nodes. With three or more, one that lies or lags can
+neither hide a ledger nor hold anything up. `does so although one of three nodes is as far behind as they are` failed before and passes now. The cost is that such a gateway takes no new key while more than half of its nodes
+are down, and that a batch waits for the slowest of the quicker half.
 
 ## A twin that joined after the backup
 
@@ -87,7 +92,21 @@ If no gateway was running when it joined, an operator had to `resume`, which now
 
 **An attempt that failed** counted each request for a witness as a decision. That let restored books catch up with the count in an absent twin's witness, and `a twin that was stopped does not speak…` failed. It was undone.
 But it showed that any `PUT` or expiry at the waiting twin did the same. A gateway that is unsure now counts nothing, and such answers wait, for up to 10 s. It counts once when it has been spoken for.
-`nor does what it is asked meanwhile make up for the decisions that were lost` failed before and passes now. An operator's `import` or `rotate` in that time still counts.
+`nor does what it is asked meanwhile make up for the decisions that were lost` failed before and passes now.
+
+## An attack on the prefix and its neighbours
+
+Each test was seen to fail without its mend, unless it says otherwise.
+
+| What broke | Mend | Test |
+| --- | --- | --- |
+| The back office made the keys of its refunds without the prefix. So after one `resume`, even that of an upgrade, its button never worked again | The form has the prefix | `the back office's form for a refund works under a key prefix` |
+| Any alarm ended a gateway's wait for an absent twin, since each used to lead to a full `resume`. The new one about `gateway.toml` does not, so a twin with an older file and restored books became ready with no prefix | Only an alarm about a restore ends the wait, and only clearing such a one strikes the twins | `nor does resume after the alarm about its older gateway.toml…`, `clearing_the_alarm_about_an_older_file_…` |
+| `import` and `rotate` counted decisions on restored books, which so caught up with an absent twin's witness | Their counts are *unwitnessed*, and left out of the comparison with a witness, until a gateway that is sure has taken them on | `nor does an operator's import there`, `an_operators_commands_do_not_make_up_…` |
+| Under that alarm a block or an expiry was answered without the beacon's mark, so an image could lose it unnoticed | They get `try_later` until `resume`, although they are in force | `answers_wait_for_the_beacon_…`, which was not run without the mend |
+| `--nothing-lost` was accepted against an alarm that 0.1.0 had raised, since that version kept no doubts | The migration marks such books as having lost something | `an_alarm_of_version_0_1_0_shows_a_loss_…`, which was not run without the mend |
+
+They cost migration 0102, and one more write after each such command.
 
 ## What is left, and why
 
@@ -98,10 +117,14 @@ A gateway acts on its own bytes, its clock and what it receives. Where two histo
 - **No beacon, and empty books on a new machine** (`predecessors.test.js`). A is the same, and B is a firm's very first start.
 - **No beacon, and a twin that joined while this gateway was down** (`hidden_pasts.test.js`). B is a plain restart of a lone gateway. The test demands an alarm at the start, which B must not have.
   The twin's keys are now safe, unless the operator gave `--nothing-lost`. Its blocks are lost until one of its keys comes.
-- **A young snapshot whose clock goes on, before a node that lags** (`a_young_snapshot_…`). In B no time has passed, and the node tells the truth.
+- **A young snapshot whose clock goes on, before nodes that lag** (`a_young_snapshot_…`). In B no time has passed, and the nodes tell the truth.
 
 The first three end only if something outside the machine changes before each refusal or block is answered, and that is the beacon. So the one way left is to give no such answer without a funded beacon.
 But `images.test.js`, which first showed this bug, demands `unpaid: true` and an answered block from a gateway that has none, in its controls too.
 
+That argument holds only while the back end's requests stay as they are. The back end is outside the machine too, so one that echoed the highest count of decisions that it had been told would give a gateway away,
+and new books could draw a key prefix from their first day. Both would refuse the plain keys that the same tests send to new books, or else be left to choice as the beacon is. Neither was tried.
+
 The last ends only if each payment is held back, once signed, until a ledger has applied something that this gateway signed after it, since no other sign of the present is beyond a node's power to withhold or replay.
-Every payment would then take two or three ledgers, and an issuer who froze the beacon would stop all the firm's payments. That is possible, and was not built.
+Every payment would then take two or three ledgers, and an issuer who froze the beacon would stop all the firm's payments. That is possible, and was not built,
+so this case is open by choice and not by proof. Nothing cheaper is sound: a payment that spent the beacon's output itself would allow one payment in a ledger, and any number of nodes can lag.

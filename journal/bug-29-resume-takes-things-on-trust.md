@@ -44,7 +44,11 @@ in `restores.test.js`, runs two firms.
 a partner can hold up a posting for 15 s, and all partners learn which such payments went to the firm's customers. Migration 0101. None of this was measured under load.
 
 **A reading of that** found that the hash does not show that the announcement was ever accepted. A partner could have paid one that was declined, or paid another customer, and turned that deposit into a remittance at the next restore.
-An acceptance now has a *receipt*, a tag under the payee's firm's seed over the reference and the customer, and a recall counts only with it. `what_was_not_accepted_cannot_be_recalled_…` has the case. It was written with the mend, and not run before it.
+An acceptance now has a *receipt*, a tag under the payee's firm's seed over the reference and the customer, and a recall counts only with it. `what_was_not_accepted_cannot_be_recalled_…` has the case. It fails with the receipt's check taken out.
+
+**An attack on that** found that only a partner that failed was left alone. One that answered "none" after 14 s, and paid a customer a cent with such a reference in each ledger, could keep the books from ever catching up, and so from resuming.
+What an empty answer takes beyond half a second now adds up, and at 15 s counts as a failure. `a_partner_that_answers_just_in_time_…` shows that for the rule alone, and fails without it. No slow partner was run.
+The cost is that an honest partner that is so slow is skipped for a minute at a time, and its remittances in that time are only marked.
 
 **Its limits.** A refund, a remittance that 0.1.0 sent or accepted, one whose sender is down or was restored too, and one that only a rescan finds are marked, and not recalled. Nobody asks again later.
 
@@ -53,8 +57,12 @@ An acceptance now has a *receipt*, a tag under the payee's firm's seed over the 
 **The fix.** An edit adds something new or takes something away, while an older file brings something back. The books keep a digest of each token, partner and set of rules that they have seen, and raise an alarm if one returns (`books/grants.rs`).
 `an_older_gateway_toml_beside_whole_books_brings_back_no_revoked_token` was expected to fail, and passes unchanged.
 
-**What it cost.** Going back to earlier rules or an earlier partner on purpose needs `resume`. So does a twin that restarts before it has the new file. Under the alarm the returned token pays nothing, but its other scopes work.
-A file from before the upgrade is not recognised.
+**What it cost.** Going back to earlier rules or an earlier partner on purpose needs `resume`. So does a twin that restarts before it has the new file. A file from before the upgrade is not recognised.
+
+**An attack on that** found that under the alarm the returned token kept its other scopes, so it could move a phone number, lift a block or set the desk's rates. It is now refused until `resume`, and a file that brings something back
+withdraws nothing until then. The alarm names the time, so that `resume` accepts no later start unseen. `a_token_that_came_back_counts_only_if_…` and a test in `predecessors.test.js` failed before and pass now. A gateway that started with such a file makes one more query for each request.
+
+It also found that a block which was set while a gateway waited for its twin made the books' fingerprint newer than that twin's, as one under an alarm once did. `a_twins_fingerprint_counts_although_a_gateway_that_was_unsure_…` failed before and passes now.
 
 ## What is left, and why
 

@@ -306,16 +306,17 @@ Tests that were only added to, or that only follow a changed interface with the 
 | `a_receipt_from_between_two_changes_of_the_map_…` | It demanded exactly one map in the proof, and failed in 2 runs of 40: a node answers once any three keys have sealed, and two maps are right if the newest key is among them. It now demands that the proof has a map, that none can be left out, and that each is refused with two seals. | With one map that is all it asked before. `one_map_leads_past_three_rotations_…` asks for exactly one where the seals are fixed. | A reader who did not write it, by reading: as strict. The protocol promises that no map is needless, and not that one is enough, so the old count was wrong. A needless map still fails, and each map is now tried with two seals, where one was. Taking out the commits changes nothing where the seals prove the map, since the wallet then keeps none. |
 | The simulator's oracle of steps (bug 39) | It also allows a vote to prepare whose other voters make a quorum with those whose locks do not bar the value. | That is the new step of `no_wedge.py`, which is proved and has controls. Nothing else is allowed that was not. | Not yet |
 | `survivors_that_are_locked_on_a_plain_value_halt_nobody_though_few_are_left` (bug 39) | Its mark is gone, and its staging is split into two functions that new tests share. | No assertion, seed or limit changed. | Not yet |
-| The gateway's Rust tests that pay or refund after `resume` (bug 24): `known_gaps_are_closed`, `warnings_are_not_enough`, `holds_outlast_a_restore`, `holds_survive_any_order`, `rescans_find_the_lost_books`, `restored_books_do_no_harm`, `resume_takes_nothing_on_trust`, `what_a_backup_lacks_is_noticed` | A new key begins with the books' key prefix. Five tests lost their marks. `payments_get_a_chance` passes one more argument. | Without the prefix every such order gets `stale_key`, and a test that it does not pay would pass for nothing. No assertion, seed or limit changed. | Not yet |
-| `a_remittance_that_came_since_the_backup_is_still_a_remittance` (bug 29) | It lost its mark. Its payment has a real reference, and the sender's terms are handed to the books before they post it. | The assertion is the same. As it stood, no other firm had a part in it, and no mend could pass it. | Not yet |
-| `Firm.settle`, `holds.test.js`, `predecessors.test.js` and `hidden_pasts.test.js` (bug 24) | New keys begin with the prefix that `resume` printed. The tests of the late twin and of the stopped twin each moved into a function, which a new test shares. | No assertion changed. | Not yet |
-| The campaign's back end, and `restore.js` (bugs 24 and 29) | A remittance that was begun after the lost books had stopped takes a new key if it gets `stale_key`, which is then no final answer. A remittance may be told again as a deposit only with `may_be_remittance`. | The ledger must still show each at most once, and all that were under way at the restore keep their keys. The second change is stricter. | Not yet |
-| The back end of the outside check of gateways (bug 24) | Orders that were begun after the lost books had stopped are sent with the key prefix once it is known, and `stale_key` is a reason to send them again. The restore begins a second later. | The judge is unchanged, and takes both forms of a key for one. | Not yet |
-| The gateway tests' wallet (`startNetwork` in `processes.js`) | Every command that pays waits for the last one of the same key, where only issues did. | A freeze that met another test's deposit was refused by the wallet's lock, before the test had staged anything. No test's text changed, and nothing is tried again. | Not yet |
-| `devnet.test.js`, `an asset with 18 decimals…` and `daily limits of a customer…` | They do not begin in the last two minutes of a day (UTC). | They count on one day's books. No assertion or limit changed. | Not yet |
-| The end of the gateway tests' PostgreSQL servers, and the two tests with a false clock in `outages.test.js` | A server is told to quit once its test is over. The gateway with the false clock keeps its witness in the firm's folder, like all others. | Only tidying up changed. A server that a test crashes is still killed. | Not yet |
+| The gateway's Rust tests that pay or refund after `resume` (bug 24): `known_gaps_are_closed`, `warnings_are_not_enough`, `holds_outlast_a_restore`, `holds_survive_any_order`, `rescans_find_the_lost_books`, `restored_books_do_no_harm`, `resume_takes_nothing_on_trust`, `what_a_backup_lacks_is_noticed` | A new key begins with the books' key prefix. Five tests lost their marks. `payments_get_a_chance` passes one more argument. | Without the prefix every such order gets `stale_key`, and a test that it does not pay would pass for nothing. No assertion, seed or limit changed. | A reader who did not write it: as strict. No assertion is gone. With every `stale_key` made to panic, only tests about old keys fail, and one that still gets `held` with or without the prefix. So none passes for that reason by mistake. The tests that lost their marks fail with the mend taken out. |
+| `a_remittance_that_came_since_the_backup_is_still_a_remittance` (bug 29) | It lost its mark. Its payment has a real reference, and the sender's terms are handed to the books before they post it. | The assertion is the same. As it stood, no other firm had a part in it, and no mend could pass it. | A reader who did not write it: the assertion is the same, and fails with recall taken out. The test now plays the sender itself, so the asking is covered only by `restores.test.js`, with two firms. It was not one of the review's tests. |
+| `Firm.settle`, `holds.test.js`, `predecessors.test.js` and `hidden_pasts.test.js` (bug 24) | New keys begin with the prefix that `resume` printed. The tests of the late twin and of the stopped twin each moved into a function, which a new test shares. | No assertion changed. | A reader who did not write it: as strict. Each key that gained the prefix is meant to be new. The test that sends a forgotten key still sends it bare, and `images.test.js` is untouched. |
+| The campaign's back end, and `restore.js` (bugs 24 and 29) | A remittance that was begun after the lost books had stopped takes a new key if it gets `stale_key`, which is then no final answer. A remittance may be told again as a deposit only with `may_be_remittance`. | The ledger must still show each at most once, and all that were under way at the restore keep their keys. The second change is stricter. | A reader who did not write it: as strict. Every remittance that the lost books could have met keeps its key. A wrong `stale_key` for one that had paid would now pay twice, which the ledger's check fails. |
+| The back end of the outside check of gateways (bug 24) | Orders that were begun after the lost books had stopped are sent with the key prefix once it is known, and `stale_key` is a reason to send them again. The restore begins a second later. | The judge is unchanged, and takes both forms of a key for one. | A reader who did not write it: as strict, by reading. Each new order must still get a final answer, and pay once under both forms. The extra second also excuses orders that were begun in it from a final answer, as those at the restore always were. |
+| The gateway tests' wallet (`startNetwork` in `processes.js`) | Every command that pays waits for the last one of the same key, where only issues did. | A freeze that met another test's deposit was refused by the wallet's lock, before the test had staged anything. No test's text changed, and nothing is tried again. | A reader who did not write it: as strict. Only commands of one key wait for each other, a failure still reaches its own caller, and it no longer fails all later issues. |
+| `devnet.test.js`, `an asset with 18 decimals…` and `daily limits of a customer…` | They do not begin in the last two minutes of a day (UTC). | They count on one day's books. No assertion or limit changed. | A reader who did not write it: as strict. Only the start moves. A test that takes over two minutes can still meet midnight. |
+| The end of the gateway tests' PostgreSQL servers, and the two tests with a false clock in `outages.test.js` | A server is told to quit once its test is over. The gateway with the false clock keeps its witness in the firm's folder, like all others. | Only tidying up changed. A server that a test crashes is still killed. | A reader who did not write it: as strict. The signal comes only when the site closes, and the false clock's variables are the same. |
 | The SDK's tests against a devnet, and `holdings` in `tests/wallets/users.js` | Before a balance is read, or money is spent through another connection, the nodes must have the newest ledger of any. The devnet's folder is removed with up to ten attempts. | It waits for a ledger, and not for the expected amount, so a payment too many or too few still fails. The test of a frozen node, which has a time limit, is untouched. | Not yet |
 | `isFitForAll` and `rows` in `tests/gateway/browser.js` | They first wait until the page has loaded. | The same checks run once, now always on the whole page with its styles. | Not yet |
 | `so_does_one_on_a_wider_link_among_more_validators` and `a_node_whose_every_turn_is_late_finds_a_cut_within_three_seconds_too` (bugs 47 and 83) | They are no longer expected to fail. | Their assertions, seeds and limits are unchanged. | Not yet |
 | `so_does_one_that_has_only_just_noticed_its_backlog` (bug 47) | It also ends the throttle after 13 and 17 s, since a backlog is now noticed sooner. | The four old times and the assertion stay. | Not yet |
 | `Detector` in the failure detector's unit tests, and the simulator's machines with hardware (bug 83) | Between turns they tell the replica when its messages left and its sockets were read, as a real node now does. | No assertion or limit changed. The time for which a test freezes the node is not reported as read. | Not yet |
+| The test of the stopped twin in `predecessors.test.js`, and `keeps books from deciding a key…` in `beacons.test.js` (bug 24) | The first takes one more hook, and its ports from a second block. The second moved into a function that takes a list of nodes. New tests share both. | The old tests pass no hook and one honest node. No assertion changed. | Not yet |
