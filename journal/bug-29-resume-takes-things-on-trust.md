@@ -50,6 +50,10 @@ An acceptance now has a *receipt*, a tag under the payee's firm's seed over the 
 What an empty answer takes beyond half a second now adds up, and at 15 s counts as a failure. `a_partner_that_answers_just_in_time_…` shows that for the rule alone, and fails without it. No slow partner was run.
 The cost is that an honest partner that is so slow is skipped for a minute at a time, and its remittances in that time are only marked.
 
+The outside trial `partner-recall` showed that a partner which paid first and announced afterwards got a receipt too. A receipt now also covers the books' ledger at the time, and counts only for a payment in a later one.
+That costs one more query for each acceptance. By reading, on PostgreSQL an announcement that arrives during the very posting of its payment may still be recalled. The firm has then accepted those terms, and the amount is right.
+Closing that would have every acceptance wait for the lock for posting.
+
 **Its limits.** A refund, a remittance that 0.1.0 sent or accepted, one whose sender is down or was restored too, and one that only a rescan finds are marked, and not recalled. Nobody asks again later.
 
 ## An older `gateway.toml` beside whole books

@@ -319,4 +319,4 @@ Tests that were only added to, or that only follow a changed interface with the 
 | `so_does_one_on_a_wider_link_among_more_validators` and `a_node_whose_every_turn_is_late_finds_a_cut_within_three_seconds_too` (bugs 47 and 83) | They are no longer expected to fail. | Their assertions, seeds and limits are unchanged. | Not yet |
 | `so_does_one_that_has_only_just_noticed_its_backlog` (bug 47) | It also ends the throttle after 13 and 17 s, since a backlog is now noticed sooner. | The four old times and the assertion stay. | Not yet |
 | `Detector` in the failure detector's unit tests, and the simulator's machines with hardware (bug 83) | Between turns they tell the replica when its messages left and its sockets were read, as a real node now does. | No assertion or limit changed. The time for which a test freezes the node is not reported as read. | Not yet |
-| The test of the stopped twin in `predecessors.test.js`, and `keeps books from deciding a key…` in `beacons.test.js` (bug 24) | The first takes one more hook, and its ports from a second block. The second moved into a function that takes a list of nodes. New tests share both. | The old tests pass no hook and one honest node. No assertion changed. | Not yet |
+| The test of the stopped twin in `predecessors.test.js`, and `keeps books from deciding a key…` in `beacons.test.js` (bug 24) | The first takes one more hook, and its ports from a second block. The second moved into a function that takes a list of nodes. New tests share both. The receipts in `having_lost_a_remittance` also take a ledger, and one case was added. | The old tests pass no hook and one honest node. No assertion changed. | Not yet |

@@ -114,10 +114,15 @@ impl Payees {
             ledger: None,
         };
         self.books.announce(&row).await?;
+        // Afterwards, so that the ledgers beyond it are posted with the announcement.
+        let ledger = self.books.progress().await?.ledger;
         Ok(Acceptance {
             address: customer.address,
             beneficiary: known,
-            receipt: Some(self.books.receipt_for(&row.reference, &row.customer)),
+            receipt: Some(
+                self.books
+                    .receipt_for(&row.reference, &row.customer, ledger),
+            ),
         })
     }
 

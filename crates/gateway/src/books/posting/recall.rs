@@ -68,14 +68,17 @@ impl Books {
         Ok(found)
     }
 
-    /// Shows that this firm accepted the announcement with that reference, for that customer. It needs only the seed.
-    pub fn receipt_for(&self, reference: &str, customer: &str) -> Hash {
-        let subject = format!("{reference} {customer}");
-        self.keys.tag("announcement", subject.as_bytes())
+    /// Shows that this firm accepted the announcement with that reference, for that customer, when its books were at
+    /// `ledger`. It is that number and a tag, and needs only the seed.
+    pub fn receipt_for(&self, reference: &str, customer: &str, ledger: u64) -> Hash {
+        let subject = format!("{reference} {customer} {ledger}");
+        let mut receipt = self.keys.tag("announcement", subject.as_bytes());
+        receipt.0[..8].copy_from_slice(&ledger.to_le_bytes());
+        receipt
     }
 
     /// Keeps `terms` as the lost books did, if they are what `firm` hashed into the reference of `paid`, and if those
-    /// books accepted them for a customer whom it credits. The posting checks the rest, as it always does. Returns whether it did.
+    /// books accepted them for a customer whom it credits, before they posted it. The posting checks the rest, as it always does. Returns whether it did.
     pub async fn announce_again(
         &self,
         paid: &Unannounced,
@@ -84,8 +87,10 @@ impl Books {
     ) -> Result<bool> {
         let reference = hex::encode(&paid.reference);
         let mut credits = paid.credits.iter();
-        let credit =
-            credits.find(|(row, _)| self.receipt_for(&reference, &row.customer) == receipt);
+        let accepted_at = u64::from_le_bytes(receipt.0.as_chunks().0[0]);
+        let credit = credits
+            .find(|(row, _)| self.receipt_for(&reference, &row.customer, accepted_at) == receipt)
+            .filter(|_| accepted_at < paid.sought.ledger);
         let Some((output, address)) = credit.filter(|_| terms.reference(firm) == paid.reference)
         else {
             return Ok(false);

@@ -81,7 +81,7 @@ async fn a_key_that_was_refused_since_the_backup_does_not_pay_after_the_books_re
 /// Ann has been paid a remittance from east since the backup. If `firm` is asked, it recalls `recalled` of the terms.
 async fn having_lost_a_remittance(
     firm: &str,
-    accepted_for: &str,
+    (accepted_for, accepted_at): (&str, u64),
     recalled: fn(Announcement) -> Announcement,
 ) -> Fixture {
     let mut fixture = Fixture::new().await;
@@ -103,7 +103,7 @@ async fn having_lost_a_remittance(
     fixture.put_back(&[]).await;
     let books = &fixture.books;
     for paid in books.unannounced(&lost).await.unwrap() {
-        let receipt = books.receipt_for(&hex::encode(&paid.reference), accepted_for);
+        let receipt = books.receipt_for(&hex::encode(&paid.reference), accepted_for, accepted_at);
         let terms = recalled(terms.clone());
         let again = books.announce_again(&paid, firm, Accepted { terms, receipt });
         again.await.unwrap();
@@ -114,7 +114,7 @@ async fn having_lost_a_remittance(
 
 #[tokio::test]
 async fn a_remittance_that_came_since_the_backup_is_still_a_remittance() {
-    let fixture = having_lost_a_remittance("east", "ann", |terms| terms).await;
+    let fixture = having_lost_a_remittance("east", ("ann", 0), |terms| terms).await;
     assert_eq!(
         fixture.history("ann").await,
         ["RemittanceReceived 1"],
@@ -130,9 +130,11 @@ async fn what_was_not_accepted_cannot_be_recalled_and_the_credit_says_that_it_ma
         ..terms
     };
     for fixture in [
-        having_lost_a_remittance("west", "ann", |terms| terms).await,
-        having_lost_a_remittance("east", "desk", |terms| terms).await,
-        having_lost_a_remittance("east", "ann", changed).await,
+        having_lost_a_remittance("west", ("ann", 0), |terms| terms).await,
+        having_lost_a_remittance("east", ("desk", 0), |terms| terms).await,
+        having_lost_a_remittance("east", ("ann", 0), changed).await,
+        // It paid first, and announced afterwards.
+        having_lost_a_remittance("east", ("ann", 1), |terms| terms).await,
     ] {
         let page = fixture.books.history("ann", None, 1).await.unwrap();
         let entry = &page.entries[0];
