@@ -21,4 +21,8 @@ network they need `--restarts-in`. A machine whose clock is over 50 s ahead cann
 Now the map must also be of no earlier ledger than the serial. If both are old, the edit is void. "nor can it if the admin's clock is slow" failed before, and passes. It costs nothing.
 With `--unproved-serial` there is no such ledger, and the node is trusted anyway.
 
+**That failed for an edit that was still pending.** An edit has its serial some ledgers before it takes effect. So the node proved both serial and map from in between, and the admin again signed the old key, with a valid serial.
+Now `--move-node` refuses if the proved edits have a pending one that retires that node or changes more than its address. "nor by proving a ledger in which the change of key was still pending" failed before, and passes.
+The cost is that such a move waits for up to ten minutes, or is made with `--put-node`. The other three are motions, which a later decision makes void.
+
 **The serial,** and the decision that a motion follows, are proved too: see [bug 72](bug-72-serials-used-up-in-the-ledger.md).

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use trellis_client::Client;
 use trellis_client::api::{ErrorCode, Network};
 use trellis_ledger::trust::{
-    Change, Decisions, Edit, Node, Presence, Role, Roster, SignedEdit, TrustMap,
+    Change, Decisions, Edit, Motions, Node, Presence, Role, Roster, SignedEdit, Stage, TrustMap,
 };
 use trellis_ledger::{Amendment, Hash, PublicKey, Rulebook};
 
@@ -142,6 +142,35 @@ async fn unproved_precedent(node: &Client, network: &Network, change: &Change) -
     }
 }
 
+/// An edit has its serial from the ledger that takes it, and takes effect later. A move that was copied from a map in between
+/// would follow it, and undo it.
+fn check_move(change: &Change, firm: &str, motions: &Motions) -> Result<()> {
+    let pending = (motions.latest.get(firm)).filter(|motion| motion.stage == Stage::Pending);
+    let (Change::PutNode(moved), Some(pending)) = (change, pending) else {
+        return Ok(());
+    };
+    let would_undo = match &pending.edit.change {
+        Change::PutNode(node) if node.name == moved.name => {
+            let address = moved.address.clone();
+            *moved
+                != Node {
+                    address,
+                    ..node.clone()
+                }
+        }
+        Change::RetireNode(name) => *name == moved.name,
+        _ => false,
+    };
+    ensure!(
+        !would_undo,
+        "edit {} of {firm} also changes {}, and is still pending as far as this node shows; wait for it, ask another node, \
+         or give the whole entry with --put-node",
+        pending.edit.serial,
+        moved.name
+    );
+    Ok(())
+}
+
 impl Draft {
     pub async fn edit(&self, node: &Client, situation: &Situation) -> Result<SignedEdit> {
         let signed = match &self.what.edit {
@@ -164,7 +193,7 @@ impl Draft {
             .clone()
             .context("name the firm that asks, with --firm")?;
         // This comes first, so that a decision which the copied rules lack makes the motion void.
-        let (serial, decisions, as_of) = self.predecessors(node, network, &firm).await?;
+        let (serial, motions, as_of) = self.predecessors(node, network, &firm).await?;
         let change = if self.what.copies_from_the_network() {
             let proved =
                 Proved::read(node, network.network, &firm, as_of, &self.restarts_in).await?;
@@ -172,6 +201,9 @@ impl Draft {
         } else {
             self.change(&firm, situation.roster.map(), &network.rulebook())?
         };
+        if let (Some(_), Some(motions)) = (&self.what.move_node, &motions) {
+            check_move(&change, &firm, motions)?;
+        }
         ensure!(
             serial.saturating_sub(HIGHEST_JUMP) / MAX_SERIALS_PER_MS < now_ms(),
             "the node says that {firm}'s next serial is {serial}, which would leave it too few; ask another node"
@@ -182,8 +214,8 @@ impl Draft {
             network: network.network,
             serial,
             expiry_ms: drafted_ms + u64::from(self.valid_hours) * 3_600_000,
-            follows: match decisions {
-                Some(decisions) => decisions.precedent(&change),
+            follows: match motions {
+                Some(motions) => motions.decisions.precedent(&change),
                 None => unproved_precedent(node, network, &change).await,
             },
             change,
@@ -191,13 +223,13 @@ impl Draft {
         })
     }
 
-    /// The firm's next serial, the firms' decisions if those are proved, and the ledger that proves them.
+    /// The firm's next serial, the firms' edits and decisions if those are proved, and the ledger that proves them.
     async fn predecessors(
         &self,
         node: &Client,
         network: &Network,
         firm: &str,
-    ) -> Result<(u64, Option<Decisions>, u64)> {
+    ) -> Result<(u64, Option<Motions>, u64)> {
         if self.unproved_serial {
             return Ok((node.edits().await?.next_serial(firm), None, 0));
         }
@@ -206,7 +238,7 @@ impl Draft {
              --restarts-in. If the node is your own, and runs version 0.1.0 or lacks seals, give --unproved-serial",
         )?;
         let last = motions.latest.get(firm).map_or(0, |it| it.edit.serial);
-        Ok((last.saturating_add(1), Some(motions.decisions), as_of))
+        Ok((last.saturating_add(1), Some(motions), as_of))
     }
 
     fn change(&self, firm: &str, map: &TrustMap, rulebook: &Rulebook) -> Result<Change> {
