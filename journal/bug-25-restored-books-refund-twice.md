@@ -34,10 +34,17 @@ refunds between real gateways, with a desk and without.
 refund expires; it can then be made without an exchange. A refund that 0.1.0 made under a later seed has no second signer, and is found only
 with that seed.
 
-## What is still open
+## A refund that version 0.1.0 made
 
-That last case can refund twice. It takes a refund that 0.1.0 made under a later seed, a restore from before that seed without its file, and no sweep since, for a sweep would make `resume` ask for the seed.
-`so_is_such_a_refund_that_version_0_1_0_made` is expected to fail.
+That last case refunded twice. It takes a refund that 0.1.0 made under a later seed, a restore from before that seed without its file, and no sweep since, for a sweep would make `resume` ask for the seed.
 
-**No fix exists.** To books without the seed, that refund is a payment from an unknown address with the remittance's reference and amount. A stranger can make the very same, as `a_stranger_who_copies_a_reference_and_its_amount_…` does.
-Whatever the books do is wrong in one of the two cases. The first fix took the other side, and so let anyone use up any refund at no cost. This side needs an operator who leaves out a seed, against the guide.
+**We first held that no fix exists.** To books without the seed, that refund is a payment from an unknown address with the remittance's reference and amount, and a stranger can make the very same. That is true, but the books need not
+decide it. Only a backup that 0.1.0 made can lack such a refund, and its books pay nothing until an operator resumes them.
+
+**The fix.** The upgrade marks books as inherited, until they first resume. Meanwhile they treat the payer of anything that has a refund's reference as they treat the target of a sweep. So `resume` refuses until a seed gives that
+address, and the rescan then finds the refund. Or the operator says with `--stolen` that no seed is missing, and the remittance can be refunded. Only ledgers that could hold a payment of the lost books count, so a stranger cannot put `resume` off for ever.
+
+**The tests.** `a_refund_that_version_0_1_0_made_under_a_missing_seed_is_still_the_one_refund` and `a_stranger_who_imitates_such_a_refund_…` failed before, and pass. The first replaces a test that was expected to fail. That one
+cleared the alarms without the command's checks, and its books were of this version, which no refund of 0.1.0 can follow.
+
+**What it cost.** Migration 0110, and one more query for a posting that has a long reference. A stranger can make a plain upgrade need `--stolen`. Books that 0.1.0 itself restored and resumed are as that version left them.

@@ -50,6 +50,9 @@ The second rule also mends the reverse, which was found by reading: any one fore
 **What that cost.** New books give no `insufficient_funds` and no history until they have read the genesis, which takes longer the more outputs it has. A customer whose output is in dispute gets neither until the nodes agree, or a rescan from
 the genesis has run. The log names the first such customer. While 2,000 outputs are in dispute, that holds for every customer.
 
+**An attack on that** found that any alarm counted as a sign of other books. But every upgrade from 0.1.0 raises one, and only then reads the genesis, so a gateway's only node could still have outputs left out for good. Under an alarm that
+shows no loss, an output in dispute now waits for the operator. `nor_can_it_under_an_alarm_that_shows_no_loss` failed before, and passes. The cost: if such an output really is spent and no node has indexes, its customer waits for a rescan.
+
 **What is left, and why it breaks no promise.** The gateway's promises assume that no other books have had its seed. No output of a customer can then be spent unknown to it, and each is credited. Where other books have, no header proves
 that an output is unspent. So a spent one is still credited if only liars answer, or if the books have no sign of the others at all, and an unspent one is left out if the books have a sign and all nodes lie. Reconciliation shows either.
 Books that have no sign are [bug 24](bug-24-a-restored-image-pays-again.md). A node that serves a history slowly can hold up a round for 30 s, which is a delay, and so within the promise.

@@ -299,10 +299,12 @@ Tests that were only added to, or that only follow a changed interface with the 
 | `no_honest_leader_is_passed_over_though_a_silent_liar_gives_each_batch_to_half_of_the_others` (bug 81) | It has lost its mark. | Nothing else changed. A new marked test shows what is left. | Not yet |
 | `what_indexes_that_were_behind_read_from_the_archive_does_not_stay_in_memory` (bug 59) | The opening of its store moved into a function, and it takes turns with a new test. | Both count the same heap. Its sizes and bounds are the same. | Not yet |
 | `payments_are_prompt_on_busy_machines_beside_true_seals_on_old_ledgers` (bug 79) and `new_payments_do_not_wait_for_such_a_backlog_whatever_the_seed` (bug 103) | Their marks are gone. The second runs its seeds on eight threads. | No assertion, seed or limit changed. A new marked test shows what is left of 79. | Not yet |
-| `node` in `the_past_needs_no_rescan.rs`, and `play` in `hedges.rs` (bugs 33 and 84) | Each now calls a more general helper, which new tests share. | The old tests get the same node and the same model. | Not yet |
-| "bulk deposits that wait are each credited once…" in `books.test.js` (bug 85) | It ends with two more orders, and wants their exact refusals. | Stricter. | Not yet |
-| "cannot bring back a key that was just replaced…", and the slow clock of `a_slow_clock_does_not_stop_a_wallet.test.js` (bug 15) | Each moved into a function, which a new test shares. | No lie, assertion or offset changed. | Not yet |
-| The simulator's topics (bug 38) | A node can be deaf to votes to commit alone. | No drawn run uses it. | Not yet |
+| `node` in `the_past_needs_no_rescan.rs`, and `play` in `hedges.rs` (bugs 33 and 84) | Each now calls a more general helper, which new tests share. | The old tests get the same node and the same model. | A second reader: as strict. `true` and `false` map to all outputs and none, and the model's delay is the same constant. |
+| "bulk deposits that wait are each credited once…" in `books.test.js` (bug 85) | It ends with two more orders, and wants their exact refusals. | Stricter. | A second reader: stricter. Lines were only added. |
+| "cannot bring back a key that was just replaced…", and the slow clock of `a_slow_clock_does_not_stop_a_wallet.test.js` (bug 15) | Each moved into a function, which a new test shares. | No lie, assertion or offset changed. | A second reader: as strict. The lie, its count, the assertion and the day's offset are the same. |
+| The simulator's topics (bug 38) | A node can be deaf to votes to commit alone. | No drawn run uses it. | A second reader: as strict. It only adds a topic, which one scenario names. |
+| `so_is_such_a_refund_that_version_0_1_0_made` (bug 25) | `a_refund_that_version_0_1_0_made_under_a_missing_seed_…` replaces it, with the same payments. Its books are marked as those of 0.1.0, and it runs `resume` with its checks, where the old one cleared the alarms directly and demanded that this succeed. | It keeps the assertion that no second refund is signed. It also wants `resume` to ask for the seed, and `already_refunded` once that is back. | Not yet |
+| `a_foreign_payment_lets_one_node_have_only_its_own_inputs_left_out` (bug 33) | An argument is `OtherBooks::NoSign` for `false`. | The cases and assertions are the same. | Not yet |
 | `a_receipt_from_between_two_changes_of_the_map_…` | It demanded exactly one map in the proof, and failed in 2 runs of 40: a node answers once any three keys have sealed, and two maps are right if the newest key is among them. It now demands that the proof has a map, that none can be left out, and that each is refused with two seals. | With one map that is all it asked before. `one_map_leads_past_three_rotations_…` asks for exactly one where the seals are fixed. | A reader who did not write it, by reading: as strict. The protocol promises that no map is needless, and not that one is enough, so the old count was wrong. A needless map still fails, and each map is now tried with two seals, where one was. Taking out the commits changes nothing where the seals prove the map, since the wallet then keeps none. |
 | The simulator's oracle of steps (bug 39) | It also allows a vote to prepare whose other voters make a quorum with those whose locks do not bar the value. | That is the new step of `no_wedge.py`, which is proved and has controls. Nothing else is allowed that was not. | Not yet |
 | `survivors_that_are_locked_on_a_plain_value_halt_nobody_though_few_are_left` (bug 39) | Its mark is gone, and its staging is split into two functions that new tests share. | No assertion, seed or limit changed. | Not yet |

@@ -88,7 +88,7 @@ enum Command {
         /// Say that every block and limit since the backup has been set again. A firm with compliance rules must
         #[arg(long, requires = "seen")]
         controls_set: bool,
-        /// Say that the payments which look like sweeps to a missing seed were a thief's
+        /// Say that the payments which look like sweeps or refunds under a missing seed were a thief's or a stranger's
         #[arg(long, requires = "seen")]
         stolen: bool,
         /// Say that the blocks, limits, tokens, rules or partners are meant to differ from those that the lost books had

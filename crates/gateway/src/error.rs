@@ -152,8 +152,9 @@ pub enum SetupError {
     )]
     OtherSettings,
     #[error(
-        "a customer's money was swept to {0}, which no seed of these books gives; put back every seed's file, and run \
-         `trellis gateway rotate`, or add --stolen if a thief made that payment"
+        "a customer's money was swept to {0}, or a remittance refunded from there, and no seed of these books gives that \
+         address; put back every seed's file, and run `trellis gateway rotate`, or add --stolen if you have them all, and so a \
+         thief or a stranger made that payment"
     )]
     SeedMissing(String),
     #[error(

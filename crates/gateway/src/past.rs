@@ -14,7 +14,7 @@ use trellis_client::Client;
 use trellis_client::api::OutputStatus;
 use trellis_ledger::{AssetId, Frozen, Hash, Header, MAX_FROZEN_OWNERS, PublicKey};
 
-use crate::books::{BEACON, Books, OutputRow};
+use crate::books::{BEACON, Books, OtherBooks, OutputRow};
 use crate::error::SetupError;
 
 const PAUSE: Duration = Duration::from_millis(500);
@@ -64,10 +64,12 @@ struct Word {
 
 impl Word {
     /// Only other holders of the seed can have spent it. So without a sign of those, no number of nodes can have it left
-    /// out. With one, their word counts if they agree.
-    fn is_spent(&self, number: u64, foreign: Option<&Foreign>, is_in_doubt: bool) -> Option<bool> {
-        if !self.some_say_spent || foreign.is_none() && !is_in_doubt {
+    /// out. With one, their word counts if they agree. Books that only cannot tell wait for an operator.
+    fn is_spent(&self, number: u64, foreign: Option<&Foreign>, others: OtherBooks) -> Option<bool> {
+        if !self.some_say_spent || foreign.is_none() && others == OtherBooks::NoSign {
             return self.some_say_unspent.then_some(false);
+        } else if foreign.is_none() && others == OtherBooks::Possible {
+            return None;
         }
         let spends_it = |payment: &Foreign| payment.inputs.contains(&number);
         (self.all_say_spent || foreign.is_some_and(spends_it)).then_some(true)
@@ -205,14 +207,14 @@ impl Past {
         let owners = BTreeSet::from_iter(disputed.map(|(row, _)| row.customer.clone()));
         let found = join_all(owners.iter().map(|id| self.foreign_payment(id))).await;
         let foreign = BTreeMap::from_iter(owners.into_iter().zip(found));
-        let is_in_doubt = self.books.are_in_doubt().await?;
+        let others = self.books.other_books().await?;
 
         let (mut unspent, mut spent) = (done, Vec::new());
         for (row, word) in claimed.into_iter().zip(words) {
             let foreign = foreign
                 .get(&row.customer)
                 .and_then(|it| it.as_ref()?.as_ref());
-            match word.is_spent(row.number, foreign, is_in_doubt) {
+            match word.is_spent(row.number, foreign, others) {
                 Some(false) => unspent.push(row),
                 Some(true) => spent.push(row.number),
                 None if word.some_say_spent => DISPUTED.call_once(|| {
@@ -400,8 +402,14 @@ mod tests {
             some_say_spent: true,
             all_say_spent,
         };
-        assert_eq!(word(false).is_spent(3, foreign, false), Some(true));
-        assert_eq!(word(false).is_spent(4, foreign, false), None);
-        assert_eq!(word(true).is_spent(4, foreign, false), Some(true));
+        assert_eq!(
+            word(false).is_spent(3, foreign, OtherBooks::NoSign),
+            Some(true)
+        );
+        assert_eq!(word(false).is_spent(4, foreign, OtherBooks::NoSign), None);
+        assert_eq!(
+            word(true).is_spent(4, foreign, OtherBooks::NoSign),
+            Some(true)
+        );
     }
 }

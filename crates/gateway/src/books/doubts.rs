@@ -4,6 +4,8 @@
 //! and addresses may have been learned after ledgers had paid them. The books note each of these as it arises, so that
 //! none depends on an operator's memory.
 
+use trellis_client::api::Address;
+
 use super::Books;
 use crate::clock::now_ms;
 use crate::database::{Cell, Result, Session};
@@ -24,7 +26,10 @@ pub struct Doubts {
     /// 1 if an alarm shows that they have lost something, and not only that they cannot tell.
     #[sqlx(try_from = "Cell")]
     pub has_lost: u8,
-    /// An address that a sweep paid, and that no seed of these books gives.
+    /// 1 for books of version 0.1.0, until they first resume.
+    #[sqlx(try_from = "Cell")]
+    pub is_inherited: u8,
+    /// An address that a sweep paid, or that made a refund under version 0.1.0, and that no seed of these books gives.
     pub unknown_target: Option<String>,
 }
 
@@ -49,7 +54,7 @@ impl Books {
         self.lifetime_ms() + CLOCK_SLACK_MS
     }
 
-    /// On an operator's word, the sweeps to unknown addresses were a thief's, and so show no missing seed.
+    /// On an operator's word, the unknown addresses are a thief's or a stranger's, and so show no missing seed.
     pub async fn declare_theft(&self) -> Result<()> {
         let mut session = self.database.write().await?;
         session.execute("DELETE FROM sweep_targets", vec![]).await
@@ -57,7 +62,7 @@ impl Books {
 }
 
 pub(super) async fn read(session: &mut Session) -> Result<Doubts> {
-    let sql = "SELECT doubted_ledger, doubted_ms, owed_rescans, has_lost, (SELECT address FROM sweep_targets
+    let sql = "SELECT doubted_ledger, doubted_ms, owed_rescans, has_lost, is_inherited, (SELECT address FROM sweep_targets
         WHERE NOT EXISTS (SELECT 1 FROM addresses WHERE address = sweep_targets.address) LIMIT 1) AS unknown_target FROM progress";
     session.one(sql, vec![]).await
 }
@@ -68,6 +73,16 @@ pub(super) async fn note_spend_after(session: &mut Session, ledger: u64) -> Resu
         doubted_ledger = CASE WHEN doubted_ledger < $2 THEN doubted_ledger ELSE $2 END";
     let params = vec![now_ms().into(), ledger.into()];
     session.execute(sql, params).await
+}
+
+/// These addresses seem to be customers', so the books do not resume until their seeds give them all.
+pub(super) async fn note_targets(session: &mut Session, addresses: &[Address]) -> Result<()> {
+    let rows = Vec::from_iter(
+        addresses
+            .iter()
+            .map(|it| serde_json::json!({ "address": it })),
+    );
+    (session.upsert("sweep_targets", &rows, "ON CONFLICT DO NOTHING")).await
 }
 
 /// The books are about to learn of addresses, which the ledgers that they have posted in doubt may have paid.
@@ -85,6 +100,9 @@ pub(super) async fn note_rescan(session: &mut Session, ledger: u64, owed: u64) -
 
 pub(super) async fn clear(session: &mut Session) -> Result<()> {
     session.execute("DELETE FROM sweep_targets", vec![]).await?;
+    // Only books in doubt have waited for all that lost books signed.
+    let sql = "UPDATE progress SET is_inherited = 0 WHERE doubted_ms IS NOT NULL";
+    session.execute(sql, vec![]).await?;
     let sql = "UPDATE progress SET doubted_ledger = NULL, doubted_ms = NULL, owed_rescans = 0, has_lost = 0";
     session.execute(sql, vec![]).await
 }

@@ -67,7 +67,7 @@ pub use self::orders::{
     Reservation, Reserve, Sweep,
 };
 use self::policy::Policy;
-pub use self::posting::{AppliedLedger, Rescan, Unannounced};
+pub use self::posting::{AppliedLedger, OtherBooks, Rescan, Unannounced};
 pub use self::replay::{ReplayRequest, Replayed, WebhookPage};
 pub use self::rows::{
     AnnouncementRow, CustomerRow, EventRow, Holder, OutboxRow, OutputRow, Particulars, PaymentRow,

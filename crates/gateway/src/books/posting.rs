@@ -19,6 +19,7 @@ use serde::Serialize;
 use trellis_client::api::Address;
 use trellis_ledger::{AssetId, Hash, Header, Ledger, Output, Payment, PublicKey};
 
+pub use self::genesis::OtherBooks;
 pub(super) use self::genesis::claim_first_outputs;
 use self::quarantine::Quarantine;
 pub use self::recall::Unannounced;
@@ -177,6 +178,9 @@ impl Books {
             posting.write(&mut session, last).await?;
         }
         let all = run.iter().flat_map(|ledger| &ledger.payments);
+        let timed = all.clone().map(|it| (it.close_time_ms, &it.payment));
+        self.doubt_older_refunds(&mut session, timed.collect())
+            .await?;
         refunds::note_forgotten(
             &mut session,
             &self.keys,
@@ -422,7 +426,7 @@ impl<'a> Posting<'a> {
             }
         }
         let has_first = partial.iter().any(|it| is_its(&it.customer, it.asset));
-        if entry.kind == EntryKind::UnknownSpend || by_seed.len() + usize::from(has_first) < 2 {
+        if entry.kind == EntryKind::UnknownSpend || (!has_first && by_seed.len() < 2) {
             return self.report_entry(entry, None);
         }
         for (place, (seed, amount)) in by_seed.into_iter().enumerate() {
@@ -511,14 +515,7 @@ impl<'a> Posting<'a> {
         if let Some(first) = unknown.map(|row| row.ledger).min() {
             doubts::note_spend_after(session, first - 1).await?;
         }
-        let targets = (self.sweep_targets.iter()).map(|it| serde_json::json!({ "address": it }));
-        session
-            .upsert(
-                "sweep_targets",
-                &Vec::from_iter(targets),
-                "ON CONFLICT DO NOTHING",
-            )
-            .await?;
+        doubts::note_targets(session, &self.sweep_targets).await?;
         (session.upsert("forgotten", &self.forgotten, "ON CONFLICT DO NOTHING")).await?;
         if let Some(found) = self.lost_fingerprint {
             fingerprint::note_lost(session, found).await?;

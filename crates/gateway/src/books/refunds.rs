@@ -2,10 +2,11 @@
 
 use std::collections::HashMap;
 
+use trellis_client::api::Address;
 use trellis_ledger::{AssetId, Payment, PublicKey, SecretKey};
 
-use super::Books;
 use super::rows::{ANNOUNCEMENT_REFERENCE, AnnouncementRow, EntryRow, PaymentRow};
+use super::{Books, doubts};
 use crate::database::{Key, Result, Session};
 use crate::error::{ApiError, ErrorCode};
 use crate::keys::Keys;
@@ -121,6 +122,38 @@ impl Books {
             );
         }
         Ok(row)
+    }
+
+    /// Version 0.1.0 gave no refund a second signer. So to its books, one that was paid under a seed which they lack looks
+    /// like a stranger's copy of the reference. They then do not resume until they have a seed that gives the payer's
+    /// address, or an operator's word that there is none. Each payment comes with the close time of its ledger.
+    pub(super) async fn doubt_older_refunds(
+        &self,
+        session: &mut Session,
+        mut payments: Vec<(u64, &Payment)>,
+    ) -> Result<()> {
+        payments.retain(|(_, payment)| payment.view().reference().len() > OWN_REFERENCE_BYTES);
+        if payments.is_empty() {
+            return Ok(());
+        }
+        let doubts = doubts::read(session).await?;
+        if doubts.is_inherited == 0 {
+            return Ok(());
+        }
+        // Lost books have signed nothing that is applied later, and a stranger must not be able to put `resume` off for ever.
+        let last_ms = (doubts.doubted_ms).map_or(u64::MAX, |ms| ms + self.settling_ms());
+        let mut payers = HashMap::<String, Vec<Address>>::new();
+        for (_, payment) in payments.iter().filter(|(time_ms, _)| *time_ms <= last_ms) {
+            let payment = payment.view();
+            let returned = hex::encode(&payment.reference()[OWN_REFERENCE_BYTES..]);
+            (payers.entry(returned).or_default()).extend(payment.signers().next().map(Address));
+        }
+        let references = payers.keys().collect();
+        let announced =
+            session.query_by("SELECT reference", ANNOUNCEMENT_REFERENCE, references, "");
+        let announced: Vec<(String,)> = announced.await?;
+        let suspects = announced.iter().flat_map(|(reference,)| &payers[reference]);
+        doubts::note_targets(session, &Vec::from_iter(suspects.copied())).await
     }
 }
 

@@ -17,6 +17,14 @@ use crate::database::{DatabaseError, Result, Session};
 
 const CLAIMED_AT_ONCE: u64 = 64;
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum OtherBooks {
+    NoSign,
+    /// The books cannot tell, as after an upgrade from version 0.1.0 or a start of the machine.
+    Possible,
+    Shown,
+}
+
 impl Books {
     /// The next chunk of the genesis that the books need.
     pub async fn unread_chunk(&self) -> Result<Option<u64>> {
@@ -82,10 +90,14 @@ impl Books {
         entered_first_outputs(&mut self.database.read().await?, rows).await
     }
 
-    /// Whether the books have a sign that other books have had their seed, for which no operator has answered yet.
-    pub async fn are_in_doubt(&self) -> Result<bool> {
+    /// What the alarms say of other books under the same seed.
+    pub async fn other_books(&self) -> Result<OtherBooks> {
         let doubts = doubts::read(&mut self.database.read().await?).await?;
-        Ok(doubts.doubted_ms.is_some())
+        Ok(match doubts.doubted_ms {
+            None => OtherBooks::NoSign,
+            Some(_) if doubts.has_lost == 0 => OtherBooks::Possible,
+            Some(_) => OtherBooks::Shown,
+        })
     }
 
     /// Credits the `unspent` ones, unless a twin or a rescan has. The `spent` ones are left to a rescan.

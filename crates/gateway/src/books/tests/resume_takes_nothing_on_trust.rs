@@ -161,6 +161,98 @@ async fn a_stranger_who_copies_a_reference_and_its_amount_does_not_use_up_the_re
     );
 }
 
+/// Ann spends her remittance under version 0.1.0, and the books are backed up.
+async fn backed_up_by_version_0_1_0() -> Fixture {
+    let mut fixture = Fixture::new().await;
+    fixture.receive_a_remittance().await;
+    let spend = Order::Pay(pay("rent", GETS.units));
+    fixture.confirm(spend, &mut Vec::new()).await;
+    // As the upgrade leaves such books.
+    let upgrade = "UPDATE progress SET is_inherited = 1";
+    fixture.execute(upgrade).await;
+    fixture.back_up().await;
+    fixture
+}
+
+/// That version gave it no second signer, and no sweep shows that a seed is missing.
+#[tokio::test]
+async fn a_refund_that_version_0_1_0_made_under_a_missing_seed_is_still_the_one_refund() {
+    let mut fixture = backed_up_by_version_0_1_0().await;
+    let (old, new) = (fixture.address("ann"), fixture.change_seed().await);
+    let draft = PaymentBuilder {
+        inputs: vec![fixture.tip.output_count],
+        outputs: vec![output(stranger().public(), GETS.asset, GETS.units)],
+        reference: refunds_reference(),
+        ..Default::default()
+    };
+    let key = fixture.books.seeds.all()[1].customer("ann");
+    let first = draft.sign(&fixture.books.network, &[&key]).unwrap();
+    let wages = |owner| fixture.payment(&[0], &[output(owner, GETS.asset, GETS.units)], &[]);
+    let payments = [wages(new), first, wages(old)];
+    let mut lost = vec![fixture.close(5, &payments)];
+    let (seed, safe) = (fixture.books.seeds.file(1), fixture.path("safe"));
+    std::fs::rename(&seed, &safe).unwrap();
+    fixture.put_back(&lost).await;
+    fixture.wait_out(&mut lost).await;
+    let outcome = fixture.resume_by_command().await;
+    let key = fixture.new_key("second").await;
+    let second = fixture.decide(refund(&key)).await;
+    assert!(
+        !matches!(second, Decision::Payment(_)),
+        "it signed a second refund"
+    );
+    assert!(
+        matches!(outcome, Some(Err(SetupError::SeedMissing(_)))),
+        "{outcome:?}"
+    );
+
+    std::fs::rename(&safe, &seed).unwrap();
+    fixture.books.adopt_seeds().await.unwrap();
+    let outcome = fixture.resume_by_command().await;
+    let Some(Err(SetupError::RescanOwed(after))) = outcome else {
+        panic!("{outcome:?}");
+    };
+    fixture.rescan_after(after, &lost).await;
+    assert!(matches!(fixture.resume_by_command().await, Some(Ok(true))));
+    let key = fixture.new_key("third").await;
+    assert_eq!(
+        refusal(fixture.decide(refund(&key)).await),
+        ErrorCode::AlreadyRefunded
+    );
+}
+
+#[tokio::test]
+async fn a_stranger_who_imitates_such_a_refund_costs_one_word_of_the_operator_and_no_refund() {
+    let mut fixture = backed_up_by_version_0_1_0().await;
+    let same = [output(PublicKey([1; 32]), GETS.asset, GETS.units)];
+    let copy = fixture.payment(&[0], &same, &refunds_reference());
+    let wages = [output(fixture.address("ann"), GETS.asset, GETS.units)];
+    let mut lost = vec![fixture.close(5, &[copy.clone(), fixture.payment(&[0], &wages, &[])])];
+    fixture.put_back(&lost).await;
+    fixture.wait_out(&mut lost).await;
+    let outcome = fixture.resume_by_command().await;
+    assert!(
+        matches!(outcome, Some(Err(SetupError::SeedMissing(_)))),
+        "{outcome:?}"
+    );
+
+    // The lost books can have signed nothing that is applied this late.
+    fixture.books.declare_theft().await.unwrap();
+    let later_ms = fixture.tip.close_time_ms + 1;
+    fixture.post(later_ms, std::slice::from_ref(&copy)).await;
+    assert!(matches!(fixture.resume_by_command().await, Some(Ok(true))));
+    let key = fixture.new_key("first").await;
+    let decision = fixture.decide(refund(&key)).await;
+    assert!(matches!(decision, Decision::Payment(_)), "{decision:?}");
+
+    // Later books have made every refund since, so they are not asked again.
+    fixture.books.declare_restore().await.unwrap();
+    let ahead = format!("UPDATE progress SET doubted_ms = {later_ms}");
+    fixture.execute(&ahead).await;
+    fixture.post(later_ms + 1, &[copy]).await;
+    assert_eq!(fixture.books.doubts().await.unwrap().unknown_target, None);
+}
+
 /// The firm does not screen, so the back end paid cash as soon as the lost books reported the deposit.
 #[tokio::test]
 async fn the_review_of_a_credit_that_restored_books_find_again_says_so() {

@@ -148,6 +148,19 @@ async fn a_gateways_only_node_can_delay_outputs_of_the_genesis_but_not_have_them
     assert_eq!(fixture.amounts("ann").await, ["70"]);
 }
 
+/// Every upgrade from version 0.1.0 raises this alarm, and only then reads the genesis.
+#[tokio::test]
+async fn nor_can_it_under_an_alarm_that_shows_no_loss() {
+    let mut fixture = Fixture::new().await;
+    let chunk = fixture.endow("ann");
+    fixture.post(1, &[]).await;
+    fixture.books.suspect_image().await.unwrap();
+    (fixture.learn_from(vec![node(chunk.clone(), true).await])).await;
+    assert!(fixture.may_resume().await);
+    fixture.learn_from(vec![node(chunk, false).await]).await;
+    assert_eq!(fixture.amounts("ann").await, ["70"]);
+}
+
 /// The nodes have no indexes, so none can show a payment.
 #[tokio::test]
 async fn restored_books_decide_on_an_output_of_the_genesis_only_if_their_nodes_agree() {

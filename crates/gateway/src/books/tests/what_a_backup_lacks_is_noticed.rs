@@ -164,38 +164,6 @@ async fn a_refund_under_a_seed_that_the_books_have_no_sign_of_is_still_the_one_r
     );
 }
 
-/// That version gave it no second signer, so without the seed it looks like a stranger's copy of the reference.
-#[tokio::test]
-#[should_panic(expected = "it signed a second refund")] // Expected to fail: bug 25.
-async fn so_is_such_a_refund_that_version_0_1_0_made() {
-    let mut fixture = Fixture::new().await;
-    fixture.receive_a_remittance().await;
-    let (old, spend) = (fixture.address("ann"), Order::Pay(pay("rent", GETS.units)));
-    fixture.confirm(spend, &mut Vec::new()).await;
-    fixture.back_up().await;
-    let new = fixture.change_seed().await;
-    let draft = PaymentBuilder {
-        inputs: vec![fixture.tip.output_count],
-        outputs: vec![output(stranger().public(), GETS.asset, GETS.units)],
-        reference: super::holds_have_no_way_around::refunds_reference(),
-        ..Default::default()
-    };
-    let key = fixture.books.seeds.all()[1].customer("ann");
-    let first = draft.sign(&fixture.books.network, &[&key]).unwrap();
-    let wages = |owner| fixture.payment(&[0], &[output(owner, GETS.asset, GETS.units)], &[]);
-    let payments = [wages(new), first, wages(old)];
-    let lost = [fixture.close(5, &payments)];
-    std::fs::remove_file(fixture.books.seeds.file(1)).unwrap();
-    fixture.put_back(&lost).await;
-    assert!(fixture.may_resume().await);
-    let key = fixture.new_key("second").await;
-    let second = fixture.decide(refund(&key)).await;
-    assert!(
-        !matches!(second, Decision::Payment(_)),
-        "it signed a second refund"
-    );
-}
-
 /// A snapshot of the machine's memory is a few seconds old, so the books still seem up to date.
 #[tokio::test]
 async fn a_gateway_that_has_stood_still_pays_nothing_before_it_has_read_the_ledgers_since() {
