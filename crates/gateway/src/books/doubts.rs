@@ -53,6 +53,11 @@ impl Books {
         read(&mut session).await
     }
 
+    /// Whether an alarm says that the books may have been restored. One about `gateway.toml` or a move does not.
+    pub async fn are_in_doubt(&self) -> Result<bool> {
+        Ok(read(&mut self.database.read().await?).await?.are_any())
+    }
+
     /// A ledger that closes this long after a payment was signed shows whether it was applied.
     pub fn settling_ms(&self) -> u64 {
         self.lifetime_ms() + CLOCK_SLACK_MS
