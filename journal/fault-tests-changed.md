@@ -322,3 +322,4 @@ Tests that were only added to, or that only follow a changed interface with the 
 | `so_does_one_that_has_only_just_noticed_its_backlog` (bug 47) | It also ends the throttle after 13 and 17 s, since a backlog is now noticed sooner. | The four old times and the assertion stay. | Not yet |
 | `Detector` in the failure detector's unit tests, and the simulator's machines with hardware (bug 83) | Between turns they tell the replica when its messages left and its sockets were read, as a real node now does. | No assertion or limit changed. The time for which a test freezes the node is not reported as read. | Not yet |
 | The test of the stopped twin in `predecessors.test.js`, and `keeps books from deciding a key…` in `beacons.test.js` (bug 24) | The first takes one more hook, and its ports from a second block. The second moved into a function that takes a list of nodes. New tests share both. The receipts in `having_lost_a_remittance` also take a ledger, and one case was added. | The old tests pass no hook and one honest node. No assertion changed. | Not yet |
+| `Firm.addCustomer` in the gateway's tests | It sends its `PUT` again if the answer is that the beacon's mark is late, as that answer asks. | Two tests of `beacons.test.js` failed so in one run on an overloaded machine, before they had staged anything. Any other error still fails at once, and the tests of a late mark do not use it for that. | Not yet |

@@ -177,7 +177,9 @@ ${partners.map((firm) => `${firm.name} = ${JSON.stringify(firm.gateways.map(({ p
   }
 
   async addCustomer(id, details = {}, funds = {}) {
-    const { address } = await this.call("PUT", `/v1/customers/${id}`, details);
+    const put = () => this.call("PUT", `/v1/customers/${id}`, details);
+    // On a machine that stalls, the beacon's mark may be late.
+    const { address } = await put().catch((error) => (/has not marked it/.test(error.message) ? eventually(`${id} is marked`, put) : Promise.reject(error)));
     this.customers.set(id, address);
     for (const [asset, amount] of Object.entries(funds)) {
       await this.deposit(address, amount, asset);
