@@ -60,4 +60,16 @@ Two tests at the end of `a_backlog_starves_no_retry.rs` hold the limits of the e
 **The settings matter little now.** On six seeds each, targets of 600, 700 and 900 ms all had a p99 of 2.1 to 2.8 s, and were rid of the backlog after 26 to 34 s. The exemption alone, with the old target, had 1.9 s and 37 to 41 s.
 Shrinking the quota when a node's own payments wait over 2.2 s, with the last of those targets, gained little and was not kept.
 
+**What an attack on it found.** Nothing that the exemption makes much worse. After a blackout of 15 s, on machines that confirm about 3,000 payments a second, one firm sent new payments from 3 s after the start, beside the others' 700 a second.
+These are the others' worst p99 over stretches of 5 s, in seconds, from one seed. The unit tests of the exemption fail with it taken out.
+
+| That firm sends | With the last mend | Without it | With no blackout |
+| --- | --- | --- | --- |
+| 3,000 a second | 2.3 | 2.1 | 2.1 |
+| 6,000 a second | 3.7 | 5.1 | 2.5 |
+| 6,000 at once, each second | 4.3 | 5.2 | 3.2 |
+| 18,000 at once, every 3 s | 19.4 | 19.0 | 9.8 |
+
+In the last row a single burst is six seconds of work, and is taken on before any queue can show it. The p99 was under 2.5 s again after 15 s. In every row the others' backlog was gone within 30 s.
+
 **The cost.** While a backlog lasts, a firm whose clients call everything new can take more than its share, as long as the queue stays under 1.8 s. The other firms' new payments still pass, and their retries wait longer. No format changed.

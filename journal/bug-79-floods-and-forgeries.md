@@ -149,6 +149,23 @@ These are all the runs of `peak-liars.toml` since, at full size and 0.45 of its 
 | With it | 31338 | About 11 | 2.1, 1.6, **6.5**, **20.6** |
 | With it | 31339 | About 4 | 2.1, 3.1, 3.7, 3.9 |
 
+## What an attack on these mends found
+
+**A slightly more careful liar was still dropped anew at every ledger.** Which slots are possible depends on the age of the tip, so a slot that is possible just before a ledger closes is impossible just after.
+A liar that signed for those cost the same write and the same warning each time. For the 10 s, a key now gets no allowance for time, so it is dropped once in 10 s at most. It counts as flooding only for a slot that is impossible,
+since the key may have leaked. `a_liar_that_signs_only_for_slots_that_are_just_possible_is_not_dropped_anew_at_every_ledger` counted 20 drops in 20 ledgers before.
+
+**A node's clock alone could make it refuse true statements.** To drop one takes both the clock and the peers' silence about later ledgers, but the new rule asked only the clock. A laggard with a slow clock that had once dropped
+an honest peer's statement refused that peer's next for 10 s, and took it for a flooder, even after it had learnt that it lags. To safety that is a lost message. The rule now asks both.
+`a_node_with_a_slow_clock_takes_an_honest_peer_for_a_forger_only_until_it_knows_that_it_lags` failed before.
+
+**What held.** A relay cannot have an honest key counted as a forger, since only statements that are checked, or that came on their signer's link, are held. In 92 of the simulator's scenarios of laggards, partitions, blackouts and wrong clocks, no
+node counted as flooding. Nodes in lockstep, 600 or 1,500 ledgers behind and among up to 84, got level as fast as without these mends, and so did one with a single link among 40. In one of six runs of lockstep through a relay, an honest node did count as flooding for a few seconds, and the laggards still got level.
+Those runs found [bug 112](bug-112-a-relays-reminders-hid-its-requests.md). The four tests of `a_flood_gets_few_answers.rs`, that of old seals and that of packets each fail with their mend taken out.
+
+**What the runs at full size do not show.** The one that passed had the rule on impossible slots, which a liar avoids by not signing for them. It then keeps its relays if it stays within its rate limit.
+The nearest measure of such a liar is the run without that rule, which failed, though it also paid for the writes of the journal.
+
 ## Still open
 
 A node must read a message before it can find it useless, and a link lets through 2,000 a second, or 64 MB on the lanes' channel. Nearly all that is left of the lab's flood is that. In one run, 1,900 useless messages a second of under 1 KB from each of a firm's nodes kept the p99 of the tests' small

@@ -298,7 +298,8 @@ Tests that were only added to, or that only follow a changed interface with the 
 | The gateway tests' restore of a PostgreSQL dump | It is made again, up to five times, if PostgreSQL undoes it to end a deadlock with a running gateway. | That failed `restores.test.js` once, before its fault had happened. The restore is one transaction, and no assertion or other error is excused. | A reader who did not write it: as strict. An attempt that is undone leaves nothing, the fault still happens once beside the running gateway, and a sixth deadlock or any other error fails the test. |
 | `no_honest_leader_is_passed_over_though_a_silent_liar_gives_each_batch_to_half_of_the_others` (bug 81) | It has lost its mark. | Nothing else changed. A new marked test shows what is left. | Not yet |
 | `what_indexes_that_were_behind_read_from_the_archive_does_not_stay_in_memory` (bug 59) | The opening of its store moved into a function, and it takes turns with a new test. | Both count the same heap. Its sizes and bounds are the same. | Not yet |
-| `payments_are_prompt_on_busy_machines_beside_true_seals_on_old_ledgers` (bug 79) and `new_payments_do_not_wait_for_such_a_backlog_whatever_the_seed` (bug 103) | Their marks are gone. The second runs its seeds on eight threads. | No assertion, seed or limit changed. A new marked test shows what is left of 79. | Not yet |
+| `payments_are_prompt_on_busy_machines_beside_true_seals_on_old_ledgers` (bug 79) and `new_payments_do_not_wait_for_such_a_backlog_whatever_the_seed` (bug 103) | Their marks are gone. The second runs its seeds on eight threads. | No assertion, seed or limit changed. A new marked test shows what is left of 79. | A reader who did not write it: as strict. The threads cover seeds 2 to 39 once each, and a failure in any fails the test. The first gives 18.7 s again with its mend taken out. |
+| `a_peer_that_keeps_asking_for_relays_floods_though_it_claims_to_be_far_ahead` (bug 79) | The liar makes its claim once, and not 50 times, and must not count as flooding before it asks. | Repeated claims now count as flooding by themselves, so the test would have passed for that. | A reader who did not write it: stricter. It fails with its mend taken out. |
 | `node` in `the_past_needs_no_rescan.rs`, and `play` in `hedges.rs` (bugs 33 and 84) | Each now calls a more general helper, which new tests share. | The old tests get the same node and the same model. | Not yet |
 | "bulk deposits that wait are each credited once…" in `books.test.js` (bug 85) | It ends with two more orders, and wants their exact refusals. | Stricter. | Not yet |
 | "cannot bring back a key that was just replaced…", and the slow clock of `a_slow_clock_does_not_stop_a_wallet.test.js` (bug 15) | Each moved into a function, which a new test shares. | No lie, assertion or offset changed. | Not yet |

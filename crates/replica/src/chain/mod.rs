@@ -275,9 +275,13 @@ impl Chain {
     /// The last slot that anyone can have come to by now, had ledgers closed back to back ever since our tip.
     pub fn furthest_possible_slot(&self, now: Now) -> u64 {
         let tip = self.state.tip();
-        tip.sequence
-            + MARGIN_WINDOWS * self.state.window()
+        self.furthest_near_slot()
             + self.clock.now_ms(now).saturating_sub(tip.close_time_ms) / SHORTEST_LEDGER_MS
+    }
+
+    /// The last slot that is possible whatever the time. Unlike the furthest possible one, it never moves back.
+    pub fn furthest_near_slot(&self) -> u64 {
+        self.state.tip().sequence + MARGIN_WINDOWS * self.state.window()
     }
 
     pub fn output(&self, disk: &mut Disk, number: u64) -> Result<OutputState, StorageError> {

@@ -28,10 +28,11 @@ impl Forgers {
             .extend(keys.map(|key| (key, now_ms + FORGER_MEMORY_MS)));
     }
 
-    /// Whether `envelope` is another such statement of one of them.
+    /// Whether `envelope` is by one of them, and might have to be dropped too. A slot that time allows just before a
+    /// ledger closes may be impossible just after, so these keys get no allowance for time.
     pub fn is_at_it_again(&self, view: &View, envelope: &Envelope) -> bool {
         (self.0.get(&envelope.node)).is_some_and(|until_ms| view.now.steady_ms < *until_ms)
-            && envelope.frontier() > view.chain.furthest_possible_slot(view.now)
+            && envelope.frontier() > view.chain.furthest_near_slot()
     }
 }
 

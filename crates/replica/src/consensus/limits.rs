@@ -74,7 +74,7 @@ pub(super) const COMING_LEADERS: usize = 3;
 /// For how many windows past the tip we keep statements. Peers that are further ahead no longer have our next ledger in
 /// memory either, so we catch up from history.
 pub(super) const HEARD_WINDOWS: u64 = LAST_WINDOWS + 1;
-/// Once we have dropped a key's statement for a slot that no ledger is near, we take no other such for this long.
+/// Once we have dropped a key's statement for a slot that no ledger is near, we take no other far one for this long.
 pub(super) const FORGER_MEMORY_MS: u64 = 10_000;
 /// How long a missed slot gets to finish in lockstep before we send a reminder. More often would exceed rate limits.
 pub(super) const LOCKSTEP_REMINDER_MS: u64 = 25;

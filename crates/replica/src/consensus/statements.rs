@@ -21,9 +21,10 @@ impl Consensus {
         let Some(node) = cx.roster().validator(&envelope.node) else {
             return;
         };
-        // To take it would cost a sync of the journal at the next ledger, to drop it again. And no honest node signs such.
-        if self.forgers.is_at_it_again(cx, &envelope) {
-            if envelope.node == *from {
+        // To take it would cost a sync of the journal at the next ledger, to drop it again. As then, our clock alone is not enough.
+        if self.forgers.is_at_it_again(cx, &envelope) && !self.is_left_behind(cx) {
+            let is_impossible = envelope.frontier() > cx.chain.furthest_possible_slot(cx.now);
+            if is_impossible && envelope.node == *from {
                 cx.note_flood(from);
             }
             return;

@@ -216,3 +216,56 @@ fn only_forged_certificates_count_against_their_sender_and_only_for_a_while() {
     voter.node.wait(10_000);
     assert!(is_taken(&mut voter, liar, network, 11));
 }
+
+impl Voter {
+    /// Whether a statement that `peer` sends in `slot` is kept as its newest.
+    fn keeps(&mut self, peer: &str, slot: u64) -> bool {
+        self.hear(peer, slot, Hash::default());
+        (self.consensus.journal().heard().get(&key(peer))).is_some_and(|it| it.slot == slot)
+    }
+
+    fn close_and_forget_forgeries(&mut self) {
+        self.node.close(Vec::new());
+        self.consensus.forget_forgeries(&self.node.view());
+    }
+
+    fn takes_for_flooding(&mut self, peer: &str) -> bool {
+        self.node.wait(1);
+        let view = self.node.view();
+        view.peers.is_flooding(view.now, &key(peer))
+    }
+}
+
+/// Each drop is a write of the journal. A slot that time allows just before a ledger closes is impossible just after.
+#[test]
+fn a_liar_that_signs_only_for_slots_that_are_just_possible_is_not_dropped_anew_at_every_ledger() {
+    let (mut voter, liar, mut drops) = (Voter::new(Some(Journal::default())), PEERS[0], 0);
+    voter.close_and_forget_forgeries();
+    for _ in 0..20 {
+        voter.node.wait(250);
+        let view = voter.node.view();
+        let was_kept = voter.keeps(liar, view.chain.furthest_possible_slot(view.now));
+        voter.close_and_forget_forgeries();
+        let is_kept = voter.consensus.journal().heard().contains_key(&key(liar));
+        drops += u32::from(was_kept && !is_kept);
+    }
+    assert_eq!(drops, 1);
+    // The key may have leaked, and its owner be that far ahead of us.
+    assert!(!voter.takes_for_flooding(liar));
+}
+
+/// The first true statement came before it could tell that it lags. The next may be all that exposes an old disk.
+#[test]
+fn a_node_with_a_slow_clock_takes_an_honest_peer_for_a_forger_only_until_it_knows_that_it_lags() {
+    let (mut voter, [honest, others @ ..]) = (Voter::new(Some(Journal::default())), PEERS);
+    let far = 20 * WINDOW;
+    assert!(voter.keeps(honest, far));
+    voter.close_and_forget_forgeries();
+    voter.node.move_clock(-3_600_000);
+    voter.node.wait(100);
+    for peer in others {
+        voter.node.reach(peer, far);
+    }
+    assert!(voter.keeps(honest, far + 1));
+    assert!(!voter.takes_for_flooding(honest));
+}
