@@ -49,6 +49,8 @@ struct Peer {
     region: Option<Region>,
     /// When we last began to repeat ourselves to it, and the slot before which we have done so since.
     repeated: Option<(u64, u64)>,
+    /// The same for the slots that it has passed, and asks about as a relay.
+    repeated_for_others: Option<(u64, u64)>,
 }
 
 #[derive(Default)]
@@ -77,6 +79,7 @@ impl Peers {
             least_one_way_ms: u64::MAX,
             region: None,
             repeated: None,
+            repeated_for_others: None,
         });
         if let Some(id) = peer.id {
             self.linked.insert(id);
@@ -132,14 +135,25 @@ impl Peers {
     }
 
     /// Those of `slots` in which the peer may be sent again what we have said. However often it asks, that is once in a
-    /// while for each, so that asking cannot multiply our traffic.
-    pub fn grant_repeats(&mut self, now: Now, key: &PublicKey, slots: Range<u64>) -> Range<u64> {
+    /// while for each, so that asking cannot multiply our traffic. What it asks `for_others` is counted apart, or its own
+    /// reminders, which are about later slots and come just as often, could keep it from ever being answered.
+    pub fn grant_repeats(
+        &mut self,
+        now: Now,
+        key: &PublicKey,
+        slots: Range<u64>,
+        for_others: bool,
+    ) -> Range<u64> {
         let Some(peer) = self.by_key.get_mut(key) else {
             return slots;
         };
-        let recent = (peer.repeated).filter(|(at_ms, _)| now.steady_ms < at_ms + REPEAT_GAP_MS);
+        let repeated = match for_others {
+            true => &mut peer.repeated_for_others,
+            false => &mut peer.repeated,
+        };
+        let recent = repeated.filter(|(at_ms, _)| now.steady_ms < at_ms + REPEAT_GAP_MS);
         let (at_ms, end) = recent.unwrap_or((now.steady_ms, 0));
-        peer.repeated = Some((at_ms, end.max(slots.end)));
+        *repeated = Some((at_ms, end.max(slots.end)));
         slots.start.max(end).min(slots.end)..slots.end
     }
 

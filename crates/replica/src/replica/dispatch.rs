@@ -370,7 +370,8 @@ impl Replica {
         if is_near {
             peers.is_following(&from);
         }
-        let slots = peers.grant_repeats(now, &from, window);
+        let for_others = unheard.is_empty() && peers.has_reached(&from, slot);
+        let slots = peers.grant_repeats(now, &from, window, for_others);
         let cx = &mut self.shared.context();
         let cost = match slots.is_empty() {
             // It has only just had its answer, and its relays hold for long. Honest nodes seldom ask again so soon.

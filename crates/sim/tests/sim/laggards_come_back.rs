@@ -162,6 +162,54 @@ fn nodes_that_need_each_other_get_level_with_ledgers_back_to_back() {
     });
 }
 
+/// The relay closes a window without the others' seals, and must ask for them on the other's behalf. Both nodes remind
+/// their peers every 2 s, so that request may always come just after the relay's own.
+#[test]
+fn nodes_that_need_each_other_get_level_though_one_hears_the_rest_only_through_the_other() {
+    let (top, all) = (
+        NamedQuorumSet::of_firms(2, ["f0", "f1"]),
+        NamedQuorumSet::of_firms(4, ["f0", "f1", "f2", "f3"]),
+    );
+    let graph = Graph::new("dependent", [vec![(1, top); 2], vec![(1, all); 2]].concat());
+    let mut plan = Plan {
+        work_ms: 0,
+        payment_gap_ms: Some(20),
+        ..Plan::calm(0, graph)
+    };
+    plan.graph.one_way_ms = vec![vec![1; 4]; 4];
+    let mut world = World::new(never_resting(plan));
+    world.run_for(500).unwrap();
+    world.begin(apart(2, [0, 1], true));
+    let away = world.begin(crash(2..4, Aftermath::Synced));
+    world.close_ledgers(1_500).unwrap();
+    world.end(away);
+    let is_level = |world: &World| world.tip_of(2) >= Some(world.height() - WINDOW);
+    assert!(
+        world.run_until(120_000, is_level).unwrap(),
+        "it is at {:?} of {}",
+        world.tip_of(2),
+        world.height()
+    );
+}
+
+/// Whatever the order in which they come.
+#[test]
+fn a_relays_own_reminder_does_not_keep_its_request_for_late_seals_from_being_answered() {
+    play(Plan::calm(0, Graph::flat(3, 4)), |world| {
+        world.close_ledgers(5 * WINDOW)?;
+        world.overhear();
+        for slot in [world.height() + 1, 1, 1] {
+            let unheard = Vec::new();
+            world.forge(1, &[0], Message::Waiting { slot, unheard });
+            world.run_for(100)?;
+        }
+        let is_answer =
+            |it: &Message| matches!(it, Message::Closed { header, .. } if header.sequence == 1);
+        assert_eq!(world.overhear().into_iter().filter(is_answer).count(), 1);
+        Ok(())
+    });
+}
+
 #[test]
 fn a_watcher_hands_a_lost_payment_off_again() {
     let plan = Plan {
