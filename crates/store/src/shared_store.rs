@@ -30,6 +30,8 @@ use crate::{Name, Options, outputs};
 
 /// A folder that is over its budget fetches ahead of its archive by as many ledgers as this many checkpoints span.
 const UNARCHIVED_CHECKPOINTS: u64 = 8;
+/// The longest run of lost entries in a pruned volume that is mended without the archiver.
+const MAX_HOLE: usize = 1_024;
 
 pub(crate) struct SharedStore {
     pub files: Files,
@@ -293,6 +295,27 @@ impl SharedStore {
         }
         Ok(entry)
     }
+
+    /// For a header that neither the index nor the archive has. The archiver mends a whole volume, but only in an archive
+    /// that it knows for its own. So a hole in a file that is still here is noted as damage, up to the next known header,
+    /// from which it is mended backward. Ledgers that lead to none would only crowd out the damage that can be mended.
+    fn note_hole(&self, volume: &Volume, first: u64) -> Result<(), StorageError> {
+        let file = Name::LedgerIndex(first / self.options.volume_ledgers);
+        if self.files.open(file)?.is_none() {
+            return Ok(());
+        }
+        for last in (first..volume.last.sequence).take(MAX_HOLE) {
+            if last + 1 == volume.last.sequence || self.index.ledgers.get(last + 1)?.is_some() {
+                for sequence in (first..=last).rev() {
+                    if self.damage.lock().note_ledger(sequence) {
+                        self.queue.add(Task::Reindex);
+                    }
+                }
+                break;
+            }
+        }
+        Ok(())
+    }
 }
 
 impl History for SharedStore {
@@ -335,6 +358,9 @@ impl History for SharedStore {
             return Ok(at_hand);
         };
         let headers = (self.volumes).get(self.archive_for(&volume.name())?, &volume)?;
+        if headers.is_none() {
+            self.note_hole(&volume, sequence)?;
+        }
         Ok(headers.map(|headers| headers[(sequence - volume.first) as usize].clone()))
     }
 

@@ -288,3 +288,50 @@ fn a_damaged_output_is_made_again_from_a_pruned_volume() {
     image.retain(|name, _| !name.starts_with("packed"));
     Node::open_with(&chain, &Tape::of(image), options(&archive)).assert_whole();
 }
+
+/// Bug 114. The node refuses the archive, so the volume is neither mended there nor made a gap.
+#[test]
+fn headers_that_rot_in_a_pruned_volume_are_mended_though_the_archive_is_lost() {
+    let (chain, old) = (chain(200), Arc::<MemoryArchive>::default());
+    let tape = founded(&chain);
+    let mut node = Node::open_with(&chain, &tape, options(&old));
+    while old.list("headers").unwrap().is_empty() {
+        let next = node.tip() + 1;
+        run_to(&mut node, next);
+    }
+    for is_back_in_the_log in [false, true] {
+        for sequence in (1..=15).filter(|_| is_back_in_the_log) {
+            let ledger = &chain.step(sequence).ledger;
+            node.store.mend_ledger(ledger).unwrap();
+        }
+        node.run_to(node.tip() + 20).unwrap();
+        // One alone, a run, and a run that ends the volume. A reader asks only for the first of each.
+        for rotten in [5..=5, 5..=7, 13..=15] {
+            let mut image = tape.image();
+            let index = image.get_mut("ledger-index-00000000").unwrap();
+            for sequence in rotten.clone() {
+                let parent = chain.step(sequence).ledger.header.parent.0;
+                let at = index.windows(parent.len()).position(|it| it == parent);
+                index[at.unwrap()] ^= 1;
+            }
+            let wanted = &chain.step(*rotten.start()).ledger;
+            for asks_for_the_header in [false, true] {
+                let tape = Tape::of(image.clone());
+                let mut node = Node::open_with(&chain, &tape, options(&Arc::default()));
+                assert!(node.archiver.as_mut().unwrap().tend_headers().is_err());
+                let (history, sequence) = (node.store.history(), wanted.header.sequence);
+                match asks_for_the_header {
+                    true => assert_eq!(history.header(sequence), Ok(None)),
+                    false => assert_eq!(history.ledger(sequence), Ok(None)),
+                }
+                node.finish_maintenance();
+                let fetched = node.mend();
+                assert!(
+                    history.ledger(sequence).unwrap().as_ref() == Some(wanted),
+                    "ledger {sequence} is still not served"
+                );
+                assert_eq!(fetched.is_empty(), is_back_in_the_log);
+            }
+        }
+    }
+}
