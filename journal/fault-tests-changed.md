@@ -303,8 +303,8 @@ Tests that were only added to, or that only follow a changed interface with the 
 | "bulk deposits that wait are each credited once…" in `books.test.js` (bug 85) | It ends with two more orders, and wants their exact refusals. | Stricter. | A second reader: stricter. Lines were only added. |
 | "cannot bring back a key that was just replaced…", and the slow clock of `a_slow_clock_does_not_stop_a_wallet.test.js` (bug 15) | Each moved into a function, which a new test shares. | No lie, assertion or offset changed. | A second reader: as strict. The lie, its count, the assertion and the day's offset are the same. |
 | The simulator's topics (bug 38) | A node can be deaf to votes to commit alone. | No drawn run uses it. | A second reader: as strict. It only adds a topic, which one scenario names. |
-| `so_is_such_a_refund_that_version_0_1_0_made` (bug 25) | `a_refund_that_version_0_1_0_made_under_a_missing_seed_…` replaces it, with the same payments. Its books are marked as those of 0.1.0, and it runs `resume` with its checks, where the old one cleared the alarms directly and demanded that this succeed. | It keeps the assertion that no second refund is signed. It also wants `resume` to ask for the seed, and `already_refunded` once that is back. | Not yet |
-| `a_foreign_payment_lets_one_node_have_only_its_own_inputs_left_out` (bug 33) | An argument is `OtherBooks::NoSign` for `false`. | The cases and assertions are the same. | Not yet |
+| `so_is_such_a_refund_that_version_0_1_0_made` (bug 25) | `a_refund_that_version_0_1_0_made_under_a_missing_seed_…` replaces it, with the same payments. Its books are marked as those of 0.1.0, and it runs `resume` with its checks, where the old one cleared the alarms directly and demanded that this succeed. | It keeps the assertion that no second refund is signed. It also wants `resume` to ask for the seed, and `already_refunded` once that is back. | A reader who did not write it, by reading: as strict. The payments and the assertion are the same, and the mark is what the migration gives all books of 0.1.0. The old demand that the alarms clear went around `resume`, and the new test wants `resume` to succeed once the seed is back. Neither covers an operator who wrongly says `--stolen`. |
+| `a_foreign_payment_lets_one_node_have_only_its_own_inputs_left_out` (bug 33) | An argument is `OtherBooks::NoSign` for `false`. | The cases and assertions are the same. | A reader who did not write it, by reading: as strict. `NoSign` takes the branches that `false` took, and the three cases and their results are the same. |
 | `a_receipt_from_between_two_changes_of_the_map_…` | It demanded exactly one map in the proof, and failed in 2 runs of 40: a node answers once any three keys have sealed, and two maps are right if the newest key is among them. It now demands that the proof has a map, that none can be left out, and that each is refused with two seals. | With one map that is all it asked before. `one_map_leads_past_three_rotations_…` asks for exactly one where the seals are fixed. | A reader who did not write it, by reading: as strict. The protocol promises that no map is needless, and not that one is enough, so the old count was wrong. A needless map still fails, and each map is now tried with two seals, where one was. Taking out the commits changes nothing where the seals prove the map, since the wallet then keeps none. |
 | The simulator's oracle of steps (bug 39) | It also allows a vote to prepare whose other voters make a quorum with those whose locks do not bar the value. | That is the new step of `no_wedge.py`, which is proved and has controls. Nothing else is allowed that was not. | Not yet |
 | `survivors_that_are_locked_on_a_plain_value_halt_nobody_though_few_are_left` (bug 39) | Its mark is gone, and its staging is split into two functions that new tests share. | No assertion, seed or limit changed. | Not yet |
