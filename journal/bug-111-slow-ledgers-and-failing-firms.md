@@ -24,4 +24,17 @@ held in one run on real processes, at a load of 158 on 32 cores. Its slowest pay
 
 **Attempts that failed.** Capping the schedule at the present still left a returning node up to 0.6 s late. Sparing every leader that had been heard through a relay also spared one that died in mid-slot, since its last vote was relayed: that took 5.06 s.
 
-**What is left.** Two leaders that freeze in the last step before their slot still cost one failed round and one skip. A liar that answers pings and votes, and then does not lead, costs a round as before, and two of them in a row can still use up the margin. That was not staged.
+**What is left.** Two leaders that freeze in the last step before their slot still cost one failed round and one skip.
+
+## Still open: lying leaders in a row, and the search for a relay
+
+Someone who had not written the fixes staged these in the simulator, on the same seven firms. Crashes, freezes and returns stay mended.
+
+- **Two leaders in a row that answer pings and show no proposal** cost a step each. The slowest payment of 20 seeds took 4.7 s, with clients at one firm. `…_keep_their_proposals_back` keeps two of those seeds.
+- **Two that list a batch which they never supply** cost up to two steps each. In 3 of 27 such slots a payment took 5.01 to 5.07 s. `…_withhold_a_batch` is expected to fail.
+- **A needed firm that silently loses all its links but one,** while two firms are down, made payments take 7.7 to 17.3 s in each of 18 seeds. In the two that were traced, that lasted only for the first few ledgers, and
+  relayed leaders then kept their turns. `…_looks_for_a_relay` is expected to fail. With the first three fixes switched off it was 6.2 to 17.9 s, so they are not the cause.
+  If only one link between the five was cut, and both ends saw that, one seed of 18 had a payment of over 5 s, with and without them.
+
+No mend was tried. A liar's round can be cut short only by a shorter step, and relays are looked for only once a slot is 2 s overdue, which is more than such a slot has to spare.
+A leader that wins its round, but leaves payments out, is [bug 113](bug-113-left-out-of-a-slow-ledger.md).

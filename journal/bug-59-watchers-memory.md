@@ -1,6 +1,6 @@
 # Bug 59: a watcher's memory grew by a fifth in a long run
 
-**Memory that was never given back is found and mended. A shortened repeat shows no rise. That it was this memory is likely, but the run has not been repeated at its full size.**
+**Still open. Memory that was never given back is found and mended, and a shortened repeat shows no step. That it was this memory is likely, but [not shown](#why-that-does-not-close-it).**
 
 **How it showed.** In [a run of 80 million payments](a-level-folder.md#at-two-fifths-of-the-size), the watcher went from 370 to 445 MB, and stayed there.
 
@@ -49,3 +49,14 @@ So what a watcher has beyond a validator stayed level, and the step of 75 MB did
 And the validators rose by about 13 MB from the third tenth to the last two, as they did by 8 in the first run. That was not profiled.
 
 `a_watchers_heap_stays_level_while_its_indexes_fold_and_its_log_is_pruned` counts the heap through five rounds of folding, archiving and pruning. It grows by 9 KB in each round of seven volumes. That test guards against a new leak, and was not seen to fail.
+
+## Why that does not close it
+
+Someone who had not made that run compared it with the first.
+
+- It had no control. Nothing says that the old programs would have shown a step in it, nor that its indexes ever read the archive, which is what the fix is about.
+- It had an eighth of the payments and under a tenth of the wallets, and its watcher had 110 MB where the first had 370. So it cannot rule out the cache of holdings, which takes up to four million outputs.
+- Its tenths swing by up to 23 MB, which is itself a fifth of that watcher's memory.
+- The new test of the heap counts only after the indexes have been shut, so it cannot see what running indexes hold, such as their lists of tables or that cache.
+
+Running the first workload with the old programs and the new, and recording how far the indexes are behind the pruned log, would settle it.

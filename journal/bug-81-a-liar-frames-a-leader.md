@@ -47,3 +47,18 @@ The others advise against it, and it against them. `a_node_that_cannot_fetch_the
 **Why no rule of blame can keep its turns.** Take two runs. In one, firm A keeps its batches from the honest V, and V's requests are lost. In the other, A is honest, and V lies: it drops A's batches and the answers to its requests, and otherwise follows the protocol.
 Every third node gets the same messages in both. If they excuse V for ever, a liar wastes all its turns unpunished. If they leave A out on V's word, one liar can shut an honest firm out. So they must pass V over in both, which also keeps slots quick, since V is late.
 Only getting the batches to V helps, and that is what its fetches are for. V loses no payment and no vote by it. Nothing was tried on full links.
+
+## Still open: witnesses that could all be lying
+
+**How it shows.** The scenarios above have a safety margin of 0, at which the word of any firm counts as honest. Someone who had not written the fixes ran them at 1 and 2. At 2, a silent liar that keeps its batches from
+*the same* two of six honest firms, whose fetches go unanswered, gets the other four passed over. `no_honest_leader_is_passed_over_though_those_that_lack_a_liars_batches_could_all_be_lying` is expected to fail.
+With one seed each, nobody was framed at a margin of 1, nor if the two changed, nor if fetches were answered. Ledgers went on in every case, and 360 of them took about 11 s longer.
+
+**The cause.** `can_fail_a_round` wants more witnesses than may lie, so the leaders never leave the liar out, and use up their excuses. No mend was tried, since on the word of fewer, liars could spoil a round and have an honest firm left out for it.
+
+## Attacks that did not work
+
+- **Having an honest lane left out.** Among ten firms with a margin of 2, two liars told every leader that they held nothing, and one spoiled rounds with batches of its own. One honest node could neither get nor fetch
+  the busy firm's batches. No confirmed payment took over a second, in the runs with such reports, and only the liar and that node were passed over.
+- **Hiding behind another's hold-up** was weighed only by reading. With one slot at a time, `follows_a_hold_up` never holds. With overlapping slots, an accomplice that spoils an honest leader's round covers a liar's
+  turns for up to two windows, and can do so to each leader once or twice in 64 windows. Where there are many leaders, that may cover most of its turns. Each costs one failed round, which is far from 5 s.

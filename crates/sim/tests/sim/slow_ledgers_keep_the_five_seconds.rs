@@ -2,10 +2,11 @@
 
 use trellis_ledger::trust::NamedQuorumSet;
 use trellis_replica::Stage;
+use trellis_sim::liars::Lie;
 use trellis_sim::network::Network;
 use trellis_sim::{Aftermath, Fault, Graph, Load, Plan, World};
 
-use crate::stage::{Scene, crash};
+use crate::stage::{Scene, TWO_SEEDS, apart, crash, with_liars};
 
 const FIRMS: usize = 7;
 /// The first firm has three validators.
@@ -14,7 +15,7 @@ const MOST_MS: u64 = 5_000;
 const RATE: u64 = 50;
 
 /// Seven firms in the regions of `small.toml`, of which any five are a quorum.
-fn world(seed: u64) -> World {
+fn world(seed: u64, safety_margin: u32, liars: &[(u16, Lie)]) -> World {
     let network = Network::parse(include_str!("../../../../networks/small.toml")).unwrap();
     let trusts = NamedQuorumSet::of_firms(5, (0..FIRMS).map(|firm| format!("f{firm}")));
     let firms = (0..FIRMS).map(|firm| (machines_of(firm).len(), trusts.clone()));
@@ -23,8 +24,9 @@ fn world(seed: u64) -> World {
     let mut plan = Plan {
         payment_gap_ms: None,
         spare_outputs: 200 * RATE as usize,
-        ..Plan::calm(seed, graph)
+        ..with_liars(seed, graph, liars)
     };
+    plan.charter.safety_margin = safety_margin;
     plan.charter.ledger_ms = 3_000;
     World::new(plan)
 }
@@ -39,7 +41,7 @@ fn machines_of(firm: usize) -> Vec<usize> {
 /// Two firms at a time are killed, frozen, or killed with the loss of one disk, for 5 s. Clients pay at the other five, and
 /// only once. Returns when each payment was sent, and how long it waited.
 fn waits_ms(seed: u64) -> Vec<(u64, u64)> {
-    let mut world = world(seed);
+    let mut world = world(seed, 0, &[]);
     world.close_ledgers(2).unwrap();
     let mut load = Load::new(seed, RATE, [1; MACHINES]);
     load.patience_ms = 60_000;
@@ -81,4 +83,126 @@ fn payments_take_under_five_seconds_while_two_firms_fail_and_return() {
             "with the seed {seed}, a payment of {sent_ms} ms waited {longest_ms} ms"
         );
     }
+}
+
+/// The two firms of one validator that a seed picks to be at fault, and the machines of the other five.
+fn cast(seed: u64) -> ([usize; 2], Vec<usize>) {
+    let (first, singles) = (seed as usize, FIRMS - 1);
+    let second = first + 1 + first / singles % (singles - 1);
+    let pair = [first, second].map(|it| machines_of(1 + it % singles)[0]);
+    let others = (0..MACHINES).filter(|at| !pair.contains(at));
+    (pair, others.collect())
+}
+
+/// Clients pay at the five other firms for a minute, while the pair tell `lies` and `faults` last. Much depends on who happens
+/// to lead, so this goes through seeds until one breaks the promise.
+fn five_seconds_hold(lies: &[Lie], faults: impl Fn([usize; 2], &[usize]) -> Vec<Fault>) {
+    for seed in 0..60 {
+        let (pair, others) = cast(seed);
+        let liars = pair.iter().zip(lies).map(|(at, lie)| (*at as u16, *lie));
+        let mut world = world(seed, 1, &Vec::from_iter(liars));
+        world.close_ledgers(2).unwrap();
+        let shares = (0..MACHINES).map(|at| u64::from(others.contains(&at)));
+        let mut load = Load::new(seed, RATE / 5, shares);
+        load.patience_ms = 60_000;
+        load.run(&mut world, 30_000 + seed * 370 % 3_000).unwrap();
+        for fault in faults(pair, &others) {
+            world.begin(fault);
+        }
+        load.run(&mut world, 60_000).unwrap();
+        assert_all_were_prompt(seed, &mut world, load);
+    }
+}
+
+fn assert_all_were_prompt(seed: u64, world: &mut World, mut load: Load) {
+    load.rate = 0;
+    load.run(world, 3 * MOST_MS).unwrap();
+    assert_eq!(load.waiting_since_ms().len(), 0);
+    let waits_ms = load.take_outcome().waits_ms.into_iter();
+    let longest_ms = waits_ms.map(|it| it.1).max().unwrap();
+    assert!(
+        longest_ms <= MOST_MS,
+        "with the seed {seed}, a payment waited {longest_ms} ms"
+    );
+}
+
+/// A slot's first two leaders answer pings and vote, so their rounds are not skipped early. But they show nobody a proposal.
+#[test]
+fn payments_take_under_five_seconds_though_two_leaders_in_a_row_keep_their_proposals_back() {
+    for seed in TWO_SEEDS {
+        let mut world = world(seed, 2, &[]);
+        world.close_ledgers(10).unwrap();
+        let mut load = Load::new(seed, RATE, [1]);
+        load.patience_ms = 60_000;
+        let machines = loop {
+            let slot = world.height() + 2;
+            while world.leader_of(slot, 1).is_none() {
+                load.run(&mut world, 10).unwrap();
+            }
+            let leaders = [1, 2].map(|round| world.leader_of(slot, round).unwrap());
+            if leaders[0] != leaders[1] && leaders.iter().all(|at| !machines_of(0).contains(at)) {
+                break leaders.to_vec();
+            }
+        };
+        world.begin(Fault::Dawdle {
+            machines,
+            ms: 60_000,
+        });
+        load.run(&mut world, 2 * MOST_MS).unwrap();
+        assert_all_were_prompt(seed, &mut world, load);
+    }
+}
+
+/// These list a batch that they never supply, and so keep each round going for two steps. About one seed in twenty has
+/// them lead in a row, and about one of those in ten breaks the promise.
+#[test]
+#[should_panic(expected = "a payment waited")] // Expected to fail: bug 111.
+fn payments_take_under_five_seconds_though_two_leaders_in_a_row_withhold_a_batch() {
+    for seed in 0..2_000 {
+        let (pair, others) = cast(seed);
+        let mut world = world(seed, 2, &pair.map(|at| (at as u16, Lie::Withhold)));
+        world.close_ledgers(1).unwrap();
+        let shares = (0..MACHINES).map(|at| u64::from(others.contains(&at)));
+        let mut load = Load::new(seed, RATE, shares);
+        load.patience_ms = 60_000;
+        // Before the tenth slot nobody is blamed, so the two still have their turns.
+        let slot = world.height() + 3;
+        while world.leader_of(slot, 1).is_none() {
+            load.run(&mut world, 10).unwrap();
+        }
+        let leaders = [1, 2].map(|round| world.leader_of(slot, round).unwrap());
+        if leaders.iter().all(|at| pair.contains(at)) {
+            load.run(&mut world, MOST_MS).unwrap();
+            assert_all_were_prompt(seed, &mut world, load);
+        }
+    }
+}
+
+/// Two firms are down, and one of the five that are left silently loses all its links but one.
+#[test]
+#[should_panic(expected = "a payment waited")] // Expected to fail: bug 111.
+fn payments_take_under_five_seconds_while_a_needed_firm_looks_for_a_relay() {
+    five_seconds_hold(&[], |pair, others| {
+        let cut = apart(others[6], others[..5].to_vec(), false);
+        vec![crash(pair, Aftermath::Kept), cut]
+    });
+}
+
+#[test]
+#[should_panic(expected = "a payment waited")] // Expected to fail: bug 113.
+fn payments_take_under_five_seconds_beside_a_leader_that_leaves_them_out() {
+    five_seconds_hold(&[Lie::Censor], |_, _| Vec::new());
+}
+
+/// The five are a quorum with all its links. The pair are honest, and each can still win a round with the firms that it hears.
+#[test]
+#[should_panic(expected = "a payment waited")] // Expected to fail: bug 113.
+fn payments_take_under_five_seconds_beside_leaders_that_some_lanes_cannot_reach() {
+    five_seconds_hold(&[], |[one, other], others| {
+        let (near, far) = others.split_at(4);
+        vec![
+            apart(one, far.to_vec(), false),
+            apart(other, near.to_vec(), false),
+        ]
+    });
 }
