@@ -25,6 +25,8 @@ use crate::tally::RarePath;
 
 /// The most that an operator takes to start a node again.
 const RESTART_MS: u64 = 500;
+/// How many windows of ledgers the admins mostly give a change of members, before they send the next edit.
+const AWAITED_WINDOWS: u64 = 3;
 
 /// Each firm takes turns between two admin keys.
 fn admin_keys(firm: &Firm) -> (SecretKey, SecretKey) {
@@ -140,23 +142,36 @@ impl World {
         let Some(gap_ms) = self.plan.edit_gap_ms.filter(|_| !self.healing) else {
             return;
         };
-        let firm = self.rng.count(0..=self.map().firms.len() - 1);
-        let of_members = self.plan.changes_members() && self.rng.percent(70);
-        let change = of_members
-            .then(|| self.draw_membership_change(firm))
-            .flatten();
-        let change = change
-            .or_else(|| self.drop_departed_firms(firm))
-            .unwrap_or_else(|| self.draw_change(firm));
-        let lifetime_ms = self.plan.pace_ms() * self.rng.one_of([3, 10, 1_000]);
-        let signed = self.sign_edit(firm, change, lifetime_ms);
-        for machine in self.rng.some_of(0..self.machines.len(), 2) {
-            self.submit_edit(machine, signed.clone());
+        if self.height() >= self.no_edits_below {
+            self.send_drawn_edit();
         }
         self.events.add(
             self.now_ms + self.rng.within(0..=2 * gap_ms),
             Event::NextEdit,
         );
+    }
+
+    fn send_drawn_edit(&mut self) {
+        let firm = self.rng.count(0..=self.map().firms.len() - 1);
+        let of_members = self.plan.changes_members() && self.rng.percent(70);
+        let drawn = of_members.then(|| self.draw_membership_change(firm));
+        let drawn = drawn.flatten();
+        let is_awaited = drawn.is_some() && self.rng.percent(85);
+        let (firm, change) = drawn.unwrap_or_else(|| {
+            let change = self.drop_departed_firms(firm);
+            (firm, change.unwrap_or_else(|| self.draw_change(firm)))
+        });
+        let paces = self.rng.one_of([3, 10, 1_000]);
+        let lifetime_ms = self.plan.pace_ms() * if is_awaited { 1_000 } else { paces };
+        let signed = self.sign_edit(firm, change, lifetime_ms);
+        let mut is_taken = false;
+        for machine in self.rng.some_of(0..self.machines.len(), 2) {
+            is_taken |= self.submit_edit(machine, signed.clone());
+        }
+        // Edits that come faster than ledgers only replace each other.
+        if is_awaited && is_taken {
+            self.no_edits_below = self.height() + AWAITED_WINDOWS * self.plan.charter.window();
+        }
     }
 
     /// What the guide advises a firm that relies on one that has left: two thirds of those who are still there.

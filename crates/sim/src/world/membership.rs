@@ -11,6 +11,7 @@ use trellis_replica::MapHistory;
 use super::World;
 use crate::guarantees::MapInForce;
 use crate::network::test_key;
+use crate::tally::RarePath::{FirmAdmitted, FirmExpelled, KeyRotated};
 
 impl World {
     /// The trust map that the chain's last ledger left.
@@ -32,52 +33,66 @@ impl World {
             .push(MapInForce::new(&self.roster, members, safety_margin));
     }
 
-    /// An admission, an expulsion, a rotation of a key or a retirement, proposed by the chain's firm number `sponsor`.
-    pub(super) fn draw_membership_change(&mut self, sponsor: usize) -> Option<Change> {
+    /// An admission, an expulsion, a rotation of a key or a retirement, with the number of the chain's firm that proposes it.
+    /// Few take effect in one run, so those that have yet to are the likeliest.
+    pub(super) fn draw_membership_change(&mut self, firm: usize) -> Option<(usize, Change)> {
+        let mut kinds = vec![FirmAdmitted, FirmExpelled, KeyRotated, KeyRotated];
+        if self.rng.percent(75) {
+            kinds.retain(|it| !self.tally.has_reached(*it));
+        }
+        let kind = self.rng.some_of(kinds, 1).pop();
+        let kind = kind.filter(|_| self.rng.percent(90));
         let (chain, founders) = (self.maps.state.roster().clone(), &self.plan.graph.map);
         let (firms, rng) = (&chain.map().firms, &mut self.rng);
-        let sponsor = &firms[sponsor];
-        match rng.within(0..=9) {
-            0..=1 => {
+        let sponsor = &firms[firm];
+        let change = match kind {
+            Some(FirmAdmitted) => {
                 let outside = founders
                     .firms
                     .iter()
                     .filter(|firm| chain.map().firm(&firm.name).is_none());
                 let newcomer = rng.some_of(outside, 1).pop()?;
                 let nodes = newcomer.validators().cloned().collect();
-                Some(Change::Admit(Firm {
+                Change::Admit(Firm {
                     trusts: sponsor.trusts.clone(),
                     nodes,
                     ..newcomer.clone()
-                }))
+                })
             }
-            2..=4 => {
+            Some(FirmExpelled) => {
                 let has_left = |firm: &&Firm| {
                     self.machines_of
                         .get(&firm.nodes[0].key)
                         .is_some_and(|at| self.machines[at[0]].fault_state.departed)
                 };
                 let firm = firms.iter().find(has_left).or(rng.pick(firms))?;
-                Some(Change::Expel(vec![firm.name.clone()]))
+                Change::Expel(vec![firm.name.clone()])
             }
-            5 => Some(Change::RetireNode(rng.pick(&sponsor.nodes)?.name.clone())),
-            _ => {
-                let spares = founders
-                    .firm(&sponsor.name)?
-                    .nodes
-                    .iter()
-                    .filter(|node| chain.id(&node.key).is_none());
-                let key = test_key(&rng.some_of(spares, 1).pop()?.name);
-                let replaced = rng.some_of(sponsor.validators(), 1).pop()?;
-                Some(Change::PutNode(Node::new(
-                    &sponsor.name,
-                    &replaced.name,
-                    replaced.role,
-                    &replaced.address,
-                    &key,
-                )))
-            }
-        }
+            Some(_) => return self.draw_rotation(),
+            None => Change::RetireNode(rng.pick(&sponsor.nodes)?.name.clone()),
+        };
+        Some((firm, change))
+    }
+
+    /// One of the few firms that have a spare machine moves a validator to its key.
+    fn draw_rotation(&mut self) -> Option<(usize, Change)> {
+        let (chain, founders) = (self.maps.state.roster(), &self.plan.graph.map);
+        let spares = chain.map().firms.iter().enumerate().flat_map(|(at, firm)| {
+            let nodes = founders.firm(&firm.name).into_iter();
+            let nodes = nodes.flat_map(|founder| &founder.nodes);
+            (nodes.filter(|node| chain.id(&node.key).is_none())).map(move |node| (at, node))
+        });
+        let (at, spare) = self.rng.some_of(spares, 1).pop()?;
+        let sponsor = &chain.map().firms[at];
+        let replaced = self.rng.some_of(sponsor.validators(), 1).pop()?;
+        let node = Node::new(
+            &sponsor.name,
+            &replaced.name,
+            replaced.role,
+            &replaced.address,
+            &test_key(&spare.name),
+        );
+        Some((at, Change::PutNode(node)))
     }
 
     /// Where `set` names a validator, it comes to name the machine that holds that validator's key now.

@@ -64,6 +64,8 @@ pub struct World {
     faults: BTreeMap<FaultId, Fault>,
     /// Faults and payments are drawn until the healing begins.
     healing: bool,
+    /// Admins draw no edit until the chain is this high.
+    no_edits_below: u64,
     /// The nodes whose operators will override amnesia, should the healed network wait for them.
     operators: NodeSet,
     /// When the chain last grew, and how many faults were drawn since.
@@ -120,6 +122,7 @@ impl World {
             events: EventQueue::default(),
             faults: BTreeMap::new(),
             healing: false,
+            no_edits_below: 0,
             operators: NodeSet::EMPTY,
             standstill: (0, 0),
             closed_ms: vec![0],

@@ -61,7 +61,7 @@ fn nearly_all_plans_start_with_a_quorum_intact() {
 
 #[test]
 fn drawn_runs_keep_every_promise_and_reach_every_rare_path() {
-    // The rarest path shows in about one run in twenty.
+    // The rarest path shows in about one run in thirty.
     let seeds = 0..246;
     let campaign = Campaign::run(seeds.clone(), None, THREADS, false);
     if let Some((seed, failure)) = campaign.failures.first_key_value() {
