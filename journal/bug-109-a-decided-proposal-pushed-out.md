@@ -16,3 +16,4 @@ An upgrade from 0.1.0 while an edit of the map is pending holds the last slot ba
 **Another victim.** A restore gives a node the proposals of the ledgers that it could not prove, and of the slots that were open ([bug 105](bug-105-a-restore-lacked-a-decided-body.md)). Those past its window still waited among
 the early ones, so their leader could push them out on every node. They now wait in `logged` too. `a_leader_cannot_push_out_a_proposal_that_the_log_holds_for_a_slot_past_the_window` failed before.
 A restart that follows such a restore now waits until the last of those slots has opened, which is eight windows at most.
+A reader found no fault in this, by reading alone: only the node's own log fills the list, and every slot in it opens as ledgers close or are replayed.

@@ -39,3 +39,6 @@ So our votes there can only confirm the ledger. For the later slots the node mak
 **The tests.** `it_does_so_without_a_commit_certificate_too` and `a_node_whose_history_is_only_slow_to_come_names_no_override` failed before, and pass. A third stages the first fix, which had only a seed.
 
 **The cost.** A liar can start the 40 s by sending false headers. If honest ones then take longer than that, the node advises an override that it does not need. No format changed.
+
+**A reader of the second fix,** by reading alone, found no way to undo a ledger within the margin. A node that is far behind checks every linked peer's last ledger just as it would once level, and a snapshot begins the 40 s anew.
+Those checks go by the map of its own tip, as they do where fewer peers claim to be ahead. The 40 s also run on while the node is cut off, so it may advise a needless override in the moment before its proof comes.

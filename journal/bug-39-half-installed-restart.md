@@ -36,9 +36,21 @@ The model has always allowed any request at any time.
 
 `survivors_that_are_locked_on_a_plain_value_halt_nobody_though_few_are_left` has lost its mark, and `nor_do_a_few_that_have_accepted_a_plain_value_on_the_survivors_certificate` failed before the last of these. They cost a survivor a request or two in a slot whose acceptances are slow. No format changed.
 
-One case of a plain value is still open, and the argument below does not cover it. A returning firm that is needed is itself locked on another value, from before the halt, and too few survivors are left to convince it.
+Two cases of a plain value are still open, and the argument below does not cover them. In the first, a returning firm that is needed is itself locked on another value, from before the halt, and too few survivors are left to convince it.
 It cannot tell whether its own value was committed. `nor_do_a_few_whose_lock_is_later_than_one_of_the_firms_that_return` is expected to fail. It could take the signatures in the survivors' prepare certificate as the word of a convincing set,
 wherever the survivors block it. That was not built.
+
+In the second, the few have *closed* the ledger, and so vote no more in its slot. Their own seals convince nobody, but they pass on the acceptances of those who have gone, and `nor_do_a_few_that_have_closed_a_plain_ledger` passed at 20 seeds.
+Those acceptances are only in memory, since a journal keeps just each peer's newest statement, and not at once. If the few are started again, the network stays halted: `…_and_then_started_again` failed at each of six seeds, and is expected to fail.
+A mend would keep the acceptances that closed a ledger during a restart on disk. That changes a format, and was not tried.
+
+**An attack on the third fix** found that second case, and no fork.
+
+- The leave counts what the proof's step does. An unchecked statement has come from its signer's own link, a request for a later round binds its signer in the earlier ones too, and the proof's quorums include the survivors.
+- A certificate that is made despite locks is one that a liar could always have put together. It needs a quorum's requests, so a liar brings on no round that honest nodes have not asked for, and its lock is too high to justify a value.
+- A node that goes on voting beside a commit certificate either holds the certificate behind its lock, or leaves the rounds, also after a crash.
+- `only_accept` is set only when a slot is begun anew, so we staged a survivor that finds amnesia while it is voting and has an override from a later slot. It signed nothing more, since a new loss makes that override stale.
+  By reading, the setting is not lifted either. A survivor that began by only accepting stays out of that slot's rounds, as every holder of a commit certificate did before.
 
 **What is left.** The survivors are locked on a value that *carries* the restart, and one of them deserts. No rule can mend this in general, if these three things are to hold:
 

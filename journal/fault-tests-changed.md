@@ -304,8 +304,8 @@ Tests that were only added to, or that only follow a changed interface with the 
 | "cannot bring back a key that was just replaced…", and the slow clock of `a_slow_clock_does_not_stop_a_wallet.test.js` (bug 15) | Each moved into a function, which a new test shares. | No lie, assertion or offset changed. | Not yet |
 | The simulator's topics (bug 38) | A node can be deaf to votes to commit alone. | No drawn run uses it. | Not yet |
 | `a_receipt_from_between_two_changes_of_the_map_…` | It demanded exactly one map in the proof, and failed in 2 runs of 40: a node answers once any three keys have sealed, and two maps are right if the newest key is among them. It now demands that the proof has a map, that none can be left out, and that each is refused with two seals. | With one map that is all it asked before. `one_map_leads_past_three_rotations_…` asks for exactly one where the seals are fixed. | A reader who did not write it, by reading: as strict. The protocol promises that no map is needless, and not that one is enough, so the old count was wrong. A needless map still fails, and each map is now tried with two seals, where one was. Taking out the commits changes nothing where the seals prove the map, since the wallet then keeps none. |
-| The simulator's oracle of steps (bug 39) | It also allows a vote to prepare whose other voters make a quorum with those whose locks do not bar the value. | That is the new step of `no_wedge.py`, which is proved and has controls. Nothing else is allowed that was not. | Not yet |
-| `survivors_that_are_locked_on_a_plain_value_halt_nobody_though_few_are_left` (bug 39) | Its mark is gone, and its staging is split into two functions that new tests share. | No assertion, seed or limit changed. | Not yet |
+| The simulator's oracle of steps (bug 39) | It also allows a vote to prepare whose other voters make a quorum with those whose locks do not bar the value. | That is the new step of `no_wedge.py`, which is proved and has controls. Nothing else is allowed that was not. | A reader who did not write it: it allows one more step, and just the one that is proved. The node's own vote is left out of the voters, the requests must be for that round or a later one, and their locks no later than the value's last certificate. |
+| `survivors_that_are_locked_on_a_plain_value_halt_nobody_though_few_are_left` (bug 39) | Its mark is gone, and its staging is split into two functions that new tests share. | No assertion, seed or limit changed. | A reader who did not write it: as strict. The same steps run in the same order, at the same 30 seeds. |
 | The gateway's Rust tests that pay or refund after `resume` (bug 24): `known_gaps_are_closed`, `warnings_are_not_enough`, `holds_outlast_a_restore`, `holds_survive_any_order`, `rescans_find_the_lost_books`, `restored_books_do_no_harm`, `resume_takes_nothing_on_trust`, `what_a_backup_lacks_is_noticed` | A new key begins with the books' key prefix. Five tests lost their marks. `payments_get_a_chance` passes one more argument. | Without the prefix every such order gets `stale_key`, and a test that it does not pay would pass for nothing. No assertion, seed or limit changed. | Not yet |
 | `a_remittance_that_came_since_the_backup_is_still_a_remittance` (bug 29) | It lost its mark. Its payment has a real reference, and the sender's terms are handed to the books before they post it. | The assertion is the same. As it stood, no other firm had a part in it, and no mend could pass it. | Not yet |
 | `Firm.settle`, `holds.test.js`, `predecessors.test.js` and `hidden_pasts.test.js` (bug 24) | New keys begin with the prefix that `resume` printed. The tests of the late twin and of the stopped twin each moved into a function, which a new test shares. | No assertion changed. | Not yet |
@@ -319,3 +319,5 @@ Tests that were only added to, or that only follow a changed interface with the 
 | `so_does_one_on_a_wider_link_among_more_validators` and `a_node_whose_every_turn_is_late_finds_a_cut_within_three_seconds_too` (bugs 47 and 83) | They are no longer expected to fail. | Their assertions, seeds and limits are unchanged. | Not yet |
 | `so_does_one_that_has_only_just_noticed_its_backlog` (bug 47) | It also ends the throttle after 13 and 17 s, since a backlog is now noticed sooner. | The four old times and the assertion stay. | Not yet |
 | `Detector` in the failure detector's unit tests, and the simulator's machines with hardware (bug 83) | Between turns they tell the replica when its messages left and its sockets were read, as a real node now does. | No assertion or limit changed. The time for which a test freezes the node is not reported as read. | Not yet |
+| The drawn runs' liars (`Plan::draw`) | In 6% of the runs that have liars, no recanter and no change of members, all the liars perjure themselves, or, in half of those with edits, foretell false outcomes. | Two more lies are tried. The other draws of a plan are the same, since no thief is drawn where there are liars. | A reader who did not write it: as strict. No oracle or limit changed, and the liars are the same nodes. Those runs lose the lies that they had, so each older lie is drawn about 5% less often. |
+| The drawn runs' changes of members, and so `drawn_runs_keep_every_promise_…` | A rotation comes from a firm that has a spare, a kind that has yet to take effect is likelier, and the admins mostly wait three windows before the next edit. | Its seeds, plans and assertions are the same. In its 246 runs, eight rotate a key and eight admit a firm, where one or two and three did, so that any change to the node could fail it. Runs that change their members take another course, and send fewer edits, of which more take effect. | Not yet |

@@ -214,6 +214,53 @@ fn nor_do_a_few_that_have_accepted_a_plain_value_on_the_survivors_certificate() 
     }
 }
 
+/// All the survivors accept the value, but only three hear the liar's acceptance, and close the ledger. Two others go before.
+fn close_with_three(world: &mut World) -> Result<FaultId, Broken> {
+    let (lost, slot) = lock_the_survivors(world)?;
+    let (machines, to) = (vec![0], Topic::AcceptedCommits);
+    world.begin(Fault::Deaf { machines, to });
+    let vote = world.said(3, slot, Kind::Commit).unwrap();
+    declare(world, 0, &[1, 2, 3, 4, 5], slot, vote);
+    world.wait_for("their acceptances", |it| {
+        (1..6).all(|at| it.said(at, slot, Kind::Accept).is_some())
+    })?;
+    world.run_for(500)?;
+    assert_eq!(world.height(), slot - 1, "a ledger closed too soon");
+    world.begin(crash(1..3, Aftermath::Kept));
+    let acceptance = world.said(3, slot, Kind::Accept).unwrap();
+    declare(world, 0, &[3, 4, 5], slot, acceptance);
+    world.wait_for("their ledger", |it| {
+        (3..6).all(|at| it.tip_of(at) >= Some(slot))
+    })?;
+    Ok(lost)
+}
+
+/// They vote no more in that slot, but pass on the acceptances of those who have gone.
+#[test]
+fn nor_do_a_few_that_have_closed_a_plain_ledger() {
+    for seed in 0..4 {
+        let plan = plan(seed, WINDOWS[seed as usize % 2], &[(0, Lie::BadHistory)]);
+        play(plan, |world| {
+            let lost = close_with_three(world)?;
+            leave_it_to_an_old_quorum(world, 1, lost)
+        });
+    }
+}
+
+/// The acceptances that closed it were only in their memory: a journal keeps just each peer's newest statement.
+#[test]
+#[should_panic(expected = "an old quorum is up, and closes no ledgers")] // Expected to fail: bug 39.
+fn nor_do_a_few_that_have_closed_a_plain_ledger_and_then_started_again() {
+    for seed in 0..4 {
+        let plan = plan(seed, WINDOWS[0], &[(0, Lie::BadHistory)]);
+        play(plan, |world| {
+            let lost = close_with_three(world)?;
+            world.restart(3..6, Aftermath::Synced);
+            leave_it_to_an_old_quorum(world, 1, lost)
+        });
+    }
+}
+
 /// Just before they were lost, the four firms voted to commit a value that no survivor saw prepared.
 #[test]
 #[should_panic(expected = "an old quorum is up, and closes no ledgers")] // Expected to fail: bug 39.
