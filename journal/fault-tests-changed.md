@@ -296,18 +296,18 @@ Tests that were only added to, or that only follow a changed interface with the 
 | `a_validator_that_trails_votes_again_as_soon_as_the_network_needs_it` | Its second half moved into a function, which a new test shares. | The seeds, the 60 s and the bound of 5 s are the same. | A reader who did not write it: as strict. The lines moved unchanged. |
 | `new_payments_do_not_wait_for_the_backlog_of_a_blackout_…` (bug 103) | Its body moved into a function that takes the seed, which a new marked test shares. For a time it also lost its bound on the backlog, which a change to the system had made fail. | Its seed, workload and bounds are the same again. | A reader who did not write it: without that bound it was looser, and no permitted replacement. The change to the system was undone, and the bound is back. |
 | The gateway tests' restore of a PostgreSQL dump | It is made again, up to five times, if PostgreSQL undoes it to end a deadlock with a running gateway. | That failed `restores.test.js` once, before its fault had happened. The restore is one transaction, and no assertion or other error is excused. | A reader who did not write it: as strict. An attempt that is undone leaves nothing, the fault still happens once beside the running gateway, and a sixth deadlock or any other error fails the test. |
-| `no_honest_leader_is_passed_over_though_a_silent_liar_gives_each_batch_to_half_of_the_others` (bug 81) | It has lost its mark. | Nothing else changed. A new marked test shows what is left. | Not yet |
-| `what_indexes_that_were_behind_read_from_the_archive_does_not_stay_in_memory` (bug 59) | The opening of its store moved into a function, and it takes turns with a new test. | Both count the same heap. Its sizes and bounds are the same. | Not yet |
-| `payments_are_prompt_on_busy_machines_beside_true_seals_on_old_ledgers` (bug 79) and `new_payments_do_not_wait_for_such_a_backlog_whatever_the_seed` (bug 103) | Their marks are gone. The second runs its seeds on eight threads. | No assertion, seed or limit changed. A new marked test shows what is left of 79. | Not yet |
+| `payments_are_prompt_on_busy_machines_beside_true_seals_on_old_ledgers` (bug 79) and `new_payments_do_not_wait_for_such_a_backlog_whatever_the_seed` (bug 103) | Their marks are gone. The second runs its seeds on eight threads. | No assertion, seed or limit changed. A new marked test shows what is left of 79. | A reader who did not write it: as strict. The threads cover seeds 2 to 39 once each, and a failure in any fails the test. The first gives 18.7 s again with its mend taken out. |
+| `a_peer_that_keeps_asking_for_relays_floods_though_it_claims_to_be_far_ahead` (bug 79) | The liar makes its claim once, and not 50 times, and must not count as flooding before it asks. | Repeated claims now count as flooding by themselves, so the test would have passed for that. | A reader who did not write it: stricter. It fails with its mend taken out. |
+| `no_honest_leader_is_passed_over_though_a_silent_liar_gives_each_batch_to_half_of_the_others` (bug 81) | It has lost its mark. | Nothing else changed. A new marked test shows what is left. | An independent reviewer: as strict, since only the mark went. Its safety margin is 0, and at 2 a variant still fails, which has a marked test |
+| `what_indexes_that_were_behind_read_from_the_archive_does_not_stay_in_memory` (bug 59) | The opening of its store moved into a function, and it takes turns with a new test. | Both count the same heap. Its sizes and bounds are the same. | An independent reviewer: as strict. Options, sizes and the assertion are the same, and both tests passed nine times on a busy machine |
+| `nobody_is_framed_by_a_silent_liar`, and `world` in `slow_ledgers_keep_the_five_seconds.rs` (bugs 81 and 111) | Each takes a safety margin, and the second takes liars, for new tests. | The old tests pass a margin of 0 and no liars, as they had. | Not yet |
 | `node` in `the_past_needs_no_rescan.rs`, and `play` in `hedges.rs` (bugs 33 and 84) | Each now calls a more general helper, which new tests share. | The old tests get the same node and the same model. | A second reader: as strict. `true` and `false` map to all outputs and none, and the model's delay is the same constant. |
 | "bulk deposits that wait are each credited once…" in `books.test.js` (bug 85) | It ends with two more orders, and wants their exact refusals. | Stricter. | A second reader: stricter. Lines were only added. |
 | "cannot bring back a key that was just replaced…", and the slow clock of `a_slow_clock_does_not_stop_a_wallet.test.js` (bug 15) | Each moved into a function, which a new test shares. | No lie, assertion or offset changed. | A second reader: as strict. The lie, its count, the assertion and the day's offset are the same. |
 | The simulator's topics (bug 38) | A node can be deaf to votes to commit alone. | No drawn run uses it. | A second reader: as strict. It only adds a topic, which one scenario names. |
-| `so_is_such_a_refund_that_version_0_1_0_made` (bug 25) | `a_refund_that_version_0_1_0_made_under_a_missing_seed_…` replaces it, with the same payments. Its books are marked as those of 0.1.0, and it runs `resume` with its checks, where the old one cleared the alarms directly and demanded that this succeed. | It keeps the assertion that no second refund is signed. It also wants `resume` to ask for the seed, and `already_refunded` once that is back. | Not yet |
-| `a_foreign_payment_lets_one_node_have_only_its_own_inputs_left_out` (bug 33) | An argument is `OtherBooks::NoSign` for `false`. | The cases and assertions are the same. | Not yet |
+| `so_is_such_a_refund_that_version_0_1_0_made` (bug 25) | `a_refund_that_version_0_1_0_made_under_a_missing_seed_…` replaces it, with the same payments. Its books are marked as those of 0.1.0, and it runs `resume` with its checks, where the old one cleared the alarms directly and demanded that this succeed. | It keeps the assertion that no second refund is signed. It also wants `resume` to ask for the seed, and `already_refunded` once that is back. | A reader who did not write it, by reading: as strict. The payments and the assertion are the same, and the mark is what the migration gives all books of 0.1.0. The old demand that the alarms clear went around `resume`, and the new test wants `resume` to succeed once the seed is back. Neither covers an operator who wrongly says `--stolen`. |
+| `a_foreign_payment_lets_one_node_have_only_its_own_inputs_left_out` (bug 33) | An argument is `OtherBooks::NoSign` for `false`. | The cases and assertions are the same. | A reader who did not write it, by reading: as strict. `NoSign` takes the branches that `false` took, and the three cases and their results are the same. |
 | `a_receipt_from_between_two_changes_of_the_map_…` | It demanded exactly one map in the proof, and failed in 2 runs of 40: a node answers once any three keys have sealed, and two maps are right if the newest key is among them. It now demands that the proof has a map, that none can be left out, and that each is refused with two seals. | With one map that is all it asked before. `one_map_leads_past_three_rotations_…` asks for exactly one where the seals are fixed. | A reader who did not write it, by reading: as strict. The protocol promises that no map is needless, and not that one is enough, so the old count was wrong. A needless map still fails, and each map is now tried with two seals, where one was. Taking out the commits changes nothing where the seals prove the map, since the wallet then keeps none. |
-| The simulator's oracle of steps (bug 39) | It also allows a vote to prepare whose other voters make a quorum with those whose locks do not bar the value. | That is the new step of `no_wedge.py`, which is proved and has controls. Nothing else is allowed that was not. | Not yet |
-| `survivors_that_are_locked_on_a_plain_value_halt_nobody_though_few_are_left` (bug 39) | Its mark is gone, and its staging is split into two functions that new tests share. | No assertion, seed or limit changed. | Not yet |
 | The gateway's Rust tests that pay or refund after `resume` (bug 24): `known_gaps_are_closed`, `warnings_are_not_enough`, `holds_outlast_a_restore`, `holds_survive_any_order`, `rescans_find_the_lost_books`, `restored_books_do_no_harm`, `resume_takes_nothing_on_trust`, `what_a_backup_lacks_is_noticed` | A new key begins with the books' key prefix. Five tests lost their marks. `payments_get_a_chance` passes one more argument. | Without the prefix every such order gets `stale_key`, and a test that it does not pay would pass for nothing. No assertion, seed or limit changed. | A reader who did not write it: as strict. No assertion is gone. With every `stale_key` made to panic, only tests about old keys fail, and one that still gets `held` with or without the prefix. So none passes for that reason by mistake. The tests that lost their marks fail with the mend taken out. |
 | `a_remittance_that_came_since_the_backup_is_still_a_remittance` (bug 29) | It lost its mark. Its payment has a real reference, and the sender's terms are handed to the books before they post it. | The assertion is the same. As it stood, no other firm had a part in it, and no mend could pass it. | A reader who did not write it: the assertion is the same, and fails with recall taken out. The test now plays the sender itself, so the asking is covered only by `restores.test.js`, with two firms. It was not one of the review's tests. |
 | `Firm.settle`, `holds.test.js`, `predecessors.test.js` and `hidden_pasts.test.js` (bug 24) | New keys begin with the prefix that `resume` printed. The tests of the late twin and of the stopped twin each moved into a function, which a new test shares. | No assertion changed. | A reader who did not write it: as strict. Each key that gained the prefix is meant to be new. The test that sends a forgotten key still sends it bare, and `images.test.js` is untouched. |
@@ -316,6 +316,8 @@ Tests that were only added to, or that only follow a changed interface with the 
 | The gateway tests' wallet (`startNetwork` in `processes.js`) | Every command that pays waits for the last one of the same key, where only issues did. | A freeze that met another test's deposit was refused by the wallet's lock, before the test had staged anything. No test's text changed, and nothing is tried again. | A reader who did not write it: as strict. Only commands of one key wait for each other, a failure still reaches its own caller, and it no longer fails all later issues. |
 | `devnet.test.js`, `an asset with 18 decimals…` and `daily limits of a customer…` | They do not begin in the last two minutes of a day (UTC). | They count on one day's books. No assertion or limit changed. | A reader who did not write it: as strict. Only the start moves. A test that takes over two minutes can still meet midnight. |
 | The end of the gateway tests' PostgreSQL servers, and the two tests with a false clock in `outages.test.js` | A server is told to quit once its test is over. The gateway with the false clock keeps its witness in the firm's folder, like all others. | Only tidying up changed. A server that a test crashes is still killed. | A reader who did not write it: as strict. The signal comes only when the site closes, and the false clock's variables are the same. |
+| The simulator's oracle of steps (bug 39) | It also allows a vote to prepare whose other voters make a quorum with those whose locks do not bar the value. | That is the new step of `no_wedge.py`, which is proved and has controls. Nothing else is allowed that was not. | A reader who did not write it: it allows one more step, and just the one that is proved. The node's own vote is left out of the voters, the requests must be for that round or a later one, and their locks no later than the value's last certificate. |
+| `survivors_that_are_locked_on_a_plain_value_halt_nobody_though_few_are_left` (bug 39) | Its mark is gone, and its staging is split into two functions that new tests share. | No assertion, seed or limit changed. | A reader who did not write it: as strict. The same steps run in the same order, at the same 30 seeds. |
 | The SDK's tests against a devnet, and `holdings` in `tests/wallets/users.js` | Before a balance is read, or money is spent through another connection, the nodes must have the newest ledger of any. The devnet's folder is removed with up to ten attempts. | It waits for a ledger, and not for the expected amount, so a payment too many or too few still fails. The test of a frozen node, which has a time limit, is untouched. | Not yet |
 | `isFitForAll` and `rows` in `tests/gateway/browser.js` | They first wait until the page has loaded. | The same checks run once, now always on the whole page with its styles. | Not yet |
 | `so_does_one_on_a_wider_link_among_more_validators` and `a_node_whose_every_turn_is_late_finds_a_cut_within_three_seconds_too` (bugs 47 and 83) | They are no longer expected to fail. | Their assertions, seeds and limits are unchanged. | Not yet |
@@ -323,3 +325,5 @@ Tests that were only added to, or that only follow a changed interface with the 
 | `Detector` in the failure detector's unit tests, and the simulator's machines with hardware (bug 83) | Between turns they tell the replica when its messages left and its sockets were read, as a real node now does. | No assertion or limit changed. The time for which a test freezes the node is not reported as read. | Not yet |
 | The test of the stopped twin in `predecessors.test.js`, and `keeps books from deciding a key…` in `beacons.test.js` (bug 24) | The first takes one more hook, and its ports from a second block. The second moved into a function that takes a list of nodes. New tests share both. The receipts in `having_lost_a_remittance` also take a ledger, and one case was added. | The old tests pass no hook and one honest node. No assertion changed. | Not yet |
 | `Firm.addCustomer` in the gateway's tests | It sends its `PUT` again if the answer is that the beacon's mark is late, as that answer asks. | Two tests of `beacons.test.js` failed so in one run on an overloaded machine, before they had staged anything. Any other error still fails at once, and the tests of a late mark do not use it for that. | Not yet |
+| The drawn runs' liars (`Plan::draw`) | In 6% of the runs that have liars, no recanter and no change of members, all the liars perjure themselves, or, in half of those with edits, foretell false outcomes. | Two more lies are tried. The other draws of a plan are the same, since no thief is drawn where there are liars. | A reader who did not write it: as strict. No oracle or limit changed, and the liars are the same nodes. Those runs lose the lies that they had, so each older lie is drawn about 5% less often. |
+| The drawn runs' changes of members, and so `drawn_runs_keep_every_promise_…` | A rotation comes from a firm that has a spare, a kind that has yet to take effect is likelier, and the admins mostly wait three windows before the next edit. | Its seeds, plans and assertions are the same. In its 246 runs, eight rotate a key and eight admit a firm, where one or two and three did, so that any change to the node could fail it. Runs that change their members take another course, and send fewer edits, of which more take effect. | Not yet |
