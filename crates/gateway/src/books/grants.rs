@@ -9,7 +9,8 @@ use std::sync::atomic::Ordering;
 use serde::Serialize;
 use serde_json::Value;
 
-use super::{Books, alarms};
+use super::Books;
+use super::rows::raise;
 use crate::clock::{now_ms, timestamp};
 use crate::database::{Key, Result, Session};
 
@@ -56,7 +57,7 @@ impl Books {
         if signs.is_empty() {
             accept_last_file(session).await?;
         }
-        alarms::raise(session, signs).await
+        raise(session, signs).await
     }
 
     /// Whether this gateway's file has brought back that grant, and no operator has accepted it.
