@@ -130,3 +130,17 @@ A backlog is also noticed sooner: after one window of ledgers and not three, and
 
 A node whose link shrinks while it is level must read all that its peers had queued before it noticed. At 400 kbit/s, it was level after 34 s among 7 validators, where it took 50. Among 16, the votes are five times the link:
 in two seeds it was up to 1,770 ledgers behind, and gained about 25 a second from the 115th second on. Ending its connections would drop that queue, but was not tried.
+
+## What an attack on that mend left open
+
+All of this is from the simulator, with seven busy validators of which one is behind 400 kbit/s. Each case has a test that is expected to fail. No mend was tried, for want of time.
+
+| Case | What happened | Promise | Test |
+| --- | --- | --- | --- |
+| It also reaches only some of its peers directly | With two of six peers, it was 697 and 749 ledgers behind after a minute, and losing ground. With three, it got level in one of four runs. When it was needed after one of the others, no ledger closed in 30 s | A returning node catches up on any link that can carry the ledgers | `a_node_behind_relays_gets_level_on_a_thin_link_too` |
+| It is needed 15 s after its link shrank, and the link stays thin | The network stalled for 19 to 23 s, in four seeds | No gap of over 5 s between ledgers | `so_does_one_whose_thin_link_still_holds_that_backlog` |
+| Another firm depends on it, and after a minute all come to need it | The stall was over 5 s in six of eleven runs on three graphs, and at most 6.7 s. Where no firm depends on it, one seed of six had a stall of 5.8 s | The same | `so_does_one_on_which_another_firm_depends` |
+
+A node declines live messages only once a blocking set of its own peers is far ahead, which two of six are not. That explains the first case with two peers, and the case with three was not traced.
+On a wide link a node behind relays gets level within 5 s, though it is no longer relayed what it declines (`a_node_behind_relays_gets_level_on_a_wide_link`).
+The second case has the cause that is described above, so ending the node's connections might mend both.

@@ -47,3 +47,22 @@ Two things keep an overloaded node from blaming its peers. Only pings of a late 
 **What no fix can do.** Say that turns are T apart, and a cut comes just after the answers to one turn's pings. The next turn sees those answers, so only the one after it can see any silence, 2T after the cut.
 So no node with T over 1.5 s can keep to 3 s. Between 1 and 1.5 s, a node that hears nothing does keep to it by the rules above, but an even split takes three turns: one turn's silence of a few peers is no reason to send clients away.
 A node that is heard by nobody, and also gets more votes than it can read, cannot know that no answer is among them. It goes by the slow clock, as before.
+
+## A bug that this fix caused
+
+**Two pauses of a whole machine made every node on it say `stalled`.** The first pause made a turn late, and its pings then sat out the second, together with the peers. Lateness was also remembered until the next client came, however long that took.
+Ten real processes under load, on four shared cores, were stopped for 0.5 s, let run for 2, 10 or 50 ms, and stopped for 1.7 s. In 15 such pairs they sent their clients away 117 times, where before the fix they never did.
+
+**The mend.** The gaps count only from the third late turn in a row, so it takes four pauses with less than half a second between them. The same 15 pairs then sent no client away, nor did eight single pauses of up to 3 s.
+`a_whole_machine_that_pauses_again_at_once_sends_no_client_away` fails if one late turn is enough, and passes.
+
+**Cost.** A node whose turns begin to be late just as it is cut off goes by the slow clock for two more turns. Until then it sees what it would see on a machine that pauses twice.
+
+## What is still open
+
+These miss the promised 3 s. Each has a test that is expected to fail, but for the last, of which the control above shows the wait.
+
+- The late turns begin with the cut: `a_cut_is_found_within_three_seconds_though_the_late_turns_begin_with_it`.
+- An even split, with turns 1 to 1.5 s apart: `an_even_split_is_found_within_three_seconds_with_turns_over_a_second_apart`.
+- Turns over 1.5 s apart: `a_cut_is_found_within_three_seconds_with_turns_over_one_and_a_half_apart`.
+- A node that nobody hears, and that cannot read all its votes.

@@ -314,8 +314,8 @@ Tests that were only added to, or that only follow a changed interface with the 
 | The gateway tests' wallet (`startNetwork` in `processes.js`) | Every command that pays waits for the last one of the same key, where only issues did. | A freeze that met another test's deposit was refused by the wallet's lock, before the test had staged anything. No test's text changed, and nothing is tried again. | Not yet |
 | `devnet.test.js`, `an asset with 18 decimals…` and `daily limits of a customer…` | They do not begin in the last two minutes of a day (UTC). | They count on one day's books. No assertion or limit changed. | Not yet |
 | The end of the gateway tests' PostgreSQL servers, and the two tests with a false clock in `outages.test.js` | A server is told to quit once its test is over. The gateway with the false clock keeps its witness in the firm's folder, like all others. | Only tidying up changed. A server that a test crashes is still killed. | Not yet |
-| The SDK's tests against a devnet, and `holdings` in `tests/wallets/users.js` | Before a balance is read, or money is spent through another connection, the nodes must have the newest ledger of any. The devnet's folder is removed with up to ten attempts. | It waits for a ledger, and not for the expected amount, so a payment too many or too few still fails. The test of a frozen node, which has a time limit, is untouched. | Not yet |
-| `isFitForAll` and `rows` in `tests/gateway/browser.js` | They first wait until the page has loaded. | The same checks run once, now always on the whole page with its styles. | Not yet |
-| `so_does_one_on_a_wider_link_among_more_validators` and `a_node_whose_every_turn_is_late_finds_a_cut_within_three_seconds_too` (bugs 47 and 83) | They are no longer expected to fail. | Their assertions, seeds and limits are unchanged. | Not yet |
-| `so_does_one_that_has_only_just_noticed_its_backlog` (bug 47) | It also ends the throttle after 13 and 17 s, since a backlog is now noticed sooner. | The four old times and the assertion stay. | Not yet |
-| `Detector` in the failure detector's unit tests, and the simulator's machines with hardware (bug 83) | Between turns they tell the replica when its messages left and its sockets were read, as a real node now does. | No assertion or limit changed. The time for which a test freezes the node is not reported as read. | Not yet |
+| The SDK's tests against a devnet, and `holdings` in `tests/wallets/users.js` | Before a balance is read, or money is spent through another connection, the nodes must have the newest ledger of any. The devnet's folder is removed with up to ten attempts. | It waits for a ledger, and not for the expected amount, so a payment too many or too few still fails. The test of a frozen node, which has a time limit, is untouched. | A reader who did not write it: as strict. Each balance is still compared once, with the same amount. The waits name a ledger, never an amount, and S7 and S8 allow a read to lag. |
+| `isFitForAll` and `rows` in `tests/gateway/browser.js` | They first wait until the page has loaded. | The same checks run once, now always on the whole page with its styles. | A reader who did not write it: as strict. Nothing is tried again, and a page that is too wide once it has its styles still fails. |
+| `so_does_one_on_a_wider_link_among_more_validators` and `a_node_whose_every_turn_is_late_finds_a_cut_within_three_seconds_too` (bugs 47 and 83) | They are no longer expected to fail. | Their assertions, seeds and limits are unchanged. | A reader who did not write it: as strict. Only the marks went. Bugs 47 and 83 were not wholly mended, so new marked tests show what is left. |
+| `so_does_one_that_has_only_just_noticed_its_backlog` (bug 47) | It also ends the throttle after 13 and 17 s, since a backlog is now noticed sooner. | The four old times and the assertion stay. | A reader who did not write it: stricter. But it widens the link before the node is needed. A new marked test leaves it thin. |
+| `Detector` in the failure detector's unit tests, and the simulator's machines with hardware (bug 83) | Between turns they tell the replica when its messages left and its sockets were read, as a real node now does. | No assertion or limit changed. The time for which a test freezes the node is not reported as read. | A reader who did not write it: as strict. What they report is true of the node that they stage. No test paused the peers too, and a new one does. |

@@ -8,7 +8,7 @@ use crate::Now;
 
 #[derive(Default)]
 pub(super) struct ListeningClock {
-    listened_ms: u64,
+    pub listened_ms: u64,
     /// By the steady clock.
     pub read_at_ms: u64,
     /// When it last dropped some time, by the steady clock.

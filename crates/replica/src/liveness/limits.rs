@@ -18,7 +18,11 @@ pub(super) const MAX_ROUND_TRIP_MS: u64 = 3_000;
 pub(super) const ANSWER_MARGIN_MS: u64 = 150;
 /// A poll ends this soon if a blocking set says nothing at all, unless the way to them is too long for that.
 pub(super) const SPLIT_POLL_MS: u64 = 1_600;
-/// A poll that a late turn began fails once its pings have been out this long, if most peers have sent nothing at all...
+/// A node is starved if this many of its turns have come late...
+pub(super) const STARVED_TURNS: u32 = 3;
+/// ...each within this time of the last, by the listening clock. That allows for a gap in which nothing fell due.
+pub(super) const IN_A_ROW_MS: u64 = 800;
+/// A poll that a late turn of such a node began fails once its pings have been out this long, if most peers have sent nothing at all...
 pub(super) const LATE_SILENCE_MS: u64 = 1_000;
 /// ...and after this long if a blocking set has not, or most have only left it unanswered.
 pub(super) const LATE_POLL_MS: u64 = 1_500;

@@ -11,8 +11,9 @@
 //! While slots overlap, each brings a message from every trusted validator, which is a heartbeat. So a node also polls
 //! once most of them have missed two, and that poll is a short one.
 //!
-//! A node whose turns come late has no time for a probe and then a poll, so each late turn begins a poll. For that poll the
-//! gaps between turns count too, as far as the driver vouches that the pings had left, and that what came has been read.
+//! A node whose turns come late has no time for a probe and then a poll, so each late turn begins a poll. If that keeps
+//! happening, the gaps between turns count too, as far as the driver vouches that the pings had left, and that what came has
+//! been read.
 
 mod clock;
 mod limits;
@@ -26,9 +27,9 @@ use trellis_quorum::{NodeId, NodeSet};
 
 use self::clock::ListeningClock;
 use self::limits::{
-    ANSWER_MARGIN_MS, IN_FLIGHT_WINDOWS, INITIAL_ROUND_TRIP_MS, LATE_POLL_MS, LATE_SILENCE_MS,
-    MAX_GAP_MS, MAX_MEAN_ROUND_TRIP_MS, MAX_ROUND_TRIP_MS, MAX_STALLED_MS, PING_INTERVAL_MS,
-    PROBE_BACKOFF_MS, SPLIT_POLL_MS, STALLED_MS,
+    ANSWER_MARGIN_MS, IN_A_ROW_MS, IN_FLIGHT_WINDOWS, INITIAL_ROUND_TRIP_MS, LATE_POLL_MS,
+    LATE_SILENCE_MS, MAX_GAP_MS, MAX_MEAN_ROUND_TRIP_MS, MAX_ROUND_TRIP_MS, MAX_STALLED_MS,
+    PING_INTERVAL_MS, PROBE_BACKOFF_MS, SPLIT_POLL_MS, STALLED_MS, STARVED_TURNS,
 };
 use crate::context::{Context, OVERDUE_MS, View};
 use crate::{Listened, Now};
@@ -73,7 +74,7 @@ struct Poll {
     late_pings: LatePings,
 }
 
-/// The first pings that a poll has sent in a late turn. Earlier ones may have sat out a pause of the whole machine.
+/// The first pings that a poll has sent in a late turn of a starved node. Earlier ones may have sat out a pause of the whole machine.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum LatePings {
     None,
@@ -105,6 +106,8 @@ pub(crate) struct Liveness {
     sought_in_slot: u64,
     /// Whether a turn has come late since clients last waited.
     was_late: bool,
+    /// How many turns have come late with little listening between them, and until when another would add to those.
+    late_turns: (u32, u64),
 }
 
 impl Liveness {
@@ -143,8 +146,13 @@ impl Liveness {
 
     /// `due_ms` is when the coming turn was asked for.
     pub fn on_listened(&mut self, listened: Listened, due_ms: u64) {
-        self.was_late |= listened.read_ms > due_ms.saturating_add(MAX_GAP_MS - PING_INTERVAL_MS)
-            && listened.read_ms > self.clock.read_at_ms + MAX_GAP_MS;
+        if listened.read_ms > due_ms.saturating_add(MAX_GAP_MS - PING_INTERVAL_MS)
+            && listened.read_ms > self.clock.read_at_ms + MAX_GAP_MS
+        {
+            let now_ms = self.clock.listened_ms;
+            let count = self.late_turns_in_a_row(now_ms).saturating_add(1);
+            (self.was_late, self.late_turns) = (true, (count, now_ms + IN_A_ROW_MS));
+        }
         if let Some(Poll { late_pings, .. }) = &mut self.poll {
             match late_pings {
                 LatePings::None => {}
@@ -152,6 +160,11 @@ impl Liveness {
                 LatePings::Out(since) => since.read_ms = listened.read_ms,
             }
         }
+    }
+
+    fn late_turns_in_a_row(&self, now_ms: u64) -> u32 {
+        let (count, until_ms) = self.late_turns;
+        if now_ms <= until_ms { count } else { 0 }
     }
 
     pub fn on_link_down(&mut self, peer: &PublicKey) {
@@ -234,8 +247,11 @@ impl Liveness {
         {
             self.ping(cx, now_ms);
         }
+        // A machine that has paused once may well do so again, and with it all the peers that it runs.
+        let is_starved = self.late_turns_in_a_row(now_ms) >= STARVED_TURNS;
         if let Some(poll) = &mut self.poll
             && is_late
+            && is_starved
             && poll.late_pings == LatePings::None
         {
             poll.late_pings = LatePings::Queued;

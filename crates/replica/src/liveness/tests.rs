@@ -115,6 +115,52 @@ fn so_it_does_whatever_the_gap_up_to_a_second_and_in_an_even_split_too() {
     }
 }
 
+#[test]
+#[should_panic(expected = "the split was not found")] // Expected to fail: bug 83.
+fn an_even_split_is_found_within_three_seconds_with_turns_over_a_second_apart() {
+    let mut detector = Detector::new();
+    detector.turn_ms = 1_200;
+    detector.run(20_000, &PEERS);
+    let found = detector.run(3_000, &PEERS[..2]);
+    assert_eq!(found, 1, "the split was not found");
+}
+
+#[test]
+#[should_panic(expected = "the cut was not found")] // Expected to fail: bug 83.
+fn a_cut_is_found_within_three_seconds_with_turns_over_one_and_a_half_apart() {
+    let mut detector = Detector::new();
+    detector.turn_ms = 1_600;
+    detector.run(20_000, &PEERS);
+    assert_eq!(detector.run(3_000, &[]), 1, "the cut was not found");
+}
+
+#[test]
+#[should_panic(expected = "the cut was not found")] // Expected to fail: bug 83.
+fn a_cut_is_found_within_three_seconds_though_the_late_turns_begin_with_it() {
+    let mut detector = Detector::new();
+    detector.run(5_000, &PEERS);
+    detector.turn_ms = 1_000;
+    assert_eq!(detector.run(3_000, &[]), 1, "the cut was not found");
+}
+
+/// The peers are stopped with it, so they answer only after the last pause.
+#[test]
+fn a_whole_machine_that_pauses_again_at_once_sends_no_client_away() {
+    for pauses_ms in [&[500, 1_100][..], &[500, 1_700], &[3_000, 3_000]] {
+        let mut detector = Detector::new();
+        for _ in 0..3 {
+            let mut found = detector.run(500, &PEERS);
+            for pause_ms in pauses_ms {
+                detector.turn_ms = *pause_ms;
+                found += detector.run(*pause_ms, &[]);
+            }
+            detector.turn_ms = 10;
+            found += detector.run(20, &[]) + detector.run(1_000, &PEERS);
+            assert_eq!(found, 0, "after pauses of {pauses_ms:?} ms");
+        }
+    }
+}
+
 /// Its answers may be among the messages that it has yet to read.
 #[test]
 fn a_late_node_that_cannot_get_through_its_sockets_does_not_count_the_gaps() {
