@@ -318,12 +318,12 @@ Tests that were only added to, or that only follow a changed interface with the 
 | The end of the gateway tests' PostgreSQL servers, and the two tests with a false clock in `outages.test.js` | A server is told to quit once its test is over. The gateway with the false clock keeps its witness in the firm's folder, like all others. | Only tidying up changed. A server that a test crashes is still killed. | A reader who did not write it: as strict. The signal comes only when the site closes, and the false clock's variables are the same. |
 | The simulator's oracle of steps (bug 39) | It also allows a vote to prepare whose other voters make a quorum with those whose locks do not bar the value. | That is the new step of `no_wedge.py`, which is proved and has controls. Nothing else is allowed that was not. | A reader who did not write it: it allows one more step, and just the one that is proved. The node's own vote is left out of the voters, the requests must be for that round or a later one, and their locks no later than the value's last certificate. |
 | `survivors_that_are_locked_on_a_plain_value_halt_nobody_though_few_are_left` (bug 39) | Its mark is gone, and its staging is split into two functions that new tests share. | No assertion, seed or limit changed. | A reader who did not write it: as strict. The same steps run in the same order, at the same 30 seeds. |
-| The SDK's tests against a devnet, and `holdings` in `tests/wallets/users.js` | Before a balance is read, or money is spent through another connection, the nodes must have the newest ledger of any. The devnet's folder is removed with up to ten attempts. | It waits for a ledger, and not for the expected amount, so a payment too many or too few still fails. The test of a frozen node, which has a time limit, is untouched. | Not yet |
-| `isFitForAll` and `rows` in `tests/gateway/browser.js` | They first wait until the page has loaded. | The same checks run once, now always on the whole page with its styles. | Not yet |
-| `so_does_one_on_a_wider_link_among_more_validators` and `a_node_whose_every_turn_is_late_finds_a_cut_within_three_seconds_too` (bugs 47 and 83) | They are no longer expected to fail. | Their assertions, seeds and limits are unchanged. | Not yet |
-| `so_does_one_that_has_only_just_noticed_its_backlog` (bug 47) | It also ends the throttle after 13 and 17 s, since a backlog is now noticed sooner. | The four old times and the assertion stay. | Not yet |
-| `Detector` in the failure detector's unit tests, and the simulator's machines with hardware (bug 83) | Between turns they tell the replica when its messages left and its sockets were read, as a real node now does. | No assertion or limit changed. The time for which a test freezes the node is not reported as read. | Not yet |
 | The test of the stopped twin in `predecessors.test.js`, and `keeps books from deciding a key…` in `beacons.test.js` (bug 24) | The first takes one more hook, and its ports from a second block. The second moved into a function that takes a list of nodes. New tests share both. The receipts in `having_lost_a_remittance` also take a ledger, and one case was added. | The old tests pass no hook and one honest node. No assertion changed. | Not yet |
 | `Firm.addCustomer` in the gateway's tests | It sends its `PUT` again if the answer is that the beacon's mark is late, as that answer asks. | Two tests of `beacons.test.js` failed so in one run on an overloaded machine, before they had staged anything. Any other error still fails at once, and the tests of a late mark do not use it for that. | Not yet |
 | The drawn runs' liars (`Plan::draw`) | In 6% of the runs that have liars, no recanter and no change of members, all the liars perjure themselves, or, in half of those with edits, foretell false outcomes. | Two more lies are tried. The other draws of a plan are the same, since no thief is drawn where there are liars. | A reader who did not write it: as strict. No oracle or limit changed, and the liars are the same nodes. Those runs lose the lies that they had, so each older lie is drawn about 5% less often. |
 | The drawn runs' changes of members, and so `drawn_runs_keep_every_promise_…` | A rotation comes from a firm that has a spare, a kind that has yet to take effect is likelier, and the admins mostly wait three windows before the next edit. | Its seeds, plans and assertions are the same. In its 246 runs, eight rotate a key and eight admit a firm, where one or two and three did, so that any change to the node could fail it. Runs that change their members take another course, and send fewer edits, of which more take effect. | Not yet |
+| The SDK's tests against a devnet, and `holdings` in `tests/wallets/users.js` | Before a balance is read, or money is spent through another connection, the nodes must have the newest ledger of any. The devnet's folder is removed with up to ten attempts. | It waits for a ledger, and not for the expected amount, so a payment too many or too few still fails. The test of a frozen node, which has a time limit, is untouched. | A reader who did not write it: as strict. Each balance is still compared once, with the same amount. The waits name a ledger, never an amount, and S7 and S8 allow a read to lag. |
+| `isFitForAll` and `rows` in `tests/gateway/browser.js` | They first wait until the page has loaded. | The same checks run once, now always on the whole page with its styles. | A reader who did not write it: as strict. Nothing is tried again, and a page that is too wide once it has its styles still fails. |
+| `so_does_one_on_a_wider_link_among_more_validators` and `a_node_whose_every_turn_is_late_finds_a_cut_within_three_seconds_too` (bugs 47 and 83) | They are no longer expected to fail. | Their assertions, seeds and limits are unchanged. | A reader who did not write it: as strict. Only the marks went. Bugs 47 and 83 were not wholly mended, so new marked tests show what is left. |
+| `so_does_one_that_has_only_just_noticed_its_backlog` (bug 47) | It also ends the throttle after 13 and 17 s, since a backlog is now noticed sooner. | The four old times and the assertion stay. | A reader who did not write it: stricter. But it widens the link before the node is needed. A new marked test leaves it thin. |
+| `Detector` in the failure detector's unit tests, and the simulator's machines with hardware (bug 83) | Between turns they tell the replica when its messages left and its sockets were read, as a real node now does. | No assertion or limit changed. The time for which a test freezes the node is not reported as read. | A reader who did not write it: as strict. What they report is true of the node that they stage. No test paused the peers too, and a new one does. |
