@@ -14,3 +14,5 @@ that it has repeated in the last second, and the relay's own reminder was about 
 Over six seeds, the two nodes now get level in 32 to 42 s.
 
 **The cost.** A liar can have a slot repeated twice in a second, and not once. It pays for both out of its rate limit. No format changed.
+
+**A second reading,** in which nothing was run, found no fault. The sender's own reminder counts as for others only if it has claimed a later ledger, each of the two counts keeps its gap, and both are charged as before.

@@ -25,4 +25,6 @@ With `--unproved-serial` there is no such ledger, and the node is trusted anyway
 Now `--move-node` refuses if the proved edits have a pending one that retires that node or changes more than its address. "nor by proving a ledger in which the change of key was still pending" failed before, and passes.
 The cost is that such a move waits for up to ten minutes, or is made with `--put-node`. The other three are motions, which a later decision makes void.
 
+**A second reading** of that check, in which nothing was run, found no way past it. A firm has only one pending edit, which the ledger of the serial proves. If the later map already has its effect, the move differs from it only in the address, and is allowed.
+
 **The serial,** and the decision that a motion follows, are proved too: see [bug 72](bug-72-serials-used-up-in-the-ledger.md).

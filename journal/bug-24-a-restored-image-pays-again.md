@@ -108,6 +108,10 @@ Each test was seen to fail without its mend, unless it says otherwise.
 
 They cost migration 0102, and one more write after each such command.
 
+**A second reading** of these mends and of the check by half of the nodes, in which nothing was run, found no wrong answer. On whole books the count less its unwitnessed part never falls, so it raises no false alarm.
+Only an alarm about a restore ends a wait or strikes the twins, and a wait under any other still ends by the beacon or after 60 s. It found one more cost: if too many nodes hang, and do not refuse,
+each batch with a key waits its 5 s, and the beacon's marks and the sweeps wait in the same queue.
+
 ## What is left, and why
 
 A gateway acts on its own bytes, its clock and what it receives. Where two histories agree in all three, it does the same in both. Each case below is such a pair, and has a test that is expected to fail.

@@ -48,3 +48,6 @@ address, and the rescan then finds the refund. Or the operator says with `--stol
 cleared the alarms without the command's checks, and its books were of this version, which no refund of 0.1.0 can follow.
 
 **What it cost.** Migration 0110, and one more query for a posting that has a long reference. A stranger can make a plain upgrade need `--stolen`. Books that 0.1.0 itself restored and resumed are as that version left them.
+
+**A second reading,** in which nothing was run, found no gap. A backup of 0.1.0 gets the flag again whenever it is restored, the doubt is cast before any ledger is posted, and only a `resume` that has waited for the lost books' payments clears it.
+The firm's own refunds come from addresses that its seeds give, so they stop nothing.

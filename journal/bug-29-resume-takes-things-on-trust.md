@@ -68,6 +68,10 @@ withdraws nothing until then. The alarm names the time, so that `resume` accepts
 
 It also found that a block which was set while a gateway waited for its twin made the books' fingerprint newer than that twin's, as one under an alarm once did. `a_twins_fingerprint_counts_although_a_gateway_that_was_unsure_…` failed before and passes now.
 
+**A second reading** of the receipts, the grants and the partners' rests, in which nothing was run, found no wrong answer. An honest sender pays only after its receipt, so the ledger in that receipt is always before the payment's.
+It found two small things, which are not mended. A token that is refused until `resume` still has its attempts written to the audit log, bodies included, and marked as failed. And an honest partner whose empty answers take over half a second
+is also left alone, for a minute, once the excess adds up to 15 s. Its lost remittances in the ledgers that are posted meanwhile are marked `may_be_remittance`, and not recalled.
+
 ## What is left, and why
 
 With no beacon, images of all the gateways' machines put back every copy of the fingerprint. Take a history in which a customer was blocked after the images were made, and one in which nothing happened. A block moves no money, so both

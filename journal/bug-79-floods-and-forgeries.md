@@ -166,6 +166,9 @@ Those runs found [bug 112](bug-112-a-relays-reminders-hid-its-requests.md). The 
 **What the runs at full size do not show.** The one that passed had the rule on impossible slots, which a liar avoids by not signing for them. It then keeps its relays if it stays within its rate limit.
 The nearest measure of such a liar is the run without that rule, which failed, though it also paid for the writes of the journal.
 
+**A second reading** of the two new rules, in which nothing was run, found no halt. A refusal does not renew the 10 s, touches only statements over eight windows past the tip, and ends once the node knows that it lags.
+Each such statement now also costs the question whether the node is left behind. The runs at full size above were made before that.
+
 ## Still open
 
 A node must read a message before it can find it useless, and a link lets through 2,000 a second, or 64 MB on the lanes' channel. Nearly all that is left of the lab's flood is that. In one run, 1,900 useless messages a second of under 1 KB from each of a firm's nodes kept the p99 of the tests' small

@@ -300,7 +300,7 @@ Tests that were only added to, or that only follow a changed interface with the 
 | `a_peer_that_keeps_asking_for_relays_floods_though_it_claims_to_be_far_ahead` (bug 79) | The liar makes its claim once, and not 50 times, and must not count as flooding before it asks. | Repeated claims now count as flooding by themselves, so the test would have passed for that. | A reader who did not write it: stricter. It fails with its mend taken out. |
 | `no_honest_leader_is_passed_over_though_a_silent_liar_gives_each_batch_to_half_of_the_others` (bug 81) | It has lost its mark. | Nothing else changed. A new marked test shows what is left. | An independent reviewer: as strict, since only the mark went. Its safety margin is 0, and at 2 a variant still fails, which has a marked test |
 | `what_indexes_that_were_behind_read_from_the_archive_does_not_stay_in_memory` (bug 59) | The opening of its store moved into a function, and it takes turns with a new test. | Both count the same heap. Its sizes and bounds are the same. | An independent reviewer: as strict. Options, sizes and the assertion are the same, and both tests passed nine times on a busy machine |
-| `nobody_is_framed_by_a_silent_liar`, and `world` in `slow_ledgers_keep_the_five_seconds.rs` (bugs 81 and 111) | Each takes a safety margin, and the second takes liars, for new tests. | The old tests pass a margin of 0 and no liars, as they had. | Not yet |
+| `nobody_is_framed_by_a_silent_liar`, and `world` in `slow_ledgers_keep_the_five_seconds.rs` (bugs 81 and 111) | Each takes a safety margin, and the second takes liars, for new tests. | The old tests pass a margin of 0 and no liars, as they had. | A second reader, by reading: as strict. The default charter's margin is 0, and `with_liars` without liars is `Plan::calm`. |
 | `node` in `the_past_needs_no_rescan.rs`, and `play` in `hedges.rs` (bugs 33 and 84) | Each now calls a more general helper, which new tests share. | The old tests get the same node and the same model. | A second reader: as strict. `true` and `false` map to all outputs and none, and the model's delay is the same constant. |
 | "bulk deposits that wait are each credited once…" in `books.test.js` (bug 85) | It ends with two more orders, and wants their exact refusals. | Stricter. | A second reader: stricter. Lines were only added. |
 | "cannot bring back a key that was just replaced…", and the slow clock of `a_slow_clock_does_not_stop_a_wallet.test.js` (bug 15) | Each moved into a function, which a new test shares. | No lie, assertion or offset changed. | A second reader: as strict. The lie, its count, the assertion and the day's offset are the same. |
@@ -318,10 +318,10 @@ Tests that were only added to, or that only follow a changed interface with the 
 | The end of the gateway tests' PostgreSQL servers, and the two tests with a false clock in `outages.test.js` | A server is told to quit once its test is over. The gateway with the false clock keeps its witness in the firm's folder, like all others. | Only tidying up changed. A server that a test crashes is still killed. | A reader who did not write it: as strict. The signal comes only when the site closes, and the false clock's variables are the same. |
 | The simulator's oracle of steps (bug 39) | It also allows a vote to prepare whose other voters make a quorum with those whose locks do not bar the value. | That is the new step of `no_wedge.py`, which is proved and has controls. Nothing else is allowed that was not. | A reader who did not write it: it allows one more step, and just the one that is proved. The node's own vote is left out of the voters, the requests must be for that round or a later one, and their locks no later than the value's last certificate. |
 | `survivors_that_are_locked_on_a_plain_value_halt_nobody_though_few_are_left` (bug 39) | Its mark is gone, and its staging is split into two functions that new tests share. | No assertion, seed or limit changed. | A reader who did not write it: as strict. The same steps run in the same order, at the same 30 seeds. |
-| The test of the stopped twin in `predecessors.test.js`, and `keeps books from deciding a key…` in `beacons.test.js` (bug 24) | The first takes one more hook, and its ports from a second block. The second moved into a function that takes a list of nodes. New tests share both. The receipts in `having_lost_a_remittance` also take a ledger, and one case was added. | The old tests pass no hook and one honest node. No assertion changed. | Not yet |
-| `Firm.addCustomer` in the gateway's tests | It sends its `PUT` again if the answer is that the beacon's mark is late, as that answer asks. | Two tests of `beacons.test.js` failed so in one run on an overloaded machine, before they had staged anything. Any other error still fails at once, and the tests of a late mark do not use it for that. | Not yet |
+| The test of the stopped twin in `predecessors.test.js`, and `keeps books from deciding a key…` in `beacons.test.js` (bug 24) | The first takes one more hook, and its ports from a second block. The second moved into a function that takes a list of nodes. New tests share both. The receipts in `having_lost_a_remittance` also take a ledger, and one case was added. | The old tests pass no hook and one honest node. No assertion changed. | A second reader, by reading: as strict. The hook is optional, a proxy that does not lag forwards as before, and the old receipts name a ledger before the payment's, so they are refused for their old reasons. |
+| `Firm.addCustomer` in the gateway's tests | It sends its `PUT` again if the answer is that the beacon's mark is late, as that answer asks. | Two tests of `beacons.test.js` failed so in one run on an overloaded machine, before they had staged anything. Any other error still fails at once, and the tests of a late mark do not use it for that. | A second reader, by reading: looser in one respect, which no promise covers. It no longer demands a mark within 10 s, and after one late answer it retries any error for 120 s. A mark that never comes still fails it. `reboots.test.js` and `predecessors.test.js` still demand one at the first try, and so does the refusal after a new least amount. No path was found that loses a mark. The two tests were alone on their network and failed together, which fits a stall, but no log of a gateway proves it. |
 | The drawn runs' liars (`Plan::draw`) | In 6% of the runs that have liars, no recanter and no change of members, all the liars perjure themselves, or, in half of those with edits, foretell false outcomes. | Two more lies are tried. The other draws of a plan are the same, since no thief is drawn where there are liars. | A reader who did not write it: as strict. No oracle or limit changed, and the liars are the same nodes. Those runs lose the lies that they had, so each older lie is drawn about 5% less often. |
-| The drawn runs' changes of members, and so `drawn_runs_keep_every_promise_…` | A rotation comes from a firm that has a spare, a kind that has yet to take effect is likelier, and the admins mostly wait three windows before the next edit. | Its seeds, plans and assertions are the same. In its 246 runs, eight rotate a key and eight admit a firm, where one or two and three did, so that any change to the node could fail it. Runs that change their members take another course, and send fewer edits, of which more take effect. | Not yet |
+| The drawn runs' changes of members, and so `drawn_runs_keep_every_promise_…` | A rotation comes from a firm that has a spare, a kind that has yet to take effect is likelier, and the admins mostly wait three windows before the next edit. | Its seeds, plans and assertions are the same. In its 246 runs, eight rotate a key and eight admit a firm, where one or two and three did, so that any change to the node could fail it. Runs that change their members take another course, and send fewer edits, of which more take effect. | A second reader, by reading: as strict in its oracles, seeds and assertions. Runs that change no members draw the same numbers. The others have another workload: more changes take effect, and fewer are replaced or expire while pending, which those that are not awaited still can. |
 | The SDK's tests against a devnet, and `holdings` in `tests/wallets/users.js` | Before a balance is read, or money is spent through another connection, the nodes must have the newest ledger of any. The devnet's folder is removed with up to ten attempts. | It waits for a ledger, and not for the expected amount, so a payment too many or too few still fails. The test of a frozen node, which has a time limit, is untouched. | A reader who did not write it: as strict. Each balance is still compared once, with the same amount. The waits name a ledger, never an amount, and S7 and S8 allow a read to lag. |
 | `isFitForAll` and `rows` in `tests/gateway/browser.js` | They first wait until the page has loaded. | The same checks run once, now always on the whole page with its styles. | A reader who did not write it: as strict. Nothing is tried again, and a page that is too wide once it has its styles still fails. |
 | `so_does_one_on_a_wider_link_among_more_validators` and `a_node_whose_every_turn_is_late_finds_a_cut_within_three_seconds_too` (bugs 47 and 83) | They are no longer expected to fail. | Their assertions, seeds and limits are unchanged. | A reader who did not write it: as strict. Only the marks went. Bugs 47 and 83 were not wholly mended, so new marked tests show what is left. |
