@@ -252,6 +252,10 @@ One file for each bug that was found in version 0.1.0 or since: how it showed, i
 | [108](bug-108-an-edit-that-came-and-went.md) | An edit that came and went could halt the network |
 | [109](bug-109-a-decided-proposal-pushed-out.md) | A leader could push its decided proposal out, and so stop a restart |
 | [110](bug-110-a-claim-kept-back-the-advice.md) | A liar's claim kept a node with amnesia from naming its override |
+| [111](bug-111-slow-ledgers-and-failing-firms.md) | With ledgers 3 s apart, payments took over 5 s while two firms failed or returned |
+| [112](bug-112-a-relays-reminders-hid-its-requests.md) | A relay's own reminders kept its requests for seals from being answered |
+| [113](bug-113-left-out-of-a-slow-ledger.md) | With ledgers 3 s apart, a payment that one leader leaves out takes over 5 s |
+| [114](bug-114-a-hole-in-a-pruned-volume.md) | A hole in a pruned volume was never fetched |
 
 ## Superseded
 
