@@ -8,7 +8,93 @@ and a checker in Go, written from the documents, `--help` and `/openapi.json`. T
 ## A verdict for every promise, 2 January 2027
 
 Before the bugs of 0.1.0 were mended, the 69 promises that the brief and the documents then made were listed, each with an id. This is how they are kept now, by someone who wrote none of
-the programs' code. **Sixty-two held, as far as the table says that they were tried, and seven are broken:** S16, S27, L2, L4, L7, L9 and L17.
+the programs' code, and who read the gateway's in order to lie to it as a partner. **Sixty-three held, as far as the table says that they were tried, and six are broken:** S3, S16, S27, L3, L4 and L17.
+Within the safety margin, no run forked, lost a confirmed payment, spent an output twice or gave a wrong final answer.
+
+**Every verdict is from `e8b0914a`.** Nothing that was changed after it has been checked. The programs of `eb416b00` were checked first, and the text says where they differ.
+
+| Check | Programs | Seed | Size | Verdict |
+| --- | --- | --- | --- | --- |
+| An outsider's harness, with 110 scenarios on 8 or 10 nodes | `e8b0914a` | 48611 | 2,161,328 payments applied, 6,053,556 answers checked | 100 held, 8 did not, and 2 go beyond the margin |
+| Repeats of 5 of them | `e8b0914a` | Various | 8 runs | 5 held, and the 3 of the shortage did not |
+| The 65 that are not timed | `eb416b00` | 73019 | | 60 held, 3 showed bugs 5 and 46, and 2 go beyond the margin |
+| The outside check on `small` | `e8b0914a`, `eb416b00` | 714235551, 3572928304 | 125,876 and 119,947 payments | All 33 held in both |
+| `-mishaps` | `e8b0914a`, `eb416b00` | 3595062262, 222933620 | 63,514 and 50,033 payments | **`durability` broke** in the first (B below). All else held |
+| Through the gateway | `e8b0914a`, `eb416b00` | 2678547179, 3433172379 | 14,583 and 14,182 payments | All 16 held in both |
+| [The trials](../outside-check/PROMISES.md#checked-by-the-trials), with `-sdk` | Both | | 36 | All held |
+| The trials that need `-timed` | `e8b0914a` | | 11 | 9 held. **`upgrade` and `partner-recall` broke** |
+
+The machine was shared, at a load of 60 to 200 on 32 cores for `e8b0914a`. So a timed promise that held did so on a busy machine.
+
+| Ids | What they promise | Verdict on `e8b0914a` |
+| --- | --- | --- |
+| S1, S2 | No fork, and a confirmed payment lasts | Held in all runs within the margin, and in every trial |
+| S3 | A confirmed payment reaches every node | **Broken by B,** once, after three faults at one node. It held in every other run |
+| S4, S5 | An output is spent once, and the second spend is refused | Held, also for 720 pairs of rivals across cuts |
+| S6, S7, S8 | Ledgers are a chain, no node goes backward, and reads are true | Held. One alarm about S7 was the harness's mistake, as is said below |
+| S9, S10, S11 | No confirmation without a quorum. Final answers stand, and their reasons are true | Held |
+| S12, S13, S14 | Only owners spend, money is conserved, and the bytes are the protocol's | Held, also beside a hostile colleague |
+| S15, S25 | A spoiled copy changes nothing. Each payment of a submission gets one line | Held, for 13,031 spoiled copies |
+| S16, S27 | An honest node never contradicts itself, and notices votes that it has lost | **Broken: what is left of bug 5.** From an image with its vote mark, while its only witness was not heard, a node contradicted itself. Backups of the data folder, rotten journals, and images among peers that answer were all noticed |
+| S17 | A confirmed payment has a receipt, and nothing else has | Held for 2,613 receipts, and against two retired keys of four. What is left of bug 38 was not tried |
+| S18, S19 | No unsafe edit takes effect. Edits need their keys, and work once | Held. What a firm is owed was not tested |
+| S20, S26 | Damaged data is never served. Clocks and watchers move nothing | Held |
+| S21 | A node stops at a fork, and refuses another's folder | Held |
+| S22 | A restart loses nothing, and nobody crosses it unawares | Held for unproved restarts, a proved one, a half-installed one, and a lost disk after one. What is left of bug 39 was not tried |
+| S23 | Pruning loses nothing, and an archive is enough | Held. Both slow archives got restore points. One of those scenarios counts as not held, since the archive lagged by 12.1 s and it allows 12, which no promise demands |
+| S24 | Confirmed money can be spent anywhere | Held |
+| L1 | Five seconds, at 6,000 a second on 130 validators | Held at that rate on ten nodes (slowest 0.9 s). **Not tested on 130 validators** |
+| L2 | The same while nodes crash, lag or lie | Held. With ledgers 3 s apart it did in three runs of three, two of them with the seeds that had failed (slowest 4.6 s). It held under all four lies, behind relays to laggards (3.2 s), and at 6,000 a second beside a flood and bad signatures (1.3 s), also at 3,500 on two cores (1.5 s). It held beside a flood of old seals (bug 79) and batches for half of the voters (bug 81), but those two trials also hold on `eb416b00`, so they show no mend. A flood of 30 MB a second was not tried |
+| L3 | The same after a stall or a blackout | **Broken after a shortage of bandwidth: bug 80, which C has made worse.** After blackouts and stalls it held: at 6,000 a second the slowest took 1.6 s, and at 3,500 on two cores, of which the nodes used 1.1 in peace, 2.0 s. Bug 103 was not shown on the older programs either |
+| L4 | An honest quorum always goes on | **Broken: bug 46,** in four scenarios in which a validator with amnesia is needed. In one of them, that came of a key that had run twice. It held beside a silent relay and withheld seals |
+| L5, L6 | Every payment gets a final answer, and none is lost from its lane | Held, also for 3,149 that were sent once |
+| L7, L8 | A node resyncs fast, and verifies what it fetches | Held. **The hour's absence** was run on four nodes: after 9,012 ledgers and 20 million payments, at 6,000 a second, a validator voted in 2.1 s and had all in 45 s, and with an empty disk in 3.7 and 45 s. Behind 400 kbit/s, of which the ledgers took over two fifths, a watcher and a validator got level with both seeds, the one that had failed among them (bug 47). A validator whose link got thin fell 295 ledgers behind and was level after 36 s, where on `eb416b00` it was 389 behind after 50 s. Sixteen validators were not tried |
+| L9 | It does not slow the others | Held, also with ledgers 3 s apart. During the hour's catch-up the others' longest wait was 0.4 s, and before it 0.1 and 0.5 s |
+| L10 | A node with a lost, old or damaged disk recovers by itself | Held: each voted again, and each override that a node named ended its stall. The node of B voted too, but did not get three ledgers back |
+| L11, L16, L21 | A cut-off node says so, answers reads, and keeps its payments | Held for 105 requests. Nodes that ran for 60 ms at a time, with gaps of up to 0.94 s, held a request for at most 2.0 s, where on `eb416b00` one did for 3.3 s (bug 83) |
+| L12 | An overload is refused and shared | Held. No client was held over 3.0 s |
+| L13 | Nothing crashes a node | Held. Of a liar's 46 MB of junk, a node stored no more than that firm's share |
+| L14 | Safe edits and motions take effect | Held |
+| L15 | An idle network rests, and wakes at once | Held, also with a firm down |
+| L17 | Nodes are upgraded one by one, and an old program stops rather than fork | **Broken: bug 89.** A new node does not link with 0.1.0. An upgrade of all together held, and so did the old program's stop |
+| L18 | Tokens, origins, rates and errors | Held. Of the bounds, only that on a body was tried |
+| L19 | Closes do not stall | Held, by the waits of payments alone. The gaps between ledgers were not measured, nor was this judged after a shortage |
+| L20, L22 | Each firm's own quorum set governs its nodes, and only members link | Held |
+| W1, W2 | A wallet pays once for a key, and comes to a true answer | Held for 7 orders of `trellis wallet`, and 60 of the SDK |
+| W3, W4 | It accepts only what seals prove, and signs only for its own choice | Held for `trellis wallet` and the SDK. The SDK's rulebooks and joint addresses were not tried, nor a browser |
+| G1, G2, G4, G6 | A key pays once, a deposit is credited once, a remittance is whole, and answers are final | Held, also beside a desk that told 20 lies, and a payee's firm that gave copies of a request different answers |
+| G3, G9 | A gateway believes only seals, and takes on nothing in a stall | Held |
+| G5, G7 | Webhooks come, and the books equal the ledger | Held. Restored books tell a remittance as one again (bug 29). A is no part of these, which assume that the database keeps what it committed |
+| G8, G12 | Restored books stop paying, and held money stays | Held. After `resume`, none of 269 forgotten keys paid or got another final answer, where on `eb416b00` a refused one paid (bug 24). A snapshot with the machine's memory, empty books without a beacon, a twin that joined later and an older `gateway.toml` were not tried |
+| G10 | Scopes, partners and privacy | Held, also against crooked trades, forged quotes, false announcements and 483 spoiled messages |
+| G11, G13, G14, G15 | The gate, refunds, the audit log, and seeds, freezes and IVMS101 | Held, also against false and double refunds. What is left of bug 25 was not tried |
+| G16 | Floods hold up no customer | Held for strangers and dust (p99 361 ms, and 309 in peace), and narrowly for a partner's flood (474 and 273 ms) |
+
+Beyond the margin, a quorum that is put back from images forks, and so does a network whose disks are all put back and then overridden, as the documents say.
+
+**What was new.** None of it moved money wrongly.
+
+- **A, a hole in the mend of bug 29, and mostly mended.** Restored books took a partner's word for what it had announced, so deposits were told again as remittances, also one that had been declined. Receipts ended that.
+  On `e8b0914a` it still happens if the partner pays first and announces afterwards, and so `partner-recall` breaks.
+- **B: a node says that it is fetching a ledger, and never does.** In `-mishaps -seed 3595062262`, a node had pruned its first headers and lost its archive for good. Then its new `archive-identity` rotted, so that it refused the new archive,
+  and then three entries of its index of ledgers. It did not serve those ledgers for the three minutes that were left, and `missing_pieces` was 0. By reading, a ledger of a pruned volume that has neither an entry nor a header is not noted as damaged. That code is older than `eb416b00`.
+- **C: after a shortage of bandwidth, the network recovers much more slowly than it did.** Ten nodes had 1,000 payments a second and uplinks of 4 Mbit/s, and for 20 s a quarter of that. Of the 7,000 payments that fell due 8 to 15 s afterwards, these took over 5 s:
+
+  | Programs | In each run | The slowest |
+  | --- | --- | --- |
+  | `eb416b00` | 45, 91, 20, 131 | 7.5 to 8.9 s |
+  | `e8b0914a` | 1,649, 1,250, 5,946, 3,513 | 21 to 50 s |
+  | A working build with the mends of bugs 81 and 111, and without those of 47, 79 and 103 | 4,697, 3,733, 5,313 | 34 to 45 s |
+
+  So the cause is probably `46ac1070` or `07859f99`. It was not traced. On uplinks of 3 Mbit/s, payments were late even before the shortage, so that scenario shows nothing.
+
+**What was changed in the checks.** The harness has nine new scenarios, and the trials ten. The gateway's check now also sends the keys that restored books have forgotten. Two false alarms were mended, and no bound was raised.
+The harness took a node for one with indexes while a scenario had turned them off, and so did not allow it `unknown`. And `-mishaps -seed 193315521` broke off when a node stopped for its full disk just as it was to be killed, which is now judged like any such stop.
+The mend of the second has not met that race again.
+
+## The verdicts on `42226353`
+
+This is how the programs of that commit kept the same 69 promises, earlier on that day. **Sixty-two held, as far as the table says that they were tried, and seven are broken:** S16, S27, L2, L4, L7, L9 and L17.
 Within the safety margin, no run forked, lost a confirmed payment, spent an output twice or gave a wrong final answer.
 
 Everything ran on `42226353`. After further mends, a part was repeated on `65dfa4b2`, and a smaller part on `e32b4335`. A verdict that names no commit is from the first, and no repeat contradicted it.

@@ -120,7 +120,10 @@ func (s *storm) holdFull(nodes []*testnet.Node) error {
 	}
 	stop := func(n *testnet.Node) error {
 		if time.Sleep(s.hold); !n.HasEnded() {
-			return n.Kill()
+			if outcome := n.AwaitEnd(record.OfFullDisk, 0); outcome.Code != -1 { // It may stop just before it is killed.
+				s.keep(outcome)
+			}
+			return nil
 		}
 		return s.awaitEnd(record.OfFullDisk)(n)
 	}
