@@ -76,7 +76,7 @@ Beyond the margin, a quorum that is put back from images forks, and so does a ne
 
 - **A, a hole in the mend of bug 29, and mostly mended.** Restored books took a partner's word for what it had announced, so deposits were told again as remittances, also one that had been declined. Receipts ended that.
   On `e8b0914a` it still happens if the partner pays first and announces afterwards, and so `partner-recall` breaks.
-- **B: a node says that it is fetching a ledger, and never does.** In `-mishaps -seed 3595062262`, a node had pruned its first headers and lost its archive for good. Then its new `archive-identity` rotted, so that it refused the new archive,
+- **B, now [bug 114](bug-114-a-hole-in-a-pruned-volume.md): a node says that it is fetching a ledger, and never does.** In `-mishaps -seed 3595062262`, a node had pruned its first headers and lost its archive for good. Then its new `archive-identity` rotted, so that it refused the new archive,
   and then three entries of its index of ledgers. It did not serve those ledgers for the three minutes that were left, and `missing_pieces` was 0. By reading, a ledger of a pruned volume that has neither an entry nor a header is not noted as damaged. That code is older than `eb416b00`.
 - **C: after a shortage of bandwidth, the network recovers much more slowly than it did.** Ten nodes had 1,000 payments a second and uplinks of 4 Mbit/s, and for 20 s a quarter of that. Of the 7,000 payments that fell due 8 to 15 s afterwards, these took over 5 s:
 
@@ -90,7 +90,7 @@ Beyond the margin, a quorum that is put back from images forks, and so does a ne
 
 **What was changed in the checks.** The harness has nine new scenarios, and the trials ten. The gateway's check now also sends the keys that restored books have forgotten. Two false alarms were mended, and no bound was raised.
 The harness took a node for one with indexes while a scenario had turned them off, and so did not allow it `unknown`. And `-mishaps -seed 193315521` broke off when a node stopped for its full disk just as it was to be killed, which is now judged like any such stop.
-The mend of the second has not met that race again.
+The mend of the second has not been run. That seed then held all 30 with `-hold 1s`, which is a shorter run, and there was no time to repeat it in full.
 
 ## The verdicts on `42226353`
 
