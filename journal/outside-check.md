@@ -11,7 +11,7 @@ Before the bugs of 0.1.0 were mended, the 69 promises that the brief and the doc
 the programs' code, and who read the gateway's in order to lie to it as a partner. **Sixty-three held, as far as the table says that they were tried, and six are broken:** S3, S16, S27, L3, L4 and L17.
 Within the safety margin, no run forked, lost a confirmed payment, spent an output twice or gave a wrong final answer.
 
-**Every verdict is from `e8b0914a`.** Nothing that was changed after it has been checked. The programs of `eb416b00` were checked first, and the text says where they differ.
+**Every verdict is from `e8b0914a`.** Nothing that was changed after it has been checked, and so neither have the later mends of A, B and C below. The programs of `eb416b00` were checked first, and the text says where they differ.
 
 | Check | Programs | Seed | Size | Verdict |
 | --- | --- | --- | --- | --- |
