@@ -61,6 +61,20 @@ The median fell from about 4 s to 1 or 2 s, but no setting held for more than tw
 
 A mend probably has to do all three: hold retries back, send new payments ahead of old ones, and forgive the lateness of a shortage.
 
+## A suspected regression
+
+[The outside check](outside-check.md) found that ten real nodes recovered from a shortage much more slowly after the later mends, in four runs against four, and suspected bug 81's. So that mend was taken out, and three builds
+ran the same scenario side by side on a busy machine. These are the payments, of about 7,000, that fell due 8 to 15 s after the shortage and took over 5 s.
+
+| Build | Seven runs at once | Eighteen at once |
+| --- | --- | --- |
+| `eb416b00` | 0, 5,163 | 4,159, 5,133, 5,562, 5,728, 6,984, 7,525 |
+| With all the later mends | 219 | 0, 33, 1,454, 2,281, 3,433, 5,340 |
+| With all but bug 81's | 0, 106, 3,334, 5,846 | 12, 23, 2,448, 5,701, 6,592, 6,890 |
+
+Every build either recovers at once or stays slow for up to 40 s and more. The mend was kept, since the runs without it were no better. The two sets of runs disagree about which build is worse, and neither was on a quiet
+machine, so a regression is neither shown nor ruled out. They do show that the bug needs no large network.
+
 ## Still open
 
 A larger network, or one with fuller links, can still be over 5 s a quarter of a minute after the shortage. Nothing was run at full size.

@@ -88,6 +88,8 @@ Beyond the margin, a quorum that is put back from images forks, and so does a ne
 
   So the cause is probably `46ac1070` or `07859f99`. It was not traced. On uplinks of 3 Mbit/s, payments were late even before the shortage, so that scenario shows nothing.
 
+  *Added by a developer:* [further runs](bug-80-slow-after-a-shortage-of-bandwidth.md#a-suspected-regression) did not bear this out. The older programs were as slow in seven runs of eight, and undoing `46ac1070` did not help.
+
 **What was changed in the checks.** The harness has nine new scenarios, and the trials ten. The gateway's check now also sends the keys that restored books have forgotten. Two false alarms were mended, and no bound was raised.
 The harness took a node for one with indexes while a scenario had turned them off, and so did not allow it `unknown`. And `-mishaps -seed 193315521` broke off when a node stopped for its full disk just as it was to be killed, which is now judged like any such stop.
 The mend of the second has not been run. That seed then held all 30 with `-hold 1s`, which is a shorter run, and there was no time to repeat it in full.
