@@ -2,14 +2,16 @@
 //!
 //! A signature costs a quarter as much in a group of a thousand as in one of thirty, so batches are held back to form
 //! large groups, until a ledger needs them. The replica's byte budgets bound how many can wait.
+//!
+//! One bad signature makes its whole group cost about three times as much. So lanes that have carried one are checked apart.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
-use trellis_ledger::{Batch, Hash, check_payments};
+use trellis_ledger::{Batch, Checked, Hash, PublicKey, check_payments};
 use trellis_replica::{History, Input, mark_funded};
 
 use crate::inbox::{Inbox, Item, Urgency};
@@ -18,6 +20,8 @@ use crate::threads::{Priority, Thread};
 const GROUP_PAYMENTS: usize = 1_536;
 const MAX_WAIT: Duration = Duration::from_millis(500);
 const MAX_WORKERS: usize = 8;
+/// How long a lane is checked apart after a bad signature. It costs little, so a liar is not let back in soon.
+const SUSPICION: Duration = Duration::from_secs(3_600);
 
 pub(crate) struct Checker {
     shared: Arc<Shared>,
@@ -29,6 +33,28 @@ struct Shared {
     queue: Mutex<Queue>,
     /// One for each worker.
     woken: [Condvar; MAX_WORKERS],
+    suspects: Suspects,
+}
+
+/// The lanes that have carried a bad signature, and when they last did.
+#[derive(Default)]
+struct Suspects(Mutex<HashMap<PublicKey, Instant>>);
+
+impl Suspects {
+    /// The other lanes' batches go first, since a ledger seldom waits for a suspect's.
+    fn set_apart(&self, group: Vec<Batch>) -> Vec<Vec<Batch>> {
+        let mut suspects = self.0.lock();
+        suspects.retain(|_, since| since.elapsed() < SUSPICION);
+        let is_suspect = |batch: &Batch| suspects.contains_key(&batch.lane());
+        let (apart, others): (Vec<_>, _) = group.into_iter().partition(is_suspect);
+        Vec::from_iter([others, apart].into_iter().filter(|it| !it.is_empty()))
+    }
+
+    fn note(&self, batch: &Batch, checked: &[Checked]) {
+        if !checked.iter().all(Checked::is_signed) {
+            self.0.lock().insert(batch.lane(), Instant::now());
+        }
+    }
 }
 
 #[derive(Default)]
@@ -122,22 +148,25 @@ impl Checker {
 impl Shared {
     fn work(&self, worker: usize, network: &Hash, history: &dyn History, inbox: &Inbox) {
         while let Some(group) = self.next_group(worker) {
-            let payments = Vec::from_iter(group.iter().flat_map(Batch::payments));
-            let mut checked = check_payments(network, &payments);
-            mark_funded(history, &payments, &mut checked);
-            let mut checked = checked.into_iter();
-            for batch in &group {
-                inbox.push_without_waking(
-                    Item::Input(Input::Checked {
-                        batch: batch.hash(),
-                        checked: checked.by_ref().take(batch.payment_count()).collect(),
-                    }),
-                    None,
-                    Urgency::Now,
-                );
+            for group in self.suspects.set_apart(group) {
+                self.check(&group, network, history, inbox);
             }
-            inbox.wake_if_ready();
         }
+    }
+
+    fn check(&self, group: &[Batch], network: &Hash, history: &dyn History, inbox: &Inbox) {
+        let payments = Vec::from_iter(group.iter().flat_map(Batch::payments));
+        let mut checked = check_payments(network, &payments);
+        mark_funded(history, &payments, &mut checked);
+        let mut checked = checked.into_iter();
+        for batch in group {
+            let checked = Vec::from_iter(checked.by_ref().take(batch.payment_count()));
+            self.suspects.note(batch, &checked);
+            let batch = batch.hash();
+            let item = Item::Input(Input::Checked { batch, checked });
+            inbox.push_without_waking(item, None, Urgency::Now);
+        }
+        inbox.wake_if_ready();
     }
 
     fn next_group(&self, worker: usize) -> Option<Vec<Batch>> {
@@ -167,5 +196,52 @@ impl Drop for Checker {
         for woken in &self.shared.woken {
             woken.notify_one();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use trellis_ledger::{Output, PaymentBuilder, SecretKey, check_batches};
+
+    use super::*;
+
+    const NETWORK: Hash = Hash([7; 32]);
+
+    fn batch(lane: u8, number: u64, is_well_signed: bool) -> Batch {
+        let key = SecretKey::from_seed([lane; 32]);
+        let payment = PaymentBuilder {
+            inputs: vec![number],
+            outputs: vec![Output {
+                owner: key.public(),
+                asset: 0,
+                amount: 1,
+            }],
+            ..PaymentBuilder::default()
+        };
+        let mut bytes = payment.sign(&NETWORK, &[&key]).unwrap().bytes().to_vec();
+        *bytes.last_mut().unwrap() ^= u8::from(!is_well_signed);
+        Batch::sign(&NETWORK, &key, number, Vec::new(), bytes).unwrap()
+    }
+
+    /// How many good payments shared a group with a bad one, and so were checked again.
+    fn spoiled(suspects: &Suspects, batches: Vec<Batch>) -> usize {
+        let (mut spoiled, mut unchecked) = (0, batches.len());
+        for group in suspects.set_apart(batches) {
+            let checked = check_batches(&NETWORK, &group);
+            (group.iter().zip(&checked)).for_each(|(batch, it)| suspects.note(batch, it));
+            let good = checked.concat().iter().filter(|it| it.is_signed()).count();
+            spoiled += if good < group.len() { good } else { 0 };
+            unchecked -= group.len();
+        }
+        assert_eq!(unchecked, 0);
+        spoiled
+    }
+
+    #[test]
+    fn a_lane_with_bad_signatures_spoils_only_one_group_of_the_others() {
+        let suspects = Suspects::default();
+        let group = |number| Vec::from_iter((0..10).map(|lane| batch(lane, number, lane != 4)));
+        let counts = [1, 2, 3].map(|number| spoiled(&suspects, group(number)));
+        assert_eq!(counts, [9, 0, 0]);
     }
 }

@@ -172,6 +172,7 @@ impl Availability {
         }
         self.pool.insert(Held {
             check_deferred,
+            is_shunned: self.pool.reputation().is_out_for_forging(&lane),
             authentic: (route != Route::Direct).then_some(true),
             delivered_ms,
             ..Held::new(batch, cx.tip())

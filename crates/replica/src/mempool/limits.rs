@@ -50,6 +50,9 @@ pub(super) const LOST_MS: u64 = 1_500;
 
 /// A payment that a validator has handed off should be in a ledger that is proposed this long and two intervals later.
 pub(super) const PACKING_MS: u64 = 600;
+/// A busy packer widens its window by this many times what another firm hands it. With less, pacing would hold those payments
+/// for longer than their sender waits.
+pub(super) const HANDOFF_WINDOW_GAIN: u64 = 2;
 /// How much a watcher hands to one validator before it turns to the next. A quiet watcher so keeps one lane cutting
 /// batches, not all of its firm's, and a busy one shares out the upload.
 pub(super) const BYTES_PER_PACKER: usize = 16 << 10;

@@ -297,6 +297,37 @@ fn a_lane_that_was_late_spreads_its_window_over_time() {
     assert!(it.cut().is_some());
 }
 
+/// How many of three wide payments that another firm hands to a quiet lane leave within a second, while a slot is slow.
+fn handed_payments_cut(is_busy: bool) -> usize {
+    let mut it = WithPending::new();
+    it.node.set_busy(is_busy.then_some(250));
+    it.cut().unwrap();
+    it.close(Vec::new());
+    it.node.wait(3_000);
+    for input in 1..4 {
+        let payment = it.node.split(input, 100);
+        (it.mempool).make_room_for_handoff(&it.node.cx(), payment.bytes().len() as u64);
+        (it.mempool).insert(&it.node.view(), it.node.checked(&payment), payment);
+    }
+    it.close(Vec::new());
+    let cut_next = |_| {
+        it.node.wait(PACING_BURST_MS);
+        it.cut().map_or(0, |batch| batch.payment_count())
+    };
+    (0..1_000 / PACING_BURST_MS).map(cut_next).sum()
+}
+
+#[test]
+fn a_busy_packer_does_not_hold_another_firms_payments_to_the_window_of_its_own_few() {
+    assert_eq!(handed_payments_cut(true), 3);
+}
+
+/// Its payments are then late because some link is full.
+#[test]
+fn a_packer_with_time_to_spare_does() {
+    assert_eq!(handed_payments_cut(false), 1);
+}
+
 #[test]
 fn a_busy_node_checks_only_those_of_another_firms_payments_that_it_could_take_on() {
     let WithPending {

@@ -53,11 +53,19 @@ pub(super) struct Window {
     is_congested: bool,
     /// Until when the lane is paced, though no payment is late any longer.
     paced_until_ms: u64,
+    /// What it has been widened by since the last ledger.
+    widened_bytes: u64,
 }
 
 impl Window {
     pub fn on_payment(&mut self, now: Now) {
         self.oldest_ms.get_or_insert(now.steady_ms);
+    }
+
+    /// Counts `bytes` as if a ledger had just taken them from the lane.
+    pub fn widen(&mut self, bytes: u64) {
+        self.bytes += bytes;
+        self.widened_bytes += bytes;
     }
 
     pub fn on_ledger(&mut self, now: Now, backlog: Backlog, pace: Pace) {
@@ -66,7 +74,8 @@ impl Window {
             self.paced_until_ms = now_ms + PACED_MS;
         }
         let patience_ms = pace.interval_ms + pace.latency_ms + QUEUE_MS;
-        self.ledgers.push_back((now_ms, backlog.confirmed_bytes));
+        let taken_bytes = backlog.confirmed_bytes + std::mem::take(&mut self.widened_bytes);
+        self.ledgers.push_back((now_ms, taken_bytes));
         while (self.ledgers.get(1)).is_some_and(|(at_ms, _)| at_ms + patience_ms <= now_ms) {
             self.ledgers.pop_front();
         }

@@ -130,6 +130,9 @@ impl Replica {
         if let Some(why) = refusal {
             return Ok(Answer::TryLater(why));
         }
+        if submitter == Submitter::OtherFirm {
+            (self.mempool).make_room_for_handoff(cx, payment.bytes().len() as u64);
+        }
         self.mempool.insert(cx, checked, payment);
         Ok(Answer::Pending)
     }

@@ -436,6 +436,27 @@ fn a_lane_stays_out_while_it_goes_on_lying_and_is_soon_back_once_it_stops() {
     );
 }
 
+/// All that it sent meanwhile would be checked at once, signature by signature, and then put it out for longer.
+#[test]
+fn what_a_lane_sent_while_it_was_out_for_bad_signatures_is_not_listed_once_it_is_back() {
+    let plan = Plan {
+        payment_gap_ms: None,
+        ..never_resting(plan())
+    };
+    play(plan, |world| {
+        send_bad_signature(world, 0);
+        world.wait_for("the lane's ban", |world| passes_over(world, 0, LIARS[0]))?;
+        world.close_ledgers(WINDOW)?;
+        send_bad_signatures(world, 1, 65);
+        ledgers_out(world)?;
+        for _ in 0..4 * WINDOW {
+            world.close_ledgers(1)?;
+            assert!(!passes_over(world, 0, LIARS[0]), "it was checked");
+        }
+        Ok(())
+    });
+}
+
 /// Such batches are never checked while their lane is out, so to the others it looks mended, and is let back in.
 /// The spells are counted ledger by ledger, so these close one at a time.
 #[test]

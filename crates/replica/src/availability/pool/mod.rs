@@ -35,6 +35,9 @@ pub(super) struct Held {
     pub checked: Option<Vec<Checked>>,
     /// We leave its lane out of our proposals, so its payments are not checked unless a valid proposal lists it.
     pub check_deferred: bool,
+    /// It came while its lane was out for bad signatures. We never list it, or all such would be checked at once when the lane
+    /// is back. Its author has handed any good payments in it to others.
+    pub is_shunned: bool,
     /// Whether its author's signature is good. `None` while only its author's link vouches for it.
     pub authentic: Option<bool>,
     /// Whether its author has had us forward it.
@@ -54,6 +57,7 @@ impl Held {
             batch,
             checked: None,
             check_deferred: false,
+            is_shunned: false,
             authentic: None,
             forwarded: false,
             kept_at,
@@ -174,6 +178,7 @@ impl Pool {
         let waiting = self.held.values().filter(move |held| {
             held.kept_at >= new_since
                 && held.delivered_ms.is_some_and(|at_ms| at_ms <= since_ms)
+                && !held.is_shunned
                 && !self.reputation.is_in_doubt(&held.batch.lane())
                 && held.is_current(state)
         });
@@ -191,6 +196,7 @@ impl Pool {
     fn may_list(&self, state: &State, held: &Held) -> bool {
         let lane = held.batch.lane();
         held.authentic != Some(false)
+            && !held.is_shunned
             && !self.reputation.passes_over(&lane)
             && state.roster().validator(&lane).is_some()
             && held.is_current(state)

@@ -48,6 +48,10 @@ impl LaneReputation {
         self.spoiled.insert(lane);
     }
 
+    pub fn is_out_for_forging(&self, lane: &PublicKey) -> bool {
+        self.forging.contains(lane)
+    }
+
     /// The nodes of each firm that has a lane left out for bad signatures, or is about to.
     pub fn forgers(&self, view: &View) -> NodeSet {
         let roster = view.roster();
