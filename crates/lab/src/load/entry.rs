@@ -7,7 +7,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use super::mix::Weighted;
-use crate::clock::{Clock, SECOND, seconds};
+use crate::clock::{Clock, Micros, SECOND, seconds};
 use crate::faults::Schedule;
 use crate::workload::Workload;
 use trellis_sim::network::Network;
@@ -152,7 +152,9 @@ impl Entrances {
 
     pub fn draw(&self, phase: usize, rng: &mut impl Rng, fits: impl Fn(usize) -> bool) -> usize {
         let odds = &self.phases[phase];
-        let best = |node: usize| fits(node) && self.is_welcome(node);
+        // After a blackout every retry weighs every node, so the clock is read once.
+        let now = self.clock.now();
+        let best = |node: usize| fits(node) && self.is_welcome_at(node, now);
         if let Some(node) = (0..QUICK_DRAWS)
             .map(|_| odds.anywhere.draw(rng))
             .find(|node| best(*node))
@@ -168,17 +170,21 @@ impl Entrances {
                 .filter(|(node, _)| left(*node));
             Weighted::new(nodes.map(|(node, share)| (node, share + f64::EPSILON)))
         };
-        let left = among(&best).or_else(|| among(&|node| fits(node) && !self.is_lying(node)));
+        let left = among(&best).or_else(|| among(&|node| fits(node) && !self.is_lying(node, now)));
         left.as_ref().unwrap_or(&odds.anywhere).draw(rng)
     }
 
     pub fn is_welcome(&self, node: usize) -> bool {
-        self.avoided_until[node].load(Relaxed) <= self.clock.now()
-            && !self.is_lying(node)
+        self.is_welcome_at(node, self.clock.now())
+    }
+
+    fn is_welcome_at(&self, node: usize, now: Micros) -> bool {
+        self.avoided_until[node].load(Relaxed) <= now
+            && !self.is_lying(node, now)
             && !self.schedule.is_latecomer(node)
     }
 
-    fn is_lying(&self, node: usize) -> bool {
-        self.schedule.is_lying(node, seconds(self.clock.now()))
+    fn is_lying(&self, node: usize, now: Micros) -> bool {
+        self.schedule.is_lying(node, seconds(now))
     }
 }

@@ -38,6 +38,8 @@ pub(super) const MEMORY_MS: u64 = 10_000;
 
 /// A ledger that is this much later than any rest marks a stall that leaves a backlog.
 pub(super) const LONG_STALL_MS: u64 = 4_000;
+/// For this long after a start in such a stall, links come up and leaders miss rounds, which says little about any lane.
+pub(super) const JUST_STARTED_MS: u64 = 15_000;
 /// The backlog's quota grows while checks wait no longer than this. They wait up to 500 ms anyway, to make a group.
 pub(super) const BACKLOG_TARGET_MS: u64 = 650;
 /// It grows for this long after a refusal, which is longer than a gateway or the SDK pauses between tries.

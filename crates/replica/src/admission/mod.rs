@@ -21,7 +21,7 @@ use trellis_ledger::PublicKey;
 
 use self::backlog::{Backlog, Checks};
 use self::controller::{Controller, Sample};
-use self::limits::{FULL_PERCENT, SAMPLE_MS, TOO_FAR_BEHIND_WINDOWS, TOO_OLD_MS};
+use self::limits::{FULL_PERCENT, JUST_STARTED_MS, SAMPLE_MS, TOO_FAR_BEHIND_WINDOWS, TOO_OLD_MS};
 use self::quota::Quota;
 use crate::context::{Context, View};
 use crate::progress::Pace;
@@ -76,6 +76,7 @@ pub(crate) struct Admission {
     quota: Option<Quota>,
     /// There is one only during a long stall, and after it.
     backlog: Option<Backlog>,
+    started_ms: u64,
     sampled_ms: u64,
     /// Since the last sample: the bytes that we took on from clients, and whether the quota made us refuse any.
     taken: u64,
@@ -85,6 +86,7 @@ pub(crate) struct Admission {
 impl Admission {
     pub fn new(view: &View) -> Admission {
         Admission {
+            started_ms: view.now.steady_ms,
             sampled_ms: view.now.steady_ms,
             ..Admission::default()
         }
@@ -93,6 +95,13 @@ impl Admission {
     pub fn is_overloaded(&self) -> bool {
         let is_refusing = |it: Backlog| it.is_refusing(self.sampled_ms);
         self.quota.is_some() || self.backlog.is_some_and(is_refusing)
+    }
+
+    /// Whether ledgers have had no chance to show what our lane can carry for `submitter`: it is another firm, or we have just
+    /// started after a long stall.
+    pub fn is_untried(&self, view: &View, submitter: Submitter) -> bool {
+        submitter == Submitter::OtherFirm
+            || self.backlog.is_some() && view.now.steady_ms < self.started_ms + JUST_STARTED_MS
     }
 
     /// Why a payment would be turned away now.

@@ -9,8 +9,7 @@ use trellis_ledger::{
 
 use super::Mempool;
 use super::limits::{
-    BYTES_PER_PACKER, HANDOFF_GROUP_SIGNATURES, HANDOFF_WINDOW_GAIN, NEAREST_PACKERS,
-    PACKER_BACKOFF_WINDOWS,
+    BYTES_PER_PACKER, HANDOFF_GROUP_SIGNATURES, NEAREST_PACKERS, PACKER_BACKOFF_WINDOWS,
 };
 use super::pending::Location;
 use crate::context::{Context, Cost, Share, View};
@@ -174,15 +173,6 @@ impl Mempool {
             payments.retain(|it| self.could_take_on(cx, it));
         }
         signed_ones(cx, from, payments)
-    }
-
-    /// We have taken on so many `bytes` for another firm. Our window goes by what ledgers took from our lane, which may be a
-    /// hundredth of that firm's traffic. Where processors are short, slots are slow and payments late with no link full, and the
-    /// window would hold these back until their sender had gone to the next packer, and done the same there.
-    pub fn make_room_for_handoff(&mut self, cx: &Context, bytes: u64) {
-        if cx.is_busy() {
-            self.window.widen(HANDOFF_WINDOW_GAIN * bytes);
-        }
     }
 
     /// Whether a good signature would be of any use. A few of them cost several times what their sender has paid, and one

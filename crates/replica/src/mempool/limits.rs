@@ -28,6 +28,9 @@ pub(super) const HURRIED_CUT_MS: u64 = PACING_BURST_MS;
 pub(super) const QUEUE_MS: u64 = 1_000;
 /// A lane may always have this much more in flight, which is about four payments.
 pub(super) const MIN_WINDOW_BYTES: u64 = 1_000;
+/// Payments that the window makes room for widen it by this many times their bytes. With less, pacing would hold a handoff
+/// for longer than its sender waits.
+pub(super) const WIDENING_GAIN: u64 = 2;
 /// A lane is paced until no payment has been late for this long...
 pub(super) const PACED_MS: u64 = 3_000;
 /// ...at this many windows in the time that a payment may take. With 1.4 the backlog of a shortage drained too slowly.
@@ -50,9 +53,6 @@ pub(super) const LOST_MS: u64 = 1_500;
 
 /// A payment that a validator has handed off should be in a ledger that is proposed this long and two intervals later.
 pub(super) const PACKING_MS: u64 = 600;
-/// A busy packer widens its window by this many times what another firm hands it. With less, pacing would hold those payments
-/// for longer than their sender waits.
-pub(super) const HANDOFF_WINDOW_GAIN: u64 = 2;
 /// How much a watcher hands to one validator before it turns to the next. A quiet watcher so keeps one lane cutting
 /// batches, not all of its firm's, and a busy one shares out the upload.
 pub(super) const BYTES_PER_PACKER: usize = 16 << 10;

@@ -95,6 +95,14 @@ impl Mempool {
         self.pending.insert(view.now.steady_ms, checked, payment);
     }
 
+    /// We have taken on `bytes` that our window knows nothing of. It goes by what ledgers have lately taken from our lane, which
+    /// may be a hundredth of them. On a busy node payments are late although no link is full, and it would hold these for seconds.
+    pub fn make_room(&mut self, cx: &Context, bytes: u64) {
+        if cx.is_busy() {
+            self.window.widen(bytes);
+        }
+    }
+
     pub fn pending_count(&self) -> usize {
         self.pending.len()
     }

@@ -306,7 +306,7 @@ fn handed_payments_cut(is_busy: bool) -> usize {
     it.node.wait(3_000);
     for input in 1..4 {
         let payment = it.node.split(input, 100);
-        (it.mempool).make_room_for_handoff(&it.node.cx(), payment.bytes().len() as u64);
+        (it.mempool).make_room(&it.node.cx(), payment.bytes().len() as u64);
         (it.mempool).insert(&it.node.view(), it.node.checked(&payment), payment);
     }
     it.close(Vec::new());

@@ -13,7 +13,7 @@
 
 use std::collections::VecDeque;
 
-use super::limits::{MIN_WINDOW_BYTES, PACED_MS, PACING_GAIN, QUEUE_MS};
+use super::limits::{MIN_WINDOW_BYTES, PACED_MS, PACING_GAIN, QUEUE_MS, WIDENING_GAIN};
 use super::pending::{Entry, Spender};
 use crate::Now;
 use crate::progress::Pace;
@@ -62,10 +62,10 @@ impl Window {
         self.oldest_ms.get_or_insert(now.steady_ms);
     }
 
-    /// Counts `bytes` as if a ledger had just taken them from the lane.
+    /// Makes room for `bytes` more. That lasts as long as if a ledger had just taken them from the lane.
     pub fn widen(&mut self, bytes: u64) {
-        self.bytes += bytes;
-        self.widened_bytes += bytes;
+        self.bytes += WIDENING_GAIN * bytes;
+        self.widened_bytes += WIDENING_GAIN * bytes;
     }
 
     pub fn on_ledger(&mut self, now: Now, backlog: Backlog, pace: Pace) {

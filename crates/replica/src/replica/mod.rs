@@ -130,8 +130,8 @@ impl Replica {
         if let Some(why) = refusal {
             return Ok(Answer::TryLater(why));
         }
-        if submitter == Submitter::OtherFirm {
-            (self.mempool).make_room_for_handoff(cx, payment.bytes().len() as u64);
+        if self.admission.is_untried(cx, submitter) {
+            self.mempool.make_room(cx, payment.bytes().len() as u64);
         }
         self.mempool.insert(cx, checked, payment);
         Ok(Answer::Pending)
