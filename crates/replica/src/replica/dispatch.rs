@@ -66,7 +66,9 @@ impl Replica {
             return Ok(());
         }
         // A peer that floods gets only a trickle of answers. If it is honest, its bucket fills meanwhile.
-        if message.asks_for_data()
+        let is_about_old_slots = matches!(message,
+            Message::Waiting { slot, .. } | Message::WantCertificates { slot, .. } if cx.chain.needs_recall(slot));
+        if (message.asks_for_data() || is_about_old_slots)
             && cx.peers.is_flooding(cx.now, &from)
             && !cx.can_spare(&from, Cost::SURCHARGE)
         {

@@ -1,7 +1,7 @@
 use std::collections::BTreeMap;
 
 use crate::OverloadReport;
-use crate::admission::limits::{MAX_SEVERE_MS, MIN_RATE, SAMPLE_MS, TARGET_MS};
+use crate::admission::limits::{JUST_STARTED_MS, MAX_SEVERE_MS, MIN_RATE, SAMPLE_MS, TARGET_MS};
 use crate::admission::{Admission, Health, Submitter, Try};
 use crate::progress::Pace;
 use crate::test_node::{PEERS, TestNode, key};
@@ -182,4 +182,18 @@ fn an_overload_elsewhere_shrinks_the_backlogs_quota_but_not_for_long() {
     assert!(taken < LEAST / 10, "{taken}");
     door.pass_in_overload(10_000, 70);
     assert!(door.admission.backlog.is_none());
+}
+
+/// Any other stall may be one of thin links, where the window is needed most.
+#[test]
+fn our_own_clients_widen_the_lane_only_just_after_a_start_in_a_long_stall() {
+    let is_untried = |door: &Door| door.admission.is_untried(&door.node.view(), NEW);
+    let mut door = Door::after_a_stall();
+    assert!(!is_untried(&door));
+    door.admission = Admission::new(&door.node.view());
+    assert!(!is_untried(&door));
+    door.sample();
+    assert!(is_untried(&door));
+    door.retry_for(JUST_STARTED_MS / 1_000, LEAST);
+    assert!(!is_untried(&door));
 }
