@@ -169,6 +169,51 @@ The nearest measure of such a liar is the run without that rule, which failed, t
 **A second reading** of the two new rules, in which nothing was run, found no halt. A refusal does not renew the 10 s, touches only statements over eight windows past the tip, and ends once the node knows that it lags.
 Each such statement now also costs the question whether the node is left behind. The runs at full size above were made before that.
 
+## Why the runs at full size still failed
+
+We traced runs of `peak-liars.toml` by each thread's processor time, by profiles, and by the nodes' traces of slow payments. When calm, the 137 nodes and their clients take about 26 of the machine's 32 cores,
+so a few more decide a run. The disk's writes took 0.2 ms but for a few seconds, and were not the cause. There were four causes in honest nodes.
+
+1. **Bad signatures spoiled everyone's groups.** A lane that is left out is still spot-checked, and those few batches went into the same groups as all others. Nearly every group then failed, was checked again in
+   parts, and some parts one by one. Checks took 8 to 15 cores in place of 4, which was an overload, and its backlog lasted into the flood.
+2. **The bad batches that had been put off were checked after all.** When a liar's lanes came back, about 15 s after it had stopped, leaders listed all that they had sent meanwhile. That took up to 4 cores for 8 s in the middle of the
+   next phase, stalled ledgers for 3 s, and put the lanes out again.
+3. **Packers held handoffs back.** While a busy firm's lanes are out, its payments go to a few validators nearby, whose windows go by their own small traffic. After one slow slot they waited there for 2 to 6 s. Their sender
+   took them for lost, and handed them to the next firm, where the same happened.
+4. **A flooder's reminders were read from the disk.** One that names an old slot has a window of ledgers read, and did not count as a request for data. That took 1.7 cores once there were over 256 ledgers.
+
+**The mends,** in the same order. Each test failed with its mend taken out.
+
+| Mend | Test |
+| --- | --- |
+| For an hour after a bad signature, the checker puts that lane's batches in a group of their own | `a_lane_with_bad_signatures_spoils_only_one_group_of_the_others` |
+| A leader never lists a batch that came while its lane was out for bad signatures | `what_a_lane_sent_while_it_was_out_for_bad_signatures_is_not_listed_once_it_is_back` |
+| A busy packer widens its window by twice what it takes on for another firm | `a_busy_packer_does_not_hold_another_firms_payments_to_the_window_of_its_own_few` |
+| A peer that floods pays for reminders and requests for certificates about old slots as for other data | `a_peer_that_floods_has_only_a_trickle_of_its_reminders_about_old_slots_read` |
+
+**The cost.** Another firm's valid payments can widen the window of a packer that is both busy and on a thin link, as far as that firm's rate limit goes. A laggard that is over 256 ledgers behind and overruns its limit has
+under two reminders a second answered for 4 s. No format changed.
+
+**The runs.** These are all that were made, on `meridian.toml` at 6,000 payments a second, with a tenth of the wallets and 0.45 of the length. Only the first had the machine to itself. Other work does more harm than its cores suggest, since the
+scheduler gives each other session as much weight as the whole lab. A monitor of ours ran beside the second and third, and a profiler beside the third and all later ones.
+
+| Build | Seed | Cores that other work took, mean | p99 by phase, s |
+| --- | --- | --- | --- |
+| `bba411b8` | Not kept | None | 1.9, 3.6, **5.4**, **18.2** |
+| `bba411b8` | 401 | 1.0 | **7.3**, 2.2, **13.9**, **15.6** |
+| `bba411b8` | 402 | 4.9 | **7.9**, 3.6, **11.8**, **8.7** |
+| With the first mend | 411 | 4.6 | 3.5, 1.7, 4.9, **8.2** |
+| With the first three | 413 | 6.3 | 2.6, 2.4, 3.9, 4.7 |
+| With all four | 415 | 5.4 | 2.8, 4.2, 2.2, 2.7 |
+LIARSROWS
+The first phase of 401 and 402 is not explained. Other work took 3 and 8 cores as it began, and many rounds failed. None of these mends is aimed at it.
+
+**What is left in them.** The first bad signatures of a lane still spoil the groups that are under way, and a flood's first seconds still get their relays. Either can stall ledgers for 2 or 3 s, and every lane's window then
+needs a few seconds to open again. From about a minute on, this virtual machine also spends 1 to 4 cores on fresh pages for the logs' cache.
+
+**A calm network.** Three pairs of runs of `peak.toml` at 0.075 of its length gave a p99 of 2.2, 1.4 and 1.9 s at `eb416b00`, and 2.0, 2.5 and 2.9 s at `bba411b8`. But the calm first phase of `peak-blackout.toml` at `bba411b8` gave 1.1 and 1.5 s,
+and 1.1 s is the best that `eb416b00` had given. We found no regression, though we did not run the two side by side again.
+
 ## Still open
 
 A node must read a message before it can find it useless, and a link lets through 2,000 a second, or 64 MB on the lanes' channel. Nearly all that is left of the lab's flood is that. In one run, 1,900 useless messages a second of under 1 KB from each of a firm's nodes kept the p99 of the tests' small
