@@ -59,8 +59,10 @@ export async function draftJoint(network: Network, from: KeySet, signers: string
   check(change >= 0n, "insufficient", `one payment from the joint address is ${-change} units of asset ${asset} short`);
   check(change === 0n || change >= least, "insufficient", `the change would be too small: ${tooSmall}`);
   const spanOf = (signer: string) => ({ start: 0, end: from.keys.includes(keyOf(signer)) ? inputs.length : 0 });
+  // Two equal drafts would be one payment, and the senders of both be told that it was confirmed.
+  const spreadMs = Math.floor((Math.random() * network.genesis.charter.max_lifetime_ms) / 8);
   return {
-    expiryMs: await network.expiryMs(),
+    expiryMs: (await network.expiryMs()) + spreadMs,
     inputs,
     outputs: change > 0n ? [...outputs, { owner, asset, amount: change }] : outputs,
     supplyChanges: [],

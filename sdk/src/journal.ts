@@ -16,7 +16,7 @@ export interface PaymentRecord {
 
 /**
  * Where one wallet keeps every payment that it has signed, by idempotency key. It can be a table in your own database.
- * Only one wallet may use it at a time.
+ * Only one wallet may use it at a time. A confirmed payment gets a second record, without its bytes, under its id.
  */
 export interface Journal {
   get(key: string): Promise<PaymentRecord | undefined>;

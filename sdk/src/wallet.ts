@@ -228,6 +228,9 @@ export class Wallet {
         const outcome = await (record.isHalfSigned
           ? this.network.watch(id, payment.expiryMs, record.coins[0]!.number)
           : this.network.courier.deliver(bytes));
+        if (outcome.status === "confirmed") {
+          await this.journal.put(`confirmed/${id}`, { ...record, payment: "", coins: [], outcome });
+        }
         await this.journal.put(name, { ...record, outcome });
         // It may have expired because a motion has raised a least amount.
         if (outcome.status === "expired") await this.network.updateRulebook().catch(() => {});
@@ -295,15 +298,21 @@ export class Wallet {
       );
     };
     const need = { spend: sum(outputs), least, maxInputs: maxParts, maxChange: maxParts - outputs.length };
-    const { reservation, expiryMs } = await account.reserve(need, merge).catch(async (error) => {
-      if (error.kind !== "insufficient" || !(await this.#resumeAll(asset))) throw error;
-      return account.reserve(need, merge);
-    });
-    try {
-      return { payment: await complete(leg(reservation, expiryMs), reservation.coins), account, reservation };
-    } catch (error) {
-      account.release(reservation);
-      throw error;
+    for (;;) {
+      const { reservation, expiryMs } = await account.reserve(need, merge).catch(async (error) => {
+        if (error.kind !== "insufficient" || !(await this.#resumeAll(asset))) throw error;
+        return account.reserve(need, merge);
+      });
+      try {
+        const payment = await complete(leg(reservation, expiryMs), reservation.coins);
+        const earlier = await this.journal.get(`confirmed/${paymentId(this.network.id, payment)}`);
+        if (!earlier?.outcome) return { payment, account, reservation };
+        // A node that lags gave the time and the listing from which an equal order was paid before.
+        account.settle(reservation, payment.outputs, earlier.outcome);
+      } catch (error) {
+        account.release(reservation);
+        throw error;
+      }
     }
   }
 }

@@ -213,8 +213,10 @@ impl Drafting {
         let mut signers = signers.collect::<Result<Vec<_>>>()?;
         signers.sort();
         signers.dedup();
-        let life_ms =
-            u64::from(details.delay_minutes) * 60_000 + connection.rulebook.charter.max_lifetime_ms;
+        let lifetime_ms = connection.rulebook.charter.max_lifetime_ms;
+        // Two equal drafts would be one payment, and the senders of both be told that it was confirmed.
+        let spread_ms = rand::random_range(0..=lifetime_ms / 16);
+        let life_ms = u64::from(details.delay_minutes) * 60_000 + lifetime_ms - spread_ms;
         let builder = PaymentBuilder {
             expiry_ms: network.close_time_ms.saturating_add(life_ms),
             signers,

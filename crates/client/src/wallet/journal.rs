@@ -33,6 +33,7 @@ pub(super) struct Record {
 }
 
 pub(super) struct Journal {
+    network: Hash,
     database: Database,
     records: Keyspace,
     /// The keys of the records that have no outcome yet.
@@ -92,6 +93,7 @@ impl Journal {
         let used = UsedKeys::open(&folder.join(USED_KEYS)).map_err(fjall::Error::Io)?;
         folders::make_durably(folder).map_err(fjall::Error::Io)?;
         let journal = Journal {
+            network,
             database,
             records,
             open,
@@ -135,6 +137,18 @@ impl Journal {
         }
     }
 
+    /// The outcome of this very payment, if it has been confirmed under any key.
+    pub fn confirmation(&self, payment: &Payment) -> Result<Option<Outcome>, WalletError> {
+        self.check_usable()?;
+        let json = self.records.get(self.confirmation_key(payment))?;
+        Ok(json.map(|json| serde_json::from_slice(&json)).transpose()?)
+    }
+
+    /// No caller's key, being UTF-8, begins with this byte.
+    fn confirmation_key(&self, payment: &Payment) -> Vec<u8> {
+        [&[0xfe], &payment.view().id(&self.network).0[..]].concat()
+    }
+
     pub fn unanswered(&self) -> Result<Vec<(Vec<u8>, Record)>, WalletError> {
         self.check_usable()?;
         let mut unanswered = Vec::new();
@@ -158,6 +172,10 @@ impl Journal {
         match record.outcome {
             None => batch.insert(&self.open, key, []),
             Some(_) => batch.remove(&self.open, key),
+        }
+        if let Some(outcome @ Outcome::Confirmed { .. }) = &record.outcome {
+            let by_id = self.confirmation_key(&record.payment);
+            batch.insert(&self.records, by_id, serde_json::to_vec(outcome)?);
         }
         batch.commit()?;
         self.unsynced.lock().push(key.to_vec());

@@ -202,8 +202,13 @@ impl Wallet {
             match account.choose(&need) {
                 Choice::Spend { coins, change } => {
                     let record = self.sign(order.clone(), supply_change, coins, &change, expiry_ms);
+                    let confirmation = self.shared.journal.confirmation(&record.payment)?;
                     account.reserve(&record);
-                    return Ok(record);
+                    match confirmation {
+                        // A node that lags gave the time and the listing from which an equal order was paid before.
+                        Some(outcome) => account.settle(&record, outcome),
+                        None => return Ok(record),
+                    }
                 }
                 Choice::Merge { coins, total } => {
                     let record = self.sign(
