@@ -18,5 +18,9 @@ only for lack of `signJoint`.
 the genesis. A draft of 0.1.0, or one whose receipts lack the seals that the signer's firm needs, takes `--own-money`. The SDK's
 `signPayment` still signs whatever it is given.
 
+**A hole in the mend.** A signature also counts as an issuer's, whatever its span, and `signJoint` looked only at the inputs. In a new
+case of that test, a drafter who shared a joint address with the issuer's key added a supply change, and got 1,000,000.00 USD. `signJoint` now refuses
+a draft that issues, redeems, freezes or thaws, and the case passes. `wallet sign` is meant for such drafts too, and shows them.
+
 **Not tried.** A rule that a key in a listed set spends nothing by itself would change what old ledgers did, and a drafter could leave the
 set out.

@@ -76,9 +76,12 @@ export async function draftJoint(network: Network, from: KeySet, signers: string
 
 /**
  * Adds the signature of `key` to a draft, once seals have proved that all its inputs are those of its joint addresses. Otherwise
- * the drafter, or its node, could list outputs that `key` holds by itself, and the signature would spend them.
+ * the drafter, or its node, could list outputs that `key` holds by itself, and the signature would spend them. It would also
+ * count as an issuer's, so a draft that issues, redeems, freezes or thaws is refused.
  */
 export async function signJoint(network: Network, draft: Payment, key: Key): Promise<Payment> {
+  const needsIssuer = draft.supplyChanges.length > 0 || (draft.freezes ?? []).length > 0;
+  check(!needsIssuer, "unfair", "the draft does more than pay: it issues, redeems, freezes or thaws");
   const owners = (draft.keySets ?? []).map(jointAddress);
   for (const input of draft.inputs) {
     const { owner } = await network.origins.prove(input);

@@ -91,4 +91,24 @@ describe("a key that also holds money by itself", { timeout: 300_000 }, () => {
     const signed = await sdk.signJoint(connection, await sdk.signJoint(connection, draft, drafter), cosigner);
     assert.equal((await connection.send(signed)).status, "confirmed");
   });
+
+  test("lends no power of an issuer to a draft that it signs with the SDK", async () => {
+    const [drafter, mint] = [sdk.Key.generate(), new sdk.Key(JSON.parse(await readFile(join(network.dir, "wallet/keys/mint.json"))).seed)];
+    const signers = [drafter.address, mint.address];
+    const keys = sdk.keySetOf(2, signers);
+    await network.issue(sdk.jointAddress(keys), "100", "USD");
+    await eventually("it has the money", async () => (await outputsOf(sdk.jointAddress(keys))).length > 0);
+    const { connection } = await sdkWallet(site, network, mint, honest);
+    const draft = await sdk.draftJoint(connection, keys, signers, order(drafter.address, 4_000n));
+    const minting = {
+      ...draft,
+      outputs: [...draft.outputs, { owner: drafter.address, asset: 0, amount: 100_000_000n }],
+      supplyChanges: [{ asset: 0, issued: 100_000_000n, redeemed: 0n }],
+    };
+    const signed = await sdk.signJoint(connection, sdk.signPayment(connection.id, minting, drafter), mint).catch(() => undefined);
+    if (signed) await connection.send(signed);
+    assert.equal(await holdings(network, drafter.address), "nothing");
+    const thawing = { ...draft, freezes: [{ asset: 0, owner: drafter.address, frozen: false }] };
+    for (const it of [minting, thawing]) await assert.rejects(sdk.signJoint(connection, it, mint), { kind: "unfair" });
+  });
 });
