@@ -20,6 +20,8 @@ each with and without the ledgers in the log, and asks for a header or for a led
 
 **What still waits for the operator.** A volume whose files have left the folder, or a hole of more than 1,024 entries, is not fetched while the node refuses its archive. That archive may only be unmounted, and the node says every few seconds
 what to do. We did not note every such ledger: thousands whose hashes are unknown would fill the list of damage, and keep out what can be mended.
+This breaks no promise, so it is no known issue. Those ledgers were pruned, and their home is the archive. That a lost archive takes the operator's word is [the documented rule](../docs/operating/archive.md#moving-or-losing-an-archive),
+and the two tests whose names begin with `a_new_archive` show that they then come back from peers. Meanwhile the node votes, and its peers serve them.
 
 **A second reading,** in which nothing was run, found no wrong answer and no halt. The new code only notes damage, in a list that is bounded, and the mending is the old one.
 It does not tell rot from an entry that was never there. So if a fetched ledger has brought a pruned volume's file back while the archive lacks its headers, readers can have the node fetch more of that volume, up to 1,024 ledgers at a time.
