@@ -27,14 +27,40 @@ So all books give the same events. The history still has one entry. Leaving the 
 **An attack on that** paid three addresses at once, the third in another asset. The rescan made both entries anew, and reported the one to which it added nothing whole, after its parts: 3,420 for 3,210. Such an entry is no longer reported.
 `a_rescan_for_a_third_address_reports_the_parts_at_the_other_two_no_second_time` failed before, and passes.
 
-## What is still open
+## `review.allowed` had one id for all parts
 
-If 0.1.0 reported such a payment whole, and books from before it are restored under this version, its parts come under new ids. `nor_do_restored_books_report_again_such_a_payment_that_version_0_1_0_reported` is expected to fail.
+If the first part was allowed before the books had the seed, a back end took the event for the corrected credit for a copy, and never paid out the rest.
 
-| Idea, none of which was built | Why it fails |
-| --- | --- |
-| Report it whole whenever the books see all of it | That is what 0.1.0 did. Books that lack the seed then report 10 and 200 after the 210 |
-| Report it whole until books of 0.1.0 first resume | The lost books may have been upgraded after the backup, and have reported parts. The restored ones do not know at which ledger |
+**The fix.** A review keeps the parts of its credit, and allowing it gives one event for each, with that part's amount. The first has the id of a whole credit. The others have their seed in the id, and in the new field `part`
+of the entry, so that a back end can pair them with the `….received` events (`posting/parts.rs`). A rescan adds to the parts that the review had.
 
-A second case was found by reading, and has no test. `review.allowed` has one id for a whole credit, so that restored books give the same. If the first part is allowed before the books have the seed, and the lost books never allowed it,
-a back end takes the event for the corrected credit for a copy. The balance and the history are right.
+Writing that showed that a rescan also made anew an entry in another asset, to which it added nothing. That put a review which had been allowed back to `held`. Such an entry is now left as it is.
+
+**Tests.** `each_part_is_received_and_allowed_once_whenever_the_books_learn_its_seed` plays twelve histories with three addresses. It and `a_rescan_leaves_alone_the_credit_to_which_it_adds_nothing` fail without the fix.
+
+## Version 0.1.0 had reported it whole
+
+Books from a backup of that version then reported the parts under new ids. They cannot go by the ledger at which the firm upgraded, since that was lost with the later books, and no header names a version.
+
+**The fix.** They go by the seeds, which they must have in order to see the parts at all. `trellis key new` and `trellis gateway init` now *stamp* a seed: its last 4 bytes are a hash of the other 28.
+The addresses under all seeds before the first stamped one count as one part, which has the amount and the id that 0.1.0 gave it. So both versions tell the same of any payment that both can see, and it does not matter which of them posted it.
+The stamp is in the seed itself, and so outlasts any copy and any wrapping. The table `seeds` repeats it, for a twin that lacks the file.
+
+**Tests.** `nor_do_restored_books_report_again_such_a_payment_that_version_0_1_0_reported` was expected to fail. Its seed is now an unstamped one, as in 0.1.0, and it passes. `both_versions_tell_…` adds the reviews, and lost books that
+were upgraded after the backup. Both fail without the fix. `a_stamped_seed_and_any_after_it_have_parts_of_their_own` mixes the two kinds.
+
+**What it cost.** Keys from those two commands have 224 random bits, and not 256. Breaking Ed25519 takes about 2^128 steps either way. Migration 0130, and one more query for a posting that pays an address under a later seed.
+A firm from 0.1.0 must make its next seed with this version's `trellis key new`, once all its gateways are upgraded. Under unstamped seeds, the first mend above no longer helps books that lack the file. That is the case below.
+
+## What is left, and why
+
+Books are restored from before a change to an unstamped seed, and a gateway starts without that seed's file, against the first step of the guide. A payment gave 10 to the old address and 200 to the new one, and the lost books reported 210.
+
+- **Such books must report the 10.** They see the same bytes as books whose firm never changed its seed, and whose customer got 10 in a payment that gave 200 to a stranger. Those must report it.
+- **They cannot use the id of the 210.** That id is a hash over 210, and the ordinary deposit needs the id over 10 that 0.1.0 gave it, or every restore would repeat every deposit.
+- **So the back end has then heard of 220,** and no further event with a positive amount makes that right.
+- **For `review.allowed`, no event at all does.** 0.1.0 left the amount out of that id. A back end holds it with 210 if the lost books allowed the credit, and with 10 if they did not. It has the same ids in both histories, and the books
+  are the same too, so whatever they send adds the same to both sums. The books choose to add nothing, so that no cash is paid twice.
+
+A retraction, with a negative amount, would mend the sum of the `….received` events alone. It was not built: a back end that does not expect one would pay out on the event that it retracts, and the reviews would stay wrong.
+`books_that_lacked_a_seed_of_version_0_1_0_report_nothing_twice` is expected to fail. The balance and the history are right.

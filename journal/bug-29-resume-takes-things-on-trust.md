@@ -51,8 +51,21 @@ What an empty answer takes beyond half a second now adds up, and at 15 s counts 
 The cost is that an honest partner that is so slow is skipped for a minute at a time, and its remittances in that time are only marked.
 
 The outside trial `partner-recall` showed that a partner which paid first and announced afterwards got a receipt too. A receipt now also covers the books' ledger at the time, and counts only for a payment in a later one.
-That costs one more query for each acceptance. By reading, on PostgreSQL an announcement that arrives during the very posting of its payment may still be recalled. The firm has then accepted those terms, and the amount is right.
-Closing that would have every acceptance wait for the lock for posting.
+That costs one more query for each acceptance.
+
+**On PostgreSQL that left a gap.** An announcement can be committed while its payment is being posted, after the posting has read the announcements. The receipt then had the ledger before. Now a posting first writes its last ledger to
+a sequence, which others see before it commits, and a receipt has that ledger. So no acceptance waits for a posting. An honest sender pays after its receipt, and so in a ledger that had not closed by then.
+`a receipt that is given during a posting counts for no payment of that posting`, in `restores.test.js`, holds a posting at its last table while a partner announces. It reads the receipt, and does not play the restore. It fails without the fix.
+
+**An attack on that** found three more ways to the same wrong answer. Each has a test in `remittances_keep_their_kind.rs` that fails without its fix.
+
+| A partner | The fix |
+| --- | --- |
+| Pays, announces, and has the reference paid again, by any key. The copy was recalled, and the posting then matched the first payment | A recall counts only for a payment by the announced payer, and only for that payer's first with the reference |
+| Pays an announcement twice, and after the restore owns only to the second payment | The same |
+| Announces the same terms again after the payee's phone number has changed hands. It got a receipt for the new holder, while the books kept the old one | That is declined |
+
+Together they cost one statement for each posting on PostgreSQL, and an index of the credits that are marked. Migration 0131.
 
 **Its limits.** A refund, a remittance that 0.1.0 sent or accepted, one whose sender is down or was restored too, and one that only a rescan finds are marked, and not recalled. Nobody asks again later.
 
@@ -69,7 +82,7 @@ withdraws nothing until then. The alarm names the time, so that `resume` accepts
 It also found that a block which was set while a gateway waited for its twin made the books' fingerprint newer than that twin's, as one under an alarm once did. `a_twins_fingerprint_counts_although_a_gateway_that_was_unsure_…` failed before and passes now.
 
 **A second reading** of the receipts, the grants and the partners' rests, in which nothing was run, found no wrong answer. An honest sender pays only after its receipt, so the ledger in that receipt is always before the payment's.
-It found two small things, which are not mended. A token that is refused until `resume` still has its attempts written to the audit log, bodies included, and marked as failed. And an honest partner whose empty answers take over half a second
+It found two small things, which are not mended, since neither breaks a promise. The guide says that the log has every request of a token, and what happens to a slow partner. A token that is refused until `resume` still has its attempts written to the audit log, bodies included, and marked as failed. And an honest partner whose empty answers take over half a second
 is also left alone, for a minute, once the excess adds up to 15 s. Its lost remittances in the ledgers that are posted meanwhile are marked `may_be_remittance`, and not recalled.
 
 ## What is left, and why

@@ -166,6 +166,29 @@ describe("out-of-date books", { concurrency: true }, () => {
     assert.deepEqual((await historyOnceRestored()).map(({ kind, may_be_remittance }) => [kind, may_be_remittance]), Array(3).fill(["deposit", true]));
   });
 
+  // Restored books recall only a payment from beyond its receipt's ledger, and the posting that is under way has read its announcements.
+  test("a receipt that is given during a posting counts for no payment of that posting", async () => {
+    const sender = new Firm(site, network, "north", sqliteFile(site, "announces"), { folder: "announces" });
+    const firm = new Firm(site, network, "east", await startPostgres(site, "posts-postgres"), { folder: "posts" });
+    await Promise.all([sender.setUp([firm]), firm.setUp([sender])]);
+    const [address] = await Promise.all([firm.addCustomer("bea"), sender.addCustomer("ann", {}, { USD: "1" })]);
+    const lock = (isGranted) => `FROM pg_locks WHERE relation = 'ledger_days'::regclass AND granted = ${isGranted} AND mode LIKE '%Exclusive%'`;
+    const hasLock = async (isGranted) => (await firm.database.query(`SELECT pid ${lock(isGranted)}`)).length > 0;
+    const blocker = firm.database.execute("LOCK ledger_days IN EXCLUSIVE MODE; SELECT pg_sleep(600)").catch(() => {});
+    await eventually("no credit can be committed", () => hasLock(true));
+    await firm.deposit(address, "2", "USD");
+    await eventually("the posting is about to end", () => hasLock(false));
+    const sent = await sender.settle("/v1/remittances", { ...usd("ann", "bea", "1"), firm: "east" });
+    await firm.database.execute("SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE query LIKE 'LOCK ledger_days%'");
+    await blocker;
+
+    const posted = await firm.receiver.expect("deposit.received", () => true);
+    const [{ particulars }] = await sender.database.query("SELECT particulars FROM payments");
+    const acceptedAt = Number(Buffer.from(JSON.parse(particulars).announced.receipt, "hex").readBigUInt64LE());
+    assert.ok(posted.ledger <= acceptedAt && acceptedAt < sent.ledger, `ledger ${posted.ledger} was being posted, and ${sent.ledger} paid a receipt of ${acceptedAt}`);
+    await firm.receiver.expect("remittance.received", () => true);
+  });
+
   test("the back office's form for a refund works under a key prefix", async () => {
     const sender = new Firm(site, network, "north", sqliteFile(site, "refunded"), { folder: "refunded" });
     const firm = new Firm(site, network, "east", sqliteFile(site, "clerks"), { folder: "clerks" });

@@ -320,7 +320,7 @@ For remittances, have the holder of the firm's admin key run this, and see docs/
 /// Writes a new seed and `config` into `dir`, and returns the key that the gateway will show to partners.
 pub fn create(dir: &Path, config: &Config) -> Result<PublicKey> {
     files::make_folder(dir)?;
-    let (path, seed) = (dir.join(CONFIG), key_file::generate());
+    let (path, seed) = (dir.join(CONFIG), key_file::generate_stamped());
     ensure!(
         !path.exists(),
         "{} exists already; choose another folder",

@@ -5,6 +5,7 @@
 
 use hmac::{Hmac, KeyInit, Mac};
 use sha2::{Digest, Sha256, Sha512};
+use trellis_keys::key_file;
 use trellis_ledger::{Domain, Hash, SecretKey};
 
 /// "TRL" in ASCII: the first step of every path.
@@ -48,6 +49,7 @@ pub struct Keys {
     customers: ExtendedKey,
     identity: SecretKey,
     tag_secret: [u8; 32],
+    is_stamped: bool,
 }
 
 impl Keys {
@@ -57,7 +59,13 @@ impl Keys {
             customers: root.derive(&[CUSTOMERS]),
             identity: SecretKey::from_seed(root.derive(&[IDENTITY]).secret),
             tag_secret: root.derive(&[TAGS]).secret,
+            is_stamped: key_file::is_stamped(seed),
         }
+    }
+
+    /// Whether the seed was made by a later version than 0.1.0.
+    pub fn is_stamped(&self) -> bool {
+        self.is_stamped
     }
 
     /// Four more steps, each 31 bits of the SHA-256 of the id.

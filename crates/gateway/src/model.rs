@@ -110,6 +110,9 @@ pub struct Entry {
     pub refund_of: Option<String>,
     /// If this is not null, the credit cannot be spent unless that review has been allowed.
     pub review: Option<String>,
+    /// Only in a webhook about a later part of a payment to several addresses of the customer: the number of that address's seed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub part: Option<u32>,
     /// Only on a deposit that restored books cannot tell from a remittance or a refund, since no partner has owned to it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub may_be_remittance: Option<bool>,

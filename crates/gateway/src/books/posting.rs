@@ -7,6 +7,7 @@
 mod deferred;
 mod freezes;
 mod genesis;
+mod parts;
 mod quarantine;
 mod recall;
 mod remittances;
@@ -24,6 +25,7 @@ pub(super) use self::genesis::claim_first_outputs;
 use self::quarantine::Quarantine;
 pub use self::recall::Unannounced;
 pub use self::rescan::Rescan;
+use super::compliance::reviews::Part;
 use super::fingerprint::{self, Fingerprint};
 use super::forgotten::ForgottenRow;
 use super::freezes::note_all_known;
@@ -112,6 +114,9 @@ struct Posting<'a> {
     quarantine: Quarantine,
     /// For a rescan, which sees only some of a payment's outputs: the customers who signed.
     other_signers: HashMap<PublicKey, Holder>,
+    /// For a rescan: the parts that the reviews which it opens anew have had, by their ids.
+    reviewed_parts: HashMap<String, Vec<Part>>,
+    last_inherited: u32,
     entries: Vec<EntryRow>,
     settled: Vec<PaymentRow>,
     events: Vec<EventRow>,
@@ -152,6 +157,8 @@ impl Books {
                 "ledger {next} does not follow its ledger {last}"
             )));
         }
+        self.note_posting(&mut session, last.header.sequence)
+            .await?;
         if (run.iter()).any(|ledger| ledger.header.rulebook != before.rulebook) {
             self.doubt_the_beacon(&mut session).await?;
         }
@@ -210,6 +217,8 @@ impl<'a> Posting<'a> {
             books,
             refunded: Vec::new(),
             quarantine: Quarantine::load(books, session, &created).await?,
+            last_inherited: parts::last_inherited(session, &created).await?,
+            reviewed_parts: HashMap::new(),
             created: by_number(created),
             spent: by_number(spent),
             pending: HashMap::new(),
@@ -261,7 +270,7 @@ impl<'a> Posting<'a> {
     }
 
     /// `partial` is what the books had entered of the payment before. Only a rescan finds any.
-    fn enter(&mut self, applied: &Applied, partial: Vec<Movement>) {
+    fn enter(&mut self, applied: &Applied, partial: Vec<EntryRow>) {
         let (own, signers) = (self.confirm_own(applied), self.signers(applied));
         let payment = applied.payment.view();
         for Movement {
@@ -275,6 +284,14 @@ impl<'a> Posting<'a> {
             // An unknown spend may also have taken outputs that the books lack, so it is entered even if it seems to
             // change nothing. A rescan goes by that entry to tell that the books have its change.
             if amount == 0 && kind != EntryKind::UnknownSpend {
+                continue;
+            }
+            let earlier = (partial.iter()).find(|it| it.customer == customer && it.asset == asset);
+            // A rescan has added to the customer's credit in another asset. This one keeps its kind and its review.
+            if let Some(same) =
+                earlier.filter(|it| kind == EntryKind::Deposit && it.amount == amount)
+            {
+                self.entries.push(same.clone());
                 continue;
             }
             if kind == EntryKind::UnknownSpend {
@@ -318,10 +335,25 @@ impl<'a> Posting<'a> {
                 self.quarantine
                     .examine(self.books, &mut entry, outputs, own, announcement);
             }
-            if kind == EntryKind::UnknownSpend {
+            if kind == EntryKind::Deposit {
+                let parts = self.new_parts(&entry, applied, earlier.is_none());
+                if let Some(reviewed) = self.parts_of_review(&entry, &parts) {
+                    self.quarantine.divide_last(&reviewed);
+                }
+                for part in parts {
+                    let amount = part.units;
+                    self.report_entry(
+                        &EntryRow {
+                            amount,
+                            ..entry.clone()
+                        },
+                        part.seed,
+                    );
+                }
+            } else if kind == EntryKind::UnknownSpend {
                 self.remember(&entry, applied);
+                self.report_entry(&entry, None);
             }
-            self.report_by_address(&entry, applied, &partial);
             self.entries.push(entry);
         }
     }
@@ -382,7 +414,7 @@ impl<'a> Posting<'a> {
         own
     }
 
-    fn movements(&mut self, applied: &Applied, partial: &[Movement]) -> Vec<Movement> {
+    fn movements(&mut self, applied: &Applied, partial: &[EntryRow]) -> Vec<Movement> {
         let payment = applied.payment.view();
         let created = applied
             .outputs()
@@ -415,29 +447,6 @@ impl<'a> Posting<'a> {
             .collect()
     }
 
-    /// A payment to several addresses of one customer is reported once for each. Books that lack the later seeds see only the
-    /// first of them, and a rescan only the rest, and each must give the same events as books that see them all.
-    fn report_by_address(&mut self, entry: &EntryRow, applied: &Applied, partial: &[Movement]) {
-        let is_its = |customer: &str, asset| customer == entry.customer && asset == entry.asset;
-        let mut by_seed = BTreeMap::<u32, i128>::new();
-        for row in applied.outputs().filter_map(|it| self.created.get(&it)) {
-            if is_its(&row.customer, row.asset) {
-                *by_seed.entry(row.seed).or_default() += i128::from(row.amount);
-            }
-        }
-        let has_first = partial.iter().any(|it| is_its(&it.customer, it.asset));
-        if entry.kind == EntryKind::UnknownSpend || (!has_first && by_seed.len() < 2) {
-            return self.report_entry(entry, None);
-        }
-        for (place, (seed, amount)) in by_seed.into_iter().enumerate() {
-            let part = EntryRow {
-                amount,
-                ..entry.clone()
-            };
-            self.report_entry(&part, (has_first || place > 0).then_some(seed));
-        }
-    }
-
     /// `later_seed` is that of the address, if the entry is a part of a credit, and not its first.
     fn report_entry(&mut self, entry: &EntryRow, later_seed: Option<u32>) {
         let kind = match entry.kind {
@@ -451,7 +460,8 @@ impl<'a> Posting<'a> {
             | EntryKind::RefundSent
             | EntryKind::Exchange => return,
         };
-        let shown = entry.show(&self.books.assets, self.announcements.get(&entry.reference));
+        let mut shown = entry.show(&self.books.assets, self.announcements.get(&entry.reference));
+        shown.part = later_seed;
         if entry.kind == EntryKind::UnknownSpend {
             self.alarms.push(format!(
                 "At {}, ledger {} changed the balance of {} by {} {}, in the payment {}, which these books did not make.",

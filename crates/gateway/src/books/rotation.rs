@@ -24,6 +24,9 @@ struct SeedRow {
     seed: u32,
     #[sqlx(try_from = "Cell")]
     gateway_key: PublicKey,
+    /// 1 if version 0.1.0 may have used it: see `posting::parts`.
+    #[sqlx(try_from = "Cell")]
+    is_inherited: u8,
 }
 
 impl Books {
@@ -67,7 +70,8 @@ impl Books {
             if !path.exists() {
                 break;
             }
-            let gateway_key = read_seed(&path).await?.identity().public();
+            let keys = read_seed(&path).await?;
+            let gateway_key = keys.identity().public();
             if (self.seeds.all().iter()).any(|keys| keys.identity().public() == gateway_key) {
                 return Err(SetupError::file(
                     &path,
@@ -76,13 +80,16 @@ impl Books {
             }
             let detail = serde_json::json!({ "seed": seed, "gateway_key": gateway_key });
             self.audit("gateway", "adopted a seed", &detail).await?;
+            // By the seeds alone, so that any books which adopt it say the same.
+            let is_new = keys.is_stamped() || self.seeds.all().iter().any(|it| it.is_stamped());
+            let row = SeedRow {
+                seed,
+                gateway_key,
+                is_inherited: (!is_new).into(),
+            };
             let mut session = self.begin_change().await?;
             session
-                .upsert(
-                    "seeds",
-                    &[SeedRow { seed, gateway_key }],
-                    "ON CONFLICT DO NOTHING",
-                )
+                .upsert("seeds", &[row], "ON CONFLICT DO NOTHING")
                 .await?;
             session.commit().await?;
         }

@@ -367,6 +367,7 @@ impl EntryRow {
             reference: self.reference.clone(),
             refund_of: announcement.and_then(|row| row.refund_of.clone()),
             review: self.review.clone(),
+            part: None,
             may_be_remittance: (self.may_be_remittance != 0).then_some(true),
             details: particulars.details,
             ivms101: particulars.ivms101,

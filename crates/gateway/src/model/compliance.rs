@@ -71,7 +71,7 @@ pub struct Review {
     /// Why it had to wait.
     pub reason: String,
     /// It is a credit that restored books have held, and cash may have been paid out for it before. Look it up in your own
-    /// records, by its entry's `customer` and `cursor`.
+    /// records, by its entry's `customer`, `cursor` and `part`.
     pub found_again: bool,
     pub proposal: Proposal,
     /// The name of the token that asked for the payment. That token cannot allow it.

@@ -113,16 +113,15 @@ impl Payees {
             expires_ms: announcement.expires_ms,
             ledger: None,
         };
-        self.books.announce(&row).await?;
-        // Afterwards, so that the ledgers beyond it are posted with the announcement.
-        let ledger = self.books.progress().await?.ledger;
+        let moved = || {
+            ErrorCode::Declined.because(format!(
+                "{payee} has changed hands since that was first announced"
+            ))
+        };
         Ok(Acceptance {
             address: customer.address,
             beneficiary: known,
-            receipt: Some(
-                self.books
-                    .receipt_for(&row.reference, &row.customer, ledger),
-            ),
+            receipt: Some(self.books.accept(&row).await?.ok_or_else(moved)?),
         })
     }
 

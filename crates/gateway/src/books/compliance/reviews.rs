@@ -68,6 +68,18 @@ pub struct ReviewRow {
     #[sqlx(try_from = "Cell")]
     pub decided_ms: Option<u64>,
     pub note: Option<String>,
+    /// The `Part`s of a credit that is not told whole, in JSON.
+    pub parts: Option<String>,
+}
+
+/// So much of a credit as has events of its own: see `posting::parts`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Part {
+    /// That of its address, unless it is the first part.
+    pub seed: Option<u32>,
+    pub units: i128,
+    /// As the API shows it.
+    pub amount: String,
 }
 
 impl ReviewRow {
@@ -88,6 +100,7 @@ impl ReviewRow {
             decided_by: None,
             decided_ms: None,
             note: None,
+            parts: None,
         }
     }
 
@@ -109,6 +122,24 @@ impl ReviewRow {
         (self.decided_by, self.decided_ms, self.note) = (by.map(Into::into), Some(now_ms), note);
         // A payment's request goes to the gate once more, to be paid or to be refused for good.
         self.due_ms = (self.resends != 0).then_some(now_ms);
+    }
+
+    /// The review once for each part of its credit, with that part's amount.
+    fn show_parts(&self) -> database::Result<Vec<Review>> {
+        let Some(parts) = &self.parts else {
+            return Ok(vec![self.show()?]);
+        };
+        let show = |part: Part| {
+            let mut review = self.show()?;
+            review.proposal.subject["amount"] = json!(part.amount);
+            if let Some(seed) = part.seed {
+                review.proposal.subject["part"] = json!(seed);
+            }
+            review.proposal.amount = part.amount;
+            Ok(review)
+        };
+        let parts: Vec<Part> = serde_json::from_str(parts)?;
+        parts.into_iter().map(show).collect()
     }
 
     /// A remittance's entry is bare: see `books::particulars`.
@@ -155,7 +186,8 @@ impl Books {
         rows: &[&ReviewRow],
     ) -> database::Result<()> {
         let update = "ON CONFLICT (id) DO UPDATE SET state = excluded.state, reason = excluded.reason, due_ms = excluded.due_ms,
-            decided_by = excluded.decided_by, decided_ms = excluded.decided_ms, note = excluded.note, proposal = excluded.proposal";
+            decided_by = excluded.decided_by, decided_ms = excluded.decided_ms, note = excluded.note, proposal = excluded.proposal,
+            parts = excluded.parts";
         session.upsert("reviews", rows, update).await?;
         let (mut events, mut released) = (Vec::new(), Vec::new());
         for row in rows {
@@ -167,16 +199,21 @@ impl Books {
                 (ReviewState::Allowed, _) => "review.allowed",
                 (ReviewState::Refused, _) => "review.refused",
             };
-            let (review, time_ms) = (row.show()?, row.decided_ms.unwrap_or(row.opened_ms));
-            let subject = if (row.state, row.direction) == (ReviewState::Allowed, Direction::In) {
-                released.push(json!({ "review": row.id }));
+            let time_ms = row.decided_ms.unwrap_or(row.opened_ms);
+            if (row.state, row.direction) != (ReviewState::Allowed, Direction::In) {
+                let review = row.show()?;
+                events.extend(self.event(kind, &json!(review).to_string(), time_ms, review));
+                continue;
+            }
+            released.push(json!({ "review": row.id }));
+            for review in row.show_parts()? {
                 // A back end pays out cash on it, so it is the same event if restored books allow the credit again.
                 let entry = &review.proposal.subject;
-                json!([kind, entry["cursor"], entry["customer"]])
-            } else {
-                json!(review)
-            };
-            events.extend(self.event(kind, &subject.to_string(), time_ms, review));
+                let mut subject = vec![json!(kind)];
+                subject.extend(["cursor", "customer"].map(|name| entry[name].clone()));
+                subject.extend(entry.get("part").cloned());
+                events.extend(self.event(kind, &json!(subject).to_string(), time_ms, review));
+            }
         }
         let release =
             "UPDATE outputs SET review = NULL FROM given WHERE outputs.review = given.review";

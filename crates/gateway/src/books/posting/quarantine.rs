@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 
 use crate::books::Books;
 use crate::books::compliance::controls;
-use crate::books::compliance::reviews::{FOUND_AGAIN, ReviewRow, credit_review};
+use crate::books::compliance::reviews::{FOUND_AGAIN, Part, ReviewRow, credit_review};
 use crate::books::rows::{AnnouncementRow, EntryRow, OutputRow, PaymentRow};
 use crate::database::{DatabaseError, Result, Session};
 use crate::model::{Direction, EntryKind, PaymentKind, Proposal};
@@ -54,6 +54,14 @@ impl Quarantine {
     /// For a rescan, which finds credits again even if there is no alarm, and for a posting that raises one.
     pub fn distrust_all(&mut self, books: &Books) {
         (self.finds_again, self.is_in_doubt) = (books.policy.is_some(), true);
+    }
+
+    /// Allowing the review that was opened last will tell of each of `parts`.
+    pub fn divide_last(&mut self, parts: &[Part]) {
+        if let Some(review) = self.reviews.last_mut() {
+            review.parts =
+                Some(serde_json::to_string(parts).expect("a part has only strings for keys"));
+        }
     }
 
     /// The outputs must have been inserted.

@@ -10,9 +10,14 @@ use super::{AppliedLedger, customers_outputs, holders_of};
 use crate::announcement::{Accepted, REFERENCE_BYTES, Sought};
 use crate::books::Books;
 use crate::books::rows::*;
-use crate::database::Result;
+use crate::database::{Key, Result, Session};
 use crate::ivms101::{Ivms101, Person};
 use crate::model::PaymentKind;
+
+const ENTRY_REFERENCE: Key = Key {
+    table: "entries",
+    column: "reference",
+};
 
 /// A payment to customers that looks like a remittance, and of which the books have no announcement.
 pub struct Unannounced {
@@ -23,6 +28,9 @@ pub struct Unannounced {
 
 impl Books {
     /// Those of `run` that the books have yet to post. There are none unless the books may have lost something.
+    ///
+    /// No honest sender pays one reference twice, and the lost books took at most one such payment for the remittance. Which
+    /// one must not be the sender's choice, so only the first can be recalled.
     pub async fn unannounced(&self, run: &[AppliedLedger]) -> Result<Vec<Unannounced>> {
         let payments = run.iter().flat_map(|ledger| &ledger.payments);
         let alike = payments.filter(|it| it.payment.view().reference().len() == REFERENCE_BYTES);
@@ -34,9 +42,17 @@ impl Books {
         alike.retain(|applied| applied.ledger > posted);
         let mut session = self.database.read().await?;
         let references = (alike.iter()).map(|it| hex::encode(it.payment.view().reference()));
-        let (head, references) = ("SELECT reference", references.collect());
-        let known = session.query_by::<(String,)>(head, ANNOUNCEMENT_REFERENCE, references, "");
+        let (head, references) = ("SELECT reference", Vec::from_iter(references));
+        let known =
+            session.query_by::<(String,)>(head, ANNOUNCEMENT_REFERENCE, references.clone(), "");
         let known = HashSet::<_>::from_iter(known.await?);
+        let (head, tail) = (
+            "SELECT DISTINCT reference, counterparty",
+            "AND may_be_remittance = 1",
+        );
+        let paid =
+            session.query_by::<(String, Option<String>)>(head, ENTRY_REFERENCE, references, tail);
+        let mut paid = HashSet::<_>::from_iter(paid.await?);
         let outputs = customers_outputs(&mut session, &alike).await?;
         let mut found = Vec::new();
         for applied in alike {
@@ -52,6 +68,7 @@ impl Books {
             if let Some(payer) = payment.signers().next().map(Address)
                 && !credits.is_empty()
                 && !known.contains(&(hex::encode(&reference),))
+                && paid.insert((hex::encode(&reference), Some(payer.0.address())))
             {
                 let (ledger, place) = (applied.ledger, applied.place);
                 found.push(Unannounced {
@@ -68,8 +85,37 @@ impl Books {
         Ok(found)
     }
 
-    /// Shows that this firm accepted the announcement with that reference, for that customer, when its books were at
-    /// `ledger`. It is that number and a tag, and needs only the seed.
+    /// Before a posting reads any announcement. On PostgreSQL others are written meanwhile, and it may not see those.
+    pub(super) async fn note_posting(&self, session: &mut Session, last: u64) -> Result<()> {
+        if self.database.is_postgres() {
+            (session.execute("SELECT setval('posting', $1)", vec![last.into()])).await?;
+        }
+        Ok(())
+    }
+
+    /// Keeps an announcement, and returns its receipt. There is none if the same terms were accepted for another customer,
+    /// whose phone number has changed hands since.
+    pub async fn accept(&self, row: &AnnouncementRow) -> Result<Option<Hash>> {
+        self.announce(row).await?;
+        // Afterwards, so that all ledgers beyond it are posted with the announcement.
+        let mut session = self.database.read().await?;
+        let sql = format!(
+            "SELECT {}, (SELECT customer FROM announcements WHERE reference = $1) FROM progress",
+            session.either(
+                "GREATEST(ledger, (SELECT last_value FROM posting))",
+                "ledger"
+            )
+        );
+        let params = vec![row.reference.as_str().into()];
+        let (ledger, customer): (i64, Option<String>) = session.one(&sql, params).await?;
+        let receipt = self.receipt_for(&row.reference, &row.customer, ledger.unsigned_abs());
+        Ok(customer
+            .is_none_or(|it| it == row.customer)
+            .then_some(receipt))
+    }
+
+    /// Shows that this firm accepted the announcement with that reference, for that customer, when its books had begun
+    /// on no ledger beyond `ledger`. It is that number and a tag, and needs only the seed.
     pub fn receipt_for(&self, reference: &str, customer: &str, ledger: u64) -> Hash {
         let subject = format!("{reference} {customer} {ledger}");
         let mut receipt = self.keys.tag("announcement", subject.as_bytes());
@@ -90,7 +136,7 @@ impl Books {
         let accepted_at = u64::from_le_bytes(receipt.0.as_chunks().0[0]);
         let credit = credits
             .find(|(row, _)| self.receipt_for(&reference, &row.customer, accepted_at) == receipt)
-            .filter(|_| accepted_at < paid.sought.ledger);
+            .filter(|_| accepted_at < paid.sought.ledger && terms.payer == paid.sought.payer);
         let Some((output, address)) = credit.filter(|_| terms.reference(firm) == paid.reference)
         else {
             return Ok(false);

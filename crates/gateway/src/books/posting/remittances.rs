@@ -13,6 +13,9 @@ use crate::model::{EntryKind, PaymentKind};
 impl Posting<'_> {
     /// A credit is a remittance only if it is exactly what was announced, from the announced payer, and only once. A
     /// payee that signed beside the payer gave something in return, so what it got is the price of a trade.
+    ///
+    /// A gateway pays one output, beside those for the signers. Any other payment could have to wait as a bulk deposit, so
+    /// that a flood would decide its kind.
     pub(super) fn match_announcement(&mut self, entry: &mut EntryRow, applied: &Applied) {
         let Some(announced) = self.announcements.get_mut(&entry.reference) else {
             let length = applied.payment.view().reference().len();
@@ -28,9 +31,13 @@ impl Posting<'_> {
             row.is_some_and(|row| row.customer == entry.customer)
                 && payment.signers().skip(1).any(|key| key == output.owner)
         });
+        let given = payment
+            .outputs()
+            .filter(|it| !payment.lists_signer(&it.owner));
         let is_as_announced = announced.customer == entry.customer
             && payment.signers().next() == Some(announced.payer.0)
             && !is_price
+            && given.count() <= 1
             && announced.asset == entry.asset
             && i128::from(announced.amount) == entry.amount
             && entry.close_time_ms <= announced.expires_ms;

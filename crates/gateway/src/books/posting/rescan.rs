@@ -14,7 +14,7 @@ use serde_json::json;
 use trellis_ledger::{AssetId, GENESIS_CHUNK_OUTPUTS, Hash, Output, PublicKey};
 
 use super::freezes::save_freezes;
-use super::{Applied, AppliedLedger, Movement, Posting, customers_outputs, holders_of};
+use super::{Applied, AppliedLedger, Posting, customers_outputs, holders_of};
 use crate::books::freezes::note_all_known;
 use crate::books::rows::{EntryRow, Holder, OutputRow};
 use crate::books::{Books, doubts, lock_for_posting};
@@ -301,19 +301,8 @@ impl Books {
             let keys = Vec::from_iter(rows.map(|row| EntryKey::of(row, applied)));
             let partial =
                 entries_at(&mut session, &keys, "DELETE FROM entries", "RETURNING *").await?;
-            let partial = partial.into_iter().map(
-                |EntryRow {
-                     customer,
-                     asset,
-                     amount,
-                     ..
-                 }| Movement {
-                    customer,
-                    asset,
-                    amount,
-                },
-            );
-            posting.enter(applied, partial.collect());
+            posting.load_reviewed_parts(&mut session, &partial).await?;
+            posting.enter(applied, partial);
         }
         let unspent = rescan
             .missed

@@ -8,8 +8,18 @@ use super::*;
 impl Fixture {
     /// Returns ann's new address.
     pub(super) async fn change_seed(&self) -> PublicKey {
+        self.change_seed_to(key_file::generate_stamped()).await
+    }
+
+    /// To one that version 0.1.0 made.
+    pub(super) async fn change_to_unstamped_seed(&self) -> PublicKey {
+        let seed = [100 + self.books.seeds.newest() as u8; 32];
+        self.change_seed_to(SecretKey::from_seed(seed)).await
+    }
+
+    async fn change_seed_to(&self, seed: SecretKey) -> PublicKey {
         let next = self.books.seeds.file(self.books.seeds.newest() + 1);
-        key_file::write(&next, &key_file::generate()).unwrap();
+        key_file::write(&next, &seed).unwrap();
         self.books.adopt_seeds().await.unwrap();
         self.books.customer("ann").await.unwrap().unwrap().address.0
     }
