@@ -257,6 +257,7 @@ One file for each bug that was found in version 0.1.0 or since: how it showed, i
 | [113](bug-113-left-out-of-a-slow-ledger.md) | With ledgers 3 s apart, a payment that one leader leaves out takes over 5 s |
 | [114](bug-114-a-hole-in-a-pruned-volume.md) | A hole in a pruned volume was never fetched |
 | [117](bug-117-a-flood-made-a-deposit-of-a-remittance.md) | A flood decided whether a payment of several outputs was a remittance |
+| [118](bug-118-two-rescans-at-once.md) | Two rescans at once entered a payment's late part twice |
 
 ## Superseded
 

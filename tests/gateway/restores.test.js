@@ -168,8 +168,11 @@ describe("out-of-date books", { concurrency: true }, () => {
 
   // Restored books recall only a payment from beyond its receipt's ledger, and the posting that is under way has read its announcements.
   test("a receipt that is given during a posting counts for no payment of that posting", async () => {
-    const sender = new Firm(site, network, "north", sqliteFile(site, "announces"), { folder: "announces" });
-    const firm = new Firm(site, network, "east", await startPostgres(site, "posts-postgres"), { folder: "posts" });
+    // The other tests have used up the first site's ports.
+    const annex = await Site.open();
+    site.onClose(() => annex.close());
+    const sender = new Firm(annex, network, "north", sqliteFile(annex, "north"));
+    const firm = new Firm(annex, network, "east", await startPostgres(annex, "east-postgres"));
     await Promise.all([sender.setUp([firm]), firm.setUp([sender])]);
     const [address] = await Promise.all([firm.addCustomer("bea"), sender.addCustomer("ann", {}, { USD: "1" })]);
     const lock = (isGranted) => `FROM pg_locks WHERE relation = 'ledger_days'::regclass AND granted = ${isGranted} AND mode LIKE '%Exclusive%'`;

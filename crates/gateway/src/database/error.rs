@@ -29,6 +29,10 @@ pub enum DatabaseError {
         "deposits in ledger {0} wait to be credited, and none of `nodes` gives that ledger; list one that holds it"
     )]
     LedgerNeeded(u64),
+    #[error(
+        "another rescan has ended since this one began, so this one has changed nothing; run it again"
+    )]
+    OtherRescan,
 }
 
 impl From<MigrateError> for DatabaseError {

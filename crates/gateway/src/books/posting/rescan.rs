@@ -38,6 +38,8 @@ pub struct Rescan {
     after: u64,
     /// How many rescans the books owed when it began.
     owed: Option<u64>,
+    /// How many they had posted by then.
+    posted_before: u64,
     /// The last ledger that was read.
     ledger: u64,
     hash: Option<Hash>,
@@ -65,6 +67,7 @@ impl Rescan {
         Rescan {
             after: ledger,
             owed: None,
+            posted_before: 0,
             ledger,
             hash: None,
             missed: HashMap::new(),
@@ -81,9 +84,18 @@ impl Rescan {
 
     async fn begin(&mut self, session: &mut Session) -> Result<()> {
         if self.owed.is_none() {
+            let (posted,): (i64,) = session.one("SELECT rescans FROM progress", vec![]).await?;
+            self.posted_before = posted.unsigned_abs();
             self.owed = Some(doubts::read(session).await?.owed_rescans);
         }
         Ok(())
+    }
+
+    /// What it has found is no longer missing if another was posted meanwhile.
+    async fn count(&self, session: &mut Session) -> Result<()> {
+        let sql = "UPDATE progress SET rescans = rescans + 1 WHERE rescans = $1 RETURNING 1";
+        let counted = session.first(sql, vec![self.posted_before.into()]).await?;
+        counted.ok_or(DatabaseError::OtherRescan)
     }
 
     /// `outputs` are the customers' outputs in the payment's ledger, `signers` their keys that signed in it, and `entered` says whom the books have entries for, with an amount.
@@ -269,6 +281,7 @@ impl Books {
         } else if rescan.hash.is_none() || progress.hash != rescan.hash {
             return Err(not_the_same(rescan.ledger));
         }
+        rescan.count(&mut session).await?;
         self.reload_assets(&mut session).await?;
         let rows = |found: &HashMap<u64, OutputRow>| found.values().cloned().collect();
         let mut posting = Posting::new(

@@ -260,3 +260,45 @@ async fn a_rescan_leaves_alone_the_credit_to_which_it_adds_nothing() {
         "a final decision was undone"
     );
 }
+
+/// Both have read the ledgers before either writes. The late output is spent, so no row of it stands in the way.
+#[tokio::test]
+async fn two_rescans_at_once_credit_a_part_once() {
+    let mut story = Story::new(&[true]).await;
+    let ann = story.fixture.books.seeds.key(1, "ann").unwrap();
+    let spend = PaymentBuilder {
+        inputs: vec![11],
+        outputs: vec![output(ann.public(), USD, 50)],
+        ..Default::default()
+    };
+    let spend = spend.sign(&story.fixture.books.network, &[&ann]).unwrap();
+    let run = [story.paid.clone(), story.fixture.close(3, &[spend])];
+    story.restore(0).await;
+    let books = &story.fixture.books;
+    books.post(&run, None).await.unwrap();
+    std::fs::rename(story.fixture.path("safe-1"), books.seeds.file(1)).unwrap();
+    books.adopt_seeds().await.unwrap();
+    let rest = PaymentBuilder {
+        inputs: vec![12],
+        ..Default::default()
+    };
+    let rest = rest.sign(&books.network, &[&ann]).unwrap();
+    let last = story.fixture.close(4, &[rest]);
+    let books = &story.fixture.books;
+    books.post(std::slice::from_ref(&last), None).await.unwrap();
+
+    let mut rescans = [Rescan::after(1), Rescan::after(1)];
+    for rescan in &mut rescans {
+        for ledger in run.iter().chain([&last]) {
+            books.rescan(rescan, ledger.clone()).await.unwrap();
+        }
+    }
+    books.finish_rescan(&rescans[0]).await.unwrap().unwrap();
+    let second = books.finish_rescan(&rescans[1]).await;
+    let history = story.fixture.history("ann").await;
+    assert_eq!(
+        history,
+        ["Deposit 210", "UnknownSpend -150", "UnknownSpend -50"]
+    );
+    assert!(matches!(second, Err(DatabaseError::OtherRescan)));
+}
