@@ -217,7 +217,7 @@ impl<'a> Posting<'a> {
             books,
             refunded: Vec::new(),
             quarantine: Quarantine::load(books, session, &created).await?,
-            last_inherited: parts::last_inherited(session, &created).await?,
+            last_inherited: Posting::read_last_inherited(session, &created).await?,
             reviewed_parts: HashMap::new(),
             created: by_number(created),
             spent: by_number(spent),

@@ -14,17 +14,20 @@ use crate::books::compliance::reviews::{Part, REVIEW_ID, ReviewRow};
 use crate::books::rows::{EntryRow, OutputRow};
 use crate::database::{Result, Session};
 
-/// The number of the last inherited seed, as far as it matters for `created`.
-pub(super) async fn last_inherited(session: &mut Session, created: &[OutputRow]) -> Result<u32> {
-    if created.iter().all(|row| row.seed == 0) {
-        return Ok(0);
-    }
-    let sql = "SELECT COALESCE(MAX(seed), 0) FROM seeds WHERE is_inherited = 1";
-    let (seed,): (i64,) = session.one(sql, vec![]).await?;
-    Ok(seed as u32)
-}
-
 impl Posting<'_> {
+    /// The number of the last inherited seed, as far as it matters for `created`.
+    pub(super) async fn read_last_inherited(
+        session: &mut Session,
+        created: &[OutputRow],
+    ) -> Result<u32> {
+        if created.iter().all(|row| row.seed == 0) {
+            return Ok(0);
+        }
+        let sql = "SELECT COALESCE(MAX(seed), 0) FROM seeds WHERE is_inherited = 1";
+        let (seed,): (i64,) = session.one(sql, vec![]).await?;
+        Ok(seed as u32)
+    }
+
     /// The parts that this posting adds to the credit of a customer who did not sign. `is_first` says that the books had none.
     pub(super) fn new_parts(
         &self,
