@@ -1,6 +1,6 @@
 # Bug 103: after a blackout, new payments waited behind its backlog
 
-**Mended in the simulator and on small networks. At full size it is [not shown to be](#at-full-size-again).**
+**Mended in the simulator and on small networks. At full size the mended code has [passed one run of three](#at-full-size-again), none of them on a quiet machine.**
 
 **How it showed.** All 137 nodes of `meridian.toml` lost power for 25 s at 6,000 payments a second (`workloads/peak-blackout.toml`). The payments that fell due
 from 8 to 23 s after the start had a p99 of 27 s, and those of the next 20 s one of 6.3 s. The machine can confirm about 11,500 a second.
@@ -76,7 +76,7 @@ In the last row a single burst is six seconds of work, and is taken on before an
 
 ## At full size again
 
-These are all the runs of `peak-blackout.toml` since `eb416b00`, with a tenth of the wallets. **None passed.** Only the first had the machine to itself, and in the last three even the calm before the blackout was slow, so they say little.
+These are all the runs of `peak-blackout.toml` since `eb416b00`, with a tenth of the wallets. **Only the last passed, and narrowly.** Only the first had the machine to itself. In 412, 414 and 416 even the calm before the blackout was slow, so they say little.
 A profiler ran beside the third and all later ones, and a monitor of ours beside the second and third.
 
 | Build | Seed | Cores that other work took, mean | p99 when calm, s | From 8 to 23 s after the start | In the next 20 s | Refused from 8 to 23 s |
@@ -87,7 +87,8 @@ A profiler ran beside the third and all later ones, and a monitor of ours beside
 | The same but for the checker, with 4 cores kept for the clients | 412 | 5.2 | **92.9** | **21.0** | **21.7** | 9,160 |
 | With the mend below | 414 | 8.1 | 4.0 | **7.3** | **6.5** | 13 |
 | With the mend below | 416 | 7.0 | **7.1** | **7.1** | **23.3** | 389 |
-BLACKROWS
+| With the mend below | 418 | 5.6 | 1.8 | 4.7 | 4.0 | 61 |
+
 The traces show three causes.
 
 1. **The lab's own clients are late.** Some 200,000 of them retry on five threads, which need 3.5 cores and get 2 of a full machine. In 401 they sent 1% of all payments over 2 s late, and some 3.5 s late. In the 12 s with the
@@ -95,7 +96,7 @@ The traces show three causes.
    The draw is the same. We did not give the clients more threads, which would change the test.
 2. **Lanes had no window.** A node that has just started knows of no ledger that took anything from its lane. If one of the first slots is slow, its payments are late, and it may then have four in flight. In 402 the busiest
    lanes queued for up to 4 s, and refused new payments, which then waited behind the backlog.
-3. **The backlog's quota overshoots.** In every run that we traced, 20 to 40 s after the start, most nodes found an overload and ledgers stalled for about 3 s. The late clients' retries come in waves, so the quota goes on growing while it
+3. **The backlog's quota overshoots.** In 401, 402, 414 and 416, 20 to 45 s after the start, most nodes found an overload and ledgers stalled for about 3 s. The late clients' retries come in waves, so the quota goes on growing while it
    is not used in full, until it lets a whole wave in. That is our reading of the counts by the second. We tried no mend, since we had no quiet machine on which to judge one.
 
 **The mend** is for the second. For 15 s after a start in a long stall, a busy node widens its lane's window by twice what it takes on, as it does for [handoffs](bug-79-floods-and-forgeries.md#why-the-runs-at-full-size-still-failed).

@@ -194,8 +194,8 @@ so a few more decide a run. The disk's writes took 0.2 ms but for a few seconds,
 **The cost.** Another firm's valid payments can widen the window of a packer that is both busy and on a thin link, as far as that firm's rate limit goes. A laggard that is over 256 ledgers behind and overruns its limit has
 under two reminders a second answered for 4 s. No format changed.
 
-**The runs.** These are all that were made, on `meridian.toml` at 6,000 payments a second, with a tenth of the wallets and 0.45 of the length. Only the first had the machine to itself. Other work does more harm than its cores suggest, since the
-scheduler gives each other session as much weight as the whole lab. A monitor of ours ran beside the second and third, and a profiler beside the third and all later ones.
+**The runs.** These are all that were made, on `meridian.toml` at 6,000 payments a second, with a tenth of the wallets and 0.45 of the length. Only the first had the machine to itself, and the count of other work leaves out other runs of the lab. Such work probably does more harm than its cores suggest, since the
+scheduler gives each other terminal as much weight as the whole lab. A monitor of ours ran beside the second and third, and a profiler beside the third and all later ones.
 
 | Build | Seed | Cores that other work took, mean | p99 by phase, s |
 | --- | --- | --- | --- |
@@ -205,7 +205,8 @@ scheduler gives each other session as much weight as the whole lab. A monitor of
 | With the first mend | 411 | 4.6 | 3.5, 1.7, 4.9, **8.2** |
 | With the first three | 413 | 6.3 | 2.6, 2.4, 3.9, 4.7 |
 | With all four | 415 | 5.4 | 2.8, 4.2, 2.2, 2.7 |
-LIARSROWS
+| With all four | 417 | 3.3 | 1.8, 1.6, 2.8, 4.1 |
+
 The first phase of 401 and 402 is not explained. Other work took 3 and 8 cores as it began, and many rounds failed. None of these mends is aimed at it.
 
 **What is left in them.** The first bad signatures of a lane still spoil the groups that are under way, and a flood's first seconds still get their relays. Either can stall ledgers for 2 or 3 s, and every lane's window then
