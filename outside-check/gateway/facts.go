@@ -26,6 +26,7 @@ type reply struct {
 	KeyPrefix                                                  string `json:"key_prefix"`
 	InSync                                                     bool   `json:"in_sync"`
 	CloseTime                                                  int64  `json:"close_time_ms"`
+	Created                                                    int64  `json:"created_ms"`
 	Payments                                                   int    `json:"pending_payments"`
 	Deposits                                                   int    `json:"pending_deposits"`
 	Webhooks                                                   int    `json:"pending_webhooks"`

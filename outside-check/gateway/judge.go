@@ -235,6 +235,20 @@ func (t *trial) webhooks() {
 	}
 }
 
+// signedAt is when the gateway says that it made the payment, which after retries may be a day later than the first request.
+// Its word counts only between that request and the payment's ledger.
+func (w *wish) signedAt() record.Micros {
+	for _, calls := range w.keys {
+		for _, c := range calls {
+			at := record.Micros(c.got.Created * 1000)
+			if len(w.paid) == 1 && c.got.OnLedger == w.paid[0].id && w.first.Began < at && at < w.paid[0].at+slack {
+				return at
+			}
+		}
+	}
+	return w.first.Began
+}
+
 func (t *trial) blocks() {
 	from, until, limited, spent := map[string]record.Micros{}, map[string]record.Micros{}, map[string]bool{}, map[string]int64{}
 	for _, c := range t.calls {
@@ -254,7 +268,7 @@ func (t *trial) blocks() {
 		if isBlocked(w.owner, w.first.Began) || isBlocked(w.first.sent.To, w.first.Began) {
 			t.Require("blocks", len(w.paid) == 0, "paid during a block: %v", w.first)
 		}
-		if day := fmt.Sprint(w.owner, w.first.Began/86_400_000_000); limited[w.owner] && w.asset == "USD" {
+		if day := fmt.Sprint(w.owner, w.signedAt()/86_400_000_000); limited[w.owner] && w.asset == "USD" {
 			spent[day] += w.amount * int64(len(w.paid))
 			t.Require("limits", spent[day] <= dailyLimit, "%s paid %d in a day", w.owner, spent[day])
 		}
