@@ -5,9 +5,89 @@ and a checker in Go, written from the documents, `--help` and `/openapi.json`. T
 `trellis-lab node` that takes faults on standard input, which `docs/lab.md` now describes.
 [PROMISES.md](../outside-check/PROMISES.md) lists the promises, and those that it cannot see.
 
-## A verdict for every promise, 2 January 2027
+## A verdict for every promise, 3 January 2027
 
-Before the bugs of 0.1.0 were mended, the 69 promises that the brief and the documents then made were listed, each with an id. This is how they are kept now, by someone who wrote none of
+Before the bugs of 0.1.0 were mended, the 69 promises that the brief and the documents then made were listed, each with an id. This is how the programs of `bba411b8` keep them, as checked by someone who wrote none of
+their code. **Sixty-two held, as far as the table says that they were tried, and seven are broken:** S16, S27, L2, L3, L4, L17 and L19.
+Within the safety margin, no run forked, lost a confirmed payment, spent an output twice or gave a wrong final answer. Nothing that was changed after `bba411b8` has been checked here.
+
+| Check | Seed | Size | Verdict |
+| --- | --- | --- | --- |
+| An outsider's harness, with 96 scenarios on 8 or 10 nodes | 60317 | 1,250,470 payments applied, 4,479,779 answers checked | 88 held, 6 did not, and 2 go beyond the margin |
+| Repeats of the scenario of A below | 710011 to 710013 | 3 runs | 2 held |
+| The outside check on `small` | 830803201 | 114,728 payments | All 33 held |
+| `-mishaps` | 3595062262, 60317 | 44,322 and 45,597 payments | All 30 held in both |
+| Through the gateway | 1412913420, 60317 | 12,323 and 14,957 payments | All 16 held in both, the first once a mistake of the judge was mended, as is said below |
+| [The trials](../outside-check/PROMISES.md#checked-by-the-trials), with `-sdk` | | 36 | All held |
+| The trials that need `-timed` | | 11 | 10 held, and **`upgrade` broke** |
+
+All ran on six cores of a shared machine, whose load was 45 to 330 on 32 cores. So a timed promise that held did so on a busy machine, and one that broke narrowly might hold on a calm one.
+
+| Ids | What they promise | Verdict on `bba411b8` |
+| --- | --- | --- |
+| S1, S2 | No fork, and a confirmed payment lasts | Held in all runs within the margin, and in every trial |
+| S3 | A confirmed payment reaches every node | Held, also in the state of bug 114 (B below) |
+| S4, S5 | An output is spent once, and the second spend is refused | Held, also for 720 pairs of rivals across cuts |
+| S6, S7, S8 | Ledgers are a chain, no node goes backward, and reads are true | Held |
+| S9, S10, S11 | No confirmation without a quorum. Final answers stand, and their reasons are true | Held |
+| S12, S13, S14 | Only owners spend, money is conserved, and the bytes are the protocol's | Held, also beside a hostile colleague, and for the outcomes that 63,495 values named |
+| S15, S25 | A spoiled copy changes nothing. Each payment of a submission gets one line | Held, for 10,683 spoiled copies |
+| S16, S27 | An honest node never contradicts itself, and notices votes that it has lost | **Broken: what is left of bug 5.** From an image with its vote mark, while its only witness was not heard, a node contradicted itself. Backups of the data folder, rotten journals, and images among peers that answer were all noticed |
+| S17 | A confirmed payment has a receipt, and nothing else has | Held for 2,274 receipts, and against two retired keys of four. What is left of bug 38 was not tried |
+| S18, S19 | No unsafe edit takes effect. Edits need their keys, and work once | Held. What a firm is owed was not tested |
+| S20, S26 | Damaged data is never served. Clocks and watchers move nothing | Held, also with sectors that cannot be read |
+| S21 | A node stops at a fork, and refuses another's folder | Held. After a fork beyond the margin, the nodes of both sides stopped |
+| S22 | A restart loses nothing, and nobody crosses it unawares | Held for four unproved restarts, a proved one, a half-installed one, and a lost disk after one. What is left of bug 39 was not tried |
+| S23 | Pruning loses nothing, and an archive is enough | Held, also with archives that were missing, full or rotten. Slow archives and S3 were not tried |
+| S24 | Confirmed money can be spent anywhere | Held |
+| L1 | Five seconds, at 6,000 a second on 130 validators | Held at that rate on ten nodes (slowest 0.8 s, load 45 and 86). **Not tested on 130 validators** |
+| L2 | The same while nodes crash, lag or lie | **Broken by A,** when a needed node silently loses two links. It held under crashes and all four lies, behind relays that were already in use (slowest 3.3 s), and at 6,000 a second beside a flood and bad signatures (1.2 s, load 80). With ledgers 3 s apart it held under crashes and one lying firm (4.7 s). Two lying leaders in a row (bug 111), a leader that aims at a payment (113) and a flood of 30 MB a second (79) were not tried |
+| L3 | The same after a stall or a blackout | **Broken after a shortage of bandwidth: bug 80.** Of 6,990 payments that fell due 8 to 15 s afterwards, 201 took over 5 s, and the slowest 7.0 s (one run, load 130). After blackouts it held, also at 6,000 a second (slowest 1.4 s). A stall at that rate was not tried |
+| L4 | An honest quorum always goes on | **Broken: bug 46,** in two scenarios in which a validator with amnesia is needed. Those that end such a stall by the override count under L10. It held beside a silent relay and withheld seals |
+| L5, L6 | Every payment gets a final answer, and none is lost from its lane | Held, also for 3,114 that were sent once |
+| L7, L8 | A node resyncs fast, and verifies what it fetches | Held beside a liar, and behind 400 kbit/s of which the ledgers took two fifths, also without links to two peers. After 1,357 ledgers and 2 million payments, a validator voted and had all in 3.4 s, and with an empty disk in 2.1 s. The hour's 20 million were not run. A link that shrinks and sixteen validators (bug 47) were not tried |
+| L9 | It does not slow the others | Held, also with ledgers 3 s apart (slowest 4.3 s) |
+| L10 | A node with a lost, old or damaged disk recovers by itself | Held: each voted again, and each override that a node named ended its stall |
+| L11, L16, L21 | A cut-off node says so, answers reads, and keeps its payments | Held for 105 requests (longest 1.4 s), and at a node that had long been running for 60 ms at a time, 1.7 s apart. The other cases of bug 83 were not tried |
+| L12 | An overload is refused and shared | Held. No client was held over 3.0 s (load 85) |
+| L13 | Nothing crashes a node | Held. Of a liar's 46 MB of junk, a node stored no more than that firm's share |
+| L14 | Safe edits and motions take effect | Held |
+| L15 | An idle network rests, and wakes at once | Held, also with a firm down |
+| L17 | Nodes are upgraded one by one, and an old program stops rather than fork | **Broken: bug 89.** A new node does not link with 0.1.0. An upgrade of all together held, and so did the old program's stop |
+| L18 | Tokens, origins, rates and errors | Held. Of the bounds, only that on a body was tried |
+| L19 | Closes do not stall | **Broken by A,** with ledgers 3 s apart: no client saw a new ledger for 6.4 s. The gaps are now measured wherever payments are timed, and no other passed 5 s |
+| L20, L22 | Each firm's own quorum set governs its nodes, and only members link | Held |
+| W1, W2 | A wallet pays once for a key, and comes to a true answer | Held for 7 orders of `trellis wallet`, and 60 of the SDK |
+| W3, W4 | It accepts only what seals prove, and signs only for its own choice | Held for `trellis wallet` and the SDK. The SDK's rulebooks and joint addresses were not tried, nor a browser |
+| G1, G2, G4, G6 | A key pays once, a deposit is credited once, a remittance is whole, and answers are final | Held, also beside lying desks, senders and payees |
+| G3, G9 | A gateway believes only seals, and takes on nothing in a stall | Held |
+| G5, G7 | Webhooks come, and the books equal the ledger | Held. `partner-recall`, which broke on `e8b0914a`, now holds. What is left of bugs 26 and 29 was not tried |
+| G8, G12 | Restored books stop paying, and held money stays | Held for a dump, images with and without a beacon, and empty books. What is left of bug 24 was not tried |
+| G10 | Scopes, partners and privacy | Held, also against 483 spoiled messages |
+| G11, G13, G14, G15 | The gate, refunds, the audit log, and seeds, freezes and IVMS101 | Held, and daily limits did so across midnight too |
+| G16 | Floods hold up no customer | Held for strangers and dust (p99 297 ms, and 242 in peace, load 110), and for a partner's flood (453 and 315 ms, load 77) |
+
+Beyond the margin, a quorum that is put back from images forks, and so does a network whose disks are all put back and then overridden, as the documents say.
+
+**What was new.** None of it moved money wrongly.
+
+- **A: finding a relay can take over 5 s at the network's own pace too.** Two firms of seven were down, and under load a third silently lost its links to two of the other four. One slot then took 4 to 5.5 s. In four runs, at a load of about 90,
+  the slowest payment took 5.3, 6.0, 4.9 and 4.4 s, and 7, 27, 0 and 0 of about 780 took over 5 s. With ledgers 3 s apart, 51 of 816 did, and the slowest took 7.9 s.
+  [Bug 111](bug-111-slow-ledgers-and-failing-firms.md) names this fault only for spaced ledgers. The earlier checks began to time payments 8 s after such a cut, so nothing shows that it has got worse.
+- **B: the mend of bug 114 holds on real processes.** The seed that first showed it, 3595062262, now holds. But its three faults fell on different nodes this time, so that shows little. A new scenario restores a node from its archive,
+  has it fetch the pruned ledgers again, gives it an empty archive that it refuses, and flips three bits in those ledgers' index. On `e8b0914a` the node did not serve ledger 22 for a minute. On `bba411b8` it served all.
+
+**What was changed in the checks.** No bound was raised.
+
+- The harness was adapted afresh from its form for 0.1.0, so it lacks some of the earlier 110 scenarios: slow archives, a deleted log, damaged labels, a lost index, an early motion, a link that shrinks, and the peak on two cores.
+  It reads a value's outcome and requires the right one, reads `MoreApprovals`, gives `--restarts-in` after a restart, and allows `unknown` of a node while a scenario has turned its indexes off.
+  The fork beside a survivor now puts the vote marks back too. Ten scenarios are new to that form, and so is the measure of gaps between ledgers.
+- The first run through the gateway crossed midnight in UTC, and its judge said that `limits` broke. It counted a payment on the day of the first request, though two were signed on a retry after midnight.
+  By the day of signing, that customer paid 446.35 and 455.05 of its 500. The judge now takes the gateway's `created_ms` if that lies between the first request and the payment's ledger, which changes nothing within one day. The same record then held.
+
+## The verdicts on `e8b0914a`
+
+This is how the programs of that commit kept the same 69 promises on 2 January, as checked by someone who wrote none of
 the programs' code, and who read the gateway's in order to lie to it as a partner. **Sixty-three held, as far as the table says that they were tried, and six are broken:** S3, S16, S27, L3, L4 and L17.
 Within the safety margin, no run forked, lost a confirmed payment, spent an output twice or gave a wrong final answer.
 
