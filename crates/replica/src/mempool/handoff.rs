@@ -91,7 +91,7 @@ impl Mempool {
         let Some(packer) = self.packer(cx).filter(|_| !is_stalled) else {
             return self.do_without_packer(cx);
         };
-        for group in self.take_queued(u64::MAX) {
+        for group in self.take_queued(u64::MAX, u64::MAX) {
             for (checked, payment) in &group {
                 self.packers.handed_bytes = self
                     .packers
@@ -132,7 +132,7 @@ impl Mempool {
     /// Sets aside the queued payments that we promised to keep, and turns the rest away.
     fn do_without_packer(&mut self, cx: &mut Context) {
         let mut given_up = Vec::new();
-        for (checked, _) in self.take_queued(u64::MAX).into_iter().flatten() {
+        for (checked, _) in self.take_queued(u64::MAX, u64::MAX).into_iter().flatten() {
             let id = checked.id();
             if self.pending.is_kept(&id) {
                 self.pending.move_to(cx, &id, Location::Aside);

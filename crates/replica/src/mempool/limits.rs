@@ -35,6 +35,12 @@ pub(super) const PACING_GAIN: u64 = 2;
 /// It then cuts no more than this much time's worth at once.
 pub(super) const PACING_BURST_MS: u64 = 100;
 
+/// The signatures that a firm's lanes together may give their peers to check, before those have shown that they keep up.
+/// No one lane may give over half.
+pub(super) const FIRST_SIGNATURES: u64 = 6_000;
+/// While that makes payments late, a lane takes on no more than this many times what it may send at once.
+pub(super) const QUEUED_ALLOWANCES: u64 = 4;
+
 // Pending payments.
 
 /// How many rejections and expiries are remembered for clients that ask by id.

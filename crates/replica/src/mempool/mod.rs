@@ -8,6 +8,7 @@ mod limits;
 mod own_lane;
 mod pending;
 mod settling;
+mod slow_start;
 #[cfg(test)]
 mod tests;
 mod trace;
@@ -21,6 +22,7 @@ use self::handoff::Packers;
 use self::limits::LOST_MS;
 use self::own_lane::Lane;
 use self::pending::{Location, Pending};
+use self::slow_start::SlowStart;
 use self::window::Window;
 use crate::context::{Context, View};
 use crate::{Answer, Halt, TryLater};
@@ -32,6 +34,9 @@ pub(crate) struct Mempool {
     pending: Pending,
     lane: Lane,
     window: Window,
+    slow_start: SlowStart,
+    /// The most bytes that should be pending, while a burst that is kept back makes payments late.
+    most_behind_burst: Option<u64>,
     packers: Packers,
     /// Since when no pending payment has had an answer.
     last_settled_ms: u64,
@@ -105,7 +110,7 @@ impl Mempool {
 
     /// The most bytes that should be pending, if payments have been coming faster than they get into ledgers.
     pub fn most_pending(&self) -> Option<u64> {
-        self.window.most_pending()
+        self.window.most_pending().or(self.most_behind_burst)
     }
 
     /// Whether we have a use for more ledgers, to show that a payment was lost.

@@ -11,9 +11,11 @@ use trellis_ledger::{Batch, Checked, Hash, MAX_BATCH_BYTES, Payment};
 use super::Mempool;
 use super::limits::{
     EARLY_CUT_MS, GATHER_MS, HURRIED_CUT_MS, LARGE_CUTS_PER_SLOT, LONG_LEDGER_MS,
-    PACED_CUTS_PER_SECOND, PACING_BURST_MS, SHORT_LEDGER_CUT_MS, SMALL_BATCH_BYTES,
+    PACED_CUTS_PER_SECOND, PACING_BURST_MS, QUEUED_ALLOWANCES, SHORT_LEDGER_CUT_MS,
+    SMALL_BATCH_BYTES,
 };
 use super::pending::Location;
+use super::slow_start::first_allowance;
 use crate::context::{Context, View};
 use crate::peers::NEAR_MS;
 use crate::progress::Forecast;
@@ -39,6 +41,8 @@ pub(super) struct Lane {
     last_number: u64,
     /// While the lane is paced, when its last batches will have been paid for.
     paid_until_ms: u64,
+    /// Slow start has kept payments back before any was late, and the queue has not been empty since.
+    holds_burst: bool,
 }
 
 impl Lane {
@@ -98,6 +102,7 @@ impl Mempool {
         is_stalled: bool,
         forecast: impl FnOnce(&View) -> Forecast,
     ) -> Vec<Cut> {
+        self.step_slow_start(cx);
         if self.is_cut_due(cx, forecast) {
             if self.has_lane(cx) {
                 return self.cut(cx);
@@ -107,14 +112,35 @@ impl Mempool {
         Vec::new()
     }
 
+    /// A burst makes payments late by itself, with no sign of thin links. So the window does not close on it. But the lane takes
+    /// on no more than it can soon send.
+    fn step_slow_start(&mut self, view: &View) {
+        self.slow_start.step(view, self.window.patience_ms());
+        let is_late = self.window.is_late(view.now);
+        self.lane.holds_burst = !self.lane.queue.is_empty()
+            && (self.lane.holds_burst || !is_late && self.room_for_signatures(view) == 0);
+        let signature_bytes = (self.lane.holds_burst).then(|| self.pending.bytes_per_signature());
+        let floor = signature_bytes.unwrap_or(0) * first_allowance(view) / 2;
+        self.window.set_floor(floor);
+        let most = |bytes| QUEUED_ALLOWANCES * self.slow_start.allowance(view) * bytes;
+        self.most_behind_burst = signature_bytes.filter(|_| is_late).map(most);
+    }
+
     /// The bytes that the window has room for. A watcher's handoffs are bounded by its packer's.
     fn room(&self, view: &View) -> u64 {
         (self.window.most_in_flight(view.now)).saturating_sub(self.pending.in_flight_bytes())
     }
 
+    fn room_for_signatures(&self, view: &View) -> u64 {
+        (self.slow_start).room(view, self.pending.in_flight_signatures())
+    }
+
     fn is_cut_due(&self, cx: &mut Context, forecast: impl FnOnce(&View) -> Forecast) -> bool {
         let lane = &self.lane;
         if lane.queue.is_empty() || self.room(cx) == 0 {
+            return false;
+        }
+        if self.has_lane(cx) && self.room_for_signatures(cx) == 0 {
             return false;
         }
         let is_full = lane.bytes >= cx.config.tuning.cut_bytes;
@@ -140,11 +166,15 @@ impl Mempool {
         (cx.disk_shares()).may_send_ms(cx, least.min(self.lane.bytes as u64))
     }
 
-    /// Takes `room` bytes from the queue, and the rest of a payment, in groups that each fit a batch. It leaves out any
+    /// Takes `room` bytes from the queue, or that many `signatures`, and the rest of a payment, in groups that each fit a batch. It leaves out any
     /// that were answered meanwhile.
-    pub(super) fn take_queued(&mut self, mut room: u64) -> Vec<Vec<(Checked, Payment)>> {
+    pub(super) fn take_queued(
+        &mut self,
+        mut room: u64,
+        mut signatures: u64,
+    ) -> Vec<Vec<(Checked, Payment)>> {
         let (mut groups, mut bytes) = (Vec::<Vec<_>>::new(), usize::MAX);
-        while room > 0
+        while room.min(signatures) > 0
             && let Some((_, (id, size))) = self.lane.queue.pop_first()
         {
             self.lane.bytes -= size;
@@ -152,6 +182,7 @@ impl Mempool {
                 continue;
             };
             room = room.saturating_sub(size as u64);
+            signatures = signatures.saturating_sub(entry.signatures());
             bytes = bytes.saturating_add(size);
             if bytes > MAX_BATCH_BYTES {
                 groups.push(Vec::new());
@@ -174,7 +205,8 @@ impl Mempool {
         let burst = rate.map_or(u64::MAX, |rate| rate * PACING_BURST_MS / 1_000 + 1);
         let queued = self.lane.bytes;
         let room = self.room(cx).min(cx.disk_shares().own_room(cx).max(1));
-        let groups = self.take_queued(room.min(burst)).into_iter();
+        let signatures = self.room_for_signatures(cx);
+        let groups = self.take_queued(room.min(burst), signatures).into_iter();
         if let Some(rate) = rate {
             let takes_ms = (queued - self.lane.bytes) as u64 * 1_000 / rate;
             self.lane.paid_until_ms = now_ms + takes_ms.min(PACING_BURST_MS);

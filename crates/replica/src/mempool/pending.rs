@@ -48,6 +48,17 @@ pub(super) struct Entry {
 }
 
 impl Entry {
+    pub fn signatures(&self) -> u64 {
+        self.payment.view().signatures().len() as u64
+    }
+
+    fn in_flight_signatures(&self) -> u64 {
+        match self.location {
+            Location::Batch(_) => self.signatures(),
+            _ => 0,
+        }
+    }
+
     fn in_flight_bytes(&self) -> u64 {
         match self.location {
             Location::Batch(_) => self.payment.bytes().len() as u64,
@@ -63,8 +74,10 @@ pub(super) struct Pending {
     /// Their inputs. With one payment for each, nobody can fill our lane with rivals that cost them nothing.
     inputs: HashMap<u64, Hash>,
     bytes: u64,
+    signatures: u64,
     /// Of those that are in our batches.
     in_flight_bytes: u64,
+    in_flight_signatures: u64,
     /// The payments that we lately rejected or found expired, and their order from the oldest.
     refusals: BTreeMap<Hash, Answer>,
     refusal_order: VecDeque<Hash>,
@@ -79,8 +92,16 @@ impl Pending {
         self.bytes
     }
 
+    pub fn bytes_per_signature(&self) -> u64 {
+        self.bytes / self.signatures.max(1)
+    }
+
     pub fn in_flight_bytes(&self) -> u64 {
         self.in_flight_bytes
+    }
+
+    pub fn in_flight_signatures(&self) -> u64 {
+        self.in_flight_signatures
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (&Hash, &Entry)> {
@@ -126,6 +147,7 @@ impl Pending {
             first_left_ms: None,
             is_kept: false,
         };
+        self.signatures += entry.signatures();
         self.entries.insert(id, entry);
     }
 
@@ -183,8 +205,10 @@ impl Pending {
     pub fn move_to(&mut self, view: &View, id: &Hash, location: Location) {
         if let Some(entry) = self.entries.get_mut(id) {
             self.in_flight_bytes -= entry.in_flight_bytes();
+            self.in_flight_signatures -= entry.in_flight_signatures();
             entry.location = location;
             self.in_flight_bytes += entry.in_flight_bytes();
+            self.in_flight_signatures += entry.in_flight_signatures();
             entry.moved_at = view.tip();
             entry.moved_ms = view.now.steady_ms;
             if let Location::Batch(_) | Location::HandedTo(_) = location {
@@ -200,7 +224,9 @@ impl Pending {
                 self.inputs.remove(&input);
             }
             self.bytes -= entry.payment.bytes().len() as u64;
+            self.signatures -= entry.signatures();
             self.in_flight_bytes -= entry.in_flight_bytes();
+            self.in_flight_signatures -= entry.in_flight_signatures();
         }
         if matches!(answer, Answer::Rejected(_) | Answer::Expired)
             && self.refusals.insert(*id, answer).is_none()

@@ -41,6 +41,7 @@ impl Mempool {
         self.pending.note_spends(ledger);
         let (mut settlement, doubtful, backlog) = self.review_pending(cx, is_crowded, pace);
         self.window.on_ledger(cx.now, backlog, pace);
+        self.slow_start.on_ledger(cx, backlog.confirmed_signatures);
         let (chain, now, mut failed_packers) = (cx.chain, cx.now, BTreeSet::new());
         for Doubtful {
             mut checked,

@@ -23,6 +23,7 @@ use crate::progress::Pace;
 pub(super) struct Backlog {
     /// Of those that the ledger confirmed.
     pub confirmed_bytes: u64,
+    pub confirmed_signatures: u64,
     /// Of the others, and when we took on the oldest.
     pub bytes: u64,
     pub oldest_ms: Option<u64>,
@@ -33,6 +34,7 @@ impl Backlog {
         let bytes = entry.payment.bytes().len() as u64;
         if matches!(entry.spent_by, Some(Spender::Itself { .. })) {
             self.confirmed_bytes += bytes;
+            self.confirmed_signatures += entry.signatures();
         } else {
             self.bytes += bytes;
             self.oldest_ms = Some(self.oldest_ms.unwrap_or(u64::MAX).min(entry.taken_ms));
@@ -45,6 +47,7 @@ pub(super) struct Window {
     /// When each of the last ledgers closed, and what it confirmed. Of the first, only the time counts.
     ledgers: VecDeque<(u64, u64)>,
     bytes: u64,
+    floor_bytes: u64,
     /// A payment that has been pending for longer than this is late. It is unknown until the first ledger.
     patience_ms: Option<u64>,
     oldest_ms: Option<u64>,
@@ -72,7 +75,7 @@ impl Window {
         }
         let confirmed: u64 = self.ledgers.iter().skip(1).map(|(_, bytes)| bytes).sum();
         let over_ms = patience_ms.max(now_ms - self.ledgers[0].0);
-        self.bytes = MIN_WINDOW_BYTES + confirmed * patience_ms / over_ms;
+        self.bytes = MIN_WINDOW_BYTES + (confirmed * patience_ms / over_ms).max(self.floor_bytes);
         (self.patience_ms, self.oldest_ms) = (Some(patience_ms), backlog.oldest_ms);
 
         // This is CoDel's way to tell a queue that stands from a burst that is draining.
@@ -84,7 +87,17 @@ impl Window {
         self.is_congested = self.least.is_some_and(is_congested);
     }
 
-    fn is_late(&self, now: Now) -> bool {
+    /// The time that a payment should need at most.
+    pub fn patience_ms(&self) -> u64 {
+        self.patience_ms.unwrap_or(QUEUE_MS)
+    }
+
+    /// The window stays at least this wide, until it is set anew.
+    pub fn set_floor(&mut self, bytes: u64) {
+        self.floor_bytes = bytes;
+    }
+
+    pub fn is_late(&self, now: Now) -> bool {
         let times = self.oldest_ms.zip(self.patience_ms);
         times.is_some_and(|(oldest_ms, patience_ms)| now.steady_ms > oldest_ms + patience_ms)
     }
@@ -134,6 +147,7 @@ mod tests {
             confirmed_bytes: 1_000,
             bytes,
             oldest_ms: Some(now_ms - waited_ms),
+            ..Backlog::default()
         };
         window.on_ledger(at(now_ms), backlog, PACE);
     }

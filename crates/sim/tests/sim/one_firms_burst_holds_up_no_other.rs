@@ -1,0 +1,179 @@
+//! A burst is taken on before any queue can show it. The other firms' payments must not wait behind it.
+
+use trellis_ledger::Charter;
+use trellis_sim::network::Network;
+use trellis_sim::{Aftermath, Fault, Graph, Hardware, Load, Plan, World, spend_spare_output};
+
+use crate::stage::crash;
+
+const MOST_MS: u64 = 5_000;
+const BURST: usize = 18_000;
+const BURSTS: usize = 3;
+/// Two firms of the top tier, by their validators.
+const FIRM_OF_THREE: usize = 1;
+const FIRM_OF_ONE: usize = 3;
+/// The other firms' payments a second, and the outputs that are kept for them.
+const RATE: u64 = 700;
+const KEPT: usize = 60 * RATE as usize;
+
+struct Run {
+    world: World,
+    /// The nodes of the firm that bursts.
+    firm: Vec<usize>,
+    others: Load,
+}
+
+fn start(firm: usize) -> Run {
+    start_with(firm, 0)
+}
+
+/// `small.toml`, after the other firms have paid for five seconds.
+fn start_with(firm: usize, ledger_ms: u64) -> Run {
+    let network = Network::parse(include_str!("../../../../networks/small.toml")).unwrap();
+    let mut world = World::new(Plan {
+        charter: Charter {
+            ledger_ms,
+            ..network.file.charter.clone()
+        },
+        hardware: Some(Hardware {
+            packet_bytes: 60_000,
+            ..Hardware::default()
+        }),
+        payment_gap_ms: None,
+        spare_outputs: KEPT + BURSTS * BURST,
+        large_files: true,
+        work_ms: 1,
+        ..Plan::calm(1, Graph::of_network(&network).unwrap())
+    });
+    let firm = Vec::from_iter(network.nodes_of(firm));
+    let shares = (0..).zip(network.shares_of_load());
+    let shares = shares.map(|(node, share)| share * u64::from(!firm.contains(&node)));
+    let mut others = Load::new(1, RATE, shares);
+    others.declares_retries = true;
+    world.run_for(5_000).unwrap();
+    others.run(&mut world, 5_000).unwrap();
+    Run {
+        world,
+        firm,
+        others,
+    }
+}
+
+impl Run {
+    /// Leaves the machines enough to confirm about 3,000 payments a second.
+    fn starve(&mut self) {
+        self.world.begin(Fault::Starve {
+            machines: Vec::from_iter(0..self.world.machine_count()),
+            millicores: 56,
+        });
+        self.pass(3_000);
+    }
+
+    fn pass(&mut self, ms: u64) {
+        self.others.run(&mut self.world, ms).unwrap();
+    }
+
+    fn burst(&mut self, number: usize) {
+        let world = &mut self.world;
+        let network = world.slot_after(world.header(0)).network;
+        let expiry_ms = world.header(0).close_time_ms + world.now_ms() + 100_000;
+        let outputs = (KEPT + number * BURST..).take(BURST);
+        for (output, machine) in outputs.zip(self.firm.iter().cycle()) {
+            world.submit(*machine, spend_spare_output(&network, output, expiry_ms));
+        }
+    }
+
+    /// The firm's nodes are sent a burst every 3 s. Returns the p99 of the other firms' payments that fell due in each 3 s.
+    fn p99s_ms_beside_bursts(&mut self) -> [u64; BURSTS + 1] {
+        let began_ms = self.world.now_ms();
+        for burst in 0..BURSTS {
+            self.burst(burst);
+            self.pass(3_000);
+        }
+        self.pass(3_000 + MOST_MS + 1);
+        let (now_ms, mut all) = (self.world.now_ms(), self.others.take_outcome().waits_ms);
+        all.extend((self.others.waiting_since_ms()).map(|since_ms| (since_ms, now_ms - since_ms)));
+        std::array::from_fn(|index| {
+            let from_ms = began_ms + 3_000 * index as u64;
+            let of_then = (all.iter()).filter(|it| (from_ms..from_ms + 3_000).contains(&it.0));
+            let mut waits_ms = Vec::from_iter(of_then.map(|it| it.1));
+            waits_ms.sort_unstable();
+            waits_ms[waits_ms.len() * 99 / 100]
+        })
+    }
+
+    fn assert_others_are_prompt_beside_bursts(&mut self) {
+        let p99s_ms = self.p99s_ms_beside_bursts();
+        assert!(
+            p99s_ms.iter().all(|ms| *ms <= MOST_MS),
+            "the p99s were {p99s_ms:?} ms"
+        );
+    }
+}
+
+#[test]
+fn other_firms_are_prompt_beside_bursts_at_one_node_or_at_three() {
+    for firm in [FIRM_OF_ONE, FIRM_OF_THREE] {
+        let mut run = start(firm);
+        run.starve();
+        run.assert_others_are_prompt_beside_bursts();
+    }
+}
+
+#[test]
+fn other_firms_are_prompt_beside_bursts_that_follow_a_blackout() {
+    let mut run = start(FIRM_OF_ONE);
+    run.starve();
+    let everyone = 0..run.world.machine_count();
+    let blackout = run.world.begin(crash(everyone, Aftermath::Synced));
+    run.pass(15_000);
+    run.world.end(blackout);
+    run.pass(3_000);
+    run.assert_others_are_prompt_beside_bursts();
+}
+
+/// An overloaded node's API lets its clients go after 4.4 s.
+#[test]
+fn a_node_that_keeps_a_burst_back_says_that_it_is_overloaded_refuses_more_and_is_soon_rid_of_it() {
+    let mut run = start(FIRM_OF_ONE);
+    run.starve();
+    let node = run.firm[0];
+    let pending = |run: &Run| run.world.status(node).unwrap().pending_payments as usize;
+    run.burst(0);
+    run.pass(4_400);
+    assert!(run.world.replica(node).unwrap().is_overloaded());
+    run.burst(1);
+    run.pass(3_000);
+    assert!(
+        pending(&run) <= BURST * 3 / 2,
+        "{} are pending",
+        pending(&run)
+    );
+    run.pass(15_000);
+    assert_eq!(pending(&run), 0);
+}
+
+#[test]
+fn a_burst_at_one_node_is_confirmed_in_time_on_machines_that_have_room() {
+    for firm in [FIRM_OF_ONE, FIRM_OF_THREE] {
+        let run = start(firm);
+        let (mut world, mut load) = (run.world, run.others);
+        load.share_out((0..world.machine_count()).map(|it| u64::from(it == run.firm[0])));
+        load.rate = 1_000 * BURST as u64;
+        load.run(&mut world, 1).unwrap();
+        load.rate = 0;
+        load.run(&mut world, MOST_MS - 1).unwrap();
+        let outcome = load.take_outcome();
+        assert_eq!((outcome.retries, outcome.failed), (0, 0));
+        assert_eq!(load.waiting_since_ms().len(), 0);
+    }
+}
+
+/// Its lanes do not wait for the other nodes' checks, since what they kept back would miss a whole ledger.
+#[test]
+#[should_panic(expected = "the p99s were")] // Expected to fail: bug 115.
+fn other_firms_are_prompt_beside_bursts_with_ledgers_a_second_apart() {
+    let mut run = start_with(FIRM_OF_ONE, 1_000);
+    run.starve();
+    run.assert_others_are_prompt_beside_bursts();
+}
