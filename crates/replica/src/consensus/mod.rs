@@ -53,6 +53,8 @@ use crate::progress::{ComingProposal, Forecast, Pace, SlotProgress};
 use crate::vote_journal::VoteJournal;
 use crate::{JournalEntry, SlotStatus};
 
+pub(crate) use readiness::are_ledgers_spaced;
+
 pub(crate) struct Consensus {
     /// In sequence, from the slot after the tip. There is always that one.
     slots: VecDeque<OpenSlot>,

@@ -33,19 +33,33 @@ struct Subscription {
 
 /// The budget of copies, in equal shares.
 #[derive(Default)]
-struct Budget(BTreeMap<PublicKey, Share>);
+struct Budget {
+    shares: BTreeMap<PublicKey, Share>,
+    /// Between spaced ledgers every node asks as soon as a leader is silent, though that leader may simply be down. So
+    /// there a share counts only while it is used.
+    counts_only_used: bool,
+}
 
 struct Share {
     subscribed_ms: u64,
+    used_until_ms: u64,
     copies: TokenBucket,
 }
 
 impl Budget {
     fn pay(&mut self, now: Now, subscriber: &PublicKey) -> bool {
-        let rate = RELAY_COPIES_PER_SECOND.div_ceil(self.0.len().max(1) as u64);
-        let Some(share) = self.0.get_mut(subscriber) else {
+        let is_sharing = |(key, it): &(&PublicKey, &Share)| {
+            *key == subscriber || it.used_until_ms > now.steady_ms
+        };
+        let sharers = match self.counts_only_used {
+            true => self.shares.iter().filter(is_sharing).count(),
+            false => self.shares.len(),
+        };
+        let rate = RELAY_COPIES_PER_SECOND.div_ceil(sharers.max(1) as u64);
+        let Some(share) = self.shares.get_mut(subscriber) else {
             return false;
         };
+        share.used_until_ms = now.steady_ms + SUBSCRIPTION_MS;
         share.copies.refill(now, rate, RELAY_BURST_MS);
         share.copies.take(1, 0)
     }
@@ -57,10 +71,11 @@ impl RelaySubscriptions {
     pub fn subscribe(&mut self, now: Now, subscriber: PublicKey, node: PublicKey, both_ways: bool) {
         let fresh = Share {
             subscribed_ms: 0,
+            used_until_ms: 0,
             copies: TokenBucket::full(now),
         };
         self.budget
-            .0
+            .shares
             .entry(subscriber)
             .or_insert(fresh)
             .subscribed_ms = now.steady_ms;
@@ -71,9 +86,15 @@ impl RelaySubscriptions {
         }
     }
 
+    /// Whether `author`'s messages go to `recipient`, at the wish of either.
+    pub fn is_relaying(&self, now: Now, author: &PublicKey, recipient: &PublicKey) -> bool {
+        let subscription = self.by_author.get(author).and_then(|it| it.get(recipient));
+        subscription.is_some_and(|it| it.recipient_until_ms.max(it.author_until_ms) > now.steady_ms)
+    }
+
     /// Nothing more is relayed at `subscriber`'s wish, until it subscribes again.
     pub(super) fn cancel(&mut self, subscriber: &PublicKey) {
-        self.budget.0.remove(subscriber);
+        self.budget.shares.remove(subscriber);
     }
 
     fn entry(&mut self, author: PublicKey, recipient: PublicKey) -> &mut Subscription {
@@ -84,7 +105,8 @@ impl RelaySubscriptions {
             .or_default()
     }
 
-    pub fn follow_pace(&mut self, interval_ms: u64) {
+    pub fn follow_pace(&mut self, interval_ms: u64, are_ledgers_spaced: bool) {
+        self.budget.counts_only_used = are_ledgers_spaced;
         self.paced_per_second = 1_000 * MAX_RELAYED_PER_SLOT / interval_ms;
     }
 
@@ -105,7 +127,7 @@ impl RelaySubscriptions {
     /// How long a busy node lets a copy wait for others. The budget bounds the copies, but what costs is their packets,
     /// and the more subscribers share it, the fewer copies share a packet.
     pub(super) fn wait_ms(&self) -> u64 {
-        let others = self.budget.0.len().saturating_sub(1) as u64;
+        let others = self.budget.shares.len().saturating_sub(1) as u64;
         MAX_RELAY_WAIT_MS.min(others * RELAY_WAIT_MS)
     }
 
@@ -126,7 +148,7 @@ impl RelaySubscriptions {
         };
         let (budget, lasts) = (&mut self.budget, |until_ms| until_ms > now.steady_ms);
         budget
-            .0
+            .shares
             .retain(|_, share| lasts(share.subscribed_ms + SUBSCRIPTION_MS));
         subscriptions.retain(|_, it| lasts(it.recipient_until_ms.max(it.author_until_ms)));
         let paid = subscriptions.iter().filter(|(recipient, it)| {

@@ -387,11 +387,13 @@ impl Replica {
         (self.seals).on_waiting(cx, self.consensus.journal(), from, slots.clone())?;
         self.consensus.repeat_to(cx, from, slots.clone());
         self.consensus.repeat_pledge(cx, from, slot);
+        let routes = self.consensus.new_routes(cx, from, unheard);
         if self
             .consensus
             .relay_unheard(cx, from, slots.clone(), unheard)
         {
             self.seals.relay_unheard(cx, from, slots, unheard)?;
+            self.availability.relay_waiting_batches(cx, &from, &routes);
         }
         Ok(())
     }

@@ -4,6 +4,7 @@ use trellis_ledger::{Applied, Ledger};
 
 use super::{Replica, check_protocol};
 use crate::availability::Decided;
+use crate::consensus::are_ledgers_spaced;
 use crate::context::{Context, View};
 use crate::liveness::{Signs, Stall};
 use crate::mempool::Cut;
@@ -370,7 +371,8 @@ impl Replica {
             self.consensus.ask_for_relays(cx);
         }
         let opened = self.consensus.on_ledger(cx, &ledger);
-        cx.subscriptions().follow_pace(self.consensus.interval_ms());
+        let is_spaced = are_ledgers_spaced(cx);
+        (cx.subscriptions()).follow_pace(self.consensus.interval_ms(), is_spaced);
         cx.emit(Effect::Closed(ledger));
         self.pass_on_body_events();
         opened.for_each(|slot| self.restart_scp(slot));

@@ -196,7 +196,6 @@ fn payments_take_under_five_seconds_beside_a_leader_that_leaves_them_out() {
 
 /// The five are a quorum with all its links. The pair are honest, and each can still win a round with the firms that it hears.
 #[test]
-#[should_panic(expected = "a payment waited")] // Expected to fail: bug 113.
 fn payments_take_under_five_seconds_beside_leaders_that_some_lanes_cannot_reach() {
     five_seconds_hold(&[], |[one, other], others| {
         let (near, far) = others.split_at(4);
@@ -205,4 +204,27 @@ fn payments_take_under_five_seconds_beside_leaders_that_some_lanes_cannot_reach(
             apart(other, near.to_vec(), false),
         ]
     });
+}
+
+/// An eighth firm relies on the seven, and none on it. So no slot needs it, whatever links it has lost.
+#[test]
+fn payments_take_under_five_seconds_at_a_firm_that_has_no_vote_and_cannot_reach_two_leaders() {
+    for seed in 0..8 {
+        let trusts = NamedQuorumSet::of_firms(5, (0..FIRMS).map(|firm| format!("f{firm}")));
+        let graph = Graph::new("one outside", vec![(1, trusts); FIRMS + 1]);
+        let mut plan = Plan {
+            payment_gap_ms: None,
+            spare_outputs: 20 * RATE as usize,
+            ..with_liars(seed, graph, &[])
+        };
+        plan.charter.ledger_ms = 3_000;
+        let mut world = World::new(plan);
+        world.close_ledgers(2).unwrap();
+        let mut load = Load::new(seed, RATE / 5, (0..=FIRMS).map(|at| u64::from(at == FIRMS)));
+        load.patience_ms = 60_000;
+        load.run(&mut world, 5_000 + seed * 370).unwrap();
+        world.begin(apart(FIRMS, vec![0, 1], false));
+        load.run(&mut world, 60_000).unwrap();
+        assert_all_were_prompt(seed, &mut world, load);
+    }
 }
