@@ -70,6 +70,6 @@ These are the others' worst p99 over stretches of 5 s, in seconds, from one seed
 | 6,000 at once, each second | 4.3 | 5.2 | 3.2 |
 | 18,000 at once, every 3 s | 19.4 | 19.0 | 9.8 |
 
-In the last row a single burst is six seconds of work, and is taken on before any queue can show it. The p99 was under 2.5 s again after 15 s. In every row the others' backlog was gone within 30 s.
+In the last row a single burst is six seconds of work, and is taken on before any queue can show it. That is [bug 115](bug-115-a-burst-held-up-other-firms.md). The p99 was under 2.5 s again after 15 s. In every row the others' backlog was gone within 30 s.
 
 **The cost.** While a backlog lasts, a firm whose clients call everything new can take more than its share, as long as the queue stays under 1.8 s. The other firms' new payments still pass, and their retries wait longer. No format changed.

@@ -36,5 +36,10 @@ Someone who had not written the fixes staged these in the simulator, on the same
   relayed leaders then kept their turns. `…_looks_for_a_relay` is expected to fail. With the first three fixes switched off it was 6.2 to 17.9 s, so they are not the cause.
   If only one link between the five was cut, and both ends saw that, one seed of 18 had a payment of over 5 s, with and without them.
 
-No mend was tried. A liar's round can be cut short only by a shorter step, and relays are looked for only once a slot is 2 s overdue, which is more than such a slot has to spare.
+No mend was tried for the liars, whose round can be cut short only by a shorter step.
+
+**The search for a relay is now shorter, but not short enough.** With the fix of bug 113, a node also asks for relays before the slot is due if the voters that leave its pings unanswered block it. Over 60 seeds the slowest payment fell from 20.7 to 10.7 s,
+but 53 seeds still have one of over 5 s, where all had. In the run that was traced, relays now came in time for the first slot. But the node had already found that no slice answers, and refused its clients as stalled until a relayed slot had closed. They then backed off.
+No ping goes through a relay, so mending that would take a new message. A cut that comes after the last ping is still found only when the slot is 2 s overdue, and a slot through a relay takes 1.1 to 1.4 s of the 1.8 s that it has.
+
 A leader that wins its round, but leaves payments out, is [bug 113](bug-113-left-out-of-a-slow-ledger.md).

@@ -1,0 +1,29 @@
+# Bug 115: one firm's burst held up the other firms' payments
+
+**Mended where `ledger_ms` is under 1,000,** for a firm whose nodes are honest. Otherwise it is still open.
+
+**How it showed.** In the last table of [bug 103](bug-103-a-backlog-passes-for-an-overload.md). On simulated machines that confirm about 3,000 payments a second, one firm was sent 18,000 at once, every 3 s.
+The other firms' 700 a second then had a p99 of up to 10.4 s, and of 12.6 s after a blackout. That broke L2 and L12. One such burst alone made another firm's payment wait 8 to 10 s.
+
+**The cause.** Admission control and the lane window both act on a queue that has stood for a second. Until then a lane sent all that it had. So six seconds of signature checks got into one ledger, and every later ledger waited for them at every node.
+
+**The fix** is TCP's slow start (`mempool/slow_start.rs`).
+
+- A firm's lanes may together have 6,000 signatures out that their peers may not have checked, and one lane 3,000 at most. To that comes as much as peers have got through in the last second or two, so it doubles in each round trip.
+- A payment stops counting only when a slice has applied its ledger. The lane's own ledger would not do, since peers vote before they have checked.
+- The rest of a burst waits in its own node, and is not refused. Once it makes payments late, that node counts as overloaded, and has no more pending than four times what it may send at once.
+- Meanwhile the lane window stays at half of the first allowance or more. It otherwise closed to four payments, and took 15 s to open.
+
+**The tests** are in `one_firms_burst_holds_up_no_other.rs`. In four firms' cases, the others' worst p99 was 1.7 to 2.7 s, and 2.1 to 4.2 s after a blackout. Those figures are from one seed, and from before the window got its floor. It has not been run on real processes.
+
+**The cost.** On machines that have room, a burst of 18,000 at one node takes 2.1 to 3.7 s, where it took 1.0 s, and none of it is refused. One of 3,000 takes up to 1.3 s, where it took 0.9 s.
+A payment that comes to the same node waits behind the burst, or may get `try_later`. On full machines the bursting firm's own payments take up to 11 s, where they took 5 to 10 s. No format changed.
+
+**Attempts that failed.** Tripling in each round trip saved up to 0.8 s where there was room, but made another firm's payment wait 4.8 s where there was none. A first allowance of 2,400 for a firm made the burst take over 5 s on machines that had room.
+
+## Still open
+
+- **With ledgers a second apart or more,** lanes keep nothing back. A ledger is the only sign that peers have kept up, so a burst that was kept back would miss whole ledgers even on idle machines.
+  `other_firms_are_prompt_beside_bursts_with_ledgers_a_second_apart` is expected to fail.
+- **The limit is the sender's own.** A firm whose nodes ignore it can still put `max_firm_bytes` into one ledger. And the allowances of several firms that burst at once add up. Neither has a test.
+  A mend would have each node check the firms' batches in turn, and a leader list only what it has checked. That was not tried.
