@@ -140,6 +140,7 @@ impl Turns {
                 Effect::Recall(recall) => self.recaller.recall(recall),
                 Effect::Answers(answers) => self.answers.push_resolved(answers),
                 Effect::Closed(ledger) => closed = Some(ledger),
+                Effect::Relink(peers) => self.links.table.end_links(&peers),
                 Effect::Roster(roster) => self.links.follow(roster),
             }
         }

@@ -72,6 +72,8 @@ pub enum Effect {
     Answers(Vec<(Hash, Answer)>),
     /// The next ledger. Clients may see it only once [`crate::Replica::is_serving`].
     Closed(Arc<Ledger>),
+    /// End the links with these peers, with all that is queued on them, and make new ones.
+    Relink(Vec<PublicKey>),
     /// The nodes to keep links with: first at the start, then whenever the trust map changes.
     Roster(Arc<Roster>),
 }

@@ -303,6 +303,11 @@ impl Peers {
         self.those(|peer| peer.heard_ms >= since_ms)
     }
 
+    /// The same, but a link that has only come up does not count.
+    pub fn spoken_since(&self, since_ms: u64) -> NodeSet {
+        self.those(|peer| peer.heard_ms >= since_ms && peer.heard_at_once > 0)
+    }
+
     /// Those of whom a turn since `since_ms` has taken so many messages that it may have left others in the socket.
     pub fn with_more_to_read(&self, since_ms: u64) -> NodeSet {
         self.those(|peer| peer.heard_ms >= since_ms && peer.heard_at_once >= SURELY_READ_MESSAGES)

@@ -16,6 +16,8 @@ pub struct Tally {
     pub final_answers: u64,
     pub turns: u64,
     pub messages: u64,
+    /// By a node itself, to drop their backlog.
+    pub links_ended: u64,
     /// Runs that left some nodes intact, and so had to show progress.
     pub runs_healed: u64,
     /// The longest that any took to show it, with its seed.
@@ -139,6 +141,7 @@ impl Tally {
         self.final_answers += other.final_answers;
         self.turns += other.turns;
         self.messages += other.messages;
+        self.links_ended += other.links_ended;
         self.runs_healed += other.runs_healed;
         self.slowest_recovery_ms = self.slowest_recovery_ms.max(other.slowest_recovery_ms);
         other

@@ -281,6 +281,13 @@ impl LinkTable {
         self.links.read().get(peer).cloned()
     }
 
+    /// Both ends then dial again, and all that was queued is lost.
+    pub fn end_links(&self, peers: &[PublicKey]) {
+        for link in peers.iter().filter_map(|peer| self.link(peer)) {
+            link.end();
+        }
+    }
+
     pub(super) fn links(&self) -> Vec<Arc<Link>> {
         self.links.read().values().cloned().collect()
     }

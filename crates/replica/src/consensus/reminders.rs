@@ -88,7 +88,7 @@ impl Consensus {
         needs_link: bool,
     ) {
         let (reminders, now_ms) = (&mut self.reminders, cx.now.steady_ms);
-        if in_lockstep || !is_trailing && !cx.is_behind_by(LAST_WINDOWS) {
+        if in_lockstep || !is_trailing && !needs_link && !cx.is_behind_by(LAST_WINDOWS) {
             reminders.far_behind_since_ms = None;
             return;
         }

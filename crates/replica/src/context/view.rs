@@ -6,7 +6,7 @@ use trellis_ledger::trust::Roster;
 use trellis_ledger::{Charter, Genesis, Hash, PublicKey, State, Value};
 use trellis_quorum::{NodeId, NodeSet};
 
-use super::limits::UNHEARD_MS;
+use super::limits::{PING_ALL_MS, UNHEARD_MS};
 use crate::chain::{Chain, Membership};
 use crate::peers::Peers;
 use crate::{Config, Message, Now, Ping};
@@ -159,5 +159,14 @@ impl<'a> View<'a> {
     pub fn is_behind_by(&self, windows: u64) -> bool {
         let ahead = self.peers.at_least(self.tip() + self.windows(windows));
         !ahead.is_empty() && self.membership.is_blocking(&ahead)
+    }
+
+    /// Whether `peers` are a blocking set, or all that we hear. A node behind relays may have too few peers to block it. If all
+    /// of those lie they can cut it off anyway, so it loses nothing by believing them about its link.
+    pub fn can_believe(&self, peers: NodeSet) -> bool {
+        let since_ms = self.now.steady_ms.saturating_sub(2 * PING_ALL_MS);
+        !peers.is_empty()
+            && (self.membership.is_blocking(&peers)
+                || self.membership.me.is_some() && self.peers.spoken_since(since_ms).is_subset(&peers))
     }
 }

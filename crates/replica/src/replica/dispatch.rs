@@ -38,6 +38,9 @@ impl Replica {
     fn on_link_up(&mut self, peer: PublicKey) {
         self.shared.link_up(peer);
         let cx = &mut self.shared.context();
+        if self.recovery.declines_live_messages(cx) && !self.recovery.is_in_lockstep() {
+            cx.send(peer, Message::FarBehind);
+        }
         self.seals.send_tip(cx, peer);
         cx.send(peer, cx.ping());
         cx.send(peer, Message::CanRun(cx.config.newest_protocol));

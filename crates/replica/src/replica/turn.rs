@@ -334,7 +334,8 @@ impl Replica {
         // Seals on the next ledger that came early have counted as votes. Only now can they be seen to have another parent.
         self.halt_if_forked(self.state().tip().sequence + 1)?;
         let cx = &mut self.shared.context();
-        self.recovery.look_for_backlog(cx);
+        let relayed = self.consensus.heard_through_relays(cx) - cx.recently_heard();
+        self.recovery.look_for_backlog(cx, !relayed.is_empty());
         if self.recovery.is_serving(cx) {
             self.consensus.forget_forgeries(cx);
         }
@@ -444,7 +445,7 @@ impl Replica {
             match event {
                 Stall::Found => self.mempool.turn_clients_away(cx),
                 // The answers are then probably waiting behind history on our own link, where relays would add to them.
-                Stall::SeekWayAround if self.recovery.needs_link_for_history(cx) => {}
+                Stall::SeekWayAround if self.recovery.needs_link_for_history(cx) || self.recovery.declines_live_messages(cx) => {}
                 Stall::SeekWayAround => {
                     self.consensus.ask_for_relays(cx);
                     let cut = self.mempool.carry(cx, Vec::new());

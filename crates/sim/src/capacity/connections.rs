@@ -207,6 +207,11 @@ impl Connections {
         }
     }
 
+    pub fn empty_outboxes(&mut self, is_ended: impl Fn(&Route) -> bool) {
+        self.outboxes.retain(|route, _| !is_ended(route));
+        self.backlogs.retain(|route, _| !is_ended(route));
+    }
+
     /// The machine's process has ended, and its connections with it.
     pub fn close(&mut self, machine: usize) {
         let stays = |route: &Route| route.from.machine != machine && route.to.machine != machine;

@@ -94,6 +94,15 @@ impl Pipe {
         passed
     }
 
+    /// Takes out the writes of connections that have ended.
+    pub fn remove(&mut self, is_ended: impl Fn(&Route) -> bool) -> Vec<Write> {
+        self.turns.retain(|route| !is_ended(route));
+        self.reported_ms.retain(|route, _| !is_ended(route));
+        let ended = self.queues.extract_if(.., |route, _| is_ended(route));
+        let writes = ended.flat_map(|(_, queue)| queue);
+        writes.map(|(_, write)| write).collect()
+    }
+
     fn passing_ns(&self, bytes: u64) -> u64 {
         bytes * 8_000_000 / self.kbit_s
     }

@@ -239,6 +239,18 @@ impl World {
         }
     }
 
+    /// The link has ended, so what waits in its sender's outboxes and sockets is never sent.
+    pub(super) fn drop_queued(&mut self, from: usize, to: usize) {
+        let is_theirs = |route: &Route| route.from.machine == from && route.to.machine == to;
+        self.capacity().connections.empty_outboxes(is_theirs);
+        for (at, direction) in [(from, Direction::Up), (to, Direction::Down)] {
+            for write in self.capacity().pipe(at, direction).remove(is_theirs) {
+                self.capacity().connections.lose(&write);
+            }
+            self.drain_when_due(at, direction);
+        }
+    }
+
     fn drain_when_due(&mut self, at: usize, direction: Direction) {
         if let Some(next_ms) = self.capacity().pipe(at, direction).next_ms() {
             self.events

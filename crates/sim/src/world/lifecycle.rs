@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use trellis_ledger::PublicKey;
 use trellis_replica::{Config, Halt, Input, Replica, Storage, StorageError};
 use trellis_store::{OpenError, Opened, Options, Store};
 
@@ -210,6 +211,23 @@ impl World {
     pub(super) fn reset_links(&mut self, at: usize) {
         for peer in 0..self.machines.len() {
             self.links.link(at, peer).known = None;
+            self.reset_link(at, peer);
+        }
+    }
+
+    /// The node has ended these links itself.
+    pub(super) fn relink(&mut self, at: usize, peers: &[PublicKey]) {
+        let machines = peers.iter().filter_map(|key| self.machines_of.get(key));
+        for peer in Vec::from_iter(machines.flatten().copied()) {
+            self.log.record(
+                self.now_ms,
+                format_args!("node {at} ends its link with {peer}"),
+            );
+            self.tally.links_ended += 1;
+            if self.capacity.is_some() {
+                self.drop_queued(at, peer);
+                self.drop_queued(peer, at);
+            }
             self.reset_link(at, peer);
         }
     }

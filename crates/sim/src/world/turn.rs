@@ -274,6 +274,7 @@ impl World {
                 }
             }
             Effect::CheckSafety(check) => self.run_safety_check(incarnation, &check),
+            Effect::Relink(peers) => self.relink(at, &peers),
             Effect::Closed(_) | Effect::Roster(_) => {}
         }
     }

@@ -84,6 +84,8 @@ pub(super) struct CatchUp {
     replaying_since_ms: Option<u64>,
     began: Option<Beginning>,
     trailing: Trailing,
+    /// When we may next end links to drop their backlog.
+    next_relink_ms: u64,
 }
 
 impl CatchUp {
@@ -125,7 +127,8 @@ impl Recovery {
 
     /// Whether we are far behind, and history is slow to come. Whatever else peers send would only hold it up.
     pub fn needs_link_for_history(&self, view: &View) -> bool {
-        self.sources.downlink.is_slow(view.now) && view.is_behind_by(FAR_WINDOWS)
+        let far = view.tip() + view.windows(FAR_WINDOWS);
+        self.sources.downlink.is_slow(view.now) && view.can_believe(view.peers.at_least(far))
     }
 
     /// Whether that holds, and a run of headers or its seals are still on their way, so that the open slot can wait.

@@ -68,7 +68,7 @@ impl Recovery {
 
     /// After a run has been replayed. Returns whether that was the last.
     pub fn finish_if_level(&mut self, cx: &Context) -> bool {
-        let is_level = !cx.is_behind_by(FAR_WINDOWS);
+        let is_level = !cx.is_behind_by(FAR_WINDOWS) && !self.needs_link_for_history(cx);
         if let Some(began) = self.catch_up.began.take_if(|_| is_level) {
             self.trail_if_too_thin(cx, began.at_ms);
         }

@@ -7,13 +7,14 @@
 //! It stops as soon as the network stands still, which may be for want of its vote, or its link proves wide enough.
 
 use trellis_ledger::PublicKey;
+use trellis_quorum::NodeSet;
 
 use super::probe::{Probes, needed_bytes_per_ms};
-use crate::HistoryRequest;
+use crate::{Effect, HistoryRequest};
 use crate::context::{Context, PING_ALL_MS, View};
 use crate::recovery::Recovery;
 use crate::recovery::limits::{
-    BACKLOG_MS, MAX_TRAILING_MS, RELAPSE_MS, REST_MS, SLOT_PATIENCE_MS, STARVED_MS,
+    BACKLOG_MS, FAR_WINDOWS, RELINK_GAP_MS, MAX_TRAILING_MS, RELAPSE_MS, REST_MS, SLOT_PATIENCE_MS, STARVED_MS,
     SURELY_SHOWN_BYTES_PER_MS, SWAMPED_MS,
 };
 
@@ -22,14 +23,27 @@ pub(super) struct Trailing {
     /// When we last got level over a thin link, and took live messages again.
     level_ms: Option<u64>,
     spell: Option<Spell>,
-    /// A recent tip, and what our wall clock showed when we got there.
-    mark: (u64, u64),
+    mark: Mark,
     /// When the live messages that we were working through last proved to be long out of date.
     swamped_ms: Option<u64>,
     /// When we last closed a ledger by agreement.
     agreed_ms: u64,
     /// The rate at which probes have ended the last spell, and when. If another soon follows, that was too little.
     passed: Option<(u64, u64)>,
+}
+
+/// A recent tip, its close time, and what our wall clock showed when we got there.
+#[derive(Clone, Copy, Default)]
+struct Mark {
+    sequence: u64,
+    closed_ms: u64,
+    reached_ms: u64,
+}
+
+impl Mark {
+    fn lag_ms(&self) -> u64 {
+        self.reached_ms.saturating_sub(self.closed_ms)
+    }
 }
 
 struct Spell {
@@ -42,8 +56,7 @@ struct Spell {
 }
 
 fn are_others_ahead(view: &View) -> bool {
-    let ahead = view.peers.at_least(view.tip() + 1);
-    !ahead.is_empty() && view.membership.is_blocking(&ahead)
+    view.can_believe(view.peers.at_least(view.tip() + 1))
 }
 
 fn are_others_still(view: &View) -> bool {
@@ -65,24 +78,51 @@ impl Recovery {
     /// For a ledger that we have closed by agreement. A node that was level when its link got thin hears of its peers' tips
     /// as late as of their votes, so it seems to keep up. But its pings are as late, and the ledgers show by their times
     /// that the network had long closed them when we were over a window before.
-    pub fn look_for_backlog(&mut self, view: &View) {
-        let (trailing, tip) = (&mut self.catch_up.trailing, view.state.tip());
-        trailing.agreed_ms = view.now.steady_ms;
-        let (marked, marked_ms) = trailing.mark;
-        if tip.sequence <= marked + view.window() {
+    pub fn look_for_backlog(&mut self, cx: &mut Context, is_behind_relays: bool) {
+        let (trailing, tip) = (&mut self.catch_up.trailing, cx.state.tip());
+        trailing.agreed_ms = cx.now.steady_ms;
+        if tip.sequence <= trailing.mark.sequence + cx.window() {
             return;
         }
-        trailing.mark = (tip.sequence, view.now.wall_ms);
+        let mark = Mark {
+            sequence: tip.sequence,
+            closed_ms: tip.close_time_ms,
+            reached_ms: cx.now.wall_ms,
+        };
+        let last = std::mem::replace(&mut trailing.mark, mark);
         // The times alone would also fit a clock of ours that is wrong.
         // The worse the backlog, the later comes the pong that would show it, so one that is overdue counts too.
-        let pinged_ms = (view.now.steady_ms).saturating_sub(BACKLOG_MS + PING_ALL_MS);
-        let delayed = view.peers.delayed_by(BACKLOG_MS)
-            | view.peers.unmeasured_since(pinged_ms) & view.recently_heard();
-        if tip.close_time_ms.saturating_add(BACKLOG_MS) < marked_ms
-            && !delayed.is_empty()
-            && view.membership.is_blocking(&delayed)
+        let pinged_ms = (cx.now.steady_ms).saturating_sub(BACKLOG_MS + PING_ALL_MS);
+        let overdue = cx.peers.unmeasured_since(pinged_ms) & cx.recently_heard();
+        let delayed = cx.peers.delayed_by(BACKLOG_MS) | overdue;
+        // Only the relays' connections may be backed up, and then the other peers' tips show how late we are.
+        let ahead = match is_behind_relays && !delayed.is_empty() {
+            true => cx.peers.at_least(tip.sequence + cx.windows(FAR_WINDOWS)),
+            false => NodeSet::EMPTY,
+        };
+        if tip.close_time_ms.saturating_add(BACKLOG_MS) >= last.reached_ms
+            || !cx.can_believe(delayed | ahead)
         {
-            trailing.swamped_ms = Some(view.now.steady_ms);
+            return;
+        }
+        trailing.swamped_ms = Some(cx.now.steady_ms);
+        // A backlog that a pause has left drains by itself, and new links would only cost a busy machine more.
+        if mark.lag_ms() > last.lag_ms() && !cx.is_busy() {
+            self.drop_backlog(cx, cx.peers.delayed_by(BACKLOG_MS / 2) | overdue);
+        }
+    }
+
+    /// What a peer has written to its socket is beyond its recall, and all that it says later waits behind that. Only the end of
+    /// the link drops it.
+    fn drop_backlog(&mut self, cx: &mut Context, peers: NodeSet) {
+        if self.catch_up.next_relink_ms <= cx.now.steady_ms {
+            self.catch_up.next_relink_ms = cx.now.steady_ms + RELINK_GAP_MS;
+            tracing::warn!(
+                peers = peers.len(),
+                "votes have long been queueing on this node's link; it connects again to drop them"
+            );
+            let keys = peers.iter().map(|node| cx.key_of(node)).collect();
+            cx.emit(Effect::Relink(keys));
         }
     }
 
