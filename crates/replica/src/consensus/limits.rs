@@ -80,6 +80,8 @@ pub(super) const FORGER_MEMORY_MS: u64 = 10_000;
 pub(super) const LOCKSTEP_REMINDER_MS: u64 = 25;
 /// How many peers are asked for certificates, and to relay. They are drawn afresh at each reminder.
 pub(super) const RELAYS_ASKED: usize = 2;
+/// A node whose link is needed for history asks for relays only from this reminder on. A liar can keep history slow for ever.
+pub(super) const REMINDERS_WITHOUT_RELAYS: u32 = 5;
 
 // A laggard that is waiting is heard from before it counts as silent.
 const _: () = assert!(OVERDUE_MS < LAGGARD_SILENT_MS);

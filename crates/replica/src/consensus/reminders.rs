@@ -11,7 +11,7 @@ use trellis_quorum::{MAX_NODES, NodeId, NodeSet};
 use trellis_scp::Progress;
 
 use super::Consensus;
-use super::limits::{HEARD_WINDOWS, LOCKSTEP_REMINDER_MS, RELAYS_ASKED};
+use super::limits::{HEARD_WINDOWS, LOCKSTEP_REMINDER_MS, RELAYS_ASKED, REMINDERS_WITHOUT_RELAYS};
 use crate::chain::LAST_WINDOWS;
 use crate::context::{Cause, Context, Cost, OVERDUE_MS, SUBSCRIPTION_MS, View};
 use crate::{Halt, Message};
@@ -29,6 +29,8 @@ pub(super) struct Reminders {
     /// Since when we have been far behind, and when we last told our peers so.
     far_behind_since_ms: Option<u64>,
     declined_ms: Option<u64>,
+    /// Whether history needs our link, which the answer to one request for relays could hold up for seconds.
+    shuns_relays: bool,
     /// The furthest slot of any statement that was relayed to us, true or not.
     highest_relayed_slot: u64,
     /// When a new statement of each validator last reached us through a relay.
@@ -88,6 +90,7 @@ impl Consensus {
         needs_link: bool,
     ) {
         let (reminders, now_ms) = (&mut self.reminders, cx.now.steady_ms);
+        reminders.shuns_relays = needs_link && !in_lockstep;
         if in_lockstep || !is_trailing && !needs_link && !cx.is_behind_by(LAST_WINDOWS) {
             reminders.far_behind_since_ms = None;
             return;
@@ -249,6 +252,7 @@ impl Consensus {
         // is silent only once it has ignored a reminder.
         let is_starting = cx.now.steady_ms < self.reminders.starting_until_ms;
         let quiet = match reminders {
+            ..REMINDERS_WITHOUT_RELAYS if self.reminders.shuns_relays => cx.roster().validators(),
             _ if is_starting && has_enough_links(cx) => cx.roster().validators(),
             1 if !self.reminders.has_missed(slot) => {
                 cx.peers.at_least(slot.saturating_sub(cx.windows(2))) - cx.membership.trusted()

@@ -164,9 +164,19 @@ impl<'a> View<'a> {
     /// Whether `peers` are a blocking set, or all that we hear. A node behind relays may have too few peers to block it. If all
     /// of those lie they can cut it off anyway, so it loses nothing by believing them about its link.
     pub fn can_believe(&self, peers: NodeSet) -> bool {
-        let since_ms = self.now.steady_ms.saturating_sub(2 * PING_ALL_MS);
         !peers.is_empty()
             && (self.membership.is_blocking(&peers)
-                || self.membership.me.is_some() && self.peers.spoken_since(since_ms).is_subset(&peers))
+                || self.membership.me.is_some() && self.speaking().is_subset(&peers))
+    }
+
+    /// Whether we could close no slot without relays.
+    pub fn hears_no_slice(&self) -> bool {
+        let silent = self.membership.trusted() - self.speaking() - self.membership.only_me();
+        !silent.is_empty() && self.membership.is_blocking(&silent)
+    }
+
+    /// Every peer that reaches us, even while the network rests and they send only pings.
+    fn speaking(&self) -> NodeSet {
+        (self.peers).spoken_since(self.now.steady_ms.saturating_sub(2 * PING_ALL_MS))
     }
 }

@@ -13,6 +13,8 @@ struct Detector {
     /// When the open slot was due. With `None`, none is ever late.
     due_ms: Option<u64>,
     relayed: NodeSet,
+    /// How many messages of each peer a turn reads, whether or not that peer hears us.
+    votes_a_turn: usize,
 }
 
 impl Detector {
@@ -23,6 +25,7 @@ impl Detector {
             turn_ms: 10,
             due_ms: None,
             relayed: NodeSet::EMPTY,
+            votes_a_turn: 0,
         }
     }
 
@@ -30,6 +33,9 @@ impl Detector {
     fn run(&mut self, ms: u64, answering: &[&str]) -> usize {
         let mut events = Vec::new();
         for _ in 0..ms / self.turn_ms {
+            for peer in PEERS {
+                (0..self.votes_a_turn).for_each(|_| self.node.hear(peer));
+            }
             let signs = Signs {
                 has_clients: true,
                 due_ms: self.due_ms.unwrap_or(self.node.view().now.steady_ms),
@@ -173,6 +179,25 @@ fn a_late_node_that_cannot_get_through_its_sockets_does_not_count_the_gaps() {
         }
         assert_eq!(detector.run(1_000, &[]), 0);
     }
+}
+
+/// The votes of those who cannot hear it keep coming, more in each turn than it can read.
+#[test]
+#[should_panic(expected = "the cut was not found")] // Expected to fail: bug 83.
+fn a_late_node_that_nobody_hears_finds_that_within_three_seconds_though_votes_fill_its_sockets() {
+    let mut detector = Detector::new();
+    (detector.turn_ms, detector.votes_a_turn) = (1_000, 128);
+    assert_eq!(detector.run(20_000, &PEERS), 0);
+    assert_eq!(detector.run(3_000, &[]), 1, "the cut was not found");
+}
+
+/// The control: with fewer, it knows that it has read all that came.
+#[test]
+fn it_does_so_while_it_can_read_all_their_votes() {
+    let mut detector = Detector::new();
+    (detector.turn_ms, detector.votes_a_turn) = (1_000, 100);
+    assert_eq!(detector.run(20_000, &PEERS), 0);
+    assert_eq!(detector.run(3_000, &[]), 1);
 }
 
 /// The answers are in its sockets, but its first turn comes before they are read.

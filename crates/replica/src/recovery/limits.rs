@@ -137,7 +137,9 @@ pub(super) const RELAPSE_MS: u64 = 30_000;
 pub(super) const BACKLOG_MS: u64 = 5_000;
 /// ...and it then declines them for this long at least, while that backlog drains.
 pub(super) const SWAMPED_MS: u64 = 10_000;
-/// It ends the links that hold such a backlog no more often than this.
+/// It also ends each link on which they wait this long...
+pub(super) const QUEUED_MS: u64 = 500;
+/// ...but no more often than this.
 pub(super) const RELINK_GAP_MS: u64 = 30_000;
 /// It tries live messages again after this long at the latest.
 pub(super) const MAX_TRAILING_MS: u64 = 600_000;

@@ -445,7 +445,9 @@ impl Replica {
             match event {
                 Stall::Found => self.mempool.turn_clients_away(cx),
                 // The answers are then probably waiting behind history on our own link, where relays would add to them.
-                Stall::SeekWayAround if self.recovery.needs_link_for_history(cx) || self.recovery.declines_live_messages(cx) => {}
+                Stall::SeekWayAround
+                    if self.recovery.needs_link_for_history(cx)
+                        || self.recovery.declines_live_messages(cx) => {}
                 Stall::SeekWayAround => {
                     self.consensus.ask_for_relays(cx);
                     let cut = self.mempool.carry(cx, Vec::new());

@@ -128,7 +128,7 @@ impl Recovery {
         // One peer's claim is worth acting on only when our own slot is getting nowhere, since it may be a lie.
         let is_stuck = !slot.is_decided && cx.is_due(since_ms.max(slot.due_ms) + SLOT_PATIENCE_MS);
         let is_far_behind = cx.is_behind_by(FAR_WINDOWS) || self.needs_link_for_history(cx);
- is_stuck || is_far_behind || is_left_behind || !cx.can_follow_slots()
+        is_stuck || is_far_behind || is_left_behind || !cx.can_follow_slots()
     }
 
     fn ask_for_headers(&mut self, cx: &mut Context) {

@@ -15,7 +15,10 @@ use crate::recovery::limits::{
 /// About what a link must carry for live messages, going by the last ledgers.
 pub(super) fn needed_bytes_per_ms(view: &View) -> u64 {
     let senders = view.membership.near_audience | view.membership.federation.voters();
-    let senders = senders & view.roster().validators() & view.peers.linked();
+    let senders = match view.hears_no_slice() {
+        true => senders & view.roster().validators(),
+        false => senders & view.roster().validators() & view.peers.linked(),
+    };
     let headers = Vec::from_iter(view.chain.last_ledgers().map(|ledger| &ledger.header));
     let times_ms = headers.iter().map(|header| header.close_time_ms);
     let over_ms = times_ms.clone().max().unwrap_or(0) - times_ms.min().unwrap_or(0);

@@ -10,13 +10,13 @@ use trellis_ledger::PublicKey;
 use trellis_quorum::NodeSet;
 
 use super::probe::{Probes, needed_bytes_per_ms};
-use crate::{Effect, HistoryRequest};
 use crate::context::{Context, PING_ALL_MS, View};
 use crate::recovery::Recovery;
 use crate::recovery::limits::{
-    BACKLOG_MS, FAR_WINDOWS, RELINK_GAP_MS, MAX_TRAILING_MS, RELAPSE_MS, REST_MS, SLOT_PATIENCE_MS, STARVED_MS,
-    SURELY_SHOWN_BYTES_PER_MS, SWAMPED_MS,
+    BACKLOG_MS, FAR_WINDOWS, MAX_TRAILING_MS, QUEUED_MS, RELAPSE_MS, RELINK_GAP_MS, REST_MS,
+    SLOT_PATIENCE_MS, STARVED_MS, SURELY_SHOWN_BYTES_PER_MS, SWAMPED_MS,
 };
+use crate::{Effect, HistoryRequest};
 
 #[derive(Default)]
 pub(super) struct Trailing {
@@ -108,7 +108,9 @@ impl Recovery {
         trailing.swamped_ms = Some(cx.now.steady_ms);
         // A backlog that a pause has left drains by itself, and new links would only cost a busy machine more.
         if mark.lag_ms() > last.lag_ms() && !cx.is_busy() {
-            self.drop_backlog(cx, cx.peers.delayed_by(BACKLOG_MS / 2) | overdue);
+            let pinged_ms = (cx.now.steady_ms).saturating_sub(QUEUED_MS + PING_ALL_MS);
+            let overdue = cx.peers.unmeasured_since(pinged_ms) & cx.recently_heard();
+            self.drop_backlog(cx, cx.peers.delayed_by(QUEUED_MS) | overdue);
         }
     }
 
@@ -144,7 +146,9 @@ impl Recovery {
             Some((rate, at_ms)) if now_ms < at_ms + MAX_TRAILING_MS => needed.max(2 * rate),
             _ => needed.min(SURELY_SHOWN_BYTES_PER_MS),
         };
-        let rate = downlink.bytes_per_ms(view.now).filter(|_| !view.is_busy());
+        // A replay alone can make a machine seem busy. Behind relays a relapse costs too much to allow for that.
+        let is_by_link = !view.is_busy() || view.hears_no_slice();
+        let rate = downlink.bytes_per_ms(view.now).filter(|_| is_by_link);
         let would_relapse = rate.is_some_and(|it| it < needed.min(wide));
         if would_relapse || was_swamped || has_relapsed && downlink.is_thin(view.now) {
             tracing::warn!(
