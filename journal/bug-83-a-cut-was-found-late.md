@@ -60,9 +60,10 @@ Ten real processes under load, on four shared cores, were stopped for 0.5 s, let
 
 ## What is still open
 
-These miss the promised 3 s. Each has a test that is expected to fail, but for the last, of which the control above shows the wait.
+These miss the promised 3 s. Each has a test that is expected to fail.
 
 - The late turns begin with the cut: `a_cut_is_found_within_three_seconds_though_the_late_turns_begin_with_it`.
 - An even split, with turns 1 to 1.5 s apart: `an_even_split_is_found_within_three_seconds_with_turns_over_a_second_apart`.
 - Turns over 1.5 s apart: `a_cut_is_found_within_three_seconds_with_turns_over_one_and_a_half_apart`.
-- A node that nobody hears, and that cannot read all its votes.
+- A node that nobody hears, and that cannot read all its votes: `a_late_node_that_nobody_hears_finds_that_within_three_seconds_though_votes_fill_its_sockets`.
+  With 100 votes of each peer in a turn and not 128, it keeps to the 3 s (`it_does_so_while_it_can_read_all_their_votes`). No mend was tried: until it has read those votes, it sees just what an overloaded node sees whose peers do answer.

@@ -13,8 +13,8 @@ use super::probe::{Probes, needed_bytes_per_ms};
 use crate::context::{Context, PING_ALL_MS, View};
 use crate::recovery::Recovery;
 use crate::recovery::limits::{
-    BACKLOG_MS, FAR_WINDOWS, MAX_TRAILING_MS, QUEUED_MS, RELAPSE_MS, RELINK_GAP_MS, REST_MS,
-    SLOT_PATIENCE_MS, STARVED_MS, SURELY_SHOWN_BYTES_PER_MS, SWAMPED_MS,
+    BACKLOG_MS, FAR_WINDOWS, GROWING_BACKLOG_MS, MAX_TRAILING_MS, QUEUED_MS, RELAPSE_MS,
+    RELINK_GAP_MS, REST_MS, SLOT_PATIENCE_MS, STARVED_MS, SURELY_SHOWN_BYTES_PER_MS, SWAMPED_MS,
 };
 use crate::{Effect, HistoryRequest};
 
@@ -59,6 +59,12 @@ fn are_others_ahead(view: &View) -> bool {
     view.can_believe(view.peers.at_least(view.tip() + 1))
 }
 
+/// The worse a backlog, the later comes the pong that would show it, so one that is overdue counts too.
+fn delayed_by(view: &View, delay_ms: u64) -> NodeSet {
+    let pinged_ms = (view.now.steady_ms).saturating_sub(delay_ms + PING_ALL_MS);
+    view.peers.delayed_by(delay_ms) | view.peers.unmeasured_since(pinged_ms) & view.recently_heard()
+}
+
 fn are_others_still(view: &View) -> bool {
     let since_ms = view.now.steady_ms.saturating_sub(SLOT_PATIENCE_MS);
     view.peers.coming_up_to(u64::MAX, since_ms).is_empty()
@@ -90,27 +96,27 @@ impl Recovery {
             reached_ms: cx.now.wall_ms,
         };
         let last = std::mem::replace(&mut trailing.mark, mark);
+        // A backlog that a pause has left drains by itself, and new links would only cost a busy machine more.
+        let outgrows_link = mark.lag_ms() > last.lag_ms() && !cx.is_busy();
+        let backlog_ms = match outgrows_link {
+            true => GROWING_BACKLOG_MS,
+            false => BACKLOG_MS,
+        };
         // The times alone would also fit a clock of ours that is wrong.
-        // The worse the backlog, the later comes the pong that would show it, so one that is overdue counts too.
-        let pinged_ms = (cx.now.steady_ms).saturating_sub(BACKLOG_MS + PING_ALL_MS);
-        let overdue = cx.peers.unmeasured_since(pinged_ms) & cx.recently_heard();
-        let delayed = cx.peers.delayed_by(BACKLOG_MS) | overdue;
+        let delayed = delayed_by(cx, backlog_ms);
         // Only the relays' connections may be backed up, and then the other peers' tips show how late we are.
         let ahead = match is_behind_relays && !delayed.is_empty() {
             true => cx.peers.at_least(tip.sequence + cx.windows(FAR_WINDOWS)),
             false => NodeSet::EMPTY,
         };
-        if tip.close_time_ms.saturating_add(BACKLOG_MS) >= last.reached_ms
+        if tip.close_time_ms.saturating_add(backlog_ms) >= last.reached_ms
             || !cx.can_believe(delayed | ahead)
         {
             return;
         }
         trailing.swamped_ms = Some(cx.now.steady_ms);
-        // A backlog that a pause has left drains by itself, and new links would only cost a busy machine more.
-        if mark.lag_ms() > last.lag_ms() && !cx.is_busy() {
-            let pinged_ms = (cx.now.steady_ms).saturating_sub(QUEUED_MS + PING_ALL_MS);
-            let overdue = cx.peers.unmeasured_since(pinged_ms) & cx.recently_heard();
-            self.drop_backlog(cx, cx.peers.delayed_by(QUEUED_MS) | overdue);
+        if outgrows_link {
+            self.drop_backlog(cx, delayed_by(cx, QUEUED_MS));
         }
     }
 
