@@ -126,14 +126,14 @@ A backlog is also noticed sooner: after one window of ledgers and not three, and
 - Asking for fewer bodies at once, by itself, slowed the catching up. The quick replies took all patience back, so that each run of headers came twice.
 - A rate that counted only the time of slow replies came out too high, since short replies that follow each other are never slow.
 
-## What remains slow
+## What remained slow
 
 A node whose link shrinks while it is level must read all that its peers had queued before it noticed. At 400 kbit/s, it was level after 34 s among 7 validators, where it took 50. Among 16, the votes are five times the link:
-in two seeds it was up to 1,770 ledgers behind, and gained about 25 a second from the 115th second on. Ending its connections would drop that queue, but was not tried.
+in two seeds it was up to 1,770 ledgers behind, and gained about 25 a second from the 115th second on. Ending its connections would drop that queue, which [came later](#relays-and-backlogs-and-their-mend).
 
 ## What an attack on that mend left open
 
-All of this is from the simulator, with seven busy validators of which one is behind 400 kbit/s. Each case has a test that is expected to fail. No mend was tried, for want of time.
+All of this is from the simulator, with seven busy validators of which one is behind 400 kbit/s. Each case got a test that was expected to fail. The next section has the mends.
 
 | Case | What happened | Promise | Test |
 | --- | --- | --- | --- |
@@ -144,3 +144,47 @@ All of this is from the simulator, with seven busy validators of which one is be
 A node declines live messages only once a blocking set of its own peers is far ahead, which two of six are not. That explains the first case with two peers, and the case with three was not traced.
 On a wide link a node behind relays gets level within 5 s, though it is no longer relayed what it declines (`a_node_behind_relays_gets_level_on_a_wide_link`).
 The second case has the cause that is described above, so ending the node's connections might mend both.
+
+## Relays and backlogs, and their mend
+
+### A node behind relays
+
+- **Two peers could not convince it.** On a slow link it now also believes all the peers that it has heard in the last 10 s, if they agree (`View::can_believe`). One honest peer that is level prevents that, and if all are liars they can cut it off anyway.
+- **With three peers, it did not begin to trail.** Its replay had made it seem short of processor time, and it counted only the votes of linked validators. So it asked for relays, and two of them each sent it everything. A node that hears no slice directly
+  now goes by the rate of history even when busy, and counts every near validator.
+- **Each reminder cost seconds of its link,** since a relay answers with the seals and statements of a whole window. The seals that would have proved its headers waited behind those. While history needs its link, its first four reminders in a slot now ask for no relays.
+  Later ones do, since a liar can keep history slow. A failed poll asks for none while it trails.
+
+### A backlog
+
+A node whose votes are 2.5 s late, by the ledgers' times and by its pings to peers that it can believe, now ends the links on which they queue (`Effect::Relink`). It must also be losing ground, which a node that was only frozen is not, and have processor time to spare.
+It does so at most once in 30 s, and declines live messages on each new link at once. Behind relays only the relays' links are backed up, so there the other peers count if they are far ahead.
+
+| At 400 kbit/s, among 7 busy validators | Before | After |
+| --- | --- | --- |
+| It returns after 15 s, and reaches two peers | 670 to 760 ledgers behind after a minute, in three seeds | Level within 12 s, in six |
+| It is then needed | No ledger for 14 s | Stalls of 2.4 to 3.7 s |
+| It reaches two peers, and is level when its link shrinks | 730 to 760 behind after a minute | Level within 16 s, in six seeds |
+| It is needed 15 s after its link shrank | Stalls of 19 to 23 s | 2.1 to 3.8 s, in 15 runs |
+| Its link shrinks, among 16 validators | Level after about three minutes | After 20 s, in one run |
+| Its link shrinks, among real processes, with `tc` | Level after 24 s, and 288 behind at worst | After 16 s, and 189, in one run each |
+
+`a_node_behind_relays_gets_level_on_a_thin_link_too` and `so_does_one_whose_thin_link_still_holds_that_backlog` were expected to fail, and pass. `so_does_one_that_reaches_half_of_its_peers_under_load` and
+`so_does_one_behind_relays_that_was_level_when_its_link_shrank` stage runs that failed before. `liars_cannot_pass_for_a_thin_link` shows what liars cannot do, and `a_node_that_was_frozen_keeps_its_links` is the control.
+
+### What that cost
+
+Each ended link takes three new handshakes, which the simulator does not charge to the link. That was tried on real links only among seven nodes. A node whose link is too thin for a few seconds stops voting sooner than it did. No format changed.
+
+### What failed
+
+With the old 5 s before it noticed, a node that was needed 15 s after its link shrank still stalled the network for up to 7 s. The 2.5 s were also tried on the firm that depends on a thin one, and changed nothing there.
+
+### What is still open
+
+| Case | What happens | Test, expected to fail |
+| --- | --- | --- |
+| It is needed 4 to 12 s after its link shrank | The stall was over 5 s in 15 of 30 runs, and at most 9.5 s. It has yet to notice its backlog, or must first prove the last ledgers of a network that stands still. To notice much sooner, it would have to end its links at any passing delay | `so_does_one_that_has_yet_to_notice_its_backlog` |
+| Another firm depends on it | The stall was over 5 s in 5 of 15 seeds, and in 4 before, and at most 8 s. The network slows to the pace of its link, so it keeps voting with about 3 s of backlog that does not grow. It must read that first, and then a round may fail | `so_does_one_on_which_another_firm_depends` |
+
+Where it already trailed behind relays, one run of about 50 had a stall of 5.3 s. A node that counts as short of processor time keeps its links, and with them the old backlog. That is the likely reason why it ended none in a real run on shared cores, which was level after 30 s.
