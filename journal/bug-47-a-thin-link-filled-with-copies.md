@@ -184,7 +184,7 @@ With the old 5 s before it noticed, a node that was needed 15 s after its link s
 
 | Case | What happens | Test, expected to fail |
 | --- | --- | --- |
-| It is needed 4 to 12 s after its link shrank | The stall was over 5 s in 15 of 30 runs, and at most 9.5 s. It has yet to notice its backlog, or must first prove the last ledgers of a network that stands still. To notice much sooner, it would have to end its links at any passing delay | `so_does_one_that_has_yet_to_notice_its_backlog` |
+| It is needed 4 to 12 s after its link shrank | The stall was over 5 s in 17 of 30 runs, and at most 9.5 s. It has yet to notice its backlog, or must first prove the last ledgers of a network that stands still. To notice much sooner, it would have to end its links at any passing delay | `so_does_one_that_has_yet_to_notice_its_backlog` |
 | Another firm depends on it | The stall was over 5 s in 5 of 15 seeds, and in 4 before, and at most 8 s. The network slows to the pace of its link, so it keeps voting with about 3 s of backlog that does not grow. It must read that first, and then a round may fail | `so_does_one_on_which_another_firm_depends` |
 
 Where it already trailed behind relays, one run of about 50 had a stall of 5.3 s. A node that counts as short of processor time keeps its links, and with them the old backlog. That is the likely reason why it ended none in a real run on shared cores, which was level after 30 s.
