@@ -31,7 +31,8 @@ impl Network<'_> {
             }
             (0, _) => {
                 let certificate = self.add_honest_signers(lies.collect()).into_iter();
-                self.send(to, Message::Certificate(certificate.collect()));
+                let from = NodeId(liars.trailing_zeros() as u16);
+                self.send(to, Message::Certificate(from, certificate.collect()));
             }
             _ => lies.for_each(|it| self.send(to, Message::Statement(it))),
         }
