@@ -9,12 +9,14 @@ use std::alloc::System;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::channel;
-use std::{fs, io};
+use std::time::{Duration, Instant};
+use std::{fs, io, thread};
 
 use parking_lot::Mutex;
 use stats_alloc::{INSTRUMENTED_SYSTEM, StatsAlloc};
+use trellis_ledger::Header;
 use trellis_replica::Storage;
-use trellis_store::index::Index;
+use trellis_store::index::{Index, Reader};
 use trellis_store::{Archive, Folder, Opened, Options, Store, write_genesis};
 
 use crate::chain::{Chain, key};
@@ -141,4 +143,44 @@ fn a_watchers_heap_stays_level_while_its_indexes_fold_and_its_log_is_pruned() {
     let grown = live[live.len() - 1] - live[0];
     println!("the heap was {live:?}");
     assert!(grown < 100_000, "the heap grew by {grown} bytes: {live:?}");
+}
+
+/// The least that the heap takes while the tables are open and an owner's holdings are cached, over some time in which no
+/// ledger comes. A merge or a fold takes more for a moment, so this goes on for up to a minute while it is above `bound`.
+fn heap_with_running_indexes(index: &Index, tip: &Header, bound: isize) -> isize {
+    let (mut least, mut counts, began) = (isize::MAX, 0, Instant::now());
+    while counts < 20 || least > bound && began.elapsed() < Duration::from_secs(60) {
+        let count = |reader: &Reader| reader.holdings(&key().public(), |_| live_bytes());
+        if let Ok(bytes) = index.read(tip, count) {
+            (least, counts) = (least.min(bytes), counts + 1);
+        }
+        thread::sleep(Duration::from_millis(5));
+    }
+    least
+}
+
+#[test]
+fn it_stays_level_while_they_run_and_answer_too() {
+    const ROUNDS: u64 = 6;
+    const SLACK: isize = 1 << 20;
+    let _turn = TURN.lock();
+    let chain = Chain::with_pace(10, ROUNDS * 4 * VOLUME, 60_000);
+    let [store, archive, indexes] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+    let opened = &mut open(&chain, store.path(), archive.path());
+    let (history, (report, reports)) = (opened.store.history(), channel());
+    let report = move |it| _ = report.send(it);
+    let index = Index::start(indexes.path(), history.clone(), Some(32 << 10), report).unwrap();
+    let mut live = Vec::<isize>::new();
+    for _ in 0..ROUNDS {
+        go_on(opened, &chain, 4);
+        let tip = &chain.step(history.tip()).ledger.header;
+        index.extend_to(tip.sequence);
+        assert!(reports.iter().any(|it| it == Some(tip.sequence)));
+        let bound = live.first().map_or(isize::MAX, |first| first + SLACK);
+        live.push(heap_with_running_indexes(&index, tip, bound));
+        assert!(live.last() <= Some(&bound), "the heap grew: {live:?}");
+    }
+    println!("the heap was {live:?}");
+    let first = index.read(&chain.step(1).ledger.header, |_| Ok(()));
+    assert!(first.is_err(), "the indexes have not been folded");
 }
