@@ -50,16 +50,33 @@ counted for nothing, since `later_keys.rs` wanted a quorum's seals. It now takes
 
 The greedy search breaks no promise. It can only make a reader wait, and only one whose own firm has not yet sealed the change.
 
+## The one honest holder
+
+The proof of such a change is its commit certificate, so some honest node that lasts must get that. But a node could also close a slot on its peers' acceptances. Say that seven firms each need five, two lie, and one replaces a lost key.
+The liars give their votes to commit to one honest validator alone, whose own copy of the certificate does not get through. The other three were convinced by those three's acceptances, and closed the ledger.
+If that validator was lost for good just then, the change had four seals and no certificate, and no new node or wallet got past it until a liar gave its seal.
+
+**The fix** is in rule 3. For a value that may change the map, acceptances convince a validator only once more firms than the margin have sealed it. Until then it waits for the certificate, and goes on voting.
+So the first honest node to close has a quorum whose honest members have all stored the certificate. `proof/holders.py` has the model, whose first control is this bug. The rule only delays an acceptance, so it can fork nothing.
+No message or file has changed. A value counts as a possible change until its proposal shows that it names an ordinary outcome, and the node fetches that proposal meanwhile.
+
+| Option | |
+| --- | --- |
+| Send the certificate ahead of the acceptance | Not built. It makes the case rarer, but the certificate can still be lost. |
+| Take a quorum's acceptances as a proof too | Not built. A node accepts on the word of a blocking set without looking at the value, so fewer keys than a quorum's could forge a map, as in bug 92. And a liar can get a slot closed by a pledge or a bad signature, which no reader can check. |
+| Never take a peer's word for a change | Built. It wedged 26 of the fuzzer's 20,000 schedules, since peers that closed the slot long ago have no certificate. |
+| Take it only once an honest node has sealed | Built. It wedged 36 of a million schedules that the old rule finished, in a trial that also healed quorums with a half installed restart. Their survivors had a certificate that the others do not take. |
+| **The same, but a peer that has sent such a certificate counts like a sealer** | Chosen. Within the margin, none of that million wedged for this rule. Beyond it, 17 did. In those of them that we read, liars were too many and a restart was half installed. |
+
+**The tests.** `a_change_stays_provable_though_the_one_honest_holder_of_its_certificate_is_lost_at_once` was expected to fail, and now passes, since a liar gives the others the certificate that they wait for.
+In `it_does_if_that_holder_is_lost_as_the_others_close_…` no liar need help. `its_proof_is_kept.rs` shows the same for the ledger of a restart. The slot's fuzzer has 20,000 more schedules in which every value is a change,
+and demands both progress and those holders. All of these fail without the rule, the fuzzer in 346 schedules. A million of its schedules passed with it.
+
+**The cost.** In the slot of a change, a validator that lacks a vote to commit waits for the seals, or for a holder's timer. That was not measured. And if the only honest holder is lost while liars keep the certificate, the others no longer close the ledger.
+They must vote again, which takes a quorum, or a restart. That is where they always were if its acceptance was lost too, and no honest quorum is left in such a network.
+
 ## What is still open
 
-The proof of such a change is its commit certificate, so some honest node that lasts must get that. But a node can also close a slot on its peers' acceptances. Say that seven firms each need five, two lie, and one replaces a lost key.
-The liars give their votes to commit to one honest validator alone, whose own copy of the certificate does not get through. The other three are convinced by those three's acceptances, and close the ledger. They ask for the certificate at once.
-If that validator is lost for good just then, the change has four seals and no certificate, and no new node or wallet gets past it until a liar gives its seal.
-
-`a_change_stays_provable_though_the_one_honest_holder_of_its_certificate_is_lost_at_once` is expected to fail, and did at each of twelve seeds. Its control, in which the holder lasts a minute longer, passed at each.
-
-| Idea, none of which was built | |
-| --- | --- |
-| Send the certificate ahead of the acceptance | It makes the case rarer, but the certificate can still be lost |
-| In a slot that may change the map, let only seals convince a node that lacks the certificate | The first honest node to close would then have a quorum whose honest members all hold it. But it changes rule 3, on which validators that are no voters and the ways out of a half installed restart rely for progress. It needs its own case in `proof/no_wedge.py` |
-| Take a quorum's acceptances as a proof too | They sign the same value, and every node that closed on them has them. It needs a new form of `Commit` in the log, the archive, both wallets and the outside check |
+While a restart is half installed, a node without its file takes the word of survivors whose certificate it cannot take. If just one of those is honest, and is lost for good at once, and the liars withhold seals that a quorum needs, the change again has no proof.
+`no_change_closes_with_one_honest_holder_of_its_certificate_while_a_restart_is_half_installed` is expected to fail. It shows the node closing the slot, and not the whole story.
+The table's fourth row closes this case, and was undone because its halt needs neither a lost node nor a withheld seal.

@@ -78,6 +78,17 @@ fn it_does_not_wait_for_peers_that_have_only_the_certificate_of_a_restarts_survi
     }
 }
 
+/// Node 1 has a restart that we lack, and node 2 lies. If node 1 is lost now, and node 2 never seals, no proof is left.
+#[test]
+#[should_panic(expected = "closed without a certificate")] // Expected to fail: bug 38.
+fn no_change_closes_with_one_honest_holder_of_its_certificate_while_a_restart_is_half_installed() {
+    let (mut node, theirs) = (told_of_a_change(), certificate(&[1, 2], commit(1, X)));
+    (1..3).for_each(|peer| node.slot.note_sender_of(&theirs, NodeId(peer)));
+    node.show(theirs);
+    let is_safe = node.slot.externalized().is_none() || node.slot.commit_certificate().is_some();
+    assert!(is_safe, "closed without a certificate");
+}
+
 /// Fails the test where a node would sign without end.
 struct Mute;
 
