@@ -1,6 +1,6 @@
 # Bug 59: a watcher's memory grew by a fifth in a long run
 
-**Still open. Memory that was never given back is found and mended, and a shortened repeat shows no step. That it was this memory is likely, but [not shown](#why-that-does-not-close-it).**
+**Mended in part. [A run with controls](#a-run-with-controls) shows a step of that size in 0.1.0, and that the fix takes away about two thirds of it. The rest is not explained.**
 
 **How it showed.** In [a run of 80 million payments](a-level-folder.md#at-two-fifths-of-the-size), the watcher went from 370 to 445 MB, and stayed there.
 
@@ -50,7 +50,7 @@ And the validators rose by about 13 MB from the third tenth to the last two, as 
 
 `a_watchers_heap_stays_level_while_its_indexes_fold_and_its_log_is_pruned` counts the heap through five rounds of folding, archiving and pruning. It grows by 9 KB in each round of seven volumes. That test guards against a new leak, and was not seen to fail.
 
-## Why that does not close it
+## Why that did not close it
 
 Someone who had not made that run compared it with the first.
 
@@ -59,4 +59,28 @@ Someone who had not made that run compared it with the first.
 - Its tenths swing by up to 23 MB, which is itself a fifth of that watcher's memory.
 - The new test of the heap counts only after the indexes have been shut, so it cannot see what running indexes hold, such as their lists of tables or that cache.
 
-Running the first workload with the old programs and the new, and recording how far the indexes are behind the pruned log, would settle it.
+## A run with controls
+
+`scripts/measure_watcher_memory.py` holds the thread of the indexes still for five and a half minutes, at 3,500 payments a second, and then lets it catch up. The archive's bundles had their full 17 MB.
+The three runs shared four cores with other work. This is the watcher's anonymous memory, in the last two minutes of the hold and of the run, which went on for as long again.
+
+| | Ledgers that the indexes found pruned | Before | After | Step |
+| --- | --- | --- | --- | --- |
+| 0.1.0 | 2,448 | 96 MB | 175 MB | **79 MB** |
+| 0.1.0, with a log that is not pruned | 0 | 100 MB | 134 MB | 34 MB |
+| `bba411b8`, with the fix | 2,581 | 96 MB | 123 MB | **27 MB** |
+
+So reading the archive left about 45 to 50 MB in 0.1.0, which fits three bundles. With the fix the watcher had 160 MB for a minute, and then fell to the level of the one that never read the archive.
+The validators stayed at 65 to 80 MB in all three.
+
+- **The cache of holdings is ruled out** for the first run. Only a question about an address fills it, and the lab's load asks none.
+- **About 30 MB stay after indexes have caught up from far behind,** with or without an archive. That was level for four minutes. It may be the tables' cache of 16 MB, what the allocator keeps,
+  or just what a feed takes that is not held. We took no profile.
+- **There is one run of each.** An earlier pair, at 5,000 a second and with indexes that folded, showed no gain: 0.1.0 went from 102 to 138 MB, and the fix from 87 to 139. Both swung by 40 MB after their catch-up,
+  and ended only four minutes after it. We then left folds out of the script.
+- Nothing was recorded that could show whether the first run's indexes read the archive.
+
+`it_stays_level_while_they_run_and_answer_too` now counts the heap while the indexes run, fold, read the archive and cache an owner's holdings. It grows by under 200 KB in 2,560 ledgers.
+It fails if the feed is made to keep 300 KB at each fold, which the older tests do not notice. It guards against a new leak, and does not show this bug.
+
+No test is expected to fail. The count of the heap finds nothing that stays, and a test of a process's memory would fail or pass by chance.

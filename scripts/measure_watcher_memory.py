@@ -80,7 +80,7 @@ misses = len(re.findall(r"store/log-.*ENOENT", trace.read_text()))
 largest = max(it.stat().st_size for it in archive.glob("ledgers/*/*")) / 1e6
 lab.wait()
 shutil.rmtree(archive)
-print(f"The indexes found {misses} ledgers pruned, and so read the archive, whose bundles have up to {largest:.1f} MB.")
+print(f"The indexes found {misses} ledgers gone from the log. The archive's bundles have up to {largest:.1f} MB.")
 for name, column in [(WATCHER, 0), (VALIDATOR, 1)]:
     medians = (statistics.median(it[column] for it in samples[first : first + 30]) for first in range(0, END_S, 30))
     print(f"{name}, in MB for each half minute:", *(f"{it:.0f}" for it in medians))
