@@ -50,33 +50,36 @@ counted for nothing, since `later_keys.rs` wanted a quorum's seals. It now takes
 
 The greedy search breaks no promise. It can only make a reader wait, and only one whose own firm has not yet sealed the change.
 
-## The one honest holder
-
-The proof of such a change is its commit certificate, so some honest node that lasts must get that. But a node could also close a slot on its peers' acceptances. Say that seven firms each need five, two lie, and one replaces a lost key.
-The liars give their votes to commit to one honest validator alone, whose own copy of the certificate does not get through. The other three were convinced by those three's acceptances, and closed the ledger.
-If that validator was lost for good just then, the change had four seals and no certificate, and no new node or wallet got past it until a liar gave its seal.
-
-**The fix** is in rule 3. For a value that may change the map, acceptances convince a validator only once more firms than the margin have sealed it. Until then it waits for the certificate, and goes on voting.
-So the first honest node to close has a quorum whose honest members have all stored the certificate. `proof/holders.py` has the model, whose first control is this bug. The rule only delays an acceptance, so it can fork nothing.
-No message or file has changed. A value counts as a possible change until its proposal shows that it names an ordinary outcome, and the node fetches that proposal meanwhile.
-
-| Option | |
-| --- | --- |
-| Send the certificate ahead of the acceptance | Not built. It makes the case rarer, but the certificate can still be lost. |
-| Take a quorum's acceptances as a proof too | Not built. A node accepts on the word of a blocking set without looking at the value, so fewer keys than a quorum's could forge a map, as in bug 92. And a liar can get a slot closed by a pledge or a bad signature, which no reader can check. |
-| Never take a peer's word for a change | Built. It wedged 26 of the fuzzer's 20,000 schedules, since peers that closed the slot long ago have no certificate. |
-| Take it only once an honest node has sealed | Built. It wedged 36 of a million schedules that the old rule finished, in a trial that also healed quorums with a half installed restart. Their survivors had a certificate that the others do not take. |
-| **The same, but a peer that has sent such a certificate counts like a sealer** | Chosen. Within the margin, none of that million wedged for this rule. Beyond it, 17 did. In those of them that we read, liars were too many and a restart was half installed. |
-
-**The tests.** `a_change_stays_provable_though_the_one_honest_holder_of_its_certificate_is_lost_at_once` was expected to fail, and now passes, since a liar gives the others the certificate that they wait for.
-In `it_does_if_that_holder_is_lost_as_the_others_close_…` no liar need help. `its_proof_is_kept.rs` shows the same for the ledger of a restart. The slot's fuzzer has 20,000 more schedules in which every value is a change,
-and demands both progress and those holders. All of these fail without the rule, the fuzzer in 346 schedules. A million of its schedules passed with it.
-
-**The cost.** In the slot of a change, a validator that lacks a vote to commit waits for the seals, or for a holder's timer. That was not measured. And if the only honest holder is lost while liars keep the certificate, the others no longer close the ledger.
-They must vote again, which takes a quorum, or a restart. That is where they always were if its acceptance was lost too, and no honest quorum is left in such a network.
-
 ## What is still open
 
-While a restart is half installed, a node without its file takes the word of survivors whose certificate it cannot take. If just one of those is honest, and is lost for good at once, and the liars withhold seals that a quorum needs, the change again has no proof.
-`no_change_closes_with_one_honest_holder_of_its_certificate_while_a_restart_is_half_installed` is expected to fail. It shows the node closing the slot, and not the whole story.
-The table's fourth row closes this case, and was undone because its halt needs neither a lost node nor a withheld seal.
+The proof of such a change is its commit certificate, so some honest node that lasts must get that. But a node can also close a slot on its peers' acceptances. Say that seven firms each need five, two lie, and one replaces a lost key.
+The liars give their votes to commit to one honest validator alone, whose own copy of the certificate does not get through. The other three are convinced by those three's acceptances, and close the ledger. They ask for the certificate at once.
+If that validator is lost for good just then, the change has four seals and no certificate, and no new node or wallet gets past it until a liar gives its seal.
+
+`a_change_stays_provable_though_the_one_honest_holder_of_its_certificate_is_lost_at_once` is expected to fail, and did at each of twelve seeds. Its control, in which the holder lasts a minute longer, passed at each.
+
+| Idea that was not built | |
+| --- | --- |
+| Send the certificate ahead of the acceptance | It makes the case rarer, but the certificate can still be lost |
+| Take a quorum's acceptances as a proof too | They sign the same value, and every node that closed on them has them. But a node accepts on a blocking set's word without looking at the value, so fewer keys than a quorum's could forge a map, as in bug 92 |
+
+## A change of rule 3 that was undone
+
+For a value that may change the map, a validator waited for the certificate, and took its peers' word only once more firms than the margin had sealed it. The first honest node to close then had a quorum
+whose honest members all held the certificate. That made the test above pass. Three forms were built, and the first two failed in the slot's fuzzer.
+
+| Form | |
+| --- | --- |
+| Never take a peer's word for a change | It wedged 26 of 20,000 schedules, since peers that closed the slot long ago have no certificate. |
+| Take it only once an honest node has sealed | It wedged 36 of a million schedules that the old rule finished. The survivors of a half installed restart had a certificate that the others do not take. |
+| The same, but a peer that has sent such a certificate counts like a sealer | It passed a million schedules, and 600 drawn runs of the simulator. But it left this bug open during a half installed restart, and a reader who did not write it found the halt below. |
+
+Relays pass acceptances on, but give only the certificates that they hold themselves. Say that four firms each need three, one lies, and an honest validator reaches the other two only through its watcher.
+It misses the round of a change. The liar gives its vote to commit to those two alone, so they hold the certificate and vote no more. It then gives the watcher an acceptance with a bad signature, and falls silent.
+The watcher closes the ledger without the certificate, and cannot pass that acceptance on. The two holders need the third validator's acceptance, and that validator waits for a certificate that nobody will carry to it.
+
+So one liar halted an honest quorum that could talk, with no node lost. That is worse than this bug, which needs two liars and the loss of a node at one instant. `relays_carry_a_change.rs` has the case.
+With the rule, three of its eight seeds closed nothing in ten minutes. Without it, all eight go on within seconds.
+
+The fuzzer missed this because its repair hands every certificate straight to every node. The models could not see it, since none says that a message arrives.
+Another attempt must first make relays fetch certificates for those whom they serve, even in slots that they have closed. All nodes must run that before any of them waits.

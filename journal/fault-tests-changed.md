@@ -329,6 +329,4 @@ Tests that were only added to, or that only follow a changed interface with the 
 | `Detector` in the failure detector's unit tests, and the simulator's machines with hardware (bug 83) | Between turns they tell the replica when its messages left and its sockets were read, as a real node now does. | No assertion or limit changed. The time for which a test freezes the node is not reported as read. | A reader who did not write it: as strict. What they report is true of the node that they stage. No test paused the peers too, and a new one does. |
 | The outside check through the gateway, after its restore | It also sends the keys that the books have forgotten. For those alone, `stale_key`, `key_reused` or a refund's `not_found` may stand in for the first answer. | They were not sent at all before. Each must still pay at most once, and get no other final answer. | A reader who did not write it: as strict. Only keys that were answered between the backup and the restore get the allowance, and never with `unpaid`. |
 | The outside check's full disks (`-mishaps`) | A node that exits in the instant before it is killed is judged like any that stops for its full disk. | That race broke a run off. Its message and exit code are checked as the others' are. | A reader who did not write it: as strict. A node that still runs is killed as before, and any other end is judged. |
-| `a_change_stays_provable_though_the_one_honest_holder_of_its_certificate_is_lost_at_once` and its control (bug 38) | It is no longer expected to fail. It waited until three nodes had closed the change without its certificate, and now gives them half a minute to. | That closing was the bug. The faults, the seed and the demands for progress and a proof stay, and it fails as before without the mend. A third case loses the holder as the others close. | Not yet |
-| The slot's fuzzer (bug 38) | A certificate has a sender, and seeds from 2^33 on make every value a change of the map. | The old seeds draw the same numbers, and have no such value. | Not yet |
 | `nor_do_restored_books_report_again_such_a_payment_that_version_0_1_0_reported`, and `Fixture::change_seed` (bug 26) | The test is no longer expected to fail, and its seed is a fixed one without a stamp. The helper makes stamped seeds, as `trellis key new` now does. | Version 0.1.0 made no stamped seed, so the test has the same kind of seed as before. Its assertion is unchanged, and it still fails without the mend. A new marked test shows what is left. | Not checked yet. |

@@ -12,11 +12,6 @@ pub trait Host {
     fn verify(&mut self, statements: &[Signed]) -> Vec<bool>;
 
     fn validity(&self, value: Value) -> Validity;
-
-    /// Whether the value's commit certificate may be the only proof of it that later readers can get.
-    fn must_keep_certificate(&self, _: Value) -> bool {
-        false
-    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

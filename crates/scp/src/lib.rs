@@ -11,7 +11,7 @@
 //!    have been committed;
 //! 2. **votes to commit** a value that has a prepare certificate in its current round;
 //! 3. **accepts** a value that has a commit certificate from any round, or that a blocking set has accepted. It does so
-//!    once in a slot. For a change of the trust map, it waits for the certificate until an honest node has externalized;
+//!    once in a slot;
 //! 4. **externalizes** that value once a quorum *of its own* has accepted it;
 //! 5. **requests** the next round when its timer fires or a blocking set has asked, and reports the round of its last
 //!    commit vote. It then votes in no earlier round, and enters the new one when a quorum has requested it.

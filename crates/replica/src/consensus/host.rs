@@ -44,11 +44,4 @@ impl trellis_scp::Host for Host<'_> {
             Some(_) => Validity::Early,
         }
     }
-
-    /// That of a change of the map, which liars may never seal. Until we have its proposal, any value may be one.
-    fn must_keep_certificate(&self, value: Value) -> bool {
-        let proposed = self.proposals.get(&Hash(value.0));
-        self.view.may_change_map_in(self.slot)
-            && proposed.is_none_or(|it| !self.view.has_ordinary_outcome(&it.value))
-    }
 }

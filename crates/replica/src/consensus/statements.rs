@@ -90,10 +90,6 @@ impl Consensus {
     ) {
         let position = self.journal.next_position(slot);
         let cost = Cost::of_checking(certificate.statements().count());
-        let sender = (cx.roster().validator(from)).filter(|_| cx.may_change_map_in(slot));
-        if let Some((open, sender)) = self.find_mut(slot).zip(sender) {
-            open.scp.note_sender_of(&certificate, sender);
-        }
         if let Some(open) = self.find_mut(slot)
             && open.scp.wants(&certificate)
             && !cx.has_forged(from, from)

@@ -73,14 +73,10 @@ pub struct Slot {
     pledged: BTreeMap<Value, NodeSet>,
     bound_to: Option<Value>,
     certificates: Certificates,
-    /// Those who have sent us a commit certificate that we would not take, as the survivors of a restart may.
-    certified_by_survivors: NodeSet,
     /// The highest round that we have entered.
     round: u32,
     timer: Timer,
     proposal: Option<Value>,
-    /// A value that we would have accepted on our peers' word, if we did not need its certificate.
-    vouched: Option<Value>,
     accepted: Option<Value>,
     has_shared_commit: bool,
     is_externalized: bool,
@@ -99,11 +95,9 @@ impl Slot {
             pledged: BTreeMap::new(),
             bound_to: None,
             certificates: Certificates::default(),
-            certified_by_survivors: NodeSet::EMPTY,
             round: 1,
             timer: Timer::default(),
             proposal: None,
-            vouched: None,
             accepted: saved.accepted(),
             has_shared_commit: false,
             is_externalized: false,
@@ -154,16 +148,6 @@ impl Slot {
         {
             self.admit(certificate);
             self.paths.insert(Path::CertificateReceived);
-        }
-    }
-
-    /// `node` has sent us this as its own. If it is to commit, and by no quorum that we know, that node can give us no better.
-    pub fn note_sender_of(&mut self, certificate: &Certificate, node: NodeId) {
-        if self.commit_certificate().is_none()
-            && matches!(certificate.claim(), Some(Claim::Committed(_)))
-            && !certificate.is_by_a_quorum(&self.config.federation)
-        {
-            self.certified_by_survivors.insert(node);
         }
     }
 
@@ -242,9 +226,6 @@ impl Slot {
                 }
             }
         }
-        // Its proposal may show that our peers' word is enough for it after all.
-        let vouched = self.vouched.filter(|_| self.accepted.is_none());
-        wanted.extend(vouched.filter(|it| !wanted.contains(it)));
         wanted
     }
 

@@ -185,10 +185,6 @@ impl Slot {
             return false;
         };
         if certified.is_none() {
-            if self.awaits_certificate(value, host) {
-                self.vouched = Some(value);
-                return false;
-            }
             self.paths.insert(Path::AcceptedWithoutCertificate);
         }
         self.accepted = Some(value);
@@ -196,18 +192,6 @@ impl Slot {
             self.say(Statement::Accept(value), Audience::Dependents, host);
         }
         true
-    }
-
-    /// Whether we refuse our peers' word for `value`, so that its certificate cannot be lost with one node. The first honest
-    /// node to close the slot then has a quorum whose honest members all hold that. `proof/holders.py` has the model.
-    ///
-    /// Whoever has accepted the value gives us the certificate when we ask. That may fail once an honest node has closed the
-    /// slot, or if it has only that of a restart's survivors, so then the word must do.
-    fn awaits_certificate(&self, value: Value, host: &impl Host) -> bool {
-        let excused = self.sealers(value) | (self.acceptors(value) & self.certified_by_survivors);
-        self.config.may_sign
-            && host.must_keep_certificate(value)
-            && !self.config.federation.includes_an_honest_node(&excused)
     }
 
     /// Rule 4. Whoever has sealed the value needs no slice of its own. But it may be lying, so the sealers must include an

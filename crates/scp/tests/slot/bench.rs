@@ -87,7 +87,6 @@ impl Bench {
             bodies: Bodies {
                 held: u32::MAX,
                 timely: u32::MAX,
-                changes: 0,
             },
             certificates_sent: Vec::new(),
             journal: Saved::default(),

@@ -6,7 +6,7 @@ mod fuzzer;
 mod rules_keep_their_promises;
 mod slow_peers_cost_no_round;
 
-use fuzzer::{FIRST_WITH_CHANGES, FIRST_WITH_PLEDGES, Map, fuzz, nodes_of};
+use fuzzer::{FIRST_WITH_PLEDGES, Map, fuzz, nodes_of};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use trellis_quorum::Fbas;
@@ -24,13 +24,6 @@ fn no_schedule_forks_or_wedges_a_slot() {
 fn no_schedule_with_pledges_forks_or_wedges_a_slot() {
     let report = fuzz(FIRST_WITH_PLEDGES..FIRST_WITH_PLEDGES + 20_000, false);
     assert!(report.failures.is_empty() && report.pledged > 0, "{report}");
-}
-
-#[test]
-fn no_schedule_wedges_a_change_of_the_map_or_closes_it_before_a_quorum_holds_its_certificate() {
-    let report = fuzz(FIRST_WITH_CHANGES..FIRST_WITH_CHANGES + 20_000, false);
-    assert!(report.failures.is_empty(), "{report}");
-    assert!(report.healed > 0 && report.restarted > 0, "{report}");
 }
 
 #[test]

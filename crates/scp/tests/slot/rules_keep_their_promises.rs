@@ -40,55 +40,6 @@ fn a_node_that_has_pledged_a_value_accepts_no_other() {
     assert_eq!(node.slot.accepted(), None);
 }
 
-/// Nodes 1 and 2 have accepted `X`, which changes the trust map. That would be enough for any other value.
-fn told_of_a_change() -> Bench {
-    let mut node = Bench::new();
-    node.bodies.changes = u32::MAX;
-    assert_eq!(node.hear(&[1, 2], Accept(X)), []);
-    node
-}
-
-#[test]
-fn a_change_of_the_map_is_accepted_only_with_its_certificate_until_an_honest_node_has_sealed_it() {
-    let mut node = told_of_a_change();
-    assert_eq!(node.hear(&[3], Accept(X)), []);
-    let said = node.show(certificate(&[1, 2, 3], commit(1, X)));
-    assert_eq!(said, [Accept(X)]);
-
-    let mut node = told_of_a_change();
-    assert_eq!(node.see_seals(&[1], X), []);
-    assert_eq!(node.see_seals(&[2], X), [Accept(X)]);
-}
-
-#[test]
-fn a_node_that_waits_for_that_certificate_goes_on_voting_and_fetches_the_proposal() {
-    let mut node = told_of_a_change();
-    assert_eq!(node.slot.wanted(), [X]);
-    assert_eq!(node.wait(), [request(2, 0)]);
-    node.bodies.changes = 0;
-    assert_eq!(node.advance(), [Accept(X)]);
-}
-
-#[test]
-fn it_does_not_wait_for_peers_that_have_only_the_certificate_of_a_restarts_survivors() {
-    let (mut node, theirs) = (told_of_a_change(), certificate(&[1, 2], commit(1, X)));
-    for (peer, said) in [(3, vec![]), (1, vec![]), (2, vec![Accept(X)])] {
-        node.slot.note_sender_of(&theirs, NodeId(peer));
-        assert_eq!(node.show(theirs.clone()), said);
-    }
-}
-
-/// Node 1 has a restart that we lack, and node 2 lies. If node 1 is lost now, and node 2 never seals, no proof is left.
-#[test]
-#[should_panic(expected = "closed without a certificate")] // Expected to fail: bug 38.
-fn no_change_closes_with_one_honest_holder_of_its_certificate_while_a_restart_is_half_installed() {
-    let (mut node, theirs) = (told_of_a_change(), certificate(&[1, 2], commit(1, X)));
-    (1..3).for_each(|peer| node.slot.note_sender_of(&theirs, NodeId(peer)));
-    node.show(theirs);
-    let is_safe = node.slot.externalized().is_none() || node.slot.commit_certificate().is_some();
-    assert!(is_safe, "closed without a certificate");
-}
-
 /// Fails the test where a node would sign without end.
 struct Mute;
 

@@ -31,8 +31,7 @@ impl Network<'_> {
             }
             (0, _) => {
                 let certificate = self.add_honest_signers(lies.collect()).into_iter();
-                let from = NodeId(liars.trailing_zeros() as u16);
-                self.send(to, Message::Certificate(from, certificate.collect()));
+                self.send(to, Message::Certificate(certificate.collect()));
             }
             _ => lies.for_each(|it| self.send(to, Message::Statement(it))),
         }

@@ -29,9 +29,6 @@ pub const SEEDS_PER_MAP: u64 = 64;
 /// From this seed on, schedules also have pledges.
 pub const FIRST_WITH_PLEDGES: u64 = 1 << 32;
 
-/// From this seed on, every value also changes the trust map.
-pub const FIRST_WITH_CHANGES: u64 = 1 << 33;
-
 #[derive(Debug, Default)]
 pub struct Report {
     pub schedules: u64,
@@ -59,9 +56,6 @@ pub fn fuzz(seeds: Range<u64>, is_traced: bool) -> Report {
             setting = setting_of(seed);
         }
         let mut network = Network::new(&setting, ChaCha8Rng::seed_from_u64(seed), is_traced);
-        if seed >= FIRST_WITH_CHANGES {
-            (network.nodes.iter_mut()).for_each(|it| it.bodies.changes = u32::MAX);
-        }
         network.run_schedule(seed >= FIRST_WITH_PLEDGES);
         report.healed += u64::from(network.heal());
         report.schedules += 1;

@@ -14,7 +14,7 @@ use super::node::{GOOD, Node, bit};
 #[derive(Clone, Debug)]
 pub enum Message {
     Statement(Signed),
-    Certificate(NodeId, Certificate),
+    Certificate(Certificate),
     Seal(NodeId, Value),
     Pledge(NodeId, Value),
 }
@@ -32,8 +32,6 @@ pub struct Network<'a> {
     pub in_flight: Vec<Vec<usize>>,
     /// Every statement that an honest node has signed. Liars see them all.
     pub signed: Vec<Signed>,
-    /// The honest nodes that stored a commit certificate with their acceptance.
-    holders: Mask,
     pub paths: Paths,
     pub has_forked: bool,
     pub failure: Option<String>,
@@ -51,7 +49,6 @@ impl<'a> Network<'a> {
             messages: Vec::with_capacity(128),
             in_flight: vec![Vec::new(); count],
             signed: Vec::with_capacity(64),
-            holders: 0,
             paths: Paths::default(),
             has_forked: false,
             failure: None,
@@ -111,12 +108,10 @@ impl<'a> Network<'a> {
             Message::Statement(it) => {
                 slot.receive(*it, it.signature == GOOD && message.is_multiple_of(3))
             }
-            Message::Certificate(from, it) => {
-                slot.note_sender_of(it, *from);
-                if slot.wants(it) {
-                    slot.receive_certificate(it.clone(), bodies)
-                }
+            Message::Certificate(it) if slot.wants(it) => {
+                slot.receive_certificate(it.clone(), bodies)
             }
+            Message::Certificate(_) => {}
             Message::Seal(node, value) => slot.receive_seal(*node, *value),
             Message::Pledge(node, value) => slot.receive_pledge(*node, *value),
         }
@@ -136,7 +131,7 @@ impl<'a> Network<'a> {
         self.paths = self.paths | node.slot.paths();
         for output in outputs {
             let (to, message) = match output {
-                Output::Certificate(to, it) => (to, Message::Certificate(NodeId(at as u16), it)),
+                Output::Certificate(to, it) => (to, Message::Certificate(it)),
                 Output::Statement(to, it) => {
                     self.note_signed(it);
                     (to, Message::Statement(it))
@@ -149,7 +144,6 @@ impl<'a> Network<'a> {
             self.send(to & !(1 << at), message);
         }
         self.check_for_fork(at);
-        self.check_holders(at);
     }
 
     /// What `from` sends when `to` says that it is waiting.
@@ -177,7 +171,7 @@ impl<'a> Network<'a> {
         }
         for certificate in saved.certificates {
             if certificate.claim().is_some_and(|it| progress.lacks(it)) {
-                self.send(1 << to, Message::Certificate(node, certificate));
+                self.send(1 << to, Message::Certificate(certificate));
             }
         }
     }
@@ -189,9 +183,6 @@ impl<'a> Network<'a> {
             .filter(|_| statement.kind() == Kind::Prepare)
         {
             node.synced_bodies |= bit(value) & node.bodies.held;
-        }
-        if statement.kind() == Kind::Accept && node.slot.commit_certificate().is_some() {
-            self.holders |= 1 << new.node.0;
         }
         if let Some((pledged, accepted)) = node.pledge.zip(statement.accepted())
             && pledged != accepted
@@ -231,19 +222,6 @@ impl<'a> Network<'a> {
             _ => false,
         };
         self.signed.iter().copied().find(is_rival)
-    }
-
-    /// Nobody closes a change of the map before all the honest members of some quorum hold its certificate.
-    fn check_holders(&mut self, at: usize) {
-        let (node, setting) = (&self.nodes[at], self.setting);
-        let is_change = |it: Value| node.bodies.changes & bit(it) != 0;
-        if node.result().is_some_and(is_change)
-            && setting.is_within_margin()
-            && !self.has_restarted()
-            && setting.map.greatest_quorum(self.holders | setting.liars) == 0
-        {
-            self.fail(format!("{at} closed, with holders {:#b}", self.holders));
-        }
     }
 
     fn check_for_fork(&mut self, at: usize) {

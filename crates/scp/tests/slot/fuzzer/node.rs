@@ -27,8 +27,6 @@ pub fn bit(value: Value) -> u32 {
 pub struct Bodies {
     pub held: u32,
     pub timely: u32,
-    /// The values that may change the trust map.
-    pub changes: u32,
 }
 
 impl Host for Bodies {
@@ -46,10 +44,6 @@ impl Host for Bodies {
             (_, 0) => Validity::Early,
             _ => Validity::Valid,
         }
-    }
-
-    fn must_keep_certificate(&self, value: Value) -> bool {
-        self.changes & bit(value) != 0
     }
 }
 

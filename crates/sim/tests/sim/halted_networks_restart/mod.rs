@@ -4,7 +4,6 @@
 //! The oracles hold the lost firms to the promises too, so a restart that dropped a ledger of theirs would fail here.
 
 mod every_node_must_opt_in;
-mod its_proof_is_kept;
 mod last_slots_outlast_the_halt;
 mod liars_cannot_fork_one;
 mod on_other_networks;
