@@ -58,8 +58,28 @@ If that validator is lost for good just then, the change has four seals and no c
 
 `a_change_stays_provable_though_the_one_honest_holder_of_its_certificate_is_lost_at_once` is expected to fail, and did at each of twelve seeds. Its control, in which the holder lasts a minute longer, passed at each.
 
-| Idea, none of which was built | |
+| Idea that was not built | |
 | --- | --- |
 | Send the certificate ahead of the acceptance | It makes the case rarer, but the certificate can still be lost |
-| In a slot that may change the map, let only seals convince a node that lacks the certificate | The first honest node to close would then have a quorum whose honest members all hold it. But it changes rule 3, on which validators that are no voters and the ways out of a half installed restart rely for progress. It needs its own case in `proof/no_wedge.py` |
-| Take a quorum's acceptances as a proof too | They sign the same value, and every node that closed on them has them. It needs a new form of `Commit` in the log, the archive, both wallets and the outside check |
+| Take a quorum's acceptances as a proof too | They sign the same value, and every node that closed on them has them. But a node accepts on a blocking set's word without looking at the value, so fewer keys than a quorum's could forge a map, as in bug 92 |
+
+## A change of rule 3 that was undone
+
+For a value that may change the map, a validator waited for the certificate, and took its peers' word only once more firms than the margin had sealed it. The first honest node to close then had a quorum
+whose honest members all held the certificate. That made the test above pass. Three forms were built, and the first two failed in the slot's fuzzer.
+
+| Form | |
+| --- | --- |
+| Never take a peer's word for a change | It wedged 26 of 20,000 schedules, since peers that closed the slot long ago have no certificate. |
+| Take it only once an honest node has sealed | It wedged 36 of a million schedules that the old rule finished. The survivors of a half installed restart had a certificate that the others do not take. |
+| The same, but a peer that has sent such a certificate counts like a sealer | It passed a million schedules, and 600 drawn runs of the simulator. But it left this bug open during a half installed restart, and a reader who did not write it found the halt below. |
+
+Relays pass acceptances on, but give only the certificates that they hold themselves. Say that four firms each need three, one lies, and an honest validator reaches the other two only through its watcher.
+It misses the round of a change. The liar gives its vote to commit to those two alone, so they hold the certificate and vote no more. It then gives the watcher an acceptance with a bad signature, and falls silent.
+The watcher closes the ledger without the certificate, and cannot pass that acceptance on. The two holders need the third validator's acceptance, and that validator waits for a certificate that nobody will carry to it.
+
+So one liar halted an honest quorum that could talk, with no node lost. That is worse than this bug, which needs two liars and the loss of a node at one instant. `relays_carry_a_change.rs` has the case.
+With the rule, three of its eight seeds closed nothing in ten minutes. Without it, all eight go on within seconds.
+
+The fuzzer missed this because its repair hands every certificate straight to every node. The models could not see it, since none says that a message arrives.
+Another attempt must first make relays fetch certificates for those whom they serve, even in slots that they have closed. All nodes must run that before any of them waits.
