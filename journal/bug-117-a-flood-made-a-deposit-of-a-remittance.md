@@ -11,3 +11,5 @@ since each announcement would then let a partner put 255 outputs before the cust
 **The test.** `a_flood_does_not_decide_whether_a_payment_of_two_outputs_is_a_remittance` fails without the fix.
 
 **What it cost.** Such a payment is now always a deposit.
+
+**An attack on that,** by reading, found no honest payment that the rule refuses. In this version and in 0.1.0, a remittance or a refund has one output for its payee. Its change goes to the payer, and a desk's price and change to the desk, and both sign.

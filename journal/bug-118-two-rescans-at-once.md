@@ -10,3 +10,5 @@ on a duplicate row, but one that had been spent has no row.
 **The test.** `two_rescans_at_once_credit_a_part_once` failed before, and passes.
 
 **What it cost.** A column, in migration 0132.
+
+**An attack on that,** by reading, found nothing. The count is read before any entry is, and is compared under the lock for posting.

@@ -51,12 +51,28 @@ were upgraded after the backup. Both fail without the fix. `a_stamped_seed_and_a
 
 **What it cost.** Keys from those two commands have 224 random bits, and not 256. Breaking Ed25519 takes about 2^128 steps either way. Migration 0130, and one more query for a posting that pays an address under a later seed.
 A firm from 0.1.0 must make its next seed with this version's `trellis key new`, once all its gateways are upgraded. Under unstamped seeds, the first mend above no longer helps books that lack the file. That is the case below.
+Nor does the stamp help if a gateway of 0.1.0 was given a stamped seed, or for what an unreleased build between the two mends told in parts.
+
+## Books that lacked an unstamped seed told too much
+
+Books are restored from before a change to an unstamped seed, and a gateway starts without that seed's file, against the first step of the guide. A payment gave 10 to the old address and 200 to the new one, and the lost books reported 210.
+The restored ones reported 10, and their rescan 200. We had argued that they must report the 10, since to them it is an ordinary deposit. An attack on that argument found that they need not report it *yet*.
+
+**The fix.** Books in doubt, whose first seed has no stamp, withhold the `….received` of a credit if its payment gave more of that asset to anyone but its signers. They send it when they resume, or within a minute of
+becoming sure without an alarm. A change of seed is followed by sweeps, and books that have seen one of those do not resume until they have the seed and have rescanned. That rescan replaces the withheld event with one for the whole credit.
+No credit is allowed under an alarm, so the one `review.allowed` is for the whole credit too.
+
+**Tests.** `books_that_find_a_seed_of_version_0_1_0_before_they_resume_report_nothing_twice` plays eight histories. It and the two tests `a_withheld_event_…` fail without the fix.
+
+**What it cost.** At a firm from 0.1.0, the webhook of such a deposit, as of one in another firm's payroll, waits for as long as an alarm stands. The balance and the history do not wait, and no remittance or transfer has that shape.
+
+**What held,** by reading: a rescan's parts for a credit that had no review, a twin that lacks a seed's file, and the ids of credits to one address, which are those of 0.1.0.
 
 ## What is left, and why
 
-Books are restored from before a change to an unstamped seed, and a gateway starts without that seed's file, against the first step of the guide. A payment gave 10 to the old address and 200 to the new one, and the lost books reported 210.
+The same books *resume* without the file, or nothing tells them that they were restored (bug 24). To resume so, they must have seen no sweep to that seed, or be told `--stolen` falsely.
 
-- **Such books must report the 10.** They see the same bytes as books whose firm never changed its seed, and whose customer got 10 in a payment that gave 200 to a stranger. Those must report it.
+- **They must then report the 10.** They see the same bytes as books whose firm never changed its seed, and whose customer got 10 in a payment that gave 200 to a stranger. Those must report it in the end.
 - **They cannot use the id of the 210.** That id is a hash over 210, and the ordinary deposit needs the id over 10 that 0.1.0 gave it, or every restore would repeat every deposit.
 - **So the back end has then heard of 220,** and no further event with a positive amount makes that right.
 - **For `review.allowed`, no event at all does.** 0.1.0 left the amount out of that id. A back end holds it with 210 if the lost books allowed the credit, and with 10 if they did not. It has the same ids in both histories, and the books

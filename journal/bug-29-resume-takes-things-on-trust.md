@@ -66,6 +66,7 @@ a sequence, which others see before it commits, and a receipt has that ledger. S
 | Announces the same terms again after the payee's phone number has changed hands. It got a receipt for the new holder, while the books kept the old one | That is declined |
 
 Together they cost one statement for each posting on PostgreSQL, and an index of the credits that are marked. Migration 0131.
+A second attack, by reading, tried a first payment of the wrong amount, one from before the backup, one that waits as a bulk deposit, and a posting that fails after it has set the sequence. None makes a remittance of a deposit.
 
 **Its limits.** A refund, a remittance that 0.1.0 sent or accepted, one whose sender is down or was restored too, and one that only a rescan finds are marked, and not recalled. Nobody asks again later.
 

@@ -13,7 +13,7 @@ use std::sync::atomic::Ordering;
 use trellis_ledger::{Domain, Hash};
 
 pub use super::rows::raise;
-use super::rows::{AlarmRow, Progress, cast_doubt, suspect_restore};
+use super::rows::{AlarmRow, Progress, WITHHELD, cast_doubt, suspect_restore};
 use super::{Books, doubts, grants, lock_for_posting, witness};
 use crate::clock::now_ms;
 use crate::database::{Cell, DatabaseError, Result, Session};
@@ -251,6 +251,8 @@ impl Books {
         let is_seen = read(&mut session).await?.code() == code;
         if is_seen {
             session.execute("DELETE FROM alarms", vec![]).await?;
+            let release = "UPDATE events SET due_ms = 0 WHERE due_ms = $1";
+            session.execute(release, vec![WITHHELD.into()]).await?;
             self.distrust_open_reviews(&mut session).await?;
             grants::accept_last_file(&mut session).await?;
             let doubts = doubts::read(&mut session).await?;

@@ -117,6 +117,10 @@ struct Posting<'a> {
     /// For a rescan: the parts that the reviews which it opens anew have had, by their ids.
     reviewed_parts: HashMap<String, Vec<Part>>,
     last_inherited: u32,
+    /// Whether the books may lack an inherited seed.
+    may_lack_seed: bool,
+    /// For a rescan: the events that were withheld of the entries which it makes anew, by their ids.
+    withheld: HashMap<String, EventRow>,
     entries: Vec<EntryRow>,
     settled: Vec<PaymentRow>,
     events: Vec<EventRow>,
@@ -213,10 +217,13 @@ impl<'a> Posting<'a> {
     ) -> Result<Posting<'a>> {
         let by_number =
             |rows: Vec<OutputRow>| rows.into_iter().map(|row| (row.number, row)).collect();
+        let quarantine = Quarantine::load(books, session, &created).await?;
         Ok(Posting {
             books,
             refunded: Vec::new(),
-            quarantine: Quarantine::load(books, session, &created).await?,
+            may_lack_seed: quarantine.is_in_doubt && !books.keys.is_stamped(),
+            withheld: HashMap::new(),
+            quarantine,
             last_inherited: Posting::read_last_inherited(session, &created).await?,
             reviewed_parts: HashMap::new(),
             created: by_number(created),
@@ -340,6 +347,8 @@ impl<'a> Posting<'a> {
                 if let Some(reviewed) = self.parts_of_review(&entry, &parts) {
                     self.quarantine.divide_last(&reviewed);
                 }
+                let parts = self.join_withheld(earlier, parts);
+                let (may_grow, told) = (self.may_grow(&entry, applied, &parts), self.events.len());
                 for part in parts {
                     let amount = part.units;
                     self.report_entry(
@@ -349,6 +358,9 @@ impl<'a> Posting<'a> {
                         },
                         part.seed,
                     );
+                }
+                if may_grow && let Some(event) = self.events.get_mut(told) {
+                    event.due_ms = WITHHELD;
                 }
             } else if kind == EntryKind::UnknownSpend {
                 self.remember(&entry, applied);
@@ -470,7 +482,7 @@ impl<'a> Posting<'a> {
         }
         // Only what the ledger says goes into the id. Books that have lost an announcement take a remittance for a
         // deposit, and it must still be the same event.
-        let mut subject = format!("{} {} {}", entry.cursor(), entry.customer, entry.amount);
+        let mut subject = subject_of(entry);
         subject.extend(later_seed.map(|seed| format!(" {seed}")));
         self.report(kind, &subject, entry.close_time_ms, shown);
     }
@@ -515,7 +527,8 @@ impl<'a> Posting<'a> {
     }
 
     /// With their events, alarms and totals. A rescan may make an event again that is still waiting.
-    async fn write_entries(self, session: &mut Session) -> Result<()> {
+    async fn write_entries(mut self, session: &mut Session) -> Result<()> {
+        self.events.extend(self.withheld.into_values());
         session.insert("entries", &self.entries).await?;
         self.quarantine.write(self.books, session).await?;
         session
@@ -574,6 +587,11 @@ impl<'a> Posting<'a> {
         }
         Ok(())
     }
+}
+
+/// What the id of an entry's event is made from.
+fn subject_of(entry: &EntryRow) -> String {
+    format!("{} {} {}", entry.cursor(), entry.customer, entry.amount)
 }
 
 /// The announcements that `payments` may pay. Anyone can copy the reference of one that has been paid.

@@ -1,6 +1,6 @@
 //! The two queues in the database: payments to send, and webhooks to deliver. Any gateway may work on either.
 
-use super::rows::{EVENT_ID, EventRow, OutboxRow};
+use super::rows::{EVENT_ID, EventRow, OutboxRow, WITHHELD};
 use super::{Books, replay};
 use crate::database::{Cell, Result};
 
@@ -63,10 +63,15 @@ impl Books {
     }
 
     /// Makes the events and reviews due now that were put off until after `latest_ms`, as only a wrong clock can do.
+    /// So it does with those that were withheld, once the books are in no doubt.
     pub async fn recall_postponed(&self, now_ms: u64, latest_ms: u64) -> Result<()> {
         let mut session = self.database.write().await?;
         for table in ["events", "reviews"] {
-            let sql = format!("UPDATE {table} SET due_ms = $1 WHERE due_ms > $2");
+            let sql = format!(
+                "UPDATE {table} SET due_ms = $1 WHERE due_ms > $2
+                 AND (due_ms < {WITHHELD} OR ({} AND NOT EXISTS (SELECT 1 FROM alarms)))",
+                !self.is_unsure()
+            );
             session
                 .execute(&sql, vec![now_ms.into(), latest_ms.into()])
                 .await?;

@@ -375,6 +375,9 @@ impl EntryRow {
     }
 }
 
+/// The `due_ms` of an event that waits until the books are in doubt no more: see `posting::parts`.
+pub const WITHHELD: u64 = i64::MAX as u64;
+
 #[derive(Clone, Debug, Serialize, sqlx::FromRow)]
 pub struct EventRow {
     pub id: String,

@@ -46,11 +46,15 @@ impl Books {
                 data,
             };
             EventRow {
-                id: self.keys.id("evt", "event", subject.as_bytes()),
+                id: self.event_id(subject),
                 body: serde_json::to_string(&event).expect("an event has only strings for keys"),
                 attempts: 0,
                 due_ms: time_ms,
             }
         })
+    }
+
+    pub(super) fn event_id(&self, subject: &str) -> String {
+        self.keys.id("evt", "event", subject.as_bytes())
     }
 }

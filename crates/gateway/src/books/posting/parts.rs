@@ -6,12 +6,16 @@
 //!
 //! Version 0.1.0 told such a payment whole, and restored books cannot know which version posted a ledger. But they can know
 //! which seeds it may have had, since later ones are stamped. All addresses under those *inherited* seeds are one part.
+//!
+//! Books that lack one of those would tell too little of that part, under another id, and no event can be taken back. So books
+//! in doubt *withhold* the event of a credit that a missing seed could add to. They do not resume while a sweep shows that they
+//! lack one, and the rescan replaces the event.
 
 use std::collections::BTreeMap;
 
-use super::{Applied, Posting};
+use super::{Applied, Posting, subject_of};
 use crate::books::compliance::reviews::{Part, REVIEW_ID, ReviewRow};
-use crate::books::rows::{EntryRow, OutputRow};
+use crate::books::rows::{EVENT_ID, EntryRow, EventRow, OutputRow, WITHHELD};
 use crate::database::{Result, Session};
 
 impl Posting<'_> {
@@ -55,6 +59,50 @@ impl Posting<'_> {
             units,
             amount: self.books.assets.format(entry.asset, units),
         }
+    }
+
+    /// Whether `parts` are the whole credit as far as the books can see, and an inherited seed that they lack could add to it.
+    pub(super) fn may_grow(&self, entry: &EntryRow, applied: &Applied, parts: &[Part]) -> bool {
+        let payment = applied.payment.view();
+        let given = (payment.outputs())
+            .filter(|it| it.asset == entry.asset && !payment.lists_signer(&it.owner));
+        self.may_lack_seed
+            && matches!(parts, [Part { seed: None, .. }])
+            && given.map(|it| i128::from(it.amount)).sum::<i128>() > entry.amount
+    }
+
+    /// For a rescan. Those that it does not replace are written back.
+    pub(super) async fn take_withheld(
+        &mut self,
+        session: &mut Session,
+        partial: &[EntryRow],
+    ) -> Result<()> {
+        let ids = Vec::from_iter(partial.iter().map(|entry| self.event_id(entry)));
+        let tail = format!("AND due_ms = {WITHHELD} RETURNING *");
+        let rows: Vec<EventRow> = session.query_by("DELETE", EVENT_ID, ids, &tail).await?;
+        (self.withheld).extend(rows.into_iter().map(|row| (row.id.clone(), row)));
+        Ok(())
+    }
+
+    /// The parts to tell of. If nobody has heard of `earlier`, that and the `new` ones under inherited seeds are the first.
+    pub(super) fn join_withheld(
+        &mut self,
+        earlier: Option<&EntryRow>,
+        new: Vec<Part>,
+    ) -> Vec<Part> {
+        let Some(earlier) = earlier.filter(|it| self.withheld.remove(&self.event_id(it)).is_some())
+        else {
+            return new;
+        };
+        let is_inherited = |part: &Part| part.seed <= Some(self.last_inherited);
+        let (inherited, mut parts): (Vec<_>, Vec<_>) = new.into_iter().partition(is_inherited);
+        let units = earlier.amount + inherited.iter().map(|it| it.units).sum::<i128>();
+        parts.insert(0, self.part(earlier, None, units));
+        parts
+    }
+
+    fn event_id(&self, entry: &EntryRow) -> String {
+        self.books.event_id(&subject_of(entry))
     }
 
     /// For a rescan, which opens the reviews of `partial` anew, and must keep the parts that they have.

@@ -315,6 +315,7 @@ impl Books {
             let partial =
                 entries_at(&mut session, &keys, "DELETE FROM entries", "RETURNING *").await?;
             posting.load_reviewed_parts(&mut session, &partial).await?;
+            posting.take_withheld(&mut session, &partial).await?;
             posting.enter(applied, partial);
         }
         let unspent = rescan

@@ -216,7 +216,73 @@ async fn books_that_lacked_a_seed_of_version_0_1_0_allow_nothing_twice() {
     assert_eq!(allowed, [(None, 210)]);
 }
 
-/// To them the 10 is an ordinary deposit, and the 200 a stranger's.
+/// The back end hears all that is due at each step. The seeds come back one by one, before the books resume.
+#[tokio::test]
+async fn books_that_find_a_seed_of_version_0_1_0_before_they_resume_report_nothing_twice() {
+    for (are_stamped, parts) in [
+        (vec![false], vec![(None, 210)]),
+        (vec![false, false], vec![(None, 3_210)]),
+        (vec![false, true], vec![(None, 210), (Some(2), 3_000)]),
+        (vec![true], vec![(None, 10), (Some(1), 200)]),
+    ] {
+        for had_lost_books_told in [false, true] {
+            let mut story = Story::new(&are_stamped).await;
+            if had_lost_books_told {
+                story.post().await;
+                story.allow().await;
+            }
+            story.restore(0).await;
+            for _ in &are_stamped {
+                story.fixture.books.recall_postponed(2, 9).await.unwrap();
+                story.told.hear(&story.fixture.books).await;
+                story.find_next_seed().await;
+            }
+            story.allow().await;
+            assert_eq!(story.told.parts(), [parts.clone(), parts.clone()]);
+        }
+    }
+}
+
+/// The rescan adds only to her credit in another asset, and the rest of the dollars were a stranger's.
+#[tokio::test]
+async fn a_withheld_event_outlasts_a_rescan_and_comes_when_the_books_resume() {
+    let mut story = Story::new(&[false]).await;
+    let (fixture, ann) = (&story.fixture, story.fixture.books.seeds.addresses("ann"));
+    let outputs = [
+        output(ann[0], USD, 10),
+        output(PublicKey([9; 32]), USD, 5),
+        output(ann[1], KES, 200),
+    ];
+    story.paid.payments[0].payment = fixture.payment(&[0], &outputs, &[]);
+    story.restore(0).await;
+    story.find_next_seed().await;
+    story.told.hear(&story.fixture.books).await;
+    assert_eq!(story.told.parts()[0], [(None, 200)]);
+    story.allow().await;
+    assert_eq!(story.told.parts()[0], [(None, 10), (None, 200)]);
+}
+
+/// No `resume` follows a start of the machine that the beacon speaks for.
+#[tokio::test]
+async fn a_withheld_event_comes_once_the_gateway_is_sure() {
+    let mut story = Story::new(&[]).await;
+    let outputs = [
+        output(story.fixture.address("ann"), USD, 10),
+        output(PublicKey([9; 32]), USD, 5),
+    ];
+    story.paid.payments[0].payment = story.fixture.payment(&[0], &outputs, &[]);
+    story.fixture.books.set_unsure(true, true);
+    story.post().await;
+    for (is_unsure, heard) in [(true, 0), (false, 1)] {
+        let books = &story.fixture.books;
+        books.set_unsure(is_unsure, true);
+        books.recall_postponed(2, 9).await.unwrap();
+        story.told.hear(books).await;
+        assert_eq!(story.told.parts()[0].len(), heard);
+    }
+}
+
+/// They resumed without it, since no sweep showed that they lacked it. To them the 10 is an ordinary deposit, and the 200 a stranger's.
 #[tokio::test]
 #[should_panic(expected = "it was reported again")] // Expected to fail: bug 26.
 async fn books_that_lacked_a_seed_of_version_0_1_0_report_nothing_twice() {
