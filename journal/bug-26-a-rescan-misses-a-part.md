@@ -62,7 +62,7 @@ The restored ones reported 10, and their rescan 200. We had argued that they mus
 becoming sure without an alarm. A change of seed is followed by sweeps, and books that have seen one of those do not resume until they have the seed and have rescanned. That rescan replaces the withheld event with one for the whole credit.
 No credit is allowed under an alarm, so the one `review.allowed` is for the whole credit too.
 
-**Tests.** `books_that_find_a_seed_of_version_0_1_0_before_they_resume_report_nothing_twice` plays eight histories. It and the two tests `a_withheld_event_…` fail without the fix.
+**Tests.** `books_that_find_a_seed_of_version_0_1_0_before_they_resume_report_nothing_twice` plays eight histories. It and the two tests `a_withheld_event_…` fail without the fix. A run by hand, with real processes on PostgreSQL, a real sweep and `resume`, also gave one event of 210.
 
 **What it cost.** At a firm from 0.1.0, the webhook of such a deposit, as of one in another firm's payroll, waits for as long as an alarm stands. The balance and the history do not wait, and no remittance or transfer has that shape.
 
