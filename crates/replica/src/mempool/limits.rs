@@ -28,12 +28,21 @@ pub(super) const HURRIED_CUT_MS: u64 = PACING_BURST_MS;
 pub(super) const QUEUE_MS: u64 = 1_000;
 /// A lane may always have this much more in flight, which is about four payments.
 pub(super) const MIN_WINDOW_BYTES: u64 = 1_000;
+/// Payments that the window makes room for widen it by this many times their bytes. With less, pacing would hold a handoff
+/// for longer than its sender waits.
+pub(super) const WIDENING_GAIN: u64 = 2;
 /// A lane is paced until no payment has been late for this long...
 pub(super) const PACED_MS: u64 = 3_000;
 /// ...at this many windows in the time that a payment may take. With 1.4 the backlog of a shortage drained too slowly.
 pub(super) const PACING_GAIN: u64 = 2;
 /// It then cuts no more than this much time's worth at once.
 pub(super) const PACING_BURST_MS: u64 = 100;
+
+/// The signatures that a firm's lanes together may give their peers to check, before those have shown that they keep up.
+/// No one lane may give over half.
+pub(super) const FIRST_SIGNATURES: u64 = 6_000;
+/// While that makes payments late, a lane takes on no more than this many times what it may send at once.
+pub(super) const QUEUED_ALLOWANCES: u64 = 4;
 
 // Pending payments.
 

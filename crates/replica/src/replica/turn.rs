@@ -4,6 +4,7 @@ use trellis_ledger::{Applied, Ledger};
 
 use super::{Replica, check_protocol};
 use crate::availability::Decided;
+use crate::consensus::are_ledgers_spaced;
 use crate::context::{Context, View};
 use crate::liveness::{Signs, Stall};
 use crate::mempool::Cut;
@@ -334,7 +335,8 @@ impl Replica {
         // Seals on the next ledger that came early have counted as votes. Only now can they be seen to have another parent.
         self.halt_if_forked(self.state().tip().sequence + 1)?;
         let cx = &mut self.shared.context();
-        self.recovery.look_for_backlog(cx);
+        let relayed = self.consensus.heard_through_relays(cx) - cx.recently_heard();
+        self.recovery.look_for_backlog(cx, !relayed.is_empty());
         if self.recovery.is_serving(cx) {
             self.consensus.forget_forgeries(cx);
         }
@@ -370,7 +372,8 @@ impl Replica {
             self.consensus.ask_for_relays(cx);
         }
         let opened = self.consensus.on_ledger(cx, &ledger);
-        cx.subscriptions().follow_pace(self.consensus.interval_ms());
+        let is_spaced = are_ledgers_spaced(cx);
+        (cx.subscriptions()).follow_pace(self.consensus.interval_ms(), is_spaced);
         cx.emit(Effect::Closed(ledger));
         self.pass_on_body_events();
         opened.for_each(|slot| self.restart_scp(slot));
@@ -444,7 +447,9 @@ impl Replica {
             match event {
                 Stall::Found => self.mempool.turn_clients_away(cx),
                 // The answers are then probably waiting behind history on our own link, where relays would add to them.
-                Stall::SeekWayAround if self.recovery.needs_link_for_history(cx) => {}
+                Stall::SeekWayAround
+                    if self.recovery.needs_link_for_history(cx)
+                        || self.recovery.declines_live_messages(cx) => {}
                 Stall::SeekWayAround => {
                     self.consensus.ask_for_relays(cx);
                     let cut = self.mempool.carry(cx, Vec::new());
