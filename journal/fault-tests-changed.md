@@ -330,3 +330,4 @@ Tests that were only added to, or that only follow a changed interface with the 
 | The outside check through the gateway, after its restore | It also sends the keys that the books have forgotten. For those alone, `stale_key`, `key_reused` or a refund's `not_found` may stand in for the first answer. | They were not sent at all before. Each must still pay at most once, and get no other final answer. | A reader who did not write it: as strict. Only keys that were answered between the backup and the restore get the allowance, and never with `unpaid`. |
 | The outside check's full disks (`-mishaps`) | A node that exits in the instant before it is killed is judged like any that stops for its full disk. | That race broke a run off. Its message and exit code are checked as the others' are. | A reader who did not write it: as strict. A node that still runs is killed as before, and any other end is judged. |
 | `nor_do_restored_books_report_again_such_a_payment_that_version_0_1_0_reported`, and `Fixture::change_seed` (bug 26) | The test is no longer expected to fail, and its seed is a fixed one without a stamp. The helper makes stamped seeds, as `trellis key new` now does. | Version 0.1.0 made no stamped seed, so the test has the same kind of seed as before. Its assertion is unchanged, and it still fails without the mend. A new marked test shows what is left. | A reader who did not write it: as strict. Its seed is of the only kind that 0.1.0 could make. The helper's other users no longer cover unstamped seeds, under which a late seed now gives one event. New tests cover those. |
+| The outside check's judge of `limits` | It counts a payment on the day of its `created_ms`, and not of its first request. | The guide says that a payment counts from when it is signed. A run across midnight was judged broken for two that were signed on a retry. | A reader who did not write it: as strict. Each payment still counts on one day, and a run within a day is judged as before. The gateway's word counts only between the first request and the ledger. If no reply names the payment, the old rule holds, and can still fail falsely at midnight. |
