@@ -44,6 +44,11 @@ impl Draft {
         self.ids.len()
     }
 
+    /// A plain payment adds some tens, but one with many inputs, signers and joint addresses tens of thousands.
+    pub fn owners_bytes(&self) -> usize {
+        self.bytes.len()
+    }
+
     pub fn add(&mut self, network: &Hash, salt: &Salt, ledger: &Ledger) {
         let when = When::from(&ledger.header);
         for (index, (payment, first_output)) in (0..).zip(ledger.applied()) {

@@ -19,8 +19,9 @@ use super::seed::seed;
 use super::tables::Tables;
 use super::{IndexError, Reader};
 
-/// When the feed is behind, one table takes no further ledger once it has this many payments or ledgers.
+/// When the feed is behind, one table takes no further ledger once it has this many payments, ledgers or bytes for owners.
 const FULL_TABLE_PAYMENTS: usize = 100_000;
+const FULL_TABLE_OWNERS_BYTES: usize = 16 << 20;
 const FULL_TABLE_LEDGERS: u64 = 4_096;
 /// How long the feed waits for a ledger that the log lacks, or after a failure.
 const PAUSE: Duration = Duration::from_secs(1);
@@ -301,7 +302,9 @@ impl<R: Fn(Option<u64>)> Feed<R> {
             };
             draft.add(&self.shared.network, &tables.salt, &ledger);
             last = Some(ledger.header);
-            if draft.payments() >= FULL_TABLE_PAYMENTS {
+            if draft.payments() >= FULL_TABLE_PAYMENTS
+                || draft.owners_bytes() >= FULL_TABLE_OWNERS_BYTES
+            {
                 break;
             }
         }

@@ -209,8 +209,12 @@ impl Chain {
 
     /// Closes a ledger a second after the last. Some of its payments conflict, and so are passed over.
     pub fn close(&mut self, payments: usize) {
+        let bytes = (0..payments).flat_map(|_| self.payment()).collect();
+        self.close_with(bytes);
+    }
+
+    pub fn close_with(&mut self, bytes: Vec<u8>) {
         let (network, key) = (self.state.network(), SecretKey::from_seed([1; 32]));
-        let bytes: Vec<u8> = (0..payments).flat_map(|_| self.payment()).collect();
         let batch = Batch::sign(
             &network,
             &key,
