@@ -1,6 +1,6 @@
 # Bug 116: two equal orders became one payment, and both were told "confirmed"
 
-**Mended** for `pay`. For drafts it is made unlikely.
+**Mended.**
 
 **How it showed.** It was found by reading. In the test, `trellis wallet pay` paid 1.00 USD under each of three idempotency keys, through a node that lacked the newest ledgers.
 All three were confirmed, and the payee had 1.00 USD. The SDK did the same if its wallet was opened again in between. Two equal drafts from a joint address did it through a node that did not lag.
@@ -9,13 +9,20 @@ All three were confirmed, and the payee had 1.00 USD. The SDK did the same if it
 A wallet remembers its spent outputs only while it is open, and the `trellis` program opens it anew for each payment. It takes a node for stalled only after 10 s. A draft remembers nothing.
 
 **The fix.** The journal also keeps each confirmation under the payment's id. A wallet that has made such a payment again takes its inputs as spent and its change as its own, and chooses anew.
-A draft has no journal, so its expiry gets a random part. The second of two equal drafts is then rejected, as it would be for another amount, since it spends the same outputs.
+A draft has no journal, so it lists one more key set, of a random key that does not sign. That set spends nothing, and the reference stays as it was given. The second of two equal drafts is then rejected, as it would be for another amount, since it spends the same outputs.
 
-**The test.** `tests/wallets/two_keys_are_two_payments.test.js`. All four failed before, and pass.
+**The test.** `tests/wallets/two_keys_are_two_payments.test.js`. All six failed before, and pass.
 
 **The cost.** A journal has one more small record for each confirmed payment, under `confirmed/ID` in the SDK, which also waits for one more write. No format changed.
-A draft of the `trellis` program ends up to a sixteenth of the lifetime sooner.
+A draft is up to 43 bytes longer, and never of format 1. `wallet sign` shows only the key sets that the signers can meet, but an older program shows the random one as a joint address.
 
-**What is left.** At the default lifetime, two equal drafts from one ledger are still the same payment once in 9,000 times, or in 18,000 with the SDK. They then show the same id. A reference of its own for each rules that out.
+**A first attempt** gave a draft's expiry a random part. Two equal drafts were then still one payment once in 9,000 times, and a ledger could take a draft up to 9 s before its `--delay-minutes` were over.
+The last two tests fail with it.
+
+**An attack on the mend,** by reading, found no more in `pay`. A caller's key cannot be `confirmed/ID`, since the SDK puts `order/` before it. After a crash between the two writes the payment is sent again, with its inputs reserved, as
+are those of any that is pending. Each round of choosing anew marks inputs as spent, so no listing makes it endless. Issues, freezes and both sides of an exchange take the same way.
+A gateway holds a payment's inputs in its books, and takes the expiry from its own clock.
+
+**What is left.** The wallet knows only its own journal. Two journals for one key can still make one payment of two equal orders, so keep one for each key. So can a journal of an older version, in the moments after an upgrade.
 
 **Not tried.** A hash of the key in the reference would change what payees see, and leave no room for theirs.

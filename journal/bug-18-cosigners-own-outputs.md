@@ -21,6 +21,7 @@ the genesis. A draft of 0.1.0, or one whose receipts lack the seals that the sig
 **A hole in the mend.** A signature also counts as an issuer's, whatever its span, and `signJoint` looked only at the inputs. In a new
 case of that test, a drafter who shared a joint address with the issuer's key added a supply change, and got 1,000,000.00 USD. `signJoint` now refuses
 a draft that issues, redeems, freezes or thaws, and the case passes. `wallet sign` is meant for such drafts too, and shows them.
+A second reader found no other such way: both sides of an exchange already refuse a leg that issues, redeems, freezes or lists a key set.
 
 **Not tried.** A rule that a key in a listed set spends nothing by itself would change what old ledgers did, and a drafter could leave the
 set out.

@@ -330,3 +330,4 @@ Tests that were only added to, or that only follow a changed interface with the 
 | The outside check through the gateway, after its restore | It also sends the keys that the books have forgotten. For those alone, `stale_key`, `key_reused` or a refund's `not_found` may stand in for the first answer. | They were not sent at all before. Each must still pay at most once, and get no other final answer. | A reader who did not write it: as strict. Only keys that were answered between the backup and the restore get the allowance, and never with `unpaid`. |
 | The outside check's full disks (`-mishaps`) | A node that exits in the instant before it is killed is judged like any that stops for its full disk. | That race broke a run off. Its message and exit code are checked as the others' are. | A reader who did not write it: as strict. A node that still runs is killed as before, and any other end is judged. |
 | `nor_do_restored_books_report_again_such_a_payment_that_version_0_1_0_reported`, and `Fixture::change_seed` (bug 26) | The test is no longer expected to fail, and its seed is a fixed one without a stamp. The helper makes stamped seeds, as `trellis key new` now does. | Version 0.1.0 made no stamped seed, so the test has the same kind of seed as before. Its assertion is unchanged, and it still fails without the mend. A new marked test shows what is left. | Not checked yet. |
+| The SDK's `two of three keys spend from a joint address` (bug 116) | It expects the receipt's payment to list the joint address's key set and the draft's random one. | It expected the first alone. The list must still match exactly. | Not checked yet. |

@@ -4,7 +4,7 @@ import { sum } from "./amount.js";
 import type { LargestOutputs } from "./api.js";
 import { encode, hash } from "./codec.js";
 import { check } from "./error.js";
-import { type Key, addressOf, checkNeedsSecret, keyOf } from "./keys.js";
+import { Key, addressOf, checkNeedsSecret, keyOf } from "./keys.js";
 import type { Network } from "./network.js";
 import { type Order, outputsOf, referenceOf } from "./order.js";
 import { MAX_PARTS, type Payment, signPayment } from "./payment.js";
@@ -60,16 +60,17 @@ export async function draftJoint(network: Network, from: KeySet, signers: string
   check(change === 0n || change >= least, "insufficient", `the change would be too small: ${tooSmall}`);
   const spanOf = (signer: string) => ({ start: 0, end: from.keys.includes(keyOf(signer)) ? inputs.length : 0 });
   // Two equal drafts would be one payment, and the senders of both be told that it was confirmed.
-  const spreadMs = Math.floor((Math.random() * network.genesis.charter.max_lifetime_ms) / 8);
+  // This set only tells them apart. Its key does not sign, so it spends nothing.
+  const unique = keySetOf(1, [Key.generate().address]);
   return {
-    expiryMs: (await network.expiryMs()) + spreadMs,
+    expiryMs: await network.expiryMs(),
     inputs,
     outputs: change > 0n ? [...outputs, { owner, asset, amount: change }] : outputs,
     supplyChanges: [],
     signers: signers.map((signer) => addressOf(keyOf(signer))),
     spans: signers.length === 1 ? [] : signers.map(spanOf),
     reference: referenceOf(order),
-    keySets: [from],
+    keySets: [from, unique],
     signatures: [],
   };
 }

@@ -173,7 +173,8 @@ describe("against a devnet", { concurrency: true, timeout: 300_000 }, () => {
 
     const signed = [first, third].reduce((payment, key) => signPayment(network.id, payment, key), draft);
     assert.equal((await network.send(signed)).status, "confirmed");
-    assert.deepEqual((await network.receipt(paymentId(network.id, signed))).payment.keySets, [keys]);
+    const listed = [keys, draft.keySets![1]];
+    assert.deepEqual((await network.receipt(paymentId(network.id, signed))).payment.keySets, listed);
     assert.equal(await balance(jointAddress(keys), USD), 300n);
   });
 

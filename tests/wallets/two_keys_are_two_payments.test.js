@@ -1,9 +1,11 @@
 // Two equal orders that are made from one ledger's time and outputs would be one payment, and both be told "confirmed".
 
 import assert from "node:assert/strict";
+import { readFile } from "node:fs/promises";
+import { join } from "node:path";
 import { after, describe, test } from "node:test";
 
-import { Key, draftJoint, jointAddress, keySetOf, signJoint } from "../../sdk/dist/src/index.js";
+import { Key, decodePayment, draftJoint, jointAddress, keySetOf, paymentId, signJoint } from "../../sdk/dist/src/index.js";
 import { Site, eventually, startNetwork } from "../gateway/processes.js";
 import { commandLineWallet, fundedKey, holdings, lyingNode, order, sdkWallet } from "./users.js";
 
@@ -22,6 +24,7 @@ async function laggingNode(owner, options) {
   let tip;
   const lag = (path, reply) => {
     if (path === "/v1/network") Object.assign(reply, (tip ??= { ...reply, as_of: page.as_of }));
+    if (path === "/v1/network") options?.onTip?.(tip);
     if (path.endsWith("/outputs/largest")) Object.assign(reply, page);
   };
   return lyingNode(site, node, lag, options);
@@ -78,5 +81,37 @@ describe("equal orders that are made from one ledger", { concurrency: true, time
       statuses.push((await connection.send(await signJoint(connection, it, signer))).status);
     }
     assert.deepEqual(statuses, ["confirmed", "rejected"]);
+  });
+
+  /** No luck with the expiry is needed to tell them apart, and the payee sees the reference that was given. */
+  function assertDistinct(drafts) {
+    const [first, second] = drafts.map((draft) => paymentId(network.hash, { ...draft, expiryMs: 0 }));
+    assert.notEqual(first, second);
+    for (const { reference } of drafts) assert.equal(Buffer.from(reference).toString(), "rent");
+  }
+
+  test("differ as drafts of `trellis wallet` whatever their expiry, and wait out their whole delay", async () => {
+    const wallet = await commandLineWallet(site, network, [node.api]);
+    const payer = (await wallet("new", "payer")).out.trim();
+    await network.issue(payer, "10", "USD");
+    let closeTimeMs;
+    await wallet.connect([await laggingNode(payer, { onTip: (tip) => (closeTimeMs = tip.close_time_ms) })]);
+    const draft = async () => {
+      const words = ["pay", "payer", "bob", "1", "USD", "--signers", "payer", "--reference", "rent", "--delay-minutes", 1];
+      assert.doesNotMatch((await wallet("draft", ...words)).out, /joint address/);
+      return decodePayment(Buffer.from(JSON.parse(await readFile(join(wallet.home, "payment.json"))).payment, "base64"));
+    };
+    const drafts = [await draft(), await draft()];
+    assertDistinct(drafts);
+    for (const { expiryMs } of drafts) assert.equal(expiryMs - network.lifetimeMs, closeTimeMs + 60_000);
+  });
+
+  test("differ as drafts of the SDK whatever their expiry", async () => {
+    const signer = Key.generate();
+    const keys = keySetOf(1, [signer.address, Key.generate().address]);
+    await network.issue(jointAddress(keys), "10", "USD");
+    const { connection } = await sdkWallet(site, network, signer, [node.api]);
+    const draft = () => draftJoint(connection, keys, [signer.address], { ...order(signer.address, 100n), reference: "rent" });
+    assertDistinct([await eventually("it has the money", draft), await draft()]);
   });
 });

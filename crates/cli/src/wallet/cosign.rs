@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use trellis_client::wallet::{Origin, Outcome, Paid};
-use trellis_ledger::{AssetId, FREEZE_FORMAT, Hash, Output, Payment, PublicKey};
+use trellis_ledger::{AssetId, FREEZE_FORMAT, Hash, KeySet, Output, Payment, PublicKey};
 
 use super::home::Money;
 use super::pay::describe;
@@ -187,7 +187,8 @@ impl Draft {
             self.id(),
             inputs.join(", ")
         );
-        for keys in payment.key_sets() {
+        let can_spend = |keys: &KeySet| keys.is_met(|key| payment.lists_signer(key));
+        for keys in payment.key_sets().into_iter().filter(can_spend) {
             text += &format!(
                 "\n  may spend from the joint address {}, which is {keys}",
                 keys.joint_address().address()

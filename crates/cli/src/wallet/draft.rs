@@ -213,14 +213,15 @@ impl Drafting {
         let mut signers = signers.collect::<Result<Vec<_>>>()?;
         signers.sort();
         signers.dedup();
-        let lifetime_ms = connection.rulebook.charter.max_lifetime_ms;
-        // Two equal drafts would be one payment, and the senders of both be told that it was confirmed.
-        let spread_ms = rand::random_range(0..=lifetime_ms / 16);
-        let life_ms = u64::from(details.delay_minutes) * 60_000 + lifetime_ms - spread_ms;
+        let life_ms =
+            u64::from(details.delay_minutes) * 60_000 + connection.rulebook.charter.max_lifetime_ms;
         let builder = PaymentBuilder {
             expiry_ms: network.close_time_ms.saturating_add(life_ms),
             signers,
             reference: details.reference.clone().into_bytes(),
+            // Two equal drafts would be one payment, and the senders of both be told that it was confirmed.
+            // This set only tells them apart. Its key does not sign, so it spends nothing.
+            key_sets: vec![KeySet::single(PublicKey(rand::random()))],
             ..PaymentBuilder::default()
         };
         Ok(Drafting {
@@ -375,7 +376,7 @@ impl Drafting {
             self.pay(owner, change)?;
         }
         if let Holder::Joint(keys) = &holder {
-            self.builder.key_sets.push(keys.clone());
+            self.builder.key_sets.insert(0, keys.clone());
             self.to_prove.clone_from(&inputs);
         }
         self.spend(holder, &inputs);
