@@ -3,7 +3,8 @@
 //   node gateway/load.js --customers 1000000 --rates 1400,2800,5600 --seconds 60
 //
 // Load is open-loop, and a wait counts from when its payment was due. Beside it, payments that are signed here go
-// straight to the same node. The difference between the two is what the gateway adds.
+// straight to the same node. The difference between the two is what the gateway adds. With `--beacon`, each payment
+// first waits for the beacon's mark.
 
 import { randomBytes, randomInt } from "node:crypto";
 import { once } from "node:events";
@@ -92,6 +93,7 @@ async function measure(site, options) {
     console.log(`${what}: ${(Date.now() - began) / 1_000} s`);
   };
   await timed(`importing ${customers} customers`, () => firm.importCustomers(Array.from({ length: customers }, (_, number) => `c${number},+1${2e9 + number},Customer ${number}`)));
+  if (options.beacon) await firm.addCustomer("trellis.beacon", {}, { USD: "1" });
 
   const direct = { node: network.nodes[0].api, network: network.hash, seed: randomBytes(32).toString("hex") };
   const payer = new DirectPayer(direct.node, direct.network, direct.seed);
@@ -105,7 +107,7 @@ async function measure(site, options) {
     return status.ledger + 1 >= body.header.sequence && status.pending_payments + status.pending_deposits + status.pending_webhooks === 0;
   };
   await timed("a deposit for each, with its webhook", async () => {
-    await fund([...firm.customers.values()].map((address) => bech32m.fromWords(bech32m.decode(address, 90).words)));
+    await fund([...firm.customers.values()].slice(0, customers).map((address) => bech32m.fromWords(bech32m.decode(address, 90).words)));
     await eventually("the gateway has caught up", async () => (await sleep(500), isCaughtUp()), 1_200_000);
   });
   direct.outputs = await fund(Array(30 * DIRECT_PER_SECOND).fill(payer.owner));
@@ -136,7 +138,7 @@ async function measure(site, options) {
 
 if (isMainThread) {
   const text = (fallback) => ({ type: "string", default: fallback });
-  const flags = { sqlite: { type: "boolean" }, reconcile: { type: "boolean" } };
+  const flags = { sqlite: { type: "boolean" }, reconcile: { type: "boolean" }, beacon: { type: "boolean" } };
   const { values } = parseArgs({ options: { customers: text("1000000"), rates: text("1400"), seconds: text("60"), "ledger-ms": text("0"), ...flags } });
   const site = await Site.open();
   await measure(site, values).finally(() => site.close());

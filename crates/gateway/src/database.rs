@@ -73,7 +73,6 @@ pub struct Database {
     writers: Pool,
     general: Pool,
     reports: Pool,
-    is_local: bool,
 }
 
 impl Database {
@@ -82,13 +81,7 @@ impl Database {
         if location.starts_with("postgres") && location.contains("://") {
             let server = PgConnectOptions::from_str(location)?;
             let open = |size, settings| Either::Postgres(pool(server.clone(), size, settings));
-            let host = server.get_host().trim_matches(['[', ']']);
-            let is_loopback = host
-                .parse()
-                .is_ok_and(|ip: std::net::IpAddr| ip.is_loopback());
-            let is_socket = server.get_socket().is_some() || host.starts_with('/');
             return Ok(Database {
-                is_local: is_loopback || is_socket || host == "localhost",
                 // One each for the intake, the follower, deferred deposits, the audit log and reviews.
                 writers: open(5, POSTGRES_SETTINGS),
                 general: open(GENERAL_CONNECTIONS, POSTGRES_SETTINGS),
@@ -102,16 +95,10 @@ impl Database {
         let file = SqliteConnectOptions::new().filename(location);
         let open = |size| Either::Sqlite(pool(file.clone(), size, SQLITE_SETTINGS));
         Ok(Database {
-            is_local: true,
             writers: open(1),
             general: open(GENERAL_CONNECTIONS),
             reports: open(REPORT_CONNECTIONS),
         })
-    }
-
-    /// Whether its location says that it is on this machine.
-    pub fn is_local(&self) -> bool {
-        self.is_local
     }
 
     pub fn is_postgres(&self) -> bool {

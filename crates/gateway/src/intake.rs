@@ -4,9 +4,8 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::{Instant, timeout_at};
-use trellis_client::Client;
 
 use crate::books::{Books, Decision, Order};
 use crate::clock::now_ms;
@@ -15,7 +14,6 @@ use crate::follower::Feed;
 use crate::metrics::Metrics;
 use crate::model::Proposal;
 use crate::submitter::Submitter;
-use crate::tip::reach_tip;
 use crate::webhooks::Webhooks;
 
 const MAX_BATCH: usize = 1_024;
@@ -36,13 +34,13 @@ pub struct Intake {
     jobs: mpsc::Sender<Job>,
     feed: Feed,
     webhooks: Option<Arc<Webhooks>>,
+    wants_mark: Arc<Notify>,
 }
 
 impl Intake {
     /// The future does the work, and must be run.
     pub fn new(
         books: Arc<Books>,
-        nodes: Vec<Client>,
         feed: Feed,
         submitter: Submitter,
         webhooks: Option<Arc<Webhooks>>,
@@ -52,21 +50,24 @@ impl Intake {
         let intake = Intake {
             books: books.clone(),
             jobs,
-            feed: feed.clone(),
+            feed,
             webhooks,
+            wants_mark: Arc::default(),
         };
         let work = async move {
             let mut batch = Vec::new();
             while queue.recv_many(&mut batch, MAX_BATCH).await > 0 {
                 let jobs = std::mem::take(&mut batch);
-                let must_ask =
-                    books.may_be_a_snapshot() && jobs.iter().any(|it| it.order.claim().is_some());
-                let is_current = !must_ask || reach_tip(&books, &nodes, &feed).await;
-                commit(&books, jobs, is_current, &submitter, &metrics).await;
+                commit(&books, jobs, &submitter, &metrics).await;
             }
             std::future::pending().await
         };
         (intake, work)
+    }
+
+    /// Wakes whoever has the beacon pay. The intake uses it whenever a payment is withheld.
+    pub fn wants_mark(&self) -> &Notify {
+        &self.wants_mark
     }
 
     /// An order that is blocked is tried again after each ledger, for as long as `patience` lasts. One that must be
@@ -94,6 +95,11 @@ impl Intake {
                     let key = order.claim().and_then(|it| it.idempotency_key.as_deref());
                     self.books.doubt_by_key(key.unwrap_or_default()).await?;
                     return Ok(Decision::Refused(error));
+                }
+                // A refusal asks for its mark once it has been counted, so that one serves for both.
+                Decision::Withheld(id, decision) if matches!(*decision, Decision::Payment(_)) => {
+                    self.wants_mark.notify_one();
+                    return Ok(Decision::Withheld(id, decision));
                 }
                 decision => return Ok(decision),
             }
@@ -132,16 +138,10 @@ impl Intake {
     }
 }
 
-async fn commit(
-    books: &Books,
-    batch: Vec<Job>,
-    is_current: bool,
-    submitter: &Submitter,
-    metrics: &Metrics,
-) {
+async fn commit(books: &Books, batch: Vec<Job>, submitter: &Submitter, metrics: &Metrics) {
     let began = Instant::now();
     let orders = Vec::from_iter(batch.iter().map(|job| (&*job.order, job.had_to_wait)));
-    match books.decide_by(&orders, is_current, now_ms).await {
+    match books.decide_by(&orders, now_ms).await {
         Ok(decided) => {
             metrics
                 .order_batch_seconds

@@ -24,8 +24,7 @@
 //! | `reviewer` | Moves along the payments and credits that are held |
 //! | `lapsed` | Clears away the announcements that were never paid |
 //! | `sweeper` | After a change of seed, has the money at old addresses moved to the new ones |
-//! | `watch` | Finds out whether the machine was restored from an image, before anything is paid |
-//! | `tip` | Asks a node before each batch whether the books are up to date, in case they are in a snapshot |
+//! | `watch` | Finds out whether the machine was restored from an image or a snapshot, before anything is paid |
 //! | `past` | Learns what came before the books: freezes, the outputs of the genesis, and other books of the same seed |
 //! | `recall` | Asks partners for the announcements that restored books have lost |
 //! | `salted` | Signs so that restored books can recognise a payment's idempotency key |
@@ -63,7 +62,6 @@ mod seeds;
 mod service;
 mod submitter;
 mod sweeper;
-mod tip;
 mod watch;
 mod webhooks;
 

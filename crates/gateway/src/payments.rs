@@ -34,6 +34,8 @@ use crate::watch::Watch;
 
 /// How long a payment waits for its payer's outputs to come back from earlier ones.
 const PATIENCE: Duration = Duration::from_secs(10);
+/// The least time for which an answer waits for its decision to be released, however little the request would wait.
+const RELEASE_TIME: Duration = Duration::from_secs(4);
 
 type Reply<T> = Result<T, ApiError>;
 type Postings = broadcast::Receiver<Arc<Posting>>;
@@ -396,18 +398,30 @@ impl Payments {
         self.partners()?.quote(desk, wanted).await.map(Some)
     }
 
-    /// A final refusal is not told before a restore that lost it would be noticed.
+    /// A final refusal is not told before a restore that lost it would be noticed, nor anything while it is withheld.
     async fn answer(
         &self,
         decision: Decision,
         postings: Postings,
         deadline: Instant,
     ) -> Reply<Payment> {
+        let released_by = deadline.max(Instant::now() + RELEASE_TIME);
+        let (withheld, decision) = match decision {
+            Decision::Withheld(id, decision) => (Some(id), *decision),
+            decision => (None, decision),
+        };
         if matches!(&decision, Decision::Refused(error) if error.unpaid) {
             self.watch.secure().await?;
         }
-        self.outcome(payment_of(decision)?, postings, deadline)
-            .await
+        let answer = match payment_of(decision) {
+            Ok(row) => self.outcome(row, postings, deadline).await,
+            Err(error) => Err(error),
+        };
+        let is_applied = (answer.as_ref()).is_ok_and(|it| it.status == PaymentStatus::Confirmed);
+        if let (Some(id), false) = (withheld, is_applied) {
+            self.watch.await_release(&id, released_by).await?;
+        }
+        answer
     }
 
     /// Waits until the payment is settled, or until `deadline`. `postings` must be older than `row`.

@@ -92,7 +92,6 @@ pub async fn serve(config: Config) -> Result<Infallible, SetupError> {
     let submitter = Submitter::new(books.network(), nodes.clone(), partners.clone());
     let (intake, group_commit) = Intake::new(
         books.clone(),
-        nodes.clone(),
         feed.clone(),
         submitter.clone(),
         webhooks.clone(),
@@ -100,7 +99,12 @@ pub async fn serve(config: Config) -> Result<Infallible, SetupError> {
     );
 
     let mut tasks = JoinSet::new();
-    let watch = Arc::new(Watch::new(books.clone(), intake.clone(), feed.clone()));
+    let watch = Arc::new(Watch::new(
+        books.clone(),
+        intake.clone(),
+        feed.clone(),
+        submitter.clone(),
+    ));
     tasks.spawn(watch.clone().run(unsure));
     tasks.spawn(past.run());
     tasks.spawn(forget_lapsed(books.clone()));

@@ -1,6 +1,6 @@
 //! Sends signed payments: to a node, or to the desk whose signature they still lack.
 //!
-//! Each goes at once after its commit, and again from the outbox until the follower has settled it. Sending is always
+//! Each goes at once after its commit or its release, and again from the outbox until the follower has settled it. Sending is always
 //! safe and never final, so nothing here writes to the books, and a failure needs no more than another try. In between, some
 //! go to a second node: see [`hedges`].
 
@@ -63,7 +63,7 @@ impl Submitter {
         }))
     }
 
-    /// For payments that have just been committed. It returns at once.
+    /// For payments that have just been committed, or released. It returns at once.
     pub fn send(&self, rows: Vec<OutboxRow>) {
         if !rows.is_empty() {
             let shared = self.0.clone();

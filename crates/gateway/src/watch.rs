@@ -9,21 +9,25 @@
 //!    the *beacon* has paid itself. Books that have lost the decision have then lost that payment too, and meet it as an
 //!    unknown spend. This needs a beacon with some money.
 //! 4. An operator, since without any of those the gateway raises an alarm.
+//!
+//! A snapshot with the machine's memory has the witness in it, and need not start again. Against that, the same payments of
+//! the beacon release the keys' decisions, which the books withhold until then: see `books/withheld.rs`.
 
 use std::convert::Infallible;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::{Mutex, Notify, watch};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::sync::{Mutex, watch};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::books::{BEACON, Books, Decision, Order, Sweep};
+use crate::books::{BEACON, Books, Decision, Fate, Order, Sweep};
 use crate::clock::{Pulse, millis, now_ms};
 use crate::error::{ApiError, ErrorCode, SetupError};
 use crate::follower::Feed;
 use crate::intake::Intake;
 use crate::model::PaymentStatus;
+use crate::submitter::Submitter;
 
 const PAUSE: Duration = Duration::from_millis(500);
 /// How long a gateway without a witness or a beacon gives a twin to answer.
@@ -120,21 +124,21 @@ pub struct Watch {
     books: Arc<Books>,
     intake: Intake,
     feed: Feed,
+    submitter: Submitter,
     /// The last count of decisions, and when it began. All that were committed before then share it (group commit).
     counted: Mutex<Option<(Instant, u64)>>,
-    wanted: Notify,
     /// The last decision that needs to wait for the beacon no longer.
     marked: watch::Sender<u64>,
 }
 
 impl Watch {
-    pub fn new(books: Arc<Books>, intake: Intake, feed: Feed) -> Watch {
+    pub fn new(books: Arc<Books>, intake: Intake, feed: Feed, submitter: Submitter) -> Watch {
         Watch {
             books,
             intake,
             feed,
             counted: Mutex::default(),
-            wanted: Notify::new(),
+            submitter,
             marked: watch::Sender::new(0),
         }
     }
@@ -157,7 +161,7 @@ impl Watch {
             return Ok(());
         }
         let mut marked = self.marked.subscribe();
-        self.wanted.notify_one();
+        self.intake.wants_mark().notify_one();
         let waited = timeout(MARK_TIME, marked.wait_for(|marked| *marked >= decision)).await;
         waited.map(drop).map_err(|_| {
             ErrorCode::TryLater.because(format!(
@@ -165,6 +169,24 @@ impl Watch {
                  lasts, give that customer an asset in which it is not frozen"
             ))
         })
+    }
+
+    /// Succeeds once the withheld decision about the payment `id` may be told, unless `deadline` comes first.
+    pub async fn await_release(&self, id: &str, deadline: Instant) -> Result<(), ApiError> {
+        loop {
+            let mut marked = self.marked.subscribe();
+            match self.books.fate_of(id).await? {
+                Fate::Released => return Ok(()),
+                Fate::Withheld if Instant::now() < deadline => {}
+                Fate::Withheld | Fate::Void => {
+                    return Err(ErrorCode::TryLater.because(format!(
+                        "{BEACON} has not marked it on the ledger yet, and it may still pay; send the same request again, and \
+                         if this lasts, give that customer an asset in which it is not frozen"
+                    )));
+                }
+            }
+            let _ = timeout_at(deadline.min(Instant::now() + PAUSE), marked.changed()).await;
+        }
     }
 
     async fn count(&self) -> Result<u64, ApiError> {
@@ -191,7 +213,7 @@ impl Watch {
             loop {
                 let mut postings = self.feed.subscribe();
                 match self.mark().await {
-                    Ok(true) => drop(timeout(PAUSE, self.wanted.notified()).await),
+                    Ok(true) => drop(timeout(PAUSE, self.intake.wants_mark().notified()).await),
                     // An error has been logged, or says that the books are not ready.
                     Ok(false) | Err(_) => drop(timeout(PAUSE, postings.recv()).await),
                 }
@@ -213,8 +235,6 @@ impl Watch {
             self.books.count_decision().await?;
             *unsure = None;
         }
-        // The books note whether there are any.
-        self.books.beacons_outputs().await?;
         Ok(self.books.tend_witness().await?)
     }
 
@@ -239,10 +259,16 @@ impl Watch {
 
     /// Has one payment of the beacon cover all decisions so far. Returns false if it must be tried again.
     async fn mark(&self) -> Result<bool, ApiError> {
-        let row = self.books.watch_row().await?;
+        let (books, withholding) = (&self.books, self.books.withholding().await?);
+        // A twin's mark may have been applied, or one from before this gateway started. Or the beacon's money may be gone.
+        if withholding.has_marked || (withholding.has_any && !books.needs_marks().await?) {
+            self.release().await?;
+        }
+        let row = books.watch_row().await?;
         self.marked.send_replace(row.marked);
-        if row.marked >= row.decisions || !self.books.needs_marks().await? {
-            return Ok(true);
+        let is_wanted = row.marked < row.decisions || withholding.needs_mark;
+        if !is_wanted || !books.needs_marks().await? {
+            return Ok(!withholding.has_any);
         }
         for output in self.books.beacons_outputs().await? {
             let order = Order::Mark(Sweep {
@@ -254,12 +280,20 @@ impl Watch {
             if let Decision::Payment(payment) = decision
                 && self.is_confirmed(&payment.id).await?
             {
-                self.books.note_marked(row.decisions).await?;
+                self.release().await?;
+                if row.marked < row.decisions {
+                    self.books.note_marked(row.decisions).await?;
+                }
                 self.marked.send_replace(row.decisions);
                 return Ok(true);
             }
         }
         Ok(false)
+    }
+
+    async fn release(&self) -> Result<(), ApiError> {
+        self.submitter.send(self.books.release_withheld().await?);
+        Ok(())
     }
 
     async fn is_confirmed(&self, id: &str) -> Result<bool, ApiError> {

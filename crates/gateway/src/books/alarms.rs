@@ -14,7 +14,7 @@ use trellis_ledger::{Domain, Hash};
 
 pub use super::rows::raise;
 use super::rows::{AlarmRow, Progress, cast_doubt, suspect_restore};
-use super::{Books, doubts, grants, lock_for_posting, witness};
+use super::{Books, doubts, grants, lock_for_posting, withheld, witness};
 use crate::clock::now_ms;
 use crate::database::{Cell, DatabaseError, Result, Session};
 use crate::error::{ApiError, ErrorCode};
@@ -260,6 +260,7 @@ impl Books {
             }
             if doubts.has_lost != 0 || (doubts.doubted_ms.is_some() && !nothing_lost) {
                 self.draw_key_prefix(&mut session).await?;
+                withheld::make_void(&mut session).await?;
             }
             if let Some(ledger) = doubts.doubted_ledger {
                 let today = Day::of(progress.close_time_ms);

@@ -279,7 +279,10 @@ impl Books {
     pub async fn payment(&self, id: &str) -> Result<Option<PaymentRow>> {
         let mut session = self.database.read().await?;
         let row: Option<PaymentRow> = session
-            .first("SELECT * FROM payments WHERE id = $1", vec![id.into()])
+            .first(
+                "SELECT * FROM payments WHERE id = $1 AND is_void = 0",
+                vec![id.into()],
+            )
             .await?;
         let assets = row
             .iter()

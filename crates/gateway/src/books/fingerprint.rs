@@ -6,7 +6,7 @@
 
 use serde::Serialize;
 use serde_json::json;
-use trellis_ledger::{PaymentBuilder, PaymentView, encode};
+use trellis_ledger::{Hash, PaymentBuilder, PaymentView, encode};
 
 use super::Books;
 pub(super) use super::fingerprint_file::Fingerprint;
@@ -15,6 +15,8 @@ use crate::database::{Result, Session};
 
 const OWN: &str = "own";
 const LOST: &str = "lost";
+/// Of the digest of withheld decisions, in a payment of the beacon.
+const DIGEST_BYTES: usize = 24;
 
 /// What the books have otherwise than the lost ones had.
 #[derive(Default)]
@@ -121,8 +123,15 @@ impl Books {
     }
 
     /// The reference for a payment of the beacon. It is encrypted, or anyone could see when the firm blocks somebody.
-    pub(super) fn beacons_reference(&self, own: Fingerprint, draft: &PaymentBuilder) -> Vec<u8> {
-        self.padded(&encode(&(own, 0_u64)), &draft.inputs, draft.expiry_ms)
+    /// The digest follows under a tag, or anyone could see that nothing was withheld.
+    pub(super) fn beacons_reference(
+        &self,
+        (own, digest): (Fingerprint, Hash),
+        draft: &PaymentBuilder,
+    ) -> Vec<u8> {
+        let padded = self.padded(&encode(&(own, 0_u64)), &draft.inputs, draft.expiry_ms);
+        let tag = self.keys.tag("withheld", &encode(&(digest, &padded)));
+        [&padded[..], &tag.0[..DIGEST_BYTES]].concat()
     }
 
     /// What a payment of the beacon says that its books had.

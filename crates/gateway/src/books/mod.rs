@@ -45,6 +45,7 @@ mod statement;
 mod tests;
 mod totals;
 mod twins;
+mod withheld;
 mod witness;
 
 use std::path::PathBuf;
@@ -75,6 +76,7 @@ pub use self::rows::{
 };
 pub use self::search::{PaymentFilter, PaymentPage};
 pub use self::statement::{Line, Period, Statement};
+pub use self::withheld::Fate;
 pub use self::witness::BEACON;
 use crate::SetupError;
 use crate::clock::{Moment, Pulse};
@@ -106,8 +108,6 @@ pub struct Books {
     is_unsure: AtomicBool,
     /// Whether it waits to learn that from the beacon.
     asks_the_beacon: AtomicBool,
-    /// Whether the beacon had money when that was last looked up.
-    has_beacon: AtomicBool,
     /// Whether this gateway started with a file that brought back a grant.
     has_older_file: AtomicBool,
     policy: Option<Policy>,
@@ -225,7 +225,6 @@ impl Books {
             decisions_mark,
             fingerprint_file,
             asks_the_beacon: AtomicBool::new(false),
-            has_beacon: AtomicBool::new(false),
             has_older_file: AtomicBool::new(false),
             totals: Default::default(),
             witness: OnceLock::new(),

@@ -28,6 +28,7 @@ use super::fingerprint::{self, Fingerprint};
 use super::forgotten::ForgottenRow;
 use super::freezes::note_all_known;
 use super::rows::*;
+use super::withheld::IS_RELEASED;
 use super::{Books, Trust, alarms, doubts, lock_for_posting, refunds, save_trust, witness};
 use crate::clock::timestamp;
 use crate::database::{Cell, DatabaseError, Result, Session};
@@ -525,24 +526,12 @@ impl<'a> Posting<'a> {
     }
 
     /// Every ledger up to `last` has been posted, and no later one can apply a payment that expired before it closed.
-    /// So those that are still in the outbox have failed for good, and their inputs are free again.
+    /// So those that are still in the outbox have failed for good, and their inputs are free again. One that is
+    /// withheld must wait, since other books may have paid its key.
     async fn expire(&mut self, session: &mut Session, last: &Header) -> Result<()> {
-        let sql = "DELETE FROM outbox WHERE expires_ms < $1 RETURNING *";
-        let expired: Vec<OutboxRow> = session.query(sql, vec![last.close_time_ms.into()]).await?;
-        let mut holds = Vec::new();
-        for row in &expired {
-            let inputs = row
-                .signed
-                .view()
-                .inputs()
-                .filter(|number| *number < last.output_count);
-            holds.extend(
-                inputs.map(|number| serde_json::json!({ "number": number, "held_by": row.id })),
-            );
-        }
-        let release = "UPDATE outputs SET held_by = NULL, held_until_ms = 0
-            FROM given WHERE outputs.number = given.number AND outputs.held_by = given.held_by";
-        session.execute_given("outputs", &holds, release).await?;
+        let sql = format!("DELETE FROM outbox WHERE expires_ms < $1 AND {IS_RELEASED} RETURNING *");
+        let expired: Vec<OutboxRow> = session.query(&sql, vec![last.close_time_ms.into()]).await?;
+        free_inputs(session, &expired, last.output_count).await?;
         let rows: Vec<PaymentRow> = session
             .select(PAYMENT_ID, expired.iter().map(|row| &row.id).collect())
             .await?;
@@ -564,6 +553,28 @@ impl<'a> Posting<'a> {
         }
         Ok(())
     }
+}
+
+/// For payments that no ledger can apply any more. A partner may have named inputs beyond `output_count`.
+pub(super) async fn free_inputs(
+    session: &mut Session,
+    failed: &[OutboxRow],
+    output_count: u64,
+) -> Result<()> {
+    let mut holds = Vec::new();
+    for row in failed {
+        let inputs = row
+            .signed
+            .view()
+            .inputs()
+            .filter(|number| *number < output_count);
+        holds.extend(
+            inputs.map(|number| serde_json::json!({ "number": number, "held_by": row.id })),
+        );
+    }
+    let release = "UPDATE outputs SET held_by = NULL, held_until_ms = 0
+        FROM given WHERE outputs.number = given.number AND outputs.held_by = given.held_by";
+    session.execute_given("outputs", &holds, release).await
 }
 
 /// The announcements that `payments` may pay. Anyone can copy the reference of one that has been paid.

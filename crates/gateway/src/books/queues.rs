@@ -1,6 +1,7 @@
 //! The two queues in the database: payments to send, and webhooks to deliver. Any gateway may work on either.
 
 use super::rows::{EVENT_ID, EventRow, OutboxRow};
+use super::withheld::IS_RELEASED;
 use super::{Books, replay};
 use crate::database::{Cell, Result};
 
@@ -19,17 +20,19 @@ pub struct Backlog {
 }
 
 impl Books {
-    /// Pending payments that were signed before `signed_before_ms`, those that expire first first.
+    /// Pending payments that were signed, or else released, before `signed_before_ms`, those that expire first first.
     pub async fn overdue_payments(
         &self,
         signed_before_ms: u64,
         limit: usize,
     ) -> Result<Vec<OutboxRow>> {
-        let sql = "SELECT * FROM outbox WHERE created_ms < $1 ORDER BY expires_ms LIMIT $2";
+        let sql = format!(
+            "SELECT * FROM outbox WHERE created_ms < $1 AND {IS_RELEASED} ORDER BY expires_ms LIMIT $2"
+        );
         self.database
             .read()
             .await?
-            .query(sql, vec![signed_before_ms.into(), (limit as u64).into()])
+            .query(&sql, vec![signed_before_ms.into(), (limit as u64).into()])
             .await
     }
 

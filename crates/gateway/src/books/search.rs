@@ -98,6 +98,7 @@ impl Books {
         limit: usize,
     ) -> Result<PaymentPage, ApiError> {
         let mut conditions = Conditions::default();
+        conditions.add("is_void = ?", 0);
         if let Some(name) = &filter.customer {
             let customer = self.customer(name).await?;
             conditions.add(

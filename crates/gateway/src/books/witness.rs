@@ -223,7 +223,10 @@ impl Books {
     /// The beacon's largest output in each asset, since any asset may be frozen. It leaves out those under review, those
     /// that are being paid away, and those that are too small to be paid.
     pub async fn beacons_outputs(&self) -> Result<Vec<OutputRow>> {
-        let mut session = self.database.read().await?;
+        (self.beacons_outputs_in(&mut self.database.read().await?)).await
+    }
+
+    pub(super) async fn beacons_outputs_in(&self, session: &mut Session) -> Result<Vec<OutputRow>> {
         let order = session.either("amount DESC", "length(amount) DESC, amount DESC");
         let sql = format!(
             "SELECT * FROM outputs WHERE number IN (SELECT (SELECT number FROM outputs AS own
@@ -231,23 +234,10 @@ impl Books {
              AND (held_by IS NULL OR (SELECT kind FROM payments WHERE id = held_by) = 'sweep')
              ORDER BY {order} LIMIT 1) FROM assets)"
         );
-        let outputs = session.query(&sql, vec![BEACON.into()]).await?;
-        drop(session);
-        let outputs = self.large_enough(outputs).await?;
-        (self.has_beacon).store(!outputs.is_empty(), Ordering::Release);
-        Ok(outputs)
-    }
-
-    /// Whether a snapshot of this machine would have the books in it, and the ledger could show that.
-    pub fn may_be_a_snapshot(&self) -> bool {
-        self.database.is_local() && self.has_beacon.load(Ordering::Acquire)
-    }
-
-    /// Those of `outputs` that have their asset's least amount, as the books know it now.
-    async fn large_enough(&self, mut outputs: Vec<OutputRow>) -> Result<Vec<OutputRow>> {
+        let mut outputs: Vec<OutputRow> = session.query(&sql, vec![BEACON.into()]).await?;
         if !outputs.is_empty() {
             let sql = "SELECT asset, least_amount FROM assets WHERE least_amount > 0";
-            let rules: Vec<LeastRow> = self.database.read().await?.query(sql, vec![]).await?;
+            let rules: Vec<LeastRow> = session.query(sql, vec![]).await?;
             for rule in rules {
                 outputs.retain(|row| row.asset != rule.asset || row.amount >= rule.least_amount);
             }

@@ -149,7 +149,8 @@ impl Desk {
             payment,
         });
         match self.intake.decide(order, PATIENCE).await? {
-            Decision::Payment(_) => Ok(()),
+            // Only the ledger tells the sender whether it was made.
+            Decision::Payment(_) | Decision::Withheld(..) => Ok(()),
             // Nor are its limits, blocks and freezes a partner's business.
             Decision::Refused(error)
                 if matches!(

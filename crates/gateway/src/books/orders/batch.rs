@@ -3,11 +3,13 @@
 mod desk;
 mod keeping;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use serde::Serialize;
 use trellis_client::api::Address;
-use trellis_ledger::{AssetId, Output, Payment, PaymentBuilder, PublicKey, SecretKey, Signature};
+use trellis_ledger::{
+    AssetId, Hash, Output, Payment, PaymentBuilder, PublicKey, SecretKey, Signature,
+};
 
 use super::gate::{Cleared, Gate, Spend};
 use super::leases::{Leases, must_be_free};
@@ -21,6 +23,7 @@ use crate::books::fingerprint::Fingerprint;
 use crate::books::forgotten::NewKey;
 use crate::books::refunds::second_signer;
 use crate::books::rows::*;
+use crate::books::withheld::{WITHHELD_ID, WithheldRow, note_mark};
 use crate::books::{Books, Standing};
 use crate::database::{self, Session};
 use crate::error::{ApiError, ErrorCode};
@@ -42,8 +45,12 @@ pub struct Batch<'a> {
     precedents: HashMap<String, Precedent>,
     /// The answers for keys that paid in books which have been lost, by their payments' ids.
     forgotten: HashMap<String, ApiError>,
-    /// If the beacon is to pay.
-    fingerprint: Option<Fingerprint>,
+    /// If the beacon is to pay: the books' fingerprint, and the digest of what they withhold.
+    carried: Option<(Fingerprint, Hash)>,
+    /// Whether new decisions are withheld.
+    has_beacon: bool,
+    /// The ids of the precedents that are.
+    withheld: HashSet<String>,
     /// By id, and by phone number.
     customers: HashMap<String, CustomerRow>,
     coins: Coins,
@@ -61,6 +68,9 @@ struct Writes {
     payments: Vec<PaymentRow>,
     outbox: Vec<OutboxRow>,
     refusals: Vec<RefusalRow>,
+    withheld: Vec<WithheldRow>,
+    /// The id of the beacon's payment.
+    mark: Option<String>,
 }
 
 impl<'a> Batch<'a> {
@@ -89,17 +99,23 @@ impl<'a> Batch<'a> {
                 .filter_map(|it| new_key(books, it, &customers));
             forgotten = books.recognise(session, &Vec::from_iter(keys)).await?;
         }
-        let mut fingerprint = None;
+        let mut carried = None;
         if orders.iter().any(|order| matches!(order, Order::Mark(_))) {
-            fingerprint = Some(books.own_fingerprint(session).await?);
+            let fingerprint = books.own_fingerprint(session).await?;
+            carried = Some((fingerprint, books.digest_withheld(session).await?));
         }
+        let has_keys = orders.iter().any(|order| order.claim().is_some());
+        let has_beacon = has_keys && !books.beacons_outputs_in(session).await?.is_empty();
+        let precedents = load_precedents(session, orders).await?;
         Ok(Batch {
             books,
             forgotten,
-            fingerprint,
+            carried,
+            has_beacon,
+            withheld: load_withheld(session, &precedents).await?,
             standing,
             now_ms,
-            precedents: load_precedents(session, orders).await?,
+            precedents,
             gate: Gate::load(books, session, orders, &customers, now_ms).await?,
             refunds: Refunds::load(session, orders).await?,
             coins: Coins::load(
@@ -118,7 +134,31 @@ impl<'a> Batch<'a> {
         })
     }
 
-    pub fn decide(&mut self, order: &Order, mut had_to_wait: bool) -> Decision {
+    pub fn decide(&mut self, order: &Order, had_to_wait: bool) -> Decision {
+        let (decision, id) = (
+            self.decide_in_private(order, had_to_wait),
+            order.payment_id(),
+        );
+        let tells_its_fate = match &decision {
+            Decision::Refused(error) => error.unpaid,
+            decision => matches!(decision, Decision::Payment(_)),
+        };
+        if !tells_its_fate || !self.withheld.contains(id) {
+            return decision;
+        }
+        match &self.standing.readiness {
+            Ok(()) => Decision::Withheld(id.into(), decision.into()),
+            // No mark is signed meanwhile, and this says why.
+            Err(error) => Decision::Refused(error.clone()),
+        }
+    }
+
+    fn withhold(&mut self, row: WithheldRow) {
+        self.withheld.insert(row.id.clone());
+        self.writes.withheld.push(row);
+    }
+
+    fn decide_in_private(&mut self, order: &Order, mut had_to_wait: bool) -> Decision {
         if let Order::Pay(Pay {
             reservation: Some(reservation),
             ..
@@ -198,13 +238,15 @@ impl<'a> Batch<'a> {
         checked.map_err(|stale| self.gate.hold_on(claim).unwrap_or(stale))
     }
 
-    /// Returns the payments that were signed.
+    /// Returns the payments that were signed, and are not withheld.
     pub async fn write(self, session: &mut Session) -> database::Result<Vec<OutboxRow>> {
         let Writes {
             holds,
             payments,
-            outbox,
+            mut outbox,
             refusals,
+            withheld,
+            mark,
         } = self.writes;
         session.insert("payments", &payments).await?;
         let hold = "UPDATE outputs SET held_by = given.held_by, held_until_ms = given.held_until_ms
@@ -214,6 +256,11 @@ impl<'a> Batch<'a> {
             .await?;
         session.insert("outbox", &outbox).await?;
         session.insert("refusals", &refusals).await?;
+        if let Some(mark) = mark {
+            note_mark(session, &mark).await?;
+        }
+        session.insert("withheld", &withheld).await?;
+        outbox.retain(|row| !self.withheld.contains(&row.id));
         self.leases.write(session).await?;
         self.gate.write(session).await?;
         Ok(outbox)
@@ -399,6 +446,9 @@ impl<'a> Batch<'a> {
         let answer = precedent.answer(claim);
         self.precedents.insert(row.id.clone(), precedent);
         self.gate.finish(&row.id, Some(error));
+        if self.has_beacon {
+            self.withhold(WithheldRow::of_refusal(&row));
+        }
         self.writes.refusals.push(row);
         answer
     }
@@ -414,6 +464,10 @@ impl<'a> Batch<'a> {
         self.gate.count(cleared);
         self.gate.finish(&row.id, None);
         self.refunds.note(&row);
+        // A sweep has no key, and leaves every balance as it was.
+        if self.has_beacon && row.kind != PaymentKind::Sweep {
+            self.withhold(WithheldRow::of_payment(&row));
+        }
         self.hold(inputs, Some(&row.id), FOR_EVER);
         let (id, created_ms, expires_ms) = (row.id.clone(), row.created_ms, row.expires_ms);
         self.precedents
@@ -621,12 +675,28 @@ async fn load_customers(
     Ok(customers)
 }
 
+/// A payment that a ledger has applied is no secret, whichever books sent it.
+async fn load_withheld(
+    session: &mut Session,
+    precedents: &HashMap<String, Precedent>,
+) -> database::Result<HashSet<String>> {
+    let is_applied = |it: &Precedent| matches!(it, Precedent::Paid(row) if row.ledger.is_some());
+    let ids = precedents.iter().filter(|(_, it)| !is_applied(it));
+    let ids = ids.map(|(id, _)| id).collect();
+    let found: Vec<(String,)> = session.query_by("SELECT id", WITHHELD_ID, ids, "").await?;
+    Ok(found.into_iter().map(|(id,)| id).collect())
+}
+
 async fn load_precedents(
     session: &mut Session,
     orders: &[&Order],
 ) -> database::Result<HashMap<String, Precedent>> {
     let ids = Vec::from_iter(orders.iter().map(|order| order.payment_id()));
-    let paid: Vec<PaymentRow> = session.select(PAYMENT_ID, ids.clone()).await?;
+    // A void payment's key lacks the books' prefix, so it is not decided again. A trade has no such key.
+    let stands = "AND (is_void = 0 OR kind = 'exchange')";
+    let paid: Vec<PaymentRow> = session
+        .query_by("SELECT *", PAYMENT_ID, ids.clone(), stands)
+        .await?;
     let refused: Vec<RefusalRow> = session.select(REFUSAL_ID, ids).await?;
     let paid = paid
         .into_iter()

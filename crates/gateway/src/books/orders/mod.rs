@@ -2,7 +2,7 @@
 //!
 //! It takes many orders at once: it loads all that they could need, decides each in memory ([`batch`]), and writes the
 //! decisions. A signature leaves this module only after its payment, its idempotency key and the hold on its inputs have
-//! been committed together.
+//! been committed together. With a beacon it is [withheld](super::withheld) for longer.
 
 mod batch;
 mod gate;
@@ -18,24 +18,17 @@ pub use self::order::{
 };
 use super::Books;
 use crate::database::Result;
-use crate::error::ErrorCode;
 
 impl Books {
     /// Each order comes with whether it has been blocked before. After an error, the decisions may or may not have been
-    /// committed; sending the same orders again finds out. Nothing new is decided unless `is_current`: see `crate::tip`.
+    /// committed; sending the same orders again finds out.
     pub async fn decide_by(
         &self,
         orders: &[(&Order, bool)],
-        is_current: bool,
         clock: impl Fn() -> u64,
     ) -> Result<Decided> {
         let mut session = self.database.transaction().await?;
-        let mut standing = self.lock_for_signing(&mut session, clock()).await?;
-        if !is_current && standing.readiness.is_ok() {
-            let why =
-                "too few nodes confirm that the books are up to date; send the same request again";
-            standing.readiness = Err(ErrorCode::TryLater.because(why));
-        }
+        let standing = self.lock_for_signing(&mut session, clock()).await?;
         // The wait for the lock must not count against the payments' lifetime.
         let now_ms = clock();
         let all = Vec::from_iter(orders.iter().map(|(order, _)| *order));
@@ -52,7 +45,7 @@ impl Books {
 
     #[cfg(test)]
     pub async fn decide(&self, orders: &[(&Order, bool)], now_ms: u64) -> Result<Decided> {
-        self.decide_by(orders, true, || now_ms).await
+        self.decide_by(orders, || now_ms).await
     }
 
     /// Frees the outputs of a reservation that will lead to no payment, unless another has taken them since it lapsed.

@@ -199,6 +199,8 @@ pub enum Decision {
     Reserved(Box<Reservation>),
     Leased(DeskLeg),
     Refused(ApiError),
+    /// The key with this payment's id has a payment or a refusal, which nobody may be told of until the beacon has marked it.
+    Withheld(String, Box<Decision>),
     /// Nothing was decided. The order may succeed once more ledgers have been posted.
     Blocked,
     /// Nothing was decided. The screening service must be asked this first.

@@ -327,7 +327,6 @@ async fn a_key_that_paid_for_a_customer_whom_the_books_still_lack_is_not_called_
 /// Two fixtures that have done the same stand for a machine and its snapshot, which has read no ledger since. A node
 /// that lies or lags has told it that there is none.
 #[tokio::test]
-#[should_panic(expected = "a key that was `unpaid` paid")] // Expected to fail: bug 24.
 async fn a_young_snapshot_whose_clock_goes_on_does_not_pay_a_key_that_was_refused_since() {
     let mut lost = Fixture::with_rules(false).await;
     let mut snapshot = Fixture::with_rules(false).await;
@@ -345,6 +344,7 @@ async fn a_young_snapshot_whose_clock_goes_on_does_not_pay_a_key_that_was_refuse
         !matches!(again, Decision::Payment(_)),
         "a key that was `unpaid` paid"
     );
+    assert!(snapshot.signed.is_none(), "its payment was sent");
 }
 
 #[tokio::test]

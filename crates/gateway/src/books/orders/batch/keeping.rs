@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use trellis_ledger::{Output, Payment, PaymentBuilder, SecretKey};
+use trellis_ledger::{Hash, Output, Payment, PaymentBuilder, SecretKey};
 
 use super::Batch;
 use crate::books::coins::{Account, MAX_INPUTS, sum};
@@ -51,13 +51,17 @@ impl Batch<'_> {
         let row = (self.named.get(&output)).filter(|row| is_free && row.review.is_none());
         let row = row.ok_or(Stop::Blocked)?.clone();
         self.coins.withdraw(&row);
-        self.sweep_together(vec![row], self.fingerprint)
+        let decision = self.sweep_together(vec![row], self.carried)?;
+        if let Decision::Payment(row) = &decision {
+            self.writes.mark = Some(row.id.clone());
+        }
+        Ok(decision)
     }
 
     fn sweep_together(
         &mut self,
         mut rows: Vec<OutputRow>,
-        carried: Option<Fingerprint>,
+        carried: Option<(Fingerprint, Hash)>,
     ) -> Result<Decision, Stop> {
         let (owner, asset) = (self.customer(&rows[0].customer)?.clone(), rows[0].asset);
         // The new key signs too, so no money goes to a seed that the gateway lacks.
@@ -75,8 +79,8 @@ impl Batch<'_> {
             Money { asset, units },
         );
         let mut draft = self.returning(&owner, &inputs, money);
-        if let Some(fingerprint) = carried {
-            draft.reference = self.books.beacons_reference(fingerprint, &draft);
+        if let Some(carried) = carried {
+            draft.reference = self.books.beacons_reference(carried, &draft);
         }
         let signed = self.sign(draft, &keys)?;
         let row = self.row_of(&owner, money, &signed);

@@ -1,0 +1,301 @@
+//! A snapshot with memory, taken at any instant, decides no key otherwise than the lost books have, whatever nodes hide.
+//!
+//! The clock stands still here, so two copies of the books sign the same bytes wherever they can.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::*;
+use crate::model::PaymentStatus;
+
+impl Fixture {
+    /// Ann has eight outputs.
+    async fn with_beacon() -> Fixture {
+        let mut fixture = Fixture::with_rules(false).await;
+        let beacon = vec![(BEACON.into(), CustomerDetails::default())];
+        fixture.books.put_customers(beacon).await.unwrap();
+        fixture.deposit(BEACON, USD, &[1]).await;
+        fixture.deposit("ann", USD, &[10; 8]).await;
+        fixture
+    }
+
+    /// A copy that nothing on its machine tells from the original.
+    async fn snapshot(&self) -> Fixture {
+        let mut copy = Fixture::with_rules(false).await;
+        (self.execute(&format!("VACUUM INTO '{}'", copy.path("image")))).await;
+        (copy.books, copy.tip) = (copy.open("image", 0).await, self.tip.clone());
+        copy
+    }
+
+    async fn mark_order(&self) -> Order {
+        let output = self.books.beacons_outputs().await.unwrap().remove(0);
+        Order::Mark(Sweep {
+            customer: output.customer,
+            asset: output.asset,
+            output: output.number,
+        })
+    }
+
+    async fn sign_mark(&mut self) -> Payment {
+        self.decide(self.mark_order().await).await;
+        self.signed.take().unwrap()
+    }
+
+    /// Closes a ledger with the mark, and returns it with the payments that it releases.
+    async fn apply_mark(&mut self, mark: Payment) -> (AppliedLedger, Vec<Payment>) {
+        let ledger = self.close(self.tip.close_time_ms + 1, &[mark]);
+        let released = self.read_and_release(&ledger).await;
+        (ledger, released)
+    }
+
+    /// Returns every payment that would now be sent, other than marks.
+    async fn read_and_release(&mut self, ledger: &AppliedLedger) -> Vec<Payment> {
+        self.tip = ledger.header.clone();
+        let run = std::slice::from_ref(ledger);
+        self.books.post(run, None).await.unwrap();
+        self.books.release_withheld().await.unwrap();
+        let overdue = self.books.overdue_payments(rows::FOR_EVER, 100).await;
+        let payments = overdue.unwrap().into_iter().map(|row| row.signed);
+        payments
+            .filter(|it| it.view().reference().is_empty())
+            .collect()
+    }
+
+    async fn withholds(&mut self, order: Pay) {
+        let decision = self.decide(Order::Pay(order)).await;
+        assert!(matches!(decision, Decision::Withheld(..)), "{decision:?}");
+        assert!(self.signed.is_none());
+    }
+}
+
+/// The snapshot has the request in its memory, and decides it as soon as it goes on.
+#[tokio::test]
+async fn a_request_that_was_under_way_in_a_snapshot_does_not_pay_again() {
+    let mut lost = Fixture::with_beacon().await;
+    let mut snapshot = lost.snapshot().await;
+    // So the two choose other outputs for the rent.
+    lost.withholds(pay("first", 10)).await;
+    lost.withholds(pay("rent", 4)).await;
+    let mark = lost.sign_mark().await;
+    let (ledger, sent) = lost.apply_mark(mark).await;
+    assert_eq!(sent.len(), 2);
+
+    snapshot.withholds(pay("rent", 4)).await;
+    snapshot.sign_mark().await;
+    assert!(snapshot.read_and_release(&ledger).await.is_empty());
+    let again = snapshot.decide(Order::Pay(pay("rent", 4))).await;
+    assert_eq!(refusal(again), ErrorCode::Paused);
+}
+
+/// The snapshot has read every ledger that there is, and a node still has the lost books' payment.
+#[tokio::test]
+async fn a_key_whose_payment_is_in_no_ledger_yet_is_neither_paid_again_nor_called_unpaid() {
+    let mut lost = Fixture::with_beacon().await;
+    let mut snapshot = lost.snapshot().await;
+    lost.withholds(pay("rent", 4)).await;
+    let mark = lost.sign_mark().await;
+    let (ledger, sent) = lost.apply_mark(mark).await;
+    assert_eq!(sent.len(), 1);
+
+    assert!(snapshot.read_and_release(&ledger).await.is_empty());
+    for units in [4, 999] {
+        let again = snapshot.decide(Order::Pay(pay("rent", units))).await;
+        assert_eq!(refusal(again), ErrorCode::Paused);
+    }
+}
+
+#[tokio::test]
+async fn a_snapshot_does_not_take_the_lost_books_mark_for_its_own_if_it_has_decided_otherwise() {
+    let mut lost = Fixture::with_beacon().await;
+    let mut snapshot = lost.snapshot().await;
+    lost.withholds(pay("rent", 999)).await;
+    snapshot.withholds(pay("rent", 4)).await;
+    let (mark, _) = (lost.sign_mark().await, snapshot.sign_mark().await);
+    let (ledger, _) = lost.apply_mark(mark).await;
+    assert!(snapshot.read_and_release(&ledger).await.is_empty());
+    assert!(snapshot.books.are_in_doubt().await.unwrap());
+}
+
+#[tokio::test]
+async fn a_snapshot_from_after_the_mark_was_signed_sends_the_same_payment() {
+    let mut lost = Fixture::with_beacon().await;
+    lost.withholds(pay("rent", 4)).await;
+    let mark = lost.sign_mark().await;
+    // The mark does not stand for this one.
+    lost.withholds(pay("later", 5)).await;
+    let mut snapshot = lost.snapshot().await;
+    let (ledger, sent) = lost.apply_mark(mark).await;
+    let again = snapshot.read_and_release(&ledger).await;
+    assert_eq!((sent.len(), again.len()), (1, 1));
+    assert_eq!(sent[0].bytes(), again[0].bytes());
+}
+
+/// A deposit has given the snapshot's beacon another output, so both marks are applied.
+#[tokio::test]
+async fn a_snapshots_own_mark_releases_nothing_after_one_of_the_lost_books() {
+    let mut lost = Fixture::with_beacon().await;
+    let mut snapshot = lost.snapshot().await;
+    lost.withholds(pay("rent", 999)).await;
+    let theirs = lost.sign_mark().await;
+    snapshot.deposit(BEACON, USD, &[2]).await;
+    snapshot.withholds(pay("rent", 4)).await;
+    let ours = snapshot.sign_mark().await;
+    let ledger = snapshot.close(9, &[theirs, ours]);
+    assert!(snapshot.read_and_release(&ledger).await.is_empty());
+}
+
+#[tokio::test]
+async fn what_a_snapshot_had_withheld_is_neither_expired_nor_unpaid_after_it_resumes() {
+    let mut lost = Fixture::with_beacon().await;
+    let mut snapshot = lost.snapshot().await;
+    snapshot.withholds(pay("rent", 80)).await;
+    snapshot.withholds(pay("tax", 999)).await;
+    let mark = lost.sign_mark().await;
+    let (ledger, _) = lost.apply_mark(mark).await;
+    snapshot.read_and_release(&ledger).await;
+    snapshot.post(2 * EXPIRY_MS, &[]).await;
+    let row = snapshot.books.payment("rent").await.unwrap();
+    assert_eq!(row.unwrap().status, PaymentStatus::Pending);
+
+    assert!(snapshot.may_resume().await);
+    for (key, units) in [("rent", 80), ("tax", 999)] {
+        let again = snapshot.decide(Order::Pay(pay(key, units))).await;
+        assert_eq!(refusal(again), ErrorCode::StaleKey);
+        assert_eq!(snapshot.books.fate_of(key).await.unwrap(), Fate::Void);
+    }
+    assert!(snapshot.books.payment("rent").await.unwrap().is_none());
+    let events = snapshot.books.lease_events(rows::FOR_EVER, 0, 100).await;
+    assert!((events.unwrap().iter()).all(|row| !row.body.contains("payment.expired")));
+    // Her money is free again.
+    let key = snapshot.new_key("rent").await;
+    snapshot.withholds(pay(&key, 80)).await;
+    assert!(snapshot.books.payment(&key).await.unwrap().is_some());
+}
+
+#[tokio::test]
+async fn a_payment_whose_mark_expires_is_released_by_the_next_and_only_then_expires() {
+    let mut fixture = Fixture::with_beacon().await;
+    fixture.withholds(pay("rent", 4)).await;
+    fixture.sign_mark().await;
+    assert!(!fixture.books.withholding().await.unwrap().needs_mark);
+    fixture.post(10 * EXPIRY_MS, &[]).await;
+    assert!(fixture.books.withholding().await.unwrap().needs_mark);
+    fixture.withholds(pay("rent", 4)).await;
+    let mark = fixture.sign_mark().await;
+    fixture.apply_mark(mark).await;
+    fixture.post(11 * EXPIRY_MS, &[]).await;
+    let again = fixture.decide(Order::Pay(pay("rent", 4))).await;
+    assert!(matches!(again, Decision::Payment(row) if row.status == PaymentStatus::Expired));
+}
+
+#[tokio::test]
+async fn a_desks_trade_is_withheld_too() {
+    let mut fixture = Fixture::with_beacon().await;
+    fixture.deposit("desk", KES, &[100; 2]).await;
+    let leg = fixture.lease("desk", "east", "quote", GIVES).await.unwrap();
+    let decision = fixture.countersign("desk", "quote", &trade(&leg)).await;
+    assert!(matches!(decision, Decision::Withheld(..)) && fixture.signed.is_none());
+    let mark = fixture.sign_mark().await;
+    assert_eq!(fixture.apply_mark(mark).await.1.len(), 1);
+}
+
+#[tokio::test]
+async fn a_beacon_whose_money_is_paid_away_withholds_nothing_for_ever() {
+    let mut fixture = Fixture::with_beacon().await;
+    let from = BEACON.into();
+    fixture
+        .withholds(Pay {
+            from,
+            ..pay("all", 1)
+        })
+        .await;
+    assert_eq!(fixture.books.release_withheld().await.unwrap().len(), 1);
+}
+
+/// The network, and all that any copy of the books has let out.
+#[derive(Default)]
+struct World {
+    ledgers: Vec<AppliedLedger>,
+    sent: Vec<Payment>,
+    spent: BTreeSet<u64>,
+    /// For each key, its payment's id, or `None` for `unpaid`.
+    told: BTreeMap<String, Option<Hash>>,
+}
+
+impl World {
+    fn tell(&mut self, key: &str, fate: Option<Hash>) {
+        let first = *self.told.entry(key.into()).or_insert(fate);
+        assert_eq!(first, fate, "the key {key} was decided twice");
+    }
+
+    fn send(&mut self, rows: Vec<OutboxRow>, network: &Hash) {
+        for OutboxRow { id, signed, .. } in rows {
+            if signed.view().reference().is_empty() {
+                self.tell(&id, Some(signed.view().id(network)));
+            }
+            self.sent.push(signed);
+        }
+    }
+
+    async fn ask(&mut self, books: &Books, order: Order) {
+        let mut decided = books.decide(&[(&order, false)], 2).await.unwrap();
+        self.send(decided.signed, &books.network);
+        match (order.claim(), decided.decisions.remove(0)) {
+            (Some(claim), Decision::Payment(row)) => self.tell(&claim.id, Some(row.ledger_payment)),
+            (Some(claim), Decision::Refused(error)) if error.unpaid => self.tell(&claim.id, None),
+            _ => {}
+        }
+    }
+}
+
+/// Two copies run side by side, which covers every order in which one could be lost and the other put back. Now and then
+/// one is replaced by a snapshot of the other. Each reads ledgers as late as it likes, and nodes keep payments back.
+#[tokio::test]
+async fn no_two_copies_of_the_books_ever_let_out_different_decisions_about_a_key() {
+    let mut keys_told = 0;
+    for seed in 0..12_u64 {
+        let (mut network, mut world) = (Fixture::with_beacon().await, World::default());
+        let mut copies = [network.snapshot().await, network.snapshot().await];
+        for step in 0..120_u64 {
+            let [action, which, choice, other, ..] = network
+                .books
+                .keys
+                .tag("dice", &trellis_ledger::encode(&(seed, step)))
+                .0;
+            let which = usize::from(which % 2);
+            let copy = &copies[which];
+            match action % 16 {
+                0..4 => {
+                    let (key, units) = (
+                        step / 20 + u64::from(choice % 2),
+                        [3, 4, 999][usize::from(other % 3)],
+                    );
+                    world
+                        .ask(&copy.books, Order::Pay(pay(&key.to_string(), units)))
+                        .await;
+                }
+                4..7 => world.ask(&copy.books, copy.mark_order().await).await,
+                7..10 if !world.sent.is_empty() => {
+                    let payment = world.sent.remove(usize::from(choice) % world.sent.len());
+                    if payment.view().inputs().all(|it| world.spent.insert(it)) {
+                        world.ledgers.push(network.close(2, &[payment]));
+                    }
+                }
+                10..15 => {
+                    let shown = world.ledgers.len().saturating_sub(usize::from(choice % 2));
+                    copy.books
+                        .post(&world.ledgers[..shown], None)
+                        .await
+                        .unwrap();
+                    let released = copy.books.release_withheld().await.unwrap();
+                    world.send(released, &copy.books.network);
+                }
+                15 if !copy.books.are_in_doubt().await.unwrap() => {
+                    copies[1 - which] = copy.snapshot().await
+                }
+                _ => {}
+            }
+        }
+        keys_told += world.told.len();
+    }
+    assert!(keys_told >= 24, "only {keys_told} keys were answered");
+}
