@@ -79,6 +79,7 @@ impl<'a> Batch<'a> {
         session: &mut Session,
         orders: &[&Order],
         standing: Standing,
+        has_beacon: bool,
         now_ms: u64,
     ) -> database::Result<Batch<'a>> {
         let customers = load_customers(session, orders).await?;
@@ -104,8 +105,6 @@ impl<'a> Batch<'a> {
             let fingerprint = books.own_fingerprint(session).await?;
             carried = Some((fingerprint, books.digest_withheld(session).await?));
         }
-        let has_keys = orders.iter().any(|order| order.claim().is_some());
-        let has_beacon = has_keys && !books.beacons_outputs_in(session).await?.is_empty();
         let precedents = load_precedents(session, orders).await?;
         Ok(Batch {
             books,

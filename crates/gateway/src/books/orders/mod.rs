@@ -28,11 +28,14 @@ impl Books {
         clock: impl Fn() -> u64,
     ) -> Result<Decided> {
         let mut session = self.database.transaction().await?;
+        // Before the alarms are read, since a ledger with the payments of lost books may also take the beacon's money away.
+        let has_keys = orders.iter().any(|(order, _)| order.claim().is_some());
+        let has_beacon = has_keys && !self.beacons_outputs_in(&mut session).await?.is_empty();
         let standing = self.lock_for_signing(&mut session, clock()).await?;
         // The wait for the lock must not count against the payments' lifetime.
         let now_ms = clock();
         let all = Vec::from_iter(orders.iter().map(|(order, _)| *order));
-        let mut batch = Batch::load(self, &mut session, &all, standing, now_ms).await?;
+        let mut batch = Batch::load(self, &mut session, &all, standing, has_beacon, now_ms).await?;
         batch.sweep();
         let decisions = orders
             .iter()

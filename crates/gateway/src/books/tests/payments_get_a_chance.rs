@@ -58,8 +58,7 @@ async fn a_payment_has_its_whole_lifetime_however_long_the_books_were_locked() {
     });
     let (books, orders, clock) = (&fixture.books, [(&order, false)], AtomicU64::new(1));
     let lock = books.database.transaction().await.unwrap();
-    let mut decided =
-        std::pin::pin!(books.decide_by(&orders, || clock.load(Ordering::Relaxed)));
+    let mut decided = std::pin::pin!(books.decide_by(&orders, || clock.load(Ordering::Relaxed)));
     assert!(decided.as_mut().now_or_never().is_none());
     clock.store(9_000, Ordering::Relaxed);
     lock.commit().await.unwrap();
