@@ -73,6 +73,8 @@ the machine, and one on the ledger lets a customer without money make the firm f
 
 ## A snapshot whose clock goes on
 
+This attempt has been replaced by [withholding](#withholding-each-decision), and `tip.rs` is gone. Its two tests pass unchanged.
+
 **The attempt.** A gateway with a beacon and a local database asks its nodes for the newest ledger before each batch that has a key, and waits until the books are as far as one of them (`tip.rs`).
 By then they have met the lost books' payments. `keeps books from deciding a key before they have the ledgers that a node has`, in `beacons.test.js`, stages what such a gateway sees. No real snapshot was taken.
 
@@ -112,6 +114,49 @@ They cost migration 0102, and one more write after each such command.
 Only an alarm about a restore ends a wait or strikes the twins, and a wait under any other still ends by the beacon or after 60 s. It found one more cost: if too many nodes hang, and do not refuse,
 each batch with a key waits its 5 s, and the beacon's marks and the sweeps wait in the same queue.
 
+## Withholding each decision
+
+**The cause** of what the check of the tip missed is that it came *before* the decision. A snapshot can be taken between any check and what follows it.
+
+**The fix** (`books/withheld.rs`). With a beacon, a new key's payment or refusal is committed as before, but listed as *withheld*. The beacon's next mark carries a digest of all that is listed.
+Once the books have posted the ledger that applied this mark, and have met no spend that they did not make, the payment is sent or the refusal is told. One mark serves for all that wait.
+That covers payments, remittances, refunds, freezes and the desk's trades, on any database. Sweeps have no key and change no balance, so they go at once.
+
+**Why it is sound.** Say two copies of the books each release a decision. Each has posted every ledger up to its own mark. So the copy whose mark is later has met the other's, and raised no alarm, which means
+that it signed the same payment. Their digests are then equal, and so are their decisions. No clock, random number or honest node comes into it.
+
+The plan had been to wait for *any* payment that was signed afterwards. That is not enough, in three ways:
+
+| What would go wrong | Mend |
+| --- | --- |
+| Two copies with the same clock sign the same mark, so the snapshot takes the lost books' ledger for its own. A random number would be in the snapshot too | The digest |
+| The snapshot's mark spends another output of the beacon, and is applied after the lost books' | Nothing is released while the books are in doubt |
+| The snapshot's own decision is told later: its refusal once the alarm stands, or its payment as `expired`, although the lost books paid that key | A withheld payment does not expire. Under an alarm such a key gets `paused`. `resume` makes it void when it draws a prefix, and it then gets `stale_key` |
+
+The first half of the last row was a wrong answer of the earlier code too. Books in doubt wait for no mark, so a snapshot that had found itself out answered `unpaid` for a key that had paid.
+
+**Tests.** `a_young_snapshot_…` passes. `snapshots_decide_no_key_again.rs` copies running books and holds their clock still. It has a request that was under way, a payment that is in no ledger yet,
+each row above, and drawn runs of two copies side by side. All ten tests fail if nothing is withheld. Without the digest three do, without the check for doubt one, and without making void one.
+`tests/gateway/snapshots.test.js` runs a second gateway on a copy of the books, behind a node that hides ledgers, and its three tests failed before. No hypervisor's snapshot was taken.
+
+**What it cost.** `load.js --beacon` ran at 1,000 payments a second for 8 s, with 10,000 customers on PostgreSQL, old and new in turn. All of it shared four cores of a busy machine. No payment failed, and the highest rate was not sought.
+
+| p50 / p99, ms | First | Second | Third | Cores of the database |
+| --- | --- | --- | --- | --- |
+| Before | 199 / 298 | 168 / 271 | 147 / 228 | 0.59 to 0.72 |
+| After | 425 / 691 | 315 / 477 | 286 / 409 | 0.91 to 0.95 |
+
+- A payment takes two or three ledgers, and one through a desk with a beacon up to five. Where a ledger takes a second, that one can miss 5 s. This was not measured between regions.
+- A customer's outputs are in use for as long, and the wait counts against a payment's lifetime and a desk's lease.
+- An issuer who freezes all of the beacon's money stops all of the firm's payments, until the beacon is paid another asset.
+- A reply can take 4 s whatever its `wait_ms`, and is `try_later` where it was `pending` while no ledgers close.
+- A mark has 24 more bytes, and each batch with a key one more query, also without a beacon. Migration 0120.
+
+Batches no longer wait for half of the nodes, nor for 5 s when those hang.
+
+**What it does not cover.** A beacon whose money is paid away, even in part while that payment is pending, or falls under a new least amount, is no beacon. What was withheld is then released, and the cases below apply.
+The digest has only keys, and the mark's fingerprint has blocks and limits. So a lost new customer or verdict on a credit goes unnoticed if both copies sign an otherwise equal mark in the same millisecond.
+
 ## What is left, and why
 
 A gateway acts on its own bytes, its clock and what it receives. Where two histories agree in all three, it does the same in both. Each case below is such a pair, and has a test that is expected to fail.
@@ -121,14 +166,16 @@ A gateway acts on its own bytes, its clock and what it receives. Where two histo
 - **No beacon, and empty books on a new machine** (`predecessors.test.js`). A is the same, and B is a firm's very first start.
 - **No beacon, and a twin that joined while this gateway was down** (`hidden_pasts.test.js`). B is a plain restart of a lone gateway. The test demands an alarm at the start, which B must not have.
   The twin's keys are now safe, unless the operator gave `--nothing-lost`. Its blocks are lost until one of its keys comes.
-- **A young snapshot whose clock goes on, before nodes that lag** (`a_young_snapshot_…`). In B no time has passed, and the nodes tell the truth.
 
-The first three end only if something outside the machine changes before each refusal or block is answered, and that is the beacon. So the one way left is to give no such answer without a funded beacon.
+They end only if something outside the machine changes before each refusal or block is answered, and that is the beacon. So the one way left is to give no such answer without a funded beacon.
 But `images.test.js`, which first showed this bug, demands `unpaid: true` and an answered block from a gateway that has none, in its controls too.
 
-That argument holds only while the back end's requests stay as they are. The back end is outside the machine too, so one that echoed the highest count of decisions that it had been told would give a gateway away,
-and new books could draw a key prefix from their first day. Both would refuse the plain keys that the same tests send to new books, or else be left to choice as the beacon is. Neither was tried.
+Two ideas would change the back end's requests instead, since the back end is outside the machine too. Neither was built, because neither can mend these cases.
 
-The last ends only if each payment is held back, once signed, until a ledger has applied something that this gateway signed after it, since no other sign of the present is beyond a node's power to withhold or replay.
-Every payment would then take two or three ledgers, and an issuer who froze the beacon would stop all the firm's payments. That is possible, and was not built,
-so this case is open by choice and not by proof. Nothing cheaper is sound: a payment that spent the beacon's output itself would allow one payment in a ledger, and any number of nodes can lag.
+- **The back end echoes the highest count of decisions that it has been told.** The first copy of K is sent before K is refused, so it carries the count that the snapshot or the backup has, or none for new books.
+  Let that copy be delayed, in a proxy or in the snapshot's own memory, while a retry gets `unpaid`. It then reaches the restored books with the same bytes in A as in B. An echo makes the three tests pass
+  only if their back end happens to speak first with a later count. What would be sound is that the back end takes the beacon's place, and confirms each decision before it is sent. Then no single request would ever pay,
+  which `images.test.js` and every back end demand.
+- **New books draw a key prefix.** A snapshot or a backup has the same prefix as the lost books, so this does nothing for the first case or the third. For the second it would keep old keys from being decided.
+  But a very first start is the same history, and there `images.test.js` demands `unpaid` or `confirmed` for the plain key `once`, which is the very key that the successor must not decide.
+  Left to the operator's choice, it exists already: `trellis gateway restored` and `resume` draw a prefix.

@@ -329,3 +329,4 @@ Tests that were only added to, or that only follow a changed interface with the 
 | `Detector` in the failure detector's unit tests, and the simulator's machines with hardware (bug 83) | Between turns they tell the replica when its messages left and its sockets were read, as a real node now does. | No assertion or limit changed. The time for which a test freezes the node is not reported as read. | A reader who did not write it: as strict. What they report is true of the node that they stage. No test paused the peers too, and a new one does. |
 | The outside check through the gateway, after its restore | It also sends the keys that the books have forgotten. For those alone, `stale_key`, `key_reused` or a refund's `not_found` may stand in for the first answer. | They were not sent at all before. Each must still pay at most once, and get no other final answer. | A reader who did not write it: as strict. Only keys that were answered between the backup and the restore get the allowance, and never with `unpaid`. |
 | The outside check's full disks (`-mishaps`) | A node that exits in the instant before it is killed is judged like any that stops for its full disk. | That race broke a run off. Its message and exit code are checked as the others' are. | A reader who did not write it: as strict. A node that still runs is killed as before, and any other end is judged. |
+| `a_young_snapshot_…`, and the helper `refusal` of the books' tests (bug 24) | It is no longer expected to fail, and also asserts that the snapshot sends no payment. `refusal` gives the code of a refusal that is withheld too. | Its staging and its assertions stay. Only books with a beacon withhold anything, and no other test that used the helper has one. | Not yet checked. |
