@@ -138,6 +138,7 @@ The first half of the last row was a wrong answer of the earlier code too. Books
 **Tests.** `a_young_snapshot_…` passes. `snapshots_decide_no_key_again.rs` copies running books and holds their clock still. It has a request that was under way, a payment that is in no ledger yet,
 each row above, and drawn runs of two copies side by side. All ten tests fail if nothing is withheld. Without the digest three do, without the check for doubt one, and without making void one.
 `tests/gateway/snapshots.test.js` runs a second gateway on a copy of the books, behind a node that hides ledgers, and its three tests failed before. No hypervisor's snapshot was taken.
+The campaign of random kills also ran by hand with beacons, and a check that leaves their marks out: 1,200 remittances with holds and freezes, and as many with two restores. No rule was broken. In the first 31 expired, against 28 before.
 
 **What it cost.** `load.js --beacon` ran at 1,000 payments a second for 8 s, with 10,000 customers on PostgreSQL, old and new in turn. All of it shared four cores of a busy machine. No payment failed, and the highest rate was not sought.
 
