@@ -59,8 +59,10 @@ export async function draftJoint(network: Network, from: KeySet, signers: string
   check(change >= 0n, "insufficient", `one payment from the joint address is ${-change} units of asset ${asset} short`);
   check(change === 0n || change >= least, "insufficient", `the change would be too small: ${tooSmall}`);
   const spanOf = (signer: string) => ({ start: 0, end: from.keys.includes(keyOf(signer)) ? inputs.length : 0 });
+  // Two equal drafts would be one payment, and the senders of both be told that it was confirmed.
+  const spreadMs = Math.floor((Math.random() * network.genesis.charter.max_lifetime_ms) / 8);
   return {
-    expiryMs: await network.expiryMs(),
+    expiryMs: (await network.expiryMs()) + spreadMs,
     inputs,
     outputs: change > 0n ? [...outputs, { owner, asset, amount: change }] : outputs,
     supplyChanges: [],
@@ -74,9 +76,12 @@ export async function draftJoint(network: Network, from: KeySet, signers: string
 
 /**
  * Adds the signature of `key` to a draft, once seals have proved that all its inputs are those of its joint addresses. Otherwise
- * the drafter, or its node, could list outputs that `key` holds by itself, and the signature would spend them.
+ * the drafter, or its node, could list outputs that `key` holds by itself, and the signature would spend them. It would also
+ * count as an issuer's, so a draft that issues, redeems, freezes or thaws is refused.
  */
 export async function signJoint(network: Network, draft: Payment, key: Key): Promise<Payment> {
+  const needsIssuer = draft.supplyChanges.length > 0 || (draft.freezes ?? []).length > 0;
+  check(!needsIssuer, "unfair", "the draft does more than pay: it issues, redeems, freezes or thaws");
   const owners = (draft.keySets ?? []).map(jointAddress);
   for (const input of draft.inputs) {
     const { owner } = await network.origins.prove(input);
