@@ -135,8 +135,14 @@ pub(super) const VOTE_BYTES: u64 = 1_000;
 pub(super) const RELAPSE_MS: u64 = 30_000;
 /// So it does if live messages have come to wait this long on its link...
 pub(super) const BACKLOG_MS: u64 = 5_000;
+/// ...or this long, while the wait still grows and it has processor time to spare...
+pub(super) const GROWING_BACKLOG_MS: u64 = 2_500;
 /// ...and it then declines them for this long at least, while that backlog drains.
 pub(super) const SWAMPED_MS: u64 = 10_000;
+/// In the second case it also ends each link on which they wait this long...
+pub(super) const QUEUED_MS: u64 = 500;
+/// ...but no more often than this.
+pub(super) const RELINK_GAP_MS: u64 = 30_000;
 /// It tries live messages again after this long at the latest.
 pub(super) const MAX_TRAILING_MS: u64 = 600_000;
 /// Meanwhile it measures its link this often...

@@ -130,6 +130,9 @@ impl Replica {
         if let Some(why) = refusal {
             return Ok(Answer::TryLater(why));
         }
+        if self.admission.is_untried(cx, submitter) {
+            self.mempool.make_room(cx, payment.bytes().len() as u64);
+        }
         self.mempool.insert(cx, checked, payment);
         Ok(Answer::Pending)
     }
