@@ -256,8 +256,8 @@ One file for each bug that was found in version 0.1.0 or since: how it showed, i
 | [112](bug-112-a-relays-reminders-hid-its-requests.md) | A relay's own reminders kept its requests for seals from being answered |
 | [113](bug-113-left-out-of-a-slow-ledger.md) | With ledgers 3 s apart, a payment that one leader leaves out takes over 5 s |
 | [114](bug-114-a-hole-in-a-pruned-volume.md) | A hole in a pruned volume was never fetched |
-| [116](bug-116-two-keys-one-payment.md) | Two equal orders became one payment, and both were told "confirmed" |
 | [115](bug-115-a-burst-held-up-other-firms.md) | One firm's burst held up the other firms' payments |
+| [116](bug-116-two-keys-one-payment.md) | Two equal orders became one payment, and both were told "confirmed" |
 | [117](bug-117-a-flood-made-a-deposit-of-a-remittance.md) | A flood decided whether a payment of several outputs was a remittance |
 | [118](bug-118-two-rescans-at-once.md) | Two rescans at once entered a payment's late part twice |
 | [119](bug-119-large-payments-swell-the-indexes.md) | Large payments could keep a node's indexes from ever catching up |
