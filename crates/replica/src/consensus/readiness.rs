@@ -13,7 +13,7 @@ use trellis_quorum::{MAX_NODES, NodeId, NodeSet};
 use trellis_scp::QUICK_ROUNDS;
 
 use super::Consensus;
-use super::limits::{PROBED_STEPS, SPACED_LEDGER_MS};
+use super::limits::{PROBED_STEPS, RELAYS_ASKED, SPACED_LEDGER_MS};
 use crate::Message;
 use crate::context::{Context, View};
 
@@ -40,8 +40,8 @@ impl Probes {
         })
     }
 
-    /// Asks the nearest of those who answer to relay between us and those who do not, if we need any of the latter. A blocking
-    /// set is enough: where firms trust alike, one of its members is in any quorum that a silent leader can lead.
+    /// Asks the nearest of those who answer to relay between us and those who do not, if we need any of the latter. Every node
+    /// does so when a leader only pauses, and each relay sends it one more copy of all batches. So we ask few, of different firms.
     fn seek_relays(&mut self, cx: &mut Context, slot: u64, leaders: NodeSet) {
         let asked = NodeSet::from_iter(self.asked.keys().copied());
         let silent = NodeSet::from_iter(asked.iter().filter(|it| self.is_unanswered(cx, *it)));
@@ -58,7 +58,8 @@ impl Probes {
         nearest.sort_by_key(|it| cx.peers.one_way_ms(&cx.key_of(*it)));
         let mut relays = NodeSet::EMPTY;
         for node in nearest {
-            if !cx.membership.is_blocking(&relays) {
+            let firm = cx.roster().nodes_of(cx.roster().firm_index(node));
+            if relays.len() < RELAYS_ASKED && !relays.meets(&firm) {
                 relays.insert(node);
             }
         }

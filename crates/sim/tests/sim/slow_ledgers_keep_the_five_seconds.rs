@@ -3,10 +3,11 @@
 use trellis_ledger::trust::NamedQuorumSet;
 use trellis_replica::Stage;
 use trellis_sim::liars::Lie;
+use trellis_sim::meter::Kind;
 use trellis_sim::network::Network;
 use trellis_sim::{Aftermath, Fault, Graph, Load, Plan, World};
 
-use crate::stage::{Scene, TWO_SEEDS, apart, crash, with_liars};
+use crate::stage::{Scene, TWO_SEEDS, apart, crash, far_apart, with_liars};
 
 const FIRMS: usize = 7;
 /// The first firm has three validators.
@@ -16,6 +17,10 @@ const RATE: u64 = 50;
 
 /// Seven firms in the regions of `small.toml`, of which any five are a quorum.
 fn world(seed: u64, safety_margin: u32, liars: &[(u16, Lie)]) -> World {
+    World::new(plan(seed, safety_margin, liars))
+}
+
+fn plan(seed: u64, safety_margin: u32, liars: &[(u16, Lie)]) -> Plan {
     let network = Network::parse(include_str!("../../../../networks/small.toml")).unwrap();
     let trusts = NamedQuorumSet::of_firms(5, (0..FIRMS).map(|firm| format!("f{firm}")));
     let firms = (0..FIRMS).map(|firm| (machines_of(firm).len(), trusts.clone()));
@@ -28,7 +33,7 @@ fn world(seed: u64, safety_margin: u32, liars: &[(u16, Lie)]) -> World {
     };
     plan.charter.safety_margin = safety_margin;
     plan.charter.ledger_ms = 3_000;
-    World::new(plan)
+    plan
 }
 
 fn machines_of(firm: usize) -> Vec<usize> {
@@ -188,6 +193,25 @@ fn payments_take_under_five_seconds_while_a_needed_firm_looks_for_a_relay() {
     });
 }
 
+/// Slots overlap here, and the firm loses only two links. Most seeds break the promise.
+#[test]
+#[should_panic(expected = "a payment waited")] // Expected to fail: bug 111.
+fn payments_take_under_five_seconds_while_a_needed_firm_looks_for_a_relay_at_full_pace() {
+    for seed in 0..8 {
+        let mut plan = plan(seed, 1, &[]);
+        plan.charter.ledger_ms = 0;
+        let mut world = World::new(plan);
+        world.close_ledgers(2).unwrap();
+        world.begin(crash([7, 8], Aftermath::Kept));
+        let mut load = Load::new(seed, RATE / 5, [1; MACHINES - 2]);
+        load.patience_ms = 60_000;
+        load.run(&mut world, 10_000).unwrap();
+        world.begin(apart(5, [3, 4], false));
+        load.run(&mut world, 15_000).unwrap();
+        assert_all_were_prompt(seed, &mut world, load);
+    }
+}
+
 #[test]
 #[should_panic(expected = "a payment waited")] // Expected to fail: bug 113.
 fn payments_take_under_five_seconds_beside_a_leader_that_leaves_them_out() {
@@ -227,4 +251,31 @@ fn payments_take_under_five_seconds_at_a_firm_that_has_no_vote_and_cannot_reach_
         load.run(&mut world, 60_000).unwrap();
         assert_all_were_prompt(seed, &mut world, load);
     }
+}
+
+/// Every other node asks for relays to it, and each relay then sends it a copy of that node's batches for 20 s.
+#[test]
+fn a_leader_that_pauses_before_its_slot_is_not_buried_in_copies() {
+    const COUNT: usize = 22;
+    let mut plan = Plan {
+        payment_gap_ms: None,
+        spare_outputs: 4_000,
+        ..far_apart(Plan::calm(0, Graph::flat(15, COUNT)))
+    };
+    plan.charter.ledger_ms = 3_000;
+    let mut world = World::new(plan);
+    world.close_ledgers(2).unwrap();
+    let mut load = Load::new(0, 4 * RATE, [1; COUNT]);
+    load.run(&mut world, 1_000).unwrap();
+    let leader = world.leader_of(world.height() + 1, 2).unwrap();
+    let pause = world.begin(Fault::Pause(leader));
+    load.run(&mut world, 2_000).unwrap();
+    world.end(pause);
+    world.start_meter();
+    load.run(&mut world, 9_000).unwrap();
+    let traffic = world.read_meter().traffic;
+    let bytes_of = |at: usize| traffic[at].received[&Kind::Batches].bytes;
+    let (its, least) = (bytes_of(leader), (0..COUNT).map(bytes_of).min().unwrap());
+    assert!(its > least * 3 / 2, "nobody asked for relays");
+    assert!(its < least * 4, "it got {its} bytes, and another {least}");
 }
