@@ -38,8 +38,11 @@ Someone who had not written the fixes staged these in the simulator, on the same
 
 No mend was tried for the liars, whose round can be cut short only by a shorter step.
 
-**The search for a relay is now shorter, but not short enough.** With the fix of bug 113, a node also asks for relays before the slot is due if the voters that leave its pings unanswered block it. Over 60 seeds the slowest payment fell from 20.7 to 10.7 s,
-but 53 seeds still have one of over 5 s, where all had. In the run that was traced, relays now came in time for the first slot. But the node had already found that no slice answers, and refused its clients as stalled until a relayed slot had closed. They then backed off.
+**The search for a relay is now shorter, but not short enough.** With the fix of bug 113, a node also asks for relays before the slot is due if the voters that leave its pings unanswered block it. Over 60 seeds the slowest payment fell from 20.7 to 11.3 s,
+but 55 seeds still have one of over 5 s, where all had. In the run that was traced, relays now came in time for the first slot. But the node had already found that no slice answers, and refused its clients as stalled until a relayed slot had closed. They then backed off.
 No ping goes through a relay, so mending that would take a new message. A cut that comes after the last ping is still found only when the slot is 2 s overdue, and a slot through a relay takes 1.1 to 1.4 s of the 1.8 s that it has.
+
+**It also takes over 5 s at `ledger_ms = 0`,** so that setting is no way around it. [The outside check](outside-check.md) found this on real processes, with two firms down and a needed one that silently lost two links. The slowest payments of four runs took 4.4 to 6.0 s.
+In the simulator, 26 seeds of 28 have a payment of over 5 s, and the slowest takes 8.5 s. `…_looks_for_a_relay_at_full_pace` is expected to fail. No mend was tried, and the runs were not traced.
 
 A leader that wins its round, but leaves payments out, is [bug 113](bug-113-left-out-of-a-slow-ledger.md).

@@ -188,3 +188,15 @@ With the old 5 s before it noticed, a node that was needed 15 s after its link s
 | Another firm depends on it | The stall was over 5 s in 5 of 15 seeds, and in 4 before, and at most 8 s. The network slows to the pace of its link, so it keeps voting with about 3 s of backlog that does not grow. It must read that first, and then a round may fail | `so_does_one_on_which_another_firm_depends` |
 
 Where it already trailed behind relays, one run of about 50 had a stall of 5.3 s. A node that counts as short of processor time keeps its links, and with them the old backlog. That is the likely reason why it ended none in a real run on shared cores, which was level after 30 s.
+
+### What an attack on that mend found
+
+It found no halt. All runs were in the simulator, each with the mend and with it switched off.
+
+- **A liar that claims a far tip and drips its replies.** Its victim was needed, among seven validators. It had heard only the liar for a while, or had one honest peer, or was cut off one way, or had just returned.
+  In 70 runs with a true clock the longest stall was 7.4 s, and without the mend 10 s. But a victim that had heard only the liar for 12 s or more was slower to come back: up to 5.6 s behind one relay, where it took 3.6.
+  Where four peers could not reach it, the network closed a sixth fewer ledgers.
+- **A clock that is 3 s ahead, on a node whose messages do not reach four peers.** Its unanswered pings pass for a backlog, and it ended links in two of seven runs. In one the network stalled for 8 s, and without the mend for 4.2. The longest stall without it was 6 s.
+- **A shortage of bandwidth at all nodes, or at four of ten.** No node ended a link in 21 runs, which came out the same without the mend. So these did not make bug 80 worse.
+
+A node whose only peer is a watcher was considered only by reading.
