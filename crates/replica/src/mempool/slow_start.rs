@@ -63,9 +63,13 @@ fn sum(list: &VecDeque<(u64, u64)>) -> u64 {
     list.iter().map(|it| it.1).sum()
 }
 
-/// Peers behind a relay do not tell us. But nobody can have voted in a slot without the ledger that is a window before it.
+/// Nobody can have voted in a slot without the ledger that is a window before it. Peers behind a relay do not tell us sooner,
+/// and to wait that long makes payments late. So our own ledger must do while we hear no slice directly.
 fn is_applied(view: &View, sequence: u64) -> bool {
-    let level = view.peers.at_least(sequence) | view.membership.only_me();
+    let membership = view.membership;
+    let has_slice =
+        |peers| !membership.is_blocking(&(membership.trusted() - membership.only_me() - peers));
     view.tip() >= sequence + view.window()
-        || !(view.membership).is_blocking(&(view.membership.trusted() - level))
+        || has_slice(view.peers.at_least(sequence))
+        || !has_slice(view.recently_heard())
 }

@@ -1,10 +1,11 @@
 //! A burst is taken on before any queue can show it. The other firms' payments must not wait behind it.
 
-use trellis_ledger::Charter;
-use trellis_sim::network::Network;
+use trellis_ledger::{Batch, Charter};
+use trellis_replica::Message;
+use trellis_sim::network::{Network, test_key};
 use trellis_sim::{Aftermath, Fault, Graph, Hardware, Load, Plan, World, spend_spare_output};
 
-use crate::stage::crash;
+use crate::stage::{apart, crash, name_of};
 
 const MOST_MS: u64 = 5_000;
 const BURST: usize = 18_000;
@@ -20,6 +21,8 @@ struct Run {
     world: World,
     /// The nodes of the firm that bursts.
     firm: Vec<usize>,
+    /// Whether it lies, and puts each burst into its lane at once.
+    ignores_limit: bool,
     others: Load,
 }
 
@@ -55,6 +58,7 @@ fn start_with(firm: usize, ledger_ms: u64) -> Run {
     Run {
         world,
         firm,
+        ignores_limit: false,
         others,
     }
 }
@@ -76,10 +80,22 @@ impl Run {
     fn burst(&mut self, number: usize) {
         let world = &mut self.world;
         let network = world.slot_after(world.header(0)).network;
-        let expiry_ms = world.header(0).close_time_ms + world.now_ms() + 100_000;
+        let wall_ms = world.header(0).close_time_ms + world.now_ms();
         let outputs = (KEPT + number * BURST..).take(BURST);
-        for (output, machine) in outputs.zip(self.firm.iter().cycle()) {
-            world.submit(*machine, spend_spare_output(&network, output, expiry_ms));
+        let payments = outputs.map(|it| spend_spare_output(&network, it, wall_ms + 100_000));
+        if !self.ignores_limit {
+            for (payment, machine) in payments.zip(self.firm.iter().cycle()) {
+                world.submit(*machine, payment);
+            }
+            return;
+        }
+        let (liar, payments) = (self.firm[0], Vec::from_iter(payments));
+        let key = test_key(&name_of(world, liar));
+        let others = Vec::from_iter((0..world.machine_count()).filter(|it| *it != liar));
+        for (number, part) in (wall_ms..).zip(payments.chunks(1_000)) {
+            let bytes = Vec::from_iter(part.iter().flat_map(|it| it.bytes().to_vec()));
+            let batch = Batch::sign(&network, &key, number, Vec::new(), bytes).unwrap();
+            world.forge(liar, &others, Message::Batch(batch));
         }
     }
 
@@ -169,11 +185,50 @@ fn a_burst_at_one_node_is_confirmed_in_time_on_machines_that_have_room() {
     }
 }
 
+/// Peers behind a relay do not tell it which ledgers they have applied.
+#[test]
+fn a_burst_at_a_node_behind_a_relay_is_confirmed_in_time() {
+    const RELAY: usize = 4;
+    let mut run = start(FIRM_OF_ONE);
+    let node = run.firm[0];
+    let lost = (0..run.world.machine_count()).filter(|it| ![node, RELAY].contains(it));
+    run.world.begin(apart(node, lost, true));
+    run.others.rate = 0;
+    run.pass(15_000);
+    let pending = |run: &Run| run.world.status(node).unwrap().pending_payments as usize;
+    run.burst(0);
+    run.pass(300);
+    assert_eq!(pending(&run), BURST);
+    run.pass(MOST_MS - 300);
+    assert_eq!(pending(&run), 0);
+}
+
 /// Its lanes do not wait for the other nodes' checks, since what they kept back would miss a whole ledger.
 #[test]
 #[should_panic(expected = "the p99s were")] // Expected to fail: bug 115.
 fn other_firms_are_prompt_beside_bursts_with_ledgers_a_second_apart() {
     let mut run = start_with(FIRM_OF_ONE, 1_000);
+    run.starve();
+    run.assert_others_are_prompt_beside_bursts();
+}
+
+#[test]
+#[should_panic(expected = "the p99s were")] // Expected to fail: bug 115.
+fn other_firms_are_prompt_beside_the_bursts_of_a_firm_that_ignores_the_limit() {
+    let mut run = start(FIRM_OF_ONE);
+    run.ignores_limit = true;
+    run.starve();
+    run.assert_others_are_prompt_beside_bursts();
+}
+
+/// Each burst is shared out among the last seven firms, which have one validator each.
+#[test]
+#[should_panic(expected = "the p99s were")] // Expected to fail: bug 115.
+fn other_firms_are_prompt_beside_bursts_at_several_firms_at_once() {
+    let mut run = start(FIRM_OF_ONE);
+    let (first, machines) = (run.firm[0], run.world.machine_count());
+    run.firm = Vec::from_iter(first..machines);
+    (run.others).share_out((0..machines).map(|it| u64::from(it < first)));
     run.starve();
     run.assert_others_are_prompt_beside_bursts();
 }
