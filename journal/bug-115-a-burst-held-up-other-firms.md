@@ -21,9 +21,24 @@ A payment that comes to the same node waits behind the burst, or may get `try_la
 
 **Attempts that failed.** Tripling in each round trip saved up to 0.8 s where there was room, but made another firm's payment wait 4.8 s where there was none. A first allowance of 2,400 for a firm made the burst take over 5 s on machines that had room.
 
+## An attack on the fix
+
+All of it was in the simulator, on `small.toml`, with one seed.
+
+**It had slowed a node behind a relay.** Its peers do not tell it what they have applied, so it waited a window of ledgers each time. That made its payments late, and closed its lane's window.
+On machines with room, 4,000 payments at once took over 6 s and 18,000 over 16 s. Without slow start, 18,000 took under 2 s. Now a node that has heard no slice directly for 4 s goes by its own ledgers.
+The 18,000 then take under 4 s in an idle network, and between 4 and 6 s beside 700 a second. On full machines the others' p99 beside one such burst was up to 4.8 s.
+`a_burst_at_a_node_behind_a_relay_is_confirmed_in_time` fails without that.
+
+**What held.** No lane was stuck. A burst drained in a resting network, at a node that nobody trusts, and at a watcher. It drained within 6 s of the end of a partition, of a crash of all other nodes, and of a loss of all batches, each 10 s long and begun in mid-burst.
+On links of 3 and 8 Mbit/s, the window's floor did the other firms no harm. By reading, a payment with many signatures leaves whole as soon as there is room for one.
+
+**What it does not help.** On full machines, a burst at a watcher is late before its packer can cut a batch. It then gets no floor, and takes about 28 s, as it does without slow start.
+
 ## Still open
 
 - **With ledgers a second apart or more,** lanes keep nothing back. A ledger is the only sign that peers have kept up, so a burst that was kept back would miss whole ledgers even on idle machines.
   `other_firms_are_prompt_beside_bursts_with_ledgers_a_second_apart` is expected to fail.
-- **The limit is the sender's own.** A firm whose nodes ignore it can still put `max_firm_bytes` into one ledger. And the allowances of several firms that burst at once add up. Neither has a test.
+- **The limit is the sender's own.** A firm whose nodes ignore it can still put `max_firm_bytes` into one ledger. And the allowances of several firms that burst at once add up.
+  `…_beside_the_bursts_of_a_firm_that_ignores_the_limit` (a p99 of 15 s) and `…_beside_bursts_at_several_firms_at_once` (9 s with seven firms) are expected to fail. With four firms it was 3.2 s.
   A mend would have each node check the firms' batches in turn, and a leader list only what it has checked. That was not tried.

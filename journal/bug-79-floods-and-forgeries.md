@@ -215,6 +215,13 @@ needs a few seconds to open again. From about a minute on, this virtual machine 
 **A calm network.** Three pairs of runs of `peak.toml` at 0.075 of its length gave a p99 of 2.2, 1.4 and 1.9 s at `eb416b00`, and 2.0, 2.5 and 2.9 s at `bba411b8`. But the calm first phase of `peak-blackout.toml` at `bba411b8` gave 1.1 and 1.5 s,
 and 1.1 s is the best that `eb416b00` had given. We found no regression, though we did not run the two side by side again.
 
+**An attack on those four mends** found no lost payment and no halt, but measured the first cost. In the simulator, on links of 4 Mbit/s, a liar handed 500 valid payments a second to a validator with 0.03 of a core.
+About 6,000 piled up there, where 1,900 did without the widening, and the network's p99 was over 5 s for 16 s, where it was for 4 s. The median did not change. That is one seed, and it has no test.
+The mend stays, since that takes a node that is short of both, and the runs at full size were better with it.
+
+The rest was only read. Nobody can have an honest lane taken for a forger's, since a batch is checked only once its author's link or signature vouches for it. A batch that a leader will not list is still voted for and served,
+and later batches do not need it. A laggard fetches history with other messages than reminders.
+
 ## Still open
 
 A node must read a message before it can find it useless, and a link lets through 2,000 a second, or 64 MB on the lanes' channel. Nearly all that is left of the lab's flood is that. In one run, 1,900 useless messages a second of under 1 KB from each of a firm's nodes kept the p99 of the tests' small
