@@ -334,4 +334,4 @@ Tests that were only added to, or that only follow a changed interface with the 
 | `a_young_snapshot_…`, and the helper `refusal` of the books' tests (bug 24) | It is no longer expected to fail, and also asserts that the snapshot sends no payment. `refusal` gives the code of a refusal that is withheld too. | Its staging and its assertions stay. Only books with a beacon withhold anything, and no other test that used the helper has one. | Not yet checked. |
 | The SDK's `two of three keys spend from a joint address` (bug 116) | It expects the receipt's payment to list the joint address's key set and the draft's random one. | It expected the first alone. The list must still match exactly. | As strict. The list is still compared whole, and the joint address's set still comes from the test. |
 | The lab's clients, in `crates/lab/src/load/entry.rs` (bug 103) | A draw of a node reads the clock once, where it read it for each node. | The odds, the random numbers, the rates and the limits are the same. | A reader who did not write it: as strict. Only a node whose state changes within one draw can be judged otherwise. The clients use less of the machine, so a run at full size owes some of any gain to them. |
-| `Run::burst` in `one_firms_burst_holds_up_no_other.rs` (bug 115) | It can also put a burst straight into a liar's lane, for a new test. | The other tests send the same payments to the same nodes. | Not yet. |
+| `Run::burst` in `one_firms_burst_holds_up_no_other.rs` (bug 115) | It can also put a burst straight into a liar's lane, for a new test. | The other tests send the same payments to the same nodes. | As strict. Without the new flag it submits the same payments, with the same expiry, in the same order. |
