@@ -199,4 +199,5 @@ It found no halt. All runs were in the simulator, each with the mend and with it
 - **A clock that is 3 s ahead, on a node whose messages do not reach four peers.** Its unanswered pings pass for a backlog, and it ended links in two of seven runs. In one the network stalled for 8 s, and without the mend for 4.2. The longest stall without it was 6 s.
 - **A shortage of bandwidth at all nodes, or at four of ten.** No node ended a link in 21 runs, which came out the same without the mend. So these did not make bug 80 worse.
 
+With only three of ten short, those three ended their links. As many payments closed, but in three of seven runs some were late until 3.8 to 5.7 s after the shortage, and without the mend never beyond 2.7 s.
 A node whose only peer is a watcher was considered only by reading.
