@@ -7,9 +7,75 @@ and a checker in Go, written from the documents, `--help` and `/openapi.json`. T
 
 ## A verdict for every promise, 3 January 2027
 
-Before the bugs of 0.1.0 were mended, the 69 promises that the brief and the documents then made were listed, each with an id. This is how the programs of `bba411b8` keep them, as checked by someone who wrote none of
+Before the bugs of 0.1.0 were mended, the 69 promises that the brief and the documents then made were listed, each with an id. This is how the programs of `d0215fa3` keep them, as checked by someone who wrote none of
+their code. **Sixty-two held, as far as the table says that they were tried, and seven are broken:** S16, S27, L2, L4, L7, L17 and G16. L2 and G16 broke in one run of three each, on a very busy machine. **L7 is newly broken, by A below.**
+Within the safety margin, no run forked, lost a confirmed payment, spent an output twice or gave a wrong final answer about a payment. Of what was changed after `d0215fa3`, only the table's last row checks anything.
+
+| Check | Seed | Size | Verdict |
+| --- | --- | --- | --- |
+| An outsider's harness, with 96 scenarios on 8 or 10 nodes | 84263 | 1,234,917 payments applied, 4,238,806 answers checked | 89 held, 5 did not, and 2 go beyond the margin |
+| The outside check on `small` | 84263 | 121,983 payments | All 33 held |
+| `-mishaps` | 84263 | 50,532 payments | All 30 held |
+| Through the gateway | 84263 | 13,415 payments | 15 held, and **`restore` broke** (B below) |
+| [The trials](../outside-check/PROMISES.md#checked-by-the-trials), with `-sdk` | | 36 | All held |
+| The trials that need `-timed` | | 11 | 9 held, and **`upgrade` and `partner-flood` broke** |
+| The three timed ones that had newly broken, twice more, each beside a run on `bba411b8` | 84263, 84264 | 12 runs | The scenario of A broke both times, and all else held |
+| Six scenarios of relays and failing firms, on the later `583df5c8` (load 24 to 33) | 84263 | 24,270 payments | 5 held, that of A only after 24.7 s. **A needed node that silently lost two links broke L2,** as on `bba411b8`: 7 of 819 payments took over 5 s, and the slowest 5.2 s (bug 111) |
+
+All ran on 14 cores of a shared machine, whose load was otherwise 60 to 160 on 32 cores. So a timed promise that held did so on a busy machine, and one that broke narrowly might hold on a calm one.
+Every check of [the section below](#the-verdicts-on-bba411b8) was run again, with no change to a scenario or a bound. "As below" means the same verdict for the same cases, and that what was not tried there was not tried here.
+
+| Ids | What they promise | Verdict on `d0215fa3` |
+| --- | --- | --- |
+| S1, S2, S3 | No fork, and a confirmed payment lasts and reaches every node | Held, as below |
+| S4, S5 | An output is spent once, and the second spend is refused | Held, also for 720 pairs of rivals across cuts |
+| S6, S7, S8, S9, S10, S11 | Ledgers, reads and final answers are true and stand. No confirmation without a quorum | Held, as below |
+| S12, S13, S14, S15, S25 | Only owners spend, money is conserved, the bytes are the protocol's, and spoiled copies change nothing | Held, as below |
+| S16, S27 | An honest node never contradicts itself, and notices votes that it has lost | **Broken: what is left of bug 5,** as below |
+| S17, S18, S19 | Receipts, and trust edits | Held, as below |
+| S20, S21, S22, S23, S24, S26 | Damage, forks, restarts, archives, spending anywhere, and clocks | Held, as below |
+| L1 | Five seconds, at 6,000 a second on 130 validators | Held at that rate on ten nodes (slowest 0.8 s, load 75 and 105). **Not tested on 130 validators** |
+| L2 | The same while nodes crash, lag or lie | **Broken narrowly, by C,** behind relays to laggards. It held under crashes and all four lies, and at 6,000 a second beside a flood and bad signatures (1.0 s, load 94). With ledgers 3 s apart it held under crashes and one lying firm (4.6 s). When a needed node silently lost two links, it held in the one run of each pace: barely at the network's own (5.0 s, load 131), and with 4.0 s at 3 s, where it was 7.9. Two lying leaders in a row (bug 111), a leader that aims at a payment (113), a firm's burst (115) and a flood of 30 MB a second (79) were not tried |
+| L3 | The same after a stall or a blackout | Held after blackouts, also at 6,000 a second (slowest 1.3 s). It held after a shortage of bandwidth too (3.8 s), but in one run at a load of 60, where it broke at 130, so that shows no mend of bug 80. A stall at 6,000 a second was not tried |
+| L4 | An honest quorum always goes on | **Broken: bug 46,** as below, and at one node **by A** |
+| L5, L6 | Every payment gets a final answer, and none is lost from its lane | Held, as below |
+| L7 | A node resyncs fast | **Broken by A:** behind a thin link and relays, a validator gets level but takes no payment. It held at 400 kbit/s with all links, on all faster links, and beside a liar. After 1,615 ledgers and 2 million payments, a validator voted and had all in 4.0 s, and with an empty disk in 5.6 s. The hour's 20 million, a link that shrinks and sixteen validators were not tried, so neither was the ending of links (bug 47) |
+| L8, L9, L10 | It verifies what it fetches, slows nobody, and recovers from a lost disk | Held, as below |
+| L11, L16, L21 | A cut-off node says so, answers reads, and keeps its payments | Held, as below. The node of A, which said `stalled`, is not counted as a healthy one |
+| L12 | An overload is refused and shared | Held. No client was held over 2.8 s (load 143) |
+| L13, L14, L15 | Nothing crashes a node, edits take effect, and an idle network rests | Held, as below |
+| L17 | Nodes are upgraded one by one, and an old program stops rather than fork | **Broken: bug 89,** as below |
+| L18, L20, L22 | Tokens and errors, each firm's own quorum set, and only members link | Held, as below |
+| L19 | Closes do not stall | Held. The longest gap was 4.3 s, when a needed node silently lost two links. With ledgers 3 s apart, that gap was 3.1 s, where it was 6.4 |
+| W1, W2, W3, W4 | Wallets pay once for a key, and accept and sign only what they should | Held, as below. Equal orders under two keys through a node that lags (bug 116) were not aimed at |
+| G1, G2, G3, G4, G5, G6, G7, G9 | A key pays once, a deposit is credited once, only seals are believed, webhooks come, and the books equal the ledger | Held, as below. A payment to several addresses of one customer (bug 26) was not aimed at |
+| G8, G12 | Restored books stop paying, and held money stays | Held as listed, since none of 242 forgotten keys paid. But paused books gave one false answer (B). **Only two trials give a beacon money,** so the withholding of decisions (bug 24) was not tried under load, nor against a snapshot with memory |
+| G10, G11, G13, G14, G15 | Scopes, the gate, refunds, the audit log, and seeds | Held, as below, but not across midnight |
+| G16 | Floods hold up no customer | **Broken once, by C,** under a partner's flood. It held for strangers and dust (p99 420 ms, and 358 in peace, load 134) |
+
+Beyond the margin, the same two scenarios fork as below.
+
+**What was new.** None of it moved money wrongly.
+
+- **A: a validator behind a thin link and relays gets level, and then refuses every payment.** It had 400 kbit/s and no links to two of its peers, among five firms. It was level after 37 to 44 s, and followed the ledgers without voting.
+  But it had taken itself for cut off while it caught up, and answered a fresh payment `stalled` for all of 30 s, until its link was widened. The other nodes were not slowed. That happened in three runs of three, and on `583df5c8` the payment waited 24.7 s.
+  On `bba411b8` it confirmed the payment within 3 s in three runs of three, two of them side by side with these. So the cause is probably the last mend of [bug 47](bug-47-a-thin-link-filled-with-copies.md), which was not traced.
+- **B: restored books deny a remittance that they have yet to find again.** A back end asked for a refund just before a restore, and sent the request again while the restored books were paused.
+  It got `not_found`, which says not to retry, and should have got `paused`. The answer did not say `unpaid`. By reading, a refund looks up its remittance before anything asks whether the books are ready, and did so on `bba411b8` too.
+- **C: two timed misses that did not repeat.** Each was then run twice more, side by side with `bba411b8`. The repeats were a little slower on the newer programs, but they are too few to tell.
+
+  | Case | The miss | The repeats | Beside them, on `bba411b8` |
+  | --- | --- | --- | --- |
+  | Exactly a quorum, relays, and a lag of 300 ms: the slowest payment | 5.4 s, and 2 of 633 over 5 s (load 113) | 3.2 and 4.0 s (load 147) | 3.0 and 2.6 s |
+  | The customers' p99 before and in a partner's flood | 450 and 1,045 ms (load 133 to 143) | 239 and 303 ms, 235 and 310 ms (load 93 to 105) | 244 and 272 ms, 239 and 292 ms |
+
+**Two runs gave no verdict.** The first runs on `small` and of `-mishaps` began in the same second with one seed, and so shared a folder. One could not found its network, and the other could not read its record. Both were run again with that seed.
+
+## The verdicts on `bba411b8`
+
+This is how the programs of that commit kept the same 69 promises earlier on that day, as checked by someone who wrote none of
 their code. **Sixty-two held, as far as the table says that they were tried, and seven are broken:** S16, S27, L2, L3, L4, L17 and L19.
-Within the safety margin, no run forked, lost a confirmed payment, spent an output twice or gave a wrong final answer. Nothing that was changed after `bba411b8` has been checked here.
+Within the safety margin, no run forked, lost a confirmed payment, spent an output twice or gave a wrong final answer. Nothing that was changed after `bba411b8` is checked in this section.
 
 | Check | Seed | Size | Verdict |
 | --- | --- | --- | --- |
