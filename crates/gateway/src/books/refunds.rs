@@ -7,6 +7,7 @@ use trellis_ledger::{AssetId, Payment, PublicKey, SecretKey};
 
 use super::rows::{ANNOUNCEMENT_REFERENCE, AnnouncementRow, EntryRow, PaymentRow};
 use super::{Books, doubts};
+use crate::clock::now_ms;
 use crate::database::{Key, Result, Session};
 use crate::error::{ApiError, ErrorCode};
 use crate::keys::Keys;
@@ -52,15 +53,20 @@ impl Books {
             .collect())
     }
 
-    /// The remittance that a customer has received under that reference.
+    /// The remittance that a customer has received under that reference. Only books that were ready before they looked
+    /// say that there is none, since others may have yet to post it.
     pub async fn received_remittance(&self, reference: &str) -> Reply<AnnouncementRow> {
         check_text("a reference", reference)?;
+        let readiness = self.standing(now_ms()).await?.readiness;
         let sql = "SELECT * FROM announcements WHERE reference = $1 AND ledger IS NOT NULL AND refund_of IS NULL";
         let mut session = self.database.read().await?;
         let row: Option<AnnouncementRow> = session.first(sql, vec![reference.into()]).await?;
-        let row = row.ok_or_else(|| {
-            ErrorCode::NotFound.because("no remittance has been received with that reference")
-        })?;
+        let Some(row) = row else {
+            readiness?;
+            return Err(
+                ErrorCode::NotFound.because("no remittance has been received with that reference")
+            );
+        };
         self.load_names(&mut session, vec![row.asset]).await?;
         Ok(row)
     }

@@ -120,3 +120,16 @@ async fn a_flood_does_not_decide_whether_a_payment_of_two_outputs_is_a_remittanc
     }
     assert_eq!(histories[0], histories[1]);
 }
+
+/// `not_found` tells a back end to give its refund up.
+#[tokio::test]
+async fn only_books_that_are_ready_deny_that_a_remittance_was_received() {
+    let reference = hex::encode(terms().reference("east"));
+    let mut codes = Vec::new();
+    for mut fixture in [Fixture::new().await, Fixture::just_restored().await] {
+        fixture.post(crate::clock::now_ms(), &[]).await;
+        let found = fixture.books.received_remittance(&reference).await;
+        codes.push(found.err().map(|error| error.code));
+    }
+    assert_eq!(codes, [ErrorCode::NotFound, ErrorCode::Paused].map(Some));
+}
