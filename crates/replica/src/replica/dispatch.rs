@@ -38,6 +38,9 @@ impl Replica {
     fn on_link_up(&mut self, peer: PublicKey) {
         self.shared.link_up(peer);
         let cx = &mut self.shared.context();
+        if self.recovery.declines_live_messages(cx) && !self.recovery.is_in_lockstep() {
+            cx.send(peer, Message::FarBehind);
+        }
         self.seals.send_tip(cx, peer);
         cx.send(peer, cx.ping());
         cx.send(peer, Message::CanRun(cx.config.newest_protocol));
@@ -66,7 +69,9 @@ impl Replica {
             return Ok(());
         }
         // A peer that floods gets only a trickle of answers. If it is honest, its bucket fills meanwhile.
-        if message.asks_for_data()
+        let is_about_old_slots = matches!(message,
+            Message::Waiting { slot, .. } | Message::WantCertificates { slot, .. } if cx.chain.needs_recall(slot));
+        if (message.asks_for_data() || is_about_old_slots)
             && cx.peers.is_flooding(cx.now, &from)
             && !cx.can_spare(&from, Cost::SURCHARGE)
         {
@@ -387,11 +392,13 @@ impl Replica {
         (self.seals).on_waiting(cx, self.consensus.journal(), from, slots.clone())?;
         self.consensus.repeat_to(cx, from, slots.clone());
         self.consensus.repeat_pledge(cx, from, slot);
+        let routes = self.consensus.new_routes(cx, from, unheard);
         if self
             .consensus
             .relay_unheard(cx, from, slots.clone(), unheard)
         {
             self.seals.relay_unheard(cx, from, slots, unheard)?;
+            self.availability.relay_waiting_batches(cx, &from, &routes);
         }
         Ok(())
     }
