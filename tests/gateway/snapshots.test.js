@@ -87,7 +87,7 @@ describe("with a beacon", { concurrency: true }, () => {
 
   test("a snapshot does not pay a key that was refused since", async () => {
     const { lost, snapshot, liar } = await withSnapshot("refused");
-    await lost.call("PUT", "/v1/customers/ann/controls", { blocked: true });
+    await eventually("ann is blocked", () => lost.call("PUT", "/v1/customers/ann/controls", { blocked: true }));
     assert.equal((await lost.settle("/v1/payments", ORDER, { key: "once" })).unpaid, true);
     const { code, status } = await ask(snapshot, "once");
     assert.deepEqual([code, status], ["try_later", undefined]);

@@ -261,7 +261,9 @@ impl Watch {
     async fn mark(&self) -> Result<bool, ApiError> {
         let (books, withholding) = (&self.books, self.books.withholding().await?);
         // A twin's mark may have been applied, or one from before this gateway started. Or the beacon's money may be gone.
-        if withholding.has_marked || (withholding.has_any && !books.needs_marks().await?) {
+        if withholding.has_marked
+            || (withholding.has_any && books.beacons_outputs().await?.is_empty())
+        {
             self.release().await?;
         }
         let row = books.watch_row().await?;

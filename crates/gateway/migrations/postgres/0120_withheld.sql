@@ -10,3 +10,8 @@ CREATE TABLE withheld (
 
 -- 1 for a payment that was still withheld when the books resumed after a restore. It counts as never made.
 ALTER TABLE payments ADD COLUMN is_void BIGINT NOT NULL DEFAULT 0;
+
+-- The hash of the rulebook that the row is from, which the posted ledgers may not have reached. And 1 if the asset can be
+-- frozen. Both are NULL in older books, until those learn of a new rulebook.
+ALTER TABLE assets ADD COLUMN from_rulebook TEXT;
+ALTER TABLE assets ADD COLUMN freezable BIGINT;

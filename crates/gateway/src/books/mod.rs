@@ -364,6 +364,8 @@ struct AssetRow {
     name: AssetName,
     least_amount: u64,
     freezers: String,
+    freezable: u8,
+    from_rulebook: Hash,
     as_of: u64,
 }
 
@@ -378,16 +380,19 @@ fn freezers(rules: &AssetRules) -> String {
 }
 
 async fn save_assets(session: &mut Session, rulebook: &Rulebook, as_of: u64) -> Result<()> {
+    let from_rulebook = rulebook.hash();
     let to_row = |name: AssetName| AssetRow {
         least_amount: rulebook.junk.min_amount(name.asset),
         freezers: freezers(&rulebook.assets[usize::from(name.asset)]),
+        freezable: rulebook.assets[usize::from(name.asset)].freezable.into(),
+        from_rulebook,
         name,
         as_of,
     };
     let rows = Vec::from_iter(AssetName::all_of(rulebook).into_iter().map(to_row));
     // A gateway that is behind must not undo what another has learned.
-    let update = "ON CONFLICT (asset) DO UPDATE SET least_amount = excluded.least_amount, freezers = excluded.freezers, as_of = excluded.as_of
-        WHERE excluded.as_of > assets.as_of";
+    let update = "ON CONFLICT (asset) DO UPDATE SET least_amount = excluded.least_amount, freezers = excluded.freezers, as_of = excluded.as_of,
+        freezable = excluded.freezable, from_rulebook = excluded.from_rulebook WHERE excluded.as_of > assets.as_of";
     session.upsert("assets", &rows, update).await
 }
 

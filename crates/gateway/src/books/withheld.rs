@@ -20,6 +20,7 @@ use trellis_ledger::{Hash, encode};
 
 use super::posting::free_inputs;
 use super::rows::{OutboxRow, PaymentRow, RefusalRow};
+use super::witness::{BEACON, has_beacon};
 use super::{Books, doubts, lock_for_posting};
 use crate::clock::now_ms;
 use crate::database::{Key, Result, Session};
@@ -97,12 +98,20 @@ impl Books {
     }
 
     /// Releases the decisions whose marks have been applied, and returns their payments, which are now safe to send. If
-    /// the beacon has no money left it releases all, as books without a beacon do at once.
+    /// the beacon has no money left it releases all, as books without a beacon do at once. If its own payments hold all that
+    /// it could mark with, those go without a mark, and the others wait for their change.
     pub async fn release_withheld(&self) -> Result<Vec<OutboxRow>> {
         let mut session = self.database.transaction().await?;
         self.lock_for_signing(&mut session, now_ms()).await?;
-        let has_beacon = !self.beacons_outputs_in(&mut session).await?.is_empty();
-        let which = if has_beacon { IS_MARKED } else { "true" };
+        let which = if !self.beacons_outputs_in(&mut session).await?.is_empty() {
+            IS_MARKED.into()
+        } else if has_beacon(&mut session).await? {
+            format!(
+                "{IS_MARKED} OR id IN (SELECT held_by FROM outputs WHERE customer = '{BEACON}')"
+            )
+        } else {
+            "true".into()
+        };
         let sql = format!("DELETE FROM withheld WHERE {which} RETURNING id");
         let ids: Vec<(String,)> = session.query(&sql, vec![]).await?;
         // Ledgers may be posted meanwhile, so this must be read last. Without a commit nothing is released.
@@ -120,11 +129,12 @@ impl Books {
         Ok(rows)
     }
 
-    /// Stands for all the decisions that are withheld. The caller holds the lock for signing.
+    /// Stands for all the decisions that are withheld, and for the count of the others. The caller holds the lock for signing.
     pub(super) async fn digest_withheld(&self, session: &mut Session) -> Result<Hash> {
         let sql = "SELECT id, outcome FROM withheld ORDER BY id";
         let rows: Vec<(String, String)> = session.query(sql, vec![]).await?;
-        Ok(self.keys.tag("decisions", &encode(&rows)))
+        let count: Option<(i64,)> = session.first("SELECT decisions FROM watch", vec![]).await?;
+        Ok(self.keys.tag("decisions", &encode(&(rows, count))))
     }
 }
 

@@ -8,8 +8,6 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering;
 
-use trellis_ledger::AssetId;
-
 use super::Books;
 use super::coins::{CLEARED, STAGE};
 use super::mark::{Mark, Witness, boot_id, this_boot};
@@ -54,12 +52,16 @@ impl Seen {
     }
 }
 
+/// An output of the beacon, with the rules of its asset.
 #[derive(sqlx::FromRow)]
-struct LeastRow {
-    #[sqlx(try_from = "Cell")]
-    asset: AssetId,
+struct BeaconsRow {
+    #[sqlx(flatten)]
+    output: OutputRow,
     #[sqlx(try_from = "Cell")]
     least_amount: u64,
+    /// Whether those rules are newer than the last ledger that has been posted.
+    is_ahead: bool,
+    is_known_unfreezable: bool,
 }
 
 impl Books {
@@ -212,7 +214,8 @@ impl Books {
 
     /// Books in doubt sign nothing, and the operator must still be able to set their blocks again.
     pub async fn needs_marks(&self) -> Result<bool> {
-        Ok(!self.beacons_outputs().await?.is_empty() && !self.are_in_doubt().await?)
+        let has_beacon = has_beacon(&mut self.database.read().await?).await?;
+        Ok(has_beacon && !self.are_in_doubt().await?)
     }
 
     /// A payment of the beacon that was signed after that decision has been confirmed.
@@ -220,29 +223,25 @@ impl Books {
         raise_to(&mut self.database.write().await?, "marked", decision).await
     }
 
-    /// The beacon's largest output in each asset, since any asset may be frozen. It leaves out those under review, those
-    /// that are being paid away, and those that are too small to be paid.
+    /// The outputs with which the beacon can mark now: its largest in each asset, since that asset may be frozen. It leaves
+    /// out those that are being paid away, and those that are too small to be paid.
     pub async fn beacons_outputs(&self) -> Result<Vec<OutputRow>> {
         (self.beacons_outputs_in(&mut self.database.read().await?)).await
     }
 
     pub(super) async fn beacons_outputs_in(&self, session: &mut Session) -> Result<Vec<OutputRow>> {
-        let order = session.either("amount DESC", "length(amount) DESC, amount DESC");
-        let sql = format!(
-            "SELECT * FROM outputs WHERE number IN (SELECT (SELECT number FROM outputs AS own
-             WHERE customer = $1 AND own.asset = assets.asset AND {STAGE} = {CLEARED}
-             AND (held_by IS NULL OR (SELECT kind FROM payments WHERE id = held_by) = 'sweep')
-             ORDER BY {order} LIMIT 1) FROM assets)"
-        );
-        let mut outputs: Vec<OutputRow> = session.query(&sql, vec![BEACON.into()]).await?;
-        if !outputs.is_empty() {
-            let sql = "SELECT asset, least_amount FROM assets WHERE least_amount > 0";
-            let rules: Vec<LeastRow> = session.query(sql, vec![]).await?;
-            for rule in rules {
-                outputs.retain(|row| row.asset != rule.asset || row.amount >= rule.least_amount);
-            }
+        let stays = "(held_by IS NULL OR (SELECT kind FROM payments WHERE id = held_by) = 'sweep')";
+        let mut rows = beacons_largest(session, stays).await?;
+        rows.retain(|row| row.output.amount >= row.least_amount);
+        // Any issuer can pay the beacon, and a mark that its freeze overtakes holds up all payments until it has expired.
+        let is_unfreezable = |row: &BeaconsRow| {
+            let first = self.genesis.assets.get(usize::from(row.output.asset));
+            first.map_or(row.is_known_unfreezable, |asset| !asset.freezable)
+        };
+        if rows.iter().any(is_unfreezable) {
+            rows.retain(is_unfreezable);
         }
-        Ok(outputs)
+        Ok(rows.into_iter().map(|row| row.output).collect())
     }
 
     pub(super) fn decisions_seen(&self) -> Seen {
@@ -262,6 +261,26 @@ impl Books {
         raise_to(session, "decisions", seen).await?;
         Ok(Some(went_back(seen)))
     }
+}
+
+/// Whether the beacon has money as of the last ledger that has been posted. A payment that is pending does not take that
+/// away, nor does a least amount that is yet to come, since the ledgers in between may have the marks of lost books.
+pub(super) async fn has_beacon(session: &mut Session) -> Result<bool> {
+    let counts = |row: &BeaconsRow| row.is_ahead || row.output.amount >= row.least_amount;
+    Ok(beacons_largest(session, "true").await?.iter().any(counts))
+}
+
+/// In each asset, of those that meet `condition` and are under no review.
+async fn beacons_largest(session: &mut Session, condition: &str) -> Result<Vec<BeaconsRow>> {
+    let order = session.either("amount DESC", "length(amount) DESC, amount DESC");
+    let sql = format!(
+        "SELECT outputs.*, least_amount, COALESCE(freezable = 0, false) AS is_known_unfreezable,
+         COALESCE(from_rulebook <> (SELECT rulebook FROM progress), false) AS is_ahead
+         FROM outputs JOIN assets USING (asset) WHERE number IN (SELECT (SELECT number FROM outputs AS own
+         WHERE customer = $1 AND own.asset = listed.asset AND {STAGE} = {CLEARED} AND {condition}
+         ORDER BY {order} LIMIT 1) FROM assets AS listed)"
+    );
+    session.query(&sql, vec![BEACON.into()]).await
 }
 
 /// An operator has answered for the books, so neither absent twins nor earlier books have any more to say.

@@ -16,7 +16,7 @@ pub use self::order::{
     Claim, Countersign, Decision, DeskLeg, Freezing, Lease, Order, Origin, Pay, Recipient,
     Reservation, Reserve, Sweep,
 };
-use super::Books;
+use super::{Books, witness};
 use crate::database::Result;
 
 impl Books {
@@ -30,7 +30,7 @@ impl Books {
         let mut session = self.database.transaction().await?;
         // Before the alarms are read, since a ledger with the payments of lost books may also take the beacon's money away.
         let has_keys = orders.iter().any(|(order, _)| order.claim().is_some());
-        let has_beacon = has_keys && !self.beacons_outputs_in(&mut session).await?.is_empty();
+        let has_beacon = has_keys && witness::has_beacon(&mut session).await?;
         let standing = self.lock_for_signing(&mut session, clock()).await?;
         // The wait for the lock must not count against the payments' lifetime.
         let now_ms = clock();

@@ -67,6 +67,14 @@ impl Fixture {
     }
 }
 
+fn from_beacon(key: &str, asset: AssetId, units: u64) -> Pay {
+    Pay {
+        from: BEACON.into(),
+        price: Money { asset, units },
+        ..pay(key, units)
+    }
+}
+
 /// The snapshot has the request in its memory, and decides it as soon as it goes on.
 #[tokio::test]
 async fn a_request_that_was_under_way_in_a_snapshot_does_not_pay_again() {
@@ -209,6 +217,140 @@ async fn a_beacon_whose_money_is_paid_away_withholds_nothing_for_ever() {
         })
         .await;
     assert_eq!(fixture.books.release_withheld().await.unwrap().len(), 1);
+}
+
+/// Its only output is in that payment, and the change has yet to come.
+#[tokio::test]
+async fn a_payment_from_the_beacon_releases_no_other_key() {
+    let mut fixture = Fixture::with_beacon().await;
+    fixture.deposit(BEACON, KES, &[5]).await;
+    fixture.withholds(from_beacon("all", USD, 1)).await;
+    fixture.withholds(pay("before", 4)).await;
+    fixture.withholds(from_beacon("part", KES, 2)).await;
+    let sent = fixture.books.release_withheld().await.unwrap();
+    let ids = BTreeSet::from_iter(sent.iter().map(|row| &*row.id));
+    assert_eq!(ids, ["all", "part"].into());
+    fixture.withholds(pay("after", 4)).await;
+    assert!(fixture.books.needs_marks().await.unwrap());
+
+    let sent = Vec::from_iter(sent.into_iter().map(|row| row.signed));
+    fixture.post(9, &sent).await;
+    let mark = fixture.sign_mark().await;
+    assert_eq!(fixture.apply_mark(mark).await.1.len(), 2);
+}
+
+#[tokio::test]
+async fn what_waited_for_a_beacon_is_released_once_its_last_money_has_left() {
+    let mut fixture = Fixture::with_beacon().await;
+    fixture.withholds(pay("rent", 4)).await;
+    fixture.withholds(from_beacon("all", USD, 1)).await;
+    let sent = fixture.books.release_withheld().await.unwrap().remove(0);
+    let ledger = fixture.close(9, &[sent.signed]);
+    assert_eq!(fixture.read_and_release(&ledger).await.len(), 1);
+}
+
+/// No mark can be made while that payment holds the output, so nothing can stand for its key.
+#[tokio::test]
+#[should_panic(expected = "a key that had paid expired")] // Expected to fail: bug 24.
+async fn a_key_that_paid_the_beacons_last_output_is_not_called_expired_by_a_snapshot() {
+    let mut lost = Fixture::with_beacon().await;
+    let mut snapshot = lost.snapshot().await;
+    lost.withholds(from_beacon("all", USD, 1)).await;
+    let sent = lost.books.release_withheld().await.unwrap().remove(0);
+    let later = Pay {
+        agreed_expiry_ms: Some(EXPIRY_MS + 1),
+        ..from_beacon("all", USD, 1)
+    };
+    snapshot.withholds(later).await;
+    snapshot.books.release_withheld().await.unwrap();
+    snapshot.post(9, &[sent.signed]).await;
+    snapshot.post(2 * EXPIRY_MS, &[]).await;
+    let row = snapshot.books.payment("all").await.unwrap().unwrap();
+    let is_expired = row.status == PaymentStatus::Expired;
+    assert!(!is_expired, "a key that had paid expired");
+}
+
+/// A gateway learns a rulebook before it posts the ledgers that lead to it. The lost books' marks are in those.
+#[tokio::test]
+async fn a_least_amount_releases_nothing_before_the_books_have_come_to_it() {
+    let mut fixture = Fixture::with_beacon().await;
+    fixture.withholds(pay("before", 6)).await;
+    let mut rulebook = fixture.books.genesis.rulebook();
+    rulebook.junk.min_amounts = vec![2];
+    fixture.books.learn_rulebook(&rulebook, 1).await.unwrap();
+    assert!(fixture.books.release_withheld().await.unwrap().is_empty());
+    fixture.withholds(pay("after", 6)).await;
+
+    let mut ledger = fixture.close(9, &[]);
+    ledger.header.rulebook = rulebook.hash();
+    assert_eq!(fixture.read_and_release(&ledger).await.len(), 2);
+}
+
+/// Anyone can pay the beacon. A mark that an issuer's freeze overtakes would hold up every payment until it has expired.
+#[tokio::test]
+async fn an_issuers_gift_to_the_beacon_is_not_used_for_marks() {
+    let mut fixture = Fixture::with_beacon().await;
+    let mut rulebook = fixture.books.genesis.rulebook();
+    let mut added = rulebook.assets[0].clone();
+    (added.code, added.freezable) = ("EUR".into(), true);
+    rulebook.assets.push(added);
+    fixture.books.learn_rulebook(&rulebook, 1).await.unwrap();
+    fixture.deposit(BEACON, 2, &[7]).await;
+    let assets = async |fixture: &Fixture| {
+        let outputs = fixture.books.beacons_outputs().await.unwrap();
+        Vec::from_iter(outputs.iter().map(|row| row.asset))
+    };
+    assert_eq!(assets(&fixture).await, [USD]);
+    fixture.withholds(from_beacon("all", USD, 1)).await;
+    assert_eq!(assets(&fixture).await, [2]);
+}
+
+/// Whether a snapshot that has added `customer` fails to notice that the lost books had added another.
+async fn misses_a_lost_customer(customer: Option<&str>) -> bool {
+    let mut lost = Fixture::with_beacon().await;
+    let mut snapshot = lost.snapshot().await;
+    for (books, id) in [(&lost.books, Some("bob")), (&snapshot.books, customer)] {
+        if let Some(id) = id {
+            let added = vec![(id.into(), CustomerDetails::default())];
+            books.put_customers(added).await.unwrap();
+            books.count_decision().await.unwrap();
+        }
+    }
+    let (mark, _) = (lost.sign_mark().await, snapshot.sign_mark().await);
+    snapshot.apply_mark(mark).await;
+    !snapshot.books.are_in_doubt().await.unwrap()
+}
+
+#[tokio::test]
+async fn a_snapshot_does_not_take_the_mark_of_a_lost_customer_for_its_own() {
+    assert!(!misses_a_lost_customer(None).await);
+}
+
+#[tokio::test]
+#[should_panic(expected = "a customer was lost unnoticed")] // Expected to fail: bug 24.
+async fn nor_does_one_that_has_made_as_many_changes_in_the_same_millisecond() {
+    let is_missed = misses_a_lost_customer(Some("eve")).await;
+    assert!(!is_missed, "a customer was lost unnoticed");
+}
+
+/// A back end pays out cash on `review.allowed`, and only keys are withheld.
+#[tokio::test]
+#[should_panic(expected = "a credit that was refused was allowed")] // Expected to fail: bug 24.
+async fn a_young_snapshot_does_not_allow_a_credit_that_was_refused_since() {
+    let mut lost = Fixture::with_rules(true).await;
+    let mut snapshot = Fixture::with_rules(true).await;
+    for fixture in [&mut lost, &mut snapshot] {
+        let beacon = vec![(BEACON.into(), CustomerDetails::default())];
+        fixture.books.put_customers(beacon).await.unwrap();
+        fixture.deposit(BEACON, USD, &[1]).await;
+        fixture.execute("UPDATE outputs SET review = NULL").await;
+        fixture.receive_a_remittance().await;
+    }
+    lost.decide_remittance(false).await.unwrap();
+    let _ = snapshot.decide_remittance(true).await;
+    let events = snapshot.books.lease_events(rows::FOR_EVER, 0, 100).await;
+    let is_told = (events.unwrap().iter()).any(|row| row.body.contains("review.allowed"));
+    assert!(!is_told, "a credit that was refused was allowed");
 }
 
 /// The network, and all that any copy of the books has let out.
