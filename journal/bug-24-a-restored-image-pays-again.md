@@ -123,7 +123,7 @@ Once the books have posted the ledger that applied this mark, and have met no sp
 That covers payments, remittances, refunds, freezes and the desk's trades, on any database. Sweeps have no key and change no balance, so they go at once.
 
 **Why it is sound.** Say two copies of the books each release a decision. Each has posted every ledger up to its own mark. So the copy whose mark is later has met the other's, and raised no alarm, which means
-that it signed the same payment. Their digests are then equal, and so are their decisions. No clock, random number or honest node comes into it.
+that it signed the same payment. Their digests are then equal, and so are their decisions. No clock, random number or honest node comes into it. [An attack](#an-attack-on-withholding) found where it does not apply.
 
 The plan had been to wait for *any* payment that was signed afterwards. That is not enough, in three ways:
 
@@ -155,8 +155,31 @@ The campaign of random kills also ran by hand with beacons, and a check that lea
 
 Batches no longer wait for half of the nodes, nor for 5 s when those hang.
 
-**What it does not cover.** A beacon whose money is paid away, even in part while that payment is pending, or falls under a new least amount, is no beacon. What was withheld is then released, and the cases below apply.
-The digest has only keys, and the mark's fingerprint has blocks and limits. So a lost new customer or verdict on a credit goes unnoticed if both copies sign an otherwise equal mark in the same millisecond.
+## An attack on withholding
+
+The tests are in `snapshots_decide_no_key_again.rs`, and each was seen to fail without its mend.
+
+| What broke | Mend | Test |
+| --- | --- | --- |
+| While a payment from the beacon was pending, the firm had no beacon. All that was withheld went out, and blocks were answered unmarked | Only that payment goes without a mark. The others wait for its change, or until the money has left | `a_payment_from_the_beacon_releases_no_other_key` |
+| A gateway learns a rulebook before it posts the ledgers that lead to it. So a new least amount released all that a snapshot withheld before it had met the lost books' marks, even if the firm had topped its beacon up in time | A least amount takes the beacon away only once the books have posted a ledger under that rulebook | `a_least_amount_releases_nothing_before_…` |
+| Any issuer could pay the beacon, which then marked with that asset too. A mark that its freeze overtook would have held up the firm's payments until it expired | A beacon that has an asset which cannot be frozen uses no other | `an_issuers_gift_to_the_beacon_…`, which shows the choice and not the stall |
+| A snapshot took the mark of a lost customer for its own, if it signed one in the same millisecond | The digest covers the count of decisions | `a_snapshot_does_not_take_the_mark_of_a_lost_customer_…` |
+
+They cost two more columns in migration 0120, and one more query for each mark. While a payment from the beacon holds all its outputs, no other key is answered. Books of an earlier version take an asset that was added after the genesis for freezable until the rules next change.
+
+**What held, by reading.** The digest has each key's request and its payment's id or its refusal's code. Only the outbox sends a signature, and nothing is sent before its release is committed, so no payment that these books sent becomes void.
+Lists show a withheld payment as `pending`, and an announcement to a partner lapses. `review.refused` does go out from books in doubt, but the guide leaves a payment's outcome to the request that is sent again.
+A twin releases what a dead twin has marked, and two marks that are under way each release only keys that were in their digest.
+
+**What it does not cover.** A beacon whose money has left, or is under the least amount, is no beacon, and the next part applies. Four cases remain with a beacon, and each has a test that is expected to fail.
+
+- **A credit that the snapshot allows** before it has met the lost books' mark. Its `review.allowed` goes out at once, although they may have refused and refunded it. The same holds for what it tells partners of a customer.
+  A mend would withhold each screened credit too, and put it under review again when it becomes void. That was not tried.
+- **A key that pays away the beacon's last output.** No mark can be made meanwhile. The two copies' payments conflict, so only one is applied, but the other copy calls the key `expired`. Forbidding such payments would leave a firm no way to end its beacon.
+- **A change of seed since the snapshot.** The argument above takes it that each copy knows the other's marks for the beacon's. If nodes keep the sweeps back and somebody pays the beacon's new address, the lost books mark under a key that the snapshot lacks.
+  Marking only at the oldest address would let a stranger's dust there hold up the firm, so that was not built.
+- **Two copies that have made as many changes, but different ones,** and sign a mark in the same millisecond. The count was the attempt, and does not tell them apart. A running hash of all changes would, at the price of a row that each must lock.
 
 ## What is left, and why
 

@@ -331,5 +331,5 @@ Tests that were only added to, or that only follow a changed interface with the 
 | The outside check's full disks (`-mishaps`) | A node that exits in the instant before it is killed is judged like any that stops for its full disk. | That race broke a run off. Its message and exit code are checked as the others' are. | A reader who did not write it: as strict. A node that still runs is killed as before, and any other end is judged. |
 | `nor_do_restored_books_report_again_such_a_payment_that_version_0_1_0_reported`, and `Fixture::change_seed` (bug 26) | The test is no longer expected to fail, and its seed is a fixed one without a stamp. The helper makes stamped seeds, as `trellis key new` now does. | Version 0.1.0 made no stamped seed, so the test has the same kind of seed as before. Its assertion is unchanged, and it still fails without the mend. A new marked test shows what is left. | A reader who did not write it: as strict. Its seed is of the only kind that 0.1.0 could make. The helper's other users no longer cover unstamped seeds, under which a late seed now gives one event. New tests cover those. |
 | The outside check's judge of `limits` | It counts a payment on the day of its `created_ms`, and not of its first request. | The guide says that a payment counts from when it is signed. A run across midnight was judged broken for two that were signed on a retry. | A reader who did not write it: as strict. Each payment still counts on one day, and a run within a day is judged as before. The gateway's word counts only between the first request and the ledger. If no reply names the payment, the old rule holds, and can still fail falsely at midnight. |
-| `a_young_snapshot_…`, and the helper `refusal` of the books' tests (bug 24) | It is no longer expected to fail, and also asserts that the snapshot sends no payment. `refusal` gives the code of a refusal that is withheld too. | Its staging and its assertions stay. Only books with a beacon withhold anything, and no other test that used the helper has one. | Not yet checked. |
+| `a_young_snapshot_…`, and the helper `refusal` of the books' tests (bug 24) | It is no longer expected to fail, and also asserts that the snapshot sends no payment. `refusal` gives the code of a refusal that is withheld too. | Its staging and its assertions stay. Only books with a beacon withhold anything, and no other test that used the helper has one. | A reader who did not write it: as strict. Its first assertion now passes for any withheld decision, but the new one catches a payment that is sent, and `snapshots_decide_no_key_again.rs` that it is never released. The other tests with a beacon outside that file refuse nothing. |
 | The SDK's `two of three keys spend from a joint address` (bug 116) | It expects the receipt's payment to list the joint address's key set and the draft's random one. | It expected the first alone. The list must still match exactly. | As strict. The list is still compared whole, and the joint address's set still comes from the test. |

@@ -353,6 +353,32 @@ async fn a_young_snapshot_does_not_allow_a_credit_that_was_refused_since() {
     assert!(!is_told, "a credit that was refused was allowed");
 }
 
+/// Nodes keep back the sweep of the beacon's old output, and somebody pays its new address. The snapshot lacks that seed.
+#[tokio::test]
+#[should_panic(expected = "a key that was `unpaid` paid")] // Expected to fail: bug 24.
+async fn a_snapshot_notices_a_mark_under_a_seed_that_it_lacks() {
+    let mut lost = Fixture::with_beacon().await;
+    let mut snapshot = lost.snapshot().await;
+    lost.change_seed().await;
+    let beacon = lost.books.customer(BEACON).await.unwrap().unwrap();
+    let gift = lost.payment(&[0], &[output(beacon.address.0, USD, 2)], &[]);
+    let gift = lost.close(3, &[gift]);
+    lost.read_and_release(&gift).await;
+    let mut order = pay("rent", 4);
+    order.from = "nobody".into();
+    lost.withholds(order).await;
+    let mark = lost.sign_mark().await;
+    let (marked, _) = lost.apply_mark(mark).await;
+    assert_eq!(lost.books.fate_of("rent").await.unwrap(), Fate::Released);
+
+    snapshot.read_and_release(&gift).await;
+    snapshot.read_and_release(&marked).await;
+    snapshot.withholds(pay("rent", 4)).await;
+    let mark = snapshot.sign_mark().await;
+    let (_, sent) = snapshot.apply_mark(mark).await;
+    assert!(sent.is_empty(), "a key that was `unpaid` paid");
+}
+
 /// The network, and all that any copy of the books has let out.
 #[derive(Default)]
 struct World {
