@@ -583,28 +583,6 @@ fn subject_of(entry: &EntryRow) -> String {
     format!("{} {} {}", entry.cursor(), entry.customer, entry.amount)
 }
 
-/// For payments that no ledger can apply any more. A partner may have named inputs beyond `output_count`.
-pub(super) async fn free_inputs(
-    session: &mut Session,
-    failed: &[OutboxRow],
-    output_count: u64,
-) -> Result<()> {
-    let mut holds = Vec::new();
-    for row in failed {
-        let inputs = row
-            .signed
-            .view()
-            .inputs()
-            .filter(|number| *number < output_count);
-        holds.extend(
-            inputs.map(|number| serde_json::json!({ "number": number, "held_by": row.id })),
-        );
-    }
-    let release = "UPDATE outputs SET held_by = NULL, held_until_ms = 0
-        FROM given WHERE outputs.number = given.number AND outputs.held_by = given.held_by";
-    session.execute_given("outputs", &holds, release).await
-}
-
 /// The announcements that `payments` may pay. Anyone can copy the reference of one that has been paid.
 async fn unpaid_announcements(
     session: &mut Session,

@@ -447,3 +447,25 @@ pub async fn cast_doubt(session: &mut Session, signs: Vec<String>) -> database::
     }
     raise(session, signs).await
 }
+
+/// For payments that no ledger can apply any more. A partner may have named inputs beyond `output_count`.
+pub async fn free_inputs(
+    session: &mut Session,
+    failed: &[OutboxRow],
+    output_count: u64,
+) -> database::Result<()> {
+    let mut holds = Vec::new();
+    for row in failed {
+        let inputs = row
+            .signed
+            .view()
+            .inputs()
+            .filter(|number| *number < output_count);
+        holds.extend(
+            inputs.map(|number| serde_json::json!({ "number": number, "held_by": row.id })),
+        );
+    }
+    let release = "UPDATE outputs SET held_by = NULL, held_until_ms = 0
+        FROM given WHERE outputs.number = given.number AND outputs.held_by = given.held_by";
+    session.execute_given("outputs", &holds, release).await
+}

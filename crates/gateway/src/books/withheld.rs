@@ -18,8 +18,7 @@ use serde::Serialize;
 use serde_json::json;
 use trellis_ledger::{Hash, encode};
 
-use super::posting::free_inputs;
-use super::rows::{OutboxRow, PaymentRow, RefusalRow};
+use super::rows::{OutboxRow, PaymentRow, RefusalRow, free_inputs};
 use super::witness::{BEACON, has_beacon};
 use super::{Books, doubts, lock_for_posting};
 use crate::clock::now_ms;
