@@ -143,6 +143,13 @@ impl Books {
         (zeros == 0 && fits).then_some(found)
     }
 
+    /// The same for any payment. The pad is from the first seed and fits only the mark's own inputs, so this knows a mark
+    /// under any seed, and no stranger can copy one.
+    pub(super) fn fingerprint_if_mark(&self, payment: PaymentView) -> Option<Fingerprint> {
+        let fits = payment.reference().len() == size_of::<Hash>() + DIGEST_BYTES;
+        fits.then(|| self.fingerprint_in(payment)).flatten()
+    }
+
     fn padded(&self, bytes: &[u8], inputs: &[u64], expiry_ms: u64) -> Vec<u8> {
         let pad = self.keys.tag("beacon", &encode(&(inputs, expiry_ms))).0;
         (bytes.iter().zip(pad).map(|(byte, pad)| byte ^ pad)).collect()

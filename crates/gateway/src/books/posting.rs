@@ -131,6 +131,8 @@ struct Posting<'a> {
     forgotten: Vec<ForgottenRow>,
     /// From the last payment of the beacon that the books did not make.
     lost_fingerprint: Option<Fingerprint>,
+    /// The first ledger with a mark at an address that the books lack.
+    stray_mark: Option<u64>,
     days: BTreeMap<(Day, AssetId), i128>,
 }
 
@@ -184,6 +186,7 @@ impl Books {
             let mut posting =
                 Posting::move_outputs(self, &mut session, part, outputs.collect()).await?;
             for applied in part {
+                posting.notice_stray_mark(applied);
                 posting.enter(applied, Vec::new());
             }
             let last = parts.is_empty().then_some(&last.header);
@@ -239,6 +242,7 @@ impl<'a> Posting<'a> {
             sweep_targets: Vec::new(),
             forgotten: Vec::new(),
             lost_fingerprint: None,
+            stray_mark: None,
             days: BTreeMap::new(),
         })
     }
@@ -368,6 +372,29 @@ impl<'a> Posting<'a> {
                 self.report_entry(&entry, None);
             }
             self.entries.push(entry);
+        }
+    }
+
+    /// Lost books may have marked under a seed that these lack. That touches no output of theirs, and so makes no entry.
+    fn notice_stray_mark(&mut self, applied: &Applied) {
+        let payment = applied.payment.view();
+        let found = self.books.fingerprint_if_mark(payment);
+        if found.is_none() || !self.signers(applied).is_empty() {
+            return;
+        }
+        self.lost_fingerprint = found;
+        self.stray_mark.get_or_insert(applied.ledger);
+        self.quarantine.distrust_all(self.books);
+        let known = self.books.seeds.addresses(witness::BEACON);
+        for owner in payment.outputs().map(|output| output.owner) {
+            if !known.contains(&owner) {
+                self.sweep_targets.push(Address(owner));
+            }
+            self.alarms.push(format!(
+                "Other books have made a payment of {} at {}, an address that these books lack.",
+                witness::BEACON,
+                owner.address()
+            ));
         }
     }
 
@@ -536,7 +563,7 @@ impl<'a> Posting<'a> {
             .upsert("events", &self.events, "ON CONFLICT DO NOTHING")
             .await?;
         let unknown = (self.entries.iter()).filter(|row| row.kind == EntryKind::UnknownSpend);
-        if let Some(first) = unknown.map(|row| row.ledger).min() {
+        if let Some(first) = unknown.map(|row| row.ledger).chain(self.stray_mark).min() {
             doubts::note_spend_after(session, first - 1).await?;
         }
         doubts::note_targets(session, &self.sweep_targets).await?;

@@ -355,7 +355,6 @@ async fn a_young_snapshot_does_not_allow_a_credit_that_was_refused_since() {
 
 /// Nodes keep back the sweep of the beacon's old output, and somebody pays its new address. The snapshot lacks that seed.
 #[tokio::test]
-#[should_panic(expected = "a key that was `unpaid` paid")] // Expected to fail: bug 24.
 async fn a_snapshot_notices_a_mark_under_a_seed_that_it_lacks() {
     let mut lost = Fixture::with_beacon().await;
     let mut snapshot = lost.snapshot().await;
@@ -372,11 +371,32 @@ async fn a_snapshot_notices_a_mark_under_a_seed_that_it_lacks() {
     assert_eq!(lost.books.fate_of("rent").await.unwrap(), Fate::Released);
 
     snapshot.read_and_release(&gift).await;
-    snapshot.read_and_release(&marked).await;
     snapshot.withholds(pay("rent", 4)).await;
     let mark = snapshot.sign_mark().await;
+    snapshot.read_and_release(&marked).await;
     let (_, sent) = snapshot.apply_mark(mark).await;
     assert!(sent.is_empty(), "a key that was `unpaid` paid");
+    let again = snapshot.decide(Order::Pay(pay("rent", 4))).await;
+    assert_eq!(refusal(again), ErrorCode::Paused);
+    let missing = snapshot.books.doubts().await.unwrap().unknown_target;
+    assert_eq!(missing, Some(beacon.address.0.address()));
+}
+
+#[tokio::test]
+async fn a_stranger_who_copies_a_marks_reference_raises_no_alarm() {
+    let mut fixture = Fixture::with_beacon().await;
+    let mark = fixture.sign_mark().await;
+    let stranger = SecretKey::from_seed([77; 32]);
+    let copy = trellis_ledger::PaymentBuilder {
+        expiry_ms: mark.view().expiry_ms(),
+        inputs: vec![0],
+        outputs: vec![output(stranger.public(), USD, 1)],
+        reference: mark.view().reference().into(),
+        ..Default::default()
+    };
+    let copy = copy.sign(&fixture.books.network, &[&stranger]).unwrap();
+    fixture.post(9, &[copy, mark]).await;
+    assert!(!fixture.books.has_alarm().await.unwrap());
 }
 
 /// The network, and all that any copy of the books has let out.
