@@ -3,6 +3,7 @@
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
+use serde_json::json;
 use tokio::time::{Instant, sleep};
 use trellis_client::api::Address;
 use trellis_ledger::AssetId;
@@ -135,6 +136,7 @@ impl Books {
         }
         addresses.extend(rows.iter().map(|row| row.address));
         claim_first_outputs(&mut session, addresses).await?;
+        (self.note_change(&mut session, json!([rows, is_stated, update]))).await?;
         session.commit().await?;
         Ok(rows)
     }
@@ -314,7 +316,8 @@ impl Books {
         let replace =
             "ON CONFLICT (buys, sells) DO UPDATE SET rate = excluded.rate, fee = excluded.fee";
         let mut session = self.begin_change().await?;
-        session.upsert("rates", &[rate], replace).await?;
+        session.upsert("rates", &[&rate], replace).await?;
+        self.note_change(&mut session, json!(rate)).await?;
         session.commit().await
     }
 }

@@ -35,6 +35,8 @@ pub(super) const IS_RELEASED: &str = "NOT EXISTS (SELECT 1 FROM withheld WHERE i
 const LACKS_A_MARK: &str =
     "COALESCE((SELECT status FROM payments WHERE id = withheld.mark), 'expired') = 'expired'";
 const IS_MARKED: &str = "(SELECT status FROM payments WHERE id = withheld.mark) = 'confirmed'";
+/// A prime, of which four times fit the databases' integers.
+const MODULUS: u64 = (1 << 61) - 1;
 
 #[derive(Serialize)]
 pub(super) struct WithheldRow {
@@ -128,12 +130,31 @@ impl Books {
         Ok(rows)
     }
 
-    /// Stands for all the decisions that are withheld, and for the count of the others. The caller holds the lock for signing.
+    /// Stands for all the decisions that are withheld, and for the count and the hash of the others. The caller holds the lock
+    /// for signing.
     pub(super) async fn digest_withheld(&self, session: &mut Session) -> Result<Hash> {
         let sql = "SELECT id, outcome FROM withheld ORDER BY id";
         let rows: Vec<(String, String)> = session.query(sql, vec![]).await?;
         let count: Option<(i64,)> = session.first("SELECT decisions FROM watch", vec![]).await?;
-        Ok(self.keys.tag("decisions", &encode(&(rows, count))))
+        let changes: Option<(i64,)> = session.first("SELECT digest FROM changes", vec![]).await?;
+        Ok(self.keys.tag("decisions", &encode(&(rows, count, changes))))
+    }
+
+    /// Adds to the running hash, so that two copies which have made different changes sign different marks. It locks one
+    /// row, so it must be the last statement before the commit.
+    pub(super) async fn note_change(
+        &self,
+        session: &mut Session,
+        change: serde_json::Value,
+    ) -> Result<()> {
+        let tag = self.keys.tag("change", change.to_string().as_bytes());
+        let term = u64::from_le_bytes(tag.0.as_chunks().0[0]) % MODULUS;
+        // The factor makes the order count.
+        let sql = format!(
+            "INSERT INTO changes (id, digest) VALUES (1, $1)
+             ON CONFLICT (id) DO UPDATE SET digest = (changes.digest * 3 + excluded.digest) % {MODULUS}"
+        );
+        session.execute(&sql, vec![term.into()]).await
     }
 }
 

@@ -318,6 +318,7 @@ impl Books {
         }
         row.decide(allow, Some(token), note, now_ms);
         self.save_reviews(&mut session, &[&row]).await?;
+        self.note_change(&mut session, json!([row])).await?;
         session.commit().await?;
         self.show_review(&row).await
     }
@@ -405,6 +406,9 @@ impl Books {
         session
             .execute_given("reviews", &postponed, postpone)
             .await?;
+        if !screened.is_empty() {
+            self.note_change(&mut session, json!(screened)).await?;
+        }
         session.commit().await
     }
 

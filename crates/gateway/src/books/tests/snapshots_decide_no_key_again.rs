@@ -327,10 +327,31 @@ async fn a_snapshot_does_not_take_the_mark_of_a_lost_customer_for_its_own() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a customer was lost unnoticed")] // Expected to fail: bug 24.
 async fn nor_does_one_that_has_made_as_many_changes_in_the_same_millisecond() {
     let is_missed = misses_a_lost_customer(Some("eve")).await;
     assert!(!is_missed, "a customer was lost unnoticed");
+}
+
+#[tokio::test]
+async fn nor_does_one_that_has_made_the_same_changes_in_another_order() {
+    let mut lost = Fixture::with_beacon().await;
+    let mut snapshot = lost.snapshot().await;
+    for (books, choices) in [
+        (&lost.books, [true, false]),
+        (&snapshot.books, [false, true]),
+    ] {
+        for accepts in choices {
+            let details = CustomerDetails {
+                accepts_remittances: Some(accepts),
+                ..CustomerDetails::default()
+            };
+            let changed = vec![("ann".into(), details)];
+            books.put_customers(changed).await.unwrap();
+        }
+    }
+    let (mark, _) = (lost.sign_mark().await, snapshot.sign_mark().await);
+    snapshot.apply_mark(mark).await;
+    assert!(snapshot.books.are_in_doubt().await.unwrap());
 }
 
 /// A back end pays out cash on `review.allowed`, and only keys are withheld.
