@@ -175,7 +175,7 @@ A twin releases what a dead twin has marked, and two marks that are under way ea
 **What held in a run,** by hand and with the mends. Twins on PostgreSQL were killed 11 times under 2,415 keys, while the beacon was paid away in parts and then wholly. Each key got a final answer, none expired, the payee had the exact sum,
 and nothing stayed withheld or held. `snapshots.test.js` passed 11 times of 11, of which three shared one core with 18 busy loops.
 
-**What it does not cover.** A beacon whose money has left, or is under the least amount, is no beacon, and the next part applies. Four cases remain with a beacon, and each has a test that is expected to fail.
+**What it does not cover.** A beacon whose money has left, or is under the least amount, is no beacon, and the next part applies. Four cases remained with a beacon, each with a test that was expected to fail. [The last three were taken up later](#three-of-those-cases).
 
 - **A credit that the snapshot allows** before it has met the lost books' mark. Its `review.allowed` goes out at once, although they may have refused and refunded it. The same holds for what it tells partners of a customer.
   A mend would withhold each screened credit too, and put it under review again when it becomes void. That was not tried.
@@ -183,6 +183,22 @@ and nothing stayed withheld or held. `snapshots.test.js` passed 11 times of 11, 
 - **A change of seed since the snapshot.** The argument above takes it that each copy knows the other's marks for the beacon's. If nodes keep the sweeps back and somebody pays the beacon's new address, the lost books mark under a key that the snapshot lacks.
   Marking only at the oldest address would let a stranger's dust there hold up the firm, so that was not built.
 - **Two copies that have made as many changes, but different ones,** and sign a mark in the same millisecond. The count was the attempt, and does not tell them apart. A running hash of all changes would, at the price of a row that each must lock.
+
+## Three of those cases
+
+Their tests in `snapshots_decide_no_key_again.rs` now pass with their assertions, and each fails without its mend.
+
+| Case | Mend | Cost |
+| --- | --- | --- |
+| A change of seed | A mark's reference is encrypted under the *first* seed, with a pad that fits only its inputs. So books know a mark at any address, and no stranger can copy one. One that spends no output of theirs raises an alarm, and `resume` insists on the missing seed | A hash for each payment whose reference has 56 bytes |
+| As many changes, but different ones | The digest covers a running hash of the changes to customers and rates, and of the verdicts of people and on credits. Their order counts. Blocks and limits were in the fingerprint already | One more statement for each such change, on one row that stays locked until its commit, also without a beacon |
+| The beacon's last output | A payment that went without a mark is withheld again when its time is up, and its outputs are freed. It expires after the next mark, which spends what the lost books' payment would. Books in doubt make it void when they resume | Such a key expires two ledgers later. One more statement for each posting |
+
+None of the costs was measured. Migration 0122. In the first test the snapshot now decides its key before it reads the lost books' mark, since afterwards it decides nothing.
+
+**The third is mended only in part.** It rests on a conflict between the two copies' payments. If the beacon has been paid since the snapshot, the lost books may have marked with that deposit, and nothing conflicts.
+The snapshot then sends a key that takes all the outputs that it knows the beacon to have, whatever the lost books said of it. `a_snapshot_that_lacks_a_deposit_to_the_beacon_…` is expected to fail.
+A whole mend would mark first, and sign the payment afterwards with the mark's output. But a decision is a signed payment throughout the books, so that was not built.
 
 ## What is left, and why
 

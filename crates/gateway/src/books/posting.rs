@@ -30,7 +30,7 @@ use super::fingerprint::{self, Fingerprint};
 use super::forgotten::ForgottenRow;
 use super::freezes::note_all_known;
 use super::rows::*;
-use super::withheld::IS_RELEASED;
+use super::withheld::{IS_RELEASED, withhold_unmarked};
 use super::{Books, Trust, alarms, doubts, lock_for_posting, refunds, save_trust, witness};
 use crate::clock::timestamp;
 use crate::database::{Cell, DatabaseError, Result, Session};
@@ -579,6 +579,7 @@ impl<'a> Posting<'a> {
     /// So those that are still in the outbox have failed for good, and their inputs are free again. One that is
     /// withheld must wait, since other books may have paid its key.
     async fn expire(&mut self, session: &mut Session, last: &Header) -> Result<()> {
+        withhold_unmarked(session, last).await?;
         let sql = format!("DELETE FROM outbox WHERE expires_ms < $1 AND {IS_RELEASED} RETURNING *");
         let expired: Vec<OutboxRow> = session.query(&sql, vec![last.close_time_ms.into()]).await?;
         free_inputs(session, &expired, last.output_count).await?;

@@ -16,7 +16,7 @@
 
 use serde::Serialize;
 use serde_json::json;
-use trellis_ledger::{Hash, encode};
+use trellis_ledger::{Hash, Header, encode};
 
 use super::rows::{OutboxRow, PaymentRow, RefusalRow, free_inputs};
 use super::witness::{BEACON, has_beacon};
@@ -107,9 +107,13 @@ impl Books {
         let which = if !self.beacons_outputs_in(&mut session).await?.is_empty() {
             IS_MARKED.into()
         } else if has_beacon(&mut session).await? {
-            format!(
-                "{IS_MARKED} OR id IN (SELECT held_by FROM outputs WHERE customer = '{BEACON}')"
-            )
+            let holds = format!("id IN (SELECT held_by FROM outputs WHERE customer = '{BEACON}')");
+            let sql = format!(
+                "UPDATE outbox SET is_unmarked = 1
+                 WHERE id IN (SELECT id FROM withheld WHERE {holds} AND ({IS_MARKED}) IS NOT TRUE)"
+            );
+            session.execute(&sql, vec![]).await?;
+            format!("{IS_MARKED} OR {holds}")
         } else {
             "true".into()
         };
@@ -162,6 +166,21 @@ impl Books {
 pub(super) async fn note_mark(session: &mut Session, mark: &str) -> Result<()> {
     let sql = format!("UPDATE withheld SET mark = $1 WHERE {LACKS_A_MARK}");
     session.execute(&sql, vec![mark.into()]).await
+}
+
+/// A payment that went without a mark has failed, but other books may have paid its key with the same outputs. So it is
+/// withheld again, and its outputs are free for the mark that lets it expire. The caller holds the lock for posting.
+pub(super) async fn withhold_unmarked(session: &mut Session, last: &Header) -> Result<()> {
+    let sql =
+        "UPDATE outbox SET is_unmarked = 0 WHERE expires_ms < $1 AND is_unmarked = 1 RETURNING *";
+    let failed: Vec<OutboxRow> = session.query(sql, vec![last.close_time_ms.into()]).await?;
+    free_inputs(session, &failed, last.output_count).await?;
+    let to_row = |row: OutboxRow| WithheldRow {
+        id: row.id,
+        outcome: "expired".into(),
+    };
+    let rows = Vec::from_iter(failed.into_iter().map(to_row));
+    session.insert("withheld", &rows).await
 }
 
 /// The books resume with a new key prefix, and every payment here has expired by now or been applied. The caller holds both

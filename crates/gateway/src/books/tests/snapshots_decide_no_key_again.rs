@@ -251,7 +251,6 @@ async fn what_waited_for_a_beacon_is_released_once_its_last_money_has_left() {
 
 /// No mark can be made while that payment holds the output, so nothing can stand for its key.
 #[tokio::test]
-#[should_panic(expected = "a key that had paid expired")] // Expected to fail: bug 24.
 async fn a_key_that_paid_the_beacons_last_output_is_not_called_expired_by_a_snapshot() {
     let mut lost = Fixture::with_beacon().await;
     let mut snapshot = lost.snapshot().await;
@@ -268,6 +267,52 @@ async fn a_key_that_paid_the_beacons_last_output_is_not_called_expired_by_a_snap
     let row = snapshot.books.payment("all").await.unwrap().unwrap();
     let is_expired = row.status == PaymentStatus::Expired;
     assert!(!is_expired, "a key that had paid expired");
+
+    assert!(snapshot.may_resume().await);
+    let again = snapshot
+        .decide(Order::Pay(from_beacon("all", USD, 1)))
+        .await;
+    assert_eq!(refusal(again), ErrorCode::KeyReused);
+}
+
+/// The lost books have marked with a later deposit, so their mark does not conflict with the payment that goes without one.
+#[tokio::test]
+#[should_panic(expected = "a key that was `unpaid` was sent")] // Expected to fail: bug 24.
+async fn a_snapshot_that_lacks_a_deposit_to_the_beacon_pays_no_refused_key_from_it() {
+    let mut lost = Fixture::with_beacon().await;
+    let mut snapshot = lost.snapshot().await;
+    lost.deposit(BEACON, USD, &[2]).await;
+    lost.withholds(from_beacon("all", USD, 999)).await;
+    let mark = lost.sign_mark().await;
+    let spent = Vec::from_iter(mark.view().inputs());
+    lost.apply_mark(mark).await;
+    assert_eq!(lost.books.fate_of("all").await.unwrap(), Fate::Released);
+
+    snapshot.withholds(from_beacon("all", USD, 1)).await;
+    let sent = snapshot.books.release_withheld().await.unwrap();
+    let conflicts = |row: &OutboxRow| row.signed.view().inputs().any(|it| spent.contains(&it));
+    assert!(
+        sent.iter().all(conflicts),
+        "a key that was `unpaid` was sent"
+    );
+}
+
+/// Until that mark has spent the output, a payment that lost books signed for the key could still be applied.
+#[tokio::test]
+async fn a_payment_that_went_without_a_mark_expires_after_the_next_one() {
+    let mut fixture = Fixture::with_beacon().await;
+    fixture.withholds(from_beacon("all", USD, 1)).await;
+    assert_eq!(fixture.books.release_withheld().await.unwrap().len(), 1);
+    fixture.post(10 * EXPIRY_MS, &[]).await;
+    assert!(fixture.books.release_withheld().await.unwrap().is_empty());
+    fixture.withholds(from_beacon("all", USD, 1)).await;
+    assert!(fixture.books.withholding().await.unwrap().needs_mark);
+
+    let mark = fixture.sign_mark().await;
+    fixture.apply_mark(mark).await;
+    fixture.post(11 * EXPIRY_MS, &[]).await;
+    let again = fixture.decide(Order::Pay(from_beacon("all", USD, 1))).await;
+    assert!(matches!(again, Decision::Payment(row) if row.status == PaymentStatus::Expired));
 }
 
 /// A gateway learns a rulebook before it posts the ledgers that lead to it. The lost books' marks are in those.
