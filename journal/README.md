@@ -262,6 +262,7 @@ One file for each bug that was found in version 0.1.0 or since: how it showed, i
 | [118](bug-118-two-rescans-at-once.md) | Two rescans at once entered a payment's late part twice |
 | [119](bug-119-large-payments-swell-the-indexes.md) | Large payments could keep a node's indexes from ever catching up |
 | [120](bug-120-a-paused-leader-buried-in-copies.md) | With ledgers 3 s apart, a leader that paused was buried in relayed copies |
+| [122](bug-122-a-proposal-outlasts-its-round.md) | With ledgers 3 s apart, a leader on a thin link cannot send its proposal within its round |
 
 ## Superseded
 

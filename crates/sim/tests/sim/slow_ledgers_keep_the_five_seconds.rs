@@ -5,7 +5,7 @@ use trellis_replica::Stage;
 use trellis_sim::liars::Lie;
 use trellis_sim::meter::Kind;
 use trellis_sim::network::Network;
-use trellis_sim::{Aftermath, Fault, Graph, Load, Plan, World};
+use trellis_sim::{Aftermath, Fault, Graph, Hardware, Load, Plan, World};
 
 use crate::stage::{Scene, TWO_SEEDS, apart, crash, far_apart, with_liars};
 
@@ -278,4 +278,38 @@ fn a_leader_that_pauses_before_its_slot_is_not_buried_in_copies() {
     let (its, least) = (bytes_of(leader), (0..COUNT).map(bytes_of).min().unwrap());
     assert!(its > least * 3 / 2, "nobody asked for relays");
     assert!(its < least * 4, "it got {its} bytes, and another {least}");
+}
+
+/// Nothing fails among 22 validators, whose payments need about a tenth of their links.
+fn five_seconds_hold_on_links_of_five_megabits(ledger_ms: u64) {
+    const COUNT: usize = 22;
+    let mut plan = Plan {
+        payment_gap_ms: None,
+        spare_outputs: 4_000,
+        large_files: true,
+        hardware: Some(Hardware {
+            kbit_s: 5_000,
+            ..Hardware::default()
+        }),
+        ..far_apart(Plan::calm(0, Graph::flat(15, COUNT)))
+    };
+    plan.charter.ledger_ms = ledger_ms;
+    let mut world = World::new(plan);
+    world.close_ledgers(2).unwrap();
+    let mut load = Load::new(0, 6 * RATE, [1; COUNT]);
+    load.patience_ms = 60_000;
+    load.run(&mut world, 12_000).unwrap();
+    assert_all_were_prompt(0, &mut world, load);
+}
+
+/// A leader needs most of a round to send its whole proposal to everyone, and each round that fails makes the next proposal larger.
+#[test]
+#[should_panic(expected = "a payment waited")] // Expected to fail: bug 122.
+fn payments_take_under_five_seconds_on_thin_links_that_are_mostly_idle() {
+    five_seconds_hold_on_links_of_five_megabits(3_000);
+}
+
+#[test]
+fn payments_take_under_five_seconds_on_those_links_with_a_ledger_each_second() {
+    five_seconds_hold_on_links_of_five_megabits(1_000);
 }
