@@ -201,3 +201,16 @@ It found no halt. All runs were in the simulator, each with the mend and with it
 
 With only three of ten short, those three ended their links. As many payments closed, but in three of seven runs some were late until 3.8 to 5.7 s after the shortage, and without the mend never beyond 2.7 s.
 A node whose only peer is a watcher was considered only by reading.
+
+### A bug that this mend caused
+
+**A node that trailed behind relays refused every payment.** The outside check's `thin_and_relayed` found it. A validator behind 400 kbit/s, without links to two peers that could block it, got level, and then answered `stalled` for 30 s and more.
+Before the mend it had confirmed a payment within 3 s.
+
+Its polls fail, so it counts as cut off until it hears a slice through relays, or sees a batch of its own in a ledger. A failed poll used to ask for relays and send an empty batch. The mend left out both while the node declines live messages,
+though only the relays load its link. So nothing could end the cut. Now it sends the empty batch, and still asks for no relays.
+
+`a_node_that_trails_behind_relays_confirms_payments_until_it_is_cut_off` failed before, and passes. It also shows that such a node says `stalled` within 3 s when it is really cut off, or only unheard.
+With real processes, the node confirmed its first payment 0.3, 0.3 and 1.3 s after it got level, in three runs.
+
+That costs one empty batch for each failed poll. Like any node behind relays, it still refuses payments from its first failed poll until such a batch has got through. In four simulated runs that took 3 to 4 s.

@@ -446,12 +446,15 @@ impl Replica {
             let cx = &mut self.shared.context();
             match event {
                 Stall::Found => self.mempool.turn_clients_away(cx),
-                // The answers are then probably waiting behind history on our own link, where relays would add to them.
-                Stall::SeekWayAround
-                    if self.recovery.needs_link_for_history(cx)
-                        || self.recovery.declines_live_messages(cx) => {}
                 Stall::SeekWayAround => {
-                    self.consensus.ask_for_relays(cx);
+                    // Relays would add to the history that waits on our link. The empty batch adds next to nothing, and
+                    // is the only way for a node that declines live messages to learn that its payments get through.
+                    if !self.recovery.declines_live_messages(cx) {
+                        if self.recovery.needs_link_for_history(cx) {
+                            continue;
+                        }
+                        self.consensus.ask_for_relays(cx);
+                    }
                     let cut = self.mempool.carry(cx, Vec::new());
                     self.publish(cut)?;
                 }
