@@ -211,6 +211,7 @@ Its polls fail, so it counts as cut off until it hears a slice through relays, o
 though only the relays load its link. So nothing could end the cut. Now it sends the empty batch, and still asks for no relays.
 
 `a_node_that_trails_behind_relays_confirms_payments_until_it_is_cut_off` failed before, and passes. It also shows that such a node says `stalled` within 3 s when it is really cut off, or only unheard.
-With real processes, the node confirmed its first payment 0.3, 0.3 and 1.3 s after it got level, in three runs.
+With real processes, the node confirmed its first payment 0.3 to 3.3 s after it got level, in six runs. That shows little, since four runs without this change held too, at 0.2 to 2.6 s.
+The failures had come on a machine that was about three times as busy. So only the simulator shows that the change is what mends it.
 
 That costs one empty batch for each failed poll. Like any node behind relays, it still refuses payments from its first failed poll until such a batch has got through. In four simulated runs that took 3 to 4 s.
