@@ -118,8 +118,10 @@ struct Posting<'a> {
     /// For a rescan: the parts that the reviews which it opens anew have had, by their ids.
     reviewed_parts: HashMap<String, Vec<Part>>,
     last_inherited: u32,
-    /// Whether the books may lack an inherited seed.
-    may_lack_seed: bool,
+    /// Whether the books were in doubt before this posting.
+    was_in_doubt: bool,
+    /// The places in `events` of the credits that an inherited seed could add to, if the books lacked one.
+    growing: Vec<usize>,
     /// For a rescan: the events that were withheld of the entries which it makes anew, by their ids.
     withheld: HashMap<String, EventRow>,
     entries: Vec<EntryRow>,
@@ -222,7 +224,8 @@ impl<'a> Posting<'a> {
         Ok(Posting {
             books,
             refunded: Vec::new(),
-            may_lack_seed: quarantine.is_in_doubt && !books.keys.is_stamped(),
+            was_in_doubt: quarantine.is_in_doubt,
+            growing: Vec::new(),
             withheld: HashMap::new(),
             quarantine,
             last_inherited: Posting::read_last_inherited(session, &created).await?,
@@ -360,8 +363,8 @@ impl<'a> Posting<'a> {
                         part.seed,
                     );
                 }
-                if may_grow && let Some(event) = self.events.get_mut(told) {
-                    event.due_ms = WITHHELD;
+                if may_grow && told < self.events.len() {
+                    self.growing.push(told);
                 }
             } else if kind == EntryKind::UnknownSpend {
                 self.remember(&entry, applied);
@@ -529,6 +532,12 @@ impl<'a> Posting<'a> {
 
     /// With their events, alarms and totals. A rescan may make an event again that is still waiting.
     async fn write_entries(mut self, session: &mut Session) -> Result<()> {
+        // An unknown spend in this very posting may be the first sign of a restore.
+        if self.was_in_doubt || !self.alarms.is_empty() {
+            for place in self.growing {
+                self.events[place].due_ms = WITHHELD;
+            }
+        }
         self.events.extend(self.withheld.into_values());
         session.insert("entries", &self.entries).await?;
         self.quarantine.write(self.books, session).await?;

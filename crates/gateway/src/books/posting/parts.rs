@@ -66,7 +66,7 @@ impl Posting<'_> {
         let payment = applied.payment.view();
         let given = (payment.outputs())
             .filter(|it| it.asset == entry.asset && !payment.lists_signer(&it.owner));
-        self.may_lack_seed
+        !self.books.keys.is_stamped()
             && matches!(parts, [Part { seed: None, .. }])
             && given.map(|it| i128::from(it.amount)).sum::<i128>() > entry.amount
     }

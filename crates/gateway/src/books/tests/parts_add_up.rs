@@ -243,6 +243,51 @@ async fn books_that_find_a_seed_of_version_0_1_0_before_they_resume_report_nothi
     }
 }
 
+/// The whole machine is restored, so nothing else tells them. They catch up on both ledgers at once.
+#[tokio::test]
+async fn nor_do_books_that_learn_of_their_restore_from_a_sweep_in_the_same_posting() {
+    for sweep_first in [true, false] {
+        let (mut fixture, mut told) = (Fixture::new().await, BackEnd::default());
+        fixture.deposit("ann", USD, &[12]).await;
+        fixture.back_up().await;
+        let last_ledger = std::fs::read(fixture.path("last-ledger")).unwrap();
+        let (old, new) = (
+            fixture.address("ann"),
+            fixture.change_to_unstamped_seed().await,
+        );
+        fixture.decide(Order::Pay(pay("rent", 1))).await;
+        let sweep = fixture.signed.take().unwrap();
+        let paid = fixture.payment(&[0], &[output(old, USD, 10), output(new, USD, 200)], &[]);
+        let both = if sweep_first {
+            [sweep, paid]
+        } else {
+            [paid, sweep]
+        };
+        let lost = both.map(|payment| fixture.close(fixture.tip.close_time_ms + 1, &[payment]));
+        fixture.books.post(&lost, None).await.unwrap();
+        told.hear(&fixture.books).await;
+
+        let (file, safe) = (fixture.books.seeds.file(1), fixture.path("safe"));
+        std::fs::rename(&file, &safe).unwrap();
+        std::fs::write(fixture.path("last-ledger"), last_ledger).unwrap();
+        fixture.reopen("image", 0).await;
+        let (books, mut rescan) = (&fixture.books, Rescan::after(1));
+        books.adopt_seeds().await.unwrap();
+        assert!(!books.has_alarm().await.unwrap());
+        books.post(&lost, None).await.unwrap();
+        told.hear(books).await;
+        std::fs::rename(&safe, &file).unwrap();
+        books.adopt_seeds().await.unwrap();
+        for ledger in lost {
+            books.rescan(&mut rescan, ledger).await.unwrap();
+        }
+        books.finish_rescan(&rescan).await.unwrap().unwrap();
+        assert!(fixture.may_resume().await);
+        told.hear(books).await;
+        assert_eq!(told.parts()[0], [(None, 12), (None, 210)]);
+    }
+}
+
 /// The rescan adds only to her credit in another asset, and the rest of the dollars were a stranger's.
 #[tokio::test]
 async fn a_withheld_event_outlasts_a_rescan_and_comes_when_the_books_resume() {
