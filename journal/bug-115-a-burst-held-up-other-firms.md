@@ -30,6 +30,8 @@ On machines with room, 4,000 payments at once took over 6 s and 18,000 over 16 s
 The 18,000 then take under 4 s in an idle network, and between 4 and 6 s beside 700 a second. On full machines the others' p99 beside one such burst was up to 4.8 s.
 `a_burst_at_a_node_behind_a_relay_is_confirmed_in_time` fails without that.
 
+A second reader found no stuck lane in that rule, since it only lets more leave. It takes the silence of a blocking set to turn the wait off, which liars alone cannot bring about.
+
 **What held.** No lane was stuck. A burst drained in a resting network, at a node that nobody trusts, and at a watcher. It drained within 6 s of the end of a partition, of a crash of all other nodes, and of a loss of all batches, each 10 s long and begun in mid-burst.
 On links of 3 and 8 Mbit/s, the window's floor did the other firms no harm. By reading, a payment with many signatures leaves whole as soon as there is room for one.
 

@@ -13,3 +13,6 @@ That was not run on a real node. Only a feed that is behind, as on a new node or
 **The test.** `a_feed_that_is_behind_gathers_only_so_many_bytes_for_one_table` failed before, and passes.
 
 **The cost.** None for plain payments, of which 100,000 come to a few MB. No format changed. Large payments still take several times their own size in the indexes.
+
+**An attack on that,** by reading, found no other such overflow. One ledger has at most 48 MiB, so it adds some 600 MB at worst, which fits the offsets but is still held in memory.
+Seeding writes a table for each million outputs. Merges are the embedded store's, and were not read. A fold holds one owner's outputs at a time, at 24 bytes each, and the outputs of the genesis that it spent, so only the state bounds that.

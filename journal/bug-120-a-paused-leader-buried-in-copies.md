@@ -14,5 +14,8 @@ Where the quorum needed it, and its link had nine times the room for that usual 
 **What held.** A leader that is down costs 130 validators about 2% more messages. A node that spoke only to a needed firm's one relay did not starve that firm of the relay's budget, in seven seeds among 22 validators.
 By reading, waiting batches go along a route once in 20 s, and their subscriber pays as for any relayed batch. None of this was run on real processes.
 
+**An attack on the fix,** by reading, found no halt, since reminders still pick their relays at random. But the two nearest peers are the same in every slot, and the likeliest to share a broken route.
+So where they fail, they fail each time that this leader's turn comes. That was not run.
+
 **Also seen, and not traced.** Ledgers 3 s apart need links far wider than their mean traffic. At 300 payments a second, 22 validators with 5 Mbit/s each fell ever further behind with no fault at all, though the mean was 0.6 Mbit/s.
 That was so with the fix of bug 113 and without it. With 10 Mbit/s they kept up.

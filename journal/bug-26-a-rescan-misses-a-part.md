@@ -68,9 +68,13 @@ No credit is allowed under an alarm, so the one `review.allowed` is for the whol
 
 **What held,** by reading: a rescan's parts for a credit that had no review, a twin that lacks a seed's file, and the ids of credits to one address, which are those of 0.1.0.
 
+**An attack on that** found that a posting asked only at its start whether the books were in doubt. Books on a restored machine, which caught up on the payment and on the sweep that raised their first alarm in one posting,
+still told of 10 and then of 200. The posting now decides when it writes. `nor_do_books_that_learn_of_their_restore_from_a_sweep_in_the_same_posting` failed before, and passes.
+By reading, no event is lost or withheld for ever: a rescan writes back those that it does not replace, in the same transaction, and every gateway releases them within a minute once there is no doubt, however the alarms went.
+
 ## What is left, and why
 
-The same books *resume* without the file, or nothing tells them that they were restored (bug 24). To resume so, they must have seen no sweep to that seed, or be told `--stolen` falsely.
+The same books *resume* without the file, or nothing has told them that they were restored by the time they post the payment (bug 24). To resume so, they must have seen no sweep to that seed, or be told `--stolen` falsely.
 
 - **They must then report the 10.** They see the same bytes as books whose firm never changed its seed, and whose customer got 10 in a payment that gave 200 to a stranger. Those must report it in the end.
 - **They cannot use the id of the 210.** That id is a hash over 210, and the ordinary deposit needs the id over 10 that 0.1.0 gave it, or every restore would repeat every deposit.

@@ -216,7 +216,9 @@ needs a few seconds to open again. From about a minute on, this virtual machine 
 and 1.1 s is the best that `eb416b00` had given. We found no regression, though we did not run the two side by side again.
 
 **An attack on those four mends** found no lost payment and no halt, but measured the first cost. In the simulator, on links of 4 Mbit/s, a liar handed 500 valid payments a second to a validator with 0.03 of a core.
-About 6,000 piled up there, where 1,900 did without the widening, and the network's p99 was over 5 s for 16 s, where it was for 4 s. The median did not change. That is one seed, and it has no test.
+About 6,000 piled up there, where 1,900 did without the widening, and the network's p99 was over 5 s for 16 s, where it was for 4 s. The median did not change. That is one seed.
+`payments_are_prompt_beside_handoffs_to_a_packer_that_is_short_of_processors_and_bandwidth` stages such a case, and is expected to fail. With three seeds its p99 was 5.9 to 6.5 s, and 3,500 to 4,400 payments piled up.
+Without the widening only 600 to 1,400 did, but the p99 was still 5.7 to 5.8 s, so undoing it would not pass that test. With no handoffs the p99 is 1.5 s.
 The mend stays, since that takes a node that is short of both, and the runs at full size were better with it.
 
 The rest was only read. Nobody can have an honest lane taken for a forger's, since a batch is checked only once its author's link or signature vouches for it. A batch that a leader will not list is still voted for and served,
