@@ -177,12 +177,26 @@ and nothing stayed withheld or held. `snapshots.test.js` passed 11 times of 11, 
 
 **What it does not cover.** A beacon whose money has left, or is under the least amount, is no beacon, and the next part applies. Four cases remain with a beacon, and each has a test that is expected to fail.
 
-- **A credit that the snapshot allows** before it has met the lost books' mark. Its `review.allowed` goes out at once, although they may have refused and refunded it. The same holds for what it tells partners of a customer.
-  A mend would withhold each screened credit too, and put it under review again when it becomes void. That was not tried.
+- **A credit that the snapshot allows** before it has met the lost books' mark. Its `review.allowed` went out at once, although they may have refused and refunded it. [That is mended](#withholding-an-allowed-credit), and its test passes.
+  What the snapshot tells partners of a customer is still not withheld.
 - **A key that pays away the beacon's last output.** No mark can be made meanwhile. The two copies' payments conflict, so only one is applied, but the other copy calls the key `expired`. Forbidding such payments would leave a firm no way to end its beacon.
 - **A change of seed since the snapshot.** The argument above takes it that each copy knows the other's marks for the beacon's. If nodes keep the sweeps back and somebody pays the beacon's new address, the lost books mark under a key that the snapshot lacks.
   Marking only at the oldest address would let a stranger's dust there hold up the firm, so that was not built.
 - **Two copies that have made as many changes, but different ones,** and sign a mark in the same millisecond. The count was the attempt, and does not tell them apart. A running hash of all changes would, at the price of a row that each must lock.
+
+## Withholding an allowed credit
+
+**The fix** (`books/verdicts.rs`). With a beacon, the transaction that allows a credit lists its `review.allowed` among the withheld decisions. So the verdict is in the next mark's digest, and the event leaves the queue
+only once that mark has been applied and the books are in no doubt. It is released by the same rules as a key, so also by a twin, or when the beacon's money is gone. If it becomes void at `resume`, the event is deleted,
+the credit's outputs are stopped again, and the review is held with `found_again`. Allowing it once more sends the event under the same id.
+
+**Tests.** `a_young_snapshot_does_not_allow_a_credit_that_was_refused_since` passes with its body unchanged. Three more beside it cover a mark from before the verdict, a beacon without money, and `resume`. All four fail if nothing is withheld.
+
+**What it cost.** With a beacon, that webhook comes a ledger or two and up to 1.5 s later, and the beacon marks after each round of verdicts. It waits for as long as the beacon is frozen or any alarm stands.
+A full `resume` on whole books sends the verdicts of the last moments back to a person. Without a beacon there is one more query for each round that allows a credit, and one more condition on the queue of webhooks. None of this was measured.
+
+**What it does not cover.** The API and the back office show the review as `allowed` at once, so only the webhook is safe to pay out on, and a firm without a webhook gains nothing. A snapshot's `review.refused` can still go out for a credit that the lost books allowed.
+If a sweep has moved the credit's money before the verdict becomes void, the review is held but that money is not stopped.
 
 ## What is left, and why
 

@@ -262,6 +262,7 @@ impl Books {
             }
             if doubts.has_lost != 0 || (doubts.doubted_ms.is_some() && !nothing_lost) {
                 self.draw_key_prefix(&mut session).await?;
+                self.take_back_verdicts(&mut session).await?;
                 withheld::make_void(&mut session).await?;
             }
             if let Some(ledger) = doubts.doubted_ledger {

@@ -45,6 +45,7 @@ mod statement;
 mod tests;
 mod totals;
 mod twins;
+mod verdicts;
 mod withheld;
 mod witness;
 

@@ -1,6 +1,7 @@
 //! The two queues in the database: payments to send, and webhooks to deliver. Any gateway may work on either.
 
 use super::rows::{EVENT_ID, EventRow, OutboxRow, WITHHELD};
+use super::verdicts::MAY_BE_TOLD;
 use super::withheld::IS_RELEASED;
 use super::{Books, replay};
 use crate::database::{Cell, Result};
@@ -45,7 +46,7 @@ impl Books {
     ) -> Result<Vec<EventRow>> {
         let mut session = self.database.write().await?;
         let sql = format!(
-            "WITH due AS MATERIALIZED (SELECT id FROM events WHERE due_ms <= $1 ORDER BY due_ms LIMIT $3 {})
+            "WITH due AS MATERIALIZED (SELECT id FROM events WHERE due_ms <= $1 AND {MAY_BE_TOLD} ORDER BY due_ms LIMIT $3 {})
              UPDATE events SET due_ms = $2, attempts = attempts + 1 WHERE id {} RETURNING *",
             session.either("FOR UPDATE SKIP LOCKED", ""),
             session.either("= ANY (ARRAY (SELECT id FROM due))", "IN (SELECT id FROM due)")

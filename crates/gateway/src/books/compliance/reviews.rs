@@ -189,7 +189,7 @@ impl Books {
             decided_by = excluded.decided_by, decided_ms = excluded.decided_ms, note = excluded.note, proposal = excluded.proposal,
             parts = excluded.parts";
         session.upsert("reviews", rows, update).await?;
-        let (mut events, mut released) = (Vec::new(), Vec::new());
+        let (mut events, mut released, mut allowed) = (Vec::new(), Vec::new(), Vec::new());
         for row in rows {
             let kind = match (row.state, row.direction) {
                 // The credit's own event has said that it waits.
@@ -212,9 +212,12 @@ impl Books {
                 let mut subject = vec![json!(kind)];
                 subject.extend(["cursor", "customer"].map(|name| entry[name].clone()));
                 subject.extend(entry.get("part").cloned());
-                events.extend(self.event(kind, &json!(subject).to_string(), time_ms, review));
+                let event = self.event(kind, &json!(subject).to_string(), time_ms, review);
+                allowed.extend(event.iter().map(|event| (event.id.clone(), &row.id)));
+                events.extend(event);
             }
         }
+        self.withhold_verdicts(session, &allowed).await?;
         let release =
             "UPDATE outputs SET review = NULL FROM given WHERE outputs.review = given.review";
         session.execute_given("outputs", &released, release).await?;

@@ -5,7 +5,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::*;
-use crate::model::PaymentStatus;
+use crate::books::compliance::reviews::credit_review;
+use crate::model::{PaymentStatus, ReviewState};
 
 impl Fixture {
     /// Ann has eight outputs.
@@ -333,9 +334,8 @@ async fn nor_does_one_that_has_made_as_many_changes_in_the_same_millisecond() {
     assert!(!is_missed, "a customer was lost unnoticed");
 }
 
-/// A back end pays out cash on `review.allowed`, and only keys are withheld.
+/// A back end pays out cash on `review.allowed`.
 #[tokio::test]
-#[should_panic(expected = "a credit that was refused was allowed")] // Expected to fail: bug 24.
 async fn a_young_snapshot_does_not_allow_a_credit_that_was_refused_since() {
     let mut lost = Fixture::with_rules(true).await;
     let mut snapshot = Fixture::with_rules(true).await;
@@ -351,6 +351,74 @@ async fn a_young_snapshot_does_not_allow_a_credit_that_was_refused_since() {
     let events = snapshot.books.lease_events(rows::FOR_EVER, 0, 100).await;
     let is_told = (events.unwrap().iter()).any(|row| row.body.contains("review.allowed"));
     assert!(!is_told, "a credit that was refused was allowed");
+}
+
+impl Fixture {
+    /// A firm that screens, and has a beacon. Ann's remittance waits for a verdict.
+    async fn with_beacon_and_credit() -> Fixture {
+        let mut fixture = Fixture::with_rules(true).await;
+        let beacon = vec![(BEACON.into(), CustomerDetails::default())];
+        fixture.books.put_customers(beacon).await.unwrap();
+        fixture.deposit(BEACON, USD, &[1]).await;
+        fixture.execute("UPDATE outputs SET review = NULL").await;
+        fixture.receive_a_remittance().await;
+        fixture
+    }
+
+    async fn tells_of_an_allowed_credit(&self) -> bool {
+        let events = self.books.lease_events(rows::FOR_EVER, 0, 100).await;
+        (events.unwrap().iter()).any(|row| row.body.contains("review.allowed"))
+    }
+}
+
+#[tokio::test]
+async fn an_allowed_credit_is_told_once_a_mark_that_stands_for_it_has_been_applied() {
+    let mut fixture = Fixture::with_beacon_and_credit().await;
+    let earlier = fixture.sign_mark().await;
+    fixture.decide_remittance(true).await.unwrap();
+    fixture.apply_mark(earlier).await;
+    assert!(!fixture.tells_of_an_allowed_credit().await);
+    assert!(fixture.books.withholding().await.unwrap().needs_mark);
+    let mark = fixture.sign_mark().await;
+    fixture.apply_mark(mark).await;
+    assert!(fixture.tells_of_an_allowed_credit().await);
+}
+
+#[tokio::test]
+async fn an_allowed_credit_is_told_once_the_beacons_money_is_gone() {
+    let fixture = Fixture::with_beacon_and_credit().await;
+    fixture.decide_remittance(true).await.unwrap();
+    assert!(!fixture.tells_of_an_allowed_credit().await);
+    (fixture.execute(&format!("DELETE FROM outputs WHERE customer = '{BEACON}'"))).await;
+    fixture.books.release_withheld().await.unwrap();
+    assert!(fixture.tells_of_an_allowed_credit().await);
+}
+
+#[tokio::test]
+async fn a_credit_that_a_snapshot_allowed_waits_for_a_person_again_after_it_resumes() {
+    let mut lost = Fixture::with_beacon_and_credit().await;
+    let mut snapshot = Fixture::with_beacon_and_credit().await;
+    lost.decide_remittance(false).await.unwrap();
+    snapshot.decide_remittance(true).await.unwrap();
+    let (mark, _) = (lost.sign_mark().await, snapshot.sign_mark().await);
+    snapshot.apply_mark(mark).await;
+    assert!(snapshot.books.are_in_doubt().await.unwrap());
+    snapshot.post(2 * EXPIRY_MS, &[]).await;
+    assert!(snapshot.may_resume().await);
+    assert!(!snapshot.tells_of_an_allowed_credit().await);
+    let id = credit_review(&hex::encode(b"reference"));
+    let review = snapshot.books.review(&id).await.unwrap();
+    assert!(review.state == ReviewState::Held && review.found_again);
+    let mut session = snapshot.books.database.read().await.unwrap();
+    let sql = "SELECT 1 FROM outputs WHERE review = $1 AND is_stopped = 1";
+    let stopped = session.first::<()>(sql, vec![id.as_str().into()]).await;
+    assert!(stopped.unwrap().is_some(), "the money can be spent");
+    drop(session);
+
+    snapshot.decide_remittance(true).await.unwrap();
+    let mark = snapshot.sign_mark().await;
+    snapshot.apply_mark(mark).await;
+    assert!(snapshot.tells_of_an_allowed_credit().await);
 }
 
 /// Nodes keep back the sweep of the beacon's old output, and somebody pays its new address. The snapshot lacks that seed.
