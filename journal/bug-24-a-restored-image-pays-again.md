@@ -214,6 +214,17 @@ None of the costs was measured. Migration 0122. In the first test the snapshot n
 The snapshot then sends a key that takes all the outputs that it knows the beacon to have, whatever the lost books said of it. `a_snapshot_that_lacks_a_deposit_to_the_beacon_…` is expected to fail.
 A whole mend would mark first, and sign the payment afterwards with the mark's output. But a decision is a signed payment throughout the books, so that was not built.
 
+## The attack on those mends
+
+A reader who wrote none of them found nothing to undo. Two gaps that were known got tests that are expected to fail: `a_snapshot_does_not_show_a_credit_as_allowed_…` and `a_snapshot_does_not_refuse_a_credit_…`.
+What a snapshot tells partners has no test, nor has the sweep of a credit whose verdict becomes void.
+
+- **A stranger's false alarm.** A copied reference decrypts only with the same inputs, which only the beacon can spend, and a guess must hit 64 bits. `a_stranger_who_copies_a_marks_reference_…` fails once the pad leaves out the inputs' numbers.
+- **An applied payment that is called unpaid,** by reading. A posting takes what it has confirmed out of the outbox before it withholds any payment again. Freeing a payment's outputs twice frees none that another holds.
+- **A wait without end,** by reading. A verdict, or a payment that is withheld again, asks for a mark like any key, and is released if the beacon's money goes. Both do wait for as long as the beacon is frozen.
+- **A deadlock on the running hash's row,** by reading. Verdicts take it last, under the lock for signing. On PostgreSQL a change of customers or rates is no transaction, so it holds nothing else meanwhile.
+  A crash just before that statement therefore leaves a change out of the hash, but that change has not been answered.
+
 ## What is left, and why
 
 A gateway acts on its own bytes, its clock and what it receives. Where two histories agree in all three, it does the same in both. Each case below is such a pair, and has a test that is expected to fail.

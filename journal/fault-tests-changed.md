@@ -335,4 +335,4 @@ Tests that were only added to, or that only follow a changed interface with the 
 | The SDK's `two of three keys spend from a joint address` (bug 116) | It expects the receipt's payment to list the joint address's key set and the draft's random one. | It expected the first alone. The list must still match exactly. | As strict. The list is still compared whole, and the joint address's set still comes from the test. |
 | The lab's clients, in `crates/lab/src/load/entry.rs` (bug 103) | A draw of a node reads the clock once, where it read it for each node. | The odds, the random numbers, the rates and the limits are the same. | A reader who did not write it: as strict. Only a node whose state changes within one draw can be judged otherwise. The clients use less of the machine, so a run at full size owes some of any gain to them. |
 | `Run::burst` in `one_firms_burst_holds_up_no_other.rs` (bug 115) | It can also put a burst straight into a liar's lane, for a new test. | The other tests send the same payments to the same nodes. | As strict. Without the new flag it submits the same payments, with the same expiry, in the same order. |
-| `a_snapshot_notices_a_mark_under_a_seed_that_it_lacks` (bug 24) | The snapshot decides its key and signs its mark before it reads the lost books' mark, and not after. It then also expects `paused`, and the missing address. | Mended books decide nothing after that ledger. The assertion is the same, and it fails without the mend. | Not checked yet. |
+| `a_snapshot_notices_a_mark_under_a_seed_that_it_lacks` (bug 24) | The snapshot decides its key and signs its mark before it reads the lost books' mark, and not after. It then also expects `paused`, and the missing address. | Mended books decide nothing after that ledger. The assertion is the same, and it fails without the mend. | A reader who did not write it: as strict. With the mend taken out it fails at the old assertion. The old order, a key that comes after that mark, is now the check for `paused`. |

@@ -487,6 +487,35 @@ async fn a_credit_that_a_snapshot_allowed_waits_for_a_person_again_after_it_resu
     assert!(snapshot.tells_of_an_allowed_credit().await);
 }
 
+/// Only the webhook `review.allowed` waits for a mark.
+#[tokio::test]
+#[should_panic(expected = "a credit that was refused is shown as allowed")] // Expected to fail: bug 24.
+async fn a_snapshot_does_not_show_a_credit_as_allowed_that_was_refused_since() {
+    let lost = Fixture::with_beacon_and_credit().await;
+    let snapshot = Fixture::with_beacon_and_credit().await;
+    lost.decide_remittance(false).await.unwrap();
+    let _ = snapshot.decide_remittance(true).await;
+    let id = credit_review(&hex::encode(b"reference"));
+    let review = snapshot.books.review(&id).await.unwrap();
+    let is_shown = review.state == ReviewState::Allowed;
+    assert!(!is_shown, "a credit that was refused is shown as allowed");
+}
+
+#[tokio::test]
+#[should_panic(expected = "a credit that was allowed was refused")] // Expected to fail: bug 24.
+async fn a_snapshot_does_not_refuse_a_credit_that_was_allowed_since() {
+    let mut lost = Fixture::with_beacon_and_credit().await;
+    let snapshot = Fixture::with_beacon_and_credit().await;
+    lost.decide_remittance(true).await.unwrap();
+    let mark = lost.sign_mark().await;
+    lost.apply_mark(mark).await;
+    assert!(lost.tells_of_an_allowed_credit().await);
+    let _ = snapshot.decide_remittance(false).await;
+    let events = snapshot.books.lease_events(rows::FOR_EVER, 0, 100).await;
+    let is_told = (events.unwrap().iter()).any(|row| row.body.contains("review.refused"));
+    assert!(!is_told, "a credit that was allowed was refused");
+}
+
 /// Nodes keep back the sweep of the beacon's old output, and somebody pays its new address. The snapshot lacks that seed.
 #[tokio::test]
 async fn a_snapshot_notices_a_mark_under_a_seed_that_it_lacks() {
