@@ -5,11 +5,31 @@ and a checker in Go, written from the documents, `--help` and `/openapi.json`. T
 `trellis-lab node` that takes faults on standard input, which `docs/lab.md` now describes.
 [PROMISES.md](../outside-check/PROMISES.md) lists the promises, and those that it cannot see.
 
+## A short check of `5e851aa2`, 3 January 2027
+
+After the whole check of `d0215fa3` in the next section, the gateway changed (bugs 24, 26 and 121), and the node changed a little (bugs 47, 115 and 120).
+**Findings A and B of that section have since been mended,** A as part of [bug 47](bug-47-a-thin-link-filled-with-copies.md#a-bug-that-this-mend-caused) and B as [bug 121](bug-121-a-refund-was-not-found.md).
+Someone who wrote none of the programs' code then ran these checks on `5e851aa2`, once each and with no change to a scenario or a bound. All of them held.
+
+| Check | Seed | Size | Verdict |
+| --- | --- | --- | --- |
+| Through the gateway | 84263, which showed B | 14,859 payments | All 16 held, with `restore` |
+| The outside check on `small` | 313320 | 112,665 payments | All 33 held |
+| The trials, with `-sdk` | | 36 | All held |
+| The harness's `thin_and_relayed`, which showed A | 84263, 313320 | 3,997 payments | Both held. Once level, the thin node confirmed a payment in 3.6 and 0.3 s |
+| The harness's `relays_to_laggards`, which showed half of C | 84263 | 2,712 payments | Held. The slowest of 566 timed payments took 3.3 s |
+
+They ran side by side on 18 cores of a shared machine, whose load was 27 to 67 on 32 cores. A and C had shown at loads of 113 to 150, and the scenario of A has held on a calmer machine without the mend too.
+So these runs do not prove that mend. Nor does one run prove the mend of B, which needs a refund to be retried at just the right moment, since a seed does not fix the timing.
+
+**Not run on this commit:** the harness's other 94 scenarios, `-mishaps`, and the 11 trials that need `-timed`, among them `upgrade` and `partner-flood`. Nothing here aimed at bugs 24, 26, 115 or 120, or ran on 130 validators.
+So the verdicts below on S16, S27, L17 and G16, on bug 46 (L4) and on bug 111 (L2) were not checked again.
+
 ## A verdict for every promise, 3 January 2027
 
 Before the bugs of 0.1.0 were mended, the 69 promises that the brief and the documents then made were listed, each with an id. This is how the programs of `d0215fa3` keep them, as checked by someone who wrote none of
 their code. **Sixty-two held, as far as the table says that they were tried, and seven are broken:** S16, S27, L2, L4, L7, L17 and G16. L2 and G16 broke in one run of three each, on a very busy machine. **L7 is newly broken, by A below.**
-Within the safety margin, no run forked, lost a confirmed payment, spent an output twice or gave a wrong final answer about a payment. Of what was changed after `d0215fa3`, only the table's last row checks anything.
+Within the safety margin, no run forked, lost a confirmed payment, spent an output twice or gave a wrong final answer about a payment. Of what was changed after `d0215fa3`, only the table's last row and the section above check anything.
 
 | Check | Seed | Size | Verdict |
 | --- | --- | --- | --- |
