@@ -1,6 +1,6 @@
 # Bug 103: after a blackout, new payments waited behind its backlog
 
-**Mended in the simulator and on small networks. At full size the mended code has [passed one run of three](#at-full-size-again), none of them on a quiet machine.**
+**Mended.** At full size it [passed both runs on a quiet machine](#on-a-quiet-machine), and one of three on a machine that other work had filled.
 
 **How it showed.** All 137 nodes of `meridian.toml` lost power for 25 s at 6,000 payments a second (`workloads/peak-blackout.toml`). The payments that fell due
 from 8 to 23 s after the start had a p99 of 27 s, and those of the next 20 s one of 6.3 s. The machine can confirm about 11,500 a second.
@@ -76,7 +76,7 @@ In the last row a single burst is six seconds of work, and is taken on before an
 
 ## At full size again
 
-These are all the runs of `peak-blackout.toml` since `eb416b00`, with a tenth of the wallets. **Only the last passed, and narrowly.** Only the first had the machine to itself. In 412, 414 and 416 even the calm before the blackout was slow, so they say little.
+These are the runs of `peak-blackout.toml` from `eb416b00` to the mend below, with a tenth of the wallets. **Only the last passed, and narrowly.** Only the first had the machine to itself. In 412, 414 and 416 even the calm before the blackout was slow, so they say little.
 A profiler ran beside the third and all later ones, and a monitor of ours beside the second and third.
 
 | Build | Seed | Cores that other work took, mean | p99 when calm, s | From 8 to 23 s after the start | In the next 20 s | Refused from 8 to 23 s |
@@ -101,3 +101,8 @@ The traces show three causes.
 
 **The mend** is for the second. For 15 s after a start in a long stall, a busy node widens its lane's window by twice what it takes on, as it does for [handoffs](bug-79-floods-and-forgeries.md#why-the-runs-at-full-size-still-failed).
 The runs with it had no such queue in those seconds. `our_own_clients_widen_the_lane_only_just_after_a_start_in_a_long_stall` fails without it. It costs a busy node on a thin link its window for those 15 s. No format changed.
+
+### On a quiet machine
+
+Two more runs had the machine to themselves, and passed. At `768c0c41`, seed 502 gave 1.8 and 1.1 s. At `5e851aa2`, seed 704 gave 3.0 and 1.8 s, and its slowest payment from 8 s after the start took 11.6 s.
+The third cause did not show in them, and is not mended.

@@ -235,3 +235,8 @@ And a firm may send `max_firm_bytes` a second in its own lanes, so no rule on li
 By reading, a firm can also still spend its tokens on forged answers to our own requests, on forged words that a restart is installed, on sound handoffs that an overloaded node then refuses, and on
 the true statements of honest nodes that do not reach us otherwise. One subscription in 20 s still gets it the budget for relays, and in a large network the copies of its own messages then take a packet each.
 With one slot at a time there are no ticks, so a node never counts as busy.
+
+## On a quiet machine
+
+With all these mends and the machine to itself, `peak-liars.toml` gave 1.3, 1.9, 1.5 and 2.8 s at `768c0c41` (seed 501), and 1.1, 1.4, 1.4, 2.1 s at `5e851aa2` (seed 705).
+At the first of those commits, `peak-rebuilds.toml` gave 1.4 s at worst (seed 503), and so did `peak-flood-rebuilds.toml` (seed 504).

@@ -74,6 +74,7 @@ ran the same scenario side by side on a busy machine. These are the payments, of
 
 Every build either recovers at once or stays slow for up to 40 s and more. The mend was kept, since the runs without it were no better. The two sets of runs disagree about which build is worse, and neither was on a quiet
 machine, so a regression is neither shown nor ruled out. They do show that the bug needs no large network.
+With nothing else running, `eb416b00` and `bba411b8` then each failed that scenario in three runs of three.
 
 ## Still open
 

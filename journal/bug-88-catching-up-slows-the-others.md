@@ -1,6 +1,6 @@
 # Bug 88: a node that caught up an hour nearly doubled the others' p99
 
-**One cause is mended. Whether it was the one that showed is not known until the run is repeated.**
+**Mended, and [three repeats](#the-run-again) show no slowing.** Whether the first run showed the cause that was mended, or only its machine's one disk, is not known.
 
 **How it showed.** In one run of `trellis-lab catch-up` with 1,200 ledgers and 20 million payments, the healthy nodes' p99 was 0.73 s before the latecomer started, and 1.33 s while it caught up.
 The nodes shared one disk, to which the latecomer wrote gigabytes, so it may have been the machine.
@@ -22,3 +22,14 @@ The simulator gives each node a disk of its own, shares a link fairly among conn
 **The cost.** None that we know of.
 
 **Seen by reading, and not changed.** A latecomer checks and syncs up to 6 MB of skipped ledgers in one turn. If it leads slots or forwards batches meanwhile, others wait for that turn. In the run above it did neither.
+
+## The run again
+
+At `583df5c8`, `trellis-lab catch-up` ran three times on `small.toml` at 6,000 payments a second, with 1,200 ledgers, 20 million payments and an empty disk. Unlike in the first run, the latecomer's data was in memory,
+so that it did not share the others' disk. The lab had 14 cores of a busy machine, and precedence on them. The old programs were not run beside it.
+
+| Seed | The others' p99 before, s | Meanwhile | It voted after | It had everything after |
+| --- | --- | --- | --- | --- |
+| 601 | 0.73 | 0.74 | 15.4 | 112 |
+| 602 | 0.73 | 0.73 | 14.0 | 140 |
+| 603 | 0.73 | 0.74 | 13.9 | 139 |
