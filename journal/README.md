@@ -264,6 +264,8 @@ One file for each bug that was found in version 0.1.0 or since: how it showed, i
 | [120](bug-120-a-paused-leader-buried-in-copies.md) | With ledgers 3 s apart, a leader that paused was buried in relayed copies |
 | [121](bug-121-a-refund-was-not-found.md) | Restored books said that a remittance had never been received |
 | [122](bug-122-a-proposal-outlasts-its-round.md) | With ledgers 3 s apart, a leader on a thin link cannot send its proposal within its round |
+| [123](bug-123-a-slow-bare-quorum.md) | A bare quorum with a silent cut made too little progress after an override |
+| [124](bug-124-a-message-that-does-not-decode.md) | A drawn run stopped at a message that does not decode |
 
 ## Superseded
 
