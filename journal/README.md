@@ -266,6 +266,7 @@ One file for each bug that was found in version 0.1.0 or since: how it showed, i
 | [122](bug-122-a-proposal-outlasts-its-round.md) | With ledgers 3 s apart, a leader on a thin link cannot send its proposal within its round |
 | [123](bug-123-a-slow-bare-quorum.md) | A bare quorum with a silent cut made too little progress after an override |
 | [124](bug-124-a-message-that-does-not-decode.md) | A drawn run stopped at a message that does not decode |
+| [125](bug-125-a-move-after-an-import.md) | Books that moved just after an import raised a false alarm |
 
 ## Superseded
 

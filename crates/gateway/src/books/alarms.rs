@@ -12,6 +12,7 @@ use std::sync::atomic::Ordering;
 
 use trellis_ledger::{Domain, Hash};
 
+pub(super) use super::rows::MOVED;
 pub use super::rows::raise;
 use super::rows::{AlarmRow, Progress, WITHHELD, cast_doubt, suspect_restore};
 use super::{Books, doubts, grants, lock_for_posting, withheld, witness};
@@ -23,7 +24,6 @@ use crate::model::Day;
 /// Well above the few seconds for which a network with nothing to do closes no ledger.
 const MAX_LAG_MS: u64 = 30_000;
 const ALARMS: Domain = Domain::new("trellis/gateway-alarms");
-pub(super) const MOVED: &str = "The books have moved to PostgreSQL. Set `database` to its URL, and resume here only if the move failed.";
 const STANDING: &str = "SELECT progress.*, EXISTS (SELECT 1 FROM alarms) AS has_alarm,
     EXISTS (SELECT 1 FROM forgotten) AS has_forgotten,
     COALESCE((SELECT decisions FROM watch), 0) AS decisions,

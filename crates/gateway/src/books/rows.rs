@@ -375,6 +375,8 @@ impl EntryRow {
     }
 }
 
+pub(super) const MOVED: &str = "The books have moved to PostgreSQL. Set `database` to its URL, and resume here only if the move failed.";
+
 /// The `due_ms` of an event that waits until the books are in doubt no more: see `posting::parts`.
 pub const WITHHELD: u64 = i64::MAX as u64;
 

@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering;
 use super::Books;
 use super::coins::{CLEARED, STAGE};
 use super::mark::{Mark, Witness, boot_id, this_boot};
-use super::rows::{OutputRow, cast_doubt, suspect_restore};
+use super::rows::{MOVED, OutputRow, cast_doubt, suspect_restore};
 use crate::SetupError;
 use crate::clock::{now_ms, timestamp};
 use crate::database::{Cell, Result, Session};
@@ -165,8 +165,10 @@ impl Books {
         };
         let (seen, mut row) = (self.decisions_seen(), self.watch_row().await?);
         if row.unwitnessed > 0 && !self.is_unsure() {
-            let sql = "UPDATE watch SET unwitnessed = 0 WHERE decisions - unwitnessed >= $1";
-            let params = vec![seen.by_witness.into()];
+            // In a file that the books have left, this would put the witness ahead of their copy.
+            let sql = "UPDATE watch SET unwitnessed = 0 WHERE decisions - unwitnessed >= $1
+                AND NOT EXISTS (SELECT 1 FROM alarms WHERE what = $2)";
+            let params = vec![seen.by_witness.into(), MOVED.into()];
             self.database.write().await?.execute(sql, params).await?;
             row = self.watch_row().await?;
         }

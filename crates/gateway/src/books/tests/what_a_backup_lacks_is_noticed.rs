@@ -526,3 +526,21 @@ async fn answers_wait_for_the_beacon_under_the_alarm_about_an_older_file() {
     fixture.books.declare_restore().await.unwrap();
     assert!(!fixture.books.needs_marks().await.unwrap());
 }
+
+#[tokio::test]
+async fn books_that_move_just_after_an_import_raise_no_false_alarm() {
+    let fixture = Fixture::new().await;
+    let (books, witness) = (&fixture.books, PathBuf::from(fixture.path("witness")));
+    books.take_witness(&witness).await.unwrap();
+    let command = fixture.open("books", 0).await;
+    command.count_decision().await.unwrap();
+    let mut session = books.database.write().await.unwrap();
+    (alarms::raise(&mut session, vec![alarms::MOVED.into()]).await).unwrap();
+    drop(session);
+    books.tend_witness().await.unwrap();
+    // The books as they were copied, before that look.
+    fixture.execute("UPDATE watch SET unwitnessed = 1").await;
+    fixture.execute("DELETE FROM alarms").await;
+    books.tend_witness().await.unwrap();
+    assert!(!books.has_alarm().await.unwrap());
+}
