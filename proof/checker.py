@@ -54,7 +54,7 @@ def unproved(model):
     keeps = _keeping_all_but(None)
     state = SimpleNamespace(**{name: Function(name, *sorts, value.sort()) for name, (sorts, value) in model.STATE.items()})
     invariant = model.invariant(state)
-    obligations = [("the start", [], part) for part in model.invariant(_start(model))]
+    obligations: list[tuple] = [("the start", [], part) for part in model.invariant(_start(model))]
     obligations += [(name, invariant, promise) for name, promise in model.promises(state).items()]
     for name, (guard, changes) in model.steps(state, Const, keeps).items():
         obligations += [(name, [*invariant, guard], part) for part in model.invariant(_after(state, changes))]
@@ -68,7 +68,7 @@ def breaks_a_promise(model, rule):
     This also shows that the assumptions do not contradict each other, and that those steps can be taken."""
     keeps, state, guards = _keeping_all_but(rule), _start(model), []
     for number, name in enumerate(model.CONTROLS[rule].split(", ")):
-        guard, changes = model.steps(state, lambda it, sort: Const(f"{it} in step {number}", sort), keeps)[name]
+        guard, changes = model.steps(state, lambda it, sort, step=number: Const(f"{it} in step {step}", sort), keeps)[name]
         guards.append(guard)
         state = _after(state, changes)
     broken = Not(And(*model.promises(state).values()))

@@ -3,10 +3,9 @@
 So the other proofs may treat it as if it had kept its journal. This is crates/replica/src/recovery/handshake.rs, with
 `VoteJournal::height`. Any number of nodes may lose their journals, any number of times, and the map may change meanwhile.
 """
-from z3 import And, Const, ForAll, Function, If, Implies, Int, IntSort, Ints, Not, Or
-
 from checker import changed, grown
-from quorums import M, N, NO, Node, Nodes, P, Q, YES, ZERO, all_honest_in, honest, member, share_an_honest_node
+from quorums import NO, YES, ZERO, M, N, Node, Nodes, P, Q, all_honest_in, honest, member, share_an_honest_node
+from z3 import And, Const, ForAll, Function, If, Implies, Int, Ints, IntSort, Not, Or
 
 WINDOW = Int("window")
 S, T = Ints("S T")

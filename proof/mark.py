@@ -3,10 +3,9 @@
 This is crates/store/src/journal. It supplies what fence.py assumes: that a node knows when it has lost its journal.
 A journal is known by the last write that it holds. Writes get rising numbers, and each names the one before it.
 """
-from z3 import And, ForAll, If, Implies, Int, IntSort, Not, Or
-
 from checker import grown
 from quorums import NO, YES, ZERO
+from z3 import And, ForAll, If, Implies, Int, IntSort, Not, Or
 
 V, W = Int("V"), Int("W")
 LOST = -1

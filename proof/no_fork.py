@@ -3,10 +3,9 @@
 This is rules 3 and 4 of crates/scp/src/slot/rules.rs. A node here accepts whatever it likes, so nothing rests on rounds,
 certificates or the safety margin.
 """
-from z3 import And, BoolSort, Consts, Exists, ForAll, Function, If, Implies, Not, Or
-
 from checker import grown
-from quorums import M, N, NO, Node, Nodes, Q, V, Value, W, all_honest_in, honest, member
+from quorums import NO, M, N, Node, Nodes, Q, V, Value, W, all_honest_in, honest, member
+from z3 import And, BoolSort, Consts, Exists, ForAll, Function, If, Implies, Not, Or
 
 is_slice_of = Function("is_slice_of", Nodes, Node, BoolSort())
 STATE = {

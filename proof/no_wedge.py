@@ -3,10 +3,9 @@
 This is rules 1, 2, 3 and 5 of crates/scp/src/slot/rules.rs. Every `Nodes` here is a quorum of the map, or the survivors
 of a restart. A node may take any step at any time, so leaders, timers and clocks cannot matter.
 """
-from z3 import And, BoolSort, Const, Consts, DeclareSort, Exists, ForAll, Function, Implies, Not, Or
-
 from checker import grown
-from quorums import M, N, NO, Node, Nodes, P, Q, V, Value, W, all_honest_in, honest, member, share_an_honest_node
+from quorums import NO, M, N, Node, Nodes, P, Q, V, Value, W, all_honest_in, honest, member, share_an_honest_node
+from z3 import And, BoolSort, Const, Consts, DeclareSort, Exists, ForAll, Function, Implies, Not, Or
 
 # Rounds are only ever compared. NONE is the 0 that a node without a lock reports.
 Round = DeclareSort("Round")

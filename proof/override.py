@@ -3,11 +3,10 @@
 This is crates/replica/src/recovery/overriding.rs. Outside of that, fence.py holds. The operator may leave a setting in
 place for ever, and a backup may put back any earlier state of the journal, which mark.py shows to count as a new loss.
 """
+from quorums import NO, YES, ZERO
 from z3 import And, BoolSort, Implies, IntSort, Not, Or
 
-from quorums import NO, YES, ZERO
-
-STATE = {
+STATE: dict[str, tuple] = {
     # The slot in node.toml, or 0 for none.
     "setting": ([], ZERO),
     # The journal: whether a loss keeps the node silent, and whether it has noted the setting that is stale for that loss.

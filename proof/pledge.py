@@ -4,10 +4,9 @@ This is crates/replica/src/consensus/pledges.rs, for one slot. A pledge is an ac
 no_fork.py covers it for any number of liars. What is new is that the fence is not reckoned from pledges. So here a node may
 forget a pledge at any time and go on as if it had made none, while its peers still count it.
 """
-from z3 import And, Consts, Exists, ForAll, Implies, Or
-
 from checker import grown
-from quorums import N, NO, Node, Nodes, P, Q, V, Value, W, all_honest_in, honest, share_an_honest_node
+from quorums import NO, N, Node, Nodes, P, Q, V, Value, W, all_honest_in, honest, share_an_honest_node
+from z3 import And, Consts, Exists, ForAll, Implies, Or
 
 STATE = {
     # By a statement. fence.py shows that a node signs no second one.

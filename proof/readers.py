@@ -5,10 +5,9 @@ Other values name the header one window before, and the same argument holds with
 Here `honest` means that nobody else has the node's key, then or later. So this asks much less than agreement does: only that each
 quorum has one such node, and not that any two share one. no_wedge.py shows that, while they do, only one value is committed.
 """
-from z3 import And, BoolSort, Const, DeclareSort, Exists, ForAll, Function, Implies
-
 from checker import grown
-from quorums import N, NO, Node, Nodes, Q, V, Value, all_honest_in, honest, share_an_honest_node
+from quorums import NO, N, Node, Nodes, Q, V, Value, all_honest_in, honest, share_an_honest_node
+from z3 import And, BoolSort, Const, DeclareSort, Exists, ForAll, Function, Implies
 
 Header = DeclareSort("Header")
 H = Const("H", Header)

@@ -3,10 +3,9 @@
 A node that has installed a restart takes its survivors as a quorum, in the slots that were already open. The two checks
 are those of `trellis recover`. They also give no_wedge.py its assumption, with the survivors among the quorums.
 """
-from z3 import And, BoolSort, Consts, Exists, ForAll, Function, Implies, Int, IntSort, Not, Or
-
 from checker import grown
-from quorums import N, NO, Node, Nodes, P, Q, V, Value, W, all_honest_in, honest, share_an_honest_node
+from quorums import NO, N, Node, Nodes, P, Q, V, Value, W, all_honest_in, honest, share_an_honest_node
+from z3 import And, BoolSort, Consts, Exists, ForAll, Function, Implies, Int, IntSort, Not, Or
 
 # Every `Nodes` is either a quorum of the old map or the survivors of a restart.
 is_old = Function("is_old", Nodes, BoolSort())

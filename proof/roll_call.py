@@ -3,11 +3,10 @@
 A node counts the survivors' votes as a certificate only once they have all said that they have the plan. Any node may take the
 file out again, or forget what it has heard. This is for progress alone: restart.py holds whatever a node has heard.
 """
-from z3 import And, Const, ForAll, Implies, Not, Or
-
 from checker import grown
-from quorums import M, N, NO, Node, Nodes, Q, all_honest_in, honest, member
+from quorums import NO, M, N, Node, Nodes, Q, all_honest_in, honest, member
 from restart import is_old
+from z3 import And, Const, ForAll, Implies, Not, Or
 
 STATE = {
     # Each `Nodes` that is no old quorum stands for the plan with those survivors.

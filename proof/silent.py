@@ -3,10 +3,9 @@
 Behind its fence a node signs nothing. If it needs a node that needs it, neither could close a ledger. So it closes without
 signing, and its seal then counts as its acceptance. That seal may be for another value than the one that it has forgotten.
 """
-from z3 import And, Consts, Exists, ForAll, Implies, Not, Or
-
 from checker import grown
-from quorums import N, NO, Node, Nodes, P, Q, V, Value, W, all_honest_in, honest, member, share_an_honest_node
+from quorums import NO, N, Node, Nodes, P, Q, V, Value, W, all_honest_in, honest, member, share_an_honest_node
+from z3 import And, Consts, Exists, ForAll, Implies, Not, Or
 
 STATE = {
     # Whether or not the node remembers it. fence.py shows that it signs no second one.

@@ -6,10 +6,9 @@ takes the seals of its own firm's validators in place of that firm's set. Each s
 The model gives the stand-ins no credit: any keys at all may be a partner's successors or the reader's own firm, and they
 may lie. So it says nothing of what the quorum set protects once more firms lie than the margin.
 """
-from z3 import And, Const, Exists, ForAll, Implies, Not, Or
-
 from checker import grown
-from quorums import N, NO, Node, Nodes, P, Q, V, Value, W, all_honest_in, honest, share_an_honest_node
+from quorums import NO, N, Node, Nodes, P, Q, V, Value, W, all_honest_in, honest, share_an_honest_node
+from z3 import And, Const, Exists, ForAll, Implies, Not, Or
 
 STATE = {
     "sealed": ([Node, Value], NO),

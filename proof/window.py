@@ -3,10 +3,9 @@
 A node uses the map that is in force after its tip, for every slot that it has open. This is `State::last_open_slot`, and
 the choice of the ledger that enacts an edit. Nodes apply the same ledgers, so one chain stands for them all.
 """
-from z3 import And, BoolSort, ForAll, If, Implies, Int, IntSort, Ints, Or
-
 from checker import changed
 from quorums import YES, ZERO
+from z3 import And, BoolSort, ForAll, If, Implies, Int, Ints, IntSort, Or
 
 WINDOW = Int("window")
 S, T = Ints("S T")

@@ -87,7 +87,7 @@ def voting(out):
 
 def keep_first_payment(out):
     """The whole record would be larger than the archive. This passes it through a pipe, and keeps the first confirmation."""
-    first = {}
+    first: dict = {}
 
     def read():
         with (out / "exchanges.jsonl").open() as lines:
@@ -127,11 +127,13 @@ def level(out):
         for path, contents in journals.items():
             path.write_bytes(contents)
     began = time.monotonic()
-    if any([restore.wait() for restore in [trellis("archive", "restore", home(out, node) / "node.toml") for node in NODES]]):
+    restores = [trellis("archive", "restore", home(out, node) / "node.toml") for node in NODES]
+    exit_codes = [restore.wait() for restore in restores]
+    if any(exit_codes):
         raise SystemExit("a restore failed")
     with voting(out):
         figures.append(f"  from the archive, all validators vote again after {time.monotonic() - began:.1f} s")
-    network = re.search(r'^network = "(\w+)"', (home(out, WATCHER) / "node.toml").read_text(), re.MULTILINE)[1]
+    network = re.findall(r'^network = "(\w+)"', (home(out, WATCHER) / "node.toml").read_text(), re.MULTILINE)[0]
     clear(out)
     receipt = ["archive", "receipt", archive, first["id"], "--ledger", first["ledger"], "--firm", "north", "--out", out / "receipt.json"]
     for what, command in [("the audit", ["audit", archive]), ("the first payment's receipt", receipt)]:
@@ -143,7 +145,7 @@ def snapshots(out):
     # Ten times as often as by default, so that a short run has several. The nodes get two cores each.
     cores = ["--cores", 10] if len(os.sched_getaffinity(0)) > 12 else []
     report = run_lab(out, RATE, arguments.snapshot_s, "--age-days", 365, "--snapshot-every", 800, *cores)
-    spans = []
+    spans: list[tuple[float, float]] = []
     for node in VALIDATORS:
         lines = (out / "logs" / f"{node}.log").read_text().splitlines()
         begun, ended = (
@@ -151,7 +153,7 @@ def snapshots(out):
             for words in ("making a snapshot", "made a snapshot")
         )
         spans += zip(begun, ended)
-    waits = {True: [], False: []}
+    waits: dict[bool, list[float]] = {True: [], False: []}
     for errand in map(json.loads, (out / "errands.jsonl").open()):
         since, until = errand["timed_from"], errand["ended"]
         if errand["ledger"]:
@@ -169,7 +171,7 @@ def age(out):
         with voting(out / name) as processes:
             took_s = time.monotonic() - began
             status = Path(f"/proc/{processes[VALIDATORS[0]].pid}/status").read_text()
-        memory_mb = int(re.search(r"RssAnon:\s*(\d+)", status)[1]) * 1024 / 1e6
+        memory_mb = int(re.findall(r"RssAnon:\s*(\d+)", status)[0]) * 1024 / 1e6
         figures.append(f"  {loaded['disk_mb']} MB of disk; {loaded['anonymous_mb']} MB of memory under load, and {memory_mb:.0f} after a start, which took {took_s:.2f} s")
         clear(out / name)
 
@@ -181,7 +183,8 @@ parser.add_argument("--only", default="level,snapshots,age")
 parser.add_argument("--rate", type=int, default=RATE, help="payments a second in `level`")
 parser.add_argument("--snapshot-s", type=int, default=120, help="how long `snapshots` runs")
 parser.add_argument("--base-port", type=int, default=7400)
-arguments, figures = parser.parse_args(), []
+arguments = parser.parse_args()
+figures: list[str] = []
 try:
     for part in arguments.only.split(","):
         folder = arguments.out.resolve() / part

@@ -34,7 +34,7 @@ def node_of(lab, name):
 
 
 def anonymous_mb(process):
-    return int(re.search(r"RssAnon:\s+(\d+)", (process / "status").read_text())[1]) * 1024 / 1e6
+    return int(re.findall(r"RssAnon:\s+(\d+)", (process / "status").read_text())[0]) * 1024 / 1e6
 
 
 def hold_the_feed(watcher):
@@ -48,8 +48,8 @@ def hold_the_feed(watcher):
     return feed
 
 
-program, out, port, *flags = sys.argv[1:]
-out = Path(out).resolve()
+program, folder, port, *flags = sys.argv[1:]
+out = Path(folder).resolve()
 archive, trace = out / "archive", out / "opened.txt"
 archive.mkdir(parents=True)
 command = [program, "run", "--network", "networks/quick.toml", "--workload", "workloads/steady.toml", "--ledger-ms", 0]

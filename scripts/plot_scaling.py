@@ -6,6 +6,7 @@ Needs matplotlib. Reports of one rate make one line.
 import json
 import sys
 from collections import defaultdict
+from pathlib import Path
 from statistics import median
 
 import matplotlib.pyplot as plt
@@ -30,7 +31,7 @@ def figures(report):
 
 def main(image, paths):
     lines = defaultdict(list)
-    for report in sorted((json.load(open(path)) for path in paths), key=lambda report: report["validators"]):
+    for report in sorted((json.loads(Path(path).read_text()) for path in paths), key=lambda report: report["validators"]):
         row, rate = figures(report)
         lines[rate].append((report, row))
     print("| payments a second | validators | " + " | ".join(row) + " | p99, s | passed |")

@@ -5,6 +5,7 @@ Needs matplotlib. The runs come from simulate_scaling.sh.
 
 import json
 import sys
+from pathlib import Path
 
 import matplotlib.pyplot as plt
 
@@ -44,7 +45,7 @@ def print_table(runs):
 
 
 def main(image, paths):
-    runs = sorted((json.load(open(path)) for path in paths), key=lambda run: run["validators"])
+    runs = sorted((json.loads(Path(path).read_text()) for path in paths), key=lambda run: run["validators"])
     print_table(runs)
     sizes = [run["validators"] for run in runs]
     figure, axes = plt.subplots(1, len(PANELS), figsize=(12, 4), layout="constrained")

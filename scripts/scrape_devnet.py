@@ -29,7 +29,8 @@ def running(*command, **options):
 
 def free_address():
     with socket.create_server(("127.0.0.1", 0)) as server:
-        return "%s:%d" % server.getsockname()
+        host, port = server.getsockname()
+        return f"{host}:{port}"
 
 
 def queries():
@@ -46,7 +47,7 @@ def has_data(prometheus, query):
             return bool(json.load(reply)["data"]["result"])
     except HTTPError as error:
         if error.code == 400:
-            sys.exit(f"Prometheus refuses {query}: {error.read()}")
+            sys.exit(f"Prometheus refuses {query}: {error.read().decode()}")
     except OSError:
         pass
     return False

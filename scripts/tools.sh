@@ -22,7 +22,7 @@ once() {
     flock 9
     if [[ -s $mark ]]; then exit; fi
     "$@" 9>&-
-    echo done >"$mark"
+    echo "done" >"$mark"
   ) 9>>"$mark"
 }
 

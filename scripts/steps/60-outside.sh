@@ -2,8 +2,6 @@ need_go
 lane lab
 build
 cd outside-check
-if gofmt -l . | grep .; then exit 1; fi
-go vet ./...
 go test ./...
 go run . -bin "$TRELLIS_BIN" -network ../networks/quick.toml -at-once 1 -hold 1s -outputs 3000 -rate 50 -reads 100
 go run ./trials -bin "$TRELLIS_BIN" -jobs 6

@@ -4,17 +4,16 @@ import base64
 import struct
 import sys
 
-from blake3 import blake3
-from nacl.signing import SigningKey
-
 import gateway_client
 import node_client
-from gateway_client.api.customers import get_statement
+from blake3 import blake3
 from gateway_client.api.compliance import check_audit, list_reviews, put_controls
+from gateway_client.api.customers import get_statement
 from gateway_client.api.payments import create_payment, list_payments
 from gateway_client.api.remittances import create_quote, create_remittance
 from gateway_client.api.webhooks import replay_webhooks
 from gateway_client.models import ApiError, Controls, ErrorCode, PaymentRequest, PaymentStatus, Person, QuoteRequest, RemittanceRequest, ReplayRequest
+from nacl.signing import SigningKey
 from node_client.api.addresses import output, outputs
 from node_client.api.ledgers import latest_ledger
 from node_client.api.payments import submit

@@ -104,7 +104,10 @@ async function strangersAsk(url, path, settings, goesOn) {
     const session = connectHttp2(url, { settings }).on("error", () => {}).on("close", () => goesOn() && connect());
     for (const _ of range(60)) ask(session);
   };
-  for (const _ of range(400)) connect(), await sleep(5);
+  for (const _ of range(400)) {
+    connect();
+    await sleep(5);
+  }
   while (goesOn()) await sleep(100);
   return { replies };
 }

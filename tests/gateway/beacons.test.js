@@ -102,7 +102,8 @@ describe("a beacon", { concurrency: true }, () => {
   test("does so although one of three nodes is as far behind as they are", () => decidesNoKeyWhileBehind("lagging", [true, false, false]));
 
   test("whose money falls below a new least amount stops no answer, and speaks for no books", async () => {
-    const [running, absent] = await Promise.all([open("running", { KES: "0.01" }, { database: await startPostgres(site, "running-postgres") }), open("absent", { KES: "0.01" })]);
+    const database = await startPostgres(site, "running-postgres");
+    const [running, absent] = await Promise.all([open("running", { KES: "0.01" }, { database }), open("absent", { KES: "0.01" })]);
     await absent.gateways[0].kill();
     for (const name of await readdir(absent.memory)) await rm(join(absent.memory, name));
     // An issue spends an output of the mint, which must have the least amount too.

@@ -46,7 +46,10 @@ export class LyingNode {
     if (route === "stream") {
       for await (const chunk of real.body) {
         for (const line of Buffer.from(chunk).toString().split(/(?<=\n)/)) {
-          if (this.lie.gapMs) this.lies++, await sleep(this.lie.gapMs, undefined, { signal: abort.signal });
+          if (this.lie.gapMs) {
+            this.lies++;
+            await sleep(this.lie.gapMs, undefined, { signal: abort.signal });
+          }
           this.streamed++;
           reply.write(line);
         }
