@@ -129,6 +129,12 @@ impl Handle {
         self.shown.fetch_max(sequence, Ordering::Relaxed);
     }
 
+    /// No reply so far has reflected a later ledger.
+    pub fn latest_shown(&self) -> u64 {
+        let tip = self.view.borrow().tip.sequence;
+        tip.max(self.shown.load(Ordering::Relaxed))
+    }
+
     /// Reads the disk, so it blocks.
     pub fn history(&self) -> &Arc<dyn History> {
         &self.history

@@ -1,6 +1,8 @@
+use std::path::Path;
+use std::process::Command;
 use std::time::Duration;
 
-use trellis_client::api::{Answer, Delay, ErrorCode, PaymentStatus};
+use trellis_client::api::{Answer, Delay, ErrorCode, PaymentStatus, TIP_HEADER};
 use trellis_client::{Client, ClientError};
 use trellis_ledger::Hash;
 
@@ -33,7 +35,7 @@ fn paths(id: &Hash) -> Vec<String> {
 
 /// Reads every route once, and says whether all answered.
 async fn read_all(client: &Client, id: &Hash, highest: &mut u64) -> bool {
-    let mut all = true;
+    let (client, mut all) = (client.forgetful(), true);
     for path in paths(id) {
         match client.get::<serde_json::Value>(&path).await {
             Ok(reply) => {
@@ -220,4 +222,88 @@ async fn an_answer_that_names_the_ledger_of_a_payment_says_that_it_is_confirmed(
             .await
             .unwrap();
     }
+}
+
+fn copy_folder(from: &Path, to: &Path) {
+    let copied = Command::new("cp").arg("-a").args([from, to]).status();
+    assert!(copied.unwrap().success());
+}
+
+/// Every machine goes back to before a payment, so no node can know better. Only the client can.
+#[tokio::test]
+async fn nor_for_a_client_whose_node_was_put_back_whole() {
+    let mut network = Network::running().await;
+    let home = network.configs[VALIDATOR].data.parent().unwrap().to_owned();
+    let images = tempfile::tempdir().unwrap();
+    let image = images.path().join("image");
+    (0..3).for_each(|node| network.kill(node));
+    copy_folder(&home, &image);
+    (0..3).for_each(|node| network.start(node));
+
+    let (client, payment) = (
+        network.client(VALIDATOR),
+        network.pay(0, 100, network.expiry_ms().await, ""),
+    );
+    let id = payment.view().id(&network.id);
+    network.settle(VALIDATOR, &payment).await;
+    let far = eventually(async || client.latest_ledger().await.ok())
+        .await
+        .as_of
+        + 30;
+    let seen = eventually(async || client.ledger_info(far).await.ok())
+        .await
+        .as_of;
+
+    (0..3).for_each(|node| network.kill(node));
+    std::fs::remove_dir_all(&home).unwrap();
+    copy_folder(&image, &home);
+    (0..3).for_each(|node| network.start(node));
+    let as_of = eventually(async || client.status(&id, Duration::ZERO).await.ok()?.as_of).await;
+    assert!(as_of >= seen, "it went back from {seen} to {as_of}");
+}
+
+#[tokio::test]
+async fn no_route_answers_from_before_the_ledger_that_a_client_names() {
+    let network = Network::running().await;
+    let payment = network.pay(0, 100, network.expiry_ms().await, "");
+    let id = payment.view().id(&network.id);
+    network.settle(WATCHER, &payment).await;
+    let client = network.client(WATCHER);
+    let ahead = client.not_before(u64::MAX);
+    let others = ["ledgers/1/raw", "ledgers/stream", "rulebook", "trust/map"]
+        .map(|route| format!("/v1/{route}"));
+    let mut reads = tokio::task::JoinSet::new();
+    for path in paths(&id).into_iter().chain(others) {
+        let ahead = ahead.clone();
+        reads.spawn(async move { ahead.get::<serde_json::Value>(&path).await.unwrap_err() });
+    }
+    let mut refusals = reads.join_all().await;
+    refusals.push(ahead.submit(&payment, Duration::ZERO).await.unwrap_err());
+    refusals.push(ahead.status(&id, Duration::ZERO).await.unwrap_err());
+    for refusal in refusals {
+        assert_eq!(refusal.code(), Some(ErrorCode::TryLater), "{refusal}");
+        assert!(refusal.may_retry());
+    }
+    assert_eq!(ahead.node_status().await.unwrap().tip, None);
+    assert_eq!(ahead.genesis().await.unwrap(), network.genesis);
+    assert!(client.latest_ledger().await.is_ok());
+
+    let reply = network.raw(
+        WATCHER,
+        "GET /v1/network",
+        "trellis-min-ledger: soon\r\n\r\n",
+    );
+    assert!(reply.starts_with("HTTP/1.1 400"), "{reply}");
+}
+
+#[tokio::test]
+async fn a_node_that_names_a_huge_ledger_keeps_a_client_from_no_other_node() {
+    let network = Network::running().await;
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let liar = Client::new(&listener.local_addr().unwrap().to_string()).unwrap();
+    let lie = async || ([(TIP_HEADER, u64::MAX)], "{}");
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(lie)).into_future());
+    liar.get::<serde_json::Value>("/v1/network").await.unwrap();
+    assert_eq!(liar.last_ledger(), u64::MAX);
+    network.client(VALIDATOR).latest_ledger().await.unwrap();
 }

@@ -44,3 +44,7 @@ pub const MAX_WAIT_MS: u64 = 60_000;
 pub const MAX_PAGE: u32 = 1_000;
 /// The header by which replies that are not JSON name the ledger that they reflect.
 pub const AS_OF_HEADER: &str = "trellis-as-of";
+/// The header by which a request names the earliest ledger that its reply may reflect.
+pub const MIN_LEDGER_HEADER: &str = "trellis-min-ledger";
+/// The header by which a reply names the node's newest ledger, for the next request's [`MIN_LEDGER_HEADER`].
+pub const TIP_HEADER: &str = "trellis-tip";

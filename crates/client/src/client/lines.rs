@@ -97,6 +97,12 @@ impl Answers {
                 .client
                 .garbled("a line answers nothing that was asked"));
         };
+        if let Ok(Answer {
+            as_of: Some(as_of), ..
+        }) = word
+        {
+            self.lines.client.note_ledger(as_of);
+        }
         *answered = true;
         self.left -= 1;
         Ok(Some((index as usize, word)))
@@ -109,6 +115,9 @@ pub struct LedgerStream(pub(super) Lines);
 impl LedgerStream {
     /// Waits for the next ledger. After an error, open a new stream from the next sequence that you need.
     pub async fn next(&mut self) -> Result<LedgerInfo, ClientError> {
-        self.0.next(|client| client.deadline(LONGEST_SILENCE)).await
+        let deadline = |client: &Client| client.deadline(LONGEST_SILENCE);
+        let ledger: LedgerInfo = self.0.next(deadline).await?;
+        self.0.client.note_ledger(ledger.as_of);
+        Ok(ledger)
     }
 }

@@ -2,12 +2,13 @@
 
 use std::error::Error;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::body::Incoming;
-use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
+use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderName, HeaderValue};
 use hyper::http::uri::{Authority, Scheme};
 use hyper::{Method, Request, Response, Uri};
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
@@ -20,7 +21,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::{Instant, timeout_at};
 use trellis_ledger::trust::FollowError;
 
-use crate::api::{ApiError, ErrorCode};
+use crate::api::{ApiError, ErrorCode, MIN_LEDGER_HEADER, TIP_HEADER};
 
 /// The largest ledger that a charter can allow, with room for its header and manifest.
 pub const MAX_REPLY_BYTES: usize = 64 << 20;
@@ -110,8 +111,16 @@ impl Default for ClientOptions {
 }
 
 /// Cheap to clone; clones share one connection, which is made at the first request and again whenever it breaks.
+///
+/// Each request names the last ledger that this node has shown, so a node that is put back from a snapshot says "try later"
+/// until it is that far again. That ledger is only the node's word, so it is held against no other node.
 #[derive(Clone)]
-pub struct Client(Arc<Shared>);
+pub struct Client {
+    shared: Arc<Shared>,
+    /// The ledger that the caller named with [`Client::not_before`].
+    floor: u64,
+    remembers: bool,
+}
 
 struct Shared {
     url: String,
@@ -120,6 +129,7 @@ struct Shared {
     authorization: Option<HeaderValue>,
     timeout: Duration,
     http: legacy::Client<HttpsConnector<HttpConnector>, Full<Bytes>>,
+    last_ledger: AtomicU64,
 }
 
 impl Client {
@@ -159,19 +169,62 @@ impl Client {
                 options.timeout,
             )?);
         let url = format!("{scheme}://{authority}");
-        Ok(Client(Arc::new(Shared {
+        let shared = Arc::new(Shared {
             url,
             scheme,
             authority,
             authorization,
             timeout: options.timeout,
             http,
-        })))
+            last_ledger: AtomicU64::new(0),
+        });
+        Ok(Client {
+            shared,
+            floor: 0,
+            remembers: true,
+        })
+    }
+
+    /// The newest ledger that this node has shown to this client or a clone, on the node's word. It is 0 at first.
+    pub fn last_ledger(&self) -> u64 {
+        self.shared.last_ledger.load(Ordering::Relaxed)
+    }
+
+    /// A clone that also takes no answer from before `ledger`.
+    ///
+    /// Name only a ledger that you know to exist, such as one whose seals you have checked. If you passed on another node's
+    /// word, one liar could keep you from every honest node.
+    pub fn not_before(&self, ledger: u64) -> Client {
+        Client {
+            floor: self.floor.max(ledger),
+            ..self.clone()
+        }
+    }
+
+    /// A clone that does not name the ledgers that it has seen. It is for checking what a node does by itself.
+    pub fn forgetful(&self) -> Client {
+        Client {
+            remembers: false,
+            ..self.clone()
+        }
+    }
+
+    pub(super) fn note_ledger(&self, ledger: u64) {
+        self.shared.last_ledger.fetch_max(ledger, Ordering::Relaxed);
+    }
+
+    fn min_ledger(&self) -> Option<u64> {
+        let seen = if self.remembers {
+            self.last_ledger()
+        } else {
+            0
+        };
+        Some(seen.max(self.floor)).filter(|ledger| *ledger > 0)
     }
 
     /// The node's URL, with its scheme.
     pub fn url(&self) -> &str {
-        &self.0.url
+        &self.shared.url
     }
 
     /// Reads any route that answers in JSON. `path` includes the query.
@@ -235,7 +288,7 @@ impl Client {
     }
 
     pub(super) fn deadline(&self, wait: Duration) -> Instant {
-        Instant::now() + self.0.timeout + wait
+        Instant::now() + self.shared.timeout + wait
     }
 
     /// A POST if there is a body, which comes with its media type. Gives the body of a successful reply.
@@ -251,7 +304,7 @@ impl Client {
             authorization,
             http,
             ..
-        } = &*self.0;
+        } = &*self.shared;
         let uri = Uri::builder()
             .scheme(scheme.clone())
             .authority(authority.clone())
@@ -263,6 +316,10 @@ impl Client {
         request
             .headers_mut()
             .extend(authorization.clone().map(|value| (AUTHORIZATION, value)));
+        request.headers_mut().extend(
+            self.min_ledger()
+                .map(|ledger| (HeaderName::from_static(MIN_LEDGER_HEADER), ledger.into())),
+        );
         if let Some((media_type, bytes)) = body {
             *request.method_mut() = Method::POST;
             request
@@ -271,6 +328,10 @@ impl Client {
             *request.body_mut() = Full::new(bytes);
         }
         let reply: Response<Incoming> = self.in_time(deadline, http.request(request)).await?;
+        let tip = reply.headers().get(TIP_HEADER);
+        if let Some(tip) = tip.and_then(|tip| tip.to_str().ok()?.parse().ok()) {
+            self.note_ledger(tip);
+        }
         if reply.status().is_success() {
             return Ok(reply.into_body());
         }

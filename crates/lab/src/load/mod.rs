@@ -157,7 +157,10 @@ impl Load {
             self.schedule.clone(),
             clock,
         ));
-        let apis = self.urls.iter().map(|url| Client::new(url));
+        let apis = self
+            .urls
+            .iter()
+            .map(|url| Client::new(url).map(|it| it.forgetful()));
         let apis = apis.collect::<Result<Vec<_>, _>>()?;
         let hedgers = || Hedgers::new(&apis, &entrances, self.seed);
         let hedgers = self.habits.hedges.then(hedgers).transpose()?;

@@ -133,7 +133,7 @@ pub async fn carry(
         .collect();
     let readers = tips
         .into_iter()
-        .map(|(node, tip)| Ok((node, (Client::new(&setting.url(node))?, tip))));
+        .map(|(node, tip)| Ok((node, (Client::new(&setting.url(node))?.forgetful(), tip))));
     match check::gather(
         genesis,
         crate::aged::first_state(setting, genesis).tip().clone(),

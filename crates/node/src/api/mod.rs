@@ -1,7 +1,7 @@
 //! The HTTP API, and the console that is built on it.
 //!
 //! ```text
-//!  trellis_net ─► access ─► routes ─► context ─► the replica's handle, the disk, the indexes
+//!  trellis_net ─► access ─► min_ledger ─► routes ─► context ─► the replica's handle, the disk, the indexes
 //! ```
 //!
 //! A submitted payment goes this way:
@@ -28,6 +28,7 @@ mod failure;
 mod from_replica;
 mod indexes;
 mod media;
+mod min_ledger;
 mod payment_request;
 mod pending;
 mod reply;

@@ -16,6 +16,7 @@ use std::sync::{Arc, LazyLock};
 
 use axum::Router;
 use axum::http::header::CONTENT_TYPE;
+use axum::middleware::from_fn_with_state;
 use axum::routing::get;
 use trellis_client::api::{ApiError, ErrorCode, MAX_PAGE};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
@@ -26,6 +27,7 @@ use utoipa_axum::routes;
 use super::context::Api;
 use super::failure::Failure;
 use super::media::JSON;
+use super::min_ledger;
 
 const DEFAULT_PAGE: u32 = 100;
 
@@ -40,7 +42,8 @@ static DOCUMENT: LazyLock<String> = LazyLock::new(|| {
     info(
         title = "Trellis",
         description = "One node's HTTP API. Amounts are strings of digits in an asset's smallest unit. Every read names \
-                       the ledger that it reflects, as `as_of` or in the header `Trellis-As-Of`."
+                       the ledger that it reflects, as `as_of` or in the header `Trellis-As-Of`. Send the highest \
+                       `Trellis-Tip` that a node has given you as `Trellis-Min-Ledger`, and it answers from no earlier ledger."
     ),
     security((), ("token" = [])),
     components(schemas(ApiError))
@@ -114,6 +117,7 @@ pub(super) fn router(api: Arc<Api>) -> Router {
         .merge(super::console::routes())
         .fallback(no_route)
         .method_not_allowed_fallback(no_method)
+        .layer(from_fn_with_state(api.clone(), min_ledger::enforce))
         .with_state(api)
 }
 

@@ -14,13 +14,17 @@ use crate::api::context::Context;
 use crate::api::failure::Failure;
 use crate::api::from_replica;
 use crate::api::media::Accepts;
+use crate::api::min_ledger::MinLedger;
 
 /// The node's status
 ///
-/// It is given even while the node is not serving, but then without a tip.
+/// It is given even while the node is not serving, or is behind the client, but then without a tip.
 #[utoipa::path(get, path = "/v1/node", tag = "node",
     responses((status = 200, description = "Its account of itself", body = NodeStatus)))]
-pub(super) async fn node_status(api: Context) -> Result<Json<NodeStatus>, Failure> {
+pub(super) async fn node_status(
+    api: Context,
+    MinLedger(seen): MinLedger,
+) -> Result<Json<NodeStatus>, Failure> {
     let status = api.handle.status().await?;
     let applied = status.tip.sequence;
     Ok(Json(NodeStatus {
@@ -30,7 +34,7 @@ pub(super) async fn node_status(api: Context) -> Result<Json<NodeStatus>, Failur
         firm: status.firm,
         stage: from_replica::stage(status.stage),
         serving: status.serving,
-        tip: status.serving.then_some(status.tip),
+        tip: (status.serving && applied >= seen).then_some(status.tip),
         applied,
         slot: from_replica::slot(status.slot),
         catch_up: status.catch_up.map(from_replica::catch_up),
