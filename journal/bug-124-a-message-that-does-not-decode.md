@@ -1,10 +1,15 @@
 # Bug 124: a drawn run stopped at a message that does not decode
 
-**Open.** It is probably a fault of the simulator alone.
+**Mended.** It was a fault of the simulator alone.
 
-**How it showed.** The simulator encodes and decodes a sample of all messages, and at seed 70010219 one of them did not decode. At `bba411b8` that seed takes another course, and passes.
+**How it showed.** The simulator encodes and decodes a sample of all messages, and at seed 70010219 one of them did not decode.
 
-**The likely cause.** The trace ends where a liar that forges history is asked, by one that scrambles, for ledger 1,099,511,627,579. So the message is probably that forger's answer, which a real node would refuse.
-We did not confirm its sender. No mend was tried. One would drop such a message if a liar sent it, and still fail if an honest node did.
+**The cause.** A liar that forges history made up a value with the sequence 18374686479671623730. The top bit of an encoded sequence says that an outcome follows, so the decoder expected one that was not there.
+A real node would have dropped that message.
 
-**The test.** `a_run_outlasts_a_forgers_answer_to_a_scrambled_request` is expected to fail.
+**The fix.** A liar's peers get what they would decode, and nothing if that fails. An honest node's message must still decode to itself.
+
+**Why the flag stays.** A value's hash covers its encoding, and stored ledgers have values with that bit, so every decoder must read it for ever. A tag of its own for new values would be a second form beside it, and would remove nothing.
+No node can meet the ambiguity: decoding never gives a sequence of 2^63 or more, and a node makes values only for its open slots.
+
+**The test.** `a_run_outlasts_a_forgers_answer_to_a_scrambled_request` failed before.

@@ -42,6 +42,12 @@ impl LedgerClock {
             .max(self.tip_close_time_ms.saturating_add(slewed_ms))
     }
 
+    /// The close time for a proposal in a slot that is stuck. A node that has started since the tip closed cannot know how
+    /// old that is, and would find [`LedgerClock::now_ms`] too early for seven times as long as it missed.
+    pub fn cautious_ms(&self, now: Now) -> u64 {
+        now.wall_ms.max(self.tip_close_time_ms.saturating_add(1))
+    }
+
     /// We wait to vote for a close time that is later than this. It rises no faster than real time.
     pub fn latest_acceptable_ms(&self, now: Now) -> u64 {
         let by_tip_ms = self

@@ -123,7 +123,10 @@ impl Consensus {
             let avoided = failing | self.placement.remote(view, voters - failing);
             ProposalRequest {
                 slot,
-                close_time_ms: view.chain.clock().now_ms(view.now),
+                close_time_ms: match open.scp.round() > QUICK_ROUNDS {
+                    true => view.chain.clock().cautious_ms(view.now),
+                    false => view.chain.clock().now_ms(view.now),
+                },
                 // A voter that has come by a snapshot may lack that header, so later rounds do without.
                 earlier_outcome: (view.earlier_outcome(slot)).filter(|_| open.scp.round() == 1),
                 advice: Advice {

@@ -319,8 +319,13 @@ impl World {
                 "too long: {}",
                 Summary(&message)
             );
-            let decoded = Message::decode(&bytes).expect("what was encoded decodes");
-            assert_eq!(std::mem::replace(&mut message, decoded), message);
+            let decoded = Message::decode(&bytes);
+            // A liar can build what the wire cannot carry. Its peers get what they would decode, if anything.
+            if self.machines[from.machine].lying.is_none() {
+                assert_eq!(decoded.as_ref().ok(), Some(&message), "its encoding");
+            }
+            let Ok(decoded) = decoded else { return };
+            message = decoded;
         }
         self.overheard
             .iter_mut()

@@ -2,9 +2,10 @@
 
 use trellis_replica::{Answer, WrongClock};
 use trellis_scp::Kind;
+use trellis_sim::network::test_key;
 use trellis_sim::{Aftermath, Broken, Fault, FaultId, Graph, Plan, Topic, World};
 
-use crate::stage::{Scene, crash, play};
+use crate::stage::{Scene, crash, name_of, play};
 
 const DAY_MS: i64 = 86_400_000;
 
@@ -151,6 +152,38 @@ fn payments_still_expire_on_time_while_ledger_time_is_ahead() {
         world.submit(0, unsent.clone());
         world.run_for(100)?;
         assert_eq!(world.last_answer(0, &unsent), Some(Answer::Expired));
+        Ok(())
+    });
+}
+
+/// Thirteen firms each need nine, and ledger time is a day ahead. Five go down, and one of them is back after ten minutes. It
+/// cannot know how old the tip is, so the time that the others have counted since is too early for it. Its turn to lead is last.
+#[test]
+fn a_needed_node_that_starts_during_a_stall_need_not_wait_for_its_own_turn() {
+    let plan = Plan {
+        payment_gap_ms: None,
+        ..Plan::calm(0, Graph::flat(9, 13))
+    };
+    play(plan, |world| {
+        let (true_ms, all) = (close_time_ms(world), Vec::from_iter(0..13));
+        let wrong = set_clocks(world, &all, DAY_MS);
+        world.wait_for("a wrong close time", |world| {
+            close_time_ms(world) > true_ms + 3_600_000
+        })?;
+        world.end(wrong);
+        let slot = world.await_slot_led_by(|_| true)?;
+        world.rest_before(slot)?;
+        let mut by_turn = all;
+        by_turn.sort_by_key(|at| (1..100).find(|it| world.leader_of(slot, *it) == Some(*at)));
+        let last = by_turn[12];
+        world.begin(crash(by_turn[..4].to_vec(), Aftermath::Synced));
+        let outage = world.begin(crash([last], Aftermath::Synced));
+        world.run_for(600_000)?;
+        world.end(outage);
+        world.wait_for("the ledger", |it| it.tip_of(last) >= Some(slot))?;
+        let ledger = world.history(last).unwrap().ledger(slot).unwrap().unwrap();
+        let own = test_key(&name_of(world, last)).public();
+        assert_ne!(ledger.proposal.value.proposer, own, "it had to lead");
         Ok(())
     });
 }
