@@ -304,7 +304,7 @@ var doctorings = []doctoring{
 		e := s.last("/trust/edits", "bad_edit")
 		e.Status, e.JSON = 200, []byte("{}")
 	}},
-	{Motions, "another rulebook is shown", change("/rulebook", "seals", "sealed.rulebook.charter.protocol", 2)},
+	{Motions, "another rulebook is shown", change("/rulebook", "seals", "sealed.rulebook.charter.protocol", 3)},
 	{Motions, "the rulebook is not proved", change("/rulebook", "seals", "sealed.seals", []any{})},
 	{Motions, "the pace is not the one that was asked for", func(s specimen) { s.Setup.LedgerMs = 500 }},
 	{HandOn, "a watcher without validators refuses", func(s specimen) {

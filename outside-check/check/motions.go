@@ -11,11 +11,11 @@ import (
 func (j *judge) motions() {
 	first, last := j.chain.Rulebooks[0], j.chain.Rulebooks[j.chain.Tip()]
 	j.require(Motions, len(last.Assets) == len(first.Assets)+1, "the last rulebook has %d assets, and the first %d", len(last.Assets), len(first.Assets))
-	j.require(Motions, first.Charter.Protocol == 1 && first.Charter.LedgerMs == j.record.Setup.LedgerMs, "it was founded with %+v", first.Charter)
+	j.require(Motions, slices.Contains([]uint16{1, 2}, first.Charter.Protocol) && first.Charter.LedgerMs == j.record.Setup.LedgerMs, "it was founded with %+v", first.Charter)
 	j.require(Motions, !slices.ContainsFunc(j.chain.Rulebooks, func(r *protocol.Rulebook) bool { return r.Charter != first.Charter }),
 		"the charter changed, and is now %+v", last.Charter)
 	j.require(Motions, slices.ContainsFunc(j.chain.Edits.Taken, func(e protocol.Edit) bool {
-		return e.Change.Amend != nil && e.Change.Amend.SetCharter != nil && e.Change.Amend.SetCharter.Protocol == 2
+		return e.Change.Amend != nil && e.Change.Amend.SetCharter != nil && e.Change.Amend.SetCharter.Protocol == first.Charter.Protocol+1
 	}), "no ledger took the motion for a later protocol as pending, so nothing is known of its refusal")
 	for _, node := range j.chain.Maps[0].Nodes() {
 		j.require(Motions, slices.ContainsFunc(j.heard, func(h *heard) bool {

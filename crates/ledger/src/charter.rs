@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 pub const MAX_BATCH_BYTES: usize = 256 * 1024;
 
 /// This build can run every version of the protocol up to this one.
-pub const NEWEST_PROTOCOL: u16 = 1;
+pub const NEWEST_PROTOCOL: u16 = 2;
 
 /// No charter can allow a larger ledger, so that messages and buffers have a bound that is known beforehand.
 const LARGEST_LEDGER_BYTES: u64 = 48 << 20;

@@ -95,7 +95,11 @@ impl Plan {
         Plan {
             seed,
             graph,
-            charter: Charter::default(),
+            // The network's hash decides who leads, so another version would change what each recorded seed does.
+            charter: Charter {
+                protocol: 1,
+                ..Charter::default()
+            },
             tuning: Tuning::default(),
             snapshots: None,
             liars: Vec::new(),

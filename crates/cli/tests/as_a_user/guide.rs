@@ -81,6 +81,14 @@ impl Firms {
             .collect()
     }
 
+    /// The same, with `ours` wherever the commands say `theirs`.
+    pub fn follow_with(&mut self, heading: &str, theirs: &str, ours: &str) {
+        for Step { who, script } in steps(heading) {
+            let script = script.replace(theirs, ours);
+            self.take(Step { who, script });
+        }
+    }
+
     fn take(&mut self, Step { who, script }: Step) -> String {
         if who == "each, left running" {
             self.node_script = script;

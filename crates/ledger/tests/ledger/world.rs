@@ -121,6 +121,7 @@ impl World {
         World::with_charter(Charter {
             ledger_ms: 0,
             max_open_slots,
+            protocol: 1,
             ..Charter::default()
         })
     }
