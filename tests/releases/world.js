@@ -1,0 +1,45 @@
+// The network and the three firms that make.js saves, and that saved.test.js starts again on the same ports.
+
+import { join } from "node:path";
+import { fileURLToPath } from "node:url";
+
+import { TRELLIS } from "../devnet.js";
+import { Firm, http } from "../gateway/firms.js";
+import { Site, run, sqliteFile, startNetwork, startPostgres } from "../gateway/processes.js";
+
+/** Each release's block of ports. A trust map names its nodes' ports, so a saved network needs the same ones again. */
+export const FIRST_PORTS = { "0.1.0": 18_700, "5c0b2fb9": 18_800 };
+export const POSTGRES_DUMP = "north.sql";
+const RULES = `
+approval_above = { USD = "100" }
+customer_daily_limits = { USD = "500" }
+token_daily_limits = { no-desk = { USD = "30" } }`;
+
+export const savedFile = (release) => fileURLToPath(new URL(`${release}.tar.xz`, import.meta.url));
+
+export function openSite(release) {
+  process.env.FIRST_PORT = FIRST_PORTS[release];
+  return Site.open();
+}
+
+export const openNetwork = (site) => startNetwork(site, { file: "../tests/releases/network.toml" });
+
+/** North keeps its books in PostgreSQL, and east in SQLite. South is the desk. */
+export async function openFirms(site, network) {
+  const options = { screens: true, compliance: RULES, remittances: 'default_desk = "south"' };
+  return {
+    north: new Firm(site, network, "north", await startPostgres(site, "north-postgres"), options),
+    east: new Firm(site, network, "east", sqliteFile(site, "east"), options),
+    south: new Firm(site, network, "south", sqliteFile(site, "south"), { remittances: 'desk_customer = "desk"' }),
+  };
+}
+
+/** Puts a question to a node, a gateway, a gateway's database or the devnet's wallet. It is data, so that it can be saved. */
+export async function ask({ network, firms }, { node, firm, wallet, sql, method = "GET", path, body, key }) {
+  if (node) return (await http(network.nodes.find(({ name }) => name === node).api + path)).body;
+  if (sql) return firms[firm].database.query(sql);
+  if (firm) return (await firms[firm].send(method, path, body, { key })).body;
+  return JSON.parse(await run(TRELLIS, ["wallet", "--json", "--home", "wallet", ...wallet], { cwd: network.dir }));
+}
+
+export const nodeFolder = (network, name) => join(network.dir, "nodes", name);
