@@ -1,27 +1,13 @@
 //! Turning an agreed proposal into the next ledger.
 
+use crate::accounts::{Progress, Room, Settlement};
+use crate::applied::Commitments;
 use crate::buckets::Buckets;
-use crate::genesis::OUTPUTS;
 use crate::state::bounds_growth;
 use crate::{
-    Batch, Checked, Confirmation, Freeze, Hash, Header, Ledger, OUTPUT_BYTES, Output, Proposal,
-    Results, State, SupplyChange, merkle,
+    Applied, Batch, Checked, Hash, Header, Ledger, Output, PaymentView, Proposal, Results, State,
+    SupplyChange,
 };
-
-/// What a ledger did, for the store to write and for clients to hear.
-#[derive(Clone, Debug, Default)]
-pub struct Applied {
-    /// The new outputs, laid end to end.
-    pub created: Vec<u8>,
-    pub confirmations: Vec<Confirmation>,
-}
-
-/// What a header says of an [`Applied`].
-#[derive(Debug)]
-pub(crate) struct Commitments {
-    confirmed: Hash,
-    created: Hash,
-}
 
 impl State {
     /// Applies each payment of a valid proposal that the rules allow, in order, and passes over the rest.
@@ -42,8 +28,11 @@ impl State {
         let taken = proposal.manifest.iter().map(|entry| self.is_fresh(entry));
         let mut results = Results::new(taken, checked.len());
         let close_time_ms = self.close_time_of(&proposal.value);
-        let mut applied = Applied::with_room_for(checked.len());
+        let mut progress = self
+            .begin(close_time_ms, Some(Applied::with_room_for(checked.len())))
+            .expect("the state is sound");
         let (rulebook, roster) = (self.rulebook().clone(), self.roster().clone());
+        let mut room = Room::new(&rulebook.charter, &roster);
         let (mut buckets, mut checked) = (
             self.drained_buckets(close_time_ms),
             checked.iter().copied().enumerate(),
@@ -51,36 +40,33 @@ impl State {
         for batch in &batches {
             self.spent().prefetch(batch.payments());
             let mut bucket = buckets.of(&rulebook.junk, &roster, &batch.lane(), 0);
+            let firm = (roster.id(&batch.lane())).map_or(0, |node| roster.firm_index(node));
             for (payment, (position, mut checked)) in batch.payments().zip(&mut checked) {
+                let written = progress.events.bytes.len();
                 if checked.is_signed()
+                    && room.admits(firm, written, payment, self.accounts())
                     && bucket.as_ref().is_none_or(|it| it.has_room_for(payment))
                     && self
                         .judge_with(payment, close_time_ms, &mut checked, &mut read)?
                         .is_ok()
                 {
-                    self.take(
-                        payment.inputs(),
-                        payment.supply_changes(),
-                        payment.freezes(),
-                    )
-                    .expect("the rules allowed this payment");
+                    self.take(payment.inputs(), payment.supply_changes())
+                        .and_then(|()| self.carry_out(checked.id(), payment, &mut progress))
+                        .expect("the rules allowed this payment");
                     bucket.iter_mut().for_each(|it| it.add(payment));
-                    let first_output = self.tip.output_count + applied.output_count();
-                    applied.confirmations.push(Confirmation {
-                        id: checked.id(),
-                        first_output,
-                    });
-                    applied.created.extend_from_slice(payment.output_bytes());
+                    room.charge(firm, progress.events.bytes.len() - written);
                     results.set_applied(position);
                 }
             }
             bucket.into_iter().for_each(|it| buckets.put_back(it));
         }
+        results.applied.extend(progress.events.bytes);
+        let applied = progress.applied.expect("it was given one");
         self.advance(
             &proposal,
             &batches,
             &results,
-            &applied,
+            (&applied, &progress.born_spent),
             applied.commitments(),
         );
         Ok((
@@ -120,12 +106,11 @@ impl State {
         buckets
     }
 
-    /// Moves the money, and freezes or thaws. Even when replaying, it refuses to spend an output twice.
+    /// Spends the inputs, and changes the supplies. Even when replaying, it refuses to spend an output twice.
     pub(crate) fn take(
         &mut self,
         inputs: impl IntoIterator<Item = u64>,
         supply_changes: impl IntoIterator<Item = SupplyChange>,
-        freezes: Vec<Freeze>,
     ) -> Option<()> {
         for input in inputs {
             if input >= self.tip.output_count || !self.books.spent.spend(input) {
@@ -138,10 +123,48 @@ impl State {
                 .checked_add(change.issued)?
                 .checked_sub(change.redeemed)?;
         }
-        for order in freezes {
+        Some(())
+    }
+
+    /// What a ledger does before its first payment.
+    pub(crate) fn begin(
+        &mut self,
+        close_time_ms: u64,
+        applied: Option<Applied>,
+    ) -> Option<Progress> {
+        let mut progress = Progress {
+            network: self.network,
+            close_time_ms,
+            rulebook: self.rulebook().clone(),
+            next_output: self.tip.output_count,
+            applied,
+            events: Default::default(),
+            born_spent: Vec::new(),
+        };
+        let roster = self.roster().clone();
+        self.settlement(&mut progress).begin(&roster)?;
+        Some(progress)
+    }
+
+    /// The rest of what an applied payment does, which depends on its place among the others.
+    pub(crate) fn carry_out(
+        &mut self,
+        id: Hash,
+        payment: PaymentView,
+        progress: &mut Progress,
+    ) -> Option<()> {
+        for order in payment.freezes() {
             self.books.frozen.apply(order);
         }
-        Some(())
+        self.settlement(progress).take(id, payment)
+    }
+
+    fn settlement<'a>(&'a mut self, ledger: &'a mut Progress) -> Settlement<'a> {
+        Settlement {
+            accounts: &mut self.books.accounts,
+            frozen: &self.books.frozen,
+            ledger,
+        }
     }
 
     /// Once the money has moved: records the batches and their notices, and makes the new header the tip.
@@ -150,7 +173,7 @@ impl State {
         proposal: &Proposal,
         batches: &[Batch],
         results: &Results,
-        applied: &Applied,
+        (applied, born_spent): (&Applied, &[u64]),
         Commitments { confirmed, created }: Commitments,
     ) {
         let (sequence, close_time_ms) =
@@ -172,6 +195,10 @@ impl State {
         books.supply.resize(asset_count, 0);
         let output_count = self.tip.output_count + applied.output_count();
         books.spent.merge_thin_pages(output_count);
+        books.spent.make_room(output_count);
+        for number in born_spent {
+            books.spent.spend(*number);
+        }
         let map_before = self.tip.trust_map;
         self.tip = Header {
             sequence,
@@ -190,27 +217,5 @@ impl State {
         if self.tip.trust_map != map_before {
             self.note_map_change();
         }
-    }
-}
-
-impl Applied {
-    fn with_room_for(payments: usize) -> Applied {
-        // Most payments make two outputs: the payee's and the change.
-        Applied {
-            created: Vec::with_capacity(payments * 5 / 2 * OUTPUT_BYTES),
-            confirmations: Vec::with_capacity(payments),
-        }
-    }
-
-    pub(crate) fn commitments(&self) -> Commitments {
-        let confirmed = merkle::root(self.confirmations.iter().map(Confirmation::leaf).collect());
-        Commitments {
-            confirmed,
-            created: OUTPUTS.hash(&self.created),
-        }
-    }
-
-    pub fn output_count(&self) -> u64 {
-        (self.created.len() / OUTPUT_BYTES) as u64
     }
 }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use trellis_ed25519::Claim;
 
+use crate::payment::ACCOUNTS_PROTOCOL;
 use crate::trust::Notice;
 use crate::{
     Domain, Hash, MAX_BATCH_BYTES, Malformed, PaymentView, PublicKey, SecretKey, Signature, encode,
@@ -36,6 +37,7 @@ struct Parsed {
     payments_hash: Hash,
     hash: Hash,
     count: usize,
+    has_long_payment: bool,
     size: usize,
 }
 
@@ -91,9 +93,10 @@ impl Batch {
         if content > MAX_BATCH_BYTES || fields.notices.len() > MAX_NOTICES {
             return Err(BatchError::TooLarge);
         }
-        let (mut count, mut rest) = (0, &fields.payments[..]);
+        let (mut count, mut has_long_payment, mut rest) = (0, false, &fields.payments[..]);
         while !rest.is_empty() {
-            rest = PaymentView::split_first(rest)?.1;
+            let (payment, after) = PaymentView::split_first(rest)?;
+            (has_long_payment, rest) = (has_long_payment || payment.is_long(), after);
             count += 1;
         }
         // The signature is inside the hash, so that history fetched by hash can be audited in full.
@@ -109,6 +112,7 @@ impl Batch {
             payments_hash,
             hash,
             count,
+            has_long_payment,
             size: content + FRAME_BYTES,
         })))
     }
@@ -133,6 +137,11 @@ impl Batch {
 
     pub fn payment_count(&self) -> usize {
         self.0.count
+    }
+
+    /// Whether every program that runs this version of the protocol can decode it. If not, no ledger may have it.
+    pub fn is_readable_under(&self, protocol: u16) -> bool {
+        protocol >= ACCOUNTS_PROTOCOL || !self.0.has_long_payment
     }
 
     /// Its encoded length, which is what budgets and ceilings count.

@@ -1,7 +1,8 @@
 //! Holding each firm to the bound on growth that the [`JunkRules`] set.
 //!
 //! A payment's *growth* is its outputs less its inputs. Each firm has a leaky bucket, which the payments in its lanes fill
-//! by their growth, and which drains with the ledgers' close times.
+//! by their growth, and which drains with the ledgers' close times. An append's growth includes the outputs that its
+//! transfers would make, whether or not they settle.
 
 use std::collections::BTreeMap;
 
@@ -90,5 +91,6 @@ impl Bucket<'_> {
 }
 
 fn growth_of(payment: PaymentView) -> i64 {
-    (payment.outputs().len() as i64 - payment.inputs().len() as i64) * PARTS as i64
+    let payouts = payment.append().map_or(0, |append| append.payouts());
+    ((payment.outputs().len() + payouts) as i64 - payment.inputs().len() as i64) * PARTS as i64
 }

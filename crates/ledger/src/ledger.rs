@@ -7,7 +7,7 @@ use crate::{Batch, Domain, Hash, Header, PaymentView, Proposal};
 const RESULTS: Domain = Domain::new("trellis/results");
 const LEAF: Domain = Domain::new("trellis/merkle-leaf");
 
-/// A payment that a ledger applied. Its outputs are numbered on from `first_output`.
+/// A payment that a ledger applied, or a transfer that it settled. Its outputs are numbered on from `first_output`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Confirmation {
     pub id: Hash,
@@ -28,7 +28,8 @@ impl Confirmation {
 pub struct Results {
     /// For each entry of the manifest: set if its batch was fresh, and so is in the ledger.
     pub taken: Vec<u8>,
-    /// For each payment of those batches: set if it was applied.
+    /// For each payment of those batches: set if it was applied. From protocol 2 on, the bits are followed by what
+    /// came of the accounts, which [`Ledger::effects`] reads.
     pub applied: Vec<u8>,
 }
 
@@ -118,25 +119,6 @@ impl Ledger {
         payments
             .enumerate()
             .map(|(position, payment)| (payment, self.results.is_applied(position)))
-    }
-
-    /// The applied payments, each with the number of its first output.
-    pub fn applied(&self) -> impl Iterator<Item = (PaymentView<'_>, u64)> {
-        let applied = || {
-            self.payments()
-                .filter_map(|(payment, applied)| applied.then_some(payment))
-        };
-        let created: u64 = applied()
-            .map(|payment| payment.outputs().len() as u64)
-            .sum();
-        applied().scan(
-            self.header.output_count.saturating_sub(created),
-            |next, payment| {
-                let first_output = *next;
-                *next += payment.outputs().len() as u64;
-                Some((payment, first_output))
-            },
-        )
     }
 
     pub fn confirmations(&self, network: &Hash) -> Vec<Confirmation> {

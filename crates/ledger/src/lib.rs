@@ -6,13 +6,18 @@
 //!
 //! `docs/protocol.md` gives every byte.
 
+mod account_rules;
+pub mod accounts;
+mod actions;
 mod address;
+mod applied;
 mod apply;
 mod batch;
 mod buckets;
 mod charter;
 mod commit;
 mod decisions;
+mod effects;
 mod follower;
 mod freeze;
 mod genesis;
@@ -37,6 +42,7 @@ mod replay;
 mod restarts;
 mod rulebook;
 mod rules;
+mod sealed_accounts;
 mod sealed_motions;
 mod signatures;
 mod slots;
@@ -47,7 +53,7 @@ pub mod trust;
 mod verifier;
 
 pub use address::AddressError;
-pub use apply::Applied;
+pub use applied::Applied;
 pub use batch::{Batch, BatchError, MAX_NOTICES};
 pub use charter::{Charter, MAX_BATCH_BYTES, MAX_WINDOW, NEWEST_PROTOCOL, TooSlow};
 pub use commit::{Backed, Commit, CommitVote};
@@ -62,8 +68,8 @@ pub use keys::{PublicKey, SecretKey, Signature, verify_each};
 pub use ledger::{Confirmation, Ledger, LedgerMismatch, Results};
 pub use output::{AssetId, OUTPUT_BYTES, Output};
 pub use payment::{
-    FREEZE_FORMAT, JOINT_FORMAT, MAX_PAYMENT_BYTES, MAX_REFERENCE_BYTES, Malformed, Payment,
-    PaymentView, Span, SupplyChange,
+    ACCOUNT_FORMAT, FREEZE_FORMAT, JOINT_FORMAT, MAX_PAYMENT_BYTES, MAX_REFERENCE_BYTES, Malformed,
+    Payment, PaymentView, Span, SupplyChange,
 };
 pub use payment_builder::PaymentBuilder;
 pub use proposal::{

@@ -8,7 +8,7 @@
 //! ```
 //! The counts come first so that every field's place is known at once, and nothing is ever copied out. Whatever a
 //! later format adds goes in the extension. So a node can read past a payment of any format, and a batch that holds
-//! one is as valid to an old node as to a new one.
+//! one is as valid to an old node as to a new one. Only an action's extension can be longer than old nodes allow.
 
 use std::ops::Range;
 
@@ -26,11 +26,18 @@ pub(crate) const PLAIN_FORMAT: u8 = 1;
 pub const JOINT_FORMAT: u8 = 2;
 /// Its extension is a list of key sets, and then one of an issuer's orders to freeze or thaw.
 pub const FREEZE_FORMAT: u8 = 3;
+/// Its extension is an [`Action`](crate::accounts::Action). It needs protocol 2.
+pub const ACCOUNT_FORMAT: u8 = 4;
+/// The first version of the protocol that has accounts.
+pub const ACCOUNTS_PROTOCOL: u16 = 2;
 pub const MAX_REFERENCE_BYTES: usize = 64;
 pub(crate) const MAX_SUPPLY_CHANGES: usize = 4;
-pub(crate) const MAX_EXTENSION_BYTES: usize = 1_792;
+/// In every format but [`ACCOUNT_FORMAT`], and in that one too before protocol 2.
+const MAX_EXTENSION_BYTES: usize = 1_792;
+/// The most that an encoded action may take. Large appends keep few in flight, and so keep their names short.
+pub const MAX_ACTION_BYTES: usize = 60 * 1024;
 /// No payment whose counts are in range is longer.
-pub const MAX_PAYMENT_BYTES: usize = 16 * 1024;
+pub const MAX_PAYMENT_BYTES: usize = 16 * 1024 + MAX_ACTION_BYTES;
 
 const FIXED_BYTES: usize = 14;
 const SUPPLY_CHANGE_BYTES: usize = 18;
@@ -70,6 +77,13 @@ pub struct SupplyChange {
     pub redeemed: u64,
 }
 
+pub(crate) fn max_extension_bytes(format: u8) -> usize {
+    match format {
+        ACCOUNT_FORMAT => MAX_ACTION_BYTES,
+        _ => MAX_EXTENSION_BYTES,
+    }
+}
+
 #[derive(Clone, Copy, Debug)]
 pub struct PaymentView<'a> {
     bytes: &'a [u8],
@@ -97,7 +111,7 @@ impl<'a> PaymentView<'a> {
         if format > PLAIN_FORMAT {
             let field = bytes.get(length..).and_then(<[u8]>::first_chunk);
             let extension = usize::from(u16::from_le_bytes(*field.ok_or(Malformed::Truncated)?));
-            if extension > MAX_EXTENSION_BYTES {
+            if extension > max_extension_bytes(format) {
                 return Err(Malformed::TooMany("extension bytes"));
             }
             length += 2 + extension;
@@ -111,7 +125,7 @@ impl<'a> PaymentView<'a> {
         self.bytes
     }
 
-    /// What its extension holds. A format above [`FREEZE_FORMAT`] needs a later version of the protocol.
+    /// What its extension holds. A format above [`ACCOUNT_FORMAT`] needs a later version of the protocol.
     pub fn format(self) -> u8 {
         self.bytes[0]
     }
@@ -209,18 +223,36 @@ impl<'a> PaymentView<'a> {
     pub fn freezes(self) -> Vec<Freeze> {
         match self.format() {
             FREEZE_FORMAT => self.extension().1,
+            ACCOUNT_FORMAT => self.append().map(|it| it.freezes).unwrap_or_default(),
             _ => Vec::new(),
         }
     }
 
     /// An extension that does not fit its format holds nothing.
     fn extension(self) -> (Vec<KeySet>, Vec<Freeze>) {
-        let bytes = || &self.bytes[self.reference_end() + 2..self.signatures_at()];
+        let bytes = || self.extension_bytes();
         match self.format() {
             JOINT_FORMAT => (borsh::from_slice(bytes()).unwrap_or_default(), Vec::new()),
             FREEZE_FORMAT => borsh::from_slice(bytes()).unwrap_or_default(),
             _ => Default::default(),
         }
+    }
+
+    /// Its format must have an extension.
+    pub(crate) fn extension_bytes(self) -> &'a [u8] {
+        &self.bytes[self.reference_end() + 2..self.signatures_at()]
+    }
+
+    /// Whether a program that knows only protocol 1 could not read past it.
+    pub(crate) fn is_long(self) -> bool {
+        self.format() == ACCOUNT_FORMAT && self.extension_bytes().len() > MAX_EXTENSION_BYTES
+    }
+
+    /// Each signature that must hold, with its key and what it signs: every signer's on `id`, and that of a mandate.
+    pub(crate) fn claims(self, id: Hash) -> impl Iterator<Item = (PublicKey, Hash, Signature)> {
+        let signed = self.signers().zip(self.signatures());
+        let own = signed.map(move |(signer, signature)| (signer, id, signature));
+        own.chain(self.mandate_claim())
     }
 
     pub fn signatures(self) -> impl ExactSizeIterator<Item = Signature> + Clone + 'a {
@@ -231,11 +263,9 @@ impl<'a> PaymentView<'a> {
             .map(|bytes| Signature(*bytes))
     }
 
-    /// Whether every signer signed `id`. For more than a few payments, [`crate::check_payments`] is cheaper.
+    /// Whether every signer signed `id`, and an admin its mandate. For more than a few payments, [`crate::check_payments`] is cheaper.
     pub fn is_signed(self, id: &Hash) -> bool {
-        self.signers()
-            .zip(self.signatures())
-            .all(|(signer, signature)| signer.verifies(id, &signature))
+        (self.claims(*id)).all(|(key, digest, signature)| key.verifies(&digest, &signature))
     }
 
     pub fn to_payment(self) -> Payment {

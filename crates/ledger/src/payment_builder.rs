@@ -1,6 +1,9 @@
 //! Writing a payment. It checks only that the fields fit; whether a ledger would take it is the rules' business.
 
-use crate::payment::{FREEZE_FORMAT, ID, JOINT_FORMAT, MAX_EXTENSION_BYTES, PLAIN_FORMAT};
+use crate::actions::Action;
+use crate::payment::{
+    ACCOUNT_FORMAT, FREEZE_FORMAT, ID, JOINT_FORMAT, PLAIN_FORMAT, max_extension_bytes,
+};
 use crate::{
     Freeze, Hash, KeySet, Malformed, Output, Payment, PublicKey, SecretKey, Signature, Span,
     SupplyChange, encode,
@@ -21,6 +24,19 @@ pub struct PaymentBuilder {
     pub key_sets: Vec<KeySet>,
     /// Each needs the signatures of its asset's issuer.
     pub freezes: Vec<Freeze>,
+    /// A payment that has one can have neither `key_sets` nor `freezes`. An append has freezes of its own.
+    pub action: Option<Action>,
+}
+
+impl Action {
+    /// The payment that carries it, as yet unsigned. An append's issues and redemptions go in its supply changes.
+    pub fn draft(self, expiry_ms: u64) -> PaymentBuilder {
+        PaymentBuilder {
+            expiry_ms,
+            action: Some(self),
+            ..PaymentBuilder::default()
+        }
+    }
 }
 
 impl PaymentBuilder {
@@ -45,10 +61,12 @@ impl PaymentBuilder {
 
     fn body(&self) -> Result<Vec<u8>, Malformed> {
         let mut body = Vec::with_capacity(256);
-        let (format, extension) = match (&self.key_sets[..], &self.freezes[..]) {
-            ([], []) => (PLAIN_FORMAT, None),
-            (key_sets, []) => (JOINT_FORMAT, Some(encode(key_sets))),
-            both => (FREEZE_FORMAT, Some(encode(&both))),
+        let (format, extension) = match (&self.key_sets[..], &self.freezes[..], &self.action) {
+            ([], [], None) => (PLAIN_FORMAT, None),
+            (key_sets, [], None) => (JOINT_FORMAT, Some(encode(key_sets))),
+            (key_sets, freezes, None) => (FREEZE_FORMAT, Some(encode(&(key_sets, freezes)))),
+            ([], [], Some(action)) => (ACCOUNT_FORMAT, Some(encode(action))),
+            _ => return Err(Malformed::TooMany("kinds of extension")),
         };
         body.push(format);
         for (count, what) in [
@@ -76,7 +94,7 @@ impl PaymentBuilder {
         }
         body.extend(&self.reference);
         if let Some(extension) = extension {
-            if extension.len() > MAX_EXTENSION_BYTES {
+            if extension.len() > max_extension_bytes(format) {
                 return Err(Malformed::TooMany("extension bytes"));
             }
             body.extend((extension.len() as u16).to_le_bytes());

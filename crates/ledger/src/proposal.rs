@@ -239,4 +239,6 @@ pub enum InvalidProposal {
     WrongBatches,
     #[error("it is over the ceiling for a ledger or for one firm")]
     TooLarge,
+    #[error("it lists a batch that needs a later version of the protocol")]
+    NewerProtocol,
 }

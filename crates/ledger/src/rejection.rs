@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::AssetId;
+use crate::actions::{ActionFlaw, MAX_SPONSORED_ACCOUNTS, REMEMBERED_APPENDS};
 
 /// Why a ledger cannot take a payment. Ledgers record only that they did not.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -65,6 +66,52 @@ pub enum Rejection {
         "the payment has the format for freezing, but no order that can be read; check how it was encoded"
     )]
     NoFreeze,
+    #[error(
+        "these bytes stand for a transfer, which only its parties' appends can settle; send those instead"
+    )]
+    BareTransfer,
+    #[error("the account's action is malformed: {flaw}")]
+    BadAction { flaw: ActionFlaw },
+    #[error("no account has that address, as far as this node knows; open it first")]
+    UnknownAccount,
+    #[error("the account's present key has not signed, or an earlier replacement of it is missing")]
+    WrongAccountKey,
+    #[error(
+        "a ledger has already accepted this append, opened this account, or replaced its key under this serial"
+    )]
+    AlreadyDone,
+    #[error(
+        "the append's basis is longer than the account's log, as far as this node knows; send it again shortly"
+    )]
+    BasisAhead,
+    #[error(
+        "the account has had more than {REMEMBERED_APPENDS} appends since this one's basis; catch up, and decide again"
+    )]
+    BasisTooOld,
+    #[error(
+        "the append's basis is no prefix of the account's log; its author followed another chain"
+    )]
+    FalseBasis,
+    #[error(
+        "this append and number {append} of the account's log were written without knowing each other; catch up, and decide again"
+    )]
+    Conflict { append: u64 },
+    #[error("the account lacks that much of asset {asset} to redeem, or is frozen in it")]
+    CannotRedeem { asset: AssetId },
+    #[error(
+        "the mandate is not by the present admin of the account's sponsor, or that firm is no member, or was expelled"
+    )]
+    NoSponsor,
+    #[error(
+        "the sponsor's admission is {admission}; compute the address from that, and get a new mandate"
+    )]
+    WrongAdmission { admission: u32 },
+    #[error(
+        "the sponsor has {MAX_SPONSORED_ACCOUNTS} accounts, which is the most; ask another member"
+    )]
+    TooManyAccounts,
+    #[error("an account needs a name that none of its sponsor's others has, and keeps that name")]
+    AccountName,
 }
 
 impl Rejection {
@@ -82,6 +129,25 @@ impl Rejection {
                 | Rejection::TooMuchGrowth
                 | Rejection::Frozen { .. }
                 | Rejection::TooManyFrozen { .. }
+                | Rejection::BareTransfer
+                | Rejection::UnknownAccount
+                | Rejection::WrongAccountKey
+                | Rejection::BasisAhead
+                | Rejection::CannotRedeem { .. }
+                | Rejection::NoSponsor
+                | Rejection::WrongAdmission { .. }
+        )
+    }
+
+    /// Whether a payment that some ledger has applied could get this for good. Its id must then be looked up before anyone
+    /// is told that it was rejected.
+    pub fn may_be_a_copy(self) -> bool {
+        matches!(
+            self,
+            Rejection::SpentInput { .. }
+                | Rejection::Expired
+                | Rejection::AlreadyDone
+                | Rejection::BasisTooOld
         )
     }
 }

@@ -1,8 +1,8 @@
 //! Applying a ledger whose header is already trusted and whose body matches it. Its results say which payments count,
 //! so this needs neither signatures nor the outputs being spent.
 
-use crate::apply::Commitments;
-use crate::{Applied, Confirmation, Freeze, Hash, Ledger, OUTPUT_BYTES, State, SupplyChange};
+use crate::applied::Commitments;
+use crate::{Applied, Confirmation, Hash, Ledger, OUTPUT_BYTES, State, SupplyChange};
 
 /// Replaying a ledger did not lead to its header. The state is unusable afterwards.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -16,7 +16,6 @@ pub struct Diverged {
 pub struct Summary {
     inputs: Vec<u64>,
     supply_changes: Vec<SupplyChange>,
-    freezes: Vec<Freeze>,
     applied: Applied,
     commitments: Commitments,
 }
@@ -24,10 +23,7 @@ pub struct Summary {
 impl Ledger {
     /// It numbers the outputs by the header's count, which the replay then checks.
     pub fn summary(&self, network: &Hash) -> Summary {
-        let payments: Vec<_> = self
-            .payments()
-            .filter_map(|(payment, applied)| applied.then_some(payment))
-            .collect();
+        let payments = Vec::from_iter(self.applied().map(|(payment, _)| payment));
         let created_bytes: usize = payments
             .iter()
             .map(|payment| payment.output_bytes().len())
@@ -37,7 +33,6 @@ impl Ledger {
             .output_count
             .saturating_sub((created_bytes / OUTPUT_BYTES) as u64);
         let (mut inputs, mut supply_changes) = (Vec::with_capacity(2 * payments.len()), Vec::new());
-        let mut freezes = Vec::new();
         let mut applied = Applied {
             created: Vec::with_capacity(created_bytes),
             confirmations: Vec::with_capacity(payments.len()),
@@ -45,7 +40,6 @@ impl Ledger {
         for payment in payments {
             inputs.extend(payment.inputs());
             supply_changes.extend(payment.supply_changes());
-            freezes.extend(payment.freezes());
             let first_output = first + applied.output_count();
             applied.confirmations.push(Confirmation {
                 id: payment.id(network),
@@ -56,7 +50,6 @@ impl Ledger {
         Summary {
             inputs,
             supply_changes,
-            freezes,
             commitments: applied.commitments(),
             applied,
         }
@@ -73,20 +66,20 @@ impl State {
         let Summary {
             inputs,
             supply_changes,
-            freezes,
             applied,
             commitments,
         } = summary;
         let diverged = Diverged {
             sequence: ledger.header.sequence,
         };
-        self.take(inputs, supply_changes, freezes)
+        let born_spent = (self.take(inputs, supply_changes))
+            .and_then(|()| self.carry_out_again(ledger, &applied))
             .ok_or(diverged.clone())?;
         self.advance(
             &ledger.proposal,
             &ledger.batches,
             &ledger.results,
-            &applied,
+            (&applied, &born_spent),
             commitments,
         );
         if self.tip == ledger.header {
@@ -94,5 +87,16 @@ impl State {
         } else {
             Err(diverged)
         }
+    }
+
+    /// Gives the outputs that are born spent, if the ledger's events are just those that its applied payments lead to.
+    fn carry_out_again(&mut self, ledger: &Ledger, applied: &Applied) -> Option<Vec<u64>> {
+        let mut progress = self.begin(self.close_time_of(&ledger.proposal.value), None)?;
+        let mut leaves = applied.confirmations.iter();
+        for (payment, _) in ledger.payments().filter(|(_, is_applied)| *is_applied) {
+            let id = leaves.nth(progress.events.take_settled())?.id;
+            self.carry_out(id, payment, &mut progress)?;
+        }
+        (progress.events.bytes == ledger.event_bytes()).then_some(progress.born_spent)
     }
 }

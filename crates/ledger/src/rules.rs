@@ -3,10 +3,11 @@
 use std::cell::LazyCell;
 use std::collections::BTreeMap;
 
+use crate::accounts::{ACCOUNTS_PROTOCOL, Action, ActionFlaw};
 use crate::buckets::Bucket;
 use crate::{
-    AssetId, Checked, FREEZE_FORMAT, Freeze, Hash, JunkRules, KeySet, MAX_FROZEN_OWNERS, Output,
-    PaymentView, PublicKey, Rejection, State,
+    ACCOUNT_FORMAT, AssetId, Checked, FREEZE_FORMAT, Freeze, Hash, KeySet, MAX_FROZEN_OWNERS,
+    Output, PaymentView, PublicKey, Rejection, State,
 };
 
 impl State {
@@ -32,13 +33,19 @@ impl State {
         mut read: impl FnMut(u64) -> Result<Output, E>,
     ) -> Result<Result<(), Rejection>, E> {
         let format = payment.format();
-        if format > FREEZE_FORMAT {
+        let newest_format = match self.rulebook().charter.protocol {
+            ACCOUNTS_PROTOCOL.. => ACCOUNT_FORMAT,
+            _ => FREEZE_FORMAT,
+        };
+        if format > newest_format {
             // The rules for it are unknown to this build. Only its expiry means the same in every format.
             let in_time = self.check_time(payment, close_time_ms);
             return Ok(in_time.and(Err(Rejection::NewerFormat { format })));
         }
-        let before_reading = check_shape(payment)
+        let action = payment.action();
+        let before_reading = check_shape(&self.network, payment, action.as_ref())
             .and_then(|()| self.check_time(payment, close_time_ms))
+            .and_then(|()| action.map_or(Ok(()), |it| self.check_action(payment, &it)))
             .and_then(|()| self.check_unspent(payment));
         if before_reading.is_err() {
             return Ok(before_reading);
@@ -47,7 +54,7 @@ impl State {
         let amendable = funding
             .and_then(|()| self.check_supply(payment))
             .and_then(|()| self.check_freezes(payment))
-            .and_then(|()| self.rulebook().junk.check_amounts(payment));
+            .and_then(|()| self.check_amounts(payment));
         match amendable {
             Ok(()) if self.may_spend_frozen(payment) => self.check_not_frozen(payment, read),
             judged => Ok(judged),
@@ -137,7 +144,19 @@ impl State {
         Ok(())
     }
 
-    /// A funded payment spends only what its signers and joint addresses own, and only assets that it pays or redeems.
+    fn check_amounts(&self, payment: PaymentView) -> Result<(), Rejection> {
+        let rules = &self.rulebook().junk;
+        if rules.min_amounts.is_empty() {
+            return Ok(());
+        }
+        let mut outputs = payment.outputs();
+        let small = outputs.find(|output| self.accounts().is_junk(rules, output));
+        small.map_or(Ok(()), |it| {
+            Err(Rejection::BelowMinimum { asset: it.asset })
+        })
+    }
+
+    /// A funded payment spends only what its signers, joint addresses and account own, and only assets that it pays or redeems.
     /// So its inputs need not be read again unless one of those owners is frozen in one of those assets.
     fn may_spend_frozen(&self, payment: PaymentView) -> bool {
         if self.frozen().is_empty() {
@@ -148,8 +167,10 @@ impl State {
         let assets = assets.chain(payment.supply_changes().map(|change| change.asset));
         let mut lists = assets.filter_map(|asset| self.frozen().owners(asset));
         lists.any(|frozen| {
-            let mut spenders = payment.signers().chain(joint.iter().copied());
-            spenders.any(|key| frozen.contains(&key))
+            let spenders = payment.signers().chain(joint.iter().copied());
+            spenders
+                .chain(payment.account())
+                .any(|key| frozen.contains(&key))
         })
     }
 
@@ -171,6 +192,8 @@ impl State {
 
 impl PaymentView<'_> {
     /// Whether each input's owner signs for it, and each asset balances. Outputs never change, so neither does the answer.
+    ///
+    /// An append can spend what was paid to its account's address before the account was opened.
     pub fn check_funding<E>(
         self,
         mut read: impl FnMut(u64) -> Result<Output, E>,
@@ -180,6 +203,7 @@ impl PaymentView<'_> {
             let output = read(input)?;
             let signs = |key: &PublicKey| self.signs_for(key, place);
             let has_signed = signs(&output.owner)
+                || self.account() == Some(output.owner)
                 || (joint.get(&output.owner)).is_some_and(|set| set.is_met(signs));
             if !has_signed {
                 return Ok(Err(Rejection::WrongOwner { input }));
@@ -204,8 +228,19 @@ impl PaymentView<'_> {
     }
 }
 
-fn check_shape(payment: PaymentView) -> Result<(), Rejection> {
-    if payment.inputs().len() == 0 {
+/// `action` is the payment's own.
+fn check_shape(
+    network: &Hash,
+    payment: PaymentView,
+    action: Option<&Action>,
+) -> Result<(), Rejection> {
+    if payment.format() == ACCOUNT_FORMAT {
+        let checked = action.map_or(Err(ActionFlaw::Encoding), |it| it.check(network, payment));
+        checked.map_err(|flaw| Rejection::BadAction { flaw })?;
+    } else if payment.is_transfer() {
+        // It has the transfer's id, so a final refusal would pass for that transfer's fate.
+        return Err(Rejection::BareTransfer);
+    } else if payment.inputs().len() == 0 {
         return Err(Rejection::NoInputs);
     }
     if let Some(input) = first_repeat(payment.inputs()) {
@@ -249,7 +284,9 @@ impl Balance {
         for output in payment.outputs() {
             self.add(output.asset, -i128::from(output.amount));
         }
-        for change in payment.supply_changes() {
+        // An append's supply changes go to and from its account's balance.
+        let is_action = payment.format() == ACCOUNT_FORMAT;
+        for change in payment.supply_changes().filter(|_| !is_action) {
             self.add(
                 change.asset,
                 i128::from(change.issued) - i128::from(change.redeemed),
@@ -257,18 +294,5 @@ impl Balance {
         }
         let left = self.0.into_iter().find(|(_, total)| *total != 0);
         left.map_or(Ok(()), |(asset, _)| Err(Rejection::Unbalanced { asset }))
-    }
-}
-
-impl JunkRules {
-    pub(crate) fn check_amounts(&self, payment: PaymentView) -> Result<(), Rejection> {
-        if self.min_amounts.is_empty() {
-            return Ok(());
-        }
-        let mut outputs = payment.outputs();
-        let small = outputs.find(|output| output.amount < self.min_amount(output.asset));
-        small.map_or(Ok(()), |it| {
-            Err(Rejection::BelowMinimum { asset: it.asset })
-        })
     }
 }

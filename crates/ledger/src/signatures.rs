@@ -37,7 +37,7 @@ impl Checked {
         self.id
     }
 
-    /// Whether every signer has signed the id.
+    /// Whether every signer has signed the id, and an admin its mandate.
     pub fn is_signed(&self) -> bool {
         self.signed
     }
@@ -74,28 +74,23 @@ pub fn check_batches(network: &Hash, batches: &[Batch]) -> Vec<Vec<Checked>> {
 
 pub fn check_payments(network: &Hash, payments: &[PaymentView]) -> Vec<Checked> {
     let ids: Vec<Hash> = payments.iter().map(|payment| payment.id(network)).collect();
-    let mut claims = Vec::with_capacity(payments.len());
+    let (mut claims, mut counts) = (Vec::with_capacity(ids.len()), Vec::with_capacity(ids.len()));
     for (payment, id) in payments.iter().zip(&ids) {
-        claims.extend(
-            payment
-                .signers()
-                .zip(payment.signatures())
-                .map(|(signer, signature)| signer.claim(id, &signature)),
-        );
+        let (before, own) = (claims.len(), payment.claims(*id));
+        claims.extend(own.map(|(key, digest, signature)| key.claim(&digest, &signature)));
+        counts.push(claims.len() - before);
     }
     let verdicts = trellis_ed25519::check(&claims);
     let mut rest = &verdicts[..];
-    let checked = |(payment, id): (&PaymentView, Hash)| {
-        let own = rest
-            .split_off(..payment.signers().len())
-            .expect("each signer made one claim");
+    let checked = |(count, id): (usize, Hash)| {
+        let own = rest.split_off(..count).expect("each claim has a verdict");
         Checked {
             id,
             signed: !own.contains(&false),
             funded: false,
         }
     };
-    payments.iter().zip(ids).map(checked).collect()
+    counts.into_iter().zip(ids).map(checked).collect()
 }
 
 /// For each batch, whether its author signed it.

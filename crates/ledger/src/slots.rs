@@ -115,6 +115,9 @@ impl State {
             let author = roster
                 .validator(&batch.lane())
                 .ok_or(InvalidProposal::UnknownLane)?;
+            if !batch.is_readable_under(charter.protocol) {
+                return Err(InvalidProposal::NewerProtocol);
+            }
             firm_bytes[roster.firm_index(author)] += batch.size() as u64;
         }
         let over = firm_bytes

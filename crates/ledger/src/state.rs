@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::accounts::{ACCOUNTS_PROTOCOL, Accounts};
 use crate::buckets::Buckets;
 use crate::genesis::OUTPUTS;
 use crate::lanes::Lanes;
@@ -15,6 +16,7 @@ use crate::{
 };
 
 pub(crate) const STATE: Domain = Domain::new("trellis/state");
+const HOLDINGS: Domain = Domain::new("trellis/holdings");
 
 /// Every ledger that has changed the trust map, with the edit that did it, oldest first.
 pub type MapChanges = Arc<Vec<(Header, Edit)>>;
@@ -43,15 +45,19 @@ pub(crate) struct Books {
     pub buckets: Buckets,
     /// Empty unless an asset is freezable.
     pub frozen: Frozen,
-    /// The bytes that [`Books::commit`] last hashed.
+    /// Empty before protocol 2.
+    pub accounts: Accounts,
+    /// The bytes that [`Books::commit`] last hashed, and the hash of the spent bits then.
     pub committed: Arc<[u8]>,
+    pub spent_hash: Hash,
 }
 
 impl Books {
     pub fn commit(&mut self, output_count: u64) -> Hash {
-        let spent = self.spent.commit(output_count);
+        self.spent_hash = self.spent.commit(output_count);
+        let accounts = (!self.accounts.is_empty()).then(|| self.accounts.root());
         let always = (
-            spent,
+            holdings_hash(self.spent_hash, accounts),
             &self.supply,
             &self.lanes,
             self.governance.pending_hash(),
@@ -64,6 +70,16 @@ impl Books {
         self.committed = bytes.into();
         STATE.hash(&self.committed)
     }
+}
+
+/// The accounts' root shares the place of the spent bits' hash, so that readers of the rest of a state's bytes need not
+/// know of accounts.
+pub(crate) fn holdings_hash(spent: Hash, accounts: Option<Hash>) -> Hash {
+    accounts.map_or(spent, |root| HOLDINGS.hash_of(&(spent, root)))
+}
+
+fn has_accounts(governance: &Governance) -> bool {
+    governance.rulebook().charter.protocol >= ACCOUNTS_PROTOCOL
 }
 
 pub(crate) fn bounds_growth(governance: &Governance) -> bool {
@@ -83,6 +99,9 @@ impl BorshSerialize for Books {
         if can_freeze(&self.governance) {
             self.frozen.serialize(writer)?;
         }
+        if has_accounts(&self.governance) {
+            self.accounts.serialize(writer)?;
+        }
         Ok(())
     }
 }
@@ -98,6 +117,10 @@ impl BorshDeserialize for Books {
             true => Frozen::deserialize_reader(reader)?,
             false => Frozen::default(),
         };
+        let accounts = match has_accounts(&governance) {
+            true => Accounts::deserialize_reader(reader)?,
+            false => Accounts::default(),
+        };
         Ok(Books {
             spent,
             supply,
@@ -105,7 +128,9 @@ impl BorshDeserialize for Books {
             governance,
             buckets,
             frozen,
+            accounts,
             committed: Arc::default(),
+            spent_hash: Hash::default(),
         })
     }
 }
@@ -121,7 +146,9 @@ impl State {
             governance: Governance::new(genesis.map.clone(), genesis.rulebook()),
             buckets: Buckets::default(),
             frozen: Frozen::default(),
+            accounts: Accounts::default(),
             committed: Arc::default(),
+            spent_hash: Hash::default(),
         };
         let tip = Header {
             sequence: 0,
@@ -181,13 +208,17 @@ impl State {
         &self.books.spent
     }
 
-    /// The total of each asset's unspent outputs, by [`AssetId`].
+    /// The total of each asset's unspent outputs and accounts' balances, by [`AssetId`].
     pub fn supplies(&self) -> &[u64] {
         &self.books.supply
     }
 
     pub fn frozen(&self) -> &Frozen {
         &self.books.frozen
+    }
+
+    pub fn accounts(&self) -> &Accounts {
+        &self.books.accounts
     }
 
     pub(crate) fn supply(&self, asset: AssetId) -> u64 {
@@ -258,6 +289,7 @@ impl BorshDeserialize for State {
             <(Hash, u64, Header, Books, MapChanges)>::deserialize_reader(reader)?;
         let sound = (1..=MAX_WINDOW).contains(&window)
             && books.spent.covers(tip.output_count)
+            && books.accounts.has_true_terms(&network)
             && books.commit(tip.output_count) == tip.state
             && books.governance.roster().hash() == tip.trust_map
             && books.governance.rulebook_hash() == tip.rulebook;

@@ -97,7 +97,7 @@ impl SpentBits {
         lists.map(|list| list.bytes() as u64).sum()
     }
 
-    /// Returns whether it was unspent. `number` must be below the count last given to [`SpentBits::commit`].
+    /// Returns whether it was unspent. `number` must be below the count last given to [`SpentBits::make_room`].
     pub(crate) fn spend(&mut self, number: u64) -> bool {
         let place = self.place_of(number);
         let offset = number - self.start_of(place);
@@ -119,11 +119,15 @@ impl SpentBits {
         self.ends.remove(place);
     }
 
-    /// Makes room for `output_count` bits, and hashes them all.
-    pub(crate) fn commit(&mut self, output_count: u64) -> Hash {
+    pub(crate) fn make_room(&mut self, output_count: u64) {
         while self.end() < output_count {
             self.push(Page::all_unspent());
         }
+    }
+
+    /// Makes room for `output_count` bits, and hashes them all.
+    pub(crate) fn commit(&mut self, output_count: u64) -> Hash {
+        self.make_room(output_count);
         Page::hash_together(&mut self.pages);
         let hashes: Vec<[u8; 32]> = self.pages.iter_mut().map(|page| page.hash().0).collect();
         PAGES.hash(hashes.as_flattened())

@@ -294,7 +294,7 @@ fn check_nodes(firm: &Firm) -> Result<(), MapError> {
     Ok(())
 }
 
-fn is_name(name: &str) -> bool {
+pub(crate) fn is_name(name: &str) -> bool {
     (1..=32).contains(&name.len())
         && name
             .bytes()

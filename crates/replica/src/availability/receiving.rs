@@ -141,6 +141,7 @@ impl Availability {
         let lane = batch.lane();
         let is_welcome = !cx.state.is_stale(&lane, batch.number())
             && cx.config.restarts.allow_batch(&batch)
+            && batch.is_readable_under(cx.charter().protocol)
             && (asked_for
                 || self.has_room_for(cx, &batch)
                     && cx.disk_shares().has_credit(cx, Share::Lanes, &lane));

@@ -345,8 +345,7 @@ impl Chain {
             return Ok(None);
         };
         Ok(Some(match rejection {
-            // A copy of a confirmed payment fails in just these ways.
-            Rejection::SpentInput { .. } | Rejection::Expired => match self.look_up(id) {
+            _ if rejection.may_be_a_copy() => match self.look_up(id) {
                 Some(answer) => answer,
                 None if !self.confirmations.covers(expiry_ms, charter) => Answer::Unknown,
                 None if rejection == Rejection::Expired => Answer::Expired,
