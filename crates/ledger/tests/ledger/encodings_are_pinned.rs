@@ -323,6 +323,7 @@ fn vectors() -> Value {
         "more_approvals": more_approvals(),
         "occasion": occasion(),
         "precedents": precedents(),
+        "accounts": crate::accounts::vectors(),
     })
 }
 

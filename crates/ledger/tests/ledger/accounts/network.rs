@@ -51,6 +51,10 @@ impl Network {
     pub fn at_protocol(protocol: u16) -> Network {
         let mut charter = World::new().genesis.charter;
         charter.protocol = protocol;
+        Network::with_charter(charter)
+    }
+
+    pub fn with_charter(charter: Charter) -> Network {
         Network {
             world: World::with_charter(charter),
             ledgers: Vec::new(),
@@ -63,6 +67,12 @@ impl Network {
         let mut net = Network::at_protocol(2);
         net.set_up();
         net
+    }
+
+    pub fn move_to_protocol_2(&mut self) {
+        let mut charter = self.state().rulebook().charter.clone();
+        charter.protocol = 2;
+        self.pass(Change::Amend(Amendment::SetCharter(charter)), &[]);
     }
 
     /// Adds `EUR`, and opens and funds the accounts of `HOLDERS`.
@@ -247,7 +257,7 @@ impl Network {
         self.close_batches(self.batches("north-1", payments))
     }
 
-    /// The lane's next batches, with three of the largest appends in each.
+    /// The lane's next batches, as few as hold `payments`.
     pub fn batches(&self, lane: &str, payments: &[Payment]) -> Vec<Batch> {
         let (author, mut lists) = (key(lane), vec![Vec::new()]);
         for payment in payments {
