@@ -6,8 +6,11 @@ use std::sync::Arc;
 
 use serde_json::Value;
 use tempfile::TempDir;
+use trellis_ledger::accounts::*;
 use trellis_ledger::trust::NetworkFile;
-use trellis_ledger::{Asset, Batch, Checked, Genesis, Output, PaymentBuilder, Seal, SecretKey};
+use trellis_ledger::{
+    Asset, Batch, Checked, Genesis, Hash, Output, PaymentBuilder, Seal, SecretKey, SupplyChange,
+};
 use trellis_replica::Storage;
 use trellis_store::{Folder, Opened, Options, Store, write_genesis};
 
@@ -27,6 +30,10 @@ enum Cheat {
     ForgedValue,
     Header,
     NoMoreSeals,
+    /// No cheat: the last ledger opens an account, which issues money and pays some out.
+    Accounts,
+    /// The same, but its results hide what came of that.
+    HiddenEvents,
     /// No cheat: where slots overlap, that many ledgers can close before any of their seals arrives.
     SealsTrail,
     /// One ledger more than that.
@@ -85,6 +92,46 @@ fn genesis(cheat: Cheat) -> (Genesis, Vec<u8>, Output) {
     (genesis, outputs, coin)
 }
 
+/// An opening, and an append that issues 70, pays 20 to a wallet, and pays 5 to its own address.
+fn actions(network: &Hash) -> Vec<u8> {
+    let origin = AccountOrigin {
+        sponsor: "a".into(),
+        admission: 0,
+        tag: Hash::default(),
+    };
+    let (account, owner) = (origin.address(network), key("owner"));
+    let mandate = Mandate::sign(&key("a"), &account, "a", 0, owner.public());
+    let act = Act::Open(Opening {
+        origin,
+        mandate,
+        urls: Vec::new(),
+    });
+    let opening = Action { account, act }.draft(99);
+    let moves = [(owner.public(), 20), (account, 5)].map(|(to, amount)| Move {
+        from: account,
+        to: Payee::Address(to),
+        asset: 0,
+        amount,
+    });
+    let steps = vec![Step::Initiate(Terms {
+        moves: moves.into(),
+        expiry_ms: 99,
+        reference: Vec::new(),
+    })];
+    let act = Act::Append(Append {
+        steps,
+        ..Append::default()
+    });
+    let mut append = Action { account, act }.draft(99);
+    append.supply_changes = vec![SupplyChange {
+        asset: 0,
+        issued: 70,
+        redeemed: 0,
+    }];
+    let signed = [opening, append].map(|it| it.sign(network, &[&owner]).unwrap());
+    signed.map(|it| it.bytes().to_vec()).concat()
+}
+
 /// Each ledger passes the one coin on to its owner again.
 fn write_history(cheat: Cheat) -> TempDir {
     let (folder, (genesis, outputs, coin), validator) =
@@ -124,21 +171,30 @@ fn write_history(cheat: Cheat) -> TempDir {
         let payment = payment
             .sign(&signed_for(Cheat::ForgedPayment), &[&signer])
             .unwrap();
+        let mut payments = payment.bytes().to_vec();
+        if matches!(cheat, Cheat::Accounts | Cheat::HiddenEvents) && sequence == LEDGERS {
+            payments.extend(actions(&network));
+        }
         let batch = Batch::sign(
             &signed_for(Cheat::ForgedBatch),
             &validator,
             sequence,
             vec![],
-            payment.bytes().to_vec(),
+            payments,
         );
         let batches = vec![batch.unwrap()];
         let mut proposal = state.propose(&validator, sequence, &batches);
         proposal.value.signature.0[0] ^= u8::from(now(Cheat::ForgedValue));
         #[allow(clippy::disallowed_methods)]
-        let checked = [match now(Cheat::Censorship) {
-            true => Checked::failed(payment.view().id(&network)),
-            false => Checked::assume_signed(payment.view().id(&network)),
-        }];
+        let checked =
+            Vec::from_iter(
+                batches[0]
+                    .payments()
+                    .map(|it| match now(Cheat::Censorship) {
+                        true => Checked::failed(it.id(&network)),
+                        false => Checked::assume_signed(it.id(&network)),
+                    }),
+            );
         let read = |_| {
             Ok::<_, Infallible>(Output {
                 owner: signer.public(),
@@ -147,6 +203,10 @@ fn write_history(cheat: Cheat) -> TempDir {
         };
         let Ok((mut ledger, applied)) = state.close(proposal, batches, &checked, read);
         ledger.header.confirmed_count += u32::from(now(Cheat::Header));
+        if cheat == Cheat::HiddenEvents {
+            ledger.results.applied.truncate(1);
+            ledger.header.results = ledger.results.hash();
+        }
         store
             .append_ledger(&ledger, None, &applied, &state)
             .unwrap();
@@ -211,6 +271,19 @@ fn an_honest_history_is_sound_but_only_for_its_own_network() {
 }
 
 #[test]
+fn a_supply_includes_the_balances_of_accounts() {
+    let (code, report) = audit(&write_history(Cheat::Accounts), &[]);
+    assert_eq!(code, Some(0), "{report}");
+    let counts = [
+        "payments_applied",
+        "payments_passed_over",
+        "transfers_settled",
+    ];
+    assert_eq!(counts.map(|it| &report[it]), [11, 0, 1]);
+    assert_eq!(report["supplies"]["USD"], 570);
+}
+
+#[test]
 fn seals_may_trail_further_where_slots_overlap() {
     let (code, report) = audit(&write_history(Cheat::SealsTrail), &[]);
     assert_eq!(code, Some(0), "{report}");
@@ -233,6 +306,7 @@ fn each_cheat_is_named_with_its_ledger() {
             ["ledger 3", "not signed by its proposer"],
         ),
         (Cheat::Header, ["ledger 3", "its header is not"]),
+        (Cheat::HiddenEvents, ["ledger 9", "its header is not"]),
         (Cheat::NoMoreSeals, ["ledger 3", "no quorum's seals"]),
         (Cheat::SealsTrailTooFar, ["ledger 3", "no quorum's seals"]),
     ] {

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::{io, thread};
 
 use serde::Serialize;
+use trellis_ledger::accounts::Effect;
 use trellis_ledger::trust::Restarts;
 use trellis_ledger::{
     Batch, Checked, GENESIS_CHUNK_OUTPUTS, Genesis, GenesisError, Hash, InvalidProposal, Ledger,
@@ -26,7 +27,7 @@ pub enum Flaw {
     #[error("chunk {0} of the first outputs is missing, or differs from its hash in the genesis")]
     Chunk(u64),
     #[error(
-        "after ledger {sequence}, the unspent outputs of {asset} add up to {unspent}, but its supply is {supply}"
+        "after ledger {sequence}, the unspent outputs and balances of {asset} add up to {unspent}, but its supply is {supply}"
     )]
     Supply {
         sequence: u64,
@@ -103,6 +104,7 @@ pub struct Tally {
     pub header: Hash,
     pub payments_applied: u64,
     pub payments_passed_over: u64,
+    pub transfers_settled: u64,
     /// The last ledger whose valid seals hold a quorum. By the headers' links, it vouches for all before.
     pub sealed_through: u64,
     /// Nodes keep seals as their signers sent them, so these are a signer's fault and not the history's.
@@ -177,6 +179,11 @@ impl<'a> Auditor<'a> {
             *self.unspent.entry(spent.asset).or_default() -= i128::from(spent.amount);
         }
         self.create(&applied.created)?;
+        for effect in ledger.effects(&self.state.network()) {
+            if let Effect::Credited { output, .. } = effect {
+                *self.unspent.entry(output.asset).or_default() -= i128::from(output.amount);
+            }
+        }
         self.check_supplies()?;
 
         let sealers = roster.sealers(&self.state.network(), &ledger.header, &seals);
@@ -188,8 +195,10 @@ impl<'a> Auditor<'a> {
             self.tally.sealed_through = sequence;
         }
         self.tally.bad_seals += (signers.len() - sealers.len()) as u64;
-        self.tally.payments_applied += applied.confirmations.len() as u64;
-        self.tally.payments_passed_over += (checked.len() - applied.confirmations.len()) as u64;
+        let payments = ledger.payments().filter(|(_, applied)| *applied).count();
+        self.tally.payments_applied += payments as u64;
+        self.tally.payments_passed_over += (checked.len() - payments) as u64;
+        self.tally.transfers_settled += (applied.confirmations.len() - payments) as u64;
         Ok(())
     }
 
@@ -251,8 +260,14 @@ impl<'a> Auditor<'a> {
                 .map(|asset| asset.code.clone())
                 .zip(self.state.supplies().to_vec())
         };
+        let mut held = self.unspent.clone();
+        for (_, account) in self.state.accounts().iter() {
+            for (asset, balance) in account.balances() {
+                *held.entry(*asset).or_default() += i128::from(*balance);
+            }
+        }
         for (id, (asset, supply)) in (0..=u16::MAX).zip(assets()) {
-            let unspent = self.unspent.get(&id).copied().unwrap_or(0);
+            let unspent = held.get(&id).copied().unwrap_or(0);
             if unspent != i128::from(supply) {
                 return Err(Flaw::Supply {
                     sequence: tip.sequence,
