@@ -8,7 +8,7 @@ use proptest::prelude::*;
 use proptest::sample::Index;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use trellis_lab::fuzz::{Decoder, plan};
+use trellis_lab::fuzz::{Decoder, account_samples, plan};
 use trellis_ledger::trust::{Change, MapChange, NamedQuorumSet};
 use trellis_ledger::{Receipt, encode};
 use trellis_replica::{Evidence, HistoryReply, Journal, JournalEntry, Message, WIRE_VERSION};
@@ -76,6 +76,7 @@ fn samples() -> Vec<(Decoder, Vec<u8>)> {
         ),
         (Decoder::Checkpoint, encode(replica.state())),
     ]);
+    samples.extend(account_samples());
     samples
 }
 

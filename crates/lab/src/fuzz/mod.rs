@@ -3,29 +3,18 @@
 //! Whatever decodes must encode to the same bytes, so that nothing has two hashes, and is then put through the checks
 //! that a node would run on it before trusting it. None of that may panic.
 
-use std::sync::LazyLock;
+mod accounts;
+mod ground;
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use trellis_ledger::accounts::SealedAccounts;
 use trellis_ledger::trust::{Change, MapChange, NetworkFile, Notice, SignedEdit};
 use trellis_ledger::{
-    Batch, Genesis, Ledger, Output, Payment, PaymentView, PublicKey, Receipt, State, check_batches,
-    encode,
+    Batch, Genesis, Ledger, Payment, PaymentView, PublicKey, Receipt, State, encode,
 };
 use trellis_replica::{HistoryReply, Journal, JournalEntry, Message};
 
-use trellis_sim::{Graph, Plan, genesis_of};
-
-/// What decoded things are checked against: the network of [`plan`] as it was founded.
-static FOUNDED: LazyLock<(Genesis, Vec<Output>, State)> = LazyLock::new(|| {
-    let (genesis, outputs, _) = genesis_of(&plan());
-    let state = State::at_genesis(&genesis);
-    (genesis, outputs, state)
-});
-
-/// Samples that come from a run of this plan are valid where they are checked, so their mutants get far.
-pub fn plan() -> Plan {
-    Plan::calm(0, Graph::flat(3, 4).with_watcher(0))
-}
+pub use ground::plan;
+use ground::{FOUNDED, canonical, close_unchecked, read_output};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Decoder {
@@ -41,10 +30,13 @@ pub enum Decoder {
     Checkpoint,
     Journal,
     JournalEntries,
+    Action,
+    Results,
+    SealedAccountsJson,
 }
 
 impl Decoder {
-    pub const ALL: [Decoder; 12] = {
+    pub const ALL: [Decoder; 15] = {
         use Decoder::*;
         [
             Message,
@@ -59,6 +51,9 @@ impl Decoder {
             Checkpoint,
             Journal,
             JournalEntries,
+            Action,
+            Results,
+            SealedAccountsJson,
         ]
     };
 
@@ -100,19 +95,33 @@ impl Decoder {
                     .into_iter()
                     .for_each(|entry| Journal::default().apply(entry));
             }),
+            Decoder::Action => accounts::feed_action(bytes),
+            Decoder::Results => accounts::feed_results(bytes),
+            Decoder::SealedAccountsJson => json(bytes).map(|it: SealedAccounts| _ = it.open()),
         }
         .is_some()
     }
 }
 
-fn json<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Option<T> {
-    serde_json::from_slice(bytes).ok()
+/// Real encodings for the decoders that concern accounts.
+pub fn account_samples() -> Vec<(Decoder, Vec<u8>)> {
+    let accounts::Scene {
+        state,
+        actions,
+        next,
+    } = &*accounts::SCENE;
+    let sealed = serde_json::to_vec(&SealedAccounts::of(state)).unwrap();
+    let actions = actions.iter().map(|it| (Decoder::Action, encode(it)));
+    let others = [
+        (Decoder::Results, next.results.applied.clone()),
+        (Decoder::SealedAccountsJson, sealed),
+        (Decoder::Checkpoint, encode(state)),
+    ];
+    actions.chain(others).collect()
 }
 
-fn canonical<T: BorshDeserialize + BorshSerialize>(bytes: &[u8]) -> Option<T> {
-    borsh::from_slice(bytes)
-        .ok()
-        .inspect(|item| assert_eq!(encode(item), bytes, "two encodings of one thing"))
+fn json<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    serde_json::from_slice(bytes).ok()
 }
 
 fn use_message(message: Message) {
@@ -142,42 +151,18 @@ fn use_message(message: Message) {
     }
 }
 
-fn read_output(number: u64) -> Result<Output, std::convert::Infallible> {
-    Ok(FOUNDED.1[number as usize])
-}
-
 fn use_payment(payment: PaymentView) {
     let state = &FOUNDED.2;
     _ = payment.is_signed(&payment.id(&state.network()));
     _ = state.judge(payment, payment.expiry_ms(), read_output);
 }
 
-/// Closes a ledger on it with every signature taken for good, as a liar with many wallets could arrange.
 fn use_batch(batch: Batch) {
-    let (genesis, _, state) = &*FOUNDED;
     batch.notices().iter().for_each(|notice| match notice {
         Notice::Edit(signed) | Notice::MoreApprovals(signed) => use_edit(signed),
         Notice::Endorsement { .. } => {}
     });
-    let batches = vec![batch];
-    let proposer = trellis_sim::network::test_key("f0-1");
-    let proposal = state.propose(&proposer, genesis.close_time_ms + 1, &batches);
-    if state.check_batches(&proposal.manifest, &batches).is_ok() {
-        let checked = check_batches(&state.network(), &batches).concat();
-        #[allow(clippy::disallowed_methods)]
-        let checked = Vec::from_iter(
-            checked
-                .iter()
-                .map(|it| trellis_ledger::Checked::assume_signed(it.id())),
-        );
-        let Ok((ledger, _)) = state
-            .clone()
-            .close(proposal, batches, &checked, read_output);
-        state
-            .clone()
-            .replay(&ledger)
-            .expect("a ledger that was closed replays");
-    }
+    close_unchecked(&mut FOUNDED.2.clone(), batch);
 }
 
 fn use_ledger(ledger: &Ledger) {
@@ -185,6 +170,7 @@ fn use_ledger(ledger: &Ledger) {
     _ = (
         ledger.check_body(),
         ledger.confirmations(&state.network()),
+        ledger.effects(&state.network()).count(),
         state.clone().replay(ledger),
     );
 }
