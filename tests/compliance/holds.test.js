@@ -148,7 +148,7 @@ describe("each kind of database", { concurrency: true }, () => {
           assert.equal((await decide(await held("eve"), true, firm.tokensWithout.review)).code, "forbidden");
           assert.equal((await decide(await held("eve"), true)).decided_by, "no-pay");
           assert.equal(await pay(payment("eve", "ed", "100.01"), { key: "eve" }), "confirmed");
-          await firm.call("PUT", "/v1/customers/ed", {});
+          await firm.call("PUT", "/v1/customers/ed", { phone: null });
           await firm.call("PUT", "/v1/customers/emma", { phone: "+15550001" });
           await decide(await held("eli"), true);
           assert.equal(await pay(payment("eli", "+15550001", "200"), { key: "eli" }), "declined");

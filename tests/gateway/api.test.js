@@ -133,7 +133,7 @@ for (const kind of ["SQLite", "PostgreSQL"]) {
 
     test("a token that only keeps customers cannot move a phone number", async () => {
       await east.addCustomer("rae", { phone: "+254700000009" });
-      await refuses(east.send("PUT", "/v1/customers/rae", {}, { token: east.tokensWithout.pay }), 403, "forbidden");
+      await refuses(east.send("PUT", "/v1/customers/rae", { phone: null }, { token: east.tokensWithout.pay }), 403, "forbidden");
       assert.equal((await east.call("GET", "/v1/customers/+254700000009")).id, "rae");
     });
 

@@ -41,7 +41,7 @@ for (const screen of Object.keys(SCREENS)) {
     assert.match(await page.getByRole("status").innerText(), /The books match the ledger/);
     // One of the shillings is the beacon's.
     assert.deepEqual(await rows(page), ["USD 0.00 25.00 0.00 25.00 25.00 1", "KES 0.00 13,000,001.00 3,231.25 12,996,769.75 12,996,769.75 3"]);
-    assert.equal((await csv(page))[2], "KES,0.00,13000001.00,3231.25,12996769.75,12996769.75,3,0");
+    assert.equal((await csv(page))[2], "KES,0.00,13000001.00,3231.25,12996769.75,12996769.75,3,0,0,true,true");
     await isFitForAll(page, "office-reconciliation");
 
     await page.getByRole("link", { name: "Net positions" }).click();

@@ -85,7 +85,7 @@ async function measure(site, options) {
   const database = options.sqlite ? sqliteFile(site, "books") : await startPostgres(site, "postgres", ["shared_buffers=4GB", "max_wal_size=2GB"]);
   const port = site.ports(1);
   await onThread("receiver", { port });
-  const firm = new Firm(site, network, "north", database, { webhook: { url: `http://127.0.0.1:${port}`, secret: "whsec_c2VjcmV0" } });
+  const firm = new Firm(site, network, "north", database, { webhook: { url: `http://127.0.0.1:${port}`, secret: `whsec_${btoa("a secret for a test of load")}` } });
   await firm.setUp([]);
   const timed = async (what, work) => {
     const began = Date.now();

@@ -130,7 +130,7 @@ describe("out-of-date books", { concurrency: true }, () => {
     const phone = "+254700000001";
     await Promise.all([sender.addCustomer("ann", {}, { USD: "1" }), firm.addCustomer("former", { phone }), firm.call("PUT", "/v1/rates/USD/KES", { rate: "200" })]);
     const restore = await firm.database.dump();
-    await firm.addCustomer("former");
+    await firm.addCustomer("former", { phone: null });
     await firm.addCustomer("present", { phone });
     await firm.call("PUT", "/v1/rates/USD/KES", { rate: "100" });
     await firm.gateways[0].kill();

@@ -8,7 +8,10 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub fn read_text(path: &Path) -> Result<String> {
-    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+    let text =
+        fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    // Programs on Windows begin UTF-8 with a byte order mark.
+    Ok(text.trim_start_matches('\u{feff}').into())
 }
 
 /// `what` the file should be, with its article.

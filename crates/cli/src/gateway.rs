@@ -1,7 +1,9 @@
 //! `trellis gateway`: setting up a firm's gateway, running it, and working on its books.
 
+mod customers;
 mod motion;
 mod office;
+mod sheet;
 
 use std::fs::OpenOptions;
 use std::io::{self, IsTerminal, Write};
@@ -11,14 +13,14 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use serde_json::json;
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 use trellis_gateway::config::{Config, Scope, Token};
-use trellis_gateway::{Certificate, CustomerDetails, Day, Office};
+use trellis_gateway::{Certificate, Day, Office};
 use trellis_ledger::{Hash, PublicKey};
 use trellis_node::key_file;
 
@@ -26,7 +28,6 @@ use crate::files;
 use crate::signer::Signer;
 
 pub const CONFIG: &str = "gateway.toml";
-const CUSTOMERS_IN_A_TRANSACTION: usize = 5_000;
 
 #[derive(clap::Args)]
 #[command(args_conflicts_with_subcommands = true)]
@@ -56,7 +57,7 @@ enum Command {
         #[arg(required = true)]
         scopes: Vec<Scope>,
     },
-    /// Create or change customers from CSV with the columns id, phone and name, and print their addresses
+    /// Create or change customers from CSV with the columns id, phone, name and accepts_remittances, and print their addresses
     Import { config: PathBuf, file: PathBuf },
     /// Check a day's totals, and every customer's balances, against the ledger. Exits with 1 if any differ
     Reconcile {
@@ -171,7 +172,11 @@ pub fn run(args: Args) -> Result<ExitCode> {
             name,
             scopes,
         }) => add_token(&config, &name, &scopes)?,
-        Some(Command::Import { config, file }) => block_on(import(&Config::load(&config)?, &file))?,
+        Some(Command::Import { config, file }) => block_on(customers::import(
+            &Config::load(&config)?,
+            &file,
+            &operator(),
+        ))?,
         Some(Command::Reconcile {
             config,
             day,
@@ -300,6 +305,7 @@ fn serve(config: &Path, stop_with_stdin: bool) -> Result<()> {
 fn init(args: InitArgs) -> Result<()> {
     let mut config = Config::new(args.network, &args.firm, args.nodes, args.listen);
     config.database = args.database.unwrap_or(config.database);
+    config.check_database(&args.dir)?;
     let gateway_key = create(&args.dir, &config)?;
     let (path, seed) = (args.dir.join(CONFIG), args.dir.join(&config.seed_file));
     let (path, seed) = (path.display(), seed.display());
@@ -376,62 +382,5 @@ fn add_token(path: &Path, name: &str, scopes: &[Scope]) -> Result<()> {
     })?;
     write!(OpenOptions::new().append(true).open(path)?, "\n{addition}")?;
     println!("{secret}");
-    Ok(())
-}
-
-async fn import(config: &Config, file: &Path) -> Result<()> {
-    #[derive(Serialize, Deserialize)]
-    struct Line {
-        id: String,
-        phone: Option<String>,
-        name: Option<String>,
-        accepts_remittances: Option<bool>,
-    }
-    let unreadable = || format!("cannot read customers from {}", file.display());
-    let lines: csv::Result<Vec<Line>> = csv::Reader::from_path(file)
-        .with_context(unreadable)?
-        .into_deserialize()
-        .collect();
-    let lines = lines.with_context(unreadable)?;
-    let mut ids = std::collections::HashSet::new();
-    for line in &lines {
-        ensure!(
-            ids.insert(&line.id),
-            "{} lists {} twice",
-            file.display(),
-            line.id
-        );
-    }
-    let office = trellis_gateway::open_office(config).await?;
-    println!("id,address");
-    for part in lines.chunks(CUSTOMERS_IN_A_TRANSACTION) {
-        let details = |line: &Line| CustomerDetails {
-            phone: line.phone.clone(),
-            name: line.name.clone(),
-            accepts_remittances: line.accepts_remittances,
-        };
-        office
-            .announce(
-                &operator(),
-                "imported customers",
-                &json!({ "customers": part }),
-            )
-            .await?;
-        let addresses = office
-            .import(
-                part.iter()
-                    .map(|line| (line.id.clone(), details(line)))
-                    .collect(),
-            )
-            .await;
-        let addresses = addresses.with_context(|| {
-            format!("the customers from {} on were not all imported", part[0].id)
-        })?;
-        let printed = part
-            .iter()
-            .zip(addresses)
-            .map(|(line, key)| format!("{},{}\n", line.id, key.address()));
-        print!("{}", String::from_iter(printed));
-    }
     Ok(())
 }

@@ -15,6 +15,8 @@ use crate::money::Assets;
 const NAMESPACE: &str = "urn:iso:std:iso:20022:tech:xsd:camt.053.001.08";
 /// ISO 4217's code for "no currency", which stands for an asset whose own code is not three letters.
 const NO_CURRENCY: &str = "XXX";
+/// In a name, and in each line of a note.
+const MAX_TEXT_CHARS: usize = 140;
 
 type Reply = Result<Markup, ApiError>;
 
@@ -67,6 +69,7 @@ pub fn write(
                 (writer.balance("OPBD", *opening, period.first_day)?)
                 (writer.balance(closing_type, closing, period.last_day.min(Day::of(now_ms)).max(period.first_day))?)
                 @for line in lines { (writer.entry(line)?) }
+                @if let Some(name) = statement.customer.name.as_deref().and_then(overflow) { AddtlStmtInf { (pieces(&name).concat()) } }
             }
         } }
     };
@@ -87,7 +90,7 @@ impl Writer<'_> {
                 Id { Othr { Id { @if customer.id.len() <= 34 { (customer.id) } @else { (digest(&customer.id)) } } } }
                 Ccy { (self.currency()) }
                 Nm { (self.statement.period.asset) }
-                Ownr { Nm { (clipped(customer.name.as_ref().unwrap_or(&customer.id))) } }
+                Ownr { Nm { (fitted(customer.name.as_ref().unwrap_or(&customer.id))) } }
                 Svcr { FinInstnId { Nm { (self.firm) } } }
             }
         }
@@ -110,7 +113,8 @@ impl Writer<'_> {
             persons.first()?.legal_name()
         });
         let party = name.as_ref().or(entry.counterparty.as_ref());
-        let party = party.map(|name| html! { Pty { Nm { (clipped(name)) } } });
+        let long_name = party.and_then(|name| overflow(name));
+        let party = party.map(|name| html! { Pty { Nm { (fitted(name)) } } });
         let agent = entry
             .firm
             .as_ref()
@@ -121,16 +125,24 @@ impl Writer<'_> {
             .filter(|_| entry.firm.is_none());
         let reference = reference.and_then(|bytes| String::from_utf8(bytes).ok());
         let note = entry.details.get("purpose").or(reference.as_ref());
-        let note = note
-            .filter(|text| !text.is_empty())
-            .map(|text| clipped(text));
+        let notes = Vec::from_iter(
+            note.into_iter()
+                .chain(&long_name)
+                .flat_map(|text| pieces(text)),
+        );
+        // Both sides of a transfer have one cursor, and an importer drops an entry whose reference it has seen.
+        let unique = digest(&format!(
+            "{} {} {} {}",
+            self.firm, entry.customer, entry.cursor, entry.ledger_payment
+        ));
         Ok(html! {
             Ntry {
+                NtryRef { (entry.cursor) }
                 (self.amount(*units)?)
                 Sts { Cd { "BOOK" } }
                 BookgDt { DtTm { (timestamp(entry.close_time_ms)) } }
                 ValDt { Dt { (day) } }
-                AcctSvcrRef { (entry.cursor) }
+                AcctSvcrRef { (unique) }
                 BkTxCd {
                     // Payments: a credit transfer that was received or issued.
                     Domn { Cd { "PMNT" } Fmly {
@@ -142,7 +154,7 @@ impl Writer<'_> {
                 NtryDtls { TxDtls {
                     @if let Some(party) = party { RltdPties { @if is_credit { Dbtr { (party) } } @else { Cdtr { (party) } } } }
                     @if let Some(agent) = agent { RltdAgts { @if is_credit { DbtrAgt { (agent) } } @else { CdtrAgt { (agent) } } } }
-                    @if let Some(note) = note { RmtInf { Ustrd { (note) } } }
+                    @if !notes.is_empty() { RmtInf { @for note in notes { Ustrd { (note) } } } }
                     @if let Some(payment) = &entry.payment { AddtlTxInf { (payment) } }
                 } }
                 AddtlNtryInf { (entry.ledger_payment) }
@@ -168,12 +180,32 @@ impl Writer<'_> {
     }
 }
 
-/// Names and notes may have 140 characters, and none that XML forbids.
-fn clipped(text: &str) -> String {
-    let is_allowed =
-        |letter: &char| !letter.is_control() && !matches!(letter, '\u{fffe}' | '\u{ffff}');
-    let text = String::from_iter(text.chars().filter(is_allowed).take(140));
-    if text.is_empty() { "?".into() } else { text }
+/// The text in as many elements as it needs, with U+FFFD for each character that XML cannot hold.
+fn pieces(text: &str) -> Vec<String> {
+    let is_forbidden =
+        |letter: char| letter.is_control() || matches!(letter, '\u{fffe}' | '\u{ffff}');
+    let letters = Vec::from_iter(text.replace(is_forbidden, "\u{fffd}").chars());
+    letters
+        .chunks(MAX_TEXT_CHARS)
+        .map(String::from_iter)
+        .collect()
+}
+
+/// A name has only one element. One that does not fit ends in an ellipsis there, and is whole in its [`overflow`].
+fn fitted(name: &str) -> String {
+    match &pieces(name)[..] {
+        [] => "?".into(),
+        [whole] => whole.clone(),
+        [start, ..] => start
+            .chars()
+            .take(MAX_TEXT_CHARS - 1)
+            .chain(['…'])
+            .collect(),
+    }
+}
+
+fn overflow(name: &str) -> Option<String> {
+    (name.chars().count() > MAX_TEXT_CHARS).then(|| format!("Full name: {name}"))
 }
 
 /// 32 characters, which fit wherever the message has an identifier.

@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use trellis_client::restarts;
@@ -13,7 +14,12 @@ use trellis_ledger::Hash;
 use trellis_ledger::trust::Restarts;
 
 use crate::SetupError;
+use crate::database::location;
+use crate::ivms101::Person;
 use crate::model::Amounts;
+
+/// Standard Webhooks asks for this much. Whoever guesses a secret can tell the back end of money that never came.
+const LEAST_SECRET_BYTES: usize = 24;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -62,6 +68,13 @@ pub struct Webhook {
     pub url: String,
     /// `whsec_` and base64, as Standard Webhooks has it.
     pub secret: String,
+}
+
+impl Webhook {
+    fn has_strong_secret(&self) -> bool {
+        let key = BASE64_STANDARD.decode(self.secret.trim_start_matches("whsec_"));
+        key.is_ok_and(|key| key.len() >= LEAST_SECRET_BYTES)
+    }
 }
 
 /// Even an empty section turns on the audit log, blocks and reviews. Amounts are by asset code.
@@ -232,6 +245,13 @@ impl Config {
         Ok(config)
     }
 
+    /// For a configuration that is about to be written into `folder`.
+    pub fn check_database(&self, folder: &Path) -> Result<(), SetupError> {
+        let mut resolved = self.clone();
+        resolved.resolve_paths(folder);
+        Ok(location::check(&resolved.database)?)
+    }
+
     fn resolve_paths(&mut self, folder: &Path) {
         let tls = self
             .tls
@@ -248,7 +268,7 @@ impl Config {
         {
             *path = folder.join(&*path);
         }
-        if !self.database.contains("://") {
+        if !location::is_url(&self.database) {
             self.database = folder.join(&self.database).display().to_string();
         }
     }
@@ -258,6 +278,20 @@ impl Config {
         let refuse = |what: String| Err(SetupError::Config(what));
         if self.nodes.is_empty() {
             return refuse("`nodes` needs the URL of at least one node".into());
+        }
+        location::check(&self.database)?;
+        if self.webhook.iter().any(|hook| !hook.has_strong_secret()) {
+            return refuse(format!(
+                "the webhook's secret must be whsec_ and the base64 of {LEAST_SECRET_BYTES} or more random bytes"
+            ));
+        }
+        let is_misspelt = |name: &&String| matches!(name.split_once('.'), Some(("originator" | "beneficiary", element)) if !Person::ELEMENTS.contains(&element));
+        let mut required = self.remittances.iter().flat_map(|it| &it.required_details);
+        if let Some(name) = required.find(is_misspelt) {
+            let known = Person::ELEMENTS.join(", ");
+            return refuse(format!(
+                "`required_details` names {name}, but a person has only {known}"
+            ));
         }
         for address in self
             .remittances
@@ -308,5 +342,11 @@ impl Config {
 }
 
 pub(crate) fn read_file(path: &Path) -> Result<Vec<u8>, SetupError> {
-    std::fs::read(path).map_err(|error| SetupError::file(path, error))
+    let bytes = std::fs::read(path).map_err(|error| SetupError::file(path, error))?;
+    Ok(without_byte_order_mark(&bytes).into())
+}
+
+/// Programs on Windows begin UTF-8 with one.
+pub(crate) fn without_byte_order_mark(bytes: &[u8]) -> &[u8] {
+    bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes)
 }

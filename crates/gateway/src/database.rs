@@ -6,17 +6,17 @@
 mod cell;
 mod error;
 mod link;
+pub mod location;
 
 use std::collections::BTreeMap;
 use std::fs::{self, OpenOptions, Permissions};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
-use std::str::FromStr;
 use std::time::{Duration, UNIX_EPOCH};
 
 use serde::Serialize;
 use serde::de::IgnoredAny;
 use sqlx::migrate::Migrator;
-use sqlx::postgres::{PgConnectOptions, PgRow};
+use sqlx::postgres::PgRow;
 use sqlx::sqlite::{SqliteConnectOptions, SqliteRow};
 use sqlx::{AssertSqlSafe, FromRow, Postgres, Sqlite};
 
@@ -78,15 +78,8 @@ pub struct Database {
 impl Database {
     /// `location` is a `postgres://` URL or a file's path. Nothing connects until it is needed.
     pub fn new(location: &str) -> Result<Database> {
-        if location.starts_with("postgres") && location.contains("://") {
-            let server = PgConnectOptions::from_str(location)?;
-            let open = |size, settings| Either::Postgres(pool(server.clone(), size, settings));
-            return Ok(Database {
-                // One each for the intake, the follower, deferred deposits, the audit log and reviews.
-                writers: open(5, POSTGRES_SETTINGS),
-                general: open(GENERAL_CONNECTIONS, POSTGRES_SETTINGS),
-                reports: open(REPORT_CONNECTIONS, POSTGRES_REPORT_SETTINGS),
-            });
+        if location::is_url(location) {
+            return Database::postgres(location);
         }
         keep_private(location).map_err(|error| match error.kind() {
             std::io::ErrorKind::StorageFull => sqlx::Error::Io(error),
@@ -98,6 +91,17 @@ impl Database {
             writers: open(1),
             general: open(GENERAL_CONNECTIONS),
             reports: open(REPORT_CONNECTIONS),
+        })
+    }
+
+    pub fn postgres(url: &str) -> Result<Database> {
+        let server = location::server(url)?;
+        let open = |size, settings| Either::Postgres(pool(server.clone(), size, settings));
+        Ok(Database {
+            // One each for the intake, the follower, deferred deposits, the audit log and reviews.
+            writers: open(5, POSTGRES_SETTINGS),
+            general: open(GENERAL_CONNECTIONS, POSTGRES_SETTINGS),
+            reports: open(REPORT_CONNECTIONS, POSTGRES_REPORT_SETTINGS),
         })
     }
 
@@ -241,8 +245,17 @@ impl Session {
         self.either(sum("amount"), in_parts)
     }
 
-    /// Brings the schema up to date.
+    /// Brings the schema up to date. New books need a database that can hold every name.
     pub async fn migrate(&mut self) -> Result<()> {
+        let sql = "SELECT current_setting('server_encoding')
+            WHERE current_setting('server_encoding') <> 'UTF8' AND to_regclass('_sqlx_migrations') IS NULL";
+        if self.either(true, false)
+            && let Some((encoding,)) = self.first::<(String,)>(sql, vec![]).await?
+        {
+            return Err(DatabaseError::Unfit(format!(
+                "its encoding is {encoding}; create it with ENCODING 'UTF8'"
+            )));
+        }
         let migrations = self.either(&POSTGRES_MIGRATIONS, &SQLITE_MIGRATIONS);
         on_either!(&mut self.link, link => in_time(REPORT_TIME, migrations.run(link.connection())).await)
     }

@@ -93,25 +93,27 @@ impl ErrorCode {
         }
     }
 
+    /// Whether the request is still undecided. It may have taken effect, or may yet, so this is no failure.
+    pub fn leaves_open(self) -> bool {
+        use ErrorCode::*;
+        matches!(
+            self,
+            FundsInUse | Held | PartnerUnavailable | TryLater | Paused
+        )
+    }
+
     /// The message may quote a request or a partner, and may be stored, so it is cut short and cleaned.
     pub fn because(self, message: impl ToString) -> ApiError {
         let message = message.to_string();
-        let printable = message.chars().filter(|letter| !letter.is_control());
+        let mut printable = message.chars().filter(|letter| !letter.is_control());
+        let mut message = String::from_iter(printable.by_ref().take(MAX_MESSAGE_CHARS - 1));
+        message.extend(printable.next().map(|_| '…'));
         ApiError {
             code: self,
             // A token may have been revoked since the first attempt, whose outcome is then still open.
-            retry: matches!(
-                self,
-                Self::FundsInUse
-                    | Self::Held
-                    | Self::PartnerUnavailable
-                    | Self::TryLater
-                    | Self::Paused
-                    | Self::Unauthorized
-                    | Self::Forbidden
-            ),
+            retry: self.leaves_open() || matches!(self, Self::Unauthorized | Self::Forbidden),
             unpaid: false,
-            message: printable.take(MAX_MESSAGE_CHARS).collect(),
+            message,
         }
     }
 }
@@ -120,6 +122,10 @@ impl From<DatabaseError> for ApiError {
     fn from(error: DatabaseError) -> ApiError {
         if matches!(error, DatabaseError::Moved | DatabaseError::OtherRules) {
             return ErrorCode::Paused.because(error);
+        } else if error.is_outside_encoding() {
+            return ErrorCode::BadRequest.because(
+                "the database's encoding lacks a character of that text; move the books to a database in UTF8",
+            );
         }
         tracing::warn!(%error, "a request failed in the database");
         ErrorCode::TryLater.because("the database is unavailable; send the same request again")

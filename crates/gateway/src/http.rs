@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::body::Bytes;
 use axum::extract::{DefaultBodyLimit, FromRequest, Request};
 use axum::http::StatusCode;
 use axum::http::header::{RETRY_AFTER, WWW_AUTHENTICATE};
@@ -15,7 +16,7 @@ use serde::de::DeserializeOwned;
 use tower::Service;
 use trellis_net::{Connection, Limits, ReadLimit, Sender, Server, holding_until_sent, open_files};
 
-use crate::config::Tls;
+use crate::config::{Tls, without_byte_order_mark};
 use crate::error::{ApiError, ErrorCode, SetupError};
 
 /// For the next request on a connection. Load balancers usually give up theirs after a minute.
@@ -131,6 +132,7 @@ pub fn client(roots_pem: Option<&[u8]>) -> Result<reqwest::Client, SetupError> {
     let _ = cryptography().install_default();
     let unusable = |error| SetupError::Config(format!("cannot set up TLS: {error}; check ca_file"));
     let mut builder = reqwest::Client::builder()
+        .user_agent(concat!("trellis-gateway/", env!("CARGO_PKG_VERSION")))
         .timeout(REPLY_TIME)
         .pool_idle_timeout(IDLE_TIME / 2)
         .redirect(reqwest::redirect::Policy::none())
@@ -148,12 +150,19 @@ pub struct InBody<T>(pub T);
 impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for InBody<T> {
     type Rejection = ApiError;
     async fn from_request(request: Request, state: &S) -> Result<InBody<T>, ApiError> {
-        match tokio::time::timeout(REPLY_TIME, Json::from_request(request, state)).await {
-            Ok(Ok(Json(value))) => Ok(InBody(value)),
-            Ok(Err(error)) => Err(ErrorCode::BadRequest.because(error.body_text())),
-            Err(_) => {
-                Err(ErrorCode::TryLater.because("the request's body took too long to arrive"))
-            }
+        let (parts, body) = request.into_parts();
+        let read = Bytes::from_request(Request::from_parts(parts.clone(), body), state);
+        let late = |_| ErrorCode::TryLater.because("the request's body took too long to arrive");
+        let bytes = tokio::time::timeout(REPLY_TIME, read).await.map_err(late)?;
+        let bytes = bytes.map_err(|error| ErrorCode::BadRequest.because(error.body_text()))?;
+        let json = bytes.slice_ref(without_byte_order_mark(&bytes));
+        // serde would also fill the fields from an array, in their order.
+        if !json.trim_ascii_start().starts_with(b"{") {
+            return Err(ErrorCode::BadRequest.because("the body must be a JSON object, in UTF-8"));
+        }
+        match Json::from_request(Request::from_parts(parts, json.into()), state).await {
+            Ok(Json(value)) => Ok(InBody(value)),
+            Err(error) => Err(ErrorCode::BadRequest.because(error.body_text())),
         }
     }
 }
@@ -168,6 +177,13 @@ impl IntoResponse for ApiError {
             (WWW_AUTHENTICATE, "Bearer"),
             (WWW_AUTHENTICATE, "Basic realm=\"gateway\""),
         ]));
-        (status, retry, challenge, Extension(self.code), Json(self)).into_response()
+        (
+            status,
+            retry,
+            challenge,
+            Extension(self.clone()),
+            Json(self),
+        )
+            .into_response()
     }
 }

@@ -9,6 +9,7 @@ use utoipa::ToSchema;
 
 use crate::clock::{now_ms, timestamp};
 use crate::error::{ApiError, ErrorCode};
+use crate::typed::names_agree;
 
 /// The standard sets no bound on its lists, and a partner's announcements are stored before anything is paid.
 const MAX_PERSON_BYTES: usize = 2_048;
@@ -193,7 +194,7 @@ pub struct GeographicAddress {
     building_number: Option<Max16Text>,
     #[serde(skip_serializing_if = "Option::is_none")]
     building_name: Option<Max35Text>,
-    #[serde(skip_serializing_if = "Option::is_none")]
+    #[serde(alias = "postCode", skip_serializing_if = "Option::is_none")]
     postcode: Option<Max16Text>,
     town_name: Max35Text,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -261,17 +262,29 @@ impl Ivms101 {
 }
 
 impl Person {
-    /// What the books know of a customer: its name as one piece, and the firm's id for it. Both are cut to fit.
+    /// Those that [`Person::has`] can find.
+    pub const ELEMENTS: [&str; 7] = [
+        "name",
+        "geographicAddress",
+        "nationalIdentification",
+        "customerIdentification",
+        "dateAndPlaceOfBirth",
+        "countryOfResidence",
+        "countryOfRegistration",
+    ];
+
+    /// What the books know of a customer: its name as one piece, and the firm's id for it. Nothing is cut to fit, so an
+    /// id that is too long is left out, and a name that is too long gives no person.
     pub fn of_customer(id: &str, name: Option<&str>) -> Option<Person> {
         let name_identifier = vec![NaturalPersonNameId {
-            primary_identifier: Max100Text(name?.chars().take(100).collect()),
+            primary_identifier: name?.to_owned().try_into().ok()?,
             secondary_identifier: None,
             natural_person_name_identifier_type: NaturalPersonNameType::Legl,
         }];
         Some(Person {
             natural_person: Some(NaturalPerson {
                 name: NaturalPersonName { name_identifier },
-                customer_identification: Some(Max50Text(id.chars().take(50).collect())),
+                customer_identification: id.to_owned().try_into().ok(),
                 ..NaturalPerson::default()
             }),
             legal_person: None,
@@ -293,6 +306,20 @@ impl Person {
             Some(given) => format!("{} {}", given.0, name.primary_identifier.0),
             None => name.primary_identifier.0.clone(),
         })
+    }
+
+    /// Whether any of its names can be the same person's as `name`.
+    pub fn answers_to(&self, name: &str) -> bool {
+        let legal = (self.legal_person.iter()).flat_map(|person| &person.name.name_identifier);
+        let natural = (self.natural_person.iter()).flat_map(|person| &person.name.name_identifier);
+        // Both orders, for the scripts in which a name is written without spaces.
+        let natural = natural.flat_map(|it| {
+            let family = &it.primary_identifier.0;
+            let given = it.secondary_identifier.as_ref().map_or("", |it| &it.0);
+            [format!("{given} {family}"), format!("{family} {given}")]
+        });
+        let mut own = natural.chain(legal.map(|it| it.legal_person_name.0.clone()));
+        own.any(|own| names_agree(&own, name))
     }
 
     /// Whether it has an element such as `dateAndPlaceOfBirth`.

@@ -19,6 +19,7 @@
 //! | `partner_api` | Answers them, as a payee's firm and as an exchange desk |
 //! | `announcement` | The terms of a remittance, and the reference that stands for them |
 //! | `ivms101` | Describes a remittance's sender and payee, in the travel rule's standard form |
+//! | `typed` | Reads phone numbers, searches and names as people type them |
 //! | `camt053` | Writes a customer's statement as an ISO 20022 message |
 //! | `webhooks` | Delivers events, and asks the screening service |
 //! | `reviewer` | Moves along the payments and credits that are held |
@@ -62,6 +63,7 @@ mod seeds;
 mod service;
 mod submitter;
 mod sweeper;
+pub mod typed;
 mod watch;
 mod webhooks;
 
@@ -69,7 +71,7 @@ pub use api::openapi;
 pub use books::{Alarms, BEACON};
 pub use error::{ApiError, SetupError};
 pub use keys::Keys;
-pub use model::{AuditCheck, Balance, CustomerDetails, Day, Entry, Rate, Reconciliation};
+pub use model::{AuditCheck, Balance, CustomerDetails, Day, Entry, Rate, Reconciliation, check_id};
 pub use office::{Coverage, Office};
 pub use partners::Certificate;
 pub use service::{open_office, serve};

@@ -3,6 +3,7 @@
 //! Amounts are decimal strings such as `"12.50"`, beside their asset's code. Times are milliseconds since 1970.
 
 mod compliance;
+mod fields;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -18,20 +19,28 @@ use crate::error::{ApiError, ErrorCode};
 use crate::ivms101::{Ivms101, Person};
 
 const MAX_ID_BYTES: usize = 64;
-const MAX_TEXT_BYTES: usize = 256;
+const MAX_TEXT_CHARS: usize = 256;
+/// As in IVMS101, so that a remittance can carry every name whole.
+const MAX_NAME_CHARS: usize = 100;
 const MAX_DETAILS: usize = 16;
+/// For all their names and texts together. It keeps an announcement within what a partner reads.
+const MAX_DETAILS_BYTES: usize = 8_192;
 
 /// Facts about a remittance that IVMS101 has no place for, such as its `purpose`. They go to the payee's firm, and never on the ledger.
 pub type Details = BTreeMap<String, String>;
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+/// A field that is absent stays as it is.
+#[derive(Clone, Debug, Default, PartialEq, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct CustomerDetails {
-    /// In E.164 form. It stands for the customer wherever the id can.
-    #[schema(example = "+254700000001")]
-    pub phone: Option<String>,
-    /// Shown to partners that look the customer up.
-    pub name: Option<String>,
+    /// In E.164 form. It stands for the customer wherever the id can. Null removes it.
+    #[serde(default, deserialize_with = "fields::present")]
+    #[schema(value_type = Option<String>, example = "+254700000001")]
+    pub phone: Option<Option<String>>,
+    /// Up to 100 characters, which are shown to partners that look the customer up. Null removes it.
+    #[serde(default, deserialize_with = "fields::present")]
+    #[schema(value_type = Option<String>)]
+    pub name: Option<Option<String>>,
     /// If absent, it stays as it is, and is true for a new customer.
     pub accepts_remittances: Option<bool>,
 }
@@ -169,10 +178,10 @@ pub struct RemittanceRequest {
     pub min_received: Option<String>,
     /// The sender, for the payee's firm alone. By default, the customer's name and id.
     pub originator: Option<Person>,
-    /// The payee, as the sender knows it. By default, the name and id that the payee's firm has.
+    /// The payee, as the sender knows it. The payee's firm declines if its customer has another name. By default, the name and id that the payee's firm has.
     pub beneficiary: Option<Person>,
     /// For the payee's firm alone. `sender_phone` is filled in from the customer if missing.
-    #[serde(default)]
+    #[serde(default, deserialize_with = "fields::each_once")]
     #[schema(value_type = BTreeMap<String, String>)]
     pub details: Details,
 }
@@ -301,7 +310,8 @@ pub struct RateRequest {
     /// How much the desk gives for each whole unit that it gets, with up to nine decimals. `"0"` ends the trade.
     #[schema(example = "129.25")]
     pub rate: String,
-    /// What the desk takes from each trade before the rate applies, in the asset that it gets. By default nothing.
+    /// What the desk takes from each trade before the rate applies, in the asset that it gets. If absent, it stays as it is, and is
+    /// nothing for a new pair of assets.
     #[schema(example = "1.50")]
     pub fee: Option<String>,
 }
@@ -508,31 +518,40 @@ pub fn check_id_or_phone(text: &str) -> Result<(), ApiError> {
 
 /// PostgreSQL refuses a NUL in text, and would fail the whole batch that held one.
 pub fn check_text(what: &str, text: &str) -> Result<(), ApiError> {
-    if (1..=MAX_TEXT_BYTES).contains(&text.len()) && !text.contains(char::is_control) {
+    check_length(what, text, MAX_TEXT_CHARS)
+}
+
+fn check_length(what: &str, text: &str, most: usize) -> Result<(), ApiError> {
+    if (1..=most).contains(&text.chars().count()) && !text.contains(char::is_control) {
         return Ok(());
     }
     Err(ErrorCode::BadRequest.because(format!(
-        "{what} must have 1 to {MAX_TEXT_BYTES} bytes, and no control characters"
+        "{what} must have 1 to {most} characters, and no line breaks or other control characters"
     )))
 }
 
 pub fn check_details(details: &Details) -> Result<(), ApiError> {
-    if details.len() > MAX_DETAILS {
-        return Err(
-            ErrorCode::BadRequest.because(format!("there can be at most {MAX_DETAILS} details"))
-        );
+    let texts = || details.keys().chain(details.values());
+    let bytes: usize = texts().map(String::len).sum();
+    if details.len() > MAX_DETAILS || bytes > MAX_DETAILS_BYTES {
+        return Err(ErrorCode::BadRequest.because(format!(
+            "there can be at most {MAX_DETAILS} details, with {MAX_DETAILS_BYTES} bytes in all, counting the \
+             sender_phone that the gateway adds"
+        )));
     }
-    let mut texts = details.keys().chain(details.values());
-    texts.try_for_each(|text| check_text("each detail", text))
+    texts().try_for_each(|text| check_text("each detail", text))
 }
 
 impl CustomerDetails {
-    pub(crate) fn check(&self) -> Result<(), ApiError> {
-        if self.phone.as_deref().is_some_and(|phone| !is_phone(phone)) {
-            return Err(ErrorCode::BadRequest.because("a phone number is + and 7 to 15 digits"));
+    pub fn check(&self) -> Result<(), ApiError> {
+        if let Some(Some(phone)) = &self.phone
+            && !is_phone(phone)
+        {
+            return Err(ErrorCode::BadRequest.because(format!(
+                "{phone:?} is no phone number, which is + and 7 to 15 digits"
+            )));
         }
-        self.name
-            .iter()
-            .try_for_each(|name| check_text("a name", name))
+        let mut names = self.name.iter().flatten();
+        names.try_for_each(|name| check_length("a name", name, MAX_NAME_CHARS))
     }
 }

@@ -3,7 +3,7 @@
 //! Three records must agree to the unit: the entries, the outputs that the follower saw ledgers create and spend, and
 //! what a node's own index says that each customer holds.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -88,25 +88,34 @@ impl Office {
         Ok(rows.iter().map(|row| row.address.0).collect())
     }
 
+    /// The ids of the customers who have any of `phones`, by phone number.
+    pub async fn phone_owners(
+        &self,
+        phones: Vec<&String>,
+    ) -> Result<HashMap<String, String>, ApiError> {
+        Ok(self.books.phone_owners(phones).await?)
+    }
+
     /// Only the assets that the customer holds.
     pub async fn balances(&self, customer_id: &str) -> Result<Vec<Balance>, ApiError> {
         self.books.balances(customer_id).await
     }
 
-    /// The desk will give `rate` of the asset that it `sells` for each whole unit of the one that it `buys`.
+    /// The desk will give `rate` of the asset that it `sells` for each whole unit of the one that it `buys`. Without
+    /// a `fee`, that stays as it is.
     pub async fn set_rate(
         &self,
         buys: &str,
         sells: &str,
         rate: &str,
-        fee: &str,
+        fee: Option<&str>,
     ) -> Result<Rate, ApiError> {
         let assets = self.books.assets();
         let rate = parse_amount(rate, RATE_DECIMALS)
             .map_err(|error| ErrorCode::BadRequest.because(error))?;
         let read = |assets: &Assets| Ok((assets.id(buys)?, assets.id(sells)?));
         let (buys, sells) = self.books.with_assets(read).await?;
-        let fee = assets.parse_fee(fee, buys)?;
+        let (keeps_fee, fee) = (fee.is_none(), assets.parse_fee(fee.unwrap_or("0"), buys)?);
         let row = RateRow {
             buys,
             sells,
@@ -117,8 +126,7 @@ impl Office {
             return Err(ErrorCode::BadRequest
                 .because("a rate is between two different assets, and below nine billion; a fee is below 2^63 units"));
         }
-        self.books.set_rate(row).await?;
-        Ok(row.show(assets))
+        Ok(self.books.set_rate(row, keeps_fee).await?.show(assets))
     }
 
     pub async fn reconcile(
@@ -346,7 +354,7 @@ impl Office {
 
     /// From an SQLite file to the PostgreSQL database at `url`.
     pub async fn move_books(&self, url: &str) -> Result<(), SetupError> {
-        self.books.move_to(&Database::new(url)?).await
+        self.books.move_to(&Database::postgres(url)?).await
     }
 
     async fn read_genesis(&self, rescan: &mut Rescan) -> Result<(), SetupError> {

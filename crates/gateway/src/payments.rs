@@ -291,12 +291,19 @@ impl Payments {
                 ErrorCode::PartnerUnavailable
                     .because("the partners took too long to agree it; send the same request again")
             }
+            // A key that has waited in a review is bound to its request, which therefore needs a final answer.
+            Err(error)
+                if error.code == ErrorCode::BadRequest
+                    && self.books.review(&claim.id).await.is_ok() =>
+            {
+                ErrorCode::Declined.because(error)
+            }
             // The desk's lease must last until the desk has signed too.
             Ok(order) => return self.intake.decide(Order::Pay(order), LEASE_TIME / 2).await,
             Err(error) => error,
         };
         self.books.release(reservation).await?;
-        if error.retry {
+        if error.retry || error.code == ErrorCode::BadRequest {
             return Err(error);
         }
         self.intake
@@ -327,7 +334,14 @@ impl Payments {
             details.entry("sender_phone".into()).or_insert(phone);
         }
         let known = Person::of_customer(&sender.id, sender.name.as_deref());
+        let known = known.filter(|person| person.check_as_originator().is_ok());
         let originator = request.originator.clone().or(known);
+        // A refund cannot be given an originator, and both firms have the record of the remittance that it returns.
+        if originator.is_none() && sender.name.is_some() && claim.refund_of().is_none() {
+            return Err(ErrorCode::BadRequest.because(
+                "IVMS101 has room for 50 characters of an id and 100 of a name, and the sender's are longer; give an originator",
+            ));
+        }
         check_details(&details)?;
         // A desk cannot make the sender's money wait longer than any payment would.
         let expires_ms = quote
@@ -354,8 +368,7 @@ impl Payments {
             ..announcement.clone()
         };
         let payee = partners.announce(&request.firm, announcement).await?;
-        (payee.address.0.needing_a_secret())
-            .map_err(|error| ErrorCode::BadRequest.because(error))?;
+        (payee.address.0.needing_a_secret()).map_err(|error| ErrorCode::Declined.because(error))?;
         let beneficiary = request.beneficiary.clone().or(payee.beneficiary);
         let particulars = Particulars {
             details,

@@ -3,6 +3,8 @@
 //! An event is written in the transaction that it tells of, and leaves the queue once it has been taken. So each arrives at
 //! least once, always with the same `webhook-id`, and in no particular order.
 
+mod failure;
+
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,6 +18,7 @@ use sha2::{Digest, Sha256};
 use standardwebhooks::{HEADER_WEBHOOK_ID, HEADER_WEBHOOK_SIGNATURE, HEADER_WEBHOOK_TIMESTAMP};
 use tokio::time::{Instant, timeout};
 
+use self::failure::{Failure, FailureLog};
 use crate::books::{Books, EventRow};
 use crate::clock::{millis, now_ms, timestamp};
 use crate::follower::Feed;
@@ -46,7 +49,8 @@ pub type Secure = Box<dyn Fn() -> BoxFuture<'static, bool> + Send + Sync>;
 
 enum Outcome {
     Taken,
-    Failed,
+    /// With the pause that the back end asked for.
+    Failed(Duration),
     Untried,
 }
 
@@ -61,6 +65,8 @@ pub struct Webhooks {
     signer: standardwebhooks::Webhook,
     url: String,
     screening_url: Option<String>,
+    failed_events: FailureLog,
+    failed_questions: FailureLog,
 }
 
 impl Webhooks {
@@ -77,6 +83,8 @@ impl Webhooks {
             signer,
             url: config.url.clone(),
             screening_url,
+            failed_events: FailureLog::default(),
+            failed_questions: FailureLog::default(),
         })
     }
 
@@ -121,7 +129,9 @@ impl Webhooks {
             if !decisions.is_empty() {
                 // It is dropped when its time is up, since it may be holding the books' only writer.
                 if timeout(ROUND_TIME, secure()).await != Ok(true) {
-                    let outcomes = decisions.into_iter().map(|event| (event, Outcome::Failed));
+                    let outcomes = decisions
+                        .into_iter()
+                        .map(|event| (event, Outcome::Failed(Duration::ZERO)));
                     return record(books, metrics, outcomes.collect()).await;
                 }
                 let due_ms = now_ms() + millis(LEASE_TIME);
@@ -147,8 +157,11 @@ impl Webhooks {
             }
             // The client gives up after `REPLY_TIME`.
             match self.post(&self.url, &event.id, event.body.clone()).await {
-                Some((status, _)) if status.is_success() => (event, Outcome::Taken),
-                _ => (event, Outcome::Failed),
+                Ok(_) => (event, Outcome::Taken),
+                Err(failure) => {
+                    (self.failed_events).note("a webhook was not taken", &event.id, &failure);
+                    (event, Outcome::Failed(failure.retry_after))
+                }
             }
         };
         let calls = stream::iter(events).map(call);
@@ -178,30 +191,42 @@ impl Webhooks {
         };
         let body = serde_json::to_string(&event).expect("an event has only strings for keys");
         let reply = self.post(self.screening_url.as_ref()?, &id, body).await;
-        let reply = reply.filter(|(status, _)| *status == StatusCode::OK);
-        serde_json::from_slice(&reply?.1).ok()
+        let answer = reply.and_then(|(status, body)| match status {
+            StatusCode::OK => serde_json::from_slice(config::without_byte_order_mark(&body))
+                .map_err(|error| Failure::new(format!("its reply is no verdict: {error}"))),
+            _ => Err(Failure::new(format!("it answered {status}, and not 200"))),
+        });
+        let what = "the screening service gave no verdict";
+        (answer.inspect_err(|failure| self.failed_questions.note(what, &id, failure))).ok()
     }
 
-    /// Returns the reply's status, and the start of its body.
-    async fn post(&self, url: &str, id: &str, body: String) -> Option<(StatusCode, Vec<u8>)> {
+    /// Returns the status of a reply that is a success, and the start of its body.
+    async fn post(
+        &self,
+        url: &str,
+        id: &str,
+        body: String,
+    ) -> Result<(StatusCode, Vec<u8>), Failure> {
         let seconds = (now_ms() / 1_000) as i64;
+        let signature = self.signer.sign(id, seconds, body.as_bytes());
+        let signature = signature.map_err(|error| Failure::new(error.to_string()))?;
         let request = self
             .http
             .post(url)
             .header(CONTENT_TYPE, "application/json")
             .header(HEADER_WEBHOOK_ID, id)
             .header(HEADER_WEBHOOK_TIMESTAMP, seconds)
-            .header(
-                HEADER_WEBHOOK_SIGNATURE,
-                self.signer.sign(id, seconds, body.as_bytes()).ok()?,
-            );
-        let mut reply = request.body(body).send().await.ok()?;
+            .header(HEADER_WEBHOOK_SIGNATURE, signature);
+        let mut reply = request.body(body).send().await?;
         // Read to its end, so that the connection can be used again.
         let mut start = Vec::new();
         while let Ok(Some(chunk)) = reply.chunk().await {
             start.extend(chunk.iter().take(MAX_BODY_BYTES - start.len()));
         }
-        Some((reply.status(), start))
+        if !reply.status().is_success() {
+            return Err(Failure::of_reply(&reply));
+        }
+        Ok((reply.status(), start))
     }
 }
 
@@ -218,9 +243,9 @@ async fn record(
                 taken.push(event);
                 continue;
             }
-            Outcome::Failed => {
+            Outcome::Failed(asked) => {
                 let pause = FIRST_PAUSE.saturating_mul(2_u32.saturating_pow(earlier_attempts));
-                event.due_ms = now_ms() + millis(pause.min(LONGEST_PAUSE));
+                event.due_ms = now_ms() + millis(pause.max(asked).min(LONGEST_PAUSE));
             }
             Outcome::Untried => {
                 (event.attempts, event.due_ms) = (earlier_attempts, now_ms());

@@ -116,13 +116,13 @@ pub async fn open_accounts(devnet: &Devnet) -> Result<()> {
         }
         let office = open_office(&Config::load(&devnet.file(process, gateway::CONFIG))?).await?;
         let details = CustomerDetails {
-            name: Some(customer.name.into()),
-            phone: customer.phone.map(Into::into),
+            name: Some(Some(customer.name.into())),
+            phone: Some(customer.phone.map(Into::into)),
             accepts_remittances: None,
         };
         let address = office.import(vec![(customer.id.into(), details)]).await?[0].address();
         if place == DESK {
-            office.set_rate("USD", "KES", "129.25", "0").await?;
+            office.set_rate("USD", "KES", "129.25", None).await?;
         }
         if let Some(funds) = customer.funds {
             fund(devnet, &office, customer.id, &address, funds).await?;

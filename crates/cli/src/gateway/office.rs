@@ -3,9 +3,10 @@
 use std::path::Path;
 use std::process::ExitCode;
 
-use anyhow::{Context, Result};
-use serde::Deserialize;
+use anyhow::Result;
 use trellis_gateway::{Coverage, Day, Office, Reconciliation};
+
+use super::customers::read_ids;
 
 pub async fn rescan(office: &Office, after: u64) -> Result<()> {
     let entries = office.rescan(after).await?;
@@ -64,18 +65,6 @@ pub async fn check_audit(office: &Office) -> Result<ExitCode> {
         check.problems.join("\n")
     );
     Ok(ExitCode::FAILURE)
-}
-
-fn read_ids(file: &Path) -> Result<Vec<String>> {
-    #[derive(Deserialize)]
-    struct Line {
-        id: String,
-    }
-    let read = || -> csv::Result<_> {
-        let lines = csv::Reader::from_path(file)?.into_deserialize::<Line>();
-        lines.map(|line| Ok(line?.id)).collect()
-    };
-    read().with_context(|| format!("cannot read customers from {}", file.display()))
 }
 
 pub async fn reconcile(

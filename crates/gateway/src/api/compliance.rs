@@ -18,12 +18,12 @@ use crate::config::Scope;
 use crate::error::{ApiError, ErrorCode};
 use crate::http::{InBody, MAX_BODY_BYTES, REPLY_TIME};
 use crate::model::{
-    AuditCheck, AuditPage, Controls, Payment, RefundRequest, Review, ReviewDecision, ReviewPage,
-    ReviewState,
+    AuditCheck, AuditPage, Controls, ControlsChange, Payment, RefundRequest, Review,
+    ReviewDecision, ReviewPage, ReviewState,
 };
 
 /// Stands before every route, so that none can change anything unrecorded. A request is logged before it is carried
-/// out, and once more if it fails.
+/// out, and once more if it fails or is left undecided.
 pub async fn audit_changes(
     api: Shared,
     request: Request,
@@ -61,11 +61,16 @@ pub async fn audit_changes(
         )
         .await?;
     let response = next.run(Request::from_parts(parts, Body::from(body))).await;
-    if let Some(code) = response.extensions().get::<ErrorCode>() {
+    if let Some(ApiError { code, .. }) = response.extensions().get() {
+        let outcome = if code.leaves_open() {
+            "undecided"
+        } else {
+            "failed"
+        };
         // The answer stands even if this cannot be written.
         let _ = api
             .books
-            .audit(&actor, &action, &detail("failed", json!(code)))
+            .audit(&actor, &action, &detail(outcome, json!(code)))
             .await;
     }
     Ok(response)
@@ -152,20 +157,26 @@ pub async fn get_controls(
 /// Block a customer, end a block, or set a customer's limits
 ///
 /// Once a block has been answered, no gateway signs anything more for the customer. Scope: `review`.
-#[utoipa::path(put, path = "/v1/customers/{customer}/controls", tag = "compliance", request_body = Controls,
+#[utoipa::path(put, path = "/v1/customers/{customer}/controls", tag = "compliance", request_body = ControlsChange,
     params(("customer" = String, Path, description = "An id or a phone number")),
     responses((status = 200, description = "The controls", body = Controls)))]
 pub async fn put_controls(
     api: Shared,
     caller: Caller,
     InPath(name): InPath<String>,
-    InBody(controls): InBody<Controls>,
+    InBody(change): InBody<ControlsChange>,
 ) -> Reply<Controls> {
     caller.needs(Scope::Review)?;
-    api.books
-        .set_controls(&find(&api, &name).await?.id, &controls, None, now_ms())
-        .await?;
-    Ok(Json(controls))
+    let id = find(&api, &name).await?.id;
+    loop {
+        let before = api.books.controls(&id).await?;
+        let after = change.applied_to(&before);
+        match (api.books.set_controls(&id, &after, Some(&before), now_ms())).await {
+            // Another change came between, and this one goes on top of it.
+            Err(error) if error.code == ErrorCode::AlreadyDecided => {}
+            outcome => return outcome.map(|()| Json(after)),
+        }
+    }
 }
 
 /// Return a remittance that a customer has received

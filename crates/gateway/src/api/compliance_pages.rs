@@ -2,19 +2,20 @@
 
 use std::sync::Arc;
 
-use axum::extract::rejection::FormRejection;
+use axum::Router;
 use axum::http::Uri;
-use axum::response::{IntoResponse, Redirect, Response};
+use axum::response::Response;
 use axum::routing::{get, post};
-use axum::{Form, Router};
 use maud::{Markup, html};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use super::compliance::InState;
-use super::customers::{Page, find};
+use super::customers::{Page, find, seek};
 use super::extract::{Caller, InPath};
+use super::forms::{Form, Posted};
 use super::layout::{count, filled, grouped, older, problem, show, table, time};
+use super::parameters::taking;
 use super::state::{Api, Shared};
 use crate::clock::now_ms;
 use crate::config::Scope;
@@ -28,16 +29,27 @@ use crate::model::{
 const ROWS: usize = 50;
 
 type Reply<T = Response> = Result<T, ApiError>;
-type Fields<T> = Result<Form<T>, FormRejection>;
 
 pub fn routes() -> Router<Arc<Api>> {
     Router::new()
-        .route("/office/reviews", get(reviews))
-        .route("/office/reviews/{id}", post(decide))
-        .route("/office/customers", get(customers))
-        .route("/office/customers/{customer}/controls", post(control))
-        .route("/office/remittances/{reference}/refund", post(refund))
-        .route("/office/audit", get(audit))
+        .route(
+            "/office/reviews",
+            taking(&["state", "cursor"], get(reviews)),
+        )
+        .route("/office/reviews/{id}", taking(&[], post(decide)))
+        .route(
+            "/office/customers",
+            taking(&["customer", "cursor"], get(customers)),
+        )
+        .route(
+            "/office/customers/{customer}/controls",
+            taking(&[], post(control)),
+        )
+        .route(
+            "/office/remittances/{reference}/refund",
+            taking(&[], post(refund)),
+        )
+        .route("/office/audit", taking(&["check", "cursor"], get(audit)))
 }
 
 async fn reviews(api: Shared, caller: Caller, uri: Uri) -> Reply {
@@ -58,7 +70,7 @@ async fn reviews(api: Shared, caller: Caller, uri: Uri) -> Reply {
         @for review in &found.reviews { (review_card(review, &caller.name)) }
         @if let Some(next) = found.next { p { a href={ "?state=" (word(state)) "&cursor=" (next) } { "More" } } }
     };
-    show(&api, "reviews", body, None).await
+    Ok(show(&api, "reviews", body, None).await)
 }
 
 fn review_card(review: &Review, viewer: &str) -> Markup {
@@ -83,7 +95,7 @@ fn review_card(review: &Review, viewer: &str) -> Markup {
             @if let Some(decided_ms) = review.decided_ms {
                 p {
                     "It was " (word(review.state)) @if let Some(token) = &review.decided_by { " by " (token) }
-                    " at " (time(decided_ms)) " UTC. " (review.note.as_deref().unwrap_or_default())
+                    " at " (time(decided_ms)) " UTC. " bdi { (review.note.as_deref().unwrap_or_default()) }
                 }
             }
             details { summary { "All that is known of it" } pre { (format!("{:#}", proposal.subject)) } }
@@ -101,20 +113,24 @@ fn review_card(review: &Review, viewer: &str) -> Markup {
     }
 }
 
-async fn decide(
-    api: Shared,
-    caller: Caller,
-    InPath(id): InPath<String>,
-    form: Fields<ReviewDecision>,
-) -> Reply {
-    let work = async {
-        caller.needs(Scope::Review)?;
-        api.books
-            .decide_review(&id, &caller.name, read(form)?, now_ms())
-            .await?;
-        Ok("/office/reviews".into())
+async fn decide(api: Shared, caller: Caller, InPath(id): InPath<String>, posted: Posted) -> Reply {
+    caller.needs(Scope::Office)?;
+    caller.needs(Scope::Review)?;
+    let [allow, note] = posted.read(["allow", "note"])?;
+    let decision = ReviewDecision {
+        allow: read_bool(allow)?,
+        note: Some(note.into()),
     };
-    carry_out(&api, &caller, "reviews", work).await
+    let form = Form {
+        api: &api,
+        page: "reviews",
+        back: "/office/reviews".into(),
+        posted: &posted,
+    };
+    let decided = api
+        .books
+        .decide_review(&id, &caller.name, decision, now_ms());
+    Ok(form.saved(decided.await.map(drop)).await)
 }
 
 #[derive(Deserialize)]
@@ -138,11 +154,11 @@ async fn customers(api: Shared, caller: Caller, uri: Uri) -> Reply {
         }
         @match &found { Ok(body) => (body), Err(error) => (problem(error)) }
     };
-    show(&api, "customers", body, found.err()).await
+    Ok(show(&api, "customers", body, found.err()).await)
 }
 
 async fn customer_body(api: &Api, name: &str, uri: &Uri) -> Reply<Markup> {
-    let (customer, Page { cursor, .. }) = (find(api, name).await?, filled(uri)?);
+    let (customer, Page { cursor, .. }) = (seek(api, name).await?, filled(uri)?);
     let (controls, balances) = (
         api.books.controls(&customer.id).await?,
         api.books.balances(&customer.id).await?,
@@ -162,7 +178,7 @@ async fn customer_body(api: &Api, name: &str, uri: &Uri) -> Reply<Markup> {
     );
     Ok(html! {
         p.verdict.bad[controls.blocked] role="status" {
-            strong { (customer.name.as_ref().unwrap_or(&customer.id)) @if controls.blocked { " is blocked." } @else { " is not blocked." } }
+            strong { bdi { (customer.name.as_ref().unwrap_or(&customer.id)) } @if controls.blocked { " is blocked." } @else { " is not blocked." } }
             @for line in &balances {
                 " It has " (grouped(&line.amount)) " " (line.asset) ", of which " (grouped(&line.under_review)) " is under review."
             }
@@ -209,83 +225,104 @@ fn entry_row(entry: &Entry, refund: Option<&PaymentStatus>, key_prefix: &str) ->
     }
 }
 
-#[derive(Deserialize)]
-struct ControlFields {
-    blocked: bool,
-    /// Such as `500 USD, 60000 KES`.
-    daily_limits: String,
-    /// The controls that the page showed, in JSON.
-    shown: String,
+fn customers_form<'a>(api: &'a Api, customer: &str, posted: &'a Posted) -> Form<'a> {
+    Form {
+        api,
+        page: "customers",
+        back: format!("/office/customers?customer={customer}"),
+        posted,
+    }
 }
 
 async fn control(
     api: Shared,
     caller: Caller,
     InPath(name): InPath<String>,
-    form: Fields<ControlFields>,
+    posted: Posted,
 ) -> Reply {
-    let read_limit = |text: &str| match Vec::from_iter(text.split_whitespace())[..] {
-        [amount, asset] => Ok((asset.into(), amount.into())),
-        _ => Err(ErrorCode::BadRequest.because("limits are written like 500 USD, 60000 KES")),
-    };
-    let work = async {
-        caller.needs(Scope::Review)?;
-        let (
-            ControlFields {
-                blocked,
-                daily_limits,
-                shown,
-            },
-            id,
-        ) = (read(form)?, find(&api, &name).await?.id);
+    caller.needs(Scope::Office)?;
+    caller.needs(Scope::Review)?;
+    let id = find(&api, &name).await?.id;
+    let save = async {
+        // The last is the controls that the page showed, in JSON.
+        let [blocked, daily_limits, shown] = posted.read(["blocked", "daily_limits", "shown"])?;
         let shown =
-            serde_json::from_str(&shown).map_err(|error| ErrorCode::BadRequest.because(error))?;
-        let limits = daily_limits
-            .split(',')
-            .filter(|text| !text.trim().is_empty());
-        let daily_limits = limits.map(read_limit).collect::<Reply<Amounts>>()?;
-        api.books
-            .set_controls(
-                &id,
-                &Controls {
-                    blocked,
-                    daily_limits,
-                },
-                Some(&shown),
-                now_ms(),
-            )
-            .await?;
-        Ok(format!("/office/customers?customer={id}"))
+            serde_json::from_str(shown).map_err(|error| ErrorCode::BadRequest.because(error))?;
+        let controls = Controls {
+            blocked: read_bool(blocked)?,
+            daily_limits: read_limits(daily_limits)?,
+        };
+        (api.books
+            .set_controls(&id, &controls, Some(&shown), now_ms()))
+        .await
     };
-    carry_out(&api, &caller, "customers", work).await
+    Ok(customers_form(&api, &id, &posted).saved(save.await).await)
 }
 
-#[derive(Deserialize)]
-struct RefundFields {
-    key: String,
-    reason: String,
+/// Such as `500 USD, 60000 KES`.
+fn read_limits(text: &str) -> Reply<Amounts> {
+    let mut limits = Amounts::new();
+    for limit in text.split(',').filter(|limit| !limit.trim().is_empty()) {
+        let [amount, asset] = Vec::from_iter(limit.split_whitespace())[..] else {
+            return Err(ErrorCode::BadRequest
+                .because("limits are written like 500 USD, 60000 KES, with no comma in a number"));
+        };
+        if limits.insert(asset.into(), amount.into()).is_some() {
+            return Err(ErrorCode::BadRequest.because(format!("{asset} has two limits; give one")));
+        }
+    }
+    Ok(limits)
+}
+
+fn read_bool(text: &str) -> Reply<bool> {
+    text.parse()
+        .map_err(|error| ErrorCode::BadRequest.because(error))
 }
 
 async fn refund(
     api: Shared,
     caller: Caller,
     InPath(reference): InPath<String>,
-    form: Fields<RefundFields>,
+    posted: Posted,
 ) -> Reply {
-    let work = async {
-        caller.needs(Scope::Pay)?;
-        let RefundFields { key, reason } = read(form)?;
-        let request = RefundRequest {
-            reason: Some(reason),
-            ..RefundRequest::default()
-        };
-        let payment = api
-            .payments
-            .refund(&caller.name, &key, &reference, &request, REPLY_TIME)
-            .await?;
-        Ok(format!("/office/customers?customer={}", payment.from))
+    caller.needs(Scope::Office)?;
+    caller.needs(Scope::Pay)?;
+    let [key, reason] = posted.read(["key", "reason"])?;
+    let request = RefundRequest {
+        reason: Some(reason.into()),
+        ..RefundRequest::default()
     };
-    carry_out(&api, &caller, "customers", work).await
+    let customer = api.books.received_remittance(&reference).await?.customer;
+    let form = customers_form(&api, &customer, &posted);
+    let answer = api
+        .payments
+        .refund(&caller.name, key, &reference, &request, REPLY_TIME);
+    let status = match answer.await {
+        Ok(payment) => payment.status,
+        // The answer may be late, or be to a second copy of the form, although the refund has been signed.
+        Err(error) if error.code.leaves_open() || error.code == ErrorCode::KeyReused => {
+            match api
+                .books
+                .refunds_sent(vec![&reference])
+                .await?
+                .get(&reference)
+            {
+                Some(status) => *status,
+                None => return Ok(form.not_done(error).await),
+            }
+        }
+        Err(error) => return Ok(form.not_done(error).await),
+    };
+    let body = match status {
+        PaymentStatus::Confirmed => return Ok(form.done()),
+        PaymentStatus::Pending => html! {
+            p.verdict role="status" { strong { "The refund is pending." } " It is paid once the network confirms it, unless it expires first. The customer's page will show which." }
+        },
+        PaymentStatus::Expired => html! {
+            p.verdict.bad role="alert" { strong { "The refund has expired." } " No money moved, and you can make it again." }
+        },
+    };
+    Ok(form.say(body, None).await)
 }
 
 #[derive(Deserialize)]
@@ -299,7 +336,7 @@ async fn audit(api: Shared, caller: Caller, uri: Uri) -> Reply {
     let (AuditView { check }, Page { cursor, .. }) = (filled(&uri)?, filled(&uri)?);
     let found = match api.books.audit_page(cursor.as_deref(), ROWS).await {
         Ok(found) => found,
-        Err(error) => return show(&api, "audit", problem(&error), Some(error)).await,
+        Err(error) => return Ok(show(&api, "audit", problem(&error), Some(error)).await),
     };
     let check = if check {
         Some(api.books.check_audit().await?)
@@ -324,51 +361,18 @@ async fn audit(api: Shared, caller: Caller, uri: Uri) -> Reply {
         }))
         (older(&Uri::default(), found.next.as_deref()))
     };
-    show(&api, "audit", body, None).await
+    Ok(show(&api, "audit", body, None).await)
 }
 
 /// An entry's detail as `name: value`, with no escapes in a request's body.
-fn readable(detail: &str) -> String {
+fn readable(detail: &str) -> Markup {
     let fields: serde_json::Map<_, _> = serde_json::from_str(detail).unwrap_or_default();
-    let line = |(name, value): (&String, &serde_json::Value)| match value.as_str() {
-        Some(text) => format!("{name}: {text}"),
-        None => format!("{name}: {value}"),
-    };
-    Vec::from_iter(fields.iter().map(line)).join("; ")
-}
-
-/// Does a form's `work`, and redirects to the page that it names, so that reloading does nothing twice.
-async fn carry_out(
-    api: &Api,
-    caller: &Caller,
-    page: &str,
-    work: impl Future<Output = Reply<String>>,
-) -> Reply {
-    caller.needs(Scope::Office)?;
-    match work.await {
-        Ok(next) => Ok(Redirect::to(&next).into_response()),
-        Err(error) => {
-            let (code, body) = (
-                error.code,
-                match error.code {
-                    ErrorCode::Held => {
-                        html! { p.verdict role="status" { "Nothing is paid yet, because of a " a href="/office/reviews" { "review" } ": " (error.message) "." } }
-                    }
-                    _ => problem(&error),
-                },
-            );
-            Ok((
-                axum::Extension(code),
-                show(api, page, body, Some(error)).await?,
-            )
-                .into_response())
+    html! {
+        @for (place, (name, value)) in fields.iter().enumerate() {
+            @if place > 0 { "; " }
+            (name) ": " bdi dir="ltr" { @match value.as_str() { Some(text) => (text), None => (value) } }
         }
     }
-}
-
-fn read<T>(form: Fields<T>) -> Reply<T> {
-    form.map(|Form(fields)| fields)
-        .map_err(|error| ErrorCode::BadRequest.because(error.body_text()))
 }
 
 /// A variant's name in the API.

@@ -15,7 +15,7 @@ use crate::model::{Balances, Customer, CustomerDetails, HistoryPage};
 const DEFAULT_PAGE: u32 = 100;
 const MAX_PAGE: u32 = 1_000;
 
-/// Create a customer, or replace its details
+/// Create a customer, or change the details that are given
 ///
 /// The address follows from the id, and never changes. Scope: `customers`. Changing or removing a phone number that
 /// the customer has also needs `pay`.
@@ -30,7 +30,7 @@ pub async fn put_customer(
 ) -> Reply<Customer> {
     caller.needs(Scope::Customers)?;
     let may_take_phone = caller.needs(Scope::Pay).is_ok();
-    let row = api.books.replace_customer(id, details, may_take_phone);
+    let row = api.books.put_customer(id, details, may_take_phone);
     Ok(Json(row.await?.into()))
 }
 
@@ -103,8 +103,14 @@ pub async fn get_history(
 }
 
 pub async fn find(api: &Api, name: &str) -> Result<CustomerRow, ApiError> {
-    api.books
-        .customer(name)
-        .await?
-        .ok_or_else(|| ErrorCode::NotFound.because(format!("there is no customer {name}")))
+    (api.books.customer(name).await?).ok_or_else(|| no_customer(name))
+}
+
+/// The same for what a person has typed into a page.
+pub async fn seek(api: &Api, search: &str) -> Result<CustomerRow, ApiError> {
+    (api.books.seek_customer(search).await?).ok_or_else(|| no_customer(search))
+}
+
+fn no_customer(name: &str) -> ApiError {
+    ErrorCode::NotFound.because(format!("there is no customer {name}"))
 }

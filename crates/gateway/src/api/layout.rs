@@ -1,22 +1,38 @@
 //! What all pages share.
 
-use axum::extract::Query;
-use axum::http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY};
-use axum::http::{StatusCode, Uri};
+use axum::extract::{Query, Request};
+use axum::http::header::{ACCEPT, CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE};
+use axum::http::{HeaderValue, StatusCode, Uri};
+use axum::middleware::Next;
 use axum::response::{Html, IntoResponse, Response};
 use maud::{DOCTYPE, Markup, html};
 use serde::de::DeserializeOwned;
 
 use super::operations::status;
-use super::state::Api;
+use super::state::{Api, Shared};
 use crate::clock::timestamp;
 use crate::error::{ApiError, ErrorCode};
 use crate::model::{Day, Status};
+use crate::typed::is_direction_control;
 
 const POLICY: &str = "default-src 'none'; style-src 'self'; img-src data:; form-action 'self'; frame-ancestors 'none'";
 
-/// A page that reports on one `day` gets a form for choosing another.
-pub fn page(status: &Status, name: &str, day: Option<Day>, body: Markup) -> Response {
+/// The pages that report on one day.
+const DAILY: [&str; 2] = ["reconciliation", "positions"];
+
+/// A page that reports on one `day` gets a form for choosing another. It is shown even if the books give no status, since
+/// it may have to say that something was done.
+pub async fn page(api: &Api, name: &str, day: Option<Day>, body: Markup) -> Response {
+    frame(&api.firm, status(api).await.ok(), name, day, body)
+}
+
+fn frame(
+    firm: &str,
+    status: Option<Status>,
+    name: &str,
+    day: Option<Day>,
+    body: Markup,
+) -> Response {
     let pages = [
         ("reconciliation", "Reconciliation"),
         ("positions", "Net positions"),
@@ -37,32 +53,36 @@ pub fn page(status: &Status, name: &str, day: Option<Day>, body: Markup) -> Resp
             head {
                 meta charset="utf-8";
                 meta name="viewport" content="width=device-width, initial-scale=1";
-                title { (title) " of " (status.firm) @if let Some(day) = day { ", " (day) } }
+                title { (title) " of " (firm) @if let Some(day) = day { ", " (day) } }
                 link rel="stylesheet" href="/office/style.css";
                 link rel="icon" href="data:,";
             }
             body {
                 header {
-                    strong { (status.firm) " back office" }
+                    strong { (firm) " back office" }
                     nav aria-label="Pages" { @for (path, text) in pages {
-                        a href={ "/office/" (path) @if let Some(day) = day { "?day=" (day) } } aria-current=[(path == name).then_some("page")] { (text) }
+                        a href={ "/office/" (path) @if let Some(day) = day.filter(|_| DAILY.contains(&path)) { "?day=" (day) } } aria-current=[(path == name).then_some("page")] { (text) }
                     } }
                 }
                 main {
                     h1 { (title) }
+                    @if status.as_ref().is_some_and(|status| !status.in_sync) {
+                        p.verdict.bad { strong { "The gateway pays nothing now." } " It has no recent ledger, or it has an alarm, so what it shows may be out of date." }
+                    }
                     @if let Some(day) = day {
                         form {
                             label { "Day (UTC) " input type="date" name="day" value=(day) required; }
                             button { "Show" }
-                            a href={ "/v1/days/" (day) "/" (name) ".csv" } { "Download as CSV" }
+                            // A plain link would not follow the day that is in the form.
+                            button.link role="link" name="download" value="csv" { "Download as CSV" }
                         }
                     }
                     (body)
                 }
-                footer {
+                @if let Some(status) = &status { footer {
                     "The books are at ledger " (grouped(&status.ledger.to_string())) ", which closed at " (timestamp(status.close_time_ms / 1_000 * 1_000)) ". "
                     "Pending: " (count(status.pending_payments, "payment")) " and " (count(status.pending_webhooks, "webhook")) "."
-                }
+                } }
             }
         }
     };
@@ -71,9 +91,54 @@ pub fn page(status: &Status, name: &str, day: Option<Day>, body: Markup) -> Resp
             (CONTENT_SECURITY_POLICY, POLICY),
             (CACHE_CONTROL, "no-store"),
         ],
-        Html(page.into_string()),
+        Html(reveal_direction_controls(&page.into_string())),
     )
         .into_response()
+}
+
+/// One such character in a customer's name would turn the rest of its line around, amounts included. So wherever one is
+/// in a page's text, its number is shown in its place. maud has escaped every `<` and `>` that is not a tag's.
+fn reveal_direction_controls(page: &str) -> String {
+    let (mut shown, mut is_in_tag) = (String::with_capacity(page.len()), false);
+    for letter in page.chars() {
+        is_in_tag = letter == '<' || (is_in_tag && letter != '>');
+        if is_direction_control(letter) && !is_in_tag {
+            shown += &format!("[U+{:04X}]", u32::from(letter));
+        } else {
+            shown.push(letter);
+        }
+    }
+    shown
+}
+
+/// Stands before every route, and turns an error in JSON into a page if it is a browser that asks.
+pub async fn errors_as_pages(api: Shared, request: Request, next: Next) -> Response {
+    let starts = |header: Option<&HeaderValue>, with: &str| {
+        header.is_some_and(|it| it.as_bytes().starts_with(with.as_bytes()))
+    };
+    let is_browser = starts(request.headers().get(ACCEPT), "text/html");
+    let is_read = request.method().is_safe();
+    let response = next.run(request).await;
+    let is_json = starts(response.headers().get(CONTENT_TYPE), "application/json");
+    let Some(error) = response
+        .extensions()
+        .get::<ApiError>()
+        .filter(|_| is_browser && is_json)
+    else {
+        return response;
+    };
+    let body = match (error.code.leaves_open(), is_read) {
+        (true, true) => {
+            html! { p.verdict.bad role="alert" { strong { "This cannot be shown now: " } (error.message) "." } }
+        }
+        (true, false) => undecided(error),
+        (false, _) => problem(error),
+    };
+    // The caller may have no token, so it is told nothing about the books.
+    let (page, body) = frame(&api.firm, None, "Back office", None, body).into_parts();
+    let (mut parts, _) = response.into_parts();
+    parts.headers.extend(page.headers);
+    Response::from_parts(parts, body)
 }
 
 /// The first `text_columns` hold text, and the rest numbers. On a narrow screen it scrolls by itself.
@@ -112,15 +177,13 @@ pub fn grouped(amount: &str) -> String {
     text
 }
 
-pub async fn show(
-    api: &Api,
-    name: &str,
-    body: Markup,
-    error: Option<ApiError>,
-) -> Result<Response, ApiError> {
+pub async fn show(api: &Api, name: &str, body: Markup, error: Option<ApiError>) -> Response {
     let code = error.and_then(|error| StatusCode::from_u16(error.code.http_status()).ok());
-    let page = page(&status(api).await?, name, None, body);
-    Ok((code.unwrap_or_default(), page).into_response())
+    (code.unwrap_or_default(), page(api, name, None, body).await).into_response()
+}
+
+pub fn undecided(error: &ApiError) -> Markup {
+    html! { p.verdict role="status" { strong { "That is not decided yet, and may still take effect: " } (error.message) "." } }
 }
 
 pub fn problem(error: &ApiError) -> Markup {
@@ -136,7 +199,11 @@ pub fn older(uri: &Uri, next: Option<&str>) -> Markup {
 /// A browser also sends the fields of a form that were left empty.
 fn filled_fields(uri: &Uri) -> impl Iterator<Item = &str> {
     let fields = uri.query().unwrap_or_default().split('&');
-    fields.filter(|field| !field.is_empty() && !field.ends_with('='))
+    fields.filter(|field| {
+        field
+            .split_once('=')
+            .is_some_and(|(_, value)| !value.is_empty())
+    })
 }
 
 pub fn filled<T: DeserializeOwned>(uri: &Uri) -> Result<T, ApiError> {

@@ -5,10 +5,12 @@ mod compliance;
 mod compliance_pages;
 mod customers;
 mod extract;
+mod forms;
 mod layout;
 mod office;
 mod operations;
 mod pages;
+mod parameters;
 mod payments;
 mod probe;
 mod record_pages;
@@ -98,10 +100,13 @@ impl Api {
                 .inc();
             response
         };
-        let router = Router::from(documented())
+        let router = parameters::as_documented(Router::from(documented()), &openapi())
             .route(
                 "/openapi.json",
-                get(async || ([(CONTENT_TYPE, "application/json")], DOCUMENT.as_str())),
+                parameters::taking(
+                    &[],
+                    get(async || ([(CONTENT_TYPE, "application/json")], DOCUMENT.as_str())),
+                ),
             )
             .merge(pages::routes())
             .merge(compliance_pages::routes())
@@ -121,6 +126,11 @@ impl Api {
                 api.clone(),
                 secure_changes,
             ))
+            .layer(axum::middleware::from_fn(forms::finish))
+            .layer(axum::middleware::from_fn_with_state(
+                api.clone(),
+                layout::errors_as_pages,
+            ))
             .layer(axum::middleware::map_response_with_state(
                 api.clone(),
                 count,
@@ -134,14 +144,11 @@ impl Api {
 }
 
 /// Stands behind every route, so that no change is answered which a restore could lose unnoticed. A change is a `PUT`
-/// that succeeds, or a page's form that does, and so redirects.
+/// that succeeds. The pages' forms see to the same in [`forms::Form::saved`].
 async fn secure_changes(api: Shared, request: Request, next: Next) -> Result<Response, ApiError> {
     let method = request.method().clone();
     let response = next.run(request).await;
-    let status = response.status();
-    if (method == Method::PUT && status.is_success())
-        || (method == Method::POST && status.is_redirection())
-    {
+    if method == Method::PUT && response.status().is_success() {
         api.watch.secure().await?;
     }
     Ok(response)

@@ -8,7 +8,7 @@ use super::extract::{Caller, InPath};
 use super::state::{Reply, Shared};
 use crate::config::Scope;
 use crate::error::ApiError;
-use crate::model::{Day, Positions, Reconciliation};
+use crate::model::{AssetTotals, Day, Positions, Reconciliation};
 use crate::office::Coverage;
 
 /// A day's books, checked against the ledger
@@ -28,7 +28,7 @@ pub async fn get_reconciliation(
 
 /// The same as CSV: a line for each asset
 ///
-/// Scope: `office`.
+/// The columns `alarms`, `complete` and `balanced` are about the whole report. Scope: `office`.
 #[utoipa::path(get, path = "/v1/days/{day}/reconciliation.csv", tag = "office", params(("day" = Day, Path)),
     responses((status = 200, description = "The report", body = String, content_type = "text/csv")))]
 pub async fn get_reconciliation_csv(
@@ -37,23 +37,33 @@ pub async fn get_reconciliation_csv(
     day: InPath<Day>,
 ) -> Result<Response, ApiError> {
     let Json(report) = get_reconciliation(api, caller, day).await?;
-    let lines = report.assets.into_iter().map(|line| {
-        let differences = report
-            .differences
-            .iter()
-            .filter(|found| found.asset == line.asset)
-            .count()
-            .to_string();
-        let entries = line.entries.to_string();
+    let totals = report.assets.iter().map(|line| line.asset.as_str());
+    let differing = report.differences.iter().map(|found| found.asset.as_str());
+    let mut assets = Vec::new();
+    for asset in totals.chain(differing) {
+        if !assets.contains(&asset) {
+            assets.push(asset);
+        }
+    }
+    // The verdict needs a line even if there is no money.
+    assets.resize(assets.len().max(1), "");
+    let lines = assets.into_iter().map(|asset| {
+        let totals = report.assets.iter().find(|line| line.asset == asset);
+        let total =
+            |read: fn(&AssetTotals) -> &String| totals.map(read).cloned().unwrap_or_default();
+        let differences = report.differences.iter().filter(|it| it.asset == asset);
         [
-            line.asset,
-            line.opening,
-            line.credits,
-            line.debits,
-            line.closing,
-            line.ledger_closing,
-            entries,
-            differences,
+            as_text(asset),
+            total(|line| &line.opening),
+            total(|line| &line.credits),
+            total(|line| &line.debits),
+            total(|line| &line.closing),
+            total(|line| &line.ledger_closing),
+            totals.map_or(0, |line| line.entries).to_string(),
+            differences.count().to_string(),
+            report.alarms.len().to_string(),
+            report.complete.to_string(),
+            report.balanced.to_string(),
         ]
     });
     let head = [
@@ -65,6 +75,9 @@ pub async fn get_reconciliation_csv(
         "ledger_closing",
         "entries",
         "differences",
+        "alarms",
+        "complete",
+        "balanced",
     ];
     Ok(csv_file("reconciliation", report.day, head, lines))
 }
@@ -97,8 +110,8 @@ pub async fn get_positions_csv(
     let lines = report.positions.into_iter();
     let lines = lines.map(|line| {
         [
-            line.firm,
-            line.asset,
+            as_text(&line.firm),
+            as_text(&line.asset),
             line.received,
             line.sent,
             line.net,
@@ -111,6 +124,14 @@ pub async fn get_positions_csv(
         ["firm", "asset", "received", "sent", "net", "entries"],
         lines,
     ))
+}
+
+/// Other firms choose these names, and a spreadsheet would run one that begins like a formula.
+fn as_text(name: &str) -> String {
+    if name.starts_with(['=', '+', '-', '@']) {
+        return format!("'{name}");
+    }
+    name.into()
 }
 
 /// Each line begins with the day. The fields are numbers, and names from the genesis and the trust map, which have

@@ -45,12 +45,7 @@ pub async fn put_rate(
 ) -> Reply<Rate> {
     caller.needs(Scope::Desk)?;
     api.office
-        .set_rate(
-            &buys,
-            &sells,
-            &request.rate,
-            request.fee.as_deref().unwrap_or("0"),
-        )
+        .set_rate(&buys, &sells, &request.rate, request.fee.as_deref())
         .await
         .map(Json)
 }

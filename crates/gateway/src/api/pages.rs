@@ -4,14 +4,14 @@ use std::sync::Arc;
 
 use axum::Router;
 use axum::http::header::CONTENT_TYPE;
-use axum::response::{Redirect, Response};
+use axum::response::{IntoResponse, Redirect, Response};
 use axum::routing::get;
 use maud::{Markup, html};
 use serde::Deserialize;
 
 use super::extract::{Caller, InQuery};
 use super::layout::{count, number, page, table};
-use super::operations;
+use super::parameters::taking;
 use super::state::{Api, Shared};
 use crate::config::Scope;
 use crate::error::ApiError;
@@ -21,8 +21,14 @@ use crate::office::Coverage;
 pub fn routes() -> Router<Arc<Api>> {
     Router::new()
         .route("/", get(async || Redirect::to("/office/reconciliation")))
-        .route("/office/reconciliation", get(reconciliation))
-        .route("/office/positions", get(positions))
+        .route(
+            "/office/reconciliation",
+            taking(&["day", "download"], get(reconciliation)),
+        )
+        .route(
+            "/office/positions",
+            taking(&["day", "download"], get(positions)),
+        )
         .route(
             "/office/style.css",
             get(async || ([(CONTENT_TYPE, "text/css")], include_str!("style.css"))),
@@ -33,36 +39,49 @@ pub fn routes() -> Router<Arc<Api>> {
 struct Chosen {
     #[serde(default = "Day::today")]
     day: Day,
+    download: Option<Format>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Format {
+    Csv,
 }
 
 async fn reconciliation(
     api: Shared,
     caller: Caller,
-    InQuery(Chosen { day }): InQuery<Chosen>,
+    InQuery(Chosen { day, download }): InQuery<Chosen>,
 ) -> Result<Response, ApiError> {
     caller.needs(Scope::Office)?;
+    if download.is_some() {
+        return Ok(to_csv(day, "reconciliation"));
+    }
     let report = api.office.reconcile(day, Coverage::Active).await?;
     Ok(page(
-        &operations::status(&api).await?,
+        &api,
         "reconciliation",
         Some(day),
         reconciliation_body(&report),
-    ))
+    )
+    .await)
 }
 
 async fn positions(
     api: Shared,
     caller: Caller,
-    InQuery(Chosen { day }): InQuery<Chosen>,
+    InQuery(Chosen { day, download }): InQuery<Chosen>,
 ) -> Result<Response, ApiError> {
     caller.needs(Scope::Office)?;
+    if download.is_some() {
+        return Ok(to_csv(day, "positions"));
+    }
     let report = api.office.positions(day).await?;
-    Ok(page(
-        &operations::status(&api).await?,
-        "positions",
-        Some(day),
-        positions_body(&report),
-    ))
+    Ok(page(&api, "positions", Some(day), positions_body(&report)).await)
+}
+
+fn to_csv(day: Day, report: &str) -> Response {
+    Redirect::to(&format!("/v1/days/{day}/{report}.csv")).into_response()
 }
 
 fn reconciliation_body(report: &Reconciliation) -> Markup {

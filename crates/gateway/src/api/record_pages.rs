@@ -9,9 +9,10 @@ use axum::routing::{get, post};
 use maud::{Markup, html};
 use serde::Deserialize;
 
-use super::customers::Page;
+use super::customers::{Page, seek};
 use super::extract::{Caller, InQuery};
 use super::layout::{count, filled, grouped, older, problem, show, table, time};
+use super::parameters::taking;
 use super::records::statement_file;
 use super::state::{Api, Shared};
 use crate::books::{PaymentFilter, ReplayRequest};
@@ -26,9 +27,32 @@ type Reply = Result<Response, ApiError>;
 
 pub fn routes() -> Router<Arc<Api>> {
     Router::new()
-        .route("/office/payments", get(payments))
-        .route("/office/statements", get(statements))
-        .route("/office/webhooks", get(webhooks))
+        .route(
+            "/office/payments",
+            taking(
+                &[
+                    "customer",
+                    "search",
+                    "firm",
+                    "status",
+                    "first_day",
+                    "last_day",
+                    "cursor",
+                ],
+                get(payments),
+            ),
+        )
+        .route(
+            "/office/statements",
+            taking(
+                &["customer", "asset", "first_day", "last_day"],
+                get(statements),
+            ),
+        )
+        .route(
+            "/office/webhooks",
+            taking(&["cursor", "replayed"], get(webhooks)),
+        )
         .route("/office/webhooks/replay", post(replay))
 }
 
@@ -70,7 +94,7 @@ async fn payments(api: Shared, caller: Caller, uri: Uri) -> Reply {
             }
         }
     };
-    show(&api, "payments", body, found.err()).await
+    Ok(show(&api, "payments", body, found.err()).await)
 }
 
 fn payment_row(payment: &Payment) -> Markup {
@@ -100,8 +124,10 @@ struct StatementForm {
 async fn statements(api: Shared, caller: Caller, uri: Uri) -> Reply {
     caller.needs(Scope::Office)?;
     let form: StatementForm = filled(&uri)?;
+    let download =
+        async |name: &str| statement_file(&api, seek(&api, name).await?, filled(&uri)?).await;
     let error = match &form.customer {
-        Some(name) => match statement_file(&api, name, filled(&uri)?).await {
+        Some(name) => match download(name).await {
             Ok(file) => return Ok(file),
             Err(error) => Some(error),
         },
@@ -122,7 +148,7 @@ async fn statements(api: Shared, caller: Caller, uri: Uri) -> Reply {
         }
         @if let Some(error) = &error { (problem(error)) }
     };
-    show(&api, "statements", body, error).await
+    Ok(show(&api, "statements", body, error).await)
 }
 
 #[derive(Deserialize)]
@@ -164,7 +190,7 @@ async fn webhooks(api: Shared, caller: Caller, uri: Uri) -> Reply {
             (older(&Uri::default(), found.next.as_deref()))
         }
     };
-    show(&api, "webhooks", body, None).await
+    Ok(show(&api, "webhooks", body, None).await)
 }
 
 /// It redirects, so that reloading the page replays nothing.

@@ -7,7 +7,9 @@ use axum::response::{IntoResponse, Response};
 use super::customers::{Page, find};
 use super::extract::{Caller, InPath, InQuery};
 use super::state::{Api, Reply, Shared};
-use crate::books::{PaymentFilter, PaymentPage, Period, ReplayRequest, Replayed, WebhookPage};
+use crate::books::{
+    CustomerRow, PaymentFilter, PaymentPage, Period, ReplayRequest, Replayed, WebhookPage,
+};
 use crate::camt053;
 use crate::clock::now_ms;
 use crate::config::Scope;
@@ -45,11 +47,16 @@ pub async fn get_statement(
     period: Result<InQuery<Period>, ApiError>,
 ) -> Result<Response, ApiError> {
     caller.needs(Scope::Read)?;
-    statement_file(&api, &name, period?.0).await
+    let InQuery(period) = period?;
+    statement_file(&api, find(&api, &name).await?, period).await
 }
 
-pub async fn statement_file(api: &Api, name: &str, period: Period) -> Result<Response, ApiError> {
-    let statement = api.books.statement(find(api, name).await?, period).await?;
+pub async fn statement_file(
+    api: &Api,
+    customer: CustomerRow,
+    period: Period,
+) -> Result<Response, ApiError> {
+    let statement = api.books.statement(customer, period).await?;
     let xml = camt053::write(&api.firm, api.books.assets(), &statement, now_ms())?;
     let Period {
         asset,

@@ -1,8 +1,9 @@
 //! Customers, their balances and their history, and the other small things that need no lock.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::time::Duration;
 
+use serde::Serialize;
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 use trellis_client::api::Address;
@@ -12,8 +13,8 @@ use super::awaited::Awaited;
 use super::freezes::frozen_among;
 use super::posting::claim_first_outputs;
 use super::rows::{
-    ANNOUNCEMENT_REFERENCE, Account, AnnouncementRow, CUSTOMER_ID, CustomerRow, EntryRow, Holder,
-    PaymentRow, RateRow,
+    ANNOUNCEMENT_REFERENCE, Account, AnnouncementRow, CUSTOMER_ID, CUSTOMER_PHONE, CustomerRow,
+    EntryRow, Holder, PaymentRow, RateRow,
 };
 use super::{Books, doubts};
 use crate::database::{Cell, Param, Result, Session};
@@ -21,6 +22,7 @@ use crate::error::{ApiError, ErrorCode};
 use crate::model::{
     Balance, CustomerDetails, Entry, HistoryPage, check_id, check_id_or_phone, is_phone,
 };
+use crate::typed::readings;
 
 const HISTORY_PATIENCE: Duration = Duration::from_secs(10);
 const HISTORY_POLL: Duration = Duration::from_millis(100);
@@ -39,59 +41,100 @@ struct BalanceRow {
     under_review: i128,
 }
 
+/// Which of a customer's details a request gives. The others stay as they are.
+#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize)]
+struct Stated {
+    phone: bool,
+    name: bool,
+    accepts_remittances: bool,
+}
+
+impl Stated {
+    fn of(details: &CustomerDetails) -> Stated {
+        Stated {
+            phone: details.phone.is_some(),
+            name: details.name.is_some(),
+            accepts_remittances: details.accepts_remittances.is_some(),
+        }
+    }
+
+    fn on_conflict(&self, may_take_phone: bool) -> String {
+        let columns = [
+            ("phone", self.phone),
+            ("name", self.name),
+            ("accepts_remittances", self.accepts_remittances),
+        ];
+        let changes = columns.map(|(column, is_stated)| {
+            let source = if is_stated { "excluded" } else { "customers" };
+            format!("{column} = {source}.{column}")
+        });
+        let guard = if self.phone && !may_take_phone {
+            "WHERE customers.phone IS NULL OR customers.phone = excluded.phone"
+        } else {
+            ""
+        };
+        format!(
+            "ON CONFLICT (id) DO UPDATE SET {} {guard}",
+            changes.join(", ")
+        )
+    }
+}
+
 impl Books {
     /// Creates the customers, or changes the details that are given. Those that are not stay as they are.
     pub async fn put_customers(
         &self,
         customers: Vec<(String, CustomerDetails)>,
     ) -> Reply<Vec<CustomerRow>> {
-        let merge = "phone = COALESCE(excluded.phone, customers.phone), name = COALESCE(excluded.name, customers.name)";
-        self.write_customers(customers, merge).await
+        self.write_customers(customers, true).await
     }
 
-    /// Creates the customer, or replaces its phone number and name. Taking a number from a customer lets the next one
-    /// to have it receive that customer's remittances, so only a caller that `may_take_phone` can.
-    pub async fn replace_customer(
+    /// The same for one customer, whom it returns whole. Taking a number from a customer lets the next one to have it
+    /// receive that customer's remittances, so only a caller that `may_take_phone` can.
+    pub async fn put_customer(
         &self,
         id: String,
         details: CustomerDetails,
         may_take_phone: bool,
     ) -> Reply<CustomerRow> {
-        let replace = if may_take_phone {
-            "phone = excluded.phone, name = excluded.name"
-        } else {
-            "phone = excluded.phone, name = excluded.name WHERE customers.phone IS NULL OR customers.phone = excluded.phone"
-        };
-        let phone = details.phone.clone();
-        self.write_customers(vec![(id.clone(), details)], replace)
+        let guarded_phone = details.phone.clone().filter(|_| !may_take_phone);
+        self.write_customers(vec![(id.clone(), details)], may_take_phone)
             .await?;
         let row = self.customer(&id).await?;
-        row.filter(|row| may_take_phone || row.phone == phone).ok_or_else(|| {
+        row.filter(|row| guarded_phone.is_none_or(|phone| phone == row.phone)).ok_or_else(|| {
             ErrorCode::Forbidden.because("changing or removing a phone number redirects money, so it also needs the scope \"pay\"")
         })
     }
 
-    /// `update` says what becomes of the phone number and the name of a customer that exists. The rows are as given.
+    /// The ids of the customers who have any of `phones`, by phone number.
+    pub async fn phone_owners(&self, phones: Vec<&String>) -> Result<HashMap<String, String>> {
+        let mut session = self.database.read().await?;
+        let owners =
+            session.query_by::<(String, String)>("SELECT phone, id", CUSTOMER_PHONE, phones, "");
+        Ok(HashMap::from_iter(owners.await?))
+    }
+
+    /// The rows are as given.
     ///
     /// Nobody learns an address before its row is committed, so the follower knows it before any ledger can pay it.
     async fn write_customers(
         &self,
         customers: Vec<(String, CustomerDetails)>,
-        update: &str,
+        may_take_phone: bool,
     ) -> Reply<Vec<CustomerRow>> {
-        let (mut rows, mut is_stated) = (Vec::new(), Vec::new());
+        let (mut rows, mut stated) = (Vec::new(), Vec::new());
         let seeds = self.seeds.all();
         let (seed, keys) = (seeds.len() as u32 - 1, &seeds[seeds.len() - 1]);
         for (id, details) in customers {
             check_id(&id)?;
             details.check()?;
-            is_stated.push(details.accepts_remittances.is_some());
+            stated.push(Stated::of(&details));
             rows.push(CustomerRow {
                 address: Address(keys.customer(&id).public()),
                 seed,
                 id,
-                phone: details.phone,
-                name: details.name,
+                phone: details.phone.flatten(),
+                name: details.name.flatten(),
                 accepts_remittances: details.accepts_remittances.unwrap_or(true).into(),
             });
         }
@@ -102,13 +145,10 @@ impl Books {
                 doubts::note_new_addresses(&mut session).await?;
             }
         }
-        // A block on remittances ends only when someone says so.
-        for (stated, source) in [(true, "excluded"), (false, "customers")] {
-            let part = rows.iter().zip(&is_stated).filter(|(_, is)| **is == stated);
+        for fields in BTreeSet::from_iter(&stated) {
+            let part = rows.iter().zip(&stated).filter(|(_, its)| *its == fields);
             let part = Vec::from_iter(part.map(|(row, _)| row));
-            let conflict = format!(
-                "ON CONFLICT (id) DO UPDATE SET accepts_remittances = {source}.accepts_remittances, {update}"
-            );
+            let conflict = fields.on_conflict(may_take_phone);
             let mut written = session.upsert("customers", &part, &conflict).await;
             // Two requests that create the same customer at once can collide on the address or phone instead of the id.
             if written.as_ref().is_err_and(|error| error.is_duplicate()) {
@@ -136,7 +176,7 @@ impl Books {
         }
         addresses.extend(rows.iter().map(|row| row.address));
         claim_first_outputs(&mut session, addresses).await?;
-        (self.note_change(&mut session, json!([rows, is_stated, update]))).await?;
+        (self.note_change(&mut session, json!([rows, stated, may_take_phone]))).await?;
         session.commit().await?;
         Ok(rows)
     }
@@ -151,6 +191,21 @@ impl Books {
             .await?
             .first(&sql, vec![id_or_phone.into()])
             .await?)
+    }
+
+    /// The customer whom a person means by an id or a phone number that they have typed into a search.
+    pub async fn seek_customer(&self, search: &str) -> Reply<Option<CustomerRow>> {
+        let mut names = readings(search);
+        names.retain(|name| check_id_or_phone(name).is_ok());
+        if names.is_empty() {
+            check_id(search)?;
+        }
+        for name in names {
+            if let Some(customer) = self.customer(&name).await? {
+                return Ok(Some(customer));
+            }
+        }
+        Ok(None)
     }
 
     /// Those of `ids` that the books have no customer for, with the addresses that they would have.
@@ -312,13 +367,19 @@ impl Books {
         Ok(rates.find(|row| row.buys == buys && row.sells == sells))
     }
 
-    pub async fn set_rate(&self, rate: RateRow) -> Result<()> {
-        let replace =
-            "ON CONFLICT (buys, sells) DO UPDATE SET rate = excluded.rate, fee = excluded.fee";
+    /// With `keeps_fee`, a pair of assets that has had a rate keeps its fee. Returns the row as it is stored.
+    pub async fn set_rate(&self, rate: RateRow, keeps_fee: bool) -> Result<RateRow> {
+        let source = if keeps_fee { "rates" } else { "excluded" };
+        let sql = format!(
+            "INSERT INTO rates (buys, sells, rate, fee) SELECT buys, sells, rate, fee FROM given WHERE true
+             ON CONFLICT (buys, sells) DO UPDATE SET rate = excluded.rate, fee = {source}.fee RETURNING *"
+        );
         let mut session = self.begin_change().await?;
-        session.upsert("rates", &[&rate], replace).await?;
-        self.note_change(&mut session, json!(rate)).await?;
-        session.commit().await
+        let stored: Vec<RateRow> = session.query_given("rates", &[&rate], &sql, vec![]).await?;
+        let stored = stored.first().copied().unwrap_or(rate);
+        self.note_change(&mut session, json!(stored)).await?;
+        session.commit().await?;
+        Ok(stored)
     }
 }
 

@@ -1,5 +1,7 @@
 //! Listing and searching the payments that these books made.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -8,6 +10,7 @@ use super::rows::PaymentRow;
 use crate::database::Param;
 use crate::error::{ApiError, ErrorCode};
 use crate::model::{Day, Payment, PaymentStatus, check_text};
+use crate::typed::{readings, trimmed};
 
 /// A payment must meet all that is given.
 #[derive(Deserialize, IntoParams)]
@@ -47,6 +50,16 @@ impl Conditions {
         self.params.push(value.into());
         let number = format!("${}", self.params.len());
         self.sql.push(sql.replace('?', &number));
+    }
+
+    /// `sql` must hold for one of `values` at least.
+    fn add_any(&mut self, sql: &str, values: Vec<String>) {
+        let mut choices = Vec::new();
+        for value in BTreeSet::from_iter(values) {
+            self.params.push(Param::Text(value));
+            choices.push(sql.replace('?', &format!("${}", self.params.len())));
+        }
+        self.sql.push(format!("({})", choices.join(" OR ")));
     }
 
     /// The query for a page of `table`, newest first by the column `time`. It reads one row more than `limit`, which
@@ -100,7 +113,7 @@ impl Books {
         let mut conditions = Conditions::default();
         conditions.add("is_void = ?", 0);
         if let Some(name) = &filter.customer {
-            let customer = self.customer(name).await?;
+            let customer = self.seek_customer(name).await?;
             conditions.add(
                 "customer = ?",
                 &**customer.as_ref().map_or(name, |row| &row.id),
@@ -114,12 +127,15 @@ impl Books {
             ("firm = ?", &filter.firm),
         ] {
             if let Some(text) = text {
-                check_text("a search", text)?;
-                conditions.add(sql, &**text);
+                check_text("a search", trimmed(text))?;
+                conditions.add_any(sql, readings(text));
             }
         }
         if let Some(status) = serde_json::json!(filter.status).as_str() {
             conditions.add("status = ?", status);
+        }
+        if (filter.first_day.zip(filter.last_day)).is_some_and(|(first, last)| first > last) {
+            return Err(ErrorCode::BadRequest.because("the first day is after the last"));
         }
         if let Some(day) = filter.first_day {
             conditions.add("created_ms >= ?", day.span_ms().start);

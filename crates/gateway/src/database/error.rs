@@ -8,11 +8,15 @@ use sqlx::sqlite::SqliteError;
 const PASSING_SQLSTATES: [&str; 7] = ["08", "25", "40", "53", "55", "57", "58"];
 /// Busy, locked, out of memory, an error of the disk, a full disk, and a race for a lock.
 const PASSING_SQLITE_CODES: [u16; 6] = [5, 6, 7, 10, 13, 15];
+const TLS_HINT: &str = "; a server on another machine must show a certificate for its name. Add ?sslrootcert=FILE to the \
+    URL for your own authority, or ?sslmode=disable if you trust the network with the customers' money";
 
 #[derive(Debug, thiserror::Error)]
 pub enum DatabaseError {
-    #[error("the database failed: {0}")]
+    #[error("the database failed: {0}{hint}", hint = hint(.0))]
     Driver(#[from] sqlx::Error),
+    #[error("cannot use `database`: {0}")]
+    Unfit(String),
     #[error("the database did not answer in time")]
     Silent,
     #[error("the database holds what this version does not expect: {0}")]
@@ -35,6 +39,15 @@ pub enum DatabaseError {
     OtherRescan,
 }
 
+fn hint(error: &sqlx::Error) -> &'static str {
+    match error {
+        sqlx::Error::Tls(_) => TLS_HINT,
+        // That is how a certificate is refused.
+        sqlx::Error::Io(error) if error.kind() == std::io::ErrorKind::InvalidData => TLS_HINT,
+        _ => "",
+    }
+}
+
 impl From<MigrateError> for DatabaseError {
     fn from(error: MigrateError) -> DatabaseError {
         match error {
@@ -53,6 +66,11 @@ impl From<serde_json::Error> for DatabaseError {
 impl DatabaseError {
     pub fn is_duplicate(&self) -> bool {
         matches!(self, Self::Driver(sqlx::Error::Database(error)) if error.is_unique_violation())
+    }
+
+    /// Only books that were made before PostgreSQL had to be in UTF8 can lack a character.
+    pub fn is_outside_encoding(&self) -> bool {
+        matches!(self, Self::Driver(sqlx::Error::Database(error)) if error.code().as_deref() == Some("22P05"))
     }
 
     /// Whether it comes of the database's present state, and not of how the gateway is set up.

@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 use trellis_ledger::Hash;
 use utoipa::ToSchema;
 
+use super::fields;
+
 /// Amounts by their asset's code.
 pub type Amounts = BTreeMap<String, String>;
 
@@ -111,6 +113,29 @@ pub struct Controls {
     #[serde(default)]
     #[schema(value_type = BTreeMap<String, String>)]
     pub daily_limits: Amounts,
+}
+
+/// A field that is absent stays as it is.
+#[derive(Debug, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ControlsChange {
+    #[serde(default, deserialize_with = "fields::present")]
+    #[schema(value_type = bool, required = false)]
+    pub blocked: Option<bool>,
+    /// All of the customer's own limits, so `{}` removes them.
+    #[serde(default, deserialize_with = "fields::each_once")]
+    #[schema(value_type = BTreeMap<String, String>, required = false)]
+    pub daily_limits: Option<Amounts>,
+}
+
+impl ControlsChange {
+    pub fn applied_to(&self, controls: &Controls) -> Controls {
+        let daily_limits = self.daily_limits.as_ref();
+        Controls {
+            blocked: self.blocked.unwrap_or(controls.blocked),
+            daily_limits: daily_limits.unwrap_or(&controls.daily_limits).clone(),
+        }
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]

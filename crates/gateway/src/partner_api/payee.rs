@@ -13,7 +13,7 @@ use crate::clock::now_ms;
 use crate::config::Remittances;
 use crate::error::{ApiError, ErrorCode};
 use crate::ivms101::{Ivms101, Person};
-use crate::model::{Payee, Verdict, check_text};
+use crate::model::{Payee, Verdict, check_text, is_phone};
 use crate::money::Money;
 use crate::partners::{Acceptance, MOST_SOUGHT, Partners, Wanted};
 use crate::webhooks::Webhooks;
@@ -78,6 +78,9 @@ impl Payees {
             None => self.find(firm, payee).await?,
         };
         let known = Person::of_customer(&customer.id, customer.name.as_deref());
+        if refund_of.is_none() {
+            check_beneficiary(&announcement, &customer, known.is_some())?;
+        }
         let known = known.filter(|_| named.is_none());
         let particulars = Particulars {
             details: details.clone(),
@@ -260,6 +263,29 @@ impl Payees {
             Some(customer) => Ok(customer),
         }
     }
+}
+
+/// Two firms can have one phone number for different people, and a number changes hands. So a sender who says who the
+/// money is for must be right. One who does not needs a customer that `can_be_described` by this firm.
+fn check_beneficiary(
+    announcement: &Announcement,
+    customer: &CustomerRow,
+    can_be_described: bool,
+) -> Result<(), ApiError> {
+    let payee = &announcement.payee;
+    let why = match (&announcement.beneficiary, &customer.name) {
+        (Some(named), Some(name)) if !named.answers_to(name) => {
+            format!("{payee} is not the beneficiary that was named; look the payee up")
+        }
+        (Some(_), None) if is_phone(payee) => {
+            format!("it has no name for {payee}, so it cannot tell whether that is the beneficiary")
+        }
+        (None, Some(_)) if !can_be_described => {
+            format!("the name of {payee} is too long for IVMS101; describe the beneficiary")
+        }
+        _ => return Ok(()),
+    };
+    Err(ErrorCode::Declined.because(why))
 }
 
 /// `name` is one of the configuration's `required_details`.

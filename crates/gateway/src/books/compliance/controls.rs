@@ -68,7 +68,8 @@ impl Books {
         Ok(found.remove(customer).unwrap_or_default())
     }
 
-    /// If the change was made from a page that had `shown` some controls, those must still be the customer's.
+    /// If the change was made from a page that had `shown` some controls, those must still be the customer's. If the
+    /// customer has the new ones instead, as after the first half of a double click, there is nothing left to do.
     pub async fn set_controls(
         &self,
         customer: &str,
@@ -89,7 +90,10 @@ impl Books {
         let (mut session, _) = self.begin_decision(now_ms).await?;
         if let Some(shown) = shown {
             let mut found = load(&mut session, vec![&row.customer]).await?;
-            if found.remove(customer).unwrap_or_default() != *shown {
+            let stored = found.remove(customer).unwrap_or_default();
+            if stored != *shown && stored == *controls {
+                return Ok(());
+            } else if stored != *shown {
                 return Err(ErrorCode::AlreadyDecided.because(
                     "someone has changed this customer's controls since the page was opened, so nothing was saved; open it again",
                 ));

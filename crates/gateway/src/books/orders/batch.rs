@@ -355,7 +355,8 @@ impl<'a> Batch<'a> {
             let outputs = draft.outputs.iter().copied();
             self.check_price_leaves(&payer, order.price, selection.amount(), outputs)?;
         }
-        let malformed = |error| ErrorCode::BadRequest.because(error);
+        // The request was well formed, so the fault is in what a partner has added.
+        let malformed = |error| ErrorCode::Declined.because(error);
         let ledger_payment = draft.id(&self.books.network).map_err(malformed)?;
         let mut signatures = vec![SaltedKey::of(&key).sign(&order.claim.id, &ledger_payment)];
         signatures.extend(second.map(|second| second.sign(&ledger_payment)));

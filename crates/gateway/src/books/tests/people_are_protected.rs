@@ -4,7 +4,7 @@ use super::*;
 
 fn details(phone: Option<&str>, accepts_remittances: Option<bool>) -> CustomerDetails {
     CustomerDetails {
-        phone: phone.map(Into::into),
+        phone: phone.map(|phone| Some(phone.into())),
         name: None,
         accepts_remittances,
     }
@@ -62,7 +62,7 @@ async fn an_import_keeps_what_it_does_not_mention_and_a_block_ends_only_when_som
         assert_eq!((ann.phone.as_deref(), ann.accepts_remittances), (phone, 0));
     }
     for (given, expected) in [(None, 0), (Some(true), 1)] {
-        let ann = books.replace_customer("ann".into(), details(phone, given), false);
+        let ann = books.put_customer("ann".into(), details(phone, given), false);
         assert_eq!(ann.await.unwrap().accepts_remittances, expected);
     }
 }
@@ -71,8 +71,12 @@ async fn an_import_keeps_what_it_does_not_mention_and_a_block_ends_only_when_som
 async fn only_a_caller_that_may_pay_takes_a_phone_number_from_a_customer() {
     let fixture = Fixture::new().await;
     let books = &fixture.books;
-    let put = async |id: &str, phone, may_pay| {
-        let row = books.replace_customer(id.into(), details(phone, None), may_pay);
+    let put = async |id: &str, phone: Option<&str>, may_pay| {
+        let given = CustomerDetails {
+            phone: Some(phone.map(Into::into)),
+            ..CustomerDetails::default()
+        };
+        let row = books.put_customer(id.into(), given, may_pay);
         row.await.err().map(|error| error.code)
     };
     let (phone, other) = (Some("+12025550101"), Some("+12025550102"));

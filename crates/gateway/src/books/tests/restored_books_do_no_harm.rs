@@ -296,19 +296,22 @@ async fn a_file_that_the_books_have_left_gives_no_address_and_takes_no_change() 
     alarms::raise(&mut session, moved).await.unwrap();
     drop(session);
     for id in ["late", "ann"] {
-        let put = books.replace_customer(id.into(), CustomerDetails::default(), true);
+        let put = books.put_customer(id.into(), CustomerDetails::default(), true);
         assert_eq!(put.await.unwrap_err().code, ErrorCode::Paused);
     }
     assert!(books.customer("late").await.unwrap().is_none());
     let (buys, sells, rate) = (USD, KES, 1);
     assert!(
         books
-            .set_rate(RateRow {
-                buys,
-                sells,
-                rate,
-                fee: 0
-            })
+            .set_rate(
+                RateRow {
+                    buys,
+                    sells,
+                    rate,
+                    fee: 0
+                },
+                false
+            )
             .await
             .is_err()
     );

@@ -165,7 +165,7 @@ async fn an_earlier_seed_is_not_adopted_again() {
 async fn a_payer_that_is_named_by_its_phone_number_is_swept_first_too() {
     let mut fixture = Fixture::new().await;
     let details = CustomerDetails {
-        phone: Some("+15550001".into()),
+        phone: Some(Some("+15550001".into())),
         ..Default::default()
     };
     let ann = vec![("ann".into(), details)];

@@ -141,7 +141,7 @@ impl Batch<'_> {
 
     fn sign(&self, draft: PaymentBuilder, keys: &[SecretKey]) -> Result<Payment, Stop> {
         let signed = draft.sign(&self.books.network, &Vec::from_iter(keys));
-        Ok(signed.map_err(|error| ErrorCode::BadRequest.because(error))?)
+        Ok(signed.map_err(|error| ErrorCode::Declined.because(error))?)
     }
 
     /// As for a sweep, which nobody has asked for.

@@ -1,0 +1,137 @@
+//! The files of customers that `import` and `reconcile --customers` read. Each is checked whole before anything is done.
+
+use std::collections::{BTreeSet, HashMap};
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use serde_json::{Value, json};
+use trellis_gateway::config::Config;
+use trellis_gateway::typed::phone_number;
+use trellis_gateway::{CustomerDetails, Office, check_id};
+
+use super::sheet::{Row, Sheet};
+
+const COLUMNS: [&str; 4] = ["id", "phone", "name", "accepts_remittances"];
+const CUSTOMERS_IN_A_TRANSACTION: usize = 5_000;
+
+struct Listed {
+    line: usize,
+    id: String,
+    details: CustomerDetails,
+}
+
+pub async fn import(config: &Config, file: &Path, operator: &str) -> Result<()> {
+    let refused = || format!("nothing was imported from {}", file.display());
+    let customers = read_customers(file).with_context(refused)?;
+    let office = trellis_gateway::open_office(config).await?;
+    for part in customers.chunks(CUSTOMERS_IN_A_TRANSACTION) {
+        check_phones_are_free(&office, part)
+            .await
+            .with_context(refused)?;
+    }
+    println!("id,address");
+    for part in customers.chunks(CUSTOMERS_IN_A_TRANSACTION) {
+        let detail = json!({ "customers": Value::from_iter(part.iter().map(Listed::logged)) });
+        office
+            .announce(operator, "imported customers", &detail)
+            .await?;
+        let given = part.iter().map(|it| (it.id.clone(), it.details.clone()));
+        let addresses = office.import(given.collect()).await.with_context(|| {
+            let line = part[0].line;
+            format!("the import stopped at line {line}, and it is safe to run it again")
+        })?;
+        let printed = part.iter().zip(addresses);
+        let printed = printed.map(|(it, key)| format!("{},{}\n", it.id, key.address()));
+        print!("{}", String::from_iter(printed));
+    }
+    Ok(())
+}
+
+/// The firm's own records may have any other columns. An id that is read wrongly gives another address, which is
+/// empty, so the books would seem to match.
+pub fn read_ids(file: &Path) -> Result<Vec<String>> {
+    let read = || {
+        let sheet = Sheet::read(file)?;
+        let (place, mut ids) = (id_column(&sheet)?, BTreeSet::new());
+        for Row { line, cells } in &sheet.rows {
+            check_id(&cells[place]).with_context(|| format!("line {line}"))?;
+            ids.insert(cells[place].clone());
+        }
+        ensure!(!ids.is_empty(), "it lists no customer");
+        Ok(Vec::from_iter(ids))
+    };
+    read().with_context(|| format!("cannot read customers from {}", file.display()))
+}
+
+fn id_column(sheet: &Sheet) -> Result<usize> {
+    let missing = || format!("line {}: no column is called id", sheet.head.line);
+    sheet.column("id")?.with_context(missing)
+}
+
+fn read_customers(file: &Path) -> Result<Vec<Listed>> {
+    let sheet = Sheet::read(file)?;
+    let is_unknown = |name: &&String| !name.is_empty() && !COLUMNS.contains(&name.as_str());
+    if let Some(name) = sheet.head.cells.iter().find(is_unknown) {
+        let (line, known) = (sheet.head.line, COLUMNS.join(", "));
+        bail!("line {line}: {name:?} is no column; the first line must name some of {known}");
+    }
+    id_column(&sheet)?;
+    let [id, phone, name, accepts] = COLUMNS.map(|name| sheet.column(name));
+    let places = [id?, phone?, name?, accepts?];
+    let (mut customers, mut first_lines) = (Vec::new(), HashMap::new());
+    for Row { line, cells } in &sheet.rows {
+        let cells = places.map(|place| place.map_or("", |place| &cells[place]));
+        let listed = Listed::read(*line, cells).with_context(|| format!("line {line}"))?;
+        // No id looks like a phone number.
+        for name in [&listed.id].into_iter().chain(listed.phone()) {
+            if let Some(first) = first_lines.insert(name.clone(), line) {
+                bail!("line {line}: {name} is on line {first} too");
+            }
+        }
+        customers.push(listed);
+    }
+    Ok(customers)
+}
+
+async fn check_phones_are_free(office: &Office, customers: &[Listed]) -> Result<()> {
+    let phones = customers.iter().filter_map(Listed::phone);
+    let owners = office.phone_owners(phones.collect()).await?;
+    for listed in customers {
+        let found = listed.phone().and_then(|it| owners.get_key_value(it));
+        if let Some((phone, owner)) = found.filter(|(_, owner)| **owner != listed.id) {
+            let line = listed.line;
+            bail!("line {line}: the customer {owner} has {phone}; take it from that one first");
+        }
+    }
+    Ok(())
+}
+
+impl Listed {
+    /// An empty cell leaves that detail as it is.
+    fn read(line: usize, [id, phone, name, accepts]: [&str; 4]) -> Result<Listed> {
+        check_id(id)?;
+        let stated = |text: String| (!text.is_empty()).then_some(Some(text));
+        let details = CustomerDetails {
+            phone: stated(phone_number(phone).unwrap_or(phone.into())),
+            name: stated(name.into()),
+            accepts_remittances: match &*accepts.to_lowercase() {
+                "" => None,
+                "true" | "yes" | "1" => Some(true),
+                "false" | "no" | "0" => Some(false),
+                _ => bail!("accepts_remittances is {accepts:?}; write true or false"),
+            },
+        };
+        details.check()?;
+        let id = id.into();
+        Ok(Listed { line, id, details })
+    }
+
+    fn phone(&self) -> Option<&String> {
+        self.details.phone.as_ref()?.as_ref()
+    }
+
+    fn logged(&self) -> Value {
+        let Listed { id, details, .. } = self;
+        json!({ "id": id, "phone": details.phone, "name": details.name, "accepts_remittances": details.accepts_remittances })
+    }
+}

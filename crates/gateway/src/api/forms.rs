@@ -1,0 +1,116 @@
+//! What the back office says after a form. It tells three outcomes apart: done, refused, and not decided yet.
+
+use std::collections::BTreeMap;
+
+use axum::Extension;
+use axum::extract::{FromRequest, Request};
+use axum::http::{Method, StatusCode};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Redirect, Response};
+use maud::{Markup, html};
+
+use super::layout::{problem, show, undecided};
+use super::state::Api;
+use crate::error::{ApiError, ErrorCode};
+
+/// A double click makes the browser drop its first request. That one still runs to its end, so that it leaves nothing
+/// half done for the second to trip over, and the audit log has its outcome.
+pub async fn finish(request: Request, next: Next) -> Response {
+    if request.method() != Method::POST || !request.uri().path().starts_with("/office/") {
+        return next.run(request).await;
+    }
+    match tokio::spawn(next.run(request)).await {
+        Ok(response) => response,
+        Err(_) => StatusCode::INTERNAL_SERVER_ERROR.into_response(),
+    }
+}
+
+/// The fields of a form that was posted.
+pub struct Posted(BTreeMap<String, String>);
+
+impl<S: Send + Sync> FromRequest<S> for Posted {
+    type Rejection = ApiError;
+    async fn from_request(request: Request, state: &S) -> Result<Posted, ApiError> {
+        let form = axum::Form::<Vec<(String, String)>>::from_request(request, state).await;
+        let axum::Form(pairs) =
+            form.map_err(|error| ErrorCode::BadRequest.because(error.body_text()))?;
+        let (count, fields) = (pairs.len(), BTreeMap::from_iter(pairs));
+        if fields.len() < count {
+            return Err(ErrorCode::BadRequest.because("a field of the form is given twice"));
+        }
+        Ok(Posted(fields))
+    }
+}
+
+impl Posted {
+    /// The form must have these fields, and no others.
+    pub fn read<const N: usize>(&self, names: [&str; N]) -> Result<[&str; N], ApiError> {
+        if self.0.len() != N || names.iter().any(|name| !self.0.contains_key(*name)) {
+            let names = names.join(", ");
+            return Err(ErrorCode::BadRequest.because(format!("the form's fields are {names}")));
+        }
+        Ok(names.map(|name| self.0[name].as_str()))
+    }
+
+    /// A button that posts the same form to the same address, which does nothing twice.
+    fn again(&self) -> Markup {
+        html! {
+            form method="post" {
+                @for (name, value) in &self.0 { input type="hidden" name=(name) value=(value); }
+                button { "Send it again" }
+            }
+        }
+    }
+}
+
+/// The form of a `page`, and the address to which its user goes `back`.
+pub struct Form<'a> {
+    pub api: &'a Api,
+    pub page: &'static str,
+    pub back: String,
+    pub posted: &'a Posted,
+}
+
+impl Form<'_> {
+    /// For a change that the ledger cannot show. It redirects once a restore that lost the change would be noticed.
+    pub async fn saved(&self, outcome: Result<(), ApiError>) -> Response {
+        if let Err(error) = outcome {
+            return self.not_done(error).await;
+        }
+        let Err(late) = self.api.watch.secure().await else {
+            return self.done();
+        };
+        let body = html! {
+            p.verdict role="status" {
+                strong { "It is saved, and in force." }
+                " But the ledger has not marked it yet, so books that are restored now could lose it unnoticed. Send it again to make sure."
+            }
+            (self.posted.again())
+        };
+        self.say(body, Some(late)).await
+    }
+
+    /// It redirects, so that reloading does nothing twice.
+    pub fn done(&self) -> Response {
+        Redirect::to(&self.back).into_response()
+    }
+
+    pub async fn not_done(&self, error: ApiError) -> Response {
+        let body = html! {
+            @if error.code == ErrorCode::Held {
+                p.verdict role="status" { "Nothing is paid yet, because of a " a href="/office/reviews" { "review" } ": " (error.message) "." }
+            } @else if error.code.leaves_open() {
+                (undecided(&error))
+                (self.posted.again())
+            } @else {
+                (problem(&error))
+            }
+        };
+        (Extension(error.clone()), self.say(body, Some(error)).await).into_response()
+    }
+
+    pub async fn say(&self, body: Markup, error: Option<ApiError>) -> Response {
+        let body = html! { (body) p { a href=(self.back) { "Back" } } };
+        show(self.api, self.page, body, error).await
+    }
+}

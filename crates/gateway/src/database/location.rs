@@ -1,0 +1,114 @@
+//! What the setting `database` names. A mistake in it must never lead to other books, or to a connection that others can read.
+
+use std::net::IpAddr;
+use std::path::Path;
+
+use reqwest::Url;
+use sqlx::ConnectOptions;
+use sqlx::postgres::{PgConnectOptions, PgSslMode};
+
+use super::error::{DatabaseError, Result};
+
+const FILE_ENDINGS: [&str; 3] = [".sqlite", ".sqlite3", ".db"];
+/// The ones that sqlx acts on. It passes over any other.
+const PARAMETERS: &str = "sslmode sslrootcert sslcert sslkey host hostaddr port dbname user password application_name \
+    options statement-cache-capacity ssl-mode ssl-root-cert ssl-ca ssl-cert ssl-key";
+
+pub fn is_url(location: &str) -> bool {
+    location.contains("://")
+}
+
+/// The errors do not repeat `location`, which may hold a password.
+pub fn check(location: &str) -> Result<()> {
+    if is_url(location) {
+        return server(location).map(drop);
+    }
+    let path = Path::new(location);
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    let is_named_as_a_file = FILE_ENDINGS.iter().any(|ending| name.ends_with(ending))
+        && !name.contains(['=', '$', '%', '{', ':', '@']);
+    if is_named_as_a_file || path.is_file() {
+        return Ok(());
+    }
+    Err(unfit(
+        "give a URL such as postgres://user@host/name, or an SQLite file whose name ends in .sqlite or .db; \
+         variables and `host=… dbname=…` are not read",
+    ))
+}
+
+/// Beyond this machine it insists on TLS with a certificate for the host's name, unless the URL has an `sslmode`.
+pub fn server(location: &str) -> Result<PgConnectOptions> {
+    if !location.starts_with("postgres://") && !location.starts_with("postgresql://") {
+        return Err(unfit("a URL must begin with postgres://"));
+    }
+    let malformed = |error| {
+        unfit(format!(
+            "{error}; give one host and one port, and escape the password"
+        ))
+    };
+    let url = Url::parse(location).map_err(malformed)?;
+    let is_known =
+        |name: &str| PARAMETERS.split(' ').any(|it| it == name) || name.starts_with("options[");
+    if let Some((name, _)) = url.query_pairs().find(|(name, _)| !is_known(name)) {
+        return Err(unfit(format!(
+            "the URL's parameter {name:?} would have no effect; take it out"
+        )));
+    }
+    let server = PgConnectOptions::from_url(&url)?;
+    if server.get_host().contains(',') {
+        return Err(unfit(
+            "give one host, such as a name that follows the primary",
+        ));
+    }
+    let parameter = |name| Some(url.query_pairs().find(|it| it.0 == name)?.1.into_owned());
+    let address = parameter("hostaddr").or(std::env::var("PGHOSTADDR").ok());
+    let is_local = server.get_socket().is_some()
+        || (is_this_machine(server.get_host()) && address.as_deref().is_none_or(is_this_machine));
+    if is_local || parameter("sslmode").or(parameter("ssl-mode")).is_some() {
+        return Ok(server);
+    }
+    Ok(server.ssl_mode(PgSslMode::VerifyFull))
+}
+
+fn is_this_machine(host: &str) -> bool {
+    let address = host.trim_matches(['[', ']']).parse::<IpAddr>();
+    host == "localhost" || host.starts_with('/') || address.is_ok_and(|it| it.is_loopback())
+}
+
+fn unfit(why: impl Into<String>) -> DatabaseError {
+    DatabaseError::Unfit(why.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_server_elsewhere_must_prove_its_name_unless_the_url_says_otherwise() {
+        for (url, mode) in [
+            ("postgres://db.invalid/books", "VerifyFull"),
+            ("postgresql://192.0.2.1:6432/books", "VerifyFull"),
+            ("postgres://localhost/books?host=db.invalid", "VerifyFull"),
+            (
+                "postgres://localhost/books?hostaddr=192.0.2.1",
+                "VerifyFull",
+            ),
+            ("postgres://db.invalid/books?sslmode=disable", "Disable"),
+            ("postgres://127.0.0.1/books", "Prefer"),
+            ("postgres://[::1]/books", "Prefer"),
+            ("postgres:///books?host=/run/postgresql", "Prefer"),
+        ] {
+            let found = server(url).unwrap().get_ssl_mode();
+            assert_eq!(format!("{found:?}"), mode, "{url}");
+        }
+    }
+
+    #[test]
+    fn books_that_exist_open_under_any_name() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("books");
+        assert!(check(path.to_str().unwrap()).is_err());
+        std::fs::write(&path, "").unwrap();
+        assert!(check(path.to_str().unwrap()).is_ok());
+    }
+}

@@ -1,0 +1,103 @@
+//! Text as people type and paste it, and what it stands for in the books.
+
+use std::collections::BTreeSet;
+
+use unicode_normalization::UnicodeNormalization;
+
+use crate::model::is_phone;
+
+/// Changes the order in which the text around it is shown: Unicode's `Bidi_Control`, and the two separators that end it.
+pub fn is_direction_control(letter: char) -> bool {
+    matches!(
+        letter,
+        '\u{61c}' | '\u{200e}' | '\u{200f}' | '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}'
+    )
+}
+
+fn is_blank(letter: char) -> bool {
+    letter.is_whitespace()
+        || is_direction_control(letter)
+        || matches!(letter, '\u{200b}' | '\u{feff}')
+}
+
+/// Without the spaces and invisible marks that copying leaves at either end.
+pub fn trimmed(text: &str) -> &str {
+    text.trim_matches(is_blank)
+}
+
+/// `+1 (202) 555-0101` becomes `+12025550101`.
+pub fn phone_number(text: &str) -> Option<String> {
+    let is_layout =
+        |letter| is_blank(letter) || matches!(letter, '-' | '\u{2010}'..='\u{2015}' | '(' | ')');
+    let phone = text.replace(is_layout, "");
+    // In +44 (0)20 the zero is no part of the number.
+    (is_phone(&phone) && !text.contains("(0)")).then_some(phone)
+}
+
+/// What a search may mean, the likeliest first. A plus sign that is not escaped in a URL arrives as a space.
+pub fn readings(search: &str) -> Vec<String> {
+    let with_plus = phone_number(&format!("+{search}"));
+    let readings = [
+        phone_number(search),
+        with_plus.clone().filter(|_| search.starts_with(' ')),
+        Some(trimmed(search).into()),
+        with_plus,
+        Some(search.replace(' ', "+")),
+    ];
+    readings.into_iter().flatten().collect()
+}
+
+/// Whether two names can be one person's: every word of one is in the other, or they differ only in their spaces.
+/// Case, accents, punctuation and the order of the words do not count.
+pub fn names_agree(one: &str, other: &str) -> bool {
+    let (one, other) = (words(one), words(other));
+    let (these, those) = (BTreeSet::from_iter(&one), BTreeSet::from_iter(&other));
+    let overlap = these.is_subset(&those) || those.is_subset(&these);
+    !one.is_empty() && !other.is_empty() && (overlap || one.concat() == other.concat())
+}
+
+fn words(name: &str) -> Vec<String> {
+    let is_accent = |letter| matches!(letter, '\u{300}'..='\u{36f}' | '\'' | '\u{2019}');
+    let plain = String::from_iter(name.nfkd().filter(|letter| !is_accent(*letter))).to_uppercase();
+    let words = plain.split(|letter: char| is_blank(letter) || letter.is_ascii_punctuation());
+    Vec::from_iter(words.filter(|word| !word.is_empty()).map(String::from))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_phone_number_loses_its_layout_and_nothing_is_guessed() {
+        for text in [
+            "+1 (202) 555-0101",
+            "\u{202a}+1\u{a0}202\u{2011}5550101\u{202c} ",
+        ] {
+            assert_eq!(phone_number(text).as_deref(), Some("+12025550101"));
+        }
+        for text in [
+            "12025550101",
+            "1.20256E+10",
+            "+44 (0)20 7946 0000",
+            "+12025550101.0",
+        ] {
+            assert_eq!(phone_number(text), None, "{text}");
+        }
+    }
+
+    #[test]
+    fn names_agree_however_they_are_written_and_not_when_a_word_differs() {
+        for (one, other, agree) in [
+            ("María López", "LOPEZ, Maria", true),
+            ("Maria Lopez", "Maria Elena Lopez-Diaz", true),
+            ("Seán O'Brien", "Sean OBrien", true),
+            ("王 小明", "王小明", true),
+            ("Maria Lopez", "Mario Lopez", false),
+            ("Maria Elena Lopez", "Maria Luisa Lopez", false),
+            ("राम", "रमा", false),
+            ("-", "Maria Lopez", false),
+        ] {
+            assert_eq!(names_agree(one, other), agree, "{one} and {other}");
+        }
+    }
+}

@@ -1,0 +1,145 @@
+// The files that an operator gives a gateway are read as they were meant, or refused with their line and the cause.
+
+import assert from "node:assert/strict";
+import { existsSync } from "node:fs";
+import { readFile, readdir, writeFile } from "node:fs/promises";
+import { join } from "node:path";
+import { after, before, describe, test } from "node:test";
+
+import { Firm } from "./firms.js";
+import { Site, eventually, run, sqliteFile, startNetwork, startPostgres, trellis } from "./processes.js";
+
+let site, network, postgres, count = 0;
+
+before(async () => {
+  site = await Site.open();
+  [network, postgres] = await Promise.all([startNetwork(site, { charter: { ledger_ms: 0 } }), startPostgres(site, "postgres")]);
+});
+after(() => site?.close());
+
+async function file(content) {
+  const path = join(site.folder, `${++count}.csv`);
+  await writeFile(path, content);
+  return path;
+}
+
+const refuses = (command, cause) => assert.rejects(command, ({ code, stderr }) => (assert.match(stderr, cause), code === 2));
+
+for (const kind of ["SQLite", "PostgreSQL"]) {
+  describe(`on ${kind}, an import`, () => {
+    let firm;
+    const load = async (content) => trellis("gateway", "import", firm.config, await file(content));
+    const stored = (pattern) => firm.database.query(`SELECT id, phone, name, accepts_remittances FROM customers WHERE id LIKE '${pattern}' ORDER BY id`);
+
+    before(async () => {
+      firm = new Firm(site, network, "north", kind === "SQLite" ? sqliteFile(site, "imports") : postgres, { folder: kind });
+      await firm.configure([]);
+    });
+
+    test("reads a file however a spreadsheet has saved it", async () => {
+      for (const content of [
+        'id,phone,name,accepts_remittances\nann,+12025550101,"López, Ana",false\n',
+        '\ufeffID,Phone,Name,Accepts Remittances\r\nann,+12025550101,"López, Ana",FALSE\r\n,,,\r\n',
+        'id, phone, name, accepts-remittances\n ann\u00a0, +1 (202) 555-0101,"López, Ana", no',
+        "\n\nname;id;accepts_remittances;phone;;\nLópez, Ana;ann;0;+1 202 555 0101;;\n",
+        "id\tphone\tname\taccepts_remittances\rann\t+12025550101\tLópez, Ana\tFalse\r",
+      ]) {
+        await load("id,phone,name,accepts_remittances\nann,+12025550199,Before,true\n");
+        assert.match(await load(content), /^id,address\nann,trl1\w+\n$/);
+        assert.deepEqual(await stored("ann"), [{ id: "ann", phone: "+12025550101", name: "López, Ana", accepts_remittances: 0 }], content);
+      }
+    });
+
+    test("that is refused names the line and the cause, and changes nothing", async () => {
+      await load("id,phone\nowner,+12025550120\n");
+      const many = Array.from({ length: 6_000 }, (_, number) => `x${number},\n`).join("");
+      for (const [content, cause] of [
+        ["id,mobile\nx1,+12025550110\n", /line 1: "mobile" is no column/],
+        ["id,name,Name\nx1,A,B\n", /line 1: two columns are called name/],
+        ["id,phone\r\nx1,+12025550110\r\n\r\nx2,1.20256E+10\r\n", /line 4: "1.20256E\+10" is no phone number/],
+        ["id,phone\nx1,+12025550110\nx2,+1 202 555 0110\n", /line 3: \+12025550110 is on line 2 too/],
+        ["id\nx1\nx1\n", /line 3: x1 is on line 2 too/],
+        ["id,name\nx1,Lopez, Ana\n", /line 2: "Ana" is in a column that has no name/],
+        ['id,name\nx1,"Ana\nx2,Bea\n', /line 2: a name must have/],
+        ["id,phone,name\nx1,+1202555", /line 2: it has fewer cells/],
+        ["id,name\nx1,Ana\nid,name\n", /line 3: it names the columns again/],
+        ["id,accepts_remittances\nx1,maybe\n", /line 2: accepts_remittances is "maybe"/],
+        [Buffer.from("id,name\nx1,López\n", "latin1"), /line 2: it is not UTF-8/],
+        ["", /it is empty/],
+        [`id,phone\n${many}x,+12025550120\n`, /line 6002: the customer owner has \+12025550120/],
+        [`id,phone\n${many}x y,\n`, /line 6002: "x y" is no customer's id/],
+      ]) {
+        await refuses(load(content), cause);
+        assert.deepEqual(await stored("x%"), []);
+      }
+    });
+  });
+}
+
+test("a list of ids finds the money of a customer whom the books lack, or is refused", async () => {
+  const lost = new Firm(site, network, "east", sqliteFile(site, "lost"), { folder: "lost" });
+  await lost.configure([]);
+  await lost.importCustomers(["c-1,,"]);
+  await lost.deposit(lost.customers.get("c-1"), "50", "USD");
+  const firm = new Firm(site, network, "east", sqliteFile(site, "found"), { folder: "found", seedOf: lost });
+  await firm.setUp([]);
+  const reconcile = async (content) => firm.reconcile(undefined, "--customers", await file(content));
+  await eventually("the node shows the deposit", async () => (await reconcile("id\nc-1\n")).exitCode === 1);
+  for (const content of ["id\nc-1 \n", "Name;ID\nAna; c-1\u00a0\n"]) {
+    const [{ customer, ledger }] = (await reconcile(content)).differences;
+    assert.deepEqual([customer, ledger], ["c-1", "50.00"]);
+  }
+  for (const [content, cause] of [["c-1\n", /no column is called id/], ["", /empty/], ["id\n", /lists no customer/], ["id\nc 1\n", /line 2/]]) {
+    await refuses(reconcile(content), cause);
+  }
+});
+
+async function init(database) {
+  const dir = join(site.folder, `gateway-${++count}`);
+  await trellis("gateway", "init", dir, "--network", network.hash, "--firm", "south", "--node", network.nodes[0].api, "--database", database);
+  return join(dir, "gateway.toml");
+}
+const openBooks = async (config) => trellis("gateway", "import", config, await file("id\nann\n"));
+
+test("a mistaken `database` is an error, and makes no books", async () => {
+  const config = await init("books.sqlite");
+  const [settings, files] = [await readFile(config, "utf8"), await readdir(join(config, ".."))];
+  for (const database of ["host=127.0.0.1 dbname=books", "${DATABASE_URL}", "DATABASE_URL", "sqlite:books.db", "", `jdbc:${postgres.location}`, `${postgres.location}?ssl=true`]) {
+    await refuses(init(database), /cannot use `database`/);
+    await writeFile(config, settings.replace("books.sqlite", () => database));
+    await refuses(openBooks(config), /cannot use `database`/);
+    assert.deepEqual(await readdir(join(config, "..")), files);
+  }
+  await writeFile(config, settings);
+  await refuses(trellis("gateway", "move", config, join(site.folder, "elsewhere")), /postgres:\/\//);
+  assert.ok(!existsSync(join(site.folder, "elsewhere")));
+});
+
+test("a PostgreSQL server beyond loopback must prove its name, unless the URL says otherwise", async () => {
+  // To the gateway this is no loopback address, and yet it leads to the test's own server.
+  const afar = (server) => server.location.replace("127.0.0.1", "0.0.0.0");
+  const [key, certificate] = ["key", "crt"].map((ending) => join(site.folder, `server.${ending}`));
+  const names = ["-subj", "/CN=books", "-addext", "subjectAltName=IP:0.0.0.0", "-addext", "basicConstraints=critical,CA:FALSE"];
+  await run("openssl", ["req", "-x509", "-newkey", "rsa:2048", "-nodes", ...names, "-keyout", key, "-out", certificate]);
+  if (process.getuid() === 0) await run("chown", ["postgres", key]);
+  const [plain, secure] = await Promise.all([startPostgres(site, "plain"), startPostgres(site, "secure", ["ssl=on", `ssl_cert_file=${certificate}`, `ssl_key_file=${key}`])]);
+  for (const server of [plain, secure]) await refuses(openBooks(await init(afar(server))), /must show a certificate/);
+  assert.match(await openBooks(await init(`${afar(secure)}?sslrootcert=${certificate}`)), /ann,trl1/);
+  assert.match(await openBooks(await init(`${afar(plain)}?sslmode=disable`)), /ann,trl1/);
+});
+
+test("new books need a database that can hold every name", async () => {
+  await postgres.execute("CREATE DATABASE latin ENCODING 'LATIN1' TEMPLATE template0");
+  await refuses(openBooks(await init(postgres.location.replace(/postgres$/, "latin"))), /its encoding is LATIN1/);
+});
+
+test("a weak webhook secret, and a required detail that no person has, are refused", async () => {
+  const config = await init("books.sqlite");
+  const settings = await readFile(config, "utf8");
+  const webhook = (secret) => [`[webhook]\nurl = "http://127.0.0.1:${site.ports(1)}"\nsecret = "${secret}"`, /24 or more random bytes/];
+  const required = [`[remittances]\nlisten = "127.0.0.1:${site.ports(1)}"\ncertificate_file = "c.json"\nrequired_details = ["originator.address"]`, /names originator.address/];
+  for (const [section, cause] of [...["", "whsec_", `whsec_${btoa("x".repeat(23))}`].map(webhook), required]) {
+    await writeFile(config, `${settings}\n${section}\n`);
+    await refuses(openBooks(config), cause);
+  }
+});
