@@ -60,7 +60,8 @@ for (const kind of ["SQLite", "PostgreSQL"]) {
         ["id,phone\nx1,+12025550110\nx2,+1 202 555 0110\n", /line 3: \+12025550110 is on line 2 too/],
         ["id\nx1\nx1\n", /line 3: x1 is on line 2 too/],
         ["id,name\nx1,Lopez, Ana\n", /line 2: "Ana" is in a column that has no name/],
-        ['id,name\nx1,"Ana\nx2,Bea\n', /line 2: a name must have/],
+        ['id,name\nx1,"Ana\nx2,Bea\n', /line 2: a quote is never closed/],
+        ["Our customers\n\nid,name\nx1,Ana\n", /line 1: no column is called id/],
         ["id,phone,name\nx1,+1202555", /line 2: it has fewer cells/],
         ["id,name\nx1,Ana\nid,name\n", /line 3: it names the columns again/],
         ["id,accepts_remittances\nx1,maybe\n", /line 2: accepts_remittances is "maybe"/],
@@ -89,7 +90,7 @@ test("a list of ids finds the money of a customer whom the books lack, or is ref
     const [{ customer, ledger }] = (await reconcile(content)).differences;
     assert.deepEqual([customer, ledger], ["c-1", "50.00"]);
   }
-  for (const [content, cause] of [["c-1\n", /no column is called id/], ["", /empty/], ["id\n", /lists no customer/], ["id\nc 1\n", /line 2/]]) {
+  for (const [content, cause] of [["c-1\n", /no column is called id/], ["", /empty/], ["id\n", /lists no customer/], ["id\nc 1\n", /line 2/], ['id,name\nc-0,"Ana\nc-1,Bea\n', /line 2: a quote/]]) {
     await refuses(reconcile(content), cause);
   }
 });

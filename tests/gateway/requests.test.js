@@ -81,6 +81,13 @@ for (const [kind, own, other] of [["PostgreSQL", "north", "east"], ["SQLite", "e
       assert.equal((await remit({ from: id, originator: person("Ann", undefined, { customerIdentification: "7" }) }, "long-id")).status, "confirmed");
     });
 
+    test("a statement has the whole of a name that does not fit its element", async () => {
+      await firm.addCustomer("gus", { name: "Gus" }, { USD: "1" });
+      const [family, given] = [`Kamau ${"k".repeat(90)}`, `Wanjiru ${"w".repeat(90)}`];
+      await remit({ from: "gus", beneficiary: person(family, given) });
+      assert.equal(elements(await statement("gus"), "Ustrd").join(""), `Full name: ${given} ${family}`);
+    });
+
     test("a customer whose id is too long for the record can be paid, and can refund", async () => {
       const id = "y".repeat(51);
       await partner.addCustomer(id, { name: "Bea" });

@@ -51,8 +51,8 @@ pub async fn import(config: &Config, file: &Path, operator: &str) -> Result<()> 
 /// empty, so the books would seem to match.
 pub fn read_ids(file: &Path) -> Result<Vec<String>> {
     let read = || {
-        let sheet = Sheet::read(file)?;
-        let (place, mut ids) = (id_column(&sheet)?, BTreeSet::new());
+        let sheet = Sheet::read(file, "id")?;
+        let (place, mut ids) = (sheet.key, BTreeSet::new());
         for Row { line, cells } in &sheet.rows {
             check_id(&cells[place]).with_context(|| format!("line {line}"))?;
             ids.insert(cells[place].clone());
@@ -63,20 +63,14 @@ pub fn read_ids(file: &Path) -> Result<Vec<String>> {
     read().with_context(|| format!("cannot read customers from {}", file.display()))
 }
 
-fn id_column(sheet: &Sheet) -> Result<usize> {
-    let missing = || format!("line {}: no column is called id", sheet.head.line);
-    sheet.column("id")?.with_context(missing)
-}
-
 fn read_customers(file: &Path) -> Result<Vec<Listed>> {
-    let sheet = Sheet::read(file)?;
+    let sheet = Sheet::read(file, "id")?;
     let is_unknown = |name: &&String| !name.is_empty() && !COLUMNS.contains(&name.as_str());
     if let Some(name) = sheet.head.cells.iter().find(is_unknown) {
         let (line, known) = (sheet.head.line, COLUMNS.join(", "));
         bail!("line {line}: {name:?} is no column; the first line must name some of {known}");
     }
-    id_column(&sheet)?;
-    let [id, phone, name, accepts] = COLUMNS.map(|name| sheet.column(name));
+    let [id, phone, name, accepts] = COLUMNS.map(|name| sheet.head.column(name));
     let places = [id?, phone?, name?, accepts?];
     let (mut customers, mut first_lines) = (Vec::new(), HashMap::new());
     for Row { line, cells } in &sheet.rows {

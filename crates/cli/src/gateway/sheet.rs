@@ -8,10 +8,13 @@ use trellis_gateway::typed::trimmed;
 
 /// Spreadsheets use a semicolon where the comma is the decimal mark.
 const SEPARATORS: [char; 4] = [',', ';', '\t', '|'];
+const END: &str = "\u{0}";
 
 pub struct Sheet {
     /// Its cells are in lower case, with `_` between words. A column that has no name is empty.
     pub head: Row,
+    /// The place of the column that had to be there.
+    pub key: usize,
     /// Each has a cell for every column. Empty rows are left out.
     pub rows: Vec<Row>,
 }
@@ -22,7 +25,8 @@ pub struct Row {
 }
 
 impl Sheet {
-    pub fn read(file: &Path) -> Result<Sheet> {
+    /// The first line must name the column `key`, which tells it from a title or a row of data.
+    pub fn read(file: &Path, key: &str) -> Result<Sheet> {
         let text = String::from_utf8(fs::read(file)?).map_err(|error| {
             let before = &error.as_bytes()[..error.utf8_error().valid_up_to()];
             let line = before.split(|byte| *byte == b'\n').count();
@@ -35,16 +39,22 @@ impl Sheet {
         );
         let mut head = rows.remove(0);
         head.cells = head.cells.iter().map(|cell| column_name(cell)).collect();
+        let key = head.column(key)?.with_context(|| {
+            let line = head.line;
+            format!("line {line}: no column is called {key}; the first line must name the columns, with no title above")
+        })?;
         for row in &mut rows {
             row.check(&head)
                 .with_context(|| format!("line {}", row.line))?;
             row.cells.resize(head.cells.len(), String::new());
         }
-        Ok(Sheet { head, rows })
+        Ok(Sheet { head, key, rows })
     }
+}
 
+impl Row {
     pub fn column(&self, name: &str) -> Result<Option<usize>> {
-        let Row { line, cells } = &self.head;
+        let Row { line, cells } = self;
         let mut places = (0..cells.len()).filter(|place| cells[*place] == name);
         let first = places.next();
         ensure!(
@@ -53,9 +63,7 @@ impl Sheet {
         );
         Ok(first)
     }
-}
 
-impl Row {
     fn check(&self, head: &Row) -> Result<()> {
         let is_named = |place: usize| head.cells.get(place).is_some_and(|name| !name.is_empty());
         let mut cells = self.cells.iter().enumerate();
@@ -81,6 +89,8 @@ impl Row {
 fn split(text: &str) -> Result<Vec<Row>> {
     let first_line = trimmed(text).lines().next().unwrap_or_default();
     let separator = first_line.chars().find(|it| SEPARATORS.contains(it));
+    // A quote that is never closed swallows all later lines, and this last one with them.
+    let text = format!("{text}\n{END}");
     let reader = csv::ReaderBuilder::new()
         .has_headers(false)
         .flexible(true)
@@ -103,6 +113,12 @@ fn split(text: &str) -> Result<Vec<Row>> {
             rows.push(Row { line, cells });
         }
     }
+    let last = rows.pop().context("the file has no end")?;
+    ensure!(
+        last.cells == [END],
+        "line {}: a quote is never closed",
+        last.line
+    );
     Ok(rows)
 }
 
