@@ -327,7 +327,7 @@ describe("what has to wait", { concurrency: true }, () => {
       await control(desk, "desk", controls);
       assert.equal(await remit(), "no_quote");
     }
-    await control(desk, "desk", { blocked: false });
+    await control(desk, "desk", { blocked: false, daily_limits: {} });
     desk.receiver.screen = () => ({ verdict: "refuse" });
     assert.equal(await remit(), "expired");
   });
