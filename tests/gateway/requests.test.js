@@ -51,7 +51,7 @@ for (const [kind, own, other] of [["PostgreSQL", "north", "east"], ["SQLite", "e
 
       await put("/v1/customers/ann/controls", { blocked: false, daily_limits: { USD: "300" } });
       assert.deepEqual(await put("/v1/customers/ann/controls", { blocked: true }), [true, { USD: "300" }]);
-      assert.deepEqual(await put("/v1/customers/ann/controls", { daily_limits: {} }), [true, {}]);
+      assert.deepEqual(await put("/v1/customers/ann/controls", { blocked: true, daily_limits: {} }), [true, {}]);
 
       await put("/v1/rates/USD/KES", { rate: "129", fee: "1.50" });
       assert.deepEqual(await put("/v1/rates/USD/KES", { rate: "130" }), ["130", "1.50"]);

@@ -156,8 +156,9 @@ pub async fn get_controls(
 
 /// Block a customer, end a block, or set a customer's limits
 ///
-/// Once a block has been answered, no gateway signs anything more for the customer. Scope: `review`.
-#[utoipa::path(put, path = "/v1/customers/{customer}/controls", tag = "compliance", request_body = ControlsChange,
+/// Once a block has been answered, no gateway signs anything more for the customer. Without `daily_limits`, those stay as
+/// they are, and `{}` removes them. Scope: `review`.
+#[utoipa::path(put, path = "/v1/customers/{customer}/controls", tag = "compliance", request_body = Controls,
     params(("customer" = String, Path, description = "An id or a phone number")),
     responses((status = 200, description = "The controls", body = Controls)))]
 pub async fn put_controls(

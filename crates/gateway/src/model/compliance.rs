@@ -115,24 +115,20 @@ pub struct Controls {
     pub daily_limits: Amounts,
 }
 
-/// A field that is absent stays as it is.
-#[derive(Debug, Deserialize, ToSchema)]
+/// [`Controls`] as a request has them, which may leave the limits as they are.
+#[derive(Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ControlsChange {
-    #[serde(default, deserialize_with = "fields::present")]
-    #[schema(value_type = bool, required = false)]
-    pub blocked: Option<bool>,
-    /// All of the customer's own limits, so `{}` removes them.
+    blocked: bool,
     #[serde(default, deserialize_with = "fields::each_once")]
-    #[schema(value_type = BTreeMap<String, String>, required = false)]
-    pub daily_limits: Option<Amounts>,
+    daily_limits: Option<Amounts>,
 }
 
 impl ControlsChange {
     pub fn applied_to(&self, controls: &Controls) -> Controls {
         let daily_limits = self.daily_limits.as_ref();
         Controls {
-            blocked: self.blocked.unwrap_or(controls.blocked),
+            blocked: self.blocked,
             daily_limits: daily_limits.unwrap_or(&controls.daily_limits).clone(),
         }
     }
