@@ -17,6 +17,7 @@ use utoipa::ToSchema;
 pub use self::compliance::*;
 use crate::error::{ApiError, ErrorCode};
 use crate::ivms101::{Ivms101, Person};
+pub use crate::typed::is_phone;
 
 const MAX_ID_BYTES: usize = 64;
 const MAX_TEXT_CHARS: usize = 256;
@@ -480,12 +481,6 @@ pub struct Position {
     pub sent: String,
     pub net: String,
     pub entries: u64,
-}
-
-pub fn is_phone(text: &str) -> bool {
-    text.strip_prefix('+').is_some_and(|digits| {
-        (7..=15).contains(&digits.len()) && digits.bytes().all(|byte| byte.is_ascii_digit())
-    })
 }
 
 /// An id can be mistaken neither for a phone number nor for an address.

@@ -4,8 +4,6 @@ use std::collections::BTreeSet;
 
 use unicode_normalization::UnicodeNormalization;
 
-use crate::model::is_phone;
-
 /// Changes the order in which the text around it is shown: Unicode's `Bidi_Control`, and the two separators that end it.
 pub fn is_direction_control(letter: char) -> bool {
     matches!(
@@ -23,6 +21,13 @@ fn is_blank(letter: char) -> bool {
 /// Without the spaces and invisible marks that copying leaves at either end.
 pub fn trimmed(text: &str) -> &str {
     text.trim_matches(is_blank)
+}
+
+/// In E.164 form, as the books have it.
+pub fn is_phone(text: &str) -> bool {
+    text.strip_prefix('+').is_some_and(|digits| {
+        (7..=15).contains(&digits.len()) && digits.bytes().all(|byte| byte.is_ascii_digit())
+    })
 }
 
 /// `+1 (202) 555-0101` becomes `+12025550101`.
