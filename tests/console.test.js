@@ -124,6 +124,56 @@ test("a reference is shown as text, whatever it holds", async (t) => {
   await shows(await open(t, `#/address/${devnet.addresses.desk}`), MARKUP);
 });
 
+async function searchFor(page, text) {
+  await page.getByRole("searchbox").fill(text);
+  await page.keyboard.press("Enter");
+}
+
+test("a reference cannot reverse the text around it", async (t) => {
+  const { id } = await devnet.wallet("pay", "alice", "desk", "1", "USD", "--reference", "a\u202eb");
+  const page = await open(t, `#/payment/${id}`);
+  await shows(page, "0x61e280ae62");
+  assert.ok(!(await page.locator("main").innerText()).includes("\u202e"));
+});
+
+test("a second search for an address shows its new balance", async (t) => {
+  const [{ address }, page] = [await devnet.wallet("new", "shop"), await open(t, "")];
+  await searchFor(page, address);
+  await shows(page, "It holds nothing.");
+  await devnet.wallet("pay", "alice", address, "7.25", "USD");
+  await searchFor(page, address);
+  await page.locator("[data-key=Balances]").getByText("7.25").waitFor({ timeout: 30_000 });
+});
+
+test("a ledger's hash leads to that ledger", async (t) => {
+  for (const route of [paid.ledger, "latest"]) {
+    const { hash, header } = await (await fetch(`${devnet.url}/v1/ledgers/${route}`)).json();
+    const page = await open(t, "");
+    await titled(page, "devnet");
+    await searchFor(page, hash);
+    await page.getByRole("heading", { level: 1, name: /^(Ledger|Payment)/ }).waitFor();
+    assert.equal(await page.locator("h1").innerText(), `Ledger ${header.sequence}`);
+  }
+});
+
+test("no statement is saved whose first day is after its last", async (t) => {
+  const page = await open(t, `#/address/${devnet.addresses.bob}`);
+  await page.getByLabel("First day").fill("2027-03-02");
+  await page.getByLabel("Last day").fill("2027-03-01");
+  await page.getByRole("button", { name: "Download CSV" }).dblclick();
+  assert.match(await page.locator("output", { hasText: /saved/i }).innerText(), /after the last/);
+});
+
+test("a node that takes requests and answers none is not shown as voting, well before they time out", async (t) => {
+  const page = await open(t, "");
+  await page.locator("#state .good").waitFor();
+  await page.route("**/v1/**", () => {});
+  await page.locator("#state .badge:not(.good)").waitFor();
+  assert.match(await page.locator("#state").innerText(), /may be out of date/);
+  await page.unrouteAll();
+  await page.locator("#state .good").waitFor();
+});
+
 test("the trust page shows who is down, the margins, and why an edit is refused", async (t) => {
   const key = join(devnet.dir, "admin/m09.key");
   const unsafe = ["--firm", "m09", "--key", key, "--rely-on", "1 of (m09)", "--unchecked"];
@@ -219,5 +269,6 @@ test("in a stall it says whom the node is waiting for", async (t) => {
   await devnet.trellis("devnet", "stop", "m04", "m06", "m07", "--dir", devnet.dir);
   const page = await open(t, "");
   await shows(page, /overdue.*m04-1/);
+  assert.doesNotMatch(await page.locator(".tiles").innerText(), /a ledger every/);
   await isFitForAll(page, "stall");
 });

@@ -16,6 +16,8 @@ import { badge, card, condition, heading, note, sentence } from "./parts.js";
 
 const PAGES = new Map(Object.entries({ "": overview, day, trust, node, ledger, payment, address }));
 const REFRESH_MS = 1000;
+/** A node that takes longer over one refresh may be frozen, and what the page shows may no longer be true. */
+const LATE_MS = 2000;
 const [main, state, search] = ["main", "#state", "#search"].map((selector) => document.querySelector(selector));
 
 let latest = 0;
@@ -31,6 +33,7 @@ function route() {
 async function refresh() {
   const [turn, hash, { name, page, id, query }] = [++latest, location.hash, route()];
   let content, status, failure;
+  const late = setTimeout(() => turn === latest && showLateness(), LATE_MS);
   try {
     status = await get("/v1/node");
     if (!page) throw new Refused({ code: "not_found", message: "the console has no such page" });
@@ -39,6 +42,8 @@ async function refresh() {
   } catch (error) {
     if (!(error instanceof Refused)) throw error;
     [content, failure] = [trouble(error), error];
+  } finally {
+    clearTimeout(late);
   }
   if (turn !== latest) return;
   const absent = failure?.code === "unauthorized" ? ["plain", "locked"] : ["bad", "unreachable"];
@@ -48,6 +53,10 @@ async function refresh() {
   patch(main, h("main", {}, h("div", { class: "stack", "data-key": `${name}/${id}` }, content)));
   document.title = `${main.querySelector("h1").textContent} · Trellis`;
   for (const link of document.querySelectorAll("nav a")) link.ariaCurrent = link.hash === `#/${name}` ? "page" : null;
+}
+
+function showLateness() {
+  patch(state, h("p", {}, badge("warn", "no answer: this page may be out of date")));
 }
 
 function trouble({ code, message }) {

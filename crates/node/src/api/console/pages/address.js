@@ -1,18 +1,21 @@
 // One address: its balances, its history, and its statement for a period.
 
-import { get, network, request } from "../api.js";
+import { getFor, network, request } from "../api.js";
 import { h } from "../dom.js";
 import { actions, asOf, badge, card, code, columns, count, decimal, go, heading, ledgerLink, moment, money, note } from "../parts.js";
 import { paymentLink, reference, save, table } from "../parts.js";
+
+export const live = true;
 
 const PAGE = 25;
 const DAY_MS = 86_400_000;
 
 export async function show({ status, id, query }) {
+  const version = `${status.applied} ${id} ${query.cursor}`;
   const [{ assets }, held, history] = await Promise.all([
     network(status),
-    get(`/v1/addresses/${id}/balances`),
-    get(`/v1/addresses/${id}/history`, { cursor: query.cursor, limit: PAGE }),
+    getFor(version, `/v1/addresses/${id}/balances`),
+    getFor(version, `/v1/addresses/${id}/history`, { cursor: query.cursor, limit: PAGE }),
   ]);
   const change = ({ asset, spent, received }) => {
     const net = BigInt(received) - BigInt(spent);
@@ -58,6 +61,7 @@ function statementForm() {
 
 export const forms = {
   async statement(id, { first, last }) {
+    if (first && last && Date.parse(first) > Date.parse(last)) return "The first day is after the last. Nothing was saved.";
     const period = { from_ms: first ? Date.parse(first) : null, to_ms: last ? Date.parse(last) + DAY_MS : null };
     const reply = await request(`/v1/addresses/${id}/statement`, period);
     save(`statement-${id.slice(-8)}.csv`, await reply.blob());

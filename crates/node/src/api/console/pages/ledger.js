@@ -1,10 +1,27 @@
 // One ledger, and the payments that it applied.
 
-import { get, network } from "../api.js";
+import { get, getFor, network } from "../api.js";
 import { actions, addressLink, card, code, count, decimal, facts, go, heading, moment, money, note, paymentLink } from "../parts.js";
 import { reference, table } from "../parts.js";
 
 const PAGE = 25;
+/** The API finds no ledger by its hash, so the console looks among this many of the newest. */
+export const SEARCHED = 1000;
+
+/** The numbers of the ledgers whose hashes this page has shown. */
+const shown = new Map();
+
+/** The number of the ledger with this hash, if it is recent or has been shown. */
+export async function numberOf(hash) {
+  if (shown.has(hash)) return shown.get(hash);
+  const latest = await getFor(hash, "/v1/ledgers/latest");
+  if (latest.hash === hash) return latest.header.sequence;
+  const from = Math.max(1, latest.header.sequence - SEARCHED + 1);
+  // A node may lack its older ledgers.
+  const { headers } = await getFor(hash, "/v1/ledgers", { from, limit: SEARCHED }).catch(() => ({ headers: [] }));
+  const child = headers.find((header) => header.parent === hash);
+  return child && child.sequence - 1;
+}
 
 export async function show({ status, id, query }) {
   const [{ assets }, { hash, header }, page, { totals }] = await Promise.all([
@@ -14,6 +31,8 @@ export async function show({ status, id, query }) {
     get(`/v1/ledgers/${id}/totals`),
   ]);
   const [{ sequence }, from] = [header, Number(query.from ?? 0)];
+  shown.set(hash, sequence);
+  if (sequence > 0) shown.set(header.parent, sequence - 1);
   // What goes back to a signer is most likely change, so the first output that does not is the one to show.
   const paid = ({ outputs, signers }) => outputs.find((output) => !signers.includes(output.owner)) ?? outputs[0];
   const ofPaid = (cell) => (payment) => (paid(payment) ? cell(paid(payment)) : "–");

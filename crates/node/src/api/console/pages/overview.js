@@ -3,7 +3,7 @@
 import { getFor, network, trustMap } from "../api.js";
 import { h, svg } from "../dom.js";
 import { firmsOf, graph } from "../graph.js";
-import { addressLink, card, clock, columns, count, decimal, heading, ledgerLink, list, note } from "../parts.js";
+import { addressLink, card, clock, columns, condition, count, decimal, heading, ledgerLink, list, note } from "../parts.js";
 import { plural, seconds, shortCode, stack, table, tiles } from "../parts.js";
 
 export const live = true;
@@ -24,12 +24,13 @@ export async function show({ status }) {
   const firms = firmsOf(map, status);
   const [validators, absent] = ["validators", "absent"].map((field) => firms.flatMap((firm) => firm[field]));
   const { tip, wait } = status;
+  const isStalled = condition(status)[1] === "stalled";
   return [
     heading(about.name, note(`${plural(firms.length, "firm")} · protocol ${about.charter.protocol} · network `, shortCode(about.network))),
-    status.slot.open_ms > 5000 && stall(status.slot),
+    isStalled && stall(status.slot),
     tiles(
       ["Ledger", ledgerLink(tip.sequence), `closed at ${clock(tip.close_time_ms)} UTC`],
-      ["Payments / s", ...rate(headers.slice(-RATED - 1))],
+      ["Payments / s", ...(isStalled ? ["0", "no ledger is closing"] : rate(headers.slice(-RATED - 1)))],
       wait
         ? ["Median wait", seconds(wait.p50_ms), `p99 ${seconds(wait.p99_ms)}, of the last ${count(wait.payments)} sent here`]
         : ["Median wait", "–", "no payment was sent here yet"],

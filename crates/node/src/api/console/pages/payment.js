@@ -4,6 +4,7 @@ import { get, getFor, network } from "../api.js";
 import { h } from "../dom.js";
 import { addressLink, asOf, badge, card, code, count, facts, heading, ledgerLink, list, moment, money } from "../parts.js";
 import { columns, note, paymentLink, plural, reference, save, sentence, table } from "../parts.js";
+import { numberOf, SEARCHED } from "./ledger.js";
 
 export const live = true;
 
@@ -11,10 +12,13 @@ const TONES = { confirmed: "good", rejected: "bad", expired: "bad", pending: "wa
 
 export async function show({ status, id }) {
   const answer = await get(`/v1/payments/${id}`);
+  const sequence = answer.status === "unknown" ? await numberOf(answer.id) : undefined;
+  if (sequence !== undefined) return location.replace(`#/ledger/${sequence}`);
   const top = heading("Payment", h("p", {}, code(answer.id)));
   const state = ["Status", badge(TONES[answer.status], answer.status.replace("_", " "))];
   if (answer.status !== "confirmed") {
-    return [top, card("How it stands", facts(state, ["Meaning", meaning(answer)]), answer.as_of != null && asOf(answer.as_of))];
+    const other = answer.status === "unknown" && note(`Nor is it the hash of one of the last ${count(SEARCHED)} ledgers. Find an older one by its number.`);
+    return [top, card("How it stands", facts(state, ["Meaning", meaning(answer)]), other, answer.as_of != null && asOf(answer.as_of))];
   }
   const [{ assets }, { payment, spent, close_time_ms }] = await Promise.all([
     network(status),
