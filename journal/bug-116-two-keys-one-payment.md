@@ -26,6 +26,6 @@ A gateway holds a payment's inputs in its books, and takes the expiry from its o
 **An attack on the random set,** by reading, found nothing. `wallet sign` hides a set only if the listed signers cannot meet it. The id covers that list, and the ledger asks no less, so a hidden set spends nothing.
 The ledger has no rule on the order or number of sets, and the largest draft uses a third of the extension's bytes. Receipts, statements and indexes name only sets that are met, and a gateway takes the payer from the signers.
 
-**What is left.** The wallet knows only its own journal. Two journals for one key can still make one payment of two equal orders, so keep one for each key. So can a journal of an older version, in the moments after an upgrade.
+**What was left.** Two journals for one key could still make one payment of two equal orders. That is [bug 140](bug-140-a-stale-journal-paid-again.md), whose mend replaced the choosing anew.
 
 **Not tried.** A hash of the key in the reference would change what payees see, and leave no room for theirs.

@@ -1,6 +1,6 @@
 // What the examples share: a running devnet, and the keys of its funded wallets.
 
-import { readFileSync } from "node:fs";
+import { existsSync, readFileSync } from "node:fs";
 import { mkdir } from "node:fs/promises";
 import { Key, Network, type NetworkOptions, Wallet } from "@trellis/sdk";
 import { FileJournal } from "@trellis/sdk/node";
@@ -23,9 +23,13 @@ export async function onDevnet(
   await mkdir(`${dir}/examples`, { recursive: true });
   try {
     await story(network, async (name) => {
-      const journal = await FileJournal.open(`${dir}/examples/${name}.jsonl`);
+      const path = `${dir}/examples/${name}.jsonl`;
+      const [isFirstRun, journal] = [!existsSync(path), await FileJournal.open(path)];
       journals.push(journal);
-      return Wallet.open(network, keyOf(dir, name), journal);
+      const wallet = await Wallet.open(network, keyOf(dir, name), journal);
+      // `trellis wallet` may have paid with the devnet's keys. Never do this with real money: a lost journal looks new too.
+      if (isFirstRun) await wallet.resume();
+      return wallet;
     });
   } finally {
     network.close();

@@ -2,11 +2,14 @@
 
 import type { LargestOutputs, Outcome } from "./api.js";
 import { TrellisError, check } from "./error.js";
+import { Guard } from "./guard.js";
+import type { History } from "./history.js";
 import { addressOf } from "./keys.js";
 import type { Network } from "./network.js";
 import { PATIENCE_MS } from "./nodes.js";
 import type { Output } from "./payment.js";
-import { type Coin, NONE_UNLISTED, Purse, type Reservation, totalOf } from "./purse.js";
+import { type Choice, type Coin, NONE_UNLISTED, Purse, type Reservation, totalOf } from "./purse.js";
+import type { Standing } from "./standing.js";
 
 /** Money that others paid in is noticed this often, and whenever the wallet is short. */
 const LISTING_LIFE_MS = 30_000;
@@ -14,10 +17,12 @@ const PROOFS_AT_ONCE = 8;
 
 export class Account {
   readonly purse = new Purse();
+  readonly guard: Guard;
   /** Payers are served in order, so that small payments cannot starve a large one. */
   #queue: Promise<unknown> = Promise.resolve();
   #waiting = 0;
-  #wake = () => {};
+  #wakes = 0;
+  #onWake = () => {};
   #listAgainAtMs = 0;
   /** Where the listing goes on. */
   #cursor: string | null = null;
@@ -31,7 +36,13 @@ export class Account {
     private readonly network: Network,
     private readonly owner: string,
     readonly asset: number,
-  ) {}
+    history: History,
+    standing: Standing,
+    /** Sees through the payments that an error left without an answer. Says whether there were any. */
+    private readonly resumeAbandoned: () => Promise<boolean>,
+  ) {
+    this.guard = new Guard(network, owner, asset, this.purse, history, standing);
+  }
 
   /** Sets outputs aside. Where that would take too many, it hands some to `merge` first. */
   reserve(
@@ -42,16 +53,22 @@ export class Account {
     const { issuer } = this.network.rulebook.assets[this.asset]!;
     const keep = issuer.need === 1 && issuer.keys.map(addressOf).includes(this.owner) ? 1n : 0n;
     const takeTurn = async () => {
+      await this.guard.outwaitFollowers();
       for (let hasListed = false; ;) {
         const expiryMs = await this.network.expiryMs();
         if (this.#isDoubted || performance.now() >= this.#listAgainAtMs) {
           await this.#list();
           hasListed = true;
         }
-        const whole = { ...need, keep, waiting: this.#waiting };
-        const choice = this.purse.choose(whole, performance.now());
+        const wakes = this.#wakes;
+        const { kind, baton } = await this.guard.role(expiryMs);
+        const whole = { ...need, keep, baton, waiting: this.#waiting };
+        let choice: Choice = { kind: "wait" };
+        if (kind === "leader" || kind === "follower") choice = this.purse.choose(whole, performance.now());
+        else if (kind === "empty_handed" && this.purse.inFlight === 0) choice = { kind: "short", available: 0n };
         if (choice.kind === "wait") {
-          await new Promise<void>((resolve) => (this.#wake = resolve));
+          if (kind === "waiting" && (await this.resumeAbandoned())) continue;
+          if (wakes === this.#wakes) await new Promise<void>((resolve) => (this.#onWake = resolve));
         } else if (choice.kind === "list_more") {
           await this.#listMore();
         } else if (choice.kind === "short") {
@@ -61,7 +78,14 @@ export class Account {
           if (hasListed) throw new TrellisError("insufficient", message);
           this.#listAgainAtMs = 0;
         } else {
-          this.purse.reserve(choice);
+          const isBusy = this.#waiting > 1 || this.purse.inFlight > 0;
+          const reservation = choice;
+          this.purse.reserve(reservation);
+          if (baton) {
+            await this.guard
+              .lead(expiryMs, isBusy)
+              .catch((error) => (this.release(reservation), Promise.reject(error)));
+          }
           if (choice.kind === "spend") return { reservation: choice, expiryMs };
           merge(choice, expiryMs);
         }
@@ -81,12 +105,33 @@ export class Account {
     const proveOne = async ({ number, amount }: Coin) => {
       const output = await this.network.origins.prove(number);
       const isTrue = this.isOwn(output) && output.amount === amount;
-      if (!isTrue) this.#isDoubted = true;
+      if (!isTrue) this.doubt();
+      if (!isTrue) await this.guard.disown([{ number }]);
       check(isTrue, "unproved", `a node has lied about this wallet's output ${number}; strike it from the list`);
     };
     for (let done = 0; done < coins.length; done += PROOFS_AT_ONCE) {
       await Promise.all(coins.slice(done, done + PROOFS_AT_ONCE).map(proveOne));
     }
+  }
+
+  /** Has the next payer ask for a new listing. */
+  doubt(): void {
+    this.#isDoubted = true;
+  }
+
+  /** These are in an exchange, so nobody is to wait for the baton if it is among them. */
+  lend(coins: Coin[]): void {
+    this.guard.lend(coins);
+    this.#wake();
+  }
+
+  async restIfIdle(): Promise<void> {
+    if (this.#waiting === 0 && this.purse.inFlight === 0) await this.guard.rest();
+  }
+
+  #wake(): void {
+    this.#wakes++;
+    this.#onWake();
   }
 
   /** Gives back outputs for which nothing was signed. */
@@ -96,14 +141,10 @@ export class Account {
   }
 
   settle(reservation: Reservation, outputs: Output[], outcome: Outcome): void {
-    if (outcome.status === "rejected") this.#isDoubted = true;
+    if (outcome.status === "rejected") this.doubt();
     if (outcome.status !== "confirmed") return this.release(reservation);
     this.#confirmedIn = Math.max(this.#confirmedIn, outcome.ledger);
-    const numbered = outputs.map((output, place) => ({ ...output, number: outcome.first_output + place }));
-    this.purse.settle(
-      reservation,
-      numbered.filter((output) => this.isOwn(output)),
-    );
+    this.purse.settle(reservation, this.changeOf(outputs, outcome));
     this.#wake();
   }
 
@@ -111,6 +152,13 @@ export class Account {
   abandon(reservation: Reservation): void {
     this.purse.settle({ coins: [], change: reservation.change });
     this.#wake();
+  }
+
+  /** What a payment with these outputs gave the account. */
+  changeOf(outputs: Output[], outcome: Outcome): Coin[] {
+    if (outcome.status !== "confirmed") return [];
+    const numbered = outputs.map((output, place) => ({ ...output, number: outcome.first_output + place }));
+    return numbered.filter((output) => this.isOwn(output));
   }
 
   isOwn(output: Output): boolean {

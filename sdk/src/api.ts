@@ -5,7 +5,7 @@ import type { Hex } from "./codec.js";
 /** A node's final answer. `rejected` and `expired` both mean that the payment was never applied, and never will be. */
 export type Outcome =
   | { status: "confirmed"; ledger: number; first_output: number }
-  | { status: "rejected"; rejection: { reason: string }; message: string }
+  | { status: "rejected"; rejection: { reason: string; input?: number }; message: string }
   | { status: "expired" };
 
 export type Answer = { id: Hex; as_of: number | null } & (Outcome | { status: "pending" | "unknown" | "try_later" });

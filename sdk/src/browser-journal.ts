@@ -19,6 +19,8 @@ export class BrowserJournal implements Journal {
       };
       navigator.locks.request(`trellis/${name}`, { ifAvailable: true }, hold).catch(reject);
     });
+    // Otherwise the browser may clear the journal when it is short of space. It may ask the user first, or refuse.
+    void navigator.storage.persist?.();
     const opening = indexedDB.open(`trellis/${name}`, 1);
     opening.onupgradeneeded = () => opening.result.createObjectStore(STORE);
     return new BrowserJournal(await result(opening), unlock);
@@ -38,8 +40,11 @@ export class BrowserJournal implements Journal {
   }
 
   async unanswered(): Promise<[string, PaymentRecord][]> {
-    const all: [string, PaymentRecord][] = await result(this.database.transaction(STORE).objectStore(STORE).getAll());
-    return all.filter(([, record]) => !record.outcome);
+    return (await this.entries()).filter(([, record]) => !record.outcome);
+  }
+
+  entries(): Promise<[string, PaymentRecord][]> {
+    return result(this.database.transaction(STORE).objectStore(STORE).getAll());
   }
 
   close(): void {

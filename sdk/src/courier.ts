@@ -79,6 +79,7 @@ export class Courier {
     const read = async (reply: Response) => {
       for await (const line of lines(reply)) {
         const { index, answer, error }: { index: number; answer?: Answer; error?: ApiError } = JSON.parse(line);
+        node.noteLedger(answer?.as_of);
         const [parcel, outcome] = [parcels[index], answer && outcomeOf(answer)];
         if (parcel && outcome && open.delete(parcel)) {
           this.nodes.prefer(node.url);

@@ -13,7 +13,9 @@ export type ErrorKind =
   /** No node gave a usable reply. From `pay`, call again with the same idempotency key. */
   | "unavailable"
   /** The journal is damaged, or in use by another wallet. */
-  | "journal";
+  | "journal"
+  /** The key has made payments that the journal lacks. See `Wallet.resume`. */
+  | "journal_behind";
 
 export class TrellisError extends Error {
   constructor(
@@ -21,6 +23,18 @@ export class TrellisError extends Error {
     message: string,
   ) {
     super(message);
+  }
+}
+
+export class JournalBehind extends TrellisError {
+  /** The ids of the newest payments that the journal lacks, if a node has shown any. */
+  constructor(readonly unrecorded: string[]) {
+    super(
+      "journal_behind",
+      `this key has made payments that the wallet's journal lacks${unrecorded[0] ? `, such as ${unrecorded[0]}` : ""}, ` +
+        "so the order may have been paid already. The journal was restored or cleared, or the key also pays from " +
+        "elsewhere. Look in the address's history for what was paid, and then call the wallet's resume()",
+    );
   }
 }
 

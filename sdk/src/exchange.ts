@@ -40,6 +40,7 @@ export function joinLegs(first: Payment, second: Payment, network: Network): Pay
       { start: 0, end: first.inputs.length },
       { start: first.inputs.length, end: inputs.length },
     ],
+    keySets: [...(first.keySets ?? []), ...(second.keySets ?? [])],
     signatures: [],
   };
 }
@@ -51,6 +52,7 @@ export function otherLeg(whole: Payment, own: Payment): Payment {
     inputs: cut(whole.inputs, own.inputs.length),
     outputs: cut(whole.outputs, own.outputs.length),
     signers: cut(whole.signers, own.signers.length),
+    keySets: cut(whole.keySets ?? [], own.keySets?.length ?? 0),
     spans: [],
     signatures: [],
   });
@@ -71,7 +73,10 @@ export async function checkLeg(
 ): Promise<void> {
   check(leg.supplyChanges.length === 0, "unfair", "the other party's side issues or redeems money");
   check(!leg.freezes, "unfair", "the other party's side freezes or thaws someone");
-  check(!leg.keySets, "unfair", "the other party's side spends from a joint address");
+  // A set without a signer's key spends nothing, and only makes the payment unique.
+  const signers = [owner, ...leg.signers].map(keyOf);
+  const isJoint = leg.keySets?.some(({ keys }) => keys.some((key) => signers.includes(key)));
+  check(!isJoint, "unfair", "the other party's side spends from a joint address");
   const offered = leg.outputs.map(describe);
   for (const wanted of outputsOf(wants).map(describe)) {
     check(offered.includes(wanted), "unfair", `the other party's side does not pay ${wanted}`);

@@ -28,13 +28,16 @@ export class FileJournal implements Journal {
   #next?: { lines: string[]; synced: Promise<void> };
   /** Once a write has failed, so does every later one. */
   #last: Promise<void> = Promise.resolve();
+  readonly #unanswered: Map<string, PaymentRecord>;
 
   private constructor(
     private readonly unlock: Unlock,
     private readonly file: FileHandle,
     private readonly lengthFile: FileHandle,
     private readonly contents: Contents,
-  ) {}
+  ) {
+    this.#unanswered = new Map([...contents.records].filter(([, record]) => !record.outcome));
+  }
 
   static async open(given: string): Promise<FileJournal> {
     // A link has a real path only once its file exists, and the lock must have the same name before and after.
@@ -93,10 +96,16 @@ export class FileJournal implements Journal {
     this.#next.lines.push(`${head}${endOf(this.contents.checksum)}\n`);
     await this.#next.synced;
     this.contents.records.set(key, record);
+    if (record.outcome) this.#unanswered.delete(key);
+    else this.#unanswered.set(key, record);
   }
 
   async unanswered(): Promise<[string, PaymentRecord][]> {
-    return [...this.contents.records].filter(([, record]) => !record.outcome);
+    return [...this.#unanswered];
+  }
+
+  async entries(): Promise<[string, PaymentRecord][]> {
+    return [...this.contents.records];
   }
 
   async close(): Promise<void> {

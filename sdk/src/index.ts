@@ -1,7 +1,7 @@
 export { formatAmount, parseAmount } from "./amount.js";
 export type { HistoryEntry, Outcome } from "./api.js";
 export { BrowserJournal } from "./browser-journal.js";
-export { TrellisError, type ErrorKind } from "./error.js";
+export { JournalBehind, TrellisError, type ErrorKind } from "./error.js";
 export type { Counterparty } from "./exchange.js";
 export type { Journal, PaymentRecord } from "./journal.js";
 export { Key, addressOf, keyOf } from "./keys.js";

@@ -1,10 +1,11 @@
 // Joint addresses, which take several keys to spend from: docs/protocol.md, section 2.
 
+import { hex } from "@scure/base";
 import { sum } from "./amount.js";
 import type { LargestOutputs } from "./api.js";
 import { encode, hash } from "./codec.js";
 import { check } from "./error.js";
-import { Key, addressOf, checkNeedsSecret, keyOf } from "./keys.js";
+import { type Key, addressOf, checkNeedsSecret, keyOf } from "./keys.js";
 import type { Network } from "./network.js";
 import { type Order, outputsOf, referenceOf } from "./order.js";
 import { MAX_PARTS, type Payment, signPayment } from "./payment.js";
@@ -19,6 +20,14 @@ export function keySetOf(need: number, addresses: string[]): KeySet {
   const isSound = keys.length === addresses.length && keys.length <= MAX_KEYS && need >= 1 && need <= keys.length;
   check(isSound, "malformed", `a key set has up to ${MAX_KEYS} different keys, and needs from one to all of them`);
   return { need, keys };
+}
+
+/**
+ * Two equal orders could be one payment, and the senders of both be told that it was confirmed. This set only tells them apart.
+ * Its key does not sign, so it spends nothing.
+ */
+export function uniqueKeySet(): KeySet {
+  return { need: 1, keys: [hex.encode(crypto.getRandomValues(new Uint8Array(32)))] };
 }
 
 export function jointAddress(set: KeySet): string {
@@ -59,9 +68,6 @@ export async function draftJoint(network: Network, from: KeySet, signers: string
   check(change >= 0n, "insufficient", `one payment from the joint address is ${-change} units of asset ${asset} short`);
   check(change === 0n || change >= least, "insufficient", `the change would be too small: ${tooSmall}`);
   const spanOf = (signer: string) => ({ start: 0, end: from.keys.includes(keyOf(signer)) ? inputs.length : 0 });
-  // Two equal drafts would be one payment, and the senders of both be told that it was confirmed.
-  // This set only tells them apart. Its key does not sign, so it spends nothing.
-  const unique = keySetOf(1, [Key.generate().address]);
   return {
     expiryMs: await network.expiryMs(),
     inputs,
@@ -70,23 +76,23 @@ export async function draftJoint(network: Network, from: KeySet, signers: string
     signers: signers.map((signer) => addressOf(keyOf(signer))),
     spans: signers.length === 1 ? [] : signers.map(spanOf),
     reference: referenceOf(order),
-    keySets: [from, unique],
+    keySets: [from, uniqueKeySet()],
     signatures: [],
   };
 }
 
 /**
- * Adds the signature of `key` to a draft, once seals have proved that all its inputs are those of its joint addresses. Otherwise
- * the drafter, or its node, could list outputs that `key` holds by itself, and the signature would spend them. It would also
- * count as an issuer's, so a draft that issues, redeems, freezes or thaws is refused.
+ * Adds the signature of `key` to a draft, once seals have proved that all its inputs are those of the joint address of `from`.
+ * Otherwise the drafter, or its node, could list outputs that `key` holds by itself or with others, and the signature would spend
+ * them. It would also count as an issuer's, so a draft that issues, redeems, freezes or thaws is refused.
  */
-export async function signJoint(network: Network, draft: Payment, key: Key): Promise<Payment> {
+export async function signJoint(network: Network, draft: Payment, key: Key, from: KeySet): Promise<Payment> {
+  check(from, "malformed", "name the key set that you mean to spend from, as signJoint's last argument");
   const needsIssuer = draft.supplyChanges.length > 0 || (draft.freezes ?? []).length > 0;
   check(!needsIssuer, "unfair", "the draft does more than pay: it issues, redeems, freezes or thaws");
-  const owners = (draft.keySets ?? []).map(jointAddress);
   for (const input of draft.inputs) {
     const { owner } = await network.origins.prove(input);
-    check(owners.includes(owner), "unfair", `the draft spends output ${input}, which belongs to ${owner}`);
+    check(owner === jointAddress(from), "unfair", `the draft spends output ${input}, which belongs to ${owner}`);
   }
-  return signPayment(network.id, draft, key);
+  return signPayment(network.id, draft, key, draft.inputs);
 }

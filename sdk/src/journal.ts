@@ -17,6 +17,7 @@ export interface PaymentRecord {
 /**
  * Where one wallet keeps every payment that it has signed, by idempotency key. It can be a table in your own database.
  * Only one wallet may use it at a time. A confirmed payment gets a second record, without its bytes, under its id.
+ * One more record, `standing`, has JSON in place of a payment's bytes.
  */
 export interface Journal {
   get(key: string): Promise<PaymentRecord | undefined>;
@@ -24,4 +25,6 @@ export interface Journal {
   put(key: string, record: PaymentRecord): Promise<void>;
   /** The records that have no outcome. */
   unanswered(): Promise<[string, PaymentRecord][]>;
+  /** All records. Only a journal that version 0.1.0 wrote to needs it, to know its own payments in the ledger. */
+  entries?(): Promise<[string, PaymentRecord][]>;
 }

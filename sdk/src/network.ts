@@ -30,6 +30,8 @@ export interface NetworkOptions {
   mapStore?: MapStore;
   /** The restarts of the network to follow, from someone you trust: `signed.edit.change.restart` of each one's file. */
   restarts?: Restart[];
+  /** `lastLedgers` of an earlier connection, so that no node takes this one back behind that. */
+  lastLedgers?: Record<string, number>;
 }
 
 export class Network {
@@ -54,8 +56,9 @@ export class Network {
     this.#known = { sequence: 0, rulebook: firstRulebook(genesis) };
   }
 
-  static async connect({ network, nodes: urls, firm, token, mapStore, restarts }: NetworkOptions): Promise<Network> {
-    const nodes = new Nodes(urls, token);
+  static async connect(options: NetworkOptions): Promise<Network> {
+    const { network, nodes: urls, firm, token, mapStore, restarts, lastLedgers } = options;
+    const nodes = new Nodes(urls, token, lastLedgers);
     const genesis = await nodes.ask(async (node) => {
       const bytes = new Uint8Array(await node.request("/v1/genesis", (reply) => reply.arrayBuffer()));
       check(hash("genesis", bytes) === network, "unproved", "it belongs to another network");
@@ -74,6 +77,11 @@ export class Network {
   /** Ends every request. Payments that were on their way stay in their journals, for the next wallet to send. */
   close(): void {
     this.nodes.close();
+  }
+
+  /** The newest ledger that each node has shown, by its URL. Each request names it, and takes no answer from before it. */
+  get lastLedgers(): Record<string, number> {
+    return this.nodes.lastLedgers;
   }
 
   /** The newest charter and assets that this connection has verified. At first they are those of the genesis. */
@@ -182,6 +190,7 @@ export class Network {
     const { receipt } = await node.get<{ receipt: Receipt }>(`/v1/payments/${id}/receipt?${query}`);
     const proved = this.verifier.verify(receipt);
     check(proved.id === id, "unproved", "its receipt is for another payment");
+    this.nodes.noteProved(receipt.header.sequence);
     return { ...proved, receipt: this.verifier.withMaps(receipt) };
   }
 

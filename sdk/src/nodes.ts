@@ -32,16 +32,27 @@ export function sleep(ms: number): Promise<void> {
   return new Promise((resolve) => setTimeout(resolve, ms));
 }
 
+/** The newest ledger that one node has shown. It is only that node's word, so it is held against no other. */
+interface Seen {
+  ledger: number;
+}
+
 export class Node {
   constructor(
     readonly url: string,
     private readonly token: string | undefined,
     private readonly ended: AbortSignal[],
+    readonly seen: Seen = { ledger: 0 },
   ) {}
+
+  /** Later requests take no answer from before `ledger`, so a node that is put back from a snapshot says "try later". */
+  noteLedger(ledger: number | null | undefined): void {
+    if (Number.isSafeInteger(ledger)) this.seen.ledger = Math.max(this.seen.ledger, ledger!);
+  }
 
   /** The same node, with requests that also end when `signal` aborts. */
   until(signal: AbortSignal): Node {
-    return new Node(this.url, this.token, [...this.ended, signal]);
+    return new Node(this.url, this.token, [...this.ended, signal], this.seen);
   }
 
   async get<T>(path: string): Promise<T> {
@@ -57,6 +68,7 @@ export class Node {
   ): Promise<T> {
     const headers = {
       ...(this.token && { authorization: `Bearer ${this.token}` }),
+      ...(this.seen.ledger > 0 && { "trellis-min-ledger": `${this.seen.ledger}` }),
       ...(body && { "content-type": "application/octet-stream" }),
     };
     const giveUp = new AbortController();
@@ -64,7 +76,9 @@ export class Node {
     try {
       const signal = AbortSignal.any([giveUp.signal, ...this.ended]);
       const url = this.url.replace(/\/$/, "") + path;
-      const reply = bounded(await fetch(url, { method: body ? "POST" : "GET", headers, body, signal }));
+      const raw = await fetch(url, { method: body ? "POST" : "GET", headers, body, signal });
+      this.noteLedger(Number(raw.headers.get("trellis-tip")));
+      const reply = bounded(raw);
       if (reply.ok) return await read(reply);
       const error: Partial<ApiError> = await reply.json();
       throw error.code ? new Refusal(error as ApiError) : new Error(`HTTP ${reply.status}`);
@@ -90,9 +104,20 @@ export class Nodes {
   readonly #reads = new Hedging();
   #nodes: Node[];
 
-  constructor(urls: string[], token?: string) {
+  constructor(urls: string[], token?: string, lastLedgers: Record<string, number> = {}) {
     check(urls.length > 0, "malformed", "a wallet needs the URL of at least one node");
     this.#nodes = [...new Set(urls)].map((url) => new Node(url, token, [this.#closing.signal]));
+    for (const node of this.#nodes) node.noteLedger(lastLedgers[node.url]);
+  }
+
+  /** The newest ledger that each node has shown, by its URL. */
+  get lastLedgers(): Record<string, number> {
+    return Object.fromEntries(this.#nodes.map(({ url, seen }) => [url, seen.ledger]));
+  }
+
+  /** Seals have proved that this ledger exists, so no node is to answer from before it. */
+  noteProved(ledger: number): void {
+    for (const node of this.#nodes) node.noteLedger(ledger);
   }
 
   /** Every node, beginning with the one that last answered. */

@@ -165,9 +165,21 @@ export function paymentId(network: Hex, payment: Payment): Hex {
   );
 }
 
-/** Adds the signature of `key`, which must be among the signers. */
-export function signPayment(network: Hex, payment: Payment, key: Key): Payment {
+/** The inputs that a signature by `signer` is for: those that all of its spans cover. */
+function inputsOf({ inputs, signers, spans }: Payment, signer: string): number[] {
+  const own = signers.length === 1 ? [] : spans.filter((_, place) => keyOf(signers[place]!) === keyOf(signer));
+  return inputs.filter((_, place) => own.every(({ start, end }) => start <= place && place < end));
+}
+
+/**
+ * Adds the signature of `key`, which must be among the signers, if that is for no input but `inputs`. Name the outputs that you
+ * chose yourself. Never pass the list of a payment that someone else drafted, which may hold any of your money.
+ */
+export function signPayment(network: Hex, payment: Payment, key: Key, inputs: readonly number[]): Payment {
+  check(Array.isArray(inputs), "malformed", "name the outputs that you mean to spend, as signPayment's last argument");
   check(payment.signers.includes(key.address), "malformed", `${key.address} is not among the payment's signers`);
+  const unnamed = inputsOf(payment, key.address).filter((input) => !inputs.includes(input));
+  check(unnamed.length === 0, "unfair", `the signature would also be for output ${unnamed.join(", ")}`);
   const signature = key.sign(paymentId(network, payment));
   const signatures = payment.signers.map((signer, place) =>
     signer === key.address ? signature : (payment.signatures[place] ?? UNSIGNED),

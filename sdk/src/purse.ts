@@ -47,6 +47,8 @@ export interface Need {
   maxChange: number;
   /** How many payments are waiting for outputs, this one included. */
   waiting: number;
+  /** An output that must be among the inputs. */
+  baton?: Coin | undefined;
 }
 
 /** What the inputs must come to, unless they are exact. */
@@ -80,7 +82,7 @@ export class Purse {
   }
 
   add(coins: Coin[]): void {
-    for (const coin of coins.filter(({ number }) => !this.#reserved.has(number) && !this.#spent.has(number))) {
+    for (const coin of coins.filter(({ number }) => !this.isTaken(number))) {
       const place = this.#placeOf(coin);
       if (this.#free[place]?.number !== coin.number) this.#free.splice(place, 0, coin);
     }
@@ -102,16 +104,30 @@ export class Purse {
     return coins.every((coin) => this.#free[this.#placeOf(coin)]?.number === coin.number);
   }
 
+  /** Whether it is reserved, or lately spent. */
+  isTaken(number: number): boolean {
+    return this.#reserved.has(number) || this.#spent.has(number);
+  }
+
+  get inFlight(): number {
+    return this.#inFlight;
+  }
+
   holds(number: number): boolean {
     return this.#reserved.has(number) || this.#free.some((coin) => coin.number === number);
   }
 
   choose(need: Need, nowMs: number): Choice {
+    const { baton } = need;
+    // A listing that lacks the baton may be stale or false, and one bad output among those swept up would fail the payment.
+    const maySweep = !baton || this.areFree([baton]);
+    if (baton) this.add([baton]);
+    const free = baton ? [baton, ...this.#free.filter(({ number }) => number !== baton.number)] : this.#free;
     const [needed, demand] = [totalOf(need), this.#inFlight + need.waiting];
     // Outputs that exist already are better than splitting change to make more.
     if (this.unlisted.largest >= needed && this.#free.length < Math.min(MAX_POOL, 2 * demand))
       return { kind: "list_more" };
-    const largest = this.#free.slice(0, need.maxInputs);
+    const largest = free.slice(0, need.maxInputs);
     let [count, total] = [0, 0n];
     while (total < needed) {
       // Sweeping small outputs into an exact payment could leave too little change.
@@ -121,10 +137,10 @@ export class Purse {
       total += coin.amount;
     }
     if (demand >= this.#rush.demand || nowMs > this.#rush.atMs + RUSH_MEMORY_MS) this.#rush = { demand, atMs: nowMs };
-    const left = this.#free.length - count;
+    const left = free.length - count;
     const surplus = left + this.#returning.count + 1 - Math.max(MIN_POOL, 4 * this.#rush.demand);
-    const swept = Math.max(0, Math.min(surplus, MAX_SWEPT, need.maxInputs - count, left));
-    const coins = [...this.#free.slice(0, count), ...this.#free.slice(this.#free.length - swept)];
+    const swept = Math.max(0, Math.min(surplus, maySweep ? MAX_SWEPT : 0, need.maxInputs - count, left));
+    const coins = [...free.slice(0, count), ...free.slice(free.length - swept)];
 
     const useful = Math.max(0, this.#placeOf({ amount: need.spend, number: Infinity }) - coins.length);
     const lack = Math.max(0, Math.min(MAX_POOL, 2 * demand - 1) - useful - this.#returning.count - 1);

@@ -1,7 +1,8 @@
 // A wallet: one key, the outputs that it owns, and a record of what it has signed.
 //
 // An idempotency key stands for one payment's bytes for ever. The wallet records them before anyone sees them, and never
-// signs a second under the same key, so neither a crash nor a lying node can make it pay twice.
+// signs a second under the same key, so neither a crash nor a lying node can make it pay twice. If its journal lacks payments
+// of its key, as after a restore, it decides no new idempotency key until `resume`.
 
 import { base64 } from "@scure/base";
 import { Account } from "./account.js";
@@ -10,6 +11,8 @@ import type { Outcome } from "./api.js";
 import type { Hex } from "./codec.js";
 import { check } from "./error.js";
 import { type Counterparty, checkLeg, checkSignedByOthers, joinLegs, otherLeg } from "./exchange.js";
+import { History } from "./history.js";
+import { uniqueKeySet } from "./joint.js";
 import type { Journal, PaymentRecord } from "./journal.js";
 import { type Key, addressOf, checkNeedsSecret, keyOf } from "./keys.js";
 import type { Network } from "./network.js";
@@ -25,6 +28,7 @@ import {
   signPayment,
 } from "./payment.js";
 import type { Coin, Reservation } from "./purse.js";
+import { Standing } from "./standing.js";
 
 export type Paid = { id: Hex } & Outcome;
 
@@ -52,18 +56,21 @@ export class Wallet {
   /** Likewise, those that an error has left without an outcome. Their outputs are still reserved. */
   readonly #abandoned = new Map<string, PaymentRecord>();
   readonly #offers = new Offers();
+  readonly #history: History;
 
   private constructor(
     private readonly network: Network,
     private readonly key: Key,
     private readonly journal: Journal,
+    private readonly standing: Standing,
   ) {
     this.address = key.address;
+    this.#history = new History(network, key.address, journal);
   }
 
   /** Payments that the journal shows to be unanswered are sent again at once. */
   static async open(network: Network, key: Key, journal: Journal): Promise<Wallet> {
-    const wallet = new Wallet(network, key, journal);
+    const wallet = new Wallet(network, key, journal, await Standing.load(journal));
     for (const [name, record] of await journal.unanswered()) {
       // Its inputs are better left free: spending them is the only way to make it void.
       if (await network.isPostdated(decodePayment(base64.decode(record.payment)).expiryMs)) continue;
@@ -81,6 +88,20 @@ export class Wallet {
     return this.#once(idempotencyKey, "pay", [order], async (request) =>
       this.#sign(request, await this.#draft(request, order, MAX_PARTS, async (leg) => leg), false),
     ).paid;
+  }
+
+  /**
+   * Goes on after the error `journal_behind`, and gives the ids of the newest payments that the journal lacks. Their idempotency
+   * keys stay unknown, and would be paid again. So first find out from the address's history which orders they were.
+   */
+  async resume(): Promise<Hex[]> {
+    await this.network.tip();
+    const { asOf, unrecorded } = await this.#history.examine(this.standing.checked);
+    this.standing.checked = asOf;
+    for (const baton of Object.values(this.standing.batons)) baton.coin = undefined;
+    this.#accounts.forEach((account) => account.doubt());
+    await this.standing.save();
+    return unrecorded;
   }
 
   /**
@@ -112,6 +133,7 @@ export class Wallet {
    */
   async exchange(idempotencyKey: string, gives: Order, wants: Order, counterparty: Counterparty): Promise<Paid> {
     const complete = async (leg: Payment, coins: Coin[]) => {
+      this.#account(gives.asset).lend(coins);
       await this.#account(gives.asset).prove(coins);
       const whole = decodePayment(await counterparty.offer(encodePayment(leg)));
       await checkLeg(this.network, this.address, this.#accounts, otherLeg(whole, leg), wants);
@@ -136,6 +158,7 @@ export class Wallet {
     this.#offers.withdraw(idempotencyKey);
     const request = fingerprint([this.network.id, this.address, "offer"], [gives, wants]);
     const offered = await this.#draft(request, gives, HALF, async (leg, coins) => {
+      this.#account(gives.asset).lend(coins);
       await this.#account(gives.asset).prove(coins);
       return joinLegs(theirs, leg, this.network);
     });
@@ -153,12 +176,15 @@ export class Wallet {
       check(isOffered, "unfair", "that is not the payment which this wallet last offered under that key");
       checkSignedByOthers(id, payment, this.address);
       check(this.#offers.take(idempotencyKey), "unavailable", "the offer lapsed, and its outputs have been used");
+      offered.account.lend(offered.reservation.coins);
       return this.#sign(request, { ...offered, payment }, false);
     }).paid;
   }
 
   #account(asset: number): Account {
-    return (this.#accounts[asset] ??= new Account(this.network, this.address, asset));
+    return (this.#accounts[asset] ??= new Account(this.network, this.address, asset, this.#history, this.standing, () =>
+      this.#resumeAll(asset),
+    ));
   }
 
   #reserveAgain(record: PaymentRecord): Signed {
@@ -167,6 +193,7 @@ export class Wallet {
     const coins = record.coins.map(({ number, amount }) => ({ number, amount: BigInt(amount) }));
     const reservation = { coins, change: own.map((output) => output.amount) };
     account.purse.reserve(reservation);
+    if (record.isHalfSigned) account.lend(coins);
     return { record, reservation };
   }
 
@@ -228,9 +255,11 @@ export class Wallet {
         const outcome = await (record.isHalfSigned
           ? this.network.watch(id, payment.expiryMs, record.coins[0]!.number)
           : this.network.courier.deliver(bytes));
-        if (outcome.status === "confirmed") {
-          await this.journal.put(`confirmed/${id}`, { ...record, payment: "", coins: [], outcome });
-        }
+        await Promise.all([
+          outcome.status === "confirmed" &&
+            this.journal.put(`confirmed/${id}`, { ...record, payment: "", coins: [], outcome }),
+          account.guard.admit(reservation?.coins ?? [], account.changeOf(payment.outputs, outcome), outcome),
+        ]);
         await this.journal.put(name, { ...record, outcome });
         // It may have expired because a motion has raised a least amount.
         if (outcome.status === "expired") await this.network.updateRulebook().catch(() => {});
@@ -244,13 +273,24 @@ export class Wallet {
         return { id, ...outcome };
       } catch (error) {
         if (reservation) {
-          account.abandon(reservation);
+          this.#sending.delete(name);
           this.#abandoned.set(name, record);
+          account.abandon(reservation);
         }
         throw error;
       }
     };
-    const sending = { request, recorded, paid: finish().finally(() => this.#sending.delete(name)) };
+    const rest = async (paid: Paid) => {
+      await this.#account((await prepared).record.asset).restIfIdle();
+      return paid;
+    };
+    const sending: Sending = {
+      request,
+      recorded,
+      paid: finish()
+        .finally(() => this.#sending.get(name) === sending && this.#sending.delete(name))
+        .then(rest),
+    };
     // Nobody need be waiting, as for a payment that was taken up again after a crash.
     for (const step of [sending.recorded, sending.paid]) step.catch(() => {});
     this.#sending.set(name, sending);
@@ -258,7 +298,8 @@ export class Wallet {
   }
 
   #sign(request: Hex, { payment, account, reservation }: Draft, isHalfSigned: boolean): Signed {
-    const bytes = base64.encode(encodePayment(signPayment(this.network.id, payment, this.key)));
+    const inputs = reservation.coins.map(({ number }) => number);
+    const bytes = base64.encode(encodePayment(signPayment(this.network.id, payment, this.key, inputs)));
     const coins = reservation.coins.map(({ number, amount }) => ({ number, amount: `${amount}` }));
     return { record: { request, payment: bytes, asset: account.asset, coins, isHalfSigned }, reservation };
   }
@@ -289,6 +330,7 @@ export class Wallet {
       signers: [this.address],
       spans: [],
       reference: paying === outputs ? referenceOf(order) : new Uint8Array(),
+      keySets: [uniqueKeySet()],
       signatures: [],
     });
     const merge = (reservation: Reservation, expiryMs: number) => {
@@ -298,21 +340,15 @@ export class Wallet {
       );
     };
     const need = { spend: sum(outputs), least, maxInputs: maxParts, maxChange: maxParts - outputs.length };
-    for (;;) {
-      const { reservation, expiryMs } = await account.reserve(need, merge).catch(async (error) => {
-        if (error.kind !== "insufficient" || !(await this.#resumeAll(asset))) throw error;
-        return account.reserve(need, merge);
-      });
-      try {
-        const payment = await complete(leg(reservation, expiryMs), reservation.coins);
-        const earlier = await this.journal.get(`confirmed/${paymentId(this.network.id, payment)}`);
-        if (!earlier?.outcome) return { payment, account, reservation };
-        // A node that lags gave the time and the listing from which an equal order was paid before.
-        account.settle(reservation, payment.outputs, earlier.outcome);
-      } catch (error) {
-        account.release(reservation);
-        throw error;
-      }
+    const { reservation, expiryMs } = await account.reserve(need, merge).catch(async (error) => {
+      if (error.kind !== "insufficient" || !(await this.#resumeAll(asset))) throw error;
+      return account.reserve(need, merge);
+    });
+    try {
+      return { payment: await complete(leg(reservation, expiryMs), reservation.coins), account, reservation };
+    } catch (error) {
+      account.release(reservation);
+      throw error;
     }
   }
 }

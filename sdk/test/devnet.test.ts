@@ -143,6 +143,9 @@ describe("against a devnet", { concurrency: true, timeout: 300_000 }, () => {
     await inStep();
     const order = { asset: euro, owner: key.address, frozen: true };
     await assert.rejects(wallet.freeze("not ours", order), /only the issuer/);
+    // The key has signed a draft that this journal lacks.
+    await assert.rejects(mint.freeze("freeze", order), { kind: "journal_behind" });
+    await mint.resume();
     assert.equal((await mint.freeze("freeze", order)).status, "confirmed");
     while (!(await network.isFrozen(key.address, euro)));
     const waiting = wallet.pay("frozen euros", to(payee, 1n, euro));
@@ -171,7 +174,7 @@ describe("against a devnet", { concurrency: true, timeout: 300_000 }, () => {
     const borrowing = encodePayment({ ...draft, signers: [third.address], spans: [] });
     await assert.rejects(wallet.offer("trap", borrowing, to(third, 1n), to(second, 200n)), { kind: "unfair" });
 
-    const signed = [first, third].reduce((payment, key) => signPayment(network.id, payment, key), draft);
+    const signed = [first, third].reduce((payment, key) => signPayment(network.id, payment, key, draft.inputs), draft);
     assert.equal((await network.send(signed)).status, "confirmed");
     const listed = [keys, draft.keySets![1]];
     assert.deepEqual((await network.receipt(paymentId(network.id, signed))).payment.keySets, listed);
@@ -236,7 +239,9 @@ describe("against a devnet", { concurrency: true, timeout: 300_000 }, () => {
     const { wallet } = await open(context, key, [counting.url]);
     assert.equal((await wallet.pay("some", to(payee, 4_000n))).status, "confirmed");
     await assert.rejects(wallet.pay("too much", to(payee, 4_001n)), { kind: "insufficient", message: /has 4000$/ });
-    assert.equal(pages.size, 1);
+    // One page of the largest outputs, and one of the oldest, among which a new journal finds its baton.
+    const routes = [...pages].map((url) => url.split("?")[0]!.split("/").at(-1));
+    assert.deepEqual(routes, ["largest", "outputs"]);
     assert.equal((await wallet.pay("all", to(payee, 4_000n))).status, "confirmed");
   });
 

@@ -58,7 +58,7 @@ test("payments built and signed from their fields are the vectors' bytes", () =>
       signatures: [],
     };
     const signers = keys.filter((key) => draft.signers.includes(key.address));
-    const signed = signers.reduce((payment, key) => sdk.signPayment(network, payment, key), draft);
+    const signed = signers.reduce((payment, key) => sdk.signPayment(network, payment, key, draft.inputs), draft);
     assert.equal(sdk.paymentId(network, draft), vector.id);
     assert.equal(hex.encode(sdk.encodePayment(signed)), vector.bytes);
     assert.deepEqual(sdk.decodePayment(hex.decode(vector.bytes)), signed);

@@ -24,6 +24,7 @@ describe("a key that also holds money by itself", { timeout: 300_000 }, () => {
     for (const wallet of [drafter, cosigner]) wallet.address = (await wallet("new", "officer")).out.trim();
     const signers = `${drafter.address},${cosigner.address}`;
     const reserve = (await drafter("joint", "reserve", `2 of (${signers})`)).out.trim();
+    await cosigner("joint", "reserve", `2 of (${signers})`);
     for (const address of [drafter.address, cosigner.address, reserve]) {
       await network.issue(address, "100", "USD");
       await eventually("it has the money", async () => (await outputsOf(address)).length > 0);
@@ -86,10 +87,40 @@ describe("a key that also holds money by itself", { timeout: 300_000 }, () => {
     const draft = await sdk.draftJoint(connection, keys, signers, order(drafter.address, 4_000n));
     // Output 0 is one of the genesis.
     for (const input of [(await outputsOf(cosigner.address))[0].number, 0]) {
-      await assert.rejects(sdk.signJoint(connection, { ...draft, inputs: [input] }, cosigner), { kind: "unfair" });
+      await assert.rejects(sdk.signJoint(connection, { ...draft, inputs: [input] }, cosigner, keys), { kind: "unfair" });
     }
-    const signed = await sdk.signJoint(connection, await sdk.signJoint(connection, draft, drafter), cosigner);
+    const signed = await sdk.signJoint(connection, await sdk.signJoint(connection, draft, drafter, keys), cosigner, keys);
     assert.equal((await connection.send(signed)).status, "confirmed");
+  });
+
+  test("signs with the SDK for no input that it has not named", async () => {
+    const [drafter, cosigner] = [sdk.Key.generate(), await fundedKey(network, "100")];
+    const signers = [drafter.address, cosigner.address];
+    const [meant, other] = [sdk.keySetOf(2, signers), sdk.keySetOf(2, [...signers, sdk.Key.generate().address])];
+    await network.issue(sdk.jointAddress(other), "100", "USD");
+    const { connection } = await sdkWallet(site, network, cosigner, honest);
+    const draft = await eventually("it has the money", () => sdk.draftJoint(connection, other, signers, order(drafter.address, 4_000n)));
+    await assert.rejects(sdk.signJoint(connection, draft, cosigner, meant), { kind: "unfair" });
+    await assert.rejects(sdk.signJoint(connection, draft, cosigner), { kind: "malformed" });
+
+    const own = (await outputsOf(cosigner.address))[0].number;
+    const padded = (end) => ({ ...draft, inputs: [...draft.inputs, own], spans: signers.map(() => ({ start: 0, end })) });
+    assert.throws(() => sdk.signPayment(connection.id, padded(2), cosigner), { kind: "malformed" });
+    assert.throws(() => sdk.signPayment(connection.id, padded(2), cosigner, draft.inputs), { kind: "unfair" });
+    assert.throws(() => sdk.signPayment(connection.id, { ...padded(1), signers: [cosigner.address] }, cosigner, draft.inputs), { kind: "unfair" });
+    sdk.signPayment(connection.id, padded(1), cosigner, draft.inputs);
+  });
+
+  test("signs with `trellis wallet` for no joint address that it has not named", async () => {
+    const [drafter, cosigner] = [await commandLineWallet(site, network, honest), await commandLineWallet(site, network, honest)];
+    const officer = (await cosigner("new", "officer")).out.trim();
+    const joint = (await drafter("joint", "pension", `2 of (alice, ${officer})`)).out.trim();
+    await network.issue(joint, "100", "USD");
+    await eventually("it has the money", async () => (await outputsOf(joint)).length > 0);
+    await drafter("draft", "pay", "pension", "alice", "40", "USD", "--signers", `alice,${officer}`);
+    const sign = (...more) => cosigner("sign", join(drafter.home, "payment.json"), "officer", ...more);
+    assert.match((await sign()).all, /has not named. Nothing was signed/);
+    assert.equal((await sign("--from", joint)).code, 0);
   });
 
   test("lends no power of an issuer to a draft that it signs with the SDK", async () => {
@@ -105,10 +136,10 @@ describe("a key that also holds money by itself", { timeout: 300_000 }, () => {
       outputs: [...draft.outputs, { owner: drafter.address, asset: 0, amount: 100_000_000n }],
       supplyChanges: [{ asset: 0, issued: 100_000_000n, redeemed: 0n }],
     };
-    const signed = await sdk.signJoint(connection, sdk.signPayment(connection.id, minting, drafter), mint).catch(() => undefined);
+    const signed = await sdk.signJoint(connection, sdk.signPayment(connection.id, minting, drafter, minting.inputs), mint, keys).catch(() => undefined);
     if (signed) await connection.send(signed);
     assert.equal(await holdings(network, drafter.address), "nothing");
     const thawing = { ...draft, freezes: [{ asset: 0, owner: drafter.address, frozen: false }] };
-    for (const it of [minting, thawing]) await assert.rejects(sdk.signJoint(connection, it, mint), { kind: "unfair" });
+    for (const it of [minting, thawing]) await assert.rejects(sdk.signJoint(connection, it, mint, keys), { kind: "unfair" });
   });
 });

@@ -36,6 +36,8 @@ describe("a wallet", { timeout: 300_000 }, () => {
   for (const [name, lie] of Object.entries(LIES)) {
     test(`of \`trellis wallet\` moves on from a node that lists ${name}`, async () => {
       const wallet = await commandLineWallet(site, network, [await lyingNode(site, network.nodes[0], lie), ...honest]);
+      // Alice has paid from other folders.
+      await wallet("resume", "alice");
       assert.equal(JSON.parse((await wallet("pay", "alice", "bob", "2.90", "USD", "--timeout", PATIENCE_S, "--json")).out).status, "confirmed");
     });
 
@@ -48,8 +50,11 @@ describe("a wallet", { timeout: 300_000 }, () => {
 
   test("of `trellis wallet` gives an error if no node will look at the merge that it waits for", async () => {
     const refusal = { code: "bad_request", retry: false, message: "this node takes no payments" };
-    const url = await lyingNode(site, network.nodes[0], LIES["cents that are not the wallet's to merge"], { refusal });
+    // Its oldest outputs are such cents too, or the first of those would pay without a merge.
+    const lie = (path, reply) => LIES["cents that are not the wallet's to merge"](path.replace(/outputs$/, "outputs/largest"), reply);
+    const url = await lyingNode(site, network.nodes[0], lie, { refusal });
     const wallet = await commandLineWallet(site, network, [url]);
+    await wallet("resume", "alice");
     assert.match((await wallet("pay", "alice", "bob", "2.90", "USD", "--timeout", PATIENCE_S)).all, /no node will look at payment/);
   });
 });

@@ -78,7 +78,7 @@ describe("equal orders that are made from one ledger", { concurrency: true, time
     const draft = () => draftJoint(connection, keys, [signer.address], order(signer.address, 100n));
     const statuses = [];
     for (const it of [await eventually("it has the money", draft), await draft()]) {
-      statuses.push((await connection.send(await signJoint(connection, it, signer))).status);
+      statuses.push((await connection.send(await signJoint(connection, it, signer, keys))).status);
     }
     assert.deepEqual(statuses, ["confirmed", "rejected"]);
   });

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
+use trellis_client::api::Address;
 use trellis_client::wallet::{Origin, Outcome, Paid};
 use trellis_ledger::{AssetId, FREEZE_FORMAT, Hash, KeySet, Output, Payment, PublicKey};
 
@@ -28,6 +29,9 @@ pub struct SignArgs {
     /// Sign a draft that was made elsewhere even if it spends, or may spend, money that this key holds by itself
     #[arg(long, requires = "key")]
     own_money: bool,
+    /// A joint address that the draft may spend from, unless `wallet joint` has named it in this wallet
+    #[arg(long, value_name = "ADDRESS", requires = "key")]
+    from: Vec<Address>,
 }
 
 #[derive(clap::Args)]
@@ -64,6 +68,16 @@ pub fn sign(home: &Home, args: &SignArgs) -> Result<Reply> {
         if !args.own_money && !home.has_drafted(&draft.id(), &signer.public()) {
             draft.check_costs_nothing(&connection, signer.public())?;
         }
+        let named = home
+            .keyring()
+            .list()?
+            .into_iter()
+            .map(|(_, address)| address);
+        draft.check_joint_addresses(
+            &connection,
+            signer.public(),
+            &Vec::from_iter(named.chain(args.from.clone())),
+        )?;
         let signed = draft
             .payment
             .with_signature(&signer.public(), signer.sign(&draft.id())?);
@@ -160,6 +174,30 @@ impl Draft {
             ensure!(
                 cost <= 0,
                 "the draft spends {money} of this key's own. {ADVICE}"
+            );
+        }
+        Ok(())
+    }
+
+    /// A signature counts for every listed set that has its key, so a drafter could add another of the key's joint addresses.
+    fn check_joint_addresses(
+        &self,
+        connection: &Connection,
+        key: PublicKey,
+        named: &[Address],
+    ) -> Result<()> {
+        let (payment, proved) = (self.payment.view(), self.proved_inputs(connection)?);
+        for keys in payment
+            .key_sets()
+            .iter()
+            .filter(|it| it.keys.contains(&key))
+        {
+            let joint = Address(keys.joint_address());
+            let may_own = |input| proved.get(&input).is_none_or(|it| it.owner == joint.0);
+            ensure!(
+                named.contains(&joint) || !payment.inputs_of(key).any(may_own),
+                "the draft spends from the joint address {joint}, which this wallet has not named. Nothing was signed. \
+                 If that is meant, add --from {joint}"
             );
         }
         Ok(())

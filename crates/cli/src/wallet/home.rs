@@ -5,6 +5,7 @@
 //! genesis.json                 checked against the network's hash whenever it is read
 //! NETWORK.maps.json            the newest trust map that it has verified, and a chain to it from the genesis
 //! NETWORK.rulebook.json        the newest list of assets that it has verified
+//! NETWORK.ledgers.json         the last ledger that each node has shown
 //! restarts/N-ID.json           the restarts of the network that it has opted in to
 //! keys/NAME.json
 //! keys/NAME.joint              the public keys of a joint address
@@ -12,7 +13,8 @@
 //! drafts/ID.ADDRESS            an empty file for each draft that was made here to spend that key's own money
 //! ```
 
-use std::path::PathBuf;
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
@@ -53,6 +55,39 @@ pub struct Connection {
     pub restarts: Restarts,
     rulebook_file: PathBuf,
     maps: MapFile,
+    _last_ledgers: LastLedgers,
+}
+
+/// Carries the last ledger that each node has shown from one command to the next, so that a restored node cannot go back on it.
+struct LastLedgers {
+    nodes: Nodes,
+    file: PathBuf,
+}
+
+impl LastLedgers {
+    fn recall(nodes: Nodes, file: PathBuf) -> LastLedgers {
+        nodes.recall(&LastLedgers::read(&file));
+        LastLedgers { nodes, file }
+    }
+
+    fn read(file: &Path) -> BTreeMap<String, u64> {
+        files::read_json(file, "the last ledgers").unwrap_or_default()
+    }
+}
+
+impl Drop for LastLedgers {
+    fn drop(&mut self) {
+        // Another command may have saved meanwhile.
+        let saved = LastLedgers::read(&self.file);
+        self.nodes.recall(&saved);
+        let last = self.nodes.last_ledgers();
+        if last != saved
+            && last.values().any(|ledger| *ledger > 0)
+            && let Err(error) = files::write_json(&self.file, &last)
+        {
+            eprintln!("warning: {error:#}");
+        }
+    }
 }
 
 impl Home {
@@ -72,6 +107,19 @@ impl Home {
 
     pub fn has_drafted(&self, id: &Hash, key: &PublicKey) -> bool {
         self.draft_path(id, key).exists()
+    }
+
+    fn drafts_of(&self, key: &PublicKey) -> Result<Vec<Hash>> {
+        let (folder, ending) = (self.path.join(DRAFTS), format!(".{}", key.address()));
+        let mut ids = Vec::new();
+        if folder.try_exists()? {
+            for entry in folder.read_dir()? {
+                let name = entry?.file_name();
+                let id = name.to_str().and_then(|name| name.strip_suffix(&ending));
+                ids.extend(id.and_then(|id| id.parse::<Hash>().ok()));
+            }
+        }
+        Ok(ids)
     }
 
     fn draft_path(&self, id: &Hash, key: &PublicKey) -> PathBuf {
@@ -95,6 +143,8 @@ impl Home {
             "the node belongs to network {found}; check the hash and the URLs"
         );
         self.save(settings, &genesis)?;
+        let forgotten = BTreeMap::<String, u64>::new();
+        files::write_json(&self.last_ledgers_file(settings), &forgotten)?;
         self.connection()?.update_rulebook().await?;
         Ok(genesis.name)
     }
@@ -124,13 +174,15 @@ impl Home {
         let rulebook_file = self
             .path
             .join(format!("{}.rulebook.json", settings.network));
+        let nodes = self.nodes(&settings)?;
         Ok(Connection {
+            _last_ledgers: LastLedgers::recall(nodes.clone(), self.last_ledgers_file(&settings)),
             // The file only saves asking again, so one that is missing or damaged is no error.
             rulebook: files::read_json(&rulebook_file, "a rulebook")
                 .unwrap_or_else(|_| genesis.rulebook()),
             rulebook_file,
             restarts: self.restarts(&settings.network)?,
-            nodes: self.nodes(&settings)?,
+            nodes,
             maps: MapFile(self.path.join(format!("{}.maps.json", settings.network))),
             firm: settings.firm,
             genesis,
@@ -144,7 +196,13 @@ impl Home {
             .join("payments")
             .join(network.to_string())
             .join(key.public().address());
-        Ok(Wallet::open(key, network, connection.nodes.clone(), &folder).await?)
+        let wallet = Wallet::open(key, network, connection.nodes.clone(), &folder).await?;
+        wallet.expect(self.drafts_of(&wallet.address().0)?);
+        Ok(wallet)
+    }
+
+    fn last_ledgers_file(&self, settings: &Settings) -> PathBuf {
+        self.path.join(format!("{}.ledgers.json", settings.network))
     }
 
     fn nodes(&self, settings: &Settings) -> Result<Nodes> {

@@ -79,6 +79,11 @@ enum Command {
     Freeze(pay::FreezeArgs),
     /// Let a frozen address spend again
     Thaw(pay::FreezeArgs),
+    /// Go on paying from a key that has made payments which this wallet has no record of. Their idempotency keys would pay again
+    Resume {
+        /// The name of your key
+        name: String,
+    },
     /// List the addresses that an asset's issuer has frozen
     Frozen { asset: String },
     /// Write a payment to a file, for several keys to sign
@@ -162,6 +167,7 @@ async fn answer(home: &Home, command: Command) -> Result<Reply> {
         Command::Redeem(args) => pay::redeem(home, &args).await,
         Command::Freeze(args) => pay::freeze(home, &args, true).await,
         Command::Thaw(args) => pay::freeze(home, &args, false).await,
+        Command::Resume { name } => pay::resume(home, &name).await,
         Command::Frozen { asset } => read::frozen(home, &asset).await,
         Command::Draft(command) => draft::run(home, &command).await,
         Command::Sign(args) => cosign::sign(home, &args),

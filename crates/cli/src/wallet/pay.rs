@@ -1,4 +1,4 @@
-//! `pay`, `issue`, `redeem`, `freeze` and `thaw`. Each exits with 0 only if its payment is confirmed.
+//! `pay`, `issue`, `redeem`, `freeze` and `thaw`, which exit with 0 only if their payment is confirmed, and `resume`.
 
 use std::time::{Duration, Instant};
 
@@ -126,6 +126,17 @@ pub async fn freeze(home: &Home, args: &FreezeArgs, frozen: bool) -> Result<Repl
         .await
 }
 
+pub async fn resume(home: &Home, name: &str) -> Result<Reply> {
+    let connection = home.connection()?;
+    let unrecorded = home.open(name, &connection).await?.resume().await?;
+    let mut text = format!("{name} pays again from this wallet.");
+    if !unrecorded.is_empty() {
+        text += " It has no record of these payments, and perhaps of older ones. Do not order them again:";
+        text.extend(unrecorded.iter().map(|id| format!("\n{id}")));
+    }
+    Reply::new(text, json!({ "unrecorded": unrecorded }))
+}
+
 /// By one node's word. It only spares a user the wait for the payment's expiry.
 async fn is_frozen(connection: &Connection, asset: AssetId, owner: Address) -> Result<bool> {
     if !connection.rulebook.assets[usize::from(asset)].freezable {
@@ -186,6 +197,11 @@ impl Sending {
                 (
                     text,
                     json!({ "status": "insufficient", "needed": needed, "available": available }),
+                )
+            }
+            Ok(Err(error @ WalletError::JournalBehind(_))) => {
+                anyhow::bail!(
+                    "{error}: see `trellis wallet history {from}` and `trellis wallet resume {from}`"
                 )
             }
             Ok(Err(error)) => return Err(error.into()),

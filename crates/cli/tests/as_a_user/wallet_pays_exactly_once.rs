@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process};
 use trellis_client::wallet::{Incoming, Order, Outcome, WalletError};
-use trellis_ledger::Rejection;
 
 use crate::harness::*;
 use crate::wallets::{funded, key, nodes, open, pay_each, to};
@@ -75,7 +74,7 @@ fn a_payer_that_is_killed_at_any_moment_and_run_again_pays_once() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_rejection_is_final_for_its_key_and_the_wallet_recovers() {
+async fn a_key_that_pays_from_elsewhere_stops_the_wallet_until_it_resumes() {
     let (user, ports) = (User::new(), Ports::claim());
     let _devnet = Devnet::start(&user, &ports);
     let wallet = funded(&user, &ports, 10).await;
@@ -85,23 +84,18 @@ async fn a_rejection_is_final_for_its_key_and_the_wallet_recovers() {
     ));
     wallet.pay("first", &to(2, 100)).await.unwrap();
     // The same key, used elsewhere, spends the change that this wallet counts on.
-    open(&user, &ports, 1, "elsewhere")
-        .await
-        .unwrap()
-        .pay("other", &to(2, 100))
-        .await
-        .unwrap();
-    let refused = wallet.pay("second", &to(2, 100)).await.unwrap();
-    assert!(
-        matches!(
-            refused.outcome,
-            Outcome::Rejected {
-                rejection: Rejection::SpentInput { .. }
-            }
-        ),
-        "{refused:?}"
-    );
-    assert_eq!(wallet.pay("second", &to(2, 100)).await.unwrap(), refused);
+    let elsewhere = open(&user, &ports, 1, "elsewhere").await.unwrap();
+    elsewhere.resume().await.unwrap();
+    let other = elsewhere.pay("other", &to(2, 100)).await.unwrap();
+    drop(elsewhere);
+    for _ in 0..2 {
+        let refused = wallet.pay("second", &to(2, 100)).await;
+        assert!(
+            matches!(refused, Err(WalletError::JournalBehind(_))),
+            "{refused:?}"
+        );
+    }
+    assert_eq!(wallet.resume().await.unwrap(), [other.id]);
     assert!(matches!(
         wallet.pay("third", &to(2, 800)).await.unwrap().outcome,
         Outcome::Confirmed { .. }

@@ -209,7 +209,7 @@ impl Client {
         }
     }
 
-    pub(super) fn note_ledger(&self, ledger: u64) {
+    pub(crate) fn note_ledger(&self, ledger: u64) {
         self.shared.last_ledger.fetch_max(ledger, Ordering::Relaxed);
     }
 

@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use tokio::sync::{MutexGuard, Notify};
 use trellis_ledger::{AssetId, Payment, PublicKey};
 
+use super::baton::Lease;
 use super::clock::Clock;
 use super::journal::Record;
 use super::nodes::PATIENCE;
@@ -21,7 +22,8 @@ const LISTING_LIFE: Duration = Duration::from_secs(30);
 
 pub(super) struct Account {
     owner: PublicKey,
-    asset: AssetId,
+    pub asset: AssetId,
+    pub lease: Mutex<Lease>,
     purse: Mutex<Purse>,
     /// Payers are served in order, so that small payments cannot starve a large one.
     turn: tokio::sync::Mutex<Turn>,
@@ -44,11 +46,15 @@ pub(super) struct Turn {
 }
 
 impl Account {
-    pub fn new(owner: PublicKey, asset: AssetId) -> Account {
+    pub fn new(owner: PublicKey, asset: AssetId, inherited_ms: u64) -> Account {
         let (purse, turn, waiting, settled, doubted, confirmed_in) = Default::default();
         Account {
             owner,
             asset,
+            lease: Mutex::new(Lease {
+                inherited_ms,
+                ..Lease::default()
+            }),
             purse,
             turn,
             waiting,
@@ -73,6 +79,29 @@ impl Account {
     /// How many payments are waiting for outputs, with the one whose turn it is.
     pub fn waiting(&self) -> usize {
         self.waiting.load(SeqCst) + 1
+    }
+
+    /// Whether any payment is waiting or in flight, besides the one whose turn it is.
+    pub fn is_busy(&self) -> bool {
+        self.waiting() > 1 || self.has_in_flight()
+    }
+
+    pub fn has_in_flight(&self) -> bool {
+        self.purse.lock().in_flight() > 0
+    }
+
+    pub fn turn_if_idle(&self) -> Option<MutexGuard<'_, Turn>> {
+        self.turn.try_lock().ok().filter(|_| !self.is_busy())
+    }
+
+    /// Whether it is reserved, or lately spent.
+    pub fn is_taken(&self, coin: Coin) -> bool {
+        self.purse.lock().is_taken(coin)
+    }
+
+    /// Has the next payer ask for a new listing.
+    pub fn doubt(&self) {
+        self.doubted.store(true, SeqCst);
     }
 
     pub fn choose(&self, need: &Need) -> Choice {
@@ -100,7 +129,7 @@ impl Account {
                 self.confirmed_in.fetch_max(ledger, SeqCst);
                 first = Some(first_output);
             }
-            Outcome::Rejected { .. } => self.doubted.store(true, SeqCst),
+            Outcome::Rejected { .. } => self.doubt(),
             Outcome::Expired => {}
         }
         self.purse
@@ -115,7 +144,8 @@ impl Account {
         self.settled.notify_one();
     }
 
-    fn returning(&self, payment: &Payment) -> Vec<Coin> {
+    /// The payment's outputs to this wallet, each numbered by its place.
+    pub fn returning(&self, payment: &Payment) -> Vec<Coin> {
         let own = (0..)
             .zip(payment.view().outputs())
             .filter(|(_, output)| output.owner == self.owner);
@@ -178,10 +208,7 @@ impl Account {
         }
         let mut purse = self.purse.lock();
         for output in &page.outputs {
-            purse.add(Coin {
-                amount: output.amount.0,
-                number: output.number,
-            });
+            purse.add(output.into());
         }
         let last = page.outputs.last().filter(|_| page.next.is_some());
         purse.set_unlisted(last.map_or_else(Unlisted::default, |last| Unlisted {

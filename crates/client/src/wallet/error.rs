@@ -99,6 +99,14 @@ pub enum WalletError {
          Look in the address's history for what was paid before you order it under another key"
     )]
     Forgotten(String),
+    /// The key has made payments that the journal lacks. These are the newest, if a node has shown any.
+    #[error(
+        "this key has made payments that the wallet's journal lacks{}, so the order may have been paid already. The journal was \
+         restored or cleared, or the key also pays from elsewhere. Look in the address's history for what was paid, and then \
+         tell the wallet to resume",
+        .0.first().map(|id| format!(", such as {id}")).unwrap_or_default()
+    )]
+    JournalBehind(Vec<Hash>),
     /// No node gave what the wallet needed to know.
     #[error(transparent)]
     Node(#[from] ClientError),

@@ -1,5 +1,6 @@
 //! Every payment that the wallet has signed, by its idempotency key. Nothing is sent before it is synced here.
 
+use std::collections::{BTreeMap, HashSet};
 use std::fs;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -7,8 +8,9 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use trellis_ledger::{Hash, Payment, PublicKey, encode};
+use trellis_ledger::{AssetId, Hash, Payment, PublicKey, encode};
 
+use super::baton::Baton;
 use super::purse::Coin;
 use super::used_keys::UsedKeys;
 use super::{Order, Outcome, WalletError};
@@ -22,6 +24,10 @@ const USED_KEYS: &str = "used-keys";
 const ABOUT: &str = "about";
 const RECORDS: &str = "records";
 const OPEN: &str = "open";
+/// Within [`ABOUT`].
+const STANDING: &str = "standing";
+/// Begins the key under which a confirmation is kept by its payment's id. No caller's key, being UTF-8, does.
+const BY_ID: u8 = 0xfe;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Record {
@@ -32,9 +38,23 @@ pub(super) struct Record {
     pub outcome: Option<Outcome>,
 }
 
+/// How far the journal is known to agree with the ledger. Older versions kept none.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Standing {
+    /// Up to this ledger, the key's payments are in the journal, or the user has accepted that they are not.
+    pub checked: u64,
+    pub batons: BTreeMap<AssetId, Baton>,
+}
+
 pub(super) struct Journal {
     network: Hash,
     database: Database,
+    about: Keyspace,
+    standing: Mutex<Standing>,
+    /// The ids of all records, read when first needed. Version 0.1.0 kept no confirmations by id.
+    all_ids: Mutex<Option<HashSet<Hash>>>,
+    /// See [`super::Wallet::expect`].
+    pub expected: Mutex<HashSet<Hash>>,
     records: Keyspace,
     /// The keys of the records that have no outcome yet.
     open: Keyspace,
@@ -45,6 +65,10 @@ pub(super) struct Journal {
     has_failed: AtomicBool,
     written: AtomicU64,
     synced: Mutex<u64>,
+}
+
+fn confirmation_key(id: Hash) -> Vec<u8> {
+    [&[BY_ID], &id.0[..]].concat()
 }
 
 fn open_database(path: &Path) -> fjall::Result<Database> {
@@ -92,9 +116,14 @@ impl Journal {
         database.persist(PersistMode::SyncAll)?;
         let used = UsedKeys::open(&folder.join(USED_KEYS)).map_err(fjall::Error::Io)?;
         folders::make_durably(folder).map_err(fjall::Error::Io)?;
+        let standing = about.get(STANDING)?.map(|it| serde_json::from_slice(&it));
         let journal = Journal {
             network,
             database,
+            about,
+            standing: Mutex::new(standing.transpose()?.unwrap_or_default()),
+            all_ids: Mutex::default(),
+            expected: Mutex::default(),
             records,
             open,
             used,
@@ -137,16 +166,68 @@ impl Journal {
         }
     }
 
-    /// The outcome of this very payment, if it has been confirmed under any key.
-    pub fn confirmation(&self, payment: &Payment) -> Result<Option<Outcome>, WalletError> {
-        self.check_usable()?;
-        let json = self.records.get(self.confirmation_key(payment))?;
-        Ok(json.map(|json| serde_json::from_slice(&json)).transpose()?)
+    /// Those of `ids` that no record has.
+    pub fn lacking(&self, mut ids: Vec<Hash>) -> Result<Vec<Hash>, WalletError> {
+        // A payment is listed by its id when it stops being unanswered, so this order misses none.
+        if !ids.is_empty() {
+            let unanswered = self.unanswered()?;
+            let unanswered: HashSet<Hash> =
+                unanswered.iter().map(|(_, it)| self.id_of(it)).collect();
+            ids.retain(|id| !unanswered.contains(id));
+        }
+        let mut lacking = Vec::new();
+        for id in ids {
+            if !self.records.contains_key(confirmation_key(id))? && !self.was_ever_recorded(id)? {
+                lacking.push(id);
+            }
+        }
+        Ok(lacking)
     }
 
-    /// No caller's key, being UTF-8, begins with this byte.
-    fn confirmation_key(&self, payment: &Payment) -> Vec<u8> {
-        [&[0xfe], &payment.view().id(&self.network).0[..]].concat()
+    fn was_ever_recorded(&self, id: Hash) -> Result<bool, WalletError> {
+        let mut all_ids = self.all_ids.lock();
+        if all_ids.is_none() {
+            let mut ids = HashSet::new();
+            for entry in self.records.iter() {
+                let (key, json) = entry.into_inner()?;
+                if key.first() != Some(&BY_ID) {
+                    ids.insert(self.id_of(&serde_json::from_slice(&json)?));
+                }
+            }
+            *all_ids = Some(ids);
+        }
+        Ok(all_ids.as_ref().is_some_and(|ids| ids.contains(&id)))
+    }
+
+    fn id_of(&self, record: &Record) -> Hash {
+        record.payment.view().id(&self.network)
+    }
+
+    pub fn standing(&self) -> Standing {
+        self.standing.lock().clone()
+    }
+
+    pub fn baton(&self, asset: AssetId) -> Baton {
+        let standing = self.standing.lock();
+        standing.batons.get(&asset).copied().unwrap_or_default()
+    }
+
+    /// The change is on disk no later than the next record, or after [`Journal::sync_standing`].
+    pub fn change_standing(&self, change: impl FnOnce(&mut Standing)) -> Result<(), WalletError> {
+        self.check_usable()?;
+        let mut standing = self.standing.lock();
+        let before = standing.clone();
+        change(&mut standing);
+        if *standing != before {
+            let written = self.about.insert(STANDING, serde_json::to_vec(&*standing)?);
+            written.inspect_err(|_| self.has_failed.store(true, Ordering::SeqCst))?;
+        }
+        Ok(())
+    }
+
+    pub fn sync_standing(&self) -> Result<(), WalletError> {
+        let synced = self.database.persist(PersistMode::SyncAll);
+        Ok(synced.inspect_err(|_| self.has_failed.store(true, Ordering::SeqCst))?)
     }
 
     pub fn unanswered(&self) -> Result<Vec<(Vec<u8>, Record)>, WalletError> {
@@ -174,7 +255,7 @@ impl Journal {
             Some(_) => batch.remove(&self.open, key),
         }
         if let Some(outcome @ Outcome::Confirmed { .. }) = &record.outcome {
-            let by_id = self.confirmation_key(&record.payment);
+            let by_id = confirmation_key(self.id_of(record));
             batch.insert(&self.records, by_id, serde_json::to_vec(outcome)?);
         }
         batch.commit()?;

@@ -4,6 +4,7 @@
 //! another, until it has a final answer. If that is later than usual, it asks a second node without waiting for the
 //! first. An idempotency key stands for one payment's bytes for ever: the wallet never
 //! signs a second under the same key, whatever a node says, so neither a crash nor a lying node can make it pay twice.
+//! If its journal lacks payments of its key, as after a restore, it decides no new key until [`Wallet::resume`].
 //!
 //! ```no_run
 //! # async fn example(key: trellis_ledger::SecretKey, network: trellis_ledger::Hash) -> Result<(), Box<dyn std::error::Error>> {
@@ -20,9 +21,12 @@
 
 mod account;
 mod amount;
+mod baton;
 mod clock;
 mod error;
+mod guard;
 mod hedging;
+mod history;
 mod incoming;
 mod journal;
 mod nodes;

@@ -1,6 +1,6 @@
 //! Several nodes as one: a request that fails at one, or is late there, goes to the next.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -60,6 +60,19 @@ impl Nodes {
             payments: Mutex::new(Hedging::new(clients.len())),
             clients,
         })))
+    }
+
+    /// The newest ledger that each node has shown, by its URL. Each request names it, and takes no answer from before it.
+    pub fn last_ledgers(&self) -> BTreeMap<String, u64> {
+        let last = |node: &Client| (node.url().to_owned(), node.last_ledger());
+        self.0.clients.iter().map(last).collect()
+    }
+
+    /// Takes up the [`Nodes::last_ledgers`] of an earlier run. Each binds only the node that gave it, so a liar locks out no other.
+    pub fn recall(&self, last_ledgers: &BTreeMap<String, u64>) {
+        for node in &self.0.clients {
+            node.note_ledger(last_ledgers.get(node.url()).copied().unwrap_or(0));
+        }
     }
 
     /// The first good reply. `request` may run at several nodes at once. It gives up after some seconds, or as soon as

@@ -3,21 +3,27 @@
 use std::collections::HashMap;
 use std::path::Path;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::{OwnedMutexGuard, watch};
 use tokio::task::{JoinHandle, spawn_blocking};
+use tokio::time::timeout;
 use trellis_ledger::{
-    AssetId, Genesis, Hash, Output, PaymentBuilder, PublicKey, SecretKey, SupplyChange,
+    AssetId, Genesis, Hash, KeySet, Output, PaymentBuilder, PublicKey, SecretKey, SupplyChange,
 };
 
 use super::account::Account;
 use super::clock::{is_postdated, read_genesis};
+use super::guard::{Guard, Role};
 use super::journal::{Journal, Record};
 use super::order::MAX_PARTS;
 use super::purse::{Choice, Coin, Need};
 use super::{MAX_KEY_BYTES, Nodes, Order, Paid, WalletError};
 use crate::api::{Address, Keys, Network};
+
+/// A payer that waits for the baton looks this often whether an error has left its carrier without a sender.
+const BATON_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Share it by reference or in an `Arc`: the more payments are asked for at once, the more go in each ledger.
 /// Dropping it stops all sending, which the next [`Wallet::open`] takes up again.
@@ -46,7 +52,7 @@ struct Claim {
 }
 
 impl Wallet {
-    /// `folder` holds the record of this key's payments on this network; without it, idempotency keys are forgotten.
+    /// `folder` holds the record of this key's payments on this network, and only one folder may.
     /// Payments that it shows to be unanswered are sent again at once.
     pub async fn open(
         key: SecretKey,
@@ -120,6 +126,25 @@ impl Wallet {
         joined(self.send(claim, record)).await
     }
 
+    /// Goes on after [`WalletError::JournalBehind`], and gives the newest payments that the journal lacks. Their idempotency
+    /// keys stay unknown, and would be paid again. So first find out from the address's history which orders they were.
+    pub async fn resume(&self) -> Result<Vec<Hash>, WalletError> {
+        let unrecorded = self.shared.guard().accept_history().await?;
+        self.shared
+            .accounts
+            .lock()
+            .values()
+            .for_each(|it| it.doubt());
+        self.shared.sync_standing().await?;
+        Ok(unrecorded)
+    }
+
+    /// Names payments of this key that were signed outside the wallet, and under no idempotency key, such as drafts. To find
+    /// them in the history is then no sign that the journal is behind. Name them each time that the wallet is opened.
+    pub fn expect(&self, ids: impl IntoIterator<Item = Hash>) {
+        self.shared.journal.expected.lock().extend(ids);
+    }
+
     async fn claim(&self, key: Vec<u8>) -> Claim {
         let _held = self.lock_of(&key).lock_owned().await;
         Claim { key, _held }
@@ -179,6 +204,8 @@ impl Wallet {
         // Issuing spends an output too, so an issuer that spent its last could never issue again.
         let keep = u64::from(is_issuer);
         let (mut turn, mut just_listed) = (account.queue().await, false);
+        let guard = self.shared.guard();
+        guard.outwait_followers(&account).await?;
         loop {
             let expiry_ms = turn.clock.expiry_ms(nodes, genesis).await?;
             let least = turn.clock.junk.min_amount(order.asset);
@@ -192,23 +219,41 @@ impl Wallet {
                 account.list(&mut turn, nodes).await?;
                 just_listed = true;
             }
+            let role = guard.role(&account, expiry_ms).await?;
+            let baton = match role {
+                Role::Leader(baton) => Some(baton),
+                _ => None,
+            };
             let need = Need {
+                baton,
                 spend,
                 keep,
                 least,
                 room: MAX_PARTS - order.payees.len(),
                 waiting: account.waiting(),
             };
-            match account.choose(&need) {
+            let choice = match role {
+                Role::Leader(_) | Role::Follower => account.choose(&need),
+                Role::Again => continue,
+                Role::EmptyHanded if !account.has_in_flight() => Choice::Short { available: 0 },
+                Role::Waiting | Role::EmptyHanded => {
+                    if timeout(BATON_PATIENCE, account.change_came_back())
+                        .await
+                        .is_err()
+                    {
+                        self.resume_abandoned(order.asset).await?;
+                    }
+                    continue;
+                }
+            };
+            if baton.is_some() && matches!(choice, Choice::Spend { .. } | Choice::Merge { .. }) {
+                guard.lead(&account, expiry_ms)?;
+            }
+            match choice {
                 Choice::Spend { coins, change } => {
                     let record = self.sign(order.clone(), supply_change, coins, &change, expiry_ms);
-                    let confirmation = self.shared.journal.confirmation(&record.payment)?;
                     account.reserve(&record);
-                    match confirmation {
-                        // A node that lags gave the time and the listing from which an equal order was paid before.
-                        Some(outcome) => account.settle(&record, outcome),
-                        None => return Ok(record),
-                    }
+                    return Ok(record);
                 }
                 Choice::Merge { coins, total } => {
                     let record = self.sign(
@@ -271,6 +316,8 @@ impl Wallet {
             supply_changes: supply.into_iter().collect(),
             freezes: order.freezes().into_iter().collect(),
             reference: order.reference.clone(),
+            // Equal orders, as from two journals, must not be one payment. The key of this set does not sign, so it spends nothing.
+            key_sets: vec![KeySet::single(PublicKey(rand::random()))],
             ..PaymentBuilder::default()
         };
         let payment = builder.sign(&self.shared.network, &[&self.key]);
@@ -295,9 +342,24 @@ impl Wallet {
 }
 
 impl Shared {
+    fn guard(&self) -> Guard<'_> {
+        Guard {
+            nodes: &self.nodes,
+            journal: &self.journal,
+            genesis: &self.genesis,
+            owner: &self.owner,
+        }
+    }
+
+    async fn sync_standing(self: &Arc<Shared>) -> Result<(), WalletError> {
+        let shared = self.clone();
+        joined(spawn_blocking(move || shared.journal.sync_standing())).await
+    }
+
     fn account(&self, order: &Order) -> Arc<Account> {
         let open = || {
-            let account = Account::new(self.owner, order.asset);
+            let inherited_ms = self.journal.baton(order.asset).followers_expire_ms;
+            let account = Account::new(self.owner, order.asset, inherited_ms);
             account.expect_ledger(self.described.lock().as_of);
             Arc::new(account)
         };
@@ -350,6 +412,9 @@ impl Shared {
             Ok(paid) => account.settle(&record, paid.outcome),
             Err(_) => account.abandon(&record),
         }
+        if self.guard().rest(&account)? {
+            self.sync_standing().await?;
+        }
         paid
     }
 
@@ -365,6 +430,8 @@ impl Shared {
             .deliver(&record.payment)
             .await
             .map_err(|cause| WalletError::Undelivered { id, cause })?;
+        let account = self.account(&record.order);
+        self.guard().admit(&account, record, outcome).await?;
         let answered = Record {
             outcome: Some(outcome),
             ..record.clone()

@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 use serde::{Deserialize, Serialize};
 
 use super::order::MAX_PARTS;
+use crate::api::OutputInfo;
 
 /// It splits no further than this.
 const MAX_POOL: usize = 8_192;
@@ -29,6 +30,15 @@ const PEAK_MEMORY: Duration = Duration::from_secs(60);
 pub(super) struct Coin {
     pub amount: u64,
     pub number: u64,
+}
+
+impl From<&OutputInfo> for Coin {
+    fn from(output: &OutputInfo) -> Coin {
+        Coin {
+            amount: output.amount.0,
+            number: output.number,
+        }
+    }
 }
 
 /// The wallet's outputs that come after those listed so far.
@@ -49,6 +59,8 @@ pub(super) struct Need {
     pub room: usize,
     /// How many payments are waiting for outputs, this one included.
     pub waiting: usize,
+    /// An output that must be among the inputs.
+    pub baton: Option<Coin>,
 }
 
 impl Need {
@@ -120,12 +132,23 @@ impl Purse {
         }
     }
 
+    pub fn is_taken(&self, coin: Coin) -> bool {
+        self.taken.contains(&coin.number)
+    }
+
+    pub fn in_flight(&self) -> usize {
+        self.in_flight
+    }
+
     pub fn set_unlisted(&mut self, unlisted: Unlisted) {
         self.unlisted = unlisted;
     }
 
     /// Takes the largest outputs first, which keeps the pieces about even, and so all of them useful.
     pub fn choose(&mut self, need: &Need, now: Instant) -> Choice {
+        // A listing that lacks the baton may be stale or false, and one bad output among those swept up would fail the payment.
+        let may_sweep = need.baton.is_none_or(|baton| !self.free.insert(baton));
+        let is_no_baton = |coin: &&Coin| need.baton.is_none_or(|it| it.number != coin.number);
         let needed = need.total();
         let demand = self.in_flight + need.waiting;
         // Outputs that exist already are better than splitting change to make more.
@@ -135,7 +158,8 @@ impl Purse {
             return Choice::ListMore;
         }
         let (mut coins, mut sum) = (Vec::new(), 0);
-        for coin in self.free.iter().rev().take(MAX_PARTS) {
+        let largest = self.free.iter().rev().filter(is_no_baton);
+        for coin in need.baton.iter().chain(largest).take(MAX_PARTS) {
             if sum >= needed || need.is_exactly(sum) {
                 break;
             }
@@ -155,10 +179,10 @@ impl Purse {
         let pool_after = self.free.len() - coins.len() + self.returning.count + 1;
         let surplus = pool_after.saturating_sub(MIN_POOL.max(4 * self.note_demand(demand, now)));
         let swept = surplus
-            .min(MAX_SWEPT)
+            .min(if may_sweep { MAX_SWEPT } else { 0 })
             .min(MAX_PARTS - coins.len())
             .min(self.free.len() - coins.len());
-        coins.extend(self.free.iter().take(swept));
+        coins.extend(self.free.iter().filter(is_no_baton).take(swept));
         let change = self.cut(total(&coins) - need.spend, need, demand, coins.len());
         Choice::Spend { coins, change }
     }

@@ -20,6 +20,7 @@ fn need(spend: u64, waiting: usize) -> Need {
         least: 0,
         room: 254,
         waiting,
+        baton: None,
     }
 }
 

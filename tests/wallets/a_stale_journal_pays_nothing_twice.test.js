@@ -1,0 +1,228 @@
+// A journal that was restored or cleared, or a second one for the same key, lacks idempotency keys that have paid.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { cp, readdir, rm } from "node:fs/promises";
+import http from "node:http";
+import { join } from "node:path";
+import { buffer } from "node:stream/consumers";
+import { after, describe, test } from "node:test";
+
+import { Key, Network, Wallet, decodePayment } from "../../sdk/dist/src/index.js";
+import { Site, eventually, startNetwork } from "../gateway/processes.js";
+import { commandLineWallet, fundedKey, holdings, lyingNode, order } from "./users.js";
+
+const site = await Site.open();
+const network = await startNetwork(site, { charter: { max_lifetime_ms: 40_000 } });
+const [node] = network.nodes;
+
+/** A journal in memory, which can be copied at any moment. */
+function memoryJournal(records = new Map()) {
+  return {
+    records,
+    copy: () => memoryJournal(structuredClone(records)),
+    get: async (name) => records.get(name),
+    put: async (name, record) => void records.set(name, structuredClone(record)),
+    unanswered: async () => [...records].filter(([, record]) => !record.outcome),
+    entries: async () => [...records],
+  };
+}
+
+async function openWallet(key, journal, url = node.api) {
+  const connection = await Network.connect({ network: network.hash, nodes: [url], firm: "north" });
+  site.onClose(() => connection.close());
+  return Object.assign(await Wallet.open(connection, key, journal), { close: () => connection.close() });
+}
+
+const hideHistory = (path, reply) => void (path.endsWith("/history") && Object.assign(reply, { entries: [], more: false }));
+
+/** The lie of a node that stays at this ledger, as far as `owner` can see. */
+async function lagOf(owner) {
+  const read = async (route) => [route.split("?")[0], await (await fetch(`${node.api}/v1/addresses/${owner}/${route}`)).json()];
+  const pages = await Promise.all(["history", "outputs?asset=0", "outputs/largest?asset=0"].map(read));
+  return (path, reply) => pages.forEach(([route, page]) => path.endsWith(route) && Object.assign(reply, page));
+}
+
+/** The two kinds of wallet behind one face. `pay` gives a status, or "behind". */
+const KINDS = {
+  async "the SDK"() {
+    const [key, payee] = [await fundedKey(network, "100"), Key.generate().address];
+    const face = (journal) => ({
+      copy: async () => face(journal.copy()),
+      cleared: async () => face(memoryJournal()),
+      resume: async () => (await openWallet(key, journal)).resume(),
+      async pay(invoice, lie) {
+        const wallet = await openWallet(key, journal, lie && (await lyingNode(site, node, lie, { forSdk: true })));
+        const behind = (error) => (error.kind === "journal_behind" ? "behind" : Promise.reject(error));
+        return wallet.pay(invoice, order(payee, 100n)).then(({ status }) => status, behind);
+      },
+    });
+    return { wallet: face(memoryJournal()), owner: key.address, payee };
+  },
+
+  async "`trellis wallet`"() {
+    const [first, payee] = [await commandLineWallet(site, network, [node.api]), Key.generate().address];
+    const owner = (await first("new", "payer")).out.trim();
+    await network.issue(owner, "100", "USD");
+    await holdings(network, owner);
+    const face = (wallet) => {
+      const copy = async (folders) => {
+        const other = await commandLineWallet(site, network, [node.api]);
+        for (const name of (await readdir(wallet.home)).filter((name) => folders.includes(name))) {
+          await cp(join(wallet.home, name), join(other.home, name), { recursive: true });
+        }
+        return face(other);
+      };
+      return {
+        copy: () => copy(["keys", "payments"]),
+        cleared: () => copy(["keys"]),
+        resume: async () => (await wallet.connect([node.api]), JSON.parse((await wallet("resume", "payer", "--json")).out).unrecorded),
+        async pay(invoice, lie) {
+          await wallet.connect([lie ? await lyingNode(site, node, lie) : node.api]);
+          const { out, all } = await wallet("pay", "payer", payee, "1", "USD", "--idempotency-key", invoice, "--json");
+          return /journal lacks/.test(all) ? "behind" : out ? JSON.parse(out).status : all;
+        },
+      };
+    };
+    return { wallet: face(first), owner, payee };
+  },
+};
+
+describe("a journal that lacks payments of its key", { concurrency: 4, timeout: 300_000 }, () => {
+  after(() => site.close());
+
+  for (const [kind, start] of Object.entries(KINDS)) {
+    test(`answers the keys that it knows, and no other until it is told to, in ${kind}`, async () => {
+      const { wallet, payee } = await start();
+      await wallet.pay("january");
+      const [restored, cleared] = [await wallet.copy(), await wallet.cleared()];
+      await wallet.pay("february");
+      assert.equal(await restored.pay("january"), "confirmed");
+      for (const stale of [restored, cleared]) {
+        for (const invoice of ["february", "march", "february"]) assert.equal(await stale.pay(invoice), "behind");
+      }
+      assert.equal((await restored.resume()).length, 1);
+      for (const invoice of ["march", "april"]) assert.equal(await restored.pay(invoice), "confirmed");
+      assert.equal(await wallet.pay("march"), "behind");
+      assert.equal(await holdings(network, payee), "4.00 USD");
+    });
+
+    test(`is stopped by the ledger if its node hides the history, and new money has come, in ${kind}`, async () => {
+      const { wallet, owner, payee } = await start();
+      await wallet.pay("january");
+      const restored = await wallet.copy();
+      await wallet.pay("february");
+      await network.issue(owner, "500", "USD");
+      for (const invoice of ["february", "february", "march"]) assert.equal(await restored.pay(invoice, hideHistory), "behind");
+      assert.equal(await holdings(network, payee), "2.00 USD");
+      await restored.resume();
+      assert.equal(await restored.pay("april"), "confirmed");
+    });
+
+    test(`does not take another journal's equal payment for its own, through a node that lags, in ${kind}`, async () => {
+      const { wallet, owner, payee } = await start();
+      const [second, lag] = [await wallet.cleared(), await lagOf(owner)];
+      let closeTimeMs;
+      const lie = (path, reply) => (path === "/v1/network" ? void (reply.close_time_ms = closeTimeMs ??= reply.close_time_ms) : lag(path, reply));
+      assert.deepEqual([await wallet.pay("rent of flat 1", lie), await second.pay("rent of flat 2", lie)], ["confirmed", "behind"]);
+      assert.equal(await holdings(network, payee), "1.00 USD");
+    });
+
+    test(`control: a rejection for a false listing is final for its key, and the wallet recovers, in ${kind}`, async () => {
+      const { wallet, payee } = await start();
+      const inflate = (path, reply) => void (path.endsWith("/outputs") && (reply.outputs[0].amount = "20000"));
+      assert.deepEqual([await wallet.pay("january", inflate), await wallet.pay("january")], ["rejected", "rejected"]);
+      assert.equal(await wallet.pay("february"), "confirmed");
+      assert.equal(await holdings(network, payee), "1.00 USD");
+    });
+
+    test(`finds them behind a stranger's dust, which alone stops nothing, in ${kind}`, async () => {
+      const { wallet, owner } = await start();
+      const stranger = await openWallet(await fundedKey(network, "100"), memoryJournal());
+      const dust = (round) => Promise.all(Array.from({ length: 40 }, (_, place) => stranger.pay(`${round} ${place}`, order(owner, 1n))));
+      await dust(1);
+      assert.equal(await wallet.pay("january"), "confirmed");
+      await dust(2);
+      assert.equal(await (await wallet.cleared()).pay("january"), "behind");
+      assert.equal(await wallet.pay("february"), "confirmed");
+    });
+  }
+
+  /** A front that keeps the payments which it is sent while `isHolding`, and never answers for them. */
+  async function holdingNode() {
+    const front = { isHolding: false, held: [], url: `http://127.0.0.1:${site.ports(1)}` };
+    const relay = async (request, reply) => {
+      const body = request.method === "POST" ? await buffer(request) : undefined;
+      if (body && front.isHolding) return front.held.push(body);
+      const headers = body && { "content-type": request.headers["content-type"] };
+      const real = await fetch(node.api + request.url, { method: request.method, body, headers });
+      reply.writeHead(real.status).end(Buffer.from(await real.arrayBuffer()));
+    };
+    const server = http.createServer((request, reply) => relay(request, reply).catch(() => reply.destroy()));
+    await once(server.listen(new URL(front.url).port, "127.0.0.1").unref(), "listening");
+    return front;
+  }
+
+  const submit = async (body) =>
+    (await fetch(`${node.api}/v1/submissions?wait_ms=20000`, { method: "POST", body, headers: { "content-type": "application/octet-stream" } })).text();
+
+  test("voids a lost payment that is still in flight, though larger outputs have come", async () => {
+    const [key, payee, journal, front] = [await fundedKey(network, "100"), Key.generate().address, memoryJournal(), await holdingNode()];
+    const wallet = await openWallet(key, journal, front.url);
+    await wallet.pay("january", order(payee, 100n));
+    const backup = journal.copy();
+    front.isHolding = true;
+    wallet.pay("february", order(payee, 100n)).catch(() => {});
+    await eventually("it is sent", async () => front.held.length > 0);
+    wallet.close();
+    await network.issue(key.address, "500", "USD");
+    assert.equal((await (await openWallet(key, backup)).pay("february", order(payee, 100n))).status, "confirmed");
+    assert.match(await submit(front.held[0]), /"rejected"/);
+    assert.equal(await holdings(network, payee), "2.00 USD");
+  });
+
+  test("waits for lost payments that went without the baton, if it was copied in the middle of a rush", async () => {
+    const [key, payee, journal, front] = [await fundedKey(network, "100"), Key.generate().address, memoryJournal(), await holdingNode()];
+    let backup;
+    const put = journal.put;
+    journal.put = async (name, record) => {
+      // The first payment has won a lease. From here on, nothing reaches the backup or the ledger.
+      if (name === "order/1") [backup, front.isHolding] = [journal.copy(), true];
+      await put(name, record);
+    };
+    const wallet = await openWallet(key, journal, front.url);
+    for (const invoice of ["0", "1", "2"]) wallet.pay(invoice, order(payee, 100n)).catch(() => {});
+    const follower = Buffer.from((await eventually("it is signed", () => journal.get("order/2"))).payment, "base64");
+    wallet.close();
+    const { inputs } = decodePayment(follower);
+    assert.ok(!inputs.includes(JSON.parse(backup.records.get("standing").payment).batons[0].coin.number));
+    const restored = await openWallet(key, backup);
+    const again = restored.pay("2", order(payee, 100n)).then(({ status }) => status, ({ kind }) => kind);
+    // Three ledgers are time enough for a wallet that does not wait.
+    for (let ledger = 0; ledger < 3; ledger++) await network.issue(Key.generate().address, "1", "USD");
+    assert.match(await submit(follower), /"confirmed"/);
+    assert.equal(await again, "journal_behind");
+    assert.equal(await holdings(network, payee), "2.00 USD");
+  });
+
+  test("control: a journal of the SDK in the form of 0.1.0 knows its own payments", async () => {
+    const [key, payee, journal] = [await fundedKey(network, "100"), Key.generate().address, memoryJournal()];
+    await (await openWallet(key, journal)).pay("january", order(payee, 100n));
+    const old = memoryJournal(new Map([...journal.records].filter(([name]) => name.startsWith("order/"))));
+    assert.equal((await (await openWallet(key, old)).pay("february", order(payee, 100n))).status, "confirmed");
+  });
+
+  test("control: a draft that `trellis wallet` made is no lost payment, unless the note of it is lost too", async () => {
+    const wallet = await commandLineWallet(site, network, [node.api]);
+    await network.issue((await wallet("new", "payer")).out.trim(), "100", "USD");
+    const pay = () => wallet("pay", "payer", "bob", "1", "USD");
+    const draft = async () => {
+      await wallet("draft", "pay", "payer", "bob", "1", "USD", "--signers", "payer");
+      await wallet("sign", "payment.json", "payer");
+      return wallet("send", "payment.json");
+    };
+    for (const step of [pay, draft, pay, pay, draft]) assert.equal((await step()).code, 0);
+    await rm(join(wallet.home, "drafts"), { recursive: true });
+    assert.match((await pay()).all, /journal lacks/);
+  });
+});
