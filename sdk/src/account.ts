@@ -54,7 +54,7 @@ export class Account {
     const keep = issuer.need === 1 && issuer.keys.map(addressOf).includes(this.owner) ? 1n : 0n;
     const takeTurn = async () => {
       await this.guard.outwaitFollowers();
-      for (let hasListed = false; ;) {
+      for (let hasListed = false, hasDoubted = false; ;) {
         const expiryMs = await this.network.expiryMs();
         if (this.#isDoubted || performance.now() >= this.#listAgainAtMs) {
           await this.#list();
@@ -62,6 +62,12 @@ export class Account {
         }
         const wakes = this.#wakes;
         const { kind, baton } = await this.guard.role(expiryMs);
+        // A listing without the baton is stale or false, so the next node gets one try.
+        if (!hasDoubted && baton && this.purse.misses(baton)) {
+          hasDoubted = true;
+          this.doubt();
+          continue;
+        }
         const whole = { ...need, keep, baton, waiting: this.#waiting };
         let choice: Choice = { kind: "wait" };
         if (kind === "leader" || kind === "follower") choice = this.purse.choose(whole, performance.now());

@@ -99,6 +99,10 @@ impl Account {
         self.purse.lock().is_taken(coin)
     }
 
+    pub fn listing_misses(&self, coin: Coin) -> bool {
+        self.purse.lock().misses(coin)
+    }
+
     /// Has the next payer ask for a new listing.
     pub fn doubt(&self) {
         self.doubted.store(true, SeqCst);

@@ -206,6 +206,7 @@ impl Wallet {
         let (mut turn, mut just_listed) = (account.queue().await, false);
         let guard = self.shared.guard();
         guard.outwait_followers(&account).await?;
+        let mut has_doubted = false;
         loop {
             let expiry_ms = turn.clock.expiry_ms(nodes, genesis).await?;
             let least = turn.clock.junk.min_amount(order.asset);
@@ -224,6 +225,12 @@ impl Wallet {
                 Role::Leader(baton) => Some(baton),
                 _ => None,
             };
+            // A listing without the baton is stale or false, so the next node gets one try.
+            if !has_doubted && baton.is_some_and(|baton| account.listing_misses(baton)) {
+                has_doubted = true;
+                account.doubt();
+                continue;
+            }
             let need = Need {
                 baton,
                 spend,

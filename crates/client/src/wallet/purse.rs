@@ -136,6 +136,11 @@ impl Purse {
         self.taken.contains(&coin.number)
     }
 
+    /// Whether the listing should have had this output, and has not.
+    pub fn misses(&self, coin: Coin) -> bool {
+        self.in_flight == 0 && coin.amount > self.unlisted.largest && !self.free.contains(&coin)
+    }
+
     pub fn in_flight(&self) -> usize {
         self.in_flight
     }
