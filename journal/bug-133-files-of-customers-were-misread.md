@@ -16,6 +16,9 @@ and by `reconcile` never. A key follows from the id, so a misread id gives anoth
 | Take rows with too few cells | A file that was cut off in a phone number looks the same |
 | Let a file move a number between customers | The result would depend on where the file is cut into transactions |
 
+**What the first mend missed.** It blamed a title above the header on the header's cells. And the CSV library ends an open quote at the end of the file, so one in a column that `reconcile` passes over
+would have swallowed every later id. Both are now refused by name.
+
 **What stays.** A spreadsheet that saves the id `0042` as `42` has written another valid id. Nothing can notice that, so the guide says to format the column as text.
 
 **Tests.** `tests/gateway/files.test.js`, on both databases.

@@ -123,6 +123,14 @@ test("a download is of the day in the form, and has the page's verdict", async (
   assert.deepEqual(await verdicts(), ["2020-02-03 1 false"]);
 });
 
+test("a firm's name is no formula in a download", async (t) => {
+  await withRemittance("gil");
+  await east.database.execute("UPDATE entries SET firm = '-a1' WHERE customer = 'gil'");
+  const [{ day }] = await east.database.query("SELECT day FROM entries WHERE customer = 'gil'");
+  const firms = (await download(await open(t, `positions?day=${day}`))).map(({ firm }) => firm);
+  assert.ok(firms.includes("'-a1"), firms.join());
+});
+
 test("a browser without a token is asked for one, and is told nothing about the books", async () => {
   const { status, headers, body } = await http(`${east.gateways[0].url}/office/audit`, { headers: { accept: "text/html" } });
   assert.deepEqual([status, headers["content-type"], /Basic/.test(headers["www-authenticate"]), /ledger/.test(body)], [401, "text/html; charset=utf-8", true, false]);

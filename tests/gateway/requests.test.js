@@ -40,10 +40,8 @@ for (const [kind, own, other] of [["PostgreSQL", "north", "east"], ["SQLite", "e
     });
 
     test("a PUT changes the fields that it gives, and no others", async () => {
-      const put = async (path, body, options) => {
-        const { id, address, buys, sells, ...fields } = await firm.call("PUT", path, body, options);
-        return Object.values(fields);
-      };
+      const isKey = (name) => ["id", "address", "buys", "sells"].includes(name);
+      const put = async (...request) => Object.entries(await firm.call("PUT", ...request)).flatMap(([name, value]) => (isKey(name) ? [] : [value]));
       await put("/v1/customers/ann", { phone: "+12025550102", name: "Ann" });
       assert.deepEqual(await put("/v1/customers/ann", { accepts_remittances: false }), ["+12025550102", "Ann", false]);
       assert.deepEqual(await put("/v1/customers/ann", { name: "Anna" }, { token: firm.tokensWithout.pay }), ["+12025550102", "Anna", false]);
