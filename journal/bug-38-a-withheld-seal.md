@@ -1,6 +1,6 @@
 # Bug 38: one withheld seal on a change of the map kept a new validator out
 
-**Mended, but for [one case](#what-is-still-open).** The rule of the first fix has since been replaced by that of [bug 92](bug-92-fewer-retired-keys-mislead.md), and the last parts of this page say how things stand.
+**Mended.** The rule of the first fix has since been replaced by that of [bug 92](bug-92-fewer-retired-keys-mislead.md), and [attestations](#the-last-fix-attestations) closed the last case.
 
 **How it showed.** Of four firms that each need three, one lost its key and replaced it. A liar voted for that ledger and never sealed it. Two seals were all there
 would ever be, so the new validator never got past the change, and the network halted once the liar stopped. No later node or client could have followed it either.
@@ -50,13 +50,13 @@ counted for nothing, since `later_keys.rs` wanted a quorum's seals. It now takes
 
 The greedy search breaks no promise. It can only make a reader wait, and only one whose own firm has not yet sealed the change.
 
-## What is still open
+## The last case
 
-The proof of such a change is its commit certificate, so some honest node that lasts must get that. But a node can also close a slot on its peers' acceptances. Say that seven firms each need five, two lie, and one replaces a lost key.
+The proof of such a change was its commit certificate, so some honest node that lasts had to get that. But a node can also close a slot on its peers' acceptances. Say that seven firms each need five, two lie, and one replaces a lost key.
 The liars give their votes to commit to one honest validator alone, whose own copy of the certificate does not get through. The other three are convinced by those three's acceptances, and close the ledger. They ask for the certificate at once.
 If that validator is lost for good just then, the change has four seals and no certificate, and no new node or wallet gets past it until a liar gives its seal.
 
-`a_change_stays_provable_though_the_one_honest_holder_of_its_certificate_is_lost_at_once` is expected to fail, and did at each of twelve seeds. Its control, in which the holder lasts a minute longer, passed at each.
+`a_change_stays_provable_though_the_one_honest_holder_of_its_certificate_is_lost_at_once` failed at each of twelve seeds. Its control, in which the holder lasts a minute longer, passed at each.
 
 | Idea that was not built | |
 | --- | --- |
@@ -83,3 +83,29 @@ With the rule, three of its eight seeds closed nothing in ten minutes. Without i
 
 The fuzzer missed this because its repair hands every certificate straight to every node. The models could not see it, since none says that a message arrives.
 Another attempt must first make relays fetch certificates for those whom they serve, even in slots that they have closed. All nodes must run that before any of them waits.
+
+## The last fix: attestations
+
+A validator that has accepted a value which changes the map works the header out, and signs a new statement, `Attest`. A node closes that ledger only once it holds the commit certificate, or attestations and seals
+that together make a quorum, and it writes them to `commits-N` as it closes. Acceptances go out as before, so the halt above cannot come back. The code is `replica/src/consensus/attestations.rs`.
+
+| Option | |
+| --- | --- |
+| Check the header before accepting on peers' word, and keep the acceptances | The plan at first, and not built. A reader cannot tell which slots may change the map, so liars would pick one that cannot, and the check would be needed in every slot. A node would then need the body and an old header before it accepts, which puts the progress of every ledger at risk. |
+| Hold back only the closing, until the certificate comes | Not built. It needs no new statement, but nodes wait for a certificate again, and those without a half installed restart never take the survivors'. |
+| **A second statement, and only the closing waits** | Chosen. Ordinary slots are untouched. |
+
+Attestations count together with seals. A peer that closed the slot long ago has only its seal to give, so without that a laggard could depend on a certificate again. A `Commit` with round 0 holds attestations, so no stored format changed.
+
+**A second way in.** A node also replays a change on a quorum's seals, and a peer's link vouched for its own. So a liar's bad signature could leave a replaying node without a proof. A seal on a later ledger that names another map is now verified as it arrives.
+
+**What it replaced.** A node used to dig its certificate out of the log some time after a change, if the seals were still too few. Only a node that has replayed the ledger now has anything to gather. The simulator excused a network in which no running node
+kept a proof. It now fails any run in which an honest node closes a change without one on its disk.
+
+**The tests.** The test above passes. `bad_signatures_make_nobody_close_a_change_that_it_cannot_prove` fails if attestations or seals go unverified, and `a_value_that_was_accepted_on_a_liars_word_is_attested_only_if_its_header_is_true` if the header goes unchecked.
+`proof/readers.py` has the new steps with four controls, and six new vectors hold the SDK and the outside check to the rule.
+
+**The cost.** In the slot of a change, each validator signs one more statement, applies the ledger to a copy of its state once more, and verifies its peers' attestations and seals. Every node keeps about 100 bytes for each voter of every change, for good. None of this was timed.
+
+**What is left.** Where a proof rests on seals beside attestations, those seals follow the ledger in the log, in the same sync. A power cut in the middle of that write can keep the ledger without them. The node then asks its peers, as it did before.
+A node that lacks the certificate can no longer close a change on the acceptance of a peer that was lost before it attested. No honest quorum is left in that case, and closing is what made this bug.

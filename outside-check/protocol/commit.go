@@ -2,9 +2,12 @@ package protocol
 
 import "maps"
 
-const commitTag uint8 = 2
+const (
+	commitTag uint8 = 2
+	attestTag uint8 = 4
+)
 
-// Commit is the votes by which a quorum committed the value of a header.
+// Commit is the votes by which a quorum committed the value of a header. With a Round of 0, they are attestations of it.
 type Commit struct {
 	Header Header
 	Round  uint32
@@ -44,26 +47,34 @@ func (m *TrustMap) IsBacked(network Hash, b Backed, firm string) bool {
 		return false
 	}
 	commit := b.Commits[len(b.Commits)-1]
-	witnesses := m.voters(network, commit)
+	sealers, firm := m.standing(network, b, firm)
+	witnesses := m.voters(network, commit, sealers)
 	if witnesses == nil || commit.Header != b.Header || H("value-with-outcome", commit.Inner, b.Header.Outcome()) != b.Header.Value {
 		return false
 	}
-	sealers, firm := m.standing(network, b, firm)
 	maps.Copy(witnesses, sealers)
 	return m.convinces(witnesses, firm) || m.isOverlap(witnesses, firm)
 }
 
-// voters is nil unless they are a quorum, each votes once, and every signature holds.
-func (m *TrustMap) voters(network Hash, c Commit) Keys {
+// voters is nil unless they are a quorum, each votes once, and every signature holds. Attestations need only make a
+// quorum together with the sealers.
+func (m *TrustMap) voters(network Hash, c Commit, sealers Keys) Keys {
 	validators, voters := m.Validators(), Keys{}
 	for _, v := range c.Votes {
 		message := H("statement", network, v.Signer, c.Header.Sequence, v.Lead, v.Serial, commitTag, c.Round, c.Header.Value)
+		if c.Round == 0 {
+			message = H("statement", network, v.Signer, c.Header.Sequence, v.Lead, v.Serial, attestTag, c.Header.Value)
+		}
 		if _, ok := validators[v.Signer]; !ok || voters[v.Signer] || !Verify(v.Signer, message, v.Signature) {
 			return nil
 		}
 		voters[v.Signer] = true
 	}
-	if len(m.LargestQuorum(voters)) == 0 {
+	counted := maps.Clone(voters)
+	if c.Round == 0 {
+		maps.Copy(counted, sealers)
+	}
+	if len(m.LargestQuorum(counted)) == 0 {
 		return nil
 	}
 	return voters

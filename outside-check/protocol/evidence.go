@@ -30,7 +30,7 @@ type Ballot struct {
 type Statement struct {
 	Request         *struct{ Round, LockedIn uint32 }
 	Prepare, Commit *Ballot
-	Accept          *Hash
+	Accept, Attest  *Hash
 }
 
 func (Statement) isChoice() {}
@@ -63,5 +63,6 @@ func (a Statement) clashes(b Statement) bool {
 		return b.Request != nil && a.Request.Round == b.Request.Round ||
 			b.Commit != nil && a.Request.LockedIn < b.Commit.Round && b.Commit.Round < a.Request.Round
 	}
-	return sameRound(a.Prepare, b.Prepare) || sameRound(a.Commit, b.Commit) || a.Accept != nil && b.Accept != nil
+	return sameRound(a.Prepare, b.Prepare) || sameRound(a.Commit, b.Commit) || a.Accept != nil && b.Accept != nil ||
+		a.Attest != nil && b.Attest != nil
 }

@@ -238,7 +238,8 @@ export class Verifier {
     const map = widened(unwidened, this.restarts);
     const commit = sealed.commits?.at(-1);
     if (!commit || headerHash(commit.header) !== headerHash(sealed.header) || !namesItsHeader(commit)) return false;
-    const [voters, sealers] = [votersOf(this.#network, map, commit), this.#sealers(map, sealed)];
+    const sealers = this.#sealers(map, sealed);
+    const voters = votersOf(this.#network, map, commit, sealers);
     if (!voters) return false;
     const [witnesses, firm] = [new Set([...sealers, ...voters]), this.#firmToSatisfy(map, sealers)];
     // The survivors of an unproved restart may share only liars with an old quorum.

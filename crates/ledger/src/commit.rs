@@ -6,6 +6,9 @@
 //! prepares it only once it has worked that header out for itself. The commit certificate is then as good as a quorum's
 //! seals, and takes as many keys to forge. `proof/readers.py` checks the argument.
 //!
+//! A liar can also keep the certificate from all but one honest node, which may be lost. The others then close the ledger on
+//! *attestations*: each says that its signer has accepted the value and worked the header out, and counts as its seal would.
+//!
 //! Other values name the header one window before them, which every voter has applied. A node that is behind goes by those
 //! for as long as a liar that everyone needs seals nothing.
 
@@ -20,13 +23,15 @@ use crate::{Domain, Hash, Header, PublicKey, SecretKey, Signature};
 const STATEMENT: Domain = Domain::new("trellis/statement");
 /// The first byte of an encoded vote to commit.
 const COMMIT_TAG: u8 = 2;
+const ATTEST_TAG: u8 = 4;
 
-/// The commit certificate of a ledger's slot, in a form that needs no numbering of the validators.
+/// The commit certificate of a ledger's slot, or its attestations, in a form that needs no numbering of the validators.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Commit {
     /// The votes sign only its `sequence` and its `value`.
     pub header: Header,
+    /// Rounds count from 1. With 0, the votes are attestations.
     pub round: u32,
     pub votes: Vec<CommitVote>,
     /// The inner hash of a value that names an outcome. It ties the named header to the votes.
@@ -49,9 +54,14 @@ pub struct CommitVote {
 impl Commit {
     /// Makes up the votes of `voters` in the first round, for tests.
     pub fn sign(network: &Hash, voters: &[SecretKey], header: &Header) -> Commit {
+        Commit::sign_in(1, network, voters, header)
+    }
+
+    /// The same in any round.
+    pub fn sign_in(round: u32, network: &Hash, voters: &[SecretKey], header: &Header) -> Commit {
         let mut commit = Commit {
             header: header.clone(),
-            round: 1,
+            round,
             votes: Vec::new(),
             inner: None,
         };
@@ -68,14 +78,20 @@ impl Commit {
         commit
     }
 
-    /// Its voters, if they are a quorum of `roster`, each votes once, and every signature holds.
-    pub fn voters(&self, network: &Hash, roster: &Roster) -> Option<NodeSet> {
+    /// Its voters, if they are a quorum of `roster`, each votes once, and every signature holds. Attestations need only
+    /// make a quorum together with `sealers`, who have sealed its header.
+    pub fn voters(&self, network: &Hash, roster: &Roster, sealers: NodeSet) -> Option<NodeSet> {
         let voters = self.votes.iter().map(|vote| roster.validator(&vote.signer));
         let voters: NodeSet = voters.collect::<Option<_>>()?;
         let is_signed = |vote: &CommitVote| {
             (vote.signer).verifies(&self.digest(network, vote), &vote.signature)
         };
-        let is_quorum = voters.len() == self.votes.len() && roster.holds_a_quorum(&voters);
+        let counted = if self.round == 0 {
+            voters | sealers
+        } else {
+            voters
+        };
+        let is_quorum = voters.len() == self.votes.len() && roster.holds_a_quorum(&counted);
         (is_quorum && self.votes.iter().all(is_signed)).then_some(voters)
     }
 
@@ -91,18 +107,14 @@ impl Commit {
     }
 
     fn digest(&self, network: &Hash, vote: &CommitVote) -> Hash {
-        let (slot, statement) = (
-            self.header.sequence,
-            (COMMIT_TAG, self.round, self.header.value),
-        );
-        STATEMENT.hash_of(&(
-            network,
-            vote.signer,
-            slot,
-            vote.lead,
-            vote.serial,
-            statement,
-        ))
+        let Header {
+            sequence, value, ..
+        } = self.header;
+        let place = (network, vote.signer, sequence, vote.lead, vote.serial);
+        match self.round {
+            0 => STATEMENT.hash_of(&(place, ATTEST_TAG, value)),
+            round => STATEMENT.hash_of(&(place, COMMIT_TAG, round, value)),
+        }
     }
 }
 
@@ -132,12 +144,12 @@ impl Backed<'_> {
         })
     }
 
-    /// Those who have sealed the header or voted to commit it, if the voters are a quorum. That shows only that the ledger
+    /// Those who have sealed the header or voted for it, if [those prove it](Commit::voters). That shows only that the ledger
     /// is true. A node also waits until these satisfy its own quorum set, since it must not go on without its chosen peers.
     pub fn witnesses(&self, network: &Hash, roster: &Roster) -> Option<NodeSet> {
         let commit = self.commits.last();
         let commit = commit.filter(|it| it.header == *self.header && it.names_its_header())?;
-        Some(self.sealers | commit.voters(network, roster)?)
+        Some(self.sealers | commit.voters(network, roster, self.sealers)?)
     }
 }
 

@@ -1,9 +1,9 @@
 //! Commit certificates in the form that outlasts the log. [`trellis_ledger::Backed`] says what that of a change of the map proves.
 
 use trellis_ledger::trust::Roster;
-use trellis_ledger::{Commit, CommitVote, Header, PublicKey};
+use trellis_ledger::{Commit, CommitVote, Hash, Header, PublicKey};
 use trellis_quorum::NodeSet;
-use trellis_scp::Claim;
+use trellis_scp::Signed;
 
 use crate::context::{Cause, Context, Cost, View};
 use crate::{Envelope, Halt, Message};
@@ -20,15 +20,16 @@ pub(crate) fn request(cx: &mut Context, holders: NodeSet, sequence: u64) -> bool
     !linked.is_empty()
 }
 
-/// Those who have signed `commit`, if they are a quorum of `roster`, and `from` could pay for checking that.
+/// Those who have signed `commit`, if they prove it under `roster` beside `sealers`, and `from` could pay for checking that.
 pub(crate) fn voters(
     cx: &mut Context,
     from: &PublicKey,
     roster: &Roster,
     commit: &Commit,
+    sealers: NodeSet,
 ) -> Option<NodeSet> {
     let is_paid = cx.charge(from, Cost::of_checking(commit.votes.len()), Cause::Fetch);
-    is_paid.then(|| commit.voters(cx.network, roster))?
+    is_paid.then(|| commit.voters(cx.network, roster, sealers))?
 }
 
 /// We have a certificate only for the slots in which we took part, and only until they are pruned. `roster` is the slot's.
@@ -40,11 +41,20 @@ pub(crate) fn in_the_log(
     let Some(certificate) = view.chain.certificate(header.sequence)? else {
         return Ok(None);
     };
-    let Some(Claim::Committed(ballot)) = certificate.claim() else {
-        return Ok(None);
-    };
-    let value = view.chain.value(header.sequence)?;
-    let votes = certificate.statements().map(|signed| {
+    let inner = (view.chain.value(header.sequence)?).and_then(|it| it.inner_hash());
+    Ok(of_votes(roster, &header, inner, certificate.statements()))
+}
+
+/// `votes` are those of a commit certificate, or attestations. `None` if there are none.
+pub(crate) fn of_votes(
+    roster: &Roster,
+    header: &Header,
+    inner: Option<Hash>,
+    votes: impl Iterator<Item = Signed>,
+) -> Option<Commit> {
+    let mut votes = votes.peekable();
+    let round = votes.peek()?.statement.round();
+    let votes = votes.map(|signed| {
         let signer =
             (signed.node.index() < roster.node_count()).then(|| roster.key(signed.node))?;
         let envelope =
@@ -56,10 +66,10 @@ pub(crate) fn in_the_log(
             signature: envelope.signature,
         })
     });
-    Ok(votes.collect::<Option<_>>().map(|votes| Commit {
-        votes,
-        round: ballot.round,
-        header,
-        inner: value.and_then(|it| it.inner_hash()),
-    }))
+    Some(Commit {
+        votes: votes.collect::<Option<_>>()?,
+        round,
+        header: header.clone(),
+        inner,
+    })
 }

@@ -164,6 +164,14 @@ impl SealBook {
             .collect()
     }
 
+    /// Drops the seals after `tip` that name `map`.
+    pub fn forget_after(&mut self, tip: u64, map: Hash) {
+        for Page { headers, entries } in self.pages.range_mut(tip + 1..).map(|(_, page)| page) {
+            headers.retain(|_, header| header.trust_map != map);
+            entries.retain(|_, entry| headers.contains_key(&entry.header));
+        }
+    }
+
     pub fn prune(&mut self, view: &View) {
         let pages = std::mem::take(&mut self.pages);
         self.pages = pages

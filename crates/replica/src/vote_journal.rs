@@ -168,7 +168,7 @@ impl VoteJournal {
 
     /// Whether we know that we voted to commit in `slot`, or accepted a value there.
     pub fn has_committed_in(&self, slot: u64) -> bool {
-        (self.known_in(slot)).any(|it| matches!(it.statement.kind(), Kind::Commit | Kind::Accept))
+        (self.known_in(slot)).any(|it| it.statement.kind() >= Kind::Commit)
     }
 
     /// Takes up again what peers have shown us in `slot`, so that we contradict only what nobody remembers.

@@ -54,7 +54,7 @@ impl Certificate {
             Statement::Request { round, locked_in } => Some(Claim::Requested { round, locked_in }),
             Statement::Prepare(ballot) => Some(Claim::Prepared(ballot)),
             Statement::Commit(ballot) => Some(Claim::Committed(ballot)),
-            Statement::Accept(_) => None,
+            Statement::Accept(_) | Statement::Attest(_) => None,
         });
         claims.reduce(|a, b| a?.joined_with(b?))?
     }

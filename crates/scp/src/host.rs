@@ -12,6 +12,9 @@ pub trait Host {
     fn verify(&mut self, statements: &[Signed]) -> Vec<bool>;
 
     fn validity(&self, value: Value) -> Validity;
+
+    /// Whether the value claims a result that others will need proof of, and we have worked out that result ourselves.
+    fn must_attest(&self, value: Value) -> bool;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -16,6 +16,8 @@
 //! 5. **requests** the next round when its timer fires or a blocking set has asked, and reports the round of its last
 //!    commit vote. It then votes in no earlier round, and enters the new one when a quorum has requested it.
 //!
+//! It also **attests** a value that it has accepted, if its host asks for that. No rule depends on attestations.
+//!
 //! Rules 3 and 4 alone keep nodes whose quorums share an honest node from disagreeing. The others keep honest nodes from
 //! accepting different values, which would leave the slot stuck. `docs/safety.md` has the arguments, and `proof/` has them
 //! checked by machine.

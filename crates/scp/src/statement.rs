@@ -39,6 +39,9 @@ pub enum Statement {
     Prepare(Ballot),
     Commit(Ballot),
     Accept(Value),
+    /// The signer has accepted this value, and has itself found that it [leads where it says](crate::Host::must_attest).
+    /// No rule of the slot counts these. They are for those who must check its result later.
+    Attest(Value),
 }
 
 /// Of a node's statements of one kind, only the one with the highest round matters.
@@ -48,6 +51,7 @@ pub enum Kind {
     Prepare,
     Commit,
     Accept,
+    Attest,
 }
 
 /// A signature, together with whatever else the [`Host`](crate::Host) needs to check it. This crate never looks inside.
@@ -74,15 +78,16 @@ impl Statement {
             Statement::Prepare(_) => Kind::Prepare,
             Statement::Commit(_) => Kind::Commit,
             Statement::Accept(_) => Kind::Accept,
+            Statement::Attest(_) => Kind::Attest,
         }
     }
 
-    /// An acceptance belongs to no round, and has 0.
+    /// An acceptance or an attestation belongs to no round, and has 0.
     pub fn round(&self) -> u32 {
         match *self {
             Statement::Request { round, .. } => round,
             Statement::Prepare(ballot) | Statement::Commit(ballot) => ballot.round,
-            Statement::Accept(_) => 0,
+            Statement::Accept(_) | Statement::Attest(_) => 0,
         }
     }
 
@@ -90,7 +95,7 @@ impl Statement {
         match *self {
             Statement::Request { .. } => None,
             Statement::Prepare(ballot) | Statement::Commit(ballot) => Some(ballot.value),
-            Statement::Accept(value) => Some(value),
+            Statement::Accept(value) | Statement::Attest(value) => Some(value),
         }
     }
 
@@ -103,7 +108,7 @@ impl Statement {
         match *self {
             Statement::Request { round, locked_in } => round > 1 && locked_in < round,
             Statement::Prepare(ballot) | Statement::Commit(ballot) => ballot.round > 0,
-            Statement::Accept(_) => true,
+            Statement::Accept(_) | Statement::Attest(_) => true,
         }
     }
 

@@ -49,6 +49,10 @@ impl Tally {
         self.by_node.get(&node)
     }
 
+    pub fn all(&self) -> impl Iterator<Item = Signed> {
+        self.by_node.values().copied()
+    }
+
     pub fn said_by(&self, node: NodeId) -> Option<Statement> {
         self.signed_by(node).map(|signed| signed.statement)
     }
@@ -127,7 +131,7 @@ impl Tally {
                     rounds.insert(round);
                     locks.insert(locked_in);
                 }
-                Statement::Accept(_) => {}
+                Statement::Accept(_) | Statement::Attest(_) => {}
             }
         }
         for &round in rounds.iter().rev() {

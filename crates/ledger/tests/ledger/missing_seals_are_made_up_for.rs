@@ -72,6 +72,19 @@ fn altered(alter: impl FnOnce(&mut SealedMap)) -> Proof {
     proof
 }
 
+/// The same change, closed without its commit certificate.
+fn attested(sealers: &[&str], attesters: &[&str], alter: impl FnOnce(&mut SealedMap)) -> Proof {
+    altered(|it| {
+        let keys = Vec::from_iter(attesters.iter().map(|it| key(it)));
+        it.seals = seals(&it.header, sealers);
+        it.commits[0] = Commit {
+            inner: Some(INNER),
+            ..Commit::sign_in(0, &world().network, &keys, &it.header)
+        };
+        alter(it);
+    })
+}
+
 /// What a thief of the sealers' keys can make of the true votes.
 fn forged(alter: impl FnOnce(&mut SealedMap)) -> Proof {
     altered(|it| {
@@ -227,6 +240,38 @@ pub fn cases() -> Vec<Case> {
         fails(
             "nor for another ledger's payment",
             sealed_later(|it| it.receipt.header.close_time_ms += 1),
+        ),
+        case(
+            "a quorum's attestations prove a change",
+            "south",
+            attested(&[], &VOTERS, |_| ()),
+            true,
+        ),
+        case(
+            "and attestations count together with seals",
+            "south",
+            attested(&SEALERS, &["west-1"], |_| ()),
+            true,
+        ),
+        fails(
+            "but only if they make a quorum",
+            attested(&SEALERS, &SEALERS, |_| ()),
+        ),
+        fails(
+            "to which a forged seal does not help",
+            attested(&["west-1"], &SEALERS, |it| it.seals[0].signature.0[0] ^= 1),
+        ),
+        fails(
+            "a vote to commit is no attestation",
+            altered(|it| it.commits[0].round = 0),
+        ),
+        fails(
+            "true attestations prove no other header",
+            attested(&[], &VOTERS, |it| {
+                it.header.confirmed = INNER;
+                it.seals = seals(&it.header, &SEALERS);
+                it.commits[0].header = it.header.clone();
+            }),
         ),
     ]
 }

@@ -7,6 +7,7 @@ use trellis_ledger::trust::Notice;
 use trellis_ledger::{Batch, Hash, Proposal};
 
 use super::Availability;
+use super::closing::Decided;
 use super::pool::Pool;
 use crate::Halt;
 use crate::bodies::BodyEvent;
@@ -53,6 +54,23 @@ impl Availability {
     /// does not name its header, so we help no restart into a ledger until that slot has opened again.
     pub(super) fn holds_restarts_back(&self) -> bool {
         !self.logged.is_empty()
+    }
+
+    /// Whether `value`, of the slot after the tip, changes the map and names the header that it leads to. `None` until its
+    /// body is here and checked.
+    pub fn names_its_change(
+        &mut self,
+        cx: &mut Context,
+        value: &Hash,
+    ) -> Result<Option<bool>, Halt> {
+        let Some(Decided { proposal, .. }) = self.decided_body(cx, value) else {
+            return Ok(None);
+        };
+        Ok(match foresee(cx, &self.pool, &proposal)? {
+            Foreseen::SameMap => Some(false),
+            Foreseen::Change(outcome) => Some(proposal.value.outcome == Some(outcome)),
+            Foreseen::NotYet => None,
+        })
     }
 
     /// Judges the outcomes of a slot's valid bodies, unless it may change the trust map and is not yet the first. An edit can

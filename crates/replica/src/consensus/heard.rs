@@ -54,7 +54,7 @@ fn last_slot(said: &Said) -> u64 {
 }
 
 fn in_slot(said: &Said, slot: u64) -> impl Iterator<Item = &Envelope> {
-    let of_slot = said.range((slot, Kind::Request)..=(slot, Kind::Accept));
+    let of_slot = said.range((slot, Kind::Request)..=(slot, Kind::Attest));
     of_slot.map(|(_, envelope)| envelope)
 }
 

@@ -44,4 +44,8 @@ impl trellis_scp::Host for Host<'_> {
             Some(_) => Validity::Early,
         }
     }
+
+    fn must_attest(&self, value: Value) -> bool {
+        (self.proposals.get(&Hash(value.0))).is_some_and(|it| it.names_its_change == Some(true))
+    }
 }

@@ -10,6 +10,7 @@
 //! All that belongs to one slot is in [`OpenSlot`]. Of bodies, consensus knows only what [`crate::bodies`] carries.
 
 mod advice;
+mod attestations;
 mod audience;
 mod closing;
 mod congestion;

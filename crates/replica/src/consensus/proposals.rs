@@ -21,6 +21,8 @@ pub(super) struct Proposed {
     /// Whether its body is here, and valid.
     pub is_available: bool,
     has_right_outcome: bool,
+    /// Whether its ledger changes the map, and has the header that it names. We find that out once we have accepted it.
+    pub names_its_change: Option<bool>,
 }
 
 impl Proposed {
@@ -71,6 +73,7 @@ impl Consensus {
                         is_stale: !ahead.is_empty() && view.membership.is_blocking(&ahead),
                         is_available: false,
                         has_right_outcome: false,
+                        names_its_change: None,
                     });
                 }
             }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use trellis_ledger::{Hash, Header, PublicKey, Seal};
 use trellis_quorum::NodeSet;
-use trellis_scp::{Certificate, Output, Phase, QUICK_ROUNDS, Timing, Value};
+use trellis_scp::{Certificate, Kind, Output, Phase, QUICK_ROUNDS, Timing, Value};
 
 use super::Consensus;
 use super::host::Host;
@@ -13,7 +13,7 @@ use super::open_slot::begin_scp;
 use super::readiness::are_ledgers_spaced;
 use crate::context::{Cause, Context, Cost, Relayed, View};
 use crate::seal_book::SealBook;
-use crate::{Envelope, Evidence, JournalEntry, Message, Vote};
+use crate::{Envelope, Evidence, JournalEntry, Message, Position, Vote};
 
 impl Consensus {
     /// A statement under another node's key, from that node or relayed.
@@ -44,8 +44,10 @@ impl Consensus {
         }
         // The link has already proved who sent a statement of its own. Its signature matters only to third parties,
         // and is checked by whoever gets it relayed, or puts it in a certificate or in evidence.
+        // An attestation is nothing but a proof for them.
         let is_relayed = envelope.node != *from;
-        if is_relayed {
+        let is_verified = is_relayed || envelope.statement.kind() == Kind::Attest;
+        if is_verified {
             let relayed = match self.open_slots().contains(&slot) {
                 true => Relayed::Statement,
                 false => Relayed::DistantStatement,
@@ -54,6 +56,8 @@ impl Consensus {
             if !cx.check_relayed(from, &envelope.node, relayed, is_signed) {
                 return;
             }
+        }
+        if is_relayed {
             self.reminders.note_relayed(envelope.frontier());
             if is_newest {
                 (self.reminders).note_relayed_news(envelope.node, cx.now.steady_ms);
@@ -72,7 +76,7 @@ impl Consensus {
             let message = || Message::Statement(envelope.clone());
             cx.relay(from, &envelope.node, 0, message);
             if let Some(open) = self.find_mut(slot) {
-                open.scp.receive(envelope.signed_by(node), is_relayed);
+                open.scp.receive(envelope.signed_by(node), is_verified);
             }
             self.heard.keep(cx, envelope.clone());
         }
@@ -167,7 +171,8 @@ impl Consensus {
 
     /// Runs SCP's rules in `slot`. What we sign reaches the journal at the end of the turn, before it leaves.
     pub fn advance_scp(&mut self, cx: &mut Context, slot: u64) {
-        if self.slot(slot).scp.externalized().is_some() {
+        let was_externalized = self.slot(slot).scp.externalized().is_some();
+        if was_externalized && !self.owes_attestation(cx, slot) {
             return;
         }
         self.probe_leaders(cx, slot);
@@ -202,9 +207,20 @@ impl Consensus {
         if has_made_room && self.slots.iter().any(|it| it.schedule.is_held_back(cx)) {
             cx.wake_at(cx.now.steady_ms);
         }
-        if self.slot(slot).scp.externalized().is_some() {
+        if !was_externalized && self.slot(slot).scp.externalized().is_some() {
             self.time_slot(cx, slot);
         }
+    }
+
+    fn owes_attestation(&self, view: &View, slot: u64) -> bool {
+        let open = self.slot(slot);
+        let host = Host {
+            view: *view,
+            slot,
+            proposals: &open.proposals,
+            position: Position::default(),
+        };
+        open.scp.owed_attestation(&host).is_some()
     }
 
     /// When SCP will give up on its round in `slot`.

@@ -179,7 +179,7 @@ impl Replica {
             Message::WantCommits(last) => seals.serve_commits(cx, from, last)?,
             Message::Commits(commits) => {
                 seals.on_commits(cx, &from, &commits)?;
-                recovery.on_commits(cx, &from, &commits)?;
+                recovery.on_commits(cx, &from, &commits, seals.book())?;
             }
             Message::Due(slot) => consensus.on_activity(cx, slot),
 

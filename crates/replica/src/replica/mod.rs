@@ -153,8 +153,13 @@ impl Replica {
             !needs_proof || self.recovery.is_value_proved(view, self.records(), *value)
         };
         let is_vouched_for = |it: &Hash| self.recovery.is_vouched_for(view, self.records(), *it);
-        (self.consensus.externalized().filter(is_proved))
-            .or_else(|| self.held_commit().filter(is_vouched_for))
+        let is_provable = |it: &Hash| self.consensus.can_prove(view, self.seals.book(), *it);
+        (self
+            .consensus
+            .externalized()
+            .filter(is_provable)
+            .filter(is_proved))
+        .or_else(|| self.held_commit().filter(is_vouched_for))
     }
 
     /// After a loss of memory: the value in the commit certificate of the slot after the tip, if a peer has closed that slot.

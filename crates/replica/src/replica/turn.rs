@@ -231,7 +231,11 @@ impl Replica {
     fn step_slot(&mut self, slot: u64) -> Result<Option<Decided>, Halt> {
         loop {
             self.consensus.advance_scp(&mut self.shared.context(), slot);
-            if !(self.gather_bodies(slot)? || self.judge_outcomes(slot)? || self.propose(slot)?) {
+            if !(self.gather_bodies(slot)?
+                || self.judge_outcomes(slot)?
+                || self.foresee_accepted(slot)?
+                || self.propose(slot)?)
+            {
                 break;
             }
         }
@@ -285,6 +289,19 @@ impl Replica {
         Ok(is_news)
     }
 
+    /// Returns whether consensus has learned if the value that it has accepted changes the map.
+    fn foresee_accepted(&mut self, slot: u64) -> Result<bool, Halt> {
+        let cx = &mut self.shared.context();
+        if slot == cx.tip() + 1
+            && let Some(value) = self.consensus.unforeseen(cx)
+            && let Some(names_its_change) = self.availability.names_its_change(cx, &value)?
+        {
+            self.consensus.on_foreseen(value, names_its_change);
+            return Ok(true);
+        }
+        Ok(false)
+    }
+
     /// Returns whether we proposed.
     fn propose(&mut self, slot: u64) -> Result<bool, Halt> {
         let cx = &mut self.shared.context();
@@ -324,6 +341,9 @@ impl Replica {
         } = decided;
         let (ledger, applied) = self.shared.apply_agreed(proposal, batches, &checked)?;
         let cx = &mut self.shared.context();
+        if let Some(proof) = self.consensus.proof_of(cx, &ledger.header) {
+            cx.disk.keep_commits(ledger.header.sequence, &[proof])?;
+        }
         let body = self.availability.review_slot(cx, &ledger, arrived_ms);
         self.consensus.review_slot(cx, &ledger, body);
         let bad_lanes = self.availability.passed_over().map(|(lane, _)| *lane);

@@ -4,15 +4,16 @@
 //! map needs that proof for ever. Seals are sent once and reach the disk after their ledger, so a crash or a broken link
 //! can leave a node with few, and the keys that could seal it again may be retired by the next few edits.
 //!
-//! A liar may never give its seal. While those in hand do not convince every firm, we therefore also look for the
-//! commit certificate that makes up for it, and keep that for good.
+//! A liar may never give its seal. A node that closes the slot keeps the votes that make up for it. One that has replayed
+//! the ledger asks for those, while the seals in hand do not convince every firm.
 
 use std::cell::LazyCell;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use trellis_ledger::trust::Roster;
-use trellis_ledger::{Commit, PublicKey, Seal};
+use trellis_ledger::{Backed, Commit, PublicKey, Seal};
+use trellis_quorum::NodeSet;
 
 use super::Seals;
 use super::limits::{GATHERING_INTERVAL_MS, GATHERING_WINDOWS, MAX_GATHERED_CHANGES};
@@ -26,6 +27,8 @@ struct Change {
     before: Option<Arc<Roster>>,
     /// Whether we hold its commit, or so many valid seals that nobody needs that.
     is_settled: bool,
+    /// Those whose seals on it we have verified.
+    sealers: NodeSet,
 }
 
 impl Change {
@@ -34,6 +37,7 @@ impl Change {
             sequence,
             before,
             is_settled: false,
+            sealers: NodeSet::EMPTY,
         }
     }
 
@@ -50,17 +54,15 @@ impl Change {
         // The link vouched for some of these, and a liar may have sent a bad signature of its own.
         let sealers = roster.sealers(cx.network, &header, seals);
         let roster = cx.config.restarts.widen(roster);
-        let history = cx.chain.history();
+        let backed = Backed {
+            header: &header,
+            sealers,
+            commits: &cx.chain.history().commits_at_hand(self.sequence)?,
+        };
+        self.sealers = sealers;
         self.is_settled = (roster.map().firms.iter())
             .all(|it| roster.convinces(&it.name, &sealers))
-            || (history.commits_at_hand(self.sequence)?.last())
-                .is_some_and(Commit::names_its_header);
-        if self.is_settled {
-            return Ok(());
-        }
-        if let Some(own) = commits::in_the_log(cx, &roster, header)? {
-            self.add_commit(cx, &cx.key.clone(), &own)?;
-        }
+            || backed.witnesses(cx.network, &roster).is_some();
         if !self.is_settled {
             commits::request(cx, cx.peers.at_least(self.sequence), self.sequence);
         }
@@ -80,7 +82,7 @@ impl Change {
         let is_ours = cx.chain.header(self.sequence)?.as_ref() == Some(&commit.header);
         if is_ours
             && commit.names_its_header()
-            && commits::voters(cx, from, &roster, commit).is_some()
+            && commits::voters(cx, from, &roster, commit, self.sealers).is_some()
         {
             cx.disk
                 .keep_commits(self.sequence, std::slice::from_ref(commit))?;
@@ -133,6 +135,8 @@ impl Seals {
             changes.next_request_ms = view.now.steady_ms + GATHERING_INTERVAL_MS;
         }
         let before = view.chain.tip_roster().clone();
+        // We took those unverified, but a later ledger that names the old map changes it back.
+        self.book.forget_after(view.tip(), before.hash());
         (changes.lacking).push_front(Change::new(view.tip(), Some(before)));
         changes.lacking.truncate(MAX_GATHERED_CHANGES);
     }

@@ -86,8 +86,10 @@ impl Seals {
             true => Relayed::Proof,
             false => Relayed::OldSeal,
         };
-        // As with statements, the link vouches for a peer's own seal. Whoever gets it from us checks it.
-        let is_vouched = is_direct
+        // As with statements, the link vouches for a peer's own seal. Whoever gets it from us checks it. But we may
+        // close a change of the map on its seals, and must then be able to prove it to others.
+        let may_be_change = header.sequence > cx.tip() && header.trust_map != cx.roster().hash();
+        let is_vouched = is_direct && !may_be_change
             || cx.check_relayed(from, &seal.signer, relayed, |view| {
                 seal.is_for(view.network, header)
             });

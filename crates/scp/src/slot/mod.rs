@@ -66,7 +66,7 @@ pub enum Phase {
 pub struct Slot {
     config: Config,
     /// By [`Kind`].
-    tallies: [Tally; 4],
+    tallies: [Tally; 5],
     /// Those who have externalized, by value.
     sealed: BTreeMap<Value, NodeSet>,
     /// Those who have pledged to accept a value, and the value that we have pledged ourselves.
@@ -85,7 +85,7 @@ pub struct Slot {
 }
 
 impl Slot {
-    /// A node that may not sign keeps of its statements only an acceptance. Peers may have closed the slot on that word,
+    /// A node that may not sign keeps of its statements only an acceptance and its attestation. Peers may have closed the slot on that word,
     /// and too few of them may be left to make a quorum without it.
     pub fn new(config: Config, saved: &Saved) -> Slot {
         let mut slot = Slot {
@@ -105,7 +105,7 @@ impl Slot {
             paths: Paths::default(),
         };
         for &(statement, signature) in &saved.statements {
-            if slot.config.may_sign || statement.kind() == Kind::Accept {
+            if slot.config.may_sign || statement.kind() >= Kind::Accept {
                 slot.record_own(statement, signature);
             }
         }
@@ -123,12 +123,13 @@ impl Slot {
     }
 
     /// Counts a peer's statement. Unless its signature `is_verified`, it must have come from that peer's own link.
+    /// An attestation must always have been verified.
     pub fn receive(&mut self, signed: Signed, is_verified: bool) {
         let (Config { federation, .. }, kind) = (&self.config, signed.statement.kind());
         if federation.knows(signed.node)
             && signed.node != self.config.node
             && signed.statement.is_well_formed()
-            && (kind == Kind::Accept || federation.voters().contains(signed.node))
+            && (kind >= Kind::Accept || federation.voters().contains(signed.node))
         {
             self.tallies[kind as usize].record(signed, is_verified);
         }
@@ -287,6 +288,11 @@ impl Slot {
         self.certificates.committed.as_ref()
     }
 
+    /// Each node's first attestation, of whatever value.
+    pub fn attestations(&self) -> impl Iterator<Item = Signed> {
+        self.tally(Kind::Attest).all()
+    }
+
     pub fn externalized(&self) -> Option<Value> {
         self.accepted.filter(|_| self.is_externalized)
     }
@@ -315,6 +321,10 @@ impl Slot {
             (Phase::Prepare, _) => lacking(Kind::Prepare, self.round),
             (Phase::Commit, _) => lacking(Kind::Commit, self.round),
             (Phase::Confirm, Some(value)) => federation.closure(me) - self.acceptors(value),
+            (Phase::Externalize, Some(value)) if self.has_attested() => {
+                let attesters = self.tally(Kind::Attest).those(|_| true);
+                federation.closure(me) - attesters - self.sealers(value)
+            }
             _ => NodeSet::EMPTY,
         };
         awaited.without(me)
@@ -340,6 +350,10 @@ impl Slot {
 
     fn tally(&self, kind: Kind) -> &Tally {
         &self.tallies[kind as usize]
+    }
+
+    fn has_attested(&self) -> bool {
+        self.tally(Kind::Attest).said_by(self.config.node).is_some()
     }
 
     /// The round of our own last statement of a kind, or 0.

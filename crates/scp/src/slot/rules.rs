@@ -30,7 +30,17 @@ impl Slot {
                 || self.certify_despite_locks(host)
                 || self.time_out(now_ms, timing, host))
         {}
+        if let Some(value) = self.owed_attestation(host) {
+            self.say(Statement::Attest(value), Audience::Dependents, host);
+        }
         std::mem::take(&mut self.outputs)
+    }
+
+    /// The value that [`advance`](Slot::advance) would attest. Its body may come only after we have externalized it.
+    pub fn owed_attestation(&self, host: &impl Host) -> Option<Value> {
+        let is_owed = |it: &Value| host.must_attest(*it) && !self.has_attested();
+        self.accepted
+            .filter(|it| self.config.may_sign && is_owed(it))
     }
 
     /// When we will give up on our round, if we are giving it a chance.
@@ -125,7 +135,8 @@ impl Slot {
     /// Rule 1 for the others.
     fn vote_to_prepare(&mut self, host: &mut impl Host) -> bool {
         let nominated = self.nominated().filter(|_| self.may_prepare());
-        let is_allowed = |it: &Value| self.is_justified(*it, host) || self.is_attested(*it, host);
+        let is_allowed =
+            |it: &Value| self.is_justified(*it, host) || self.is_justified_by_peers(*it, host);
         let Some(value) = nominated.filter(is_allowed) else {
             return false;
         };
@@ -141,7 +152,7 @@ impl Slot {
     ///
     /// They may convince us, or else make a quorum with those whose requests report no lock that bars the value. Had another
     /// value been committed, an honest member of that quorum would be locked on it, and could have done neither.
-    fn is_attested(&self, value: Value, host: &impl Host) -> bool {
+    fn is_justified_by_peers(&self, value: Value, host: &impl Host) -> bool {
         if host.validity(value) != Validity::Valid {
             return false;
         }

@@ -87,6 +87,7 @@ impl Bench {
             bodies: Bodies {
                 held: u32::MAX,
                 timely: u32::MAX,
+                foreseen: 0,
             },
             certificates_sent: Vec::new(),
             journal: Saved::default(),

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use trellis_quorum::{Fbas, NodeId, NodeSet};
-use trellis_scp::Statement::Accept;
+use trellis_scp::Statement::{Accept, Attest};
 use trellis_scp::{Audience, Host, Output, Signature, Signed, Statement, Validity, Value};
 
 use crate::bench::*;
-use crate::fuzzer::GOOD;
+use crate::fuzzer::{GOOD, bit};
 
 #[test]
 fn a_good_slot_takes_three_statements() {
@@ -19,6 +19,18 @@ fn a_good_slot_takes_three_statements() {
     assert_eq!(node.slot.externalized(), None);
     node.hear(&[2], Accept(X));
     assert_eq!(node.slot.externalized(), Some(X));
+}
+
+#[test]
+fn a_value_is_attested_once_and_only_if_it_is_both_accepted_and_worked_out() {
+    let mut node = Bench::new();
+    node.bodies.foreseen = bit(Y);
+    assert_eq!(node.hear(&[1, 2], Attest(Y)), []);
+    assert_eq!(node.hear(&[1, 2], Accept(X)), [Accept(X)]);
+    assert_eq!(node.slot.externalized(), Some(X));
+    node.bodies.foreseen |= bit(X);
+    assert_eq!(node.advance(), [Attest(X)]);
+    assert_eq!(node.restart(), []);
 }
 
 #[test]
@@ -54,6 +66,10 @@ impl Host for Mute {
 
     fn validity(&self, _: Value) -> Validity {
         Validity::Valid
+    }
+
+    fn must_attest(&self, _: Value) -> bool {
+        false
     }
 }
 

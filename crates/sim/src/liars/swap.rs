@@ -18,7 +18,8 @@ pub(super) fn exchanged(statement: &Statement, a: Value, b: Value) -> Statement 
     let mut statement = *statement;
     if let Statement::Prepare(Ballot { value, .. })
     | Statement::Commit(Ballot { value, .. })
-    | Statement::Accept(value) = &mut statement
+    | Statement::Accept(value)
+    | Statement::Attest(value) = &mut statement
         && [a, b].contains(value)
     {
         *value = if *value == a { b } else { a };

@@ -72,9 +72,14 @@ impl Steps {
                 (round == 2 || it.is_requested(round - 1, u32::MAX) || it.may_skip_to(node, round))
                     && (locked_in == 0 || it.prepared().any(|it| it.round == locked_in))
             }
-            Statement::Prepare(ballot) => it.is_justified(ballot) || it.is_attested(node, ballot),
+            Statement::Prepare(ballot) => {
+                it.is_justified(ballot) || it.is_justified_by_peers(node, ballot)
+            }
             Statement::Commit(ballot) => it.is_certified(Statement::Prepare(ballot)),
             Statement::Accept(value) => sealed == Some(value) || it.may_accept(node, value),
+            Statement::Attest(value) => {
+                (it.those(|it| it == Statement::Accept(value)) | it.unseen).contains(node)
+            }
         };
         ensure!(
             is_allowed || it.holds_a_quorum(NodeSet::EMPTY),
@@ -137,7 +142,7 @@ impl Slot<'_> {
 
     /// Whether the round has begun, and the others who have voted for the ballot convince the node, or make a quorum with
     /// those whose locks do not bar it.
-    fn is_attested(&self, node: NodeId, ballot: Ballot) -> bool {
+    fn is_justified_by_peers(&self, node: NodeId, ballot: Ballot) -> bool {
         let has_begun = self.is_requested(ballot.round, u32::MAX)
             || self.prepared().any(|it| it.round == ballot.round);
         let voters = (self.those(|it| it == Statement::Prepare(ballot))).without(node);

@@ -67,7 +67,7 @@ impl Votes {
         let (slot, new) = (envelope.slot, envelope.statement);
         let may_follow = |before: &Envelope| {
             let old = before.statement;
-            let has_left_round = new.kind() != Kind::Accept && new.round() < old.round();
+            let has_left_round = new.kind() < Kind::Accept && new.round() < old.round();
             let hides_lock = matches!((old, new), (Statement::Commit(ballot), Statement::Request { locked_in, .. }) if locked_in < ballot.round);
             before.position() < envelope.position()
                 && (before.slot != slot || !(has_left_round || hides_lock || old.contradicts(&new)))

@@ -123,6 +123,7 @@ impl World {
                         "it closed ledger {sequence} right after {last}"
                     );
                     self.check_ledger(at, ledger)?;
+                    self.check_proof_of_change(at, ledger)?;
                 }
             }
         }
@@ -190,6 +191,20 @@ impl World {
                 _ => {}
             }
         }
+        Ok(())
+    }
+
+    /// Whoever closes a ledger that changes the map and names its header has a proof of it on disk, by `proof/readers.py`.
+    fn check_proof_of_change(&self, at: usize, ledger: &Ledger) -> Verdict {
+        let (header, sequence) = (&ledger.header, ledger.header.sequence);
+        if ledger.proposal.value.outcome != Some(header.outcome()) {
+            return Ok(());
+        }
+        ensure!(
+            !matches!(self.witnesses_kept_by(at, sequence), Some(None)),
+            Durability,
+            "it closed ledger {sequence}, which changes the map, and holds no proof of it"
+        );
         Ok(())
     }
 

@@ -3,7 +3,9 @@
 //! [`crate::guarantees`] has the rules. This module supplies the facts: which maps there have been, and what each
 //! machine has lost.
 
-use trellis_ledger::trust::Roster;
+use std::sync::Arc;
+
+use trellis_ledger::trust::{Restarts, Roster};
 use trellis_ledger::{Backed, Seal};
 use trellis_quorum::{NodeId, NodeSet};
 use trellis_replica::MapHistory;
@@ -191,20 +193,11 @@ impl World {
     fn freed_by_commits(&self, holders: NodeSet, change: u64, sealed: NodeSet) -> NodeSet {
         let freed_by = |holder: NodeId| {
             let history = self.history(holder.index())?;
-            let commits = history.commits(change).ok().filter(|it| !it.is_empty())?;
-            let before = Roster::new(
-                MapHistory::new(history.clone())
-                    .map_after(change - 1)
-                    .ok()??,
-            );
-            let backed = Backed {
-                header: self.header(change),
-                sealers: (sealed.iter())
-                    .filter_map(|node| before.validator(&self.roster.key(node)))
-                    .collect(),
-                commits: &commits,
-            };
-            let witnesses = backed.witnesses(&self.chain.network, &before)?;
+            let (before, witnesses) = self.witnesses_kept_by(holder.index(), change)??;
+            let sealers = sealed
+                .iter()
+                .filter_map(|it| before.validator(&self.roster.key(it)));
+            let witnesses = witnesses | sealers.collect();
             // A partner's later key seals old ledgers too, and counts under the name that it has taken over.
             let later = Roster::new(MapHistory::new(history).map_after(change).ok()??);
             let successors =
@@ -220,6 +213,30 @@ impl World {
         };
         let freed = holders.iter().filter_map(freed_by);
         freed.fold(NodeSet::EMPTY, |all, nodes| all | nodes)
+    }
+
+    /// The map of ledger `change`, and those whose signatures on a machine's disk prove that ledger, if they do.
+    /// The outer `None` is for a machine that is down, or cannot read them.
+    pub(super) fn witnesses_kept_by(
+        &self,
+        at: usize,
+        change: u64,
+    ) -> Option<Option<(Arc<Roster>, NodeSet)>> {
+        let (history, header) = (self.history(at)?, self.header(change));
+        let map = MapHistory::new(history.clone())
+            .map_after(change - 1)
+            .ok()??;
+        let restarts = Restarts::new(self.machines[at].restarts.clone());
+        let before = restarts.widen(&Arc::new(Roster::new(map)));
+        let network = &self.chain.network;
+        let backed = Backed {
+            header,
+            sealers: before.sealers(network, header, &history.seals(change).ok()?),
+            commits: &history.commits(change).ok()?,
+        };
+        let sealed = Some(backed.sealers).filter(|it| before.holds_a_quorum(it));
+        let witnesses = backed.witnesses(network, &before).or(sealed);
+        Some(witnesses.map(|it| (before, it)))
     }
 
     /// The nodes whose seals on a ledger some running node among `holders` has.

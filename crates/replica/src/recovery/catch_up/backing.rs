@@ -15,6 +15,7 @@ use crate::history::MAX_HEADERS;
 use crate::recovery::Recovery;
 use crate::recovery::limits::{HEADERS_TIMEOUT_MS, MAX_RUN_HEADERS};
 use crate::recovery::proof::{Records, include_an_honest_node};
+use crate::seal_book::SealBook;
 use crate::{Halt, HistoryRequest, Message, commits};
 
 /// A header of the run that a quorum's verified votes show to be true.
@@ -107,6 +108,7 @@ impl Recovery {
         cx: &mut Context,
         from: &PublicKey,
         offered: &[Commit],
+        seals: &SealBook,
     ) -> Result<(), Halt> {
         let run = self.catch_up.unproved.as_mut();
         let Some((run, commit)) =
@@ -114,9 +116,13 @@ impl Recovery {
         else {
             return Ok(());
         };
-        let known = run.backing.committed.map(|it| it.sequence);
-        if let Some(sequence) = run.named_by(cx, commit).filter(|it| Some(*it) > known)
-            && let Some(voters) = commits::voters(cx, from, &cx.membership.roster.clone(), commit)
+        let (known, roster) = (run.backing.committed, cx.membership.roster.clone());
+        let sealers = seals.sealers(&commit.header, &roster);
+        let is_recent = |sequence: &u64| known.is_none_or(|it| it.sequence <= *sequence);
+        if let Some(sequence) = run.named_by(cx, commit).filter(is_recent)
+            && let Some(voters) = commits::voters(cx, from, &roster, commit, sealers)
+            // A liar may leave out every attestation that the seals make up for, so the first to come is not the last word.
+            && known.is_none_or(|it| it.sequence < sequence || it.voters.len() < voters.len())
         {
             run.backing.committed = Some(Committed { sequence, voters });
             if commit.names_its_header() {

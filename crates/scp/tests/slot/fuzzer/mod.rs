@@ -21,7 +21,7 @@ use trellis_scp::Path;
 use maps::Setting;
 pub use maps::{Map, nodes_of};
 use network::Network;
-pub use node::{BAD, Bodies, GOOD};
+pub use node::{BAD, Bodies, GOOD, bit};
 
 /// Working out what a map promises takes longer than a schedule does, so this many seeds in a row share one.
 pub const SEEDS_PER_MAP: u64 = 64;

@@ -27,6 +27,8 @@ pub fn bit(value: Value) -> u32 {
 pub struct Bodies {
     pub held: u32,
     pub timely: u32,
+    /// Those that it must attest.
+    pub foreseen: u32,
 }
 
 impl Host for Bodies {
@@ -44,6 +46,10 @@ impl Host for Bodies {
             (_, 0) => Validity::Early,
             _ => Validity::Valid,
         }
+    }
+
+    fn must_attest(&self, value: Value) -> bool {
+        self.foreseen & bit(value) != 0
     }
 }
 
