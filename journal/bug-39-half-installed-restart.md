@@ -36,13 +36,11 @@ The model has always allowed any request at any time.
 
 `survivors_that_are_locked_on_a_plain_value_halt_nobody_though_few_are_left` has lost its mark, and `nor_do_a_few_that_have_accepted_a_plain_value_on_the_survivors_certificate` failed before the last of these. They cost a survivor a request or two in a slot whose acceptances are slow. No format changed.
 
-Two cases of a plain value are still open, and the argument below does not cover them. In the first, a returning firm that is needed is itself locked on another value, from before the halt, and too few survivors are left to convince it.
-It cannot tell whether its own value was committed. `nor_do_a_few_whose_lock_is_later_than_one_of_the_firms_that_return` is expected to fail. It could take the signatures in the survivors' prepare certificate as the word of a convincing set,
-wherever the survivors block it. That was not built.
+Two cases of a plain value stayed open then, and the fourth fix below mends them. In the first, a returning firm that is needed is itself locked on another value, from before the halt, and too few survivors are left to convince it.
+It cannot tell whether its own value was committed. `nor_do_a_few_whose_lock_is_later_than_one_of_the_firms_that_return` failed.
 
 In the second, the few have *closed* the ledger, and so vote no more in its slot. Their own seals convince nobody, but they pass on the acceptances of those who have gone, and `nor_do_a_few_that_have_closed_a_plain_ledger` passed at 20 seeds.
-Those acceptances are only in memory, since a journal keeps just each peer's newest statement, and not at once. If the few are started again, the network stays halted: `…_and_then_started_again` failed at each of six seeds, and is expected to fail.
-A mend would keep the acceptances that closed a ledger during a restart on disk. That changes a format, and was not tried.
+Those acceptances were only in memory, since a journal keeps just each peer's newest statement, and not at once. If the few are started again, the network stays halted: `…_and_then_started_again` failed at each of six seeds.
 
 **An attack on the third fix** found that second case, and no fork. The fuzzer of one slot passed 1,800,000 fresh schedules, of which 255,000 had a restart.
 
@@ -52,7 +50,17 @@ A mend would keep the acceptances that closed a ledger during a restart on disk.
 - `only_accept` is set only when a slot is begun anew, so we staged a survivor that finds amnesia while it is voting and has an override from a later slot. It signed nothing more, since a new loss makes that override stale.
   By reading, the setting is not lifted either. A survivor that began by only accepting stays out of that slot's rounds, as every holder of a commit certificate did before.
 
-**What is left.** The survivors are locked on a value that *carries* the restart, and one of them deserts. No rule can mend this in general, if these three things are to hold:
+**A fourth fix: the two plain cases, and the file that is taken out.** Both tests have lost their marks.
+
+- *The older lock.* A node takes a prepare certificate that is no quorum's to it as its signers' word, if they convince it. One of them is honest, so no other value was committed before that round, and older locks do not bar the value.
+  A lock from that very round still does, since a lying leader can have two values voted for in one round. `no_wedge.py` has the step, with a control for each condition.
+- *The acceptances.* While a restart is under way, a node that closes a slot adds its acceptances to the certificates of its vote in the journal, and hears them again at a start. We had expected a new format, and none was needed.
+  The survivors' commit certificate, which is in the log already, would not do: to a firm without the file it may be six votes of the seven that were needed, and a later round could then decide otherwise.
+- *The file.* A node that has voted for a proposal with a restart refuses to start without that restart, and says what to do. The plan was to copy the restart into the journal and go on with it. Then a node would act on a restart that its
+  operator had taken out, for as long as it ran, and a lying leader could bring that about before all the survivors had the file. The refusal keeps the operator's consent and changes no format, but the node is down until the file is back.
+  A node whose vote a later round has replaced by one for a plain value starts as before. `a_survivor_that_has_voted_for_a_restart_does_not_start_without_it` has the case.
+
+**What is left,** as [a stated limit](../docs/safety.md#restarting-a-halted-network). The survivors are locked on a value that *carries* the restart, and one of them deserts. No rule can mend this in general, if these three things are to hold:
 
 1. Survivors that all follow a restart come to close a ledger that enacts it, while the other firms are away.
 2. No two honest nodes close different ledgers in a slot, however slow a link is.

@@ -83,6 +83,12 @@ def steps(x, pick, keeps):
                 keeps("leave only from locks that the value has passed",
                       Or(lock == NONE, And(x.prepared(since, value), at_most(lock, since), below(since, round))))),
             dict(prepare=grown(x.prepare, node, round, value), left=enters)),
+        # The peer is one of those who signed a certificate of the survivors. A lock from that very round may be on another value.
+        "prepare past locks older than a peer's vote": (
+            And(acts, is_open, is_first_vote, all_honest_in(quorum, gives_leave),
+                keeps("an honest node's earlier vote", honest(peer)), Implies(honest(peer), x.prepare(peer, since, value)),
+                keeps("only locks older than that vote", below(lock, since), at_most(lock, since))),
+            dict(prepare=grown(x.prepare, node, round, value), left=enters)),
         "certify prepared": (
             all_honest_in(quorum, lambda it: x.prepare(it, round, value)),
             dict(prepared=grown(x.prepared, round, value))),
@@ -133,6 +139,7 @@ def promises(x):
 
 DECIDE = "prepare, certify prepared, commit, certify committed, accept"
 DECIDE_BY_LEAVE = "prepare with a quorum's leave, certify prepared, commit, certify committed, accept"
+DECIDE_PAST_LOCKS = "prepare past locks older than a peer's vote, certify prepared, commit, certify committed, accept"
 CONTROLS = {
     "quorums that meet": f"{DECIDE}, {DECIDE}",
     "one vote to prepare in a round": f"{DECIDE}, {DECIDE}",
@@ -147,5 +154,7 @@ CONTROLS = {
     "an honest node's vote to prepare": f"{DECIDE}, prepare on a peer's word, certify prepared, commit, certify committed, accept",
     "leave by a vote for the value": f"{DECIDE}, {DECIDE_BY_LEAVE}",
     "leave only from locks that the value has passed": f"{DECIDE}, request, {DECIDE_BY_LEAVE}",
+    "an honest node's earlier vote": f"{DECIDE}, request, {DECIDE_PAST_LOCKS}",
+    "only locks older than that vote": f"prepare, {DECIDE}, request, {DECIDE_PAST_LOCKS}",
     "an honest node's word": f"{DECIDE}, take a peer's word",
 }

@@ -63,7 +63,8 @@ impl Restarts {
         valid.map(|signed| &signed.edit)
     }
 
-    fn lacking_in<'a>(&self, batch: &'a Batch) -> impl Iterator<Item = &'a SignedEdit> {
+    /// The restarts in `batch` that are not among these.
+    pub fn lacking_in<'a>(&self, batch: &'a Batch) -> impl Iterator<Item = &'a SignedEdit> {
         batch.notices().iter().filter_map(|notice| match notice {
             Notice::Edit(signed) if !self.allow(&signed.edit) => Some(&**signed),
             _ => None,

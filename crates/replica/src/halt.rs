@@ -38,6 +38,11 @@ pub enum Halt {
          it, get its file, run `trellis recover install`, and start the node on the same data folder"
     )]
     RestartNotInstalled(Hash),
+    #[error(
+        "this node has voted for a ledger that carries the restart {0}, whose file is no longer installed. The network may \
+         need that ledger to go on. Put the file back with `trellis recover install`, and keep it until a ledger has closed"
+    )]
+    RestartWithdrawn(Hash),
     /// This is no failure. The driver opens the store again, and starts a new replica.
     #[error("it has fetched the snapshot of ledger {0}, and goes on from there")]
     SnapshotFetched(u64),

@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use trellis_ledger::{Hash, Header, PublicKey};
 use trellis_quorum::NodeId;
-use trellis_scp::Kind;
+use trellis_scp::{Certificate, Kind, Signed};
 
 use crate::pledge::MAX_PLEDGED_SLOTS;
 use crate::{Envelope, Evidence, Journal, JournalEntry, Loss, Position, Vote};
@@ -88,6 +88,18 @@ impl VoteJournal {
         self.journal.votes.iter().flat_map(move |(slot, vote)| {
             let certificates = vote.saved.certificates.iter();
             certificates.filter_map(move |it| Envelope::certified(key, node, *slot, it))
+        })
+    }
+
+    /// All the statements in those certificates, with their slots.
+    pub fn certified_statements(&self) -> impl Iterator<Item = (u64, Signed)> {
+        self.journal.votes.iter().flat_map(|(slot, vote)| {
+            let statements = vote
+                .saved
+                .certificates
+                .iter()
+                .flat_map(Certificate::statements);
+            statements.map(|it| (*slot, it))
         })
     }
 

@@ -59,14 +59,18 @@ impl Certificate {
         claims.reduce(|a, b| a?.joined_with(b?))?
     }
 
-    /// Whether its signers are a quorum, and none appears twice.
+    /// Its signers, if all are voters, and none appears twice.
+    pub(crate) fn signers(&self, federation: &Federation) -> Option<NodeSet> {
+        self.statements()
+            .try_fold(NodeSet::EMPTY, |signers, Signed { node, .. }| {
+                let is_new =
+                    federation.knows(node) && (federation.voters() - signers).contains(node);
+                is_new.then(|| signers.with(node))
+            })
+    }
+
     pub(crate) fn is_by_a_quorum(&self, federation: &Federation) -> bool {
-        let mut signers = NodeSet::EMPTY;
-        let are_distinct = self.statements().all(|Signed { node, .. }| {
-            let is_new = federation.knows(node) && (federation.voters() - signers).contains(node);
-            is_new.then(|| signers.insert(node)).is_some()
-        });
-        are_distinct && federation.holds_a_quorum(&signers)
+        (self.signers(federation)).is_some_and(|it| federation.holds_a_quorum(&it))
     }
 }
 

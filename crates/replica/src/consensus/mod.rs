@@ -27,6 +27,7 @@ mod proposals;
 mod readiness;
 mod reminders;
 mod reputation;
+mod restarts;
 mod statements;
 #[cfg(test)]
 mod tests;
@@ -49,6 +50,7 @@ use self::placement::Placement;
 use self::pledges::Pledges;
 use self::reminders::Reminders;
 use self::reputation::Reputation;
+pub(crate) use self::restarts::withdrawn_restart;
 use crate::context::{Context, View};
 use crate::progress::{ComingProposal, Forecast, Pace, SlotProgress};
 use crate::vote_journal::VoteJournal;
@@ -115,6 +117,7 @@ impl Consensus {
             consensus.heard.show(view, open.sequence, &mut open.scp);
         }
         consensus.hear_logged_votes(view);
+        consensus.hear_kept_acceptances(view);
         consensus
     }
 

@@ -17,7 +17,7 @@ use crate::admission::{Admission, Health, Submitter, Try};
 use crate::availability::Availability;
 use crate::chain::OutputState;
 use crate::clock_monitor::ClockMonitor;
-use crate::consensus::Consensus;
+use crate::consensus::{Consensus, withdrawn_restart};
 use crate::context::{BUSY_LATENESS_US, Shared, View};
 use crate::governance::{EditNotTaken, Governance};
 use crate::liveness::Liveness;
@@ -65,6 +65,10 @@ impl Replica {
         let mut pending = state.governance().pending().into_iter();
         if let Some(restart) = pending.find(|motion| !config.restarts.allow(&motion.edit)) {
             return Err(Halt::RestartNotInstalled(restart.id));
+        }
+        let withdrawn = |it| withdrawn_restart(&config.restarts, it, &proposals, &batches);
+        if let Some(restart) = journal.as_ref().and_then(withdrawn) {
+            return Err(Halt::RestartWithdrawn(restart));
         }
         let mut shared = Shared::new(config, storage, state, now)?;
         let cx = &mut shared.context();

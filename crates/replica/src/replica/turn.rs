@@ -344,6 +344,7 @@ impl Replica {
         if let Some(proof) = self.consensus.proof_of(cx, &ledger.header) {
             cx.disk.keep_commits(ledger.header.sequence, &[proof])?;
         }
+        self.consensus.keep_acceptances(cx);
         let body = self.availability.review_slot(cx, &ledger, arrived_ms);
         self.consensus.review_slot(cx, &ledger, body);
         let bad_lanes = self.availability.passed_over().map(|(lane, _)| *lane);

@@ -2,7 +2,7 @@
 
 mod rules;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -73,6 +73,8 @@ pub struct Slot {
     pledged: BTreeMap<Value, NodeSet>,
     bound_to: Option<Value>,
     certificates: Certificates,
+    /// The ballots that we know an honest node to have voted to prepare, by a certificate that we could not take.
+    vouched: BTreeSet<Ballot>,
     /// The highest round that we have entered.
     round: u32,
     timer: Timer,
@@ -95,6 +97,7 @@ impl Slot {
             pledged: BTreeMap::new(),
             bound_to: None,
             certificates: Certificates::default(),
+            vouched: BTreeSet::new(),
             round: 1,
             timer: Timer::default(),
             proposal: None,
@@ -139,7 +142,19 @@ impl Slot {
     pub fn wants(&self, certificate: &Certificate) -> bool {
         let is_news = |claim| self.certificates.is_news(claim);
         certificate.claim().is_some_and(is_news)
-            && certificate.is_by_a_quorum(&self.config.federation)
+            && (certificate.is_by_a_quorum(&self.config.federation)
+                || self.vouched_by(certificate).is_some())
+    }
+
+    /// The survivors of a restart make certificates that are none to a node without it. But a prepare certificate still gives
+    /// its signers' word. Returns its ballot, if that is news and they convince us.
+    fn vouched_by(&self, certificate: &Certificate) -> Option<Ballot> {
+        let (federation, me) = (&self.config.federation, self.config.node);
+        let Claim::Prepared(ballot) = certificate.claim()? else {
+            return None;
+        };
+        let is_convincing = federation.convinces(me, &certificate.signers(federation)?.without(me));
+        (is_convincing && !self.vouched.contains(&ballot)).then_some(ballot)
     }
 
     /// Keeps a certificate from anyone, if it is wanted and its signatures are good.
@@ -147,8 +162,12 @@ impl Slot {
         if self.wants(&certificate)
             && !(host.verify(&Vec::from_iter(certificate.statements()))).contains(&false)
         {
-            self.admit(certificate);
-            self.paths.insert(Path::CertificateReceived);
+            if certificate.is_by_a_quorum(&self.config.federation) {
+                self.admit(certificate);
+                self.paths.insert(Path::CertificateReceived);
+            } else {
+                self.vouched.extend(self.vouched_by(&certificate));
+            }
         }
     }
 
@@ -286,6 +305,12 @@ impl Slot {
 
     pub fn commit_certificate(&self) -> Option<&Certificate> {
         self.certificates.committed.as_ref()
+    }
+
+    /// The acceptances of the value that we have accepted. Their signatures may not have been checked.
+    pub fn acceptances(&self) -> impl Iterator<Item = Signed> {
+        let all = self.tally(Kind::Accept).all();
+        all.filter(|it| it.statement.accepted() == self.accepted)
     }
 
     /// Each node's first attestation, of whatever value.

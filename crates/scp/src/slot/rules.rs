@@ -152,13 +152,17 @@ impl Slot {
     ///
     /// They may convince us, or else make a quorum with those whose requests report no lock that bars the value. Had another
     /// value been committed, an honest member of that quorum would be locked on it, and could have done neither.
+    /// An honest vote for the value in some round shows that no other was committed before it, so no earlier lock bars it.
     fn is_justified_by_peers(&self, value: Value, host: &impl Host) -> bool {
         if host.validity(value) != Validity::Valid {
             return false;
         }
         let (federation, ballot) = (&self.config.federation, self.ballot(value));
         let voters = (self.tally(Kind::Prepare)).those(|it| *it == Statement::Prepare(ballot));
-        let since = self.certificates.last_prepared_before(ballot);
+        let vouched =
+            (self.vouched.iter()).rfind(|it| it.value == value && it.round < ballot.round);
+        let passed = vouched.map_or(0, |it| it.round - 1);
+        let since = self.certificates.last_prepared_before(ballot).max(passed);
         let unbarred = self.tally(Kind::Request).those(|it| {
             matches!(*it, Statement::Request { round, locked_in } if round >= ballot.round && locked_in <= since)
         });

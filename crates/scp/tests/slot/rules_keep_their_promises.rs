@@ -33,6 +33,22 @@ fn a_value_is_attested_once_and_only_if_it_is_both_accepted_and_worked_out() {
     assert_eq!(node.restart(), []);
 }
 
+/// Node 0 is locked on X since round 1, and node 1 since round `locked_in`. Nodes 2 and 3 block it, and are no quorum.
+#[test]
+fn a_blocking_sets_earlier_votes_get_a_value_past_older_locks_only() {
+    let votes = |signers: &[u16], locked_in| {
+        let mut node = Bench::locked();
+        node.hear(&[1], request(3, locked_in));
+        node.hear(&[2, 3], request(3, 2));
+        node.show(certificate(&[1, 2, 3], request(3, 2)));
+        node.show(certificate(signers, prepare(2, Y)));
+        node.hear(&[3], prepare(3, Y)).contains(&prepare(3, Y))
+    };
+    assert!(votes(&[2, 3], 1));
+    assert!(!votes(&[2, 3], 2), "that lock may be on a committed value");
+    assert!(!votes(&[3], 1), "one node may be lying");
+}
+
 #[test]
 fn a_pledge_counts_as_an_acceptance_toward_a_quorum_but_convinces_nobody() {
     let mut node = Bench::new();

@@ -141,12 +141,26 @@ impl Slot<'_> {
     }
 
     /// Whether the round has begun, and the others who have voted for the ballot convince the node, or make a quorum with
-    /// those whose locks do not bar it.
+    /// those whose locks do not bar it. No lock does that is older than a convincing set's votes for the value.
     fn is_justified_by_peers(&self, node: NodeId, ballot: Ballot) -> bool {
         let has_begun = self.is_requested(ballot.round, u32::MAX)
             || self.prepared().any(|it| it.round == ballot.round);
         let voters = (self.those(|it| it == Statement::Prepare(ballot))).without(node);
-        let unbarred = self.requesters(ballot.round, self.last_prepared_before(ballot));
+        let is_vouched = |round: &u32| {
+            let earlier = Statement::Prepare(Ballot {
+                round: *round,
+                ..ballot
+            });
+            *round < ballot.round && self.convinces(node, self.those(|it| it == earlier))
+        };
+        let vouched = self
+            .signers
+            .keys()
+            .map(Statement::round)
+            .filter(is_vouched)
+            .max();
+        let passed = vouched.map_or(0, |round| round.saturating_sub(1));
+        let unbarred = self.requesters(ballot.round, self.last_prepared_before(ballot).max(passed));
         has_begun && (self.convinces(node, voters) || self.holds_a_quorum(voters | unbarred))
     }
 

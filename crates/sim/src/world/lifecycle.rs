@@ -171,6 +171,11 @@ impl World {
                 let is_right = is_lacking && self.maps.taken_restarts.contains(&id);
                 ensure!(is_right || misled, Survival, "it stopped: {halt}");
             }
+            Halt::RestartWithdrawn(id) => {
+                let is_lacking = machine.restarts.iter().all(|it| it.edit.id() != id);
+                let is_right = is_lacking && self.maps.installed.contains(&id);
+                ensure!(is_right, Survival, "it stopped: {halt}");
+            }
             _ => ensure!(misled, Agreement, "it stopped: {halt}"),
         }
         self.crash(at, aftermath);

@@ -247,9 +247,8 @@ fn nor_do_a_few_that_have_closed_a_plain_ledger() {
     }
 }
 
-/// The acceptances that closed it were only in their memory: a journal keeps just each peer's newest statement.
+/// The acceptances that closed it are in their journals.
 #[test]
-#[should_panic(expected = "an old quorum is up, and closes no ledgers")] // Expected to fail: bug 39.
 fn nor_do_a_few_that_have_closed_a_plain_ledger_and_then_started_again() {
     for seed in 0..4 {
         let plan = plan(seed, WINDOWS[0], &[(0, Lie::BadHistory)]);
@@ -263,7 +262,6 @@ fn nor_do_a_few_that_have_closed_a_plain_ledger_and_then_started_again() {
 
 /// Just before they were lost, the four firms voted to commit a value that no survivor saw prepared.
 #[test]
-#[should_panic(expected = "an old quorum is up, and closes no ledgers")] // Expected to fail: bug 39.
 fn nor_do_a_few_whose_lock_is_later_than_one_of_the_firms_that_return() {
     for seed in 0..4 {
         play(plan(seed, 1, &[(0, Lie::BadHistory)]), |world| {
@@ -289,13 +287,11 @@ fn nor_do_a_few_whose_lock_is_later_than_one_of_the_firms_that_return() {
     }
 }
 
-/// All have the file. Machine 0 votes until certificates of the survivors alone have locked the others, and then goes for
-/// good. The lost firms come back, and cannot accept those certificates.
-fn desert_after_voting(world: &mut World) -> Result<SignedEdit, Broken> {
-    let (lost, signed) = halt_and_plan(world)?;
+/// All install the file, and vote until certificates of the survivors alone have locked them. Returns what keeps them from deciding.
+fn vote_for_the_restart(world: &mut World, signed: &SignedEdit) -> Result<FaultId, Broken> {
     let (machines, to) = (SURVIVORS.collect(), Topic::CommitVotes);
     let undecided = world.begin(Fault::Deaf { machines, to });
-    SURVIVORS.for_each(|at| world.install_restart(at, &signed));
+    SURVIVORS.for_each(|at| world.install_restart(at, signed));
     let is_locked = |world: &World, at, slot| {
         let is_lock = |it: &Certificate| matches!(it.claim(), Some(Claim::Prepared(_)));
         (certificates(world, at, slot).iter()).any(|it| is_lock(it) && is_by_the_survivors(it))
@@ -306,6 +302,13 @@ fn desert_after_voting(world: &mut World) -> Result<SignedEdit, Broken> {
     })?;
     // While they are still in that round, the votes of those who come back could make it an old quorum's certificate.
     world.run_for(20_000)?;
+    Ok(undecided)
+}
+
+/// Machine 0 then goes for good. The lost firms come back, and cannot accept those certificates.
+fn desert_after_voting(world: &mut World) -> Result<SignedEdit, Broken> {
+    let (lost, signed) = halt_and_plan(world)?;
+    let undecided = vote_for_the_restart(world, &signed)?;
     world.begin(crash([0], Aftermath::Kept));
     world.run_for(1_000)?;
     world.end(undecided);
@@ -332,6 +335,21 @@ fn the_firms_that_came_back_can_finish_a_deserted_restart_by_installing_it() {
             see_it_through(world, 1..6)
         });
     }
+}
+
+/// It would otherwise run, and seem well, while the others wait for it to vote for that value again.
+#[test]
+fn a_survivor_that_has_voted_for_a_restart_does_not_start_without_it() {
+    play(plan(0, WINDOWS[0], &[]), |world| {
+        let (_, signed) = halt_and_plan(world)?;
+        let undecided = vote_for_the_restart(world, &signed)?;
+        world.remove_restarts(0);
+        world.end(undecided);
+        world.run_for(10_000)?;
+        assert!(world.replica(0).is_none(), "it runs without the file");
+        world.install_restart(0, &signed);
+        see_it_through(world, SURVIVORS)
+    });
 }
 
 #[test]
