@@ -11,8 +11,8 @@ those over. Notes are numbered, so a node whose chain it is can take one back. N
 **The tests.** `an_archive_serves_one_chain`, and "pass an audit after their node has given up a chain" in
 `tests/operating/an-archive-stands-alone-after-a-restart.test.js`.
 
-**The cost.** One more listing for each bundle, and a new kind of object, which version 0.1.0 ignores. Until the node has archived the
-first ledger at which the chains differ, the archive still serves the old chain whole. Two nodes on different chains that share an archive set each other's bundles aside.
+**The cost.** One more listing for each bundle, and a new kind of object, which version 0.1.0 ignores. Until the node holds the
+first ledger at which the chains differ, the archive still serves the old chain whole ([bug 142](bug-142-a-restored-node-serves-an-earlier-ledger.md)). Two nodes on different chains that share an archive set each other's bundles aside.
 
 **What lost.** Refusing to archive, and telling the operator to begin a new archive. That leaves the node unarchived until someone reads its log.
 

@@ -199,6 +199,7 @@ impl Rounds {
             archiver.prune(excess(bytes, self.budget_bytes))?;
             archiver.tend_headers()?;
             self.is_archiving |= archiver.holds_up_fetching();
+            archiver.compare_chains()?;
         }
         Ok(())
     }

@@ -17,7 +17,7 @@ use trellis_ledger::{Batch, Seal, encode};
 use trellis_replica::{History, StorageError, is_read_at_start};
 
 use self::earlier_runs::EarlierRuns;
-use self::other_chains::{first_to_replace, set_others_aside};
+use self::other_chains::{compare_newest, first_to_replace, set_others_aside};
 use self::snapshots::SnapshotCopier;
 use self::volumes::Volumes;
 use crate::Name;
@@ -47,6 +47,8 @@ pub struct Archiver {
     has_listed_volumes: bool,
     /// The last ledgers of the gaps that are left to the archive, when it was last compared with them.
     compared_gaps: Vec<u64>,
+    /// The node's tip when it was last compared with the archive. `None` once it has passed the archive's end.
+    compared_tip: Option<u64>,
     snapshots: SnapshotCopier,
     earlier_runs: EarlierRuns,
 }
@@ -61,6 +63,7 @@ impl Archiver {
             archived_seals: BTreeSet::new(),
             has_listed_volumes: false,
             compared_gaps: Vec::new(),
+            compared_tip: Some(0),
             snapshots: SnapshotCopier::default(),
             earlier_runs: EarlierRuns::default(),
         })
@@ -143,6 +146,21 @@ impl Archiver {
         }
         self.compare_left_out_ledgers()?;
         Ok(self.archive_seals()? || self.archive_snapshot()?)
+    }
+
+    /// Sets a chain that the node has given up aside as soon as it holds one ledger of the other. Call it every second or so.
+    /// It leaves the archive alone once the node is past the archive's end.
+    pub fn compare_chains(&mut self) -> Result<(), StorageError> {
+        if let Some(compared) = self.compared_tip
+            && let Some(run) = self.unarchived(u64::MAX).pop()
+            && *run.end() > compared
+        {
+            self.identify()?;
+            let tip = *run.end();
+            let is_past = compare_newest(&*self.archive, &*self.shared, run)?;
+            self.compared_tip = (!is_past).then_some(tip);
+        }
+        Ok(())
     }
 
     /// Has the node fetch those that `fetch_history_from` leaves to an archive which has them only of another chain.

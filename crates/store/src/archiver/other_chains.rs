@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 
 use trellis_replica::{History, StorageError};
 
-use crate::archive::{Abandoned, Archive, Bundle, BundleId};
+use crate::archive::{Abandoned, Archive, Bundle, BundleId, FOLDER_LEDGERS};
 use crate::gaps::Gap;
 
 /// Makes the archive's readers get `ledgers`, which are in the bundle `ours`, as `history` has them. `listed` are the
@@ -24,22 +24,83 @@ pub(super) fn set_others_aside(
         let sequence = id.last.min(*ledgers.end());
         if sequence >= id.first.max(*ledgers.start())
             && !abandoned.contains(id)
-            && let Some(header) = history.header(sequence)?
-            && let Some(bundle) = Bundle::get(archive, *id)?
-            && bundle
-                .entry(sequence)
-                .is_some_and(|it| it.ledger.header != header)
+            && let Some(bundle) = at_odds(archive, history, *id, sequence)?
         {
-            tracing::warn!(
-                "{} in the archive is of another chain than this node's. It is set aside, with all that follow from it",
-                id.name()
-            );
-            // The first goes last, so that a node which is interrupted finds them all again.
-            let chain = with_descendants(archive, &bundle, sequence)?;
-            (chain.iter().rev()).try_for_each(|id| abandoned.set(archive, id, true))?;
+            set_aside(archive, &mut abandoned, &bundle, sequence)?;
         }
     }
     keep_shared_ledgers(archive, history, *ledgers.start(), listed, &abandoned)
+}
+
+/// Compares the archive with the newest of `ledgers` that it has, and sets aside all that is of another chain. This need not wait
+/// until the node has archived the ledgers that both chains share. Returns whether the archive ends before the last of `ledgers`.
+pub(super) fn compare_newest(
+    archive: &dyn Archive,
+    history: &dyn History,
+    ledgers: RangeInclusive<u64>,
+) -> Result<bool, StorageError> {
+    let mut abandoned = Abandoned::list(archive)?;
+    let served_near = |sequence| -> Result<Vec<BundleId>, StorageError> {
+        let mut listed = BundleId::list_near(archive, sequence)?;
+        listed.retain(|id| !abandoned.contains(id) && id.first <= sequence);
+        Ok(listed)
+    };
+    let (mut near, mut newest) = (Some(*ledgers.end()), None);
+    while let (Some(sequence), None) = (near.filter(|it| ledgers.contains(it)), newest) {
+        newest = served_near(sequence)?
+            .iter()
+            .map(|id| id.last.min(sequence))
+            .max();
+        near = (sequence - sequence % FOLDER_LEDGERS).checked_sub(1);
+    }
+    let (mut next, mut earliest) = (newest, None);
+    while let Some(sequence) = next.take().filter(|it| ledgers.contains(it)) {
+        for id in served_near(sequence)?
+            .into_iter()
+            .filter(|id| id.contains(sequence))
+        {
+            if let Some(bundle) = at_odds(archive, history, id, sequence)? {
+                (next, earliest) = (id.first.checked_sub(1), Some((bundle, sequence)));
+            }
+        }
+    }
+    if let Some((bundle, sequence)) = earliest {
+        set_aside(archive, &mut abandoned, &bundle, sequence)?;
+    }
+    Ok(newest < Some(*ledgers.end()))
+}
+
+/// The bundle, if it is sound and its ledger `sequence` is not the node's.
+fn at_odds(
+    archive: &dyn Archive,
+    history: &dyn History,
+    id: BundleId,
+    sequence: u64,
+) -> Result<Option<Bundle>, StorageError> {
+    let Some(header) = history.header(sequence)? else {
+        return Ok(None);
+    };
+    let differs = |bundle: &Bundle| {
+        bundle
+            .entry(sequence)
+            .is_some_and(|it| it.ledger.header != header)
+    };
+    Ok(Bundle::get(archive, id)?.filter(differs))
+}
+
+fn set_aside(
+    archive: &dyn Archive,
+    abandoned: &mut Abandoned,
+    bundle: &Bundle,
+    sequence: u64,
+) -> Result<(), StorageError> {
+    tracing::warn!(
+        "{} in the archive is of another chain than this node's. It is set aside, with all that follow from it",
+        bundle.id.name()
+    );
+    // The first goes last, so that a node which is interrupted finds them all again.
+    let chain = with_descendants(archive, bundle, sequence)?;
+    (chain.iter().rev()).try_for_each(|id| abandoned.set(archive, id, true))
 }
 
 /// A node that lacks the ledgers of `gap` cannot tell where in it two chains part. So if the archive has the last of them,

@@ -53,6 +53,37 @@ fn readers_get_only_the_kept_chain_however_far_the_other_went() {
     }
 }
 
+/// Archiving comes in rounds, and begins with all the ledgers that the chains share. The node may die before that is done.
+#[test]
+fn readers_lose_the_other_chain_as_soon_as_the_node_holds_a_ledger_that_differs() {
+    let (given_up, kept) = (branch(2), branch(3));
+    for tips in [&[9][..], &[4, 8, 9], &[7, 22], &[30], &[40]] {
+        let archive = Arc::<MemoryArchive>::default();
+        archive_anew(&archive, &given_up, 5, 30);
+        let options = Options {
+            archive: Some(archive.clone()),
+            ..Options::tiny(&key())
+        };
+        let mut node = Node::open_with(&kept, &founded(&kept), options);
+        for &tip in tips {
+            node.run_to(tip).unwrap();
+            node.archiver.as_mut().unwrap().compare_chains().unwrap();
+            match tip {
+                ..=8 => assert_serves(&archive, &given_up, 30),
+                _ => assert_serves(&archive, &kept, 5),
+            }
+        }
+        while node
+            .archiver
+            .as_mut()
+            .unwrap()
+            .archive_next(u64::MAX)
+            .unwrap()
+        {}
+        assert_serves(&archive, &kept, node.tip());
+    }
+}
+
 #[test]
 fn a_chain_that_was_set_aside_is_served_again_if_its_node_comes_back_to_it() {
     let (first, second, archive) = (branch(2), branch(3), Arc::default());
