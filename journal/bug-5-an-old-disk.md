@@ -13,11 +13,9 @@ peer answered.
   their last ledger. It checks each certificate and seal that it receives for its own signature too. So that a damaged log is not taken for an
   old disk, a validator that is not voting records its tip in the journal.
 
-**What stays open.** If the mark is put back with the journal, and no peer that holds a later signature answers, the node counts as a liar. We
-checked the review's argument that no protocol can help, and it stands: see "A node has an old disk" in `docs/safety.md`. It needs only that
-three of four go on after a blackout, and that all of the machine's state is put back. Waiting longer narrows the gap and does not close it.
-`one_liar_and_one_old_machine_do_not_fork_the_ledger` shows it, and is expected to fail. By default the mark is on the data folder's volume, so
-against snapshots of that volume it helps only if `vote_mark` is set.
+**What no node can notice.** If the mark is put back with the journal, and no peer that holds a later signature answers, the node may vote twice. We
+checked the review's argument that no protocol can help, and it stands for a tight map: see "A node has an old disk" in `docs/safety.md`. Waiting longer narrows the gap and does not close it.
+The charter now leaves room for such a node: see [the rollback margin](rollback-margin.md).
 
 **The tests.** `one_liar_and_one_old_disk_…` and both `a_node_with_an_old_disk_…` failed before and pass now. `lost_memory_is_fenced` has two new
 ones, for certificates and seals. The simulator's `OldDisk` now leaves the mark, and excuses nothing. `OldMachine` puts both back, and has taken

@@ -13,7 +13,8 @@ type Genesis struct {
 type Charter struct {
 	LedgerMs       uint64 `json:"ledger_ms"`
 	SafetyMargin   uint32 `json:"safety_margin"`
-	LivenessMargin uint32 `json:"liveness_margin"`
+	LivenessMargin uint16 `json:"liveness_margin"`
+	RollbackMargin uint16 `json:"rollback_margin"`
 	MaxLifetime    uint64 `json:"max_lifetime_ms"`
 	MaxLedgerBytes uint64 `json:"max_ledger_bytes"`
 	MaxFirmBytes   uint64 `json:"max_firm_bytes"`

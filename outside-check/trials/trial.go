@@ -105,6 +105,10 @@ func (t *trial) foundWith(programs string, l layout) {
 	for key, number := range l.charter {
 		file.Charter[key] = number
 	}
+	if programs == *bin {
+		// The trials put firms back from snapshots on maps that are too tight for it. Older programs lack the setting.
+		file.Charter["rollback_margin"] = 0
+	}
 	funds := "[[funds]]\nowner = '%s'\nasset = '%s'\namount = '1000000'\n"
 	address := protocol.Address(public(owner))
 	terms := fmt.Sprintf("[[asset]]\ncode = 'USD'\ndecimals = 2\nissuer = %q\n[[asset]]\ncode = 'KES'\ndecimals = 2\nissuer = %[1]q\nfreezable = true\n", address) +

@@ -19,16 +19,25 @@ import {
 } from "./codec.js";
 import { check } from "./error.js";
 
-export const charter = struct({
+const charterFields = struct({
   ledger_ms: u64,
   safety_margin: u32,
-  liveness_margin: u32,
+  liveness_margin: u16,
+  rollback_margin: u16,
   max_lifetime_ms: u64,
   max_ledger_bytes: u64,
   max_firm_bytes: u64,
   max_open_slots: u32,
   protocol: u16,
 });
+type CharterFields = Value<typeof charterFields>;
+
+/** As in a node's JSON, `rollback_margin` is left out if it is 0. */
+export const charter = adapt<CharterFields, Omit<CharterFields, "rollback_margin"> & { rollback_margin?: number }>(
+  charterFields,
+  ({ rollback_margin, ...rest }) => (rollback_margin === 0 ? rest : { ...rest, rollback_margin }),
+  (given) => ({ ...given, rollback_margin: given.rollback_margin ?? 0 }),
+);
 export const keySet = struct({ need: u8, keys: list(hex32) });
 
 const FREEZABLE = 128;

@@ -4,6 +4,7 @@
 
 mod archive;
 mod audit;
+mod clock;
 mod devnet;
 mod files;
 mod founding;

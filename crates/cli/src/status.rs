@@ -1,7 +1,6 @@
 //! `trellis status`: one screen on one node. It exits with 0 only if the node serves clients and ledgers are closing.
 
 use std::process::ExitCode;
-use std::time::UNIX_EPOCH;
 
 use anyhow::Result;
 use serde::Serialize;
@@ -12,6 +11,7 @@ use trellis_client::api::{
 use trellis_ledger::Charter;
 use trellis_ledger::trust::Firm;
 
+use crate::clock::now_ms;
 use crate::remote::{Access, block_on};
 use crate::trust;
 
@@ -19,6 +19,8 @@ use crate::trust;
 pub const STALL_MS: u64 = 5_000;
 /// Honest clocks keep close times nearer to the truth than this.
 const CLOCK_TOLERANCE_MS: u64 = 2_000;
+const OVERRIDE_PRICE: &str = "its firm may then vote twice, which spends one firm of the charter's rollback_margin, or of its \
+                              safety_margin if none of that is left; tell the other firms first";
 /// Longer lists of those who are well are only counted.
 const MAX_NAMES: usize = 16;
 
@@ -39,6 +41,8 @@ struct Report {
     stalled: bool,
     /// How far the last close time is ahead of this machine's clock.
     ledger_time_ahead_ms: u64,
+    /// What leaves the network less safe than it might be.
+    warnings: Vec<String>,
     #[serde(flatten)]
     status: NodeStatus,
     /// Missing while the node does not show its trust map.
@@ -85,14 +89,19 @@ impl Report {
         let peers = Peers::fetch(&client, &status).await;
         let stalled = status.serving && status.slot.open_ms > STALL_MS;
         let close_time_ms = status.tip.as_ref().map_or(0, |tip| tip.close_time_ms);
-        let now_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        let rules = Rules::fetch(&client).await;
+        let liars = peers.as_ref().map(|peers| &peers.liars);
         Ok(Report {
-            ledger_time_ahead_ms: close_time_ms.saturating_sub(now_ms),
+            warnings: rules
+                .iter()
+                .flat_map(|rules| margin_warnings(&rules.charter, liars))
+                .collect(),
+            ledger_time_ahead_ms: close_time_ms.saturating_sub(now_ms()),
             healthy: status.serving && !stalled,
             stalled,
             status,
             peers,
-            rules: Rules::fetch(&client).await,
+            rules,
         })
     }
 
@@ -155,6 +164,7 @@ impl Report {
                 "it lost its votes; if no other validator can return, set override_amnesia_from = {slot}"
             );
             lines.push(("last resort", advice));
+            lines.push(("at a price", OVERRIDE_PRICE.into()));
         }
         lines.extend([
             ("linked to", counted(&self.status.linked)),
@@ -196,6 +206,7 @@ impl Report {
                 ),
             ));
         }
+        lines.extend(self.warnings.iter().map(|it| ("warning", it.clone())));
         lines.extend(
             self.status
                 .passed_over
@@ -360,6 +371,31 @@ fn describe(margin: &Margin, what: &str, harm: &str, none: &str) -> String {
         }
         (Some(count), None) => format!("at least {}", firms(count)),
     }
+}
+
+/// `liars` is how many the trust map withstands, if that is known.
+fn margin_warnings(charter: &Charter, liars: Option<&Margin>) -> Vec<String> {
+    let mut warnings = Vec::new();
+    if charter.safety_margin == 0 {
+        warnings
+            .push("safety_margin is 0, so the charter lets one lying firm fork the ledger".into());
+    }
+    if charter.rollback_margin == 0 {
+        warnings.push(
+            "rollback_margin is 0, so a machine that is put back from a snapshot counts as a liar; raise it with \
+             `trellis trust plan --charter rollback_margin=1`".into(),
+        );
+    }
+    if let Some(firms) = liars.and_then(|liars| liars.broken_by.as_ref())
+        && firms.len() <= charter.double_voters() as usize
+    {
+        warnings.push(format!(
+            "the charter allows for {} firms voting twice, but {} could split the network; raise the thresholds",
+            charter.double_voters(),
+            firms.len()
+        ));
+    }
+    warnings
 }
 
 /// When most clocks are wrong together, the median is wrong too. This machine's clock is then the only outside check.

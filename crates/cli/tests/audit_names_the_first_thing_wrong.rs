@@ -14,7 +14,7 @@ use trellis_ledger::{
 use trellis_replica::Storage;
 use trellis_store::{Folder, Opened, Options, Store, write_genesis};
 
-const NETWORK: &str = "[charter]\n[[firm]]\nname = 'a'\nvalidators = 1\ntrusts = ['a']\nneed = 1";
+const NETWORK: &str = "[charter]\nsafety_margin = 0\nrollback_margin = 0\n[[firm]]\nname = 'a'\nvalidators = 1\ntrusts = ['a']\nneed = 1";
 const LEDGERS: u64 = 9;
 /// The ledger in which a cheat happens.
 const CHEAT_AT: u64 = 3;

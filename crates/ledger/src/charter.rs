@@ -3,7 +3,8 @@
 use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use serde::{Deserialize, Serialize};
+use serde::de::Error as _;
+use serde::{Deserialize, Deserializer, Serialize};
 
 /// The most that a batch's payments and notices may take together.
 pub const MAX_BATCH_BYTES: usize = 256 * 1024;
@@ -13,6 +14,9 @@ pub const NEWEST_PROTOCOL: u16 = 2;
 
 /// No charter can allow a larger ledger, so that messages and buffers have a bound that is known beforehand.
 const LARGEST_LEDGER_BYTES: u64 = 48 << 20;
+
+/// No protocol can notice every machine that is put back whole, so a new network leaves room for one firm's.
+const DEFAULT_ROLLBACK_MARGIN: u16 = 1;
 
 /// No charter can open more slots at once.
 pub const MAX_WINDOW: u64 = 16;
@@ -34,14 +38,19 @@ pub struct TooSlow {
 /// An [`Amendment`](crate::Amendment) can change all of it but the lifetime and the window.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
-#[serde(default, deny_unknown_fields)]
+#[serde(deny_unknown_fields)]
 pub struct Charter {
     /// The least time between ledgers. With 0 the network sets its own pace, and rests while it has nothing to do.
     pub ledger_ms: u64,
     /// The network must stay safe with this many firms lying.
     pub safety_margin: u32,
     /// Firms must stay live with this many others down.
-    pub liveness_margin: u32,
+    #[cfg_attr(feature = "openapi", schema(value_type = u32, maximum = 65535))]
+    pub liveness_margin: u16,
+    /// It must stay safe with this many more firms voting twice, as a machine may that is put back from a snapshot. JSON
+    /// leaves it out if it is 0.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub rollback_margin: u16,
     /// How long before its expiry a ledger can first take a payment.
     pub max_lifetime_ms: u64,
     pub max_ledger_bytes: u64,
@@ -53,7 +62,55 @@ pub struct Charter {
     pub protocol: u16,
 }
 
+fn is_zero(margin: &u16) -> bool {
+    *margin == 0
+}
+
+/// A `[charter]` table as founders write it. Unlike a stored charter, it may leave settings to their defaults.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Draft {
+    ledger_ms: Option<u64>,
+    safety_margin: Option<u32>,
+    liveness_margin: Option<u16>,
+    rollback_margin: Option<u16>,
+    max_lifetime_ms: Option<u64>,
+    max_ledger_bytes: Option<u64>,
+    max_firm_bytes: Option<u64>,
+    max_open_slots: Option<u32>,
+    protocol: Option<u16>,
+}
+
 impl Charter {
+    /// Reads the `[charter]` of a network that is yet to be founded. Use it as serde's `deserialize_with`.
+    pub fn from_draft<'de, D: Deserializer<'de>>(table: D) -> Result<Charter, D::Error> {
+        let (draft, usual) = (
+            <Draft as Deserialize>::deserialize(table)?,
+            Charter::default(),
+        );
+        let unsaid =
+            "the charter must say how many firms may lie; add a line such as `safety_margin = 1`";
+        Ok(Charter {
+            ledger_ms: draft.ledger_ms.unwrap_or(usual.ledger_ms),
+            safety_margin: draft
+                .safety_margin
+                .ok_or_else(|| D::Error::custom(unsaid))?,
+            liveness_margin: draft.liveness_margin.unwrap_or(usual.liveness_margin),
+            rollback_margin: draft.rollback_margin.unwrap_or(DEFAULT_ROLLBACK_MARGIN),
+            max_lifetime_ms: draft.max_lifetime_ms.unwrap_or(usual.max_lifetime_ms),
+            max_ledger_bytes: draft.max_ledger_bytes.unwrap_or(usual.max_ledger_bytes),
+            max_firm_bytes: draft.max_firm_bytes.unwrap_or(usual.max_firm_bytes),
+            max_open_slots: draft.max_open_slots.unwrap_or(usual.max_open_slots),
+            protocol: draft.protocol.unwrap_or(usual.protocol),
+        })
+    }
+
+    /// How many firms may vote twice without a fork: the liars, and those that have forgotten their votes.
+    pub fn double_voters(&self) -> u32 {
+        self.safety_margin
+            .saturating_add(self.rollback_margin.into())
+    }
+
     /// How many slots may be open at once: no more than would begin within a second.
     pub fn window(&self) -> u64 {
         let overlapping = OVERLAP_MS.checked_div(self.ledger_ms).unwrap_or(u64::MAX);
@@ -85,12 +142,14 @@ impl Charter {
     }
 }
 
+/// The usual settings, with no margins at all. Founders' files go through [`Charter::from_draft`], which insists on those.
 impl Default for Charter {
     fn default() -> Charter {
         Charter {
             ledger_ms: 0,
             safety_margin: 0,
             liveness_margin: 0,
+            rollback_margin: 0,
             max_lifetime_ms: 150_000,
             max_ledger_bytes: 32 << 20,
             max_firm_bytes: 12 << 20,
@@ -106,6 +165,7 @@ impl fmt::Display for Charter {
             ledger_ms,
             safety_margin,
             liveness_margin,
+            rollback_margin,
             max_lifetime_ms,
             max_ledger_bytes,
             max_firm_bytes,
@@ -114,9 +174,9 @@ impl fmt::Display for Charter {
         } = self;
         write!(
             f,
-            "protocol={protocol} safety_margin={safety_margin} liveness_margin={liveness_margin} ledger_ms={ledger_ms} \
-             max_open_slots={max_open_slots} max_lifetime_ms={max_lifetime_ms} max_ledger_bytes={max_ledger_bytes} \
-             max_firm_bytes={max_firm_bytes}"
+            "protocol={protocol} safety_margin={safety_margin} rollback_margin={rollback_margin} \
+             liveness_margin={liveness_margin} ledger_ms={ledger_ms} max_open_slots={max_open_slots} \
+             max_lifetime_ms={max_lifetime_ms} max_ledger_bytes={max_ledger_bytes} max_firm_bytes={max_firm_bytes}"
         )
     }
 }

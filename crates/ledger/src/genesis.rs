@@ -20,6 +20,7 @@ const GENESIS: Domain = Domain::new("trellis/genesis");
 pub(crate) const OUTPUTS: Domain = Domain::new("trellis/outputs");
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Asset {
     pub code: String,
     /// Where wallets put the decimal point. The ledger knows only whole numbers.

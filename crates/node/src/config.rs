@@ -161,7 +161,8 @@ const NOTES: &[Note] = &[
         table: "",
         key: "override_amnesia_from",
         comment: "Only for a network that cannot go on without this node, after it lost its vote journal: vote from this\n\
-         slot on regardless. It may contradict its earlier votes, and so counts as a liar. It acts once, and only\n\
+         slot on regardless. It may contradict its earlier votes, which spends one firm of the charter's\n\
+         rollback_margin, or of its safety_margin if none of that is left. It acts once, and only\n\
          if it is set after the node has found the loss. The node names the slot in its log and in `trellis status`.",
         example: "1000",
     },

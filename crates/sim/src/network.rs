@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use trellis_ledger::trust::{NetworkFile, NodeEntry, Role};
-use trellis_ledger::{Domain, SecretKey};
+use trellis_ledger::{Charter, Domain, SecretKey};
 
 const TEST_KEY: Domain = Domain::new("trellis-lab/key");
 
@@ -27,6 +27,15 @@ impl Network {
             nodes: file.nodes(),
             file,
         })
+    }
+
+    /// The file's charter as scenarios use it. A network's hash picks its leaders, so it is part of a scenario's seed. This
+    /// keeps the rollback margin out of it, which only the safety check reads.
+    pub fn staged_charter(&self) -> Charter {
+        Charter {
+            rollback_margin: 0,
+            ..self.file.charter.clone()
+        }
     }
 
     pub fn name(&self, node: usize) -> &str {

@@ -285,13 +285,13 @@ impl Plan {
             safety_margin,
             ..Charter::default()
         });
-        let liveness = highest(&|liveness_margin| Charter {
-            liveness_margin,
+        let liveness = highest(&|margin| Charter {
+            liveness_margin: margin as u16,
             ..Charter::default()
         });
         let mut up_to = |highest| if rng.percent(50) { highest } else { rng.within(0..=highest) } as u32;
         (self.charter.safety_margin, self.charter.liveness_margin) =
-            (up_to(safety), up_to(liveness));
+            (up_to(safety), up_to(liveness) as u16);
     }
 
     /// The graph without the newcomers.
@@ -395,7 +395,7 @@ fn draw_lying_firms(
     roster: &Roster,
     charter: &Charter,
 ) -> Vec<(NodeId, Conduct)> {
-    let both = charter.safety_margin.min(charter.liveness_margin);
+    let both = charter.safety_margin.min(charter.liveness_margin.into());
     let count = if both > 0 && rng.percent(80) {
         both
     } else {

@@ -37,7 +37,7 @@ fn key(number: usize) -> SecretKey {
 
 fn genesis() -> Genesis {
     let network = NetworkFile::parse(
-        "[charter]\n[[firm]]\nname = 'a'\nvalidators = 1\ntrusts = ['a']\nneed = 1",
+        "[charter]\nsafety_margin = 0\nrollback_margin = 0\n[[firm]]\nname = 'a'\nvalidators = 1\ntrusts = ['a']\nneed = 1",
     )
     .unwrap();
     let map = network

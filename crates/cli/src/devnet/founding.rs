@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::Path;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use trellis_ledger::trust::NetworkFile;
@@ -11,6 +11,7 @@ use trellis_ledger::{Charter, Domain};
 
 use super::gateways;
 use super::layout::{DevNode, Devnet, MANIFEST, Program};
+use crate::clock::now_ms;
 use crate::files;
 use crate::founding::firm::key_at;
 use crate::founding::init::{Setup, found};
@@ -161,7 +162,7 @@ fn terms(charter: Charter, keyring: &Keyring) -> Result<Terms> {
     };
     Ok(Terms {
         name: "devnet".into(),
-        founded_ms: SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis() as u64,
+        founded_ms: now_ms(),
         charter,
         assets: ["USD", "KES"]
             .map(|code| AssetTerms {

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use trellis_client::wallet::format_amount;
+use trellis_ledger::Charter;
 
 use super::{GenesisFile, Terms};
 use crate::files;
@@ -71,11 +72,16 @@ pub fn run(args: &Args) -> Result<ExitCode> {
             }
         );
     }
-    let (liars, down) = (
-        genesis.charter.safety_margin,
-        genesis.charter.liveness_margin,
+    let Charter {
+        safety_margin,
+        liveness_margin,
+        rollback_margin,
+        ..
+    } = genesis.charter;
+    println!(
+        "It is safe with any {safety_margin} of the firms lying and {rollback_margin} more put back from a snapshot, and live with \
+         any {liveness_margin} down."
     );
-    println!("It is safe with any {liars} of the firms lying, and live with any {down} down.");
     println!(
         "Wrote {}. Compare this hash with every other firm:\n{}",
         args.out.display(),

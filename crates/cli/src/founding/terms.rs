@@ -10,15 +10,22 @@ use trellis_client::wallet::parse_amount;
 use trellis_ledger::trust::{EditSafety, Firm, Roster, TrustMap, Verdict};
 use trellis_ledger::{Asset, Charter, Genesis, Output};
 
+use crate::clock::now_ms;
 use crate::files;
+
+/// A time in seconds is far below this.
+const EARLIEST_FOUNDING_MS: u64 = 1_000_000_000_000;
+/// How far the clock of whoever drafted the terms may be ahead of this machine's.
+const CLOCK_SKEW_MS: u64 = 2_000;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Terms {
     pub name: String,
-    /// The close time of ledger 0. No ledger closes before it.
+    /// The close time of ledger 0. It must be past.
     #[serde(default)]
     pub founded_ms: u64,
+    #[serde(deserialize_with = "Charter::from_draft")]
     pub charter: Charter,
     #[serde(rename = "asset")]
     pub assets: Vec<AssetTerms>,
@@ -57,6 +64,12 @@ pub struct GenesisFile {
 impl Terms {
     /// The same terms and firms, in any order of firms, give the same genesis.
     pub fn assemble(self, mut firms: Vec<Firm>) -> Result<GenesisFile> {
+        ensure!(
+            self.founded_ms == 0 || self.founded_ms >= EARLIEST_FOUNDING_MS,
+            "founded_ms = {} is before the year 2001; give it in milliseconds since 1970, as in {}",
+            self.founded_ms,
+            now_ms()
+        );
         firms.sort_by(|left, right| left.name.cmp(&right.name));
         let asset = |AssetTerms {
                          code,
@@ -143,16 +156,43 @@ impl GenesisFile {
 
     /// Why the network must not be founded, if the check that every later trust edit must pass finds a reason.
     pub fn objection(&self, limit: Duration) -> Option<String> {
-        if let Err(too_slow) = self.genesis.charter.check_pace() {
+        let Genesis {
+            charter,
+            close_time_ms,
+            ..
+        } = &self.genesis;
+        // Close times never go back, and expiries go by them. So payments that go by the real time would all expire.
+        if let ahead_ms @ CLOCK_SKEW_MS.. = close_time_ms.saturating_sub(now_ms()) {
+            return Some(format!(
+                "founded_ms = {close_time_ms} is {} s ahead of this machine's clock, so payments would expire at once; give a \
+                 time that is past, in milliseconds since 1970 in UTC, or else mend the clock",
+                ahead_ms / 1_000
+            ));
+        }
+        if let Err(too_slow) = charter.check_pace() {
             return Some(too_slow.to_string());
         }
-        let began = Instant::now();
-        let safety = EditSafety {
-            charter: &self.genesis.charter,
-            keep_going: &|| began.elapsed() < limit,
+        let (began, roster) = (Instant::now(), Roster::new(self.genesis.map.clone()));
+        let keep_going = &|| began.elapsed() < limit;
+        let judge = |charter: &Charter| {
+            EditSafety {
+                charter,
+                keep_going,
+            }
+            .judge_genesis(&roster)
         };
-        match safety.judge_genesis(&Roster::new(self.genesis.map.clone())) {
+        let without_rollbacks = Charter {
+            rollback_margin: 0,
+            ..charter.clone()
+        };
+        match judge(charter) {
             Verdict::Endorse => None,
+            Verdict::Refuse(why) if judge(&without_rollbacks) == Verdict::Endorse => Some(format!(
+                "{why}. A firm whose machine is put back from a snapshot can vote twice, like a liar, and the map has no room for \
+                 that on top of safety_margin = {}. Add a firm or raise the thresholds. Or set rollback_margin = 0 under \
+                 [charter], and accept that each such restore counts as a liar",
+                charter.safety_margin
+            )),
             Verdict::Refuse(why) => Some(format!(
                 "{why}; change whom the firms trust, or the charter's margins"
             )),

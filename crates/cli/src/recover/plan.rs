@@ -6,7 +6,8 @@ use std::time::Instant;
 use anyhow::{Context, Result};
 use trellis_client::api::NodeStatus;
 use trellis_client::restarts::RestartFile;
-use trellis_ledger::trust::{Firm, FirmSet, Restart, RestartVerdict, Roster};
+use trellis_ledger::Charter;
+use trellis_ledger::trust::{EditSafety, Firm, FirmSet, Restart, RestartVerdict, Roster, Verdict};
 
 use super::proposal::{CHECK_TIME, Proposal, judge};
 use crate::files;
@@ -66,19 +67,26 @@ pub async fn run(args: &Args) -> Result<bool> {
         args.gone.clone()
     };
     let is_left = |firm: &Firm| !missing.contains(&firm.name) && !gone.contains(&firm.name);
+    let margins = Charter {
+        safety_margin: info.safety_margin,
+        rollback_margin: info.rollback_margin,
+        ..Charter::default()
+    };
     let propose = |survivors| {
         let began = Instant::now();
         let keep_going = &|| began.elapsed() < CHECK_TIME;
-        args.with_chosen_sets(
-            Restart::propose(
+        // The new map leaves room for rollbacks if the survivors are enough. A restart is not held up where they are not.
+        let restart = Restart {
+            safety_margin: info.safety_margin,
+            ..Restart::propose(
                 &halted,
-                info.safety_margin,
+                margins.double_voters(),
                 survivors,
                 gone.clone(),
                 keep_going,
-            ),
-            &halted,
-        )
+            )
+        };
+        args.with_chosen_sets(restart, &halted)
     };
     // Every survivor must sign and be up, so the less trusted firms are asked only if the proof needs them.
     let mut restart = propose(names(&|firm| is_left(firm) && core.contains(&firm.name)))?;
@@ -104,12 +112,33 @@ pub async fn run(args: &Args) -> Result<bool> {
     if let RestartVerdict::Refused(_) = proposal.show()? {
         return Ok(false);
     }
+    warn_of_lost_margin(&proposal, &margins)?;
     files::write_json(&args.out, &proposal.file)?;
     println!(
         "Wrote {}. The admin of each survivor signs it with `trellis recover sign`.",
         args.out.display()
     );
     Ok(true)
+}
+
+fn warn_of_lost_margin(proposal: &Proposal, charter: &Charter) -> Result<()> {
+    let (map, began) = (
+        proposal.restart.applied_to(proposal.halted.map())?,
+        Instant::now(),
+    );
+    let keep_going = &|| began.elapsed() < CHECK_TIME;
+    if let Verdict::Refuse(why) = (EditSafety {
+        charter,
+        keep_going,
+    })
+    .judge_genesis(&Roster::new(map))
+    {
+        println!(
+            "WARNING: the new map has no room for the charter's rollback_margin: {why}.\n\
+             Validators will endorse no edit of the map that leaves it so, unless a motion first lowers that margin."
+        );
+    }
+    Ok(())
 }
 
 impl Args {

@@ -109,7 +109,7 @@ impl Proposal {
             ),
             _ => println!(
                 "Proved: with any {safety_margin} of the firms lying, it loses no confirmed payment, and the ledger cannot \
-                 fork even if the others come back."
+                 fork even if the others come back. A firm that was put back from a snapshot counts as lying here."
             ),
         }
         Ok(verdict)

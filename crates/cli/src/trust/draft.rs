@@ -12,7 +12,8 @@ use trellis_ledger::{Amendment, Hash, PublicKey, Rulebook};
 
 use super::amendment::{AssetDetails, set_charter, set_junk_rules};
 use super::expression;
-use super::proved::{self, Proved, now_ms};
+use super::proved::{self, Proved};
+use crate::clock::now_ms;
 use crate::files;
 
 /// A ledger lets any edit jump to this serial, so a firm may really be here after a theft of its admin key.

@@ -103,9 +103,10 @@ impl Situation {
     fn explain_pass(&self, edit: &Edit) -> String {
         let charter = &self.network.charter;
         let (liars, down) = (charter.safety_margin, charter.liveness_margin);
+        let restores = charter.rollback_margin;
         match self.shortfall(edit) {
             None => format!(
-                "It passes: the network keeps its margins of {liars} for lying firms and {down} for failed ones."
+                "It passes: the network keeps its margins of {liars} for lying firms, {restores} for restored ones and {down} for failed ones."
             ),
             Some(why) => format!(
                 "It passes, and the network keeps its margin of {liars} for lying firms.\n\

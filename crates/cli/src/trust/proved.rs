@@ -4,7 +4,7 @@
 //! from a false genesis is void on the real network.
 
 use std::path::Path;
-use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use trellis_client::api::ErrorCode;
@@ -12,6 +12,8 @@ use trellis_client::wallet::{Nodes, Verifier};
 use trellis_client::{Client, restarts};
 use trellis_ledger::trust::{Follower, Motions, TrustMap};
 use trellis_ledger::{Genesis, Hash, Rulebook};
+
+use crate::clock::now_ms;
 
 /// An idle network closes a ledger every 8 s. The rest is for a clock that is a little ahead, and for a slow slot.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -99,9 +101,4 @@ async fn genesis_of(node: &Client, network: Hash) -> Result<Genesis> {
         "the node's genesis is not that of the network {network}; ask another node"
     );
     Ok(genesis)
-}
-
-pub fn now_ms() -> u64 {
-    let now = SystemTime::now().duration_since(UNIX_EPOCH);
-    now.unwrap_or_default().as_millis() as u64
 }

@@ -5,9 +5,10 @@ const NORTH: usize = 0;
 const EAST: usize = 1;
 const SOUTH: usize = 2;
 const WEST: usize = 3;
+const CENTRE: usize = 4;
 
 #[test]
-fn two_firms_of_four_restart_without_a_proof_and_only_those_who_opt_in_follow() {
+fn three_firms_of_five_restart_without_a_proof_and_only_those_who_opt_in_follow() {
     let mut firms = Firms::found();
     let receipt = |name: &str| {
         let pay = format!("trellis wallet pay treasury mint 1 USD --idempotency-key {name}");
@@ -37,7 +38,7 @@ fn two_firms_of_four_restart_without_a_proof_and_only_those_who_opt_in_follow() 
         .says(2, "lacks the signature");
 
     firms.follow("Restarting a halted network");
-    [NORTH, EAST]
+    [NORTH, EAST, CENTRE]
         .into_iter()
         .for_each(|firm| firms.until_it_serves(firm));
     eventually("the restart is in force", || {

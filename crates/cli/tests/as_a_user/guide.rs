@@ -1,10 +1,10 @@
-//! Four firms, each in a folder of its own, that run the commands in `docs/operating/` as they are written.
+//! Five firms, each in a folder of its own, that run the commands in `docs/operating/` as they are written.
 
 use std::process::{Command, Stdio};
 
 use crate::harness::*;
 
-pub const FIRMS: [&str; 4] = ["north", "east", "south", "west"];
+pub const FIRMS: [&str; 5] = ["north", "east", "south", "west", "centre"];
 /// All that ever passes between the folders.
 const PUBLIC_FILES: [&str; 6] = [
     "restart.json",
@@ -50,8 +50,8 @@ pub fn steps(heading: &str) -> Vec<Step> {
 }
 
 pub struct Firms {
-    nodes: [Option<Running>; 4],
-    pub folders: [User; 4],
+    nodes: [Option<Running>; FIRMS.len()],
+    pub folders: [User; FIRMS.len()],
     pub ports: Ports,
     network: String,
     /// The command that runs a firm's node.
@@ -92,12 +92,12 @@ impl Firms {
     fn take(&mut self, Step { who, script }: Step) -> String {
         if who == "each, left running" {
             self.node_script = script;
-            (0..4).for_each(|firm| self.start(firm));
-            (0..4).for_each(|firm| self.until_it_serves(firm));
+            (0..FIRMS.len()).for_each(|firm| self.start(firm));
+            (0..FIRMS.len()).for_each(|firm| self.until_it_serves(firm));
             return String::new();
         }
         if let Some(who) = who.strip_suffix(", left running") {
-            for firm in (0..4).filter(|firm| who.contains(FIRMS[*firm])) {
+            for firm in (0..FIRMS.len()).filter(|firm| who.contains(FIRMS[*firm])) {
                 self.stop(firm);
                 self.start(firm);
             }
@@ -111,7 +111,7 @@ impl Firms {
             self.publish(firm);
             said
         };
-        let said: Vec<String> = (0..4).filter(is_named).map(run).collect();
+        let said: Vec<String> = (0..FIRMS.len()).filter(is_named).map(run).collect();
         assert!(!said.is_empty(), "the guide has a step for {who}");
         if script.contains("trellis genesis") {
             self.network = said[0].lines().last().unwrap().into();

@@ -15,8 +15,7 @@ fn an_admin_and_an_issuer_move_their_keys_to_a_token_which_no_ledger_waits_for()
     run("trellis wallet balance treasury").says(0, "1000250.00 USD");
 
     let admin = "'pkcs11:token=vault;object=admin'";
-    let edit =
-        "trellis trust propose --firm north --rely-on '3 of (west, south, east, north)' --key";
+    let edit = "trellis trust propose --firm north --rely-on '4 of (west, south, east, north, centre)' --key";
     run(&format!("{edit} admin.key")).says(2, "lacks the signature");
     run(&format!("TRELLIS_PIN=0000 {edit} {admin}")).says(2, "cannot log in");
     run(&format!("{edit} {admin}")).says(0, "in force");

@@ -5,6 +5,7 @@ const NORTH: usize = 0;
 const EAST: usize = 1;
 const SOUTH: usize = 2;
 const WEST: usize = 3;
+const CENTRE: usize = 4;
 
 #[test]
 fn a_currency_is_added_and_issued_by_two_of_three_keys_of_which_one_is_then_replaced() {
@@ -96,7 +97,7 @@ fn the_firms_take_an_asset_from_a_lost_key_and_change_the_charter() {
             .says(0, shown);
     }
     firms.publish(EAST);
-    for firm in [EAST, SOUTH, WEST] {
+    for firm in [EAST, SOUTH, WEST, CENTRE] {
         firms
             .run(firm, "trellis trust sign motion.json --key admin.key")
             .says(0, "");
@@ -142,7 +143,9 @@ fn the_firms_take_an_asset_from_a_lost_key_and_change_the_charter() {
 #[test]
 fn a_network_is_upgraded_node_by_node_and_then_keeps_a_treasury_under_two_of_three_keys() {
     let mut firms = Firms::found();
-    (0..WEST).for_each(|firm| firms.upgrade(firm));
+    [NORTH, EAST, SOUTH, CENTRE]
+        .into_iter()
+        .for_each(|firm| firms.upgrade(firm));
     let hold_back = |firms: &mut Firms, is_held: bool| {
         let (from, to) = ("# newest_protocol = 1", "newest_protocol = 2");
         let config = firms.folders[WEST]
@@ -206,4 +209,43 @@ fn a_network_is_upgraded_node_by_node_and_then_keeps_a_treasury_under_two_of_thr
         )
         .says(2, "the signers must include");
     firms.run(WEST, "trellis audit $TRELLIS_NODE").says(0, "");
+}
+
+#[test]
+fn the_status_warns_until_a_motion_gives_the_charter_a_rollback_margin() {
+    let mut firms = Firms::found();
+    let warns = |firms: &Firms| {
+        firms
+            .run(NORTH, "trellis status")
+            .out
+            .contains("rollback_margin is 0")
+    };
+    assert!(!warns(&firms));
+    for margin in [0, 1] {
+        let plan = format!(
+            "trellis trust plan --firm north --charter rollback_margin={margin} --out motion.json"
+        );
+        firms.run(NORTH, &plan).says(0, "It passes");
+        for firm in [NORTH, EAST, SOUTH, WEST] {
+            firms.publish(firm.saturating_sub(1));
+            firms
+                .run(firm, "trellis trust sign motion.json --key admin.key")
+                .says(0, "");
+        }
+        firms.publish(WEST);
+        firms
+            .run(NORTH, "trellis trust propose --edit motion.json")
+            .says(0, "in force");
+        assert_eq!(warns(&firms), margin == 0);
+    }
+    firms
+        .run(
+            NORTH,
+            "trellis trust plan --firm north --charter rollback_margin=2",
+        )
+        .says(1, "could close different ledgers");
+    firms.stop(NORTH);
+    firms.start(NORTH);
+    firms.until_it_serves(NORTH);
+    firms.run(NORTH, "trellis audit $TRELLIS_NODE").says(0, "");
 }

@@ -77,7 +77,7 @@ impl Consortium {
             .parse::<PublicKey>()
             .unwrap()
             .address();
-        let charter = format!("charter = {{ safety_margin = 1, {charter} }}");
+        let charter = format!("charter = {{ safety_margin = 1, rollback_margin = 0, {charter} }}");
         let asset = format!("asset = [{{ code = 'USD', decimals = 2, issuer = '{issuer}' }}]");
         std::fs::write(
             it.path("terms.toml"),

@@ -186,6 +186,7 @@ pub struct SlotStatus {
     pub waiting_for: Vec<String>,
     /// Set while the slot is stuck and the node is silent in it because it lost its vote journal. If no other validator
     /// can be brought back, this is the value to give the setting of the same name.
+    /// An override spends one firm of the charter's `rollback_margin`, or of its `safety_margin` if none of that is left.
     pub override_amnesia_from: Option<u64>,
 }
 

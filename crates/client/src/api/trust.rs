@@ -27,6 +27,9 @@ pub struct RecoveryInfo {
     pub map: TrustMap,
     /// How many lying firms the charter says that the network must withstand.
     pub safety_margin: u32,
+    /// How many more must be able to vote twice, after a restore or an override of amnesia.
+    #[serde(default)]
+    pub rollback_margin: u16,
     /// The serial of the last restart that a ledger has taken, or 0.
     pub last_restart: u64,
     /// The id of the firms' last decision.

@@ -172,11 +172,18 @@ fn holds(refusal: &Refusal, edit: &Edit, map: &TrustMap, charter: &Charter) -> b
                 liars: named(liars),
                 sides: [left, right | named(watcher.as_slice())],
             };
-            liars.len() <= charter.safety_margin as usize && split.holds_in(fbas)
+            liars.len() <= charter.double_voters() as usize && split.holds_in(fbas)
         }
         Refusal::Capture { firms } => {
             firms.len() <= charter.safety_margin.max(1) as usize
                 && roster.holds_a_quorum(&named(firms))
+        }
+        Refusal::Rollback { firm, liars } => {
+            let slice = named(liars) | named(std::slice::from_ref(firm));
+            liars.len() < charter.double_voters() as usize
+                && roster
+                    .quorum_set_of(firm)
+                    .is_some_and(|set| set.is_satisfied_by(&slice))
         }
         Refusal::Stranded { firm, down, absent } => {
             let quorum = fbas.greatest_quorum(

@@ -135,7 +135,9 @@ impl EditSafety<'_> {
                 let reason = too_slow.to_string();
                 return Err(Refusal::Unusable { reason }.into());
             }
-            if self.charter.safety_margin > old.safety_margin {
+            if self.charter.safety_margin > old.safety_margin
+                || self.charter.rollback_margin > old.rollback_margin
+            {
                 self.check_safety(roster)?;
             }
             if self.charter.liveness_margin > old.liveness_margin {
@@ -209,12 +211,32 @@ impl EditSafety<'_> {
     }
 
     fn check_safety(&self, roster: &Roster) -> Passed {
-        let (firms, margin) = (roster.parties(), self.charter.safety_margin as usize);
-        if let Some(split) = analysis::find_split(roster.fbas(), &firms, margin, self.keep_going)? {
+        let (firms, twice) = (roster.parties(), self.charter.double_voters() as usize);
+        if let Some(split) = analysis::find_split(roster.fbas(), &firms, twice, self.keep_going)? {
             return Err(Refusal::split(roster, &split).into());
         }
-        self.quorum_within(roster, margin)?
-            .map_or(Ok(()), |firms| Err(Refusal::Capture { firms }.into()))
+        // A firm that was put back signs no edit that it would not have signed before, so only liars count here.
+        if let Some(firms) = self.quorum_within(roster, self.charter.safety_margin as usize)? {
+            return Err(Refusal::Capture { firms }.into());
+        }
+        self.check_no_firm_splits_from_its_past(roster)
+    }
+
+    /// The search for a split writes the double voters off. But a firm that was put back is honest, and its clients rely on
+    /// it. So each of its slices must hold a firm that does not vote twice.
+    fn check_no_firm_splits_from_its_past(&self, roster: &Roster) -> Passed {
+        if self.charter.rollback_margin == 0 {
+            return Ok(());
+        }
+        let (firms, twice) = (roster.parties(), self.charter.double_voters() as usize);
+        match analysis::find_small_slice(roster.fbas(), &firms, twice, self.keep_going)? {
+            Some((node, others)) => Err(Refusal::Rollback {
+                firm: roster.firm(node).name.clone(),
+                liars: roster.firm_names(&others),
+            }
+            .into()),
+            None => Ok(()),
+        }
     }
 
     /// Even under a charter that fears no liar, no firm may become a quorum by itself. Its one admin key could then

@@ -19,12 +19,14 @@ const POSSESSION: Domain = Domain::new("trellis/key-possession");
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(deny_unknown_fields)]
 pub struct TrustMap {
     pub firms: Vec<Firm>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(deny_unknown_fields)]
 pub struct Firm {
     pub name: String,
     /// Signs the firm's edits to this entry.
@@ -47,6 +49,7 @@ pub enum Role {
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(deny_unknown_fields)]
 pub struct Node {
     pub name: String,
     pub role: Role,
@@ -61,6 +64,7 @@ pub struct Node {
 /// a [`trellis_quorum::QuorumSet`] of node numbers.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(deny_unknown_fields)]
 pub struct NamedQuorumSet {
     pub need: u32,
     pub members: Vec<Member>,

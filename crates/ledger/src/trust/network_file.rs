@@ -10,6 +10,7 @@ use crate::{Charter, SecretKey};
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NetworkFile {
+    #[serde(deserialize_with = "Charter::from_draft")]
     pub charter: Charter,
     #[serde(default)]
     round_trip_ms: RoundTrips,

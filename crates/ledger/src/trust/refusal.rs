@@ -25,6 +25,8 @@ pub enum Refusal {
     },
     /// These firms, few enough that all might lie, would be a quorum, and so could endorse any edit.
     Capture { firms: Vec<String> },
+    /// If `firm` were put back from a snapshot, and the firms in `liars` lied, it could close two different ledgers.
+    Rollback { firm: String, liars: Vec<String> },
     /// `firm` would have no quorum without the firms in `down` and the validators in `absent`, on which it relies.
     Stranded {
         firm: String,
@@ -118,6 +120,16 @@ impl fmt::Display for Refusal {
                     "{} would be a quorum alone, and by lying could pass any edit",
                     firms.join(" and ")
                 )
+            }
+            Refusal::Rollback { firm, liars } => {
+                write!(
+                    f,
+                    "{firm} could close two different ledgers if it were put back from a snapshot"
+                )?;
+                if !liars.is_empty() {
+                    write!(f, " and {} lied", liars.join(" and "))?;
+                }
+                Ok(())
             }
             Refusal::Outdated {
                 protocol,

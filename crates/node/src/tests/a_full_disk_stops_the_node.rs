@@ -9,7 +9,7 @@ use super::{found_network, key};
 use crate::{DataFolder, Hooks, NodeConfig, key_file, run};
 
 /// Empty ledgers must fill the disk, so this network does not rest.
-const ALONE: &str = "charter.ledger_ms = 10\nfirm = [{ name = 'solo', validators = 1, trusts = ['solo'], need = 1 }]";
+const ALONE: &str = "charter = { ledger_ms = 10, safety_margin = 0, rollback_margin = 0 }\nfirm = [{ name = 'solo', validators = 1, trusts = ['solo'], need = 1 }]";
 
 /// A folder, or a file in it, that is full after so many more writes.
 struct Cramped<T>(T, Arc<AtomicUsize>);

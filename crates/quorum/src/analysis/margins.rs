@@ -2,7 +2,7 @@
 
 use super::prices::Prices;
 use super::{KeepGoing, OutOfTime, Parties, check};
-use crate::{Fbas, NodeSet};
+use crate::{Fbas, NodeId, NodeSet};
 
 /// For each party, a smallest outage of at most `failures` other parties, on top of all that are not `present`, that
 /// leaves one of its nodes without a quorum. An empty outage means that it has none as it is.
@@ -37,16 +37,7 @@ pub fn find_small_quorum(
     size: usize,
     keep_going: KeepGoing<'_>,
 ) -> Result<Option<NodeSet>, OutOfTime> {
-    let (circuit, mut prices) = (fbas.circuit(), Prices::new(fbas, parties));
-    prices.satisfying(
-        &circuit.cone(circuit.roots.iter().copied()),
-        &NodeSet::EMPTY,
-    );
-    let content = fbas
-        .nodes()
-        .iter()
-        .filter(|node| prices.of_gate[circuit.roots[node.index()]] <= size)
-        .collect();
+    let content = maybe_content_with(fbas, parties, size);
     let candidates: Vec<NodeSet> = parties
         .among(&content)
         .into_iter()
@@ -60,6 +51,43 @@ pub fn find_small_quorum(
         }
     }
     Ok(None)
+}
+
+/// A node whose quorum set is satisfied by at most `size` parties, counting its own, with the members of the others.
+pub fn find_small_slice(
+    fbas: &Fbas,
+    parties: &Parties,
+    size: usize,
+    keep_going: KeepGoing<'_>,
+) -> Result<Option<(NodeId, NodeSet)>, OutOfTime> {
+    let Some(most_others) = size.checked_sub(1) else {
+        return Ok(None);
+    };
+    for node in maybe_content_with(fbas, parties, size).iter() {
+        let own = parties.members(parties.party_of(node));
+        let others = parties.among(&(fbas.nodes() - own)).into_iter();
+        let others = Vec::from_iter(others.map(|party| parties.members(party)));
+        for chosen in choices(&others, most_others) {
+            check(keep_going)?;
+            if fbas.satisfies(node, &(own | chosen)) {
+                return Ok(Some((node, chosen)));
+            }
+        }
+    }
+    Ok(None)
+}
+
+/// Every node whose quorum set some `size` parties satisfy, and perhaps a few more.
+fn maybe_content_with(fbas: &Fbas, parties: &Parties, size: usize) -> NodeSet {
+    let (circuit, mut prices) = (fbas.circuit(), Prices::new(fbas, parties));
+    prices.satisfying(
+        &circuit.cone(circuit.roots.iter().copied()),
+        &NodeSet::EMPTY,
+    );
+    fbas.nodes()
+        .iter()
+        .filter(|node| prices.of_gate[circuit.roots[node.index()]] <= size)
+        .collect()
 }
 
 /// The union of each choice of at most `most` of `sets`, the smaller choices first.

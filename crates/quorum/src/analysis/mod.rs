@@ -17,7 +17,7 @@ mod prices;
 mod splitting;
 
 pub use blocking::{find_blocking_set, smallest_blocking_set};
-pub use margins::{find_small_quorum, halting_outages};
+pub use margins::{find_small_quorum, find_small_slice, halting_outages};
 pub use minimum::Minimum;
 pub use parties::Parties;
 pub use splitting::{Split, find_split, smallest_split};

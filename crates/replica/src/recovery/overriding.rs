@@ -242,7 +242,8 @@ impl Recovery {
         match advice {
             Advice::OverrideFrom(slot) => tracing::warn!(
                 "this node lost its vote journal, and cannot get further without voting. Bring back any absent validators; \
-                 as a last resort, set override_amnesia_from = {slot} in node.toml and restart it"
+                 as a last resort, set override_amnesia_from = {slot} in node.toml and restart it. Its firm may then vote twice, which \
+                 spends one firm of the charter's rollback_margin, or of its safety_margin if none of that is left"
             ),
             Advice::CannotProve(slot) => tracing::error!(
                 "this node lost its vote journal, and cannot prove ledger {slot}, which {} closed. Bring back any absent \

@@ -48,8 +48,9 @@ fn coin(owner: &str) -> Output {
 
 /// `own` is firm `a`'s table, and `others` that of each other firm.
 pub fn network_file(safety_margin: u32, own: &str, others: &str) -> NetworkFile {
-    let mut text =
-        format!("[charter]\nmax_open_slots = {WINDOW}\nsafety_margin = {safety_margin}\n");
+    let mut text = format!(
+        "[charter]\nmax_open_slots = {WINDOW}\nsafety_margin = {safety_margin}\nrollback_margin = 0\n"
+    );
     for firm in ["a", "b", "c", "d", "e"] {
         let table = if firm == "a" { own } else { others };
         text += &format!("[[firm]]\nname = '{firm}'\n{table}\n");

@@ -142,7 +142,9 @@ impl Maps {
     }
 
     fn check_raised_margins(&self, edit: &Edit, replaced: &Charter, sets: &Sets) -> Verdict {
-        if self.charter.safety_margin > replaced.safety_margin {
+        if self.charter.safety_margin > replaced.safety_margin
+            || self.charter.rollback_margin > replaced.rollback_margin
+        {
             self.check_safety(edit, sets)?;
         }
         let margin = self.charter.liveness_margin;
@@ -162,6 +164,8 @@ impl Maps {
                 Trust,
                 "after {edit:?}, the nodes {liars:b} hold a quorum"
             );
+        }
+        for liars in new.of_few_firms(self.charter.double_voters()) {
             let honest = new.all & !liars;
             let is_side =
                 |side: &usize| side & !honest == 0 && new.satisfied[side | liars] & side == *side;
@@ -288,7 +292,8 @@ impl<'a> Sets<'a> {
         })
     }
 
-    fn is_live(&self, firm: usize, margin: u32) -> bool {
+    fn is_live(&self, firm: usize, margin: u16) -> bool {
+        let margin = u32::from(margin);
         let own = self.nodes[firm];
         self.of_few_firms(margin)
             .all(|down| down & own != 0 || self.standing(self.all & !down, 0) & own != 0)

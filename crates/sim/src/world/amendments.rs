@@ -95,7 +95,7 @@ impl World {
             },
             2 => Amendment::SetCharter(Charter {
                 safety_margin: charter.safety_margin + rng.within(0..=1) as u32,
-                liveness_margin: rng.within(0..=2) as u32,
+                liveness_margin: rng.within(0..=2) as u16,
                 max_ledger_bytes: rng.one_of([1, 2, 32]) << 20,
                 ..charter
             }),

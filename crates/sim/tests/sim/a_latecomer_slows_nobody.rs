@@ -24,7 +24,7 @@ fn p99_ms(waits_ms: &[(u64, u64)], from_ms: u64, until_ms: u64) -> u64 {
 fn catch_up(disk: Aftermath, kbit_s: u64, snapshots: Option<Schedule>) -> u64 {
     let network = Network::parse(include_str!("../../../../networks/small.toml")).unwrap();
     let mut world = World::new(Plan {
-        charter: network.file.charter.clone(),
+        charter: network.staged_charter(),
         hardware: Some(Hardware {
             kbit_s: 50_000,
             packet_bytes: 60_000,

@@ -230,7 +230,7 @@ fn two_firms_that_have_lost_their_disks_vote_again_within_seven_seconds() {
         .flat_map(|seed| [(seed, Aftermath::Empty), (seed, Aftermath::Kept)])
     {
         let mut plan = Plan::calm(seed, Graph::of_network(&network).unwrap());
-        (plan.charter, plan.payment_gap_ms) = (network.file.charter.clone(), Some(20));
+        (plan.charter, plan.payment_gap_ms) = (network.staged_charter(), Some(20));
         play(plan, |world| {
             let with_backups = firms([0, 2]).filter(|_| disk == Aftermath::Kept);
             let backups = Vec::from_iter(with_backups.map(|at| world.begin(Fault::OldDisk(at))));

@@ -36,7 +36,7 @@ fn start_with(firm: usize, ledger_ms: u64) -> Run {
     let mut world = World::new(Plan {
         charter: Charter {
             ledger_ms,
-            ..network.file.charter.clone()
+            ..network.staged_charter()
         },
         hardware: Some(Hardware {
             packet_bytes: 60_000,

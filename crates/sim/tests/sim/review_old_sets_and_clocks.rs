@@ -13,7 +13,7 @@ fn firms(need: u32, numbers: impl IntoIterator<Item = usize>) -> NamedQuorumSet 
     NamedQuorumSet::of_firms(need, numbers.into_iter().map(|firm| format!("f{firm}")))
 }
 
-fn with_margins(mut plan: Plan, safety: u32, liveness: u32) -> Plan {
+fn with_margins(mut plan: Plan, safety: u32, liveness: u16) -> Plan {
     (plan.charter.safety_margin, plan.charter.liveness_margin) = (safety, liveness);
     genesis_of(&plan)
         .0

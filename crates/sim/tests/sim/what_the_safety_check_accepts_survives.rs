@@ -21,7 +21,7 @@ fn within_the_margins_of_any_drawn_charter_the_simulator_demands_every_promise_o
             let liars = chosen.fold(nodes([]), |liars, firm| liars | roster.nodes_of(firm));
             if choice.count_ones() <= plan.charter.safety_margin {
                 assert_eq!(intertwined(fbas, liars), fbas.nodes() - liars, "{plan}");
-                if choice.count_ones() <= plan.charter.liveness_margin {
+                if choice.count_ones() <= u32::from(plan.charter.liveness_margin) {
                     assert_eq!(intact(fbas, liars), fbas.nodes() - liars, "{plan}");
                 }
             }

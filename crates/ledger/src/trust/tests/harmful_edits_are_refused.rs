@@ -35,7 +35,7 @@ fn the_nearest_acceptable_threshold_is_found_on_either_side() {
             &small.without(&[]),
         )
     };
-    assert_eq!(nearest(trust(1, &TOP)), Ok(Some(2)));
+    assert_eq!(nearest(trust(1, &TOP)), Ok(Some(3)));
     assert_eq!(nearest(trust(7, &TOP)), Ok(Some(6)));
     assert_eq!(nearest(trust(1, &["m10"])), Ok(None));
 }

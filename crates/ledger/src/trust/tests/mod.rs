@@ -3,6 +3,7 @@
 mod decisions_form_a_chain;
 mod follower_verifies_each_change;
 mod harmful_edits_are_refused;
+mod maps_leave_room_for_a_restore;
 mod no_firm_wears_the_others_down;
 mod only_endorsed_edits_take_effect;
 mod restarts_need_enough_survivors;

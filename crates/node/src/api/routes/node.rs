@@ -75,6 +75,7 @@ pub(super) async fn recovery_info(api: Context) -> Result<Response, Failure> {
         applied,
         map: governance.roster().map().clone(),
         safety_margin: governance.rulebook().charter.safety_margin,
+        rollback_margin: governance.rulebook().charter.rollback_margin,
         last_restart: taken.map_or(0, |motion| motion.edit.serial),
         last_decision: governance.last_decision(),
         occasion: Some(governance.occasion()),

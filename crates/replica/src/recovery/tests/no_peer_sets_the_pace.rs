@@ -53,7 +53,7 @@ fn thirteen_peers() -> Peers {
 
 fn so_many_peers(count: u8) -> Peers {
     let network = NetworkFile::parse(
-        "[charter]\n[[firm]]\nname = 'a'\nvalidators = 1\ntrusts = ['a']\nneed = 1",
+        "[charter]\nsafety_margin = 0\nrollback_margin = 0\n[[firm]]\nname = 'a'\nvalidators = 1\ntrusts = ['a']\nneed = 1",
     )
     .unwrap();
     let map = network.to_map(

@@ -27,7 +27,7 @@ export async function show({ status, query }) {
   return [
     heading("Trust", note(`As ${status.name ?? "this node"} sees it at ledger `, ledgerLink(status.applied), ".")),
     tiles(
-      ["Firms that may lie", size(margins.liars), `${charter.safety_margin} by the charter${broken(margins.liars, "split it")}`],
+      ["Firms that may lie", size(margins.liars), `${charter.safety_margin} by the charter, and ${charter.rollback_margin ?? "none"} more for a restore${broken(margins.liars, "split it")}`],
       [`More that ${own.name} can lose`, size(own.outages), `${charter.liveness_margin} by the charter${broken(own.outages, "stop it")}`],
       ["Firms down", `${down.length} of ${firms.length}`, list(down)],
       ["Edits pending", pending.length, `${pending.filter((it) => it.state === "refused").length} refused here`],
