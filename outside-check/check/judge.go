@@ -172,8 +172,10 @@ func (j *judge) replay() bool {
 	j.Counts["overlap: stale entries"] = chain.Overlap.StaleEntries
 	j.Counts["overlap: batches taken after a later one of their lane"] = chain.Overlap.TakenOutOfOrder
 	j.Counts["overlap: close times later than proposed"] = chain.Overlap.CloseTimesRaised
-	for reason, count := range chain.PassedOver {
-		j.Counts["passed over in ledgers: "+reason] = count
+	for _, rejections := range chain.PassedOver {
+		for _, rejection := range rejections {
+			j.Counts["passed over in ledgers: "+rejection.Reason]++
+		}
 	}
 	return true
 }

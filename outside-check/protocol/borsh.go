@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"reflect"
+	"unicode/utf8"
 )
 
 // A struct with this method is an `A | B`: its fields are pointers, and exactly one is set. Any other pointer is an `Option`.
@@ -24,10 +25,18 @@ func encode(out []byte, v reflect.Value) []byte {
 	switch v.Kind() {
 	case reflect.Uint8, reflect.Uint16, reflect.Uint32, reflect.Uint64:
 		return binary.LittleEndian.AppendUint64(out, v.Uint())[:len(out)+int(v.Type().Size())]
+	case reflect.Bool:
+		if v.Bool() {
+			return append(out, 1)
+		}
+		return append(out, 0)
 	case reflect.String:
 		return append(binary.LittleEndian.AppendUint32(out, uint32(v.Len())), v.String()...)
 	case reflect.Slice:
 		out = binary.LittleEndian.AppendUint32(out, uint32(v.Len()))
+		if v.Type().Elem().Kind() == reflect.Uint8 {
+			return append(out, v.Bytes()...)
+		}
 		fallthrough
 	case reflect.Array:
 		for i := range v.Len() {
@@ -39,8 +48,11 @@ func encode(out []byte, v reflect.Value) []byte {
 		}
 		return encode(append(out, 1), v.Elem())
 	case reflect.Struct:
-		if value, ok := v.Interface().(Value); ok {
+		switch value := v.Interface().(type) {
+		case Value:
 			return append(out, value.encoded()...)
+		case Payment:
+			return append(out, value.Bytes()...)
 		}
 		_, isChoice := v.Interface().(choice)
 		for i := range v.NumField() {
@@ -93,8 +105,13 @@ func (r *reader) decode(v reflect.Value) {
 	switch v.Kind() {
 	case reflect.Uint8, reflect.Uint16, reflect.Uint32, reflect.Uint64:
 		v.SetUint(r.number(int(v.Type().Size())))
+	case reflect.Bool:
+		number := r.number(1)
+		v.SetBool(number == 1)
+		r.failed = r.failed || number > 1
 	case reflect.String:
 		v.SetString(string(r.take(int(r.number(4)))))
+		r.failed = r.failed || !utf8.ValidString(v.String())
 	case reflect.Array:
 		copy(v.Bytes(), r.take(v.Len()))
 	case reflect.Slice:
@@ -115,7 +132,7 @@ func (r *reader) decode(v reflect.Value) {
 			r.failed = true
 		}
 	case reflect.Struct:
-		if value, ok := v.Addr().Interface().(*Value); ok {
+		if value, ok := v.Addr().Interface().(interface{ read(*reader) }); ok {
 			value.read(r)
 		} else if _, isChoice := v.Interface().(choice); !isChoice {
 			for i := range v.NumField() {

@@ -18,23 +18,26 @@ type Chain struct {
 	Maps      []*TrustMap
 	Rulebooks []*Rulebook
 	Supplies  [][]uint64
-	Payments  [][]*Applied
+	// The leaves: applied payments and settled transfers.
+	Payments [][]*Applied
+	Accounts [][]AccountState
 
 	Outputs []Output
 	Applied map[Hash]*Applied
 	Edits   Edits
-	// How many payments ledgers passed over, by the first rule that they broke.
-	PassedOver map[string]int
+	// The first rule that a payment broke, for each time that a ledger passed over it.
+	PassedOver map[Hash][]Rejection
 	Overlap    Overlap
 
 	spentIn map[uint64]uint64
 	spent   Bits
 	pages   []page
 	// The total of each asset's unspent outputs.
-	unspent map[uint16]uint64
-	lanes   lanes
-	buckets buckets
-	frozen  frozen
+	unspent  map[uint16]uint64
+	lanes    lanes
+	buckets  buckets
+	frozen   frozen
+	accounts accounts
 }
 
 // carried is a payment in a ledger, with the firm whose lane it is in.
@@ -61,8 +64,8 @@ var (
 
 // NewChain checks the genesis against the network's hash, and makes ledger 0.
 func NewChain(network Hash, genesis []byte, chunks [][]byte) (*Chain, error) {
-	c := &Chain{Network: network, Applied: map[Hash]*Applied{}, Edits: Edits{Motions: Motions{}}, PassedOver: map[string]int{},
-		spentIn: map[uint64]uint64{}, unspent: map[uint16]uint64{}, lanes: lanes{}, buckets: buckets{}, frozen: frozen{}}
+	c := &Chain{Network: network, Applied: map[Hash]*Applied{}, Edits: Edits{Motions: Motions{}}, PassedOver: map[Hash][]Rejection{},
+		spentIn: map[uint64]uint64{}, unspent: map[uint16]uint64{}, lanes: lanes{}, buckets: buckets{}, frozen: frozen{}, accounts: accounts{}}
 	g := &c.Genesis
 	if HashBytes("genesis", genesis) != network || Decode(genesis, g) != nil || len(chunks) != len(g.Chunks) || !g.Map.wellFormed() {
 		return nil, errors.New("the genesis is not the network's, or not well formed")
@@ -79,7 +82,7 @@ func NewChain(network Hash, genesis []byte, chunks [][]byte) (*Chain, error) {
 		supplies = append(supplies, asset.Supply)
 	}
 	c.Maps, c.Supplies, c.Payments = []*TrustMap{&g.Map}, [][]uint64{supplies}, [][]*Applied{nil}
-	c.Rulebooks = []*Rulebook{g.firstRulebook()}
+	c.Rulebooks, c.Accounts = []*Rulebook{g.firstRulebook()}, [][]AccountState{nil}
 	state, err := c.state(0)
 	c.Headers = []Header{{Parent: network, CloseTime: g.CloseTime, Results: H("results", Results{}), Created: H("outputs"),
 		OutputCount: g.OutputCount, State: state, TrustMap: g.Map.Hash(), Rulebook: c.Rulebooks[0].Hash()}}
@@ -120,11 +123,10 @@ func (c *Chain) Append(raw []byte) error {
 		return err
 	}
 	parent, closeTime := c.Headers[c.Tip()], c.CloseTimeOf(ledger.Value)
-	c.Supplies, c.Payments = append(c.Supplies, slices.Clone(c.Supplies[parent.Sequence])), append(c.Payments, nil)
 	if err := c.apply(payments, ledger.Results.Applied, closeTime); err != nil {
 		return err
 	}
-	c.mergePages()
+	c.Accounts = append(c.Accounts, c.accounts.states())
 	at := moment{ledger.Value.Sequence, closeTime}
 	next := c.Edits.advance(c.Network, inForce{c.Maps[parent.Sequence], c.Rulebooks[parent.Sequence]}, ledger.Batches, at)
 	c.Maps, c.Rulebooks = append(c.Maps, next.TrustMap), append(c.Rulebooks, next.rules)
@@ -205,6 +207,8 @@ func (c *Chain) admitBatches(batches []Batch, fresh []Entry) (all []carried, err
 		case len(b.Notices) > 64 || len(b.Payments)+len(EndToEnd(b.Notices)) > 262144 ||
 			total > charter.MaxLedgerBytes || byFirm[author.Firm] > charter.MaxFirmBytes:
 			return nil, fmt.Errorf("batch %d goes over a limit", i)
+		case charter.Protocol < 2 && slices.ContainsFunc(payments, (*Payment).isLong):
+			return nil, fmt.Errorf("batch %d has a payment that is too long for protocol 1", i)
 		}
 		for _, notice := range b.Notices {
 			if e := notice.Edit; e != nil && e.Edit.Change.Restart != nil && !slices.Contains(c.Restarts, H("trust-edit", e.Edit)) {
@@ -217,45 +221,6 @@ func (c *Chain) admitBatches(batches []Batch, fresh []Entry) (all []carried, err
 		}
 	}
 	return all, nil
-}
-
-// apply judges the next ledger's payments, and compares the outcome with the one that the ledger claims.
-func (c *Chain) apply(payments []carried, claimed Bits, closeTime uint64) error {
-	n, applied := c.Tip()+1, newBits(len(payments))
-	junk := c.Rulebooks[n-1].Junk
-	c.buckets.drain(junk, closeTime-c.Headers[n-1].CloseTime)
-	for i, next := range payments {
-		p := next.Payment
-		id, faults := p.ID(c.Network), c.Faults(p, n-1, n, closeTime)
-		if !p.WellSigned(id) {
-			faults = slices.Insert(faults, 0, Rejection{Reason: "bad_signature"})
-		}
-		if len(faults) == 0 && !c.buckets.admit(junk, next.firm, p) {
-			faults = append(faults, Rejection{Reason: "too_much_growth"})
-		}
-		if len(faults) > 0 {
-			if claimed.Has(i) && faults[0].Reason == "spent_input" {
-				return fmt.Errorf("%w: payment %s, output %d", ErrDoubleSpend, id, faults[0].Input)
-			}
-			c.PassedOver[faults[0].Reason]++
-			continue
-		}
-		applied.Set(i)
-		c.Applied[id] = &Applied{p, id, n, uint64(len(c.Outputs))}
-		c.Payments[n] = append(c.Payments[n], c.Applied[id])
-		c.create(p.Outputs)
-		c.frozen.apply(p)
-		for _, input := range p.Inputs {
-			c.spend(input, n)
-		}
-		for _, change := range p.Changes {
-			c.Supplies[n][change.Asset] += change.Issued - change.Redeemed
-		}
-	}
-	if !slices.Equal(applied, claimed) {
-		return fmt.Errorf("%w: it applies the payments %x, and should apply %x", ErrResults, claimed, applied)
-	}
-	return nil
 }
 
 func (c *Chain) create(outputs []Output) {
@@ -292,18 +257,22 @@ func (c *Chain) header(parent Header, ledger *Ledger) (Header, error) {
 		uint64(len(c.Outputs)), state, trustMap, c.Rulebooks[n].Hash()}, err
 }
 
-// state is section 8. The unspent outputs must come to the supplies, which only issuing and redeeming change.
+// state is section 8. The unspent outputs and the balances must come to the supplies, which only issuing and redeeming change.
 func (c *Chain) state(n uint64) (Hash, error) {
 	for asset, supply := range c.Supplies[n] {
-		if total := c.unspent[uint16(asset)]; total != supply {
-			return Hash{}, fmt.Errorf("the unspent outputs of asset %d come to %d, but its supply is %d", asset, total, supply)
+		total := c.unspent[uint16(asset)]
+		for _, a := range c.accounts {
+			total += a.balances[uint16(asset)]
+		}
+		if total != supply {
+			return Hash{}, fmt.Errorf("the unspent outputs and balances of asset %d come to %d, but its supply is %d", asset, total, supply)
 		}
 	}
 	var pages []Hash
 	for _, p := range c.pages {
 		pages = append(pages, c.pageHash(p))
 	}
-	parts := []any{HashBytes("spent", EndToEnd(pages)), c.Supplies[n], c.lanes.inOrder(), c.Edits.hash()}
+	parts := []any{holdings(HashBytes("spent", EndToEnd(pages)), c.Accounts[n]), c.Supplies[n], c.lanes.inOrder(), c.Edits.hash()}
 	if len(c.buckets) > 0 || len(c.frozen) > 0 {
 		parts = append(parts, c.buckets.inOrder())
 	}

@@ -15,15 +15,22 @@ type Freeze struct {
 	Frozen uint8
 }
 
-// extension is what a payment of format 2 or 3 lists. Bytes that do not fit the format list nothing.
+func allFit(orders []Freeze) bool {
+	return !slices.ContainsFunc(orders, func(f Freeze) bool { return f.Frozen > 1 })
+}
+
+// extension is what a payment of format 2, 3 or 4 lists. Bytes that do not fit the format list nothing.
 func (p *Payment) extension() ([]KeySet, []Freeze) {
+	if a := p.Action(); a != nil && a.Act.Append != nil {
+		return nil, a.Act.Append.Freezes
+	}
 	var both struct {
 		Sets    []KeySet
 		Freezes []Freeze
 	}
 	switch {
 	case p.format() == 2 && Decode(p.Later.Extension, &both.Sets) == nil:
-	case p.format() == 3 && Decode(p.Later.Extension, &both) == nil && !slices.ContainsFunc(both.Freezes, func(f Freeze) bool { return f.Frozen > 1 }):
+	case p.format() == 3 && Decode(p.Later.Extension, &both) == nil && allFit(both.Freezes):
 	default:
 		return nil, nil
 	}

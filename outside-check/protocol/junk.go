@@ -42,6 +42,9 @@ func (all buckets) admit(rules JunkRules, firm string, p *Payment) bool {
 		return true
 	}
 	growth, size := int64(len(p.Outputs)-len(p.Inputs)), 1000*int64(rules.GrowthBurst)
+	if a := p.Action(); a != nil && a.Act.Append != nil {
+		growth += int64(a.Act.Append.movesToAddresses())
+	}
 	if growth == 1 {
 		size *= 2
 	}

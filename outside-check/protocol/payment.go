@@ -61,8 +61,12 @@ func spanCount(signers byte) byte {
 	return signers
 }
 
-// speaksFor says whether the owner signs for the input at a place, or is a joint address of which enough keys do.
+// speaksFor says whether the owner signs for the input at a place, or is a joint address of which enough keys do, or is the
+// account whose action this is.
 func (p *Payment) speaksFor(owner Key, place int) bool {
+	if a := p.Action(); a != nil && a.Account == owner {
+		return true
+	}
 	signers := slices.Clone(p.Signers)
 	for i, signer := range p.Signers {
 		if span := p.span(i); place < int(span.Start) || place >= int(span.End) {
@@ -104,6 +108,9 @@ func (p *Payment) WellSigned(id Hash) bool {
 			return false
 		}
 	}
+	if a := p.Action(); a != nil && a.mandate() != nil {
+		return Verify(a.mandate().Admin, a.mandate().Digest(a.Account), a.mandate().Signature)
+	}
 	return true
 }
 
@@ -115,22 +122,31 @@ func readEach[T any](r *reader, count byte) []T {
 	return items
 }
 
+func (p *Payment) read(r *reader) {
+	n := r.take(6)
+	if r.failed = r.failed || n[0] == 0 || n[3] > 4 || n[4] > 16 || n[5] > 64; r.failed {
+		return
+	}
+	*p = Payment{r.number(8), readEach[uint64](r, n[1]), readEach[Output](r, n[2]),
+		readEach[SupplyChange](r, n[3]), readEach[Key](r, n[4]), readEach[Span](r, spanCount(n[4])), readEach[byte](r, n[5]), nil, nil}
+	if n[0] > 1 {
+		p.Later = &Later{n[0], r.take(int(r.number(2)))}
+	}
+	p.Signatures = readEach[Signature](r, n[4])
+	r.failed = r.failed || p.isLong() && (n[0] != actionFormat || len(p.Later.Extension) > 61440)
+}
+
+// isLong says whether the extension is longer than any but an action's may be.
+func (p *Payment) isLong() bool { return p.Later != nil && len(p.Later.Extension) > 1792 }
+
 // ParsePayments divides bytes into whole payments.
 func ParsePayments(bytes []byte) (payments []*Payment, err error) {
 	for r := (&reader{rest: bytes}); len(r.rest) > 0; {
-		n := r.take(6)
-		if r.failed || n[0] == 0 || n[3] > 4 || n[4] > 16 || n[5] > 64 {
+		p := new(Payment)
+		if p.read(r); r.failed {
 			return nil, errMalformed
 		}
-		p := &Payment{r.number(8), readEach[uint64](r, n[1]), readEach[Output](r, n[2]),
-			readEach[SupplyChange](r, n[3]), readEach[Key](r, n[4]), readEach[Span](r, spanCount(n[4])), readEach[byte](r, n[5]), nil, nil}
-		if n[0] > 1 {
-			p.Later = &Later{n[0], r.take(int(r.number(2)))}
-		}
-		p.Signatures, payments = readEach[Signature](r, n[4]), append(payments, p)
-		if r.failed || p.Later != nil && len(p.Later.Extension) > 1792 {
-			return nil, errMalformed
-		}
+		payments = append(payments, p)
 	}
 	return payments, nil
 }

@@ -6,21 +6,27 @@ import (
 	"slices"
 )
 
-// Rejection is a rule of section 3 that a payment breaks, with the input or the asset that the rule names.
+// Rejection is a rule of section 3 or 12 that a payment breaks, with what the rule names.
 type Rejection struct {
 	Reason string
 	Input  uint64
 	Asset  uint16
+	// Only for actions.
+	Flaw      string
+	Append    uint64
+	Admission uint32
 }
 
 // Lasting says whether no later ledger can apply the payment either.
 func (r Rejection) Lasting() bool {
 	return !slices.Contains([]string{"too_early", "unknown_input", "supply_overflow", "unknown_asset", "missing_issuer", "newer_format",
-		"below_minimum", "too_much_growth", "frozen", "too_many_frozen"}, r.Reason)
+		"below_minimum", "too_much_growth", "frozen", "too_many_frozen", "bare_transfer", "no_sponsor", "wrong_admission",
+		"unknown_account", "wrong_account_key", "basis_ahead", "cannot_redeem"}, r.Reason)
 }
 
 // Faults lists every rule but that of signatures which a payment breaks in the ledger after `parent`, closing at `closeTime`.
-// Inputs count as spent if a ledger up to `spentBy` has spent them, and as frozen if they are at the chain's end.
+// Inputs count as spent if a ledger up to `spentBy` has spent them, and as frozen if they are at the chain's end. Accounts
+// are as the ledgers up to `spentBy` left them, and of their own rules only the first that fails is listed.
 func (c *Chain) Faults(p *Payment, parent, spentBy, closeTime uint64) []Rejection {
 	var faults []Rejection
 	if closeTime > p.Expiry {
@@ -28,8 +34,18 @@ func (c *Chain) Faults(p *Payment, parent, spentBy, closeTime uint64) []Rejectio
 	} else if p.Expiry-closeTime > c.Genesis.Charter.MaxLifetime {
 		faults = append(faults, Rejection{Reason: "too_early"})
 	}
-	if p.format() > 3 {
+	switch isAction := p.format() == actionFormat; {
+	case p.format() > actionFormat || isAction && c.Rulebooks[parent].Charter.Protocol < 2:
 		return append(faults, Rejection{Reason: "newer_format"})
+	case p.IsTransfer():
+		return append(faults, Rejection{Reason: "bare_transfer"})
+	case isAction:
+		if flaw := p.flaw(c.Network); flaw != "" {
+			return append(faults, Rejection{Reason: "bad_action", Flaw: flaw})
+		}
+		if fault := c.actionFault(p, c.Maps[parent], spentBy); fault.Reason != "" {
+			faults = append(faults, fault)
+		}
 	}
 	faults = append(faultsOfForm(p, c.Rulebooks[parent].Assets), faults...)
 	faults = append(faults, c.frozen.faults(p, c.Rulebooks[parent].Assets)...)
@@ -54,7 +70,7 @@ func (c *Chain) Faults(p *Payment, parent, spentBy, closeTime uint64) []Rejectio
 		faults = append(faults, imbalances(p, inputs)...)
 	}
 	for _, output := range p.Outputs {
-		if c.Rulebooks[parent].Junk.tooSmall(output) {
+		if c.Rulebooks[parent].Junk.tooSmall(output) && c.accounts.asOf(output.Owner, spentBy) == nil {
 			faults = append(faults, Rejection{Reason: "below_minimum", Asset: output.Asset})
 		}
 	}
@@ -72,7 +88,7 @@ func faultsOfForm(p *Payment, assets []AssetRules) (faults []Rejection) {
 			faults = append(faults, rejection)
 		}
 	}
-	add(len(p.Inputs) == 0, Rejection{Reason: "no_inputs"})
+	add(len(p.Inputs) == 0 && p.format() != actionFormat, Rejection{Reason: "no_inputs"})
 	for i, input := range p.Inputs {
 		add(slices.Contains(p.Inputs[:i], input), Rejection{Reason: "repeated_input", Input: input})
 	}
@@ -104,7 +120,9 @@ func imbalances(p *Payment, inputs []Output) (faults []Rejection) {
 		move(output.Asset, 0, output.Amount)
 	}
 	for _, change := range p.Changes {
-		move(change.Asset, change.Issued, change.Redeemed)
+		if p.format() != actionFormat {
+			move(change.Asset, change.Issued, change.Redeemed)
+		}
 	}
 	for asset, amount := range left {
 		if amount.Sign() != 0 {

@@ -62,6 +62,7 @@ type vectors struct {
 		Edit    Edit
 		ID, Map Hash
 	}
+	Accounts accountVectors
 }
 
 func readVectors(t *testing.T) (v vectors, genesis Genesis) {
@@ -77,6 +78,11 @@ func readVectors(t *testing.T) (v vectors, genesis Genesis) {
 
 func atGenesis(t *testing.T) (vectors, *Chain) {
 	v, genesis := readVectors(t)
+	return v, v.found(t, genesis)
+}
+
+// found makes a chain whose first outputs are those of the main genesis.
+func (v vectors) found(t *testing.T, genesis Genesis) *Chain {
 	keys := map[string]Key{}
 	for _, k := range v.Keys {
 		keys[k.Address] = k.Public
@@ -85,11 +91,11 @@ func atGenesis(t *testing.T) (vectors, *Chain) {
 	for _, output := range v.Genesis.Outputs {
 		outputs = append(outputs, Output{keys[output.Owner], output.Asset, output.Amount})
 	}
-	chain, err := NewChain(v.Genesis.Hash, Encode(genesis), [][]byte{EndToEnd(outputs)})
+	chain, err := NewChain(H("genesis", genesis), Encode(genesis), [][]byte{EndToEnd(outputs)})
 	if err != nil || len(v.Ledgers) == 0 {
 		t.Fatal("no genesis, or no ledgers: ", err)
 	}
-	return v, chain
+	return chain
 }
 
 func TestARestartReplaysOnlyIfItWasAccepted(t *testing.T) {

@@ -1,0 +1,52 @@
+package protocol
+
+import (
+	"maps"
+	"slices"
+)
+
+// entry is an open initiation or authorization: section 12.
+type entry struct {
+	id, key Hash
+	serial  uint32
+	expiry  uint64
+	// Nil in an authorization.
+	transfer *Transfer
+}
+
+func (a *account) isLive(id Hash, closeTime uint64) bool {
+	e, has := a.entries[id]
+	return has && e.serial == a.mandate().Serial && closeTime <= e.expiry
+}
+
+func (a *account) entriesByKey() []entry {
+	return slices.SortedFunc(maps.Values(a.entries), func(x, y entry) int { return compareKeys(x.key, y.key) })
+}
+
+func (a *account) entriesOver(closeTime uint64) []entry {
+	return slices.DeleteFunc(a.entriesByKey(), func(e entry) bool { return a.isLive(e.id, closeTime) })
+}
+
+// hashEntries takes entries by rising keys, which agree in their first `depth` hexadecimal digits.
+func hashEntries(entries []entry, depth int) Hash {
+	if len(entries) == 0 {
+		return Hash{}
+	}
+	if len(entries) <= 16 {
+		fields := []any{uint32(len(entries))}
+		for _, e := range entries {
+			fields = append(fields, e.id, e.serial, e.expiry, e.transfer != nil)
+		}
+		return H("entry-leaf", fields...)
+	}
+	var byDigit [16][]entry
+	for _, e := range entries {
+		digit := e.key[depth/2] >> (4 - depth%2*4) & 15
+		byDigit[digit] = append(byDigit[digit], e)
+	}
+	var branches [16]Hash
+	for digit, part := range byDigit {
+		branches[digit] = hashEntries(part, depth+1)
+	}
+	return H("entry-branch", branches)
+}
