@@ -109,11 +109,56 @@ export function list<T>(item: Codec<T>): Codec<T[]> {
   };
 }
 
+/** Bytes that follow their length. */
+export function sized(length: Codec<number>): Codec<Uint8Array> {
+  return {
+    write(value, out) {
+      length.write(value.length, out);
+      for (const byte of value) out.push(byte);
+    },
+    read: (take) => take(length.read(take)),
+  };
+}
+
+export const bytes = sized(u32);
+
 export const text: Codec<string> = adapt(
-  list(u8),
-  (bytes) => new TextDecoder().decode(Uint8Array.from(bytes)),
-  (value) => [...new TextEncoder().encode(value)],
+  bytes,
+  (stored) => new TextDecoder().decode(stored),
+  (value) => new TextEncoder().encode(value),
 );
+
+export const flag = adapt(u8, (byte) => (check(byte <= 1, "malformed", "a flag is 0 or 1"), byte === 1), Number);
+
+export function optional<T>(item: Codec<T>): Codec<T | null> {
+  return {
+    write(value, out) {
+      flag.write(value !== null, out);
+      if (value !== null) item.write(value, out);
+    },
+    read: (take) => (flag.read(take) ? item.read(take) : null),
+  };
+}
+
+type OneOf<T> = { [Name in keyof T]: Pick<T, Name> }[keyof T];
+
+/** `A | B`, as an object that has one of these fields. They are counted in the order in which they are written here. */
+export function choice<T extends object>(variants: { [Name in keyof T]: Codec<T[Name]> }): Codec<OneOf<T>> {
+  const names = Object.keys(variants) as (keyof T)[];
+  return {
+    write(value, out) {
+      const name = names.find((name) => name in value);
+      check(name, "malformed", `expected one of ${names.join(", ")}`);
+      u8.write(names.indexOf(name), out);
+      variants[name].write((value as T)[name], out);
+    },
+    read(take) {
+      const name = names[u8.read(take)];
+      check(name, "malformed", `expected one of ${names.join(", ")}`);
+      return { [name]: variants[name].read(take) } as OneOf<T>;
+    },
+  };
+}
 
 /** The fields in the order in which they are written here. */
 export function struct<T extends object>(fields: { [Name in keyof T]: Codec<T[Name]> }): Codec<T> {

@@ -47,6 +47,7 @@ export function joinLegs(first: Payment, second: Payment, network: Network): Pay
 
 /** What was added to `own` to make `whole`. */
 export function otherLeg(whole: Payment, own: Payment): Payment {
+  check(!whole.accountAction, "unfair", "the other party made the payment an action of a settlement account");
   const part = (cut: <T>(items: T[], length: number) => T[]): Payment => ({
     ...whole,
     inputs: cut(whole.inputs, own.inputs.length),
@@ -72,6 +73,7 @@ export async function checkLeg(
   wants: Order,
 ): Promise<void> {
   check(leg.supplyChanges.length === 0, "unfair", "the other party's side issues or redeems money");
+  check(!leg.accountAction, "unfair", "the other party's side is an action of a settlement account");
   check(!leg.freezes, "unfair", "the other party's side freezes or thaws someone");
   // A set without a signer's key spends nothing, and only makes the payment unique.
   const signers = [owner, ...leg.signers].map(keyOf);

@@ -1,3 +1,4 @@
+export type { Action, Meaning, Move, Transfer } from "./action.js";
 export { formatAmount, parseAmount } from "./amount.js";
 export type { HistoryEntry, Outcome } from "./api.js";
 export { BrowserJournal } from "./browser-journal.js";

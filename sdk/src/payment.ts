@@ -9,12 +9,14 @@ import {
   amount,
   decode,
   encode,
+  flag,
   hash,
   hex32,
   hex64,
   list,
   raw,
   repeat,
+  sized,
   struct,
   u16,
   u64,
@@ -59,6 +61,8 @@ export interface Payment {
   keySets?: KeySet[];
   /** Each needs the signatures of its asset's issuer. */
   freezes?: Freeze[];
+  /** The encoded action of a settlement account, in place of key sets and freezes. A receipt gives it decoded. */
+  accountAction?: Uint8Array;
   /** An extension that is not of its format's form, which ledgers read as empty lists. It is still part of the id. */
   oddExtension?: Uint8Array;
   /** One for each signer. */
@@ -69,30 +73,29 @@ export interface Payment {
 export const MAX_PARTS = 255;
 export const MAX_REFERENCE_BYTES = 64;
 
-const [PLAIN_FORMAT, JOINT_FORMAT, FREEZE_FORMAT] = [1, 2, 3];
+const [PLAIN_FORMAT, JOINT_FORMAT, FREEZE_FORMAT, ACCOUNT_FORMAT] = [1, 2, 3, 4];
 const UNSIGNED = "00".repeat(64);
-const address = adapt(hex32, addressOf, keyOf);
+export const address = adapt(hex32, addressOf, keyOf);
 export const output = struct({ owner: address, asset: u16, amount });
 const supplyChange = struct({ asset: u16, issued: amount, redeemed: amount });
 const span = struct({ start: u8, end: u8 });
 const head = struct({ format: u8, inputs: u8, outputs: u8, changes: u8, signers: u8, reference: u8 });
 
-const flag = adapt(u8, (byte) => (check(byte <= 1, "malformed", "a flag is 0 or 1"), byte === 1), Number);
-const freeze = struct({ asset: u16, owner: address, frozen: flag });
+export const freeze = struct({ asset: u16, owner: address, frozen: flag });
 
-type Extension = Pick<Payment, "keySets" | "freezes" | "oddExtension">;
+type Extension = Pick<Payment, "keySets" | "freezes" | "accountAction" | "oddExtension">;
+
+const extensionBytes = sized(u16);
 
 function extension<T extends Extension>(lists: Codec<T>, empty: () => T): Codec<Extension> {
   return {
     write(value, out) {
       const { keySets = [], freezes = [], oddExtension } = value;
       const isOdd = oddExtension && keySets.length + freezes.length === 0;
-      const bytes = isOdd ? oddExtension : encode(lists, { keySets, freezes } as T);
-      u16.write(bytes.length, out);
-      out.push(...bytes);
+      extensionBytes.write(isOdd ? oddExtension : encode(lists, { keySets, freezes } as T), out);
     },
     read(take) {
-      const bytes = take(u16.read(take));
+      const bytes = extensionBytes.read(take);
       try {
         return decode(lists, bytes);
       } catch {
@@ -108,8 +111,26 @@ const freezeExtension = extension(struct({ keySets: list(keySet), freezes: list(
   freezes: [],
 }));
 
+const actionExtension = adapt(
+  extensionBytes,
+  (accountAction): Extension => ({ accountAction }),
+  ({ accountAction }) => accountAction!,
+);
+const extensions = new Map([
+  [JOINT_FORMAT, jointExtension],
+  [FREEZE_FORMAT, freezeExtension],
+  [ACCOUNT_FORMAT, actionExtension],
+]);
+
+function formatOf({ accountAction, freezes, keySets }: Payment): number {
+  if (!accountAction) return freezes ? FREEZE_FORMAT : keySets ? JOINT_FORMAT : PLAIN_FORMAT;
+  check(!freezes && !keySets, "malformed", "an account's action lists no key sets or freezes beside it");
+  return ACCOUNT_FORMAT;
+}
+
 function fields(counts: ReturnType<typeof head.read>): Codec<Payment> {
-  const isKnown = [PLAIN_FORMAT, JOINT_FORMAT, FREEZE_FORMAT].includes(counts.format);
+  const lists = extensions.get(counts.format);
+  const isKnown = lists || counts.format === PLAIN_FORMAT;
   check(isKnown, "malformed", `the payment has format ${counts.format}, which this SDK cannot read`);
   const isInRange = counts.changes <= 4 && counts.signers <= 16 && counts.reference <= MAX_REFERENCE_BYTES;
   check(isInRange, "malformed", "a payment has at most 4 supply changes, 16 signers and 64 bytes of reference");
@@ -123,9 +144,9 @@ function fields(counts: ReturnType<typeof head.read>): Codec<Payment> {
     reference: raw(counts.reference),
   };
   const signatures = repeat(hex64, counts.signers);
-  if (counts.format === PLAIN_FORMAT) return struct({ ...body, signatures });
+  if (!lists) return struct({ ...body, signatures });
   return adapt(
-    struct({ ...body, lists: counts.format === JOINT_FORMAT ? jointExtension : freezeExtension, signatures }),
+    struct({ ...body, lists, signatures }),
     ({ lists, ...rest }): Payment => ({ ...rest, ...lists }),
     (payment) => ({ ...payment, lists: payment }),
   );
@@ -134,7 +155,7 @@ function fields(counts: ReturnType<typeof head.read>): Codec<Payment> {
 const whole: Codec<Payment> = {
   write(payment, out) {
     const counts = {
-      format: payment.freezes ? FREEZE_FORMAT : payment.keySets ? JOINT_FORMAT : PLAIN_FORMAT,
+      format: formatOf(payment),
       inputs: payment.inputs.length,
       outputs: payment.outputs.length,
       changes: payment.supplyChanges.length,
@@ -174,9 +195,11 @@ function inputsOf({ inputs, signers, spans }: Payment, signer: string): number[]
 /**
  * Adds the signature of `key`, which must be among the signers, if that is for no input but `inputs`. Name the outputs that you
  * chose yourself. Never pass the list of a payment that someone else drafted, which may hold any of your money.
+ * It signs no action of an account: there a signature that is for no input can still move the account's whole balance.
  */
 export function signPayment(network: Hex, payment: Payment, key: Key, inputs: readonly number[]): Payment {
   check(Array.isArray(inputs), "malformed", "name the outputs that you mean to spend, as signPayment's last argument");
+  check(!payment.accountAction, "unfair", "the draft is an action of a settlement account, and no plain payment");
   check(payment.signers.includes(key.address), "malformed", `${key.address} is not among the payment's signers`);
   const unnamed = inputsOf(payment, key.address).filter((input) => !inputs.includes(input));
   check(unnamed.length === 0, "unfair", `the signature would also be for output ${unnamed.join(", ")}`);

@@ -1,6 +1,7 @@
 // Headers, seals and receipts: docs/protocol.md, sections 6 and 7. Nothing here talks to a node.
 
 import { base64, hex } from "@scure/base";
+import { type Meaning, meaningOf } from "./action.js";
 import { type Hex, type Value, decode, encode, hash, hex32, struct, u32, u64 } from "./codec.js";
 import { type Votes, isOverlap, votersOf } from "./commit.js";
 import { check } from "./error.js";
@@ -104,11 +105,7 @@ export function followPath(start: Hex, index: number, count: number, path: Hex[]
   return used === path.length ? current : undefined;
 }
 
-export interface Proved {
-  id: Hex;
-  ledger: number;
-  payment: Payment;
-}
+export type Proved = { id: Hex; ledger: number; payment: Payment } & Meaning;
 
 /**
  * The payment that `receipt` proves to a reader who relies on `firm` and holds only the genesis. Throws if it proves
@@ -172,7 +169,7 @@ export class Verifier {
       "unproved",
       `its seals are not a quorum for ${this.firm} under the trust map in hand; if keys have changed, fetch it again`,
     );
-    return { id, ledger: receipt.header.sequence, payment };
+    return { id, ledger: receipt.header.sequence, payment, ...meaningOf(payment) };
   }
 
   /** The rulebook, if the network really had it at the header's ledger. Throws otherwise. */

@@ -10,8 +10,17 @@ import { build } from "esbuild";
 import { keyOf, optionsOf } from "../examples/devnet.js";
 import { FileJournal, FileMapStore } from "../src/file-journal.js";
 import { Key, Network, type Order, Wallet, addressOf, decodePayment, encodePayment } from "../src/index.js";
-import { type Counterparty, draftJoint, jointAddress, keySetOf, paymentId, signPayment } from "../src/index.js";
+import {
+  type Counterparty,
+  draftJoint,
+  jointAddress,
+  keySetOf,
+  paymentId,
+  signJoint,
+  signPayment,
+} from "../src/index.js";
 import { PATIENCE_MS } from "../src/nodes.js";
+import { Holder } from "./holder.js";
 import { forward, inRepository, relay, run, serve, startDevnet, trellis, untilInStep } from "./live.js";
 
 const { dir, stop } = await startDevnet();
@@ -281,6 +290,74 @@ describe("against a devnet", { concurrency: true, timeout: 300_000 }, () => {
       return desk.countersign("d", signed);
     };
     assert.equal((await sender.exchange("d", dollars, shillings, { ...asking("d"), countersign })).status, "confirmed");
+  });
+
+  test("both wallets prove and spend what a transfer paid them, beside outputs that went to an account", async (context) => {
+    const [holder, payee] = [new Holder(network, options.firm), Key.generate()];
+    assert.equal((await network.receipt(await holder.open(dir))).kind, "action");
+    // The change comes after an output that is born spent, and pays the second time.
+    const { wallet: payer } = await open(context, await funded("10"));
+    for (const key of ["first", "second"]) assert.equal((await payer.pay(key, to(holder, 400n))).status, "confirmed");
+    assert.equal(await balance(payer.address, USD), 200n);
+
+    const cli = async (...words: string[]) =>
+      (await run(trellis, ["wallet", "--home", `${dir}/wallet`, ...words])).stdout;
+    await cli("new", "cosigner");
+    const paidByCli = (await cli("joint", "paid-out", "1 of (cosigner)")).match(/trl1\w+/)![0];
+    const move = (address: string, amount: bigint) => ({ from: holder.address, to: { address }, asset: USD, amount });
+    const moves = [move(holder.address, 100n), move(payee.address, 300n), move(paidByCli, 200n)];
+    const ids = await holder.payOut(moves);
+    await inStep();
+    const settled = await network.receipt(ids.transfer);
+    assert(settled.kind === "transfer");
+    assert.deepEqual(settled.transfer, { append: ids.append, place: 0, initiator: holder.address, moves });
+    assert.equal((await network.incoming(payee.address).next()).value.payment, ids.transfer);
+
+    // An exchange proves each input by its receipt, and so does a draft for a joint address.
+    const [{ wallet }, { wallet: desk }] = [await open(context, payee), await open(context, await funded("9", "KES"))];
+    const [dollars, shillings] = [to(desk, 300n), to(payee, 900n, KES)];
+    const traded = await wallet.exchange("spend", dollars, shillings, at(desk, "spend", shillings, dollars));
+    assert.equal(traded.status, "confirmed");
+    const [file, first] = [`${dir}/paid-out.json`, settled.receipt.first_output];
+    await cli("draft", "pay", "paid-out", desk.address, "2", "USD", "--signers", "cosigner", "--out", file);
+    assert.match(
+      await cli("sign", file, "cosigner"),
+      RegExp(`takes 2.00 USD from ${paidByCli}, which is output ${first + 2}`),
+    );
+    await cli("send", file);
+    assert.equal(await balance(desk.address, USD), 500n);
+    assert.deepEqual(await network.origins.prove(first), { owner: holder.address, asset: USD, amount: 100n });
+    assert.notEqual((await network.output(first)).status, "unspent");
+  });
+
+  test("no way of signing together lends an account's key to a stranger's append", async (context) => {
+    const [key, thief] = [await funded("10"), Key.generate()];
+    const [{ wallet }, holder] = [await open(context, key), new Holder(network, options.firm)];
+    const theft = await holder.draftPayout([
+      { from: holder.address, to: { address: thief.address }, asset: USD, amount: 1n },
+    ]);
+    const refused = { kind: "unfair", message: /settlement account/ };
+    const keys = keySetOf(1, [key.address]);
+    await assert.rejects(signJoint(network, { ...theft, signers: [key.address] }, key, keys), refused);
+    const bait = encodePayment({ ...theft, outputs: [{ owner: key.address, asset: KES, amount: 5n }] });
+    await assert.rejects(wallet.offer("bait", bait, to(thief, 1n), to(key, 5n, KES)), refused);
+    const offer = async (draft: Uint8Array) => {
+      const { keySets: _, ...leg } = decodePayment(draft);
+      const spans = [
+        { start: 0, end: leg.inputs.length },
+        { start: 0, end: 0 },
+      ];
+      const outputs = [...leg.outputs, ...decodePayment(bait).outputs];
+      return encodePayment({
+        ...leg,
+        outputs,
+        spans,
+        signers: [key.address, thief.address],
+        accountAction: theft.accountAction!,
+      });
+    };
+    const countersign = () => assert.fail("it was signed");
+    await assert.rejects(wallet.exchange("bait", to(thief, 1n), to(key, 5n, KES), { offer, countersign }), refused);
   });
 
   test("a sender that dies holds up a desk's only output briefly, and can go on later with the same key", async (context) => {

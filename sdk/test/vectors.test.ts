@@ -1,8 +1,9 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import { hex } from "@scure/base";
-import { hash } from "../src/codec.js";
+import { base64, hex } from "@scure/base";
+import { action, meaningOf } from "../src/action.js";
+import { encode, hash } from "../src/codec.js";
 import { firstRulebook } from "../src/genesis.js";
 import * as sdk from "../src/index.js";
 import { verifies } from "../src/keys.js";
@@ -110,6 +111,52 @@ test("good receipts hold, and no other does", () => {
     if (valid) verify();
     else assert.throws(verify, { kind: "unproved" }, what);
   }
+});
+
+const withAccounts = sdk.decodeGenesis(hex.decode(vectors.accounts.genesis));
+const provedOf = ({ receipt }: { receipt: sdk.Receipt }) => sdk.verifyReceipt(receipt, withAccounts, "north");
+
+test("receipts say whether they prove a payment, an accepted append or a settled transfer", () => {
+  const { exchange } = vectors.accounts;
+  const [appended, settled] = [provedOf(exchange.append), provedOf(exchange.transfer)];
+  assert.deepEqual([appended.id, settled.id], [exchange.append.id, exchange.transfer.id]);
+  assert(appended.kind === "action" && "append" in appended.action.act && settled.kind === "transfer");
+  const [{ basis, steps }, { moves, place, ...source }] = [appended.action.act.append, settled.transfer];
+  assert.deepEqual(basis, exchange.append.basis);
+  assert.deepEqual(source, { append: appended.id, initiator: appended.action.account });
+  const { expiryMs, reference, outputs } = settled.payment;
+  assert.deepEqual(steps[place], { initiate: { moves, expiryMs: BigInt(expiryMs), reference } });
+  const paidOut = moves.flatMap(({ to, asset, amount }) =>
+    "address" in to ? { owner: to.address, asset, amount } : [],
+  );
+  assert.deepEqual([outputs, outputs.length], [paidOut, 1]);
+  assert.deepEqual(encode(action, appended.action), appended.payment.accountAction);
+
+  const { receipt, firm } = vectors.receipts.find(({ valid }: any) => valid);
+  assert.equal(sdk.verifyReceipt(receipt, genesis, firm).kind, "payment");
+});
+
+test("no byte of a receipt's append or transfer can be changed", () => {
+  for (const vector of [vectors.accounts.exchange.append, vectors.accounts.exchange.transfer]) {
+    const bytes = base64.decode(vector.receipt.payment);
+    for (let place = 0; place < bytes.length - 64 * provedOf(vector).payment.signers.length; place++) {
+      const payment = base64.encode(bytes.map((byte, at) => (at === place ? byte ^ 1 : byte)));
+      assert.throws(() => provedOf({ receipt: { ...vector.receipt, payment } }), sdk.TrellisError);
+    }
+  }
+});
+
+test("a payment that only copies a transfer's extension is no transfer", () => {
+  const { payment } = provedOf(vectors.accounts.exchange.transfer);
+  assert.equal(meaningOf({ ...payment, inputs: [7], signers: [sdk.Key.generate().address] }).kind, "payment");
+});
+
+test("a key that is asked to sign a payment signs no action of an account", () => {
+  const key = sdk.Key.generate();
+  const draft = { ...provedOf(vectors.accounts.exchange.append).payment, signers: [key.address], signatures: [] };
+  assert.throws(() => sdk.signPayment(network, sdk.decodePayment(sdk.encodePayment(draft)), key, []), {
+    kind: "unfair",
+  });
 });
 
 test("only the keys of the reader's newest map count", () => {
