@@ -4,10 +4,9 @@ That is a machine which is put back whole, or one whose amnesia is overridden. T
 crates/ledger/src/trust/edit_safety.rs. The promise also covers the nodes that forget: a client may have been told of a
 ledger that such a node closed before.
 """
-from z3 import And, BoolSort, Consts, Exists, ForAll, Function, Implies, Int, IntSort, Not
-
 from checker import grown
-from quorums import N, NO, Node, Nodes, P, Q, V, Value, W, all_honest_in, honest, member
+from quorums import NO, N, Node, Nodes, P, Q, V, Value, W, all_honest_in, honest, member
+from z3 import And, BoolSort, Consts, Exists, ForAll, Function, Implies, Int, IntSort, Not
 
 SAFETY, ROLLBACK = Int("safety_margin"), Int("rollback_margin")
 may_be_put_back = Function("may_be_put_back", Node, BoolSort())
