@@ -87,7 +87,12 @@ func (t *trial) found(l layout) { t.foundWith(*bin, l) }
 
 func (t *trial) foundWith(programs string, l layout) {
 	names := strings.Split("abcdefg"[:l.firms], "")
-	text := fmt.Sprintf("[charter]\nledger_ms = 0\nsafety_margin = 1\nliveness_margin = 1\nmax_lifetime_ms = %d\n[round_trip_ms]\nwithin_region = %d\n",
+	text := "[charter]\n"
+	if programs == *bin {
+		// Four firms have no room for a restored machine. Older programs lack the setting.
+		text += "rollback_margin = 0\n"
+	}
+	text += fmt.Sprintf("ledger_ms = 0\nsafety_margin = 1\nliveness_margin = 1\nmax_lifetime_ms = %d\n[round_trip_ms]\nwithin_region = %d\n",
 		lifetime.Milliseconds(), l.roundTripMs)
 	for i, name := range names {
 		trusts, need := names, l.need
@@ -104,10 +109,6 @@ func (t *trial) foundWith(programs string, l layout) {
 	file := value(testnet.ReadFile(t.write("network.toml", text)))
 	for key, number := range l.charter {
 		file.Charter[key] = number
-	}
-	if programs == *bin {
-		// The trials put firms back from snapshots on maps that are too tight for it. Older programs lack the setting.
-		file.Charter["rollback_margin"] = 0
 	}
 	funds := "[[funds]]\nowner = '%s'\nasset = '%s'\namount = '1000000'\n"
 	address := protocol.Address(public(owner))
