@@ -1,6 +1,6 @@
 # Bug 113: with ledgers 3 s apart, a payment that one leader leaves out takes over 5 s
 
-**Mended for honest leaders. Still open for lying ones.**
+**Ended by [one pace](one-pace.md):** the next slot begins at once, so a turn that a liar wastes costs a fraction of a second. The test with a lying leader passes. What follows describes spaced ledgers.
 
 **How it shows.** In the simulator, seven firms that need five close a ledger every 3 s. Clients pay at five honest firms that have all their links to each other. That they wait over 5 s breaks L2.
 

@@ -39,8 +39,8 @@ On links of 3 and 8 Mbit/s, the window's floor did the other firms no harm. By r
 
 ## Still open
 
-- **With ledgers a second apart or more,** lanes keep nothing back. A ledger is the only sign that peers have kept up, so a burst that was kept back would miss whole ledgers even on idle machines.
-  `other_firms_are_prompt_beside_bursts_with_ledgers_a_second_apart` is expected to fail.
+Lanes used to keep nothing back where ledgers were a second apart or more. [One pace](one-pace.md) ended that case.
+
 - **The limit is the sender's own.** A firm whose nodes ignore it can still put `max_firm_bytes` into one ledger. And the allowances of several firms that burst at once add up.
   `…_beside_the_bursts_of_a_firm_that_ignores_the_limit` (a p99 of 15 s) and `…_beside_bursts_at_several_firms_at_once` (9 s with seven firms) are expected to fail. With four firms it was 3.2 s.
   A mend would have each node check the firms' batches in turn, and a leader list only what it has checked. That was not tried.

@@ -1,4 +1,6 @@
-# Bug 122: with ledgers 3 s apart, a leader on a thin link cannot send its proposal within its round (open)
+# Bug 122: with ledgers 3 s apart, a leader on a thin link cannot send its proposal within its round
+
+**Ended by [one pace](one-pace.md):** leaders always send outlines, and batches no longer gather for 3 s. The test passes. What follows describes spaced ledgers.
 
 **How it showed.** An attack on the fix of [bug 113](bug-113-left-out-of-a-slow-ledger.md) met it in the simulator, with no fault at all. There were 22 validators, 40 ms apart, with links of 5 Mbit/s and 300 payments a second.
 Their mean traffic was 0.6 Mbit/s. From the second ledger under load, most slots went through five leaders or more, and took about 6 s. Payments took over 5 s at once, and up to 35 s within two minutes. That run then recovered for four ledgers, and fell behind again.

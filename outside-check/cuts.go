@@ -27,7 +27,7 @@ func (s *storm) cutOff() error {
 		}
 		for _, side := range sides {
 			// So that cuts fall anywhere between two ledgers.
-			time.Sleep(time.Duration(random.Int64N(int64(s.ledgerTime()))))
+			time.Sleep(time.Duration(random.Int64N(int64(ledgerTime))))
 			if err := s.attend(fault{kind, side}); err != nil {
 				return err
 			}

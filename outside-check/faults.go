@@ -30,10 +30,8 @@ type storm struct {
 	random  *rand.Rand
 }
 
-// ledgerTime is about how long one ledger takes. A network that sets its own pace still needs some round trips for each.
-func (s *storm) ledgerTime() time.Duration {
-	return time.Duration(max(s.ledgerMs, 200)) * time.Millisecond
-}
+// ledgerTime is about how long one ledger takes, which is some round trips.
+const ledgerTime = 200 * time.Millisecond
 
 type fault struct {
 	kind  string
@@ -209,7 +207,7 @@ func (s *storm) losePower() error {
 			return s.overdue("a payment is confirmed before the loss of power")
 		}
 		if i == 1 {
-			time.Sleep(time.Duration(s.random.Int64N(int64(s.ledgerTime()))))
+			time.Sleep(time.Duration(s.random.Int64N(int64(ledgerTime))))
 		}
 		began := record.Now()
 		// Pausing is quicker than dying, so all stop nearer to one moment.
@@ -266,7 +264,7 @@ func (s *storm) leaveWatcherAlone() error {
 // rush sends one firm more than its share of two ledgers holds, if there are outputs enough, and kills one of its nodes in the middle of that.
 func (s *storm) rush() error {
 	nodes := s.trustedFirms(1)[0].Nodes
-	lasts := 2 * s.ledgerTime()
+	lasts := 2 * ledgerTime
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
 	noted := fault{record.Rush, nodes}.note(record.Now())
@@ -284,7 +282,7 @@ func (s *storm) rushSilently() error {
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
 	noted := fault{record.SilentRush, nodes}.note(record.Now())
-	s.clients.Silent().Rush(ctx, nodes, min(s.outputs/2, mostInARush), 2*s.ledgerTime())
+	s.clients.Silent().Rush(ctx, nodes, min(s.outputs/2, mostInARush), 2*ledgerTime)
 	s.ended(noted)
 	return s.awaitAll(record.SilentRush)
 }

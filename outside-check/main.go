@@ -37,7 +37,7 @@ func main() {
 	flag.IntVar(&o.reads, "reads", 300, "reads a second")
 	flag.IntVar(&o.outputs, "outputs", 120_000, "outputs in the genesis; at 131,072 the state hash takes a second page")
 	flag.IntVar(&o.atOnce, "at-once", 2, "firms under a fault together; fewer than can split or halt the network")
-	flag.IntVar(&o.ledgerMs, "ledger-ms", 0, "the charter's least time between ledgers, whatever the network's file says")
+	flag.IntVar(&o.ledgerMs, "ledger-ms", 0, "the charter's longest gap between ledgers, whatever the network's file says")
 	flag.IntVar(&o.repeat, "repeat", 1, "how often to go through the rounds of faults and the losses of power")
 	flag.IntVar(&o.snapshotEvery, "snapshot-every", 0, "ledgers between snapshots; 0 leaves the default, which few runs reach")
 	flag.IntVar(&o.firstPort, "first-port", 15000, "each node takes two ports from here on, on a loopback address drawn for the run")

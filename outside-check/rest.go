@@ -8,7 +8,7 @@ import (
 	"trellis/outside-check/testnet"
 )
 
-// rest stops all payments, so that a network which sets its own pace goes idle. Each time that it has, something must wake
+// rest stops all payments, so that the network goes idle. Each time that it has, something must wake
 // it: a payment, a node that returns with an empty disk, or a payment at a node that has just been cut off.
 func (s *storm) rest() error {
 	if !s.clients.StopPaying(patience) {
@@ -30,7 +30,7 @@ func (s *storm) rest() error {
 	return nil
 }
 
-// awaitRest returns once no client has heard of a new ledger for a while. Spaced ledgers never rest.
+// awaitRest returns once no client has heard of a new ledger for a while. With a `ledger_ms` of its own, a network may never rest that long.
 func (s *storm) awaitRest() error {
 	began := time.Now()
 	for newest, since := s.clients.Newest(), began; s.ledgerMs == 0 && time.Since(since) < record.Rested; time.Sleep(50 * time.Millisecond) {

@@ -22,7 +22,7 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parent.parent
 LAB = Path(os.environ.get("LAB", ROOT / "target/release/trellis-lab"))
 # What stellar-core was given: 200,000 accounts and a ledger every 3 s, for a minute.
-LIKE_STELLAR = "--wallets 0.00667 --ledger-ms 3000 --time 0.1"
+LIKE_STELLAR = "--wallets 0.00667 --time 0.1"
 # The network, the workload and the options of each run.
 RUNS = {
     "peak": ("meridian", "peak", ""),

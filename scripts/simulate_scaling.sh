@@ -13,6 +13,6 @@ for size in "$@"; do
     130) network=networks/meridian.toml ;;
     *) network=$out/$size.toml && python3 scripts/make_network.py "$size" >"$network" ;;
   esac
-  target/release/examples/traffic "$network" --rate 1000 --ledger-ms "${LEDGER_MS:-1000}" \
+  target/release/examples/traffic "$network" --rate 1000 \
     --idle-ms 2500 --warm-up-ms 1500 --measure-ms 2000 >"$out/$size.json"
 done

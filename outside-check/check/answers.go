@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"trellis/outside-check/protocol"
-	"trellis/outside-check/record"
 )
 
 // The table of errors in docs/api.md.
@@ -113,8 +112,8 @@ func (j *judge) putOff(h *heard, applied *protocol.Applied) {
 		j.Counts["answers: try_later, "+reason]++
 		j.require(TryLater, slices.Contains(reasonsToTryLater, reason), "no reason of the table: %v", h)
 		j.require(TryLater, reason != "not_in_sync" || h.reply.AsOf == nil, "it names a ledger although it is not in sync: %v", h)
-		if reason == "overloaded" && h.Ended-h.Began > record.Micros(j.chain.Genesis.Charter.LedgerMs+1000)*1000 {
-			j.Counts["answers: try_later, overloaded, after waiting a ledger and a second"]++
+		if reason == "overloaded" && h.Ended-h.Began > 1000*millisecond {
+			j.Counts["answers: try_later, overloaded, after waiting a second"]++
 		}
 	}
 	if asOf := h.reply.AsOf; asOf != nil && applied != nil && (h.Sent == nil || h.wellSigned) {

@@ -25,9 +25,9 @@ func (j *judge) rests() {
 		if !j.require(Rest, i >= 0, "%s did not answer the first payment after the rest", f.Nodes[0]) {
 			continue
 		}
-		first, spacing := during[i], record.Micros(j.chain.Genesis.Charter.LedgerMs)*millisecond
+		first := during[i]
 		j.longest("for the first payment after a rest", first.Ended-first.Began)
-		j.require(Rest, first.reply.Status == "confirmed" && first.Ended-first.Began <= longestWaking+2*spacing,
+		j.require(Rest, first.reply.Status == "confirmed" && first.Ended-first.Began <= longestWaking,
 			"the first payment after the rest did not wake the network: %v", first)
 	}
 }

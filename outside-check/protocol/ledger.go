@@ -25,7 +25,7 @@ type Charter struct {
 // Window is W of section 4: how many ledgers validators may agree on at once.
 func (c Charter) Window() uint64 {
 	window := uint64(c.MaxOpenSlots)
-	if c.LedgerMs > 0 {
+	if c.Protocol == 1 && c.LedgerMs > 0 {
 		window = min(window, 1000/c.LedgerMs)
 	}
 	return max(window, 1)

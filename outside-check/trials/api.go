@@ -129,10 +129,10 @@ func theAPIEnforcesItsRules(t *trial) {
 	t.start(d)
 }
 
-// Ledgers hold about 530 long payments a second. Two firms each offer 700, and a third offers 20.
+// A firm may send about 530 long payments a second. Two firms each offer 700, and a third offers 20.
 func anOverloadIsRefusedAndShared(t *trial) {
 	const seconds, longestHold = 10, 4400*time.Millisecond + 300*time.Millisecond // with time for the request to be read
-	t.found(layout{firms: 4, need: 3, coins: 15_000, charter: map[string]int{"ledger_ms": 1000, "max_firm_bytes": 1 << 20, "max_ledger_bytes": 1 << 20}})
+	t.found(layout{firms: 4, need: 3, coins: 15_000, charter: map[string]int{"max_firm_bytes": 1 << 20, "max_ledger_bytes": 1 << 20}})
 	t.open()
 	var lock sync.Mutex
 	var longest time.Duration

@@ -35,8 +35,6 @@ struct Args {
     /// How long a client waits for a final answer before it sends its payment again.
     #[arg(long, default_value_t = 5_000)]
     retry_ms: u64,
-    #[arg(long, default_value_t = 0)]
-    ledger_ms: u64,
     /// Lowers the charter's ceilings for a ledger and for a firm to this many bytes.
     #[arg(long)]
     ceiling: Option<u64>,
@@ -124,10 +122,7 @@ impl Args {
 
     fn plan(&self, network: &Network) -> anyhow::Result<Plan> {
         let mut plan = Plan::calm(self.seed, Graph::of_network(network)?);
-        plan.charter = trellis_ledger::Charter {
-            ledger_ms: self.ledger_ms,
-            ..network.file.charter.clone()
-        };
+        plan.charter = network.file.charter.clone();
         if let Some(bytes) = self.ceiling {
             (plan.charter.max_ledger_bytes, plan.charter.max_firm_bytes) = (bytes, bytes);
         }

@@ -40,7 +40,7 @@ struct Args {
 
 fn plan(args: &Args, network: &Network, lies: &[Lie], seed: u64) -> anyhow::Result<Plan> {
     let mut plan = Plan::calm(seed, Graph::of_network(network)?);
-    (plan.charter.ledger_ms, plan.payment_gap_ms) = (3_000, Some(60));
+    (plan.charter.max_open_slots, plan.payment_gap_ms) = (1, Some(60));
     let roster = Roster::new(plan.graph.map.clone());
     for (firm, lie) in SeededRng::new(seed)
         .some_of(0..args.among, args.firms)

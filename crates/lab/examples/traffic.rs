@@ -28,8 +28,6 @@ struct Args {
     /// Payments a second. Firms take them by Zipf's law, as in `peak.toml`.
     #[arg(long, default_value_t = 6_000)]
     rate: u64,
-    #[arg(long, default_value_t = 0)]
-    ledger_ms: u64,
     /// How long the network runs before the load begins, in which nodes start and measure their distances.
     #[arg(long, default_value_t = 6_000)]
     idle_ms: u64,
@@ -58,10 +56,6 @@ fn run(load: &mut Load, world: &mut World, ms: u64) -> anyhow::Result<()> {
 
 fn start(args: &Args, network: &Network, faulty: &[usize]) -> anyhow::Result<World> {
     let mut plan = Plan::calm(args.seed, Graph::of_network(network)?);
-    plan.charter = trellis_ledger::Charter {
-        ledger_ms: args.ledger_ms,
-        ..Default::default()
-    };
     plan.tuning = trellis_lab::node::tuned(&args.tune)?;
     (plan.payment_gap_ms, plan.work_ms) = (None, 1);
     (plan.ticks, plan.large_files) = (true, true);

@@ -19,6 +19,7 @@ pub fn setting(workload: &str) -> Setting {
         workload: "test.toml".into(),
         scale: Scale::default(),
         ledger_ms: None,
+        open_slots: None,
         seed: None,
         tune: Vec::new(),
         upload: Vec::new(),

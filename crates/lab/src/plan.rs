@@ -39,9 +39,12 @@ pub struct Options {
     pub workload: PathBuf,
     #[command(flatten)]
     pub scale: Scale,
-    /// Replaces the charter's time between ledgers; 0 is back to back
+    /// Replaces the charter's longest gap between ledgers
     #[arg(long, value_name = "N")]
     pub ledger_ms: Option<u64>,
+    /// Replaces the charter's max_open_slots
+    #[arg(long, value_name = "N")]
+    pub open_slots: Option<u32>,
     /// An older trellis-lab, which nodes run until their `upgrade`
     #[arg(long, value_name = "FILE")]
     pub old_program: Option<PathBuf>,
@@ -211,6 +214,7 @@ impl Setting {
         let charter = self.network.file.charter.clone();
         Charter {
             ledger_ms: self.plan.options.ledger_ms.unwrap_or(charter.ledger_ms),
+            max_open_slots: (self.plan.options.open_slots).unwrap_or(charter.max_open_slots),
             ..charter
         }
     }
@@ -307,7 +311,7 @@ impl Setting {
 
     /// Nodes are measured until the payments of the last phase have had time to confirm.
     pub fn measured_s(&self) -> f64 {
-        self.workload.duration_s() + self.charter().ledger_ms as f64 / 1e3 + 2.0
+        self.workload.duration_s() + 2.0
     }
 
     fn host_of(&self, node: usize) -> &str {

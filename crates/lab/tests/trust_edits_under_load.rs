@@ -8,8 +8,13 @@ use serde_json::Value;
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 const WORKLOAD: &str = include_str!("../../../workloads/trust-small.toml");
 
-/// The bound is five ledgers, and a change of the map waits for a whole window, so this has one slot at a time.
-static REPORT: LazyLock<Value> = LazyLock::new(|| run(WORKLOAD, &["--ledger-ms", "1000"]));
+/// The bound is five ledgers, and a change of the map waits for a whole window, so this has one slot at a time, about one a second.
+static REPORT: LazyLock<Value> = LazyLock::new(|| {
+    run(
+        WORKLOAD,
+        &["--open-slots=1", "--tune=slot_interval_percent=250"],
+    )
+});
 
 fn run(workload: &str, options: &[&str]) -> Value {
     let out = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
@@ -101,7 +106,7 @@ fn payments_keep_their_bound_throughout() {
 }
 
 /// With the shipped settings a ledger is no measure of time, and eleven slots are already open when an edit is endorsed.
-/// So an edit gets the five seconds that five ledgers take in the other run.
+/// So an edit gets the five seconds that a payment has.
 #[test]
 fn with_the_shipped_settings_an_edit_is_in_force_within_five_seconds() {
     let report = run(&WORKLOAD.replace("within_ledgers = 5", ""), &[]);

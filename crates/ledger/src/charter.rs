@@ -20,15 +20,15 @@ const DEFAULT_ROLLBACK_MARGIN: u16 = 1;
 
 /// No charter can open more slots at once.
 pub const MAX_WINDOW: u64 = 16;
-/// A slot among distant firms ends within about this time, so slots that begin further apart need not overlap.
+/// Under protocol 1, the window is no more than the ledgers that `ledger_ms` fits into this time.
 const OVERLAP_MS: u64 = 1_000;
-/// An edit takes a few ledgers and lapses after ten minutes, so a much slower pace could never be voted back.
+/// Only a new ledger shows that an idle network is well, so nobody should have to wait longer for one.
 const SLOWEST_LEDGER_MS: u64 = 60_000;
 
-/// The charter's ledgers are too far apart for edits and payments to get into one in time.
+/// The charter's ledgers may be too far apart for wallets to tell the time by.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
-    "with ledger_ms={ledger_ms}, edits or payments could expire while they wait for a ledger; choose at most {most_ms}"
+    "with ledger_ms={ledger_ms}, the last ledger of an idle network could be too old for wallets to set a payment's expiry by; choose at most {most_ms}"
 )]
 pub struct TooSlow {
     pub ledger_ms: u64,
@@ -40,7 +40,7 @@ pub struct TooSlow {
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(deny_unknown_fields)]
 pub struct Charter {
-    /// The least time between ledgers. With 0 the network sets its own pace, and rests while it has nothing to do.
+    /// The longest gap between ledgers, while the network has nothing to do. 0 means 8 s. A busy network sets its own pace.
     pub ledger_ms: u64,
     /// The network must stay safe with this many firms lying.
     pub safety_margin: u32,
@@ -111,15 +111,18 @@ impl Charter {
             .saturating_add(self.rollback_margin.into())
     }
 
-    /// How many slots may be open at once: no more than would begin within a second.
+    /// How many slots may be open at once. It never changes in a network's life.
     pub fn window(&self) -> u64 {
-        let overlapping = OVERLAP_MS.checked_div(self.ledger_ms).unwrap_or(u64::MAX);
+        let overlapping = match self.protocol {
+            1 => OVERLAP_MS.checked_div(self.ledger_ms).unwrap_or(u64::MAX),
+            _ => u64::MAX,
+        };
         overlapping.min(self.max_open_slots.into()).max(1)
     }
 
     /// A rule for founding and endorsing, and not for applying, so that a history with a slower pace still replays.
     pub fn check_pace(&self) -> Result<(), TooSlow> {
-        // Wallets give a payment half of the longest lifetime, and it must outlast the wait for a ledger.
+        // Wallets give a payment half of the longest lifetime, counted from the last ledger's close time.
         let most_ms = SLOWEST_LEDGER_MS.min(self.max_lifetime_ms / 5 * 2);
         let ledger_ms = self.ledger_ms;
         match ledger_ms <= most_ms {

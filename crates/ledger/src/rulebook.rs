@@ -101,7 +101,7 @@ pub enum RulebookError {
     LifetimeChanged,
     #[error(
         "the number of slots open at once must stay {0}, because it bounds the votes that a node may have forgotten; \
-         it follows from ledger_ms and max_open_slots"
+         set max_open_slots={0} in the same motion, and under protocol 1 keep ledger_ms at most 1000/{0}"
     )]
     WindowChanged(u64),
     #[error("the protocol is at version {0}, and can only stay there or move to the next")]

@@ -25,17 +25,17 @@ pub struct Tuning {
     pub timeout_margin_ms: u64,
     /// A lane cuts a batch once it holds this much.
     pub cut_bytes: usize,
-    /// A lane cuts a batch once its oldest payment has waited this long, unless ledgers are less than a second apart.
+    /// A lane cuts a batch once its oldest payment has waited this long.
     pub cut_age_ms: u64,
     /// A lane also cuts just in time for the leader's proposal, with this much to spare.
     pub cut_margin_ms: u64,
-    /// In a network of this many nodes or more, batches go by way of forwarders, and proposals as outlines.
+    /// In a network of this many nodes or more, batches go by way of forwarders.
     pub spread_from_nodes: usize,
     /// The time between overlapping slots, as a percentage of the time that one takes.
     pub slot_interval_percent: u64,
     /// That time is also no less than this many times the mean lateness of our ticks.
     pub lateness_factor: u64,
-    /// With `ledger_ms` 0 and nothing to do, the network closes a ledger this often. That keeps close times and presence roughly current.
+    /// What a charter's `ledger_ms` of 0 stands for: the longest gap between ledgers. It keeps close times and presence roughly current.
     pub rest_ms: u64,
     /// The driver begins at most this many turns from one overlapping slot to the next, so that votes which arrive close
     /// together share a sync and a packet. With 0 it takes a turn for each.

@@ -28,6 +28,10 @@ pub(crate) const MAX_OFFERED_SNAPSHOTS: usize = 2;
 /// Half of a batch's hash.
 pub type ShortHash = [u8; 16];
 
+pub(crate) fn short_hash(batch: &Hash) -> ShortHash {
+    batch.0.as_chunks().0[0]
+}
+
 /// Measures the round trip, and the difference between two clocks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Ping {
@@ -190,6 +194,9 @@ pub enum Message {
         proposer: u16,
         lane: u16,
     },
+    /// The sender is a voter, has newly received these batches, and has found their payments well signed. It says nothing
+    /// of the sender's disk.
+    Have(Vec<ShortHash>),
 }
 
 /// A node's word that it has installed a restart, and acts on no other.

@@ -62,6 +62,11 @@ impl Outline {
         }
     }
 
+    /// It may also say so of one batch in some millions that it does not list.
+    pub fn lists(&self, batch: &Hash) -> bool {
+        (self.batches).contains(&short_id(salt_of(&self.value), batch))
+    }
+
     /// As `Draft::fill_in`, in one try.
     pub fn fill_in<F: FnOnce() -> Option<BatchRef>>(
         &self,

@@ -20,6 +20,8 @@ pub(crate) struct Pace {
     pub latency_ms: u64,
     /// From one slot to the next.
     pub interval_ms: u64,
+    /// To the voters that we need. Pings do not queue behind batches.
+    pub round_trip_ms: u64,
 }
 
 /// A proposal that a batch cut soon could still get into.
@@ -35,8 +37,6 @@ pub(crate) struct Forecast {
     pub proposals: Vec<ComingProposal>,
     /// The usual time between two of them.
     pub interval_ms: u64,
-    /// Whether the next slot has lost a round, so that a leader may take over at any moment.
-    pub is_changing_leaders: bool,
     /// Whether leaders are waiting for a batch before they propose.
     pub is_resting: bool,
 }

@@ -326,7 +326,7 @@ impl Plan {
 
     /// About how long a ledger takes when all is well, but no less than a fault needs to be felt.
     pub fn pace_ms(&self) -> u64 {
-        self.charter.ledger_ms.max(5 * self.farthest_ms()).max(150)
+        (5 * self.farthest_ms()).max(150)
     }
 
     pub fn farthest_ms(&self) -> u64 {
@@ -472,7 +472,7 @@ impl fmt::Display for Plan {
         let (ledger_ms, window) = (self.charter.ledger_ms, self.charter.window());
         writeln!(
             f,
-            "a ledger every {ledger_ms} ms, {window} at a time, timeout margin {timeout_margin_ms} ms"
+            "ledger_ms {ledger_ms}, {window} slots at a time, timeout margin {timeout_margin_ms} ms"
         )?;
         writeln!(
             f,

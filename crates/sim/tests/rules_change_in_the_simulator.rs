@@ -1,7 +1,7 @@
 //! Amendments and upgrades among seven firms that each need five. Machine `n` is the validator of firm `fn`.
 
 use trellis_ledger::trust::{Change, Refusal, SignedEdit, Verdict};
-use trellis_ledger::{Amendment, Charter, JunkRules};
+use trellis_ledger::{Amendment, Charter, JunkRules, RulebookError};
 use trellis_quorum::NodeId;
 use trellis_replica::Answer;
 use trellis_sim::{Aftermath, Fault, Graph, Plan, World, spend_spare_output};
@@ -58,6 +58,46 @@ fn refusal(world: &World, signed: &SignedEdit) -> Option<Refusal> {
     {
         (_, Some(Verdict::Refuse(refusal))) => Some(refusal),
         _ => None,
+    }
+}
+
+/// Protocol 2 would give that charter a window of 12, and nodes that had forgotten their votes would go by the old one.
+#[test]
+fn a_network_whose_ledgers_were_spaced_keeps_its_window_across_the_upgrade() {
+    let mut plan = Plan::calm(1, Graph::flat(5, 7));
+    (plan.charter.protocol, plan.charter.ledger_ms) = (1, 3_000);
+    let mut world = World::new(plan);
+    until(&mut world, |world| world.height() >= 3);
+    let old = world.replica(0).unwrap().state().rulebook().clone();
+    let widened = Amendment::SetCharter(Charter {
+        protocol: 2,
+        ..old.charter.clone()
+    });
+    assert_eq!(old.amended(&widened), Err(RulebookError::WindowChanged(1)));
+
+    propose(&mut world, |it| (it.protocol, it.max_open_slots) = (2, 1));
+    until(&mut world, |it| (0..7).all(|at| runs_version_two(it, at)));
+    let height = world.height();
+    world.run_for(3_000).unwrap();
+    assert!(world.height() > height + 3, "busy ledgers are still spaced");
+    assert!((0..7).all(|at| world.replica(at).unwrap().state().window() == 1));
+    world.heal().unwrap();
+}
+
+#[test]
+fn an_idle_network_closes_a_ledger_in_each_ledger_ms() {
+    let mut plan = Plan::calm(1, Graph::flat(5, 7));
+    (plan.charter.protocol, plan.charter.ledger_ms) = (2, 3_000);
+    plan.payment_gap_ms = None;
+    let mut world = World::new(plan);
+    until(&mut world, |world| world.height() >= 12);
+    assert_eq!(
+        world.replica(0).unwrap().state().window(),
+        u64::from(WINDOW)
+    );
+    for sequence in 4..=12 {
+        let [before, it] = [sequence - 1, sequence].map(|it| world.header(it).close_time_ms);
+        assert!((2_900..3_100).contains(&(it - before)), "{}", it - before);
     }
 }
 

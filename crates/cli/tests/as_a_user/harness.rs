@@ -169,12 +169,7 @@ pub struct Devnet {
 
 impl Devnet {
     pub fn start(user: &User, ports: &Ports) -> Devnet {
-        Devnet::with_pace(user, ports, 0)
-    }
-
-    pub fn with_pace(user: &User, ports: &Ports, ledger_ms: u64) -> Devnet {
         let network = std::fs::read_to_string(in_repository("networks/quick.toml")).unwrap();
-        let network = network.replace("ledger_ms = 0", &format!("ledger_ms = {ledger_ms}"));
         Devnet::of(user, ports, &network)
     }
 

@@ -8,10 +8,11 @@ use trellis_client::wallet::{Incoming, Order, Outcome, WalletError};
 use crate::harness::*;
 use crate::wallets::{funded, key, nodes, open, pay_each, to};
 
+/// A hundred ledgers take 3 s at the quickest pace.
 #[tokio::test(flavor = "multi_thread")]
-async fn one_output_fills_a_three_second_ledger_with_600_payments() {
+async fn one_output_makes_600_payments_in_a_hundred_ledgers() {
     let (user, ports) = (User::new(), Ports::claim());
-    let _devnet = Devnet::with_pace(&user, &ports, 3_000);
+    let _devnet = Devnet::start(&user, &ports);
     let mut in_ledger = BTreeMap::<u64, u32>::new();
     for paid in pay_each(&funded(&user, &ports, 100).await, 0..2_000, to(2, 1))
         .join_all()
@@ -22,8 +23,14 @@ async fn one_output_fills_a_three_second_ledger_with_600_payments() {
         };
         *in_ledger.entry(ledger).or_default() += 1;
     }
+    let from = |first: &u64| {
+        in_ledger
+            .range(*first..first + 100)
+            .map(|it| it.1)
+            .sum::<u32>()
+    };
     assert!(
-        in_ledger.values().any(|payments| *payments >= 600),
+        in_ledger.keys().any(|first| from(first) >= 600),
         "{in_ledger:?}"
     );
 }

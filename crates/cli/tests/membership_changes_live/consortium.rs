@@ -47,7 +47,7 @@ impl Consortium {
 
     /// The same for any firms. The charter's safety margin is 1.
     pub fn found_with(firms: &[&str], need: usize, liveness_margin: u32) -> Consortium {
-        // These tests wait for empty ledgers. A `ledger_ms` of 1 keeps the default pace and window, but never rests.
+        // These tests wait for empty ledgers. A `ledger_ms` of 1 never rests.
         let charter = format!("ledger_ms = 1, liveness_margin = {liveness_margin}");
         Consortium::found_under(firms, need, &charter)
     }

@@ -21,7 +21,6 @@ pub fn print(
         validators,
         wallets,
         ledgers,
-        ledger_ms,
         seed,
         load,
         findings,
@@ -37,7 +36,7 @@ pub fn print(
         "scale: rate {}, wallets {}, time {}",
         scale.rate, scale.wallets, scale.time
     );
-    println!("{validators} validators, {wallets} wallets, {ledgers} ledgers of {ledger_ms} ms\n");
+    println!("{validators} validators, {wallets} wallets, {ledgers} ledgers\n");
     print_phases(fields);
     print_congestion(fields);
     print_parts_of_waits(fields);

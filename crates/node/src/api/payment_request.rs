@@ -19,12 +19,10 @@ use crate::answer_queue::{IndexedUpdate, StatusUpdate, Subscriber};
 use crate::command::QueuedPayment;
 use crate::handle::View;
 
-/// Under overload, a client that has waited for one ledger and this much more is told "try later", though its payment
+/// Under overload, a client that has waited this long is told "try later", though its payment
 /// stays pending. Otherwise it would time out, take this node for dead, and stop sending payments here, so that this
 /// node's share of the next ledgers would go unused.
-const OVERLOAD_GRACE: Duration = Duration::from_millis(1_400);
-/// The wait for one ledger counts as at least this long, however close together ledgers are.
-const MIN_LEDGER_WAIT_MS: u64 = 3_000;
+const OVERLOAD_CUTOFF: Duration = Duration::from_millis(4_400);
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum Progress {
@@ -50,7 +48,7 @@ pub(crate) struct PaymentRequest {
     updates: mpsc::UnboundedReceiver<IndexedUpdate>,
     /// `None` once the wait is over.
     deadline: Option<Instant>,
-    /// When an overloaded node stops waiting; see [`OVERLOAD_GRACE`]. `None` once that has passed.
+    /// When an overloaded node stops waiting; see [`OVERLOAD_CUTOFF`]. `None` once that has passed.
     cutoff: Option<Instant>,
     /// A ledger that every update reflects: the tip when it began, or 0 if some payment was refused without the replica.
     known_at: u64,
@@ -78,10 +76,8 @@ impl PaymentRequest {
         let (now, is_overloaded) = (api.handle.now(), api.handle.view().borrow().overloaded);
         let mut classify = retry_classifier.classify(now.steady_ms, retried, is_overloaded);
         let (mut request, subscriber) = PaymentRequest::new(api, payments.len(), wait);
-        let charter = api.handle.view().borrow().rulebook.charter.clone();
-        let cutoff =
-            Duration::from_millis(charter.ledger_ms.max(MIN_LEDGER_WAIT_MS)) + OVERLOAD_GRACE;
-        request.cutoff = (cutoff < wait).then(|| Instant::now() + cutoff);
+        let max_lifetime_ms = api.handle.view().borrow().rulebook.charter.max_lifetime_ms;
+        request.cutoff = (OVERLOAD_CUTOFF < wait).then(|| Instant::now() + OVERLOAD_CUTOFF);
         let mut queued = Vec::with_capacity(payments.len());
         for (index, payment) in (0..).zip(payments) {
             let payment = match payment {
@@ -103,7 +99,7 @@ impl PaymentRequest {
                 id,
                 payment,
                 checked: trellis_ledger::Checked::failed(id),
-                attempt: classify(index, life_ms.min(charter.max_lifetime_ms)),
+                attempt: classify(index, life_ms.min(max_lifetime_ms)),
             });
         }
         if !api.submit_queue.push(api.client(), queued) {

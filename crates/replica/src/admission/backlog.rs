@@ -126,11 +126,10 @@ impl Backlog {
     }
 }
 
-/// Whether the last ledger is older than a rest or the charter's pace can explain. Before the first, nothing was held up.
+/// Whether the last ledger is older than a rest can explain. Before the first, nothing was held up.
 fn is_in_a_long_stall(view: &View) -> bool {
     let (tip, now_ms) = (view.state.tip(), view.chain.clock().now_ms(view.now));
-    let usual_ms = view.config.tuning.rest_ms.max(view.charter().ledger_ms);
-    let is_old = |time_ms| now_ms.saturating_sub(time_ms) > usual_ms + LONG_STALL_MS;
+    let is_old = |time_ms| now_ms.saturating_sub(time_ms) > view.rest_ms() + LONG_STALL_MS;
     if tip.sequence == 0 || !is_old(tip.close_time_ms) {
         return false;
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use trellis_ledger::{Charter, PublicKey};
+use trellis_ledger::PublicKey;
 
 use super::limits::{
     FULL_PERCENT, INTERVAL_MS, LEAST_TARGET_MS, MEMORY_MS, MIN_GAIN_PERCENT, MIN_RATE, SETTLING_MS,
@@ -13,6 +13,7 @@ use super::queues::{CeilingQueue, CheckQueue};
 use super::reports::Reports;
 use super::shares::{fair_rate, node_rate, scaled};
 use crate::context::{Context, View};
+use crate::progress::Pace;
 
 /// What has happened since the last sample, in bytes.
 pub(super) struct Sample {
@@ -25,8 +26,7 @@ pub(super) struct Sample {
     pub taken: u64,
     /// Whether our quota made us refuse any.
     pub has_refused: bool,
-    /// How long a slot takes, or the time between slots if that is longer.
-    pub slot_ms: u64,
+    pub ledger_gap_ms: u64,
 }
 
 #[derive(Default)]
@@ -135,12 +135,12 @@ impl Controller {
         self.ledgers.sample(
             all,
             over_ms,
-            ceiling_rate(charter, charter.max_ledger_bytes, sample.slot_ms),
+            ceiling_rate(charter.max_ledger_bytes, sample.ledger_gap_ms),
         );
         self.own_firm.sample(
             ours,
             over_ms,
-            ceiling_rate(charter, charter.max_firm_bytes, sample.slot_ms),
+            ceiling_rate(charter.max_firm_bytes, sample.ledger_gap_ms),
         );
     }
 
@@ -166,9 +166,13 @@ impl Controller {
     }
 }
 
-/// The bytes a second that ledgers are sure to take, under a ceiling for each. Even under load, one closes in the time
-/// that a slot takes. Slots that take longer than an interval are a stall, which is no overload.
-fn ceiling_rate(charter: &Charter, ceiling: u64, slot_ms: u64) -> u64 {
-    let ledger_ms = charter.ledger_ms.max(slot_ms.clamp(1, INTERVAL_MS));
-    scaled(ceiling, FULL_PERCENT * 10, ledger_ms).max(1)
+/// How often a ledger is sure to close. Even under load, one does in the time that a slot takes. Slots that take longer
+/// than a second are a stall, which is no overload, unless they also begin that far apart.
+pub(super) fn ledger_gap_ms(pace: Pace) -> u64 {
+    pace.interval_ms.max(pace.latency_ms.clamp(1, INTERVAL_MS))
+}
+
+/// The bytes a second that ledgers take, under a ceiling for each.
+fn ceiling_rate(ceiling: u64, ledger_gap_ms: u64) -> u64 {
+    scaled(ceiling, FULL_PERCENT * 10, ledger_gap_ms).max(1)
 }

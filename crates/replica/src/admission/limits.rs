@@ -15,7 +15,7 @@ pub(super) const SAMPLE_MS: u64 = 200;
 /// The controller's unit of time. An overload begins with a queue this long that stands this long. Reports go out this
 /// often, and a node's bucket holds this much of its quota.
 pub(super) const INTERVAL_MS: u64 = 1_000;
-/// Rates are averaged over this long, which evens out the rhythm of ledgers that are 3 s apart.
+/// Rates are averaged over this long, which evens out the rhythm of slow slots.
 pub(super) const RATE_WINDOW_MS: u64 = 3_000;
 /// The queueing delay that the controller holds in an overload: enough that processors never rest.
 pub(super) const TARGET_MS: u64 = 700;

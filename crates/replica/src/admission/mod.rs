@@ -20,7 +20,7 @@ use std::collections::BTreeMap;
 use trellis_ledger::PublicKey;
 
 use self::backlog::{Backlog, Checks};
-use self::controller::{Controller, Sample};
+use self::controller::{Controller, Sample, ledger_gap_ms};
 use self::limits::{FULL_PERCENT, JUST_STARTED_MS, SAMPLE_MS, TOO_FAR_BEHIND_WINDOWS, TOO_OLD_MS};
 use self::quota::Quota;
 use crate::context::{Context, View};
@@ -185,7 +185,7 @@ impl Admission {
             over_ms: now_ms - std::mem::replace(&mut self.sampled_ms, now_ms),
             checked,
             unchecked,
-            slot_ms: pace.latency_ms.max(pace.interval_ms),
+            ledger_gap_ms: ledger_gap_ms(pace),
             taken: std::mem::take(&mut self.taken),
             has_refused: std::mem::take(&mut self.has_refused),
         };

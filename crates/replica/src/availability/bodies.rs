@@ -300,7 +300,7 @@ impl Availability {
             return Ok(None);
         };
         let (slot, hash) = (request.slot, proposal.value.hash());
-        let message = announcement(cx, &proposal);
+        let message = Message::Outline(Outline::of(&proposal));
         self.send_orphans(cx, &proposal);
         self.admit(cx, proposal);
         self.validate(cx, slot, hash)?;
@@ -388,7 +388,7 @@ impl Availability {
     pub fn repeat_proposals(&self, cx: &mut Context, to: PublicKey, slots: Range<u64>) {
         for (_, open) in self.slots.range(slots) {
             if let Some(body) = open.proposed.and_then(|value| open.bodies.get(&value)) {
-                cx.send(to, announcement(cx, &body.proposal));
+                cx.send(to, Message::Outline(Outline::of(&body.proposal)));
             }
         }
     }
@@ -413,14 +413,6 @@ impl Availability {
         if let Some(proposal) = open.or(closed.map(|ledger| &ledger.proposal)) {
             cx.send(to, Message::Proposal(proposal.clone()));
         }
-    }
-}
-
-/// How a proposer sends its proposal unasked.
-fn announcement(view: &View, proposal: &Proposal) -> Message {
-    match view.spreads() {
-        true => Message::Outline(Outline::of(proposal)),
-        false => Message::Proposal(proposal.clone()),
     }
 }
 

@@ -16,7 +16,7 @@ use super::pool::Pool;
 use crate::Message;
 use crate::bodies::FailedRound;
 use crate::context::{Context, View};
-use crate::message::ShortHash;
+use crate::message::{ShortHash, short_hash};
 
 #[derive(Default)]
 pub(super) struct Holdings {
@@ -27,8 +27,7 @@ pub(super) struct Holdings {
 }
 
 fn short(batch: &Batch) -> ShortHash {
-    let hash = batch.hash();
-    std::array::from_fn(|index| hash.0[index])
+    short_hash(&batch.hash())
 }
 
 impl Holdings {

@@ -57,6 +57,11 @@ pub(super) const POOL_LEDGERS: u64 = 4;
 /// The most of the pool that one firm may use, in multiples of what a ledger takes from a firm.
 pub(super) const FIRM_POOL_LEDGERS: u64 = 2;
 
+// Acknowledging batches.
+
+/// How long an acknowledgement waits for a vote whose packet it can share.
+pub(super) const HAVE_WAIT_MS: u64 = 200;
+
 // Spreading batches through forwarders.
 
 /// A node joins no region whose label is the key of a node further off than this.

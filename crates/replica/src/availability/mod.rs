@@ -6,6 +6,7 @@
 //!
 //! Consensus sees none of this. The two exchange only the values in [`crate::bodies`].
 
+mod acknowledging;
 mod bodies;
 mod closing;
 mod exclusion;
@@ -30,6 +31,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use trellis_ledger::{Batch, Checked, Hash, Ledger, Proposal, PublicKey};
 use trellis_quorum::{NodeId, NodeSet};
 
+use self::acknowledging::Acknowledgements;
 use self::bodies::SlotBodies;
 use self::exclusion::Exclusion;
 use self::fetching::Budget;
@@ -66,6 +68,7 @@ pub(crate) struct Availability {
     unverified_since_ms: u64,
     /// What came of wanted bodies since we last looked for any that is too large.
     unweighed_bytes: usize,
+    acknowledgements: Acknowledgements,
     spreading: Spreading,
     forwarding: Forwarding,
     survey: Survey,
@@ -180,6 +183,9 @@ impl Availability {
     }
 
     pub fn on_checked(&mut self, batch: &Hash, checked: Vec<Checked>) {
+        if let Some(batch) = self.pool.get(batch) {
+            self.acknowledgements.on_checked(batch, &checked);
+        }
         self.pool.record_check(batch, checked);
     }
 
@@ -217,9 +223,10 @@ impl Availability {
             .map(move |lane| (lane, why))
     }
 
-    /// Passes on the batches that we were given to forward in this turn, and keeps peers told of our region.
+    /// Passes on the batches that we were given to forward in this turn, acknowledges those that were checked, and keeps peers told of our region.
     pub fn step(&mut self, cx: &mut Context) -> Result<(), Halt> {
         self.forwarding.flush(cx);
+        self.acknowledgements.flush(cx);
         self.survey.step(cx);
         if !self.unverified.is_empty() && cx.is_due(self.unverified_since_ms + MAX_UNVERIFIED_MS) {
             self.verify_forwarded(cx)?;

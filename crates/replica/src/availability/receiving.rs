@@ -8,7 +8,7 @@ use super::Availability;
 use super::limits::{FIRM_POOL_LEDGERS, MAX_UNVERIFIED_BATCHES, POOL_LEDGERS};
 use super::pool::Held;
 use super::storing::{self, Payer};
-use crate::context::{Cause, Context, Cost, MAX_RELAYED_PER_SECOND, Relayed, Share, View};
+use crate::context::{Cause, Context, Cost, Relayed, Share, View};
 use crate::message::MAX_WANTED_BATCHES;
 use crate::{Effect, Halt, Message, ShortIds};
 
@@ -219,29 +219,6 @@ impl Availability {
             pool_bytes / roster.map().firms.len() as u64 / 2
         };
         firm_bytes < budget.min(FIRM_POOL_LEDGERS * charter.max_firm_bytes)
-    }
-
-    /// A relay passes on only what comes after it has begun. So this sends the batches that wait here along each new route,
-    /// from an author to a recipient. The `subscriber` pays for them.
-    pub fn relay_waiting_batches(
-        &self,
-        cx: &mut Context,
-        subscriber: &PublicKey,
-        routes: &BTreeSet<(PublicKey, PublicKey)>,
-    ) {
-        for (author, recipient) in routes {
-            for batch in self
-                .pool
-                .unlisted(cx.state)
-                .filter(|it| it.lane() == *author)
-            {
-                let cost = Cost::of_relaying(1, batch.size(), MAX_RELAYED_PER_SECOND);
-                if !cx.charge(subscriber, cost, Cause::ThirdParty) {
-                    return;
-                }
-                cx.send(*recipient, Message::Batch(batch.clone()));
-            }
-        }
     }
 
     pub(super) fn serve_batches(&self, cx: &mut Context, to: PublicKey, hashes: &[Hash]) {

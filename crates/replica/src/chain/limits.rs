@@ -8,9 +8,8 @@ pub(super) const LAST_BYTES: usize = 64 << 20;
 /// This many ledgers before the tip were written so lately that the system still has them in memory. A peer can have no
 /// older one read on the replica's thread.
 pub(super) const RECENT_LEDGERS: u64 = 256;
-/// The least time between two ledgers, even back to back. A validator that is its own quorum would otherwise close
-/// ledgers without ever ending its turn.
-pub(crate) const SHORTEST_LEDGER_MS: u64 = 10;
+/// No network closes ledgers closer together than this for long, whichever release it runs.
+pub(super) const SHORTEST_LEDGER_MS: u64 = 10;
 /// How far past the furthest slot that time allows a statement is still taken for a real vote, perhaps by a second
 /// machine with the same key.
 pub(super) const MARGIN_WINDOWS: u64 = 8;

@@ -20,13 +20,13 @@ use trellis_ledger::{
 
 use self::clock::LedgerClock;
 use self::confirmations::RecentConfirmations;
-use self::limits::{LAST_BYTES, MARGIN_WINDOWS, RECENT_LEDGERS};
+use self::limits::{LAST_BYTES, MARGIN_WINDOWS, RECENT_LEDGERS, SHORTEST_LEDGER_MS};
 use crate::disk::Disk;
 use crate::recall::Record;
 use crate::{Answer, Certificate, History, MapHistory, Now, StorageError, TryLater};
 
 pub use confirmations::is_read_at_start;
-pub(crate) use limits::{LAST_WINDOWS, SHORTEST_LEDGER_MS};
+pub(crate) use limits::LAST_WINDOWS;
 pub(crate) use membership::Membership;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

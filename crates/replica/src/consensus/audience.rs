@@ -30,11 +30,11 @@ impl Consensus {
             Audience::Only(nodes) => cx.send_to(nodes, message),
             Audience::Dependents if cx.membership.only_me().meets(&voters) => {
                 cx.send_to(near | voters, message.clone());
-                cx.piggyback_to(all - near - voters, message, self.piggyback_ms(cx));
+                cx.piggyback_to(all - near - voters, message, self.piggyback_ms());
             }
             Audience::Dependents => {
                 cx.send_to(near, message.clone());
-                let (speaking, wait_ms) = (self.speaking_voters(cx, slot), self.piggyback_ms(cx));
+                let (speaking, wait_ms) = (self.speaking_voters(cx, slot), self.piggyback_ms());
                 self.far_audience.send(cx, speaking, message, wait_ms);
             }
         }

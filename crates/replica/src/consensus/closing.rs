@@ -8,7 +8,6 @@ use trellis_scp::QUICK_ROUNDS;
 use super::Consensus;
 use super::limits::OUTAGE_FACTOR;
 use super::open_slot::{OpenSlot, begin_scp};
-use super::readiness::are_ledgers_spaced;
 use super::reputation::Offence;
 use crate::bodies::BodyReview;
 use crate::context::{Context, View};
@@ -90,15 +89,11 @@ impl Consensus {
         self.paths = self.paths | closed.scp.paths();
         let agreed = closed.available(&ledger.header.value);
         let agreed = agreed.filter(|_| closed.scp.externalized().is_some());
-        // Where one slot's start is all that the next goes by, a node that came late must not stay late.
-        let agreed = agreed.filter(|it| !(it.is_stale && are_ledgers_spaced(view)));
         let is_overtaken = closed.scp.round() > 1
             && (self.slots.front()).is_some_and(|next| next.schedule.released_ms.is_some());
         let schedule = agreed.map(|winner| {
             let mut schedule = closed.schedule;
-            if are_ledgers_spaced(view) {
-                schedule.start_ms = winner.proposed_ms;
-            } else if !is_overtaken {
+            if !is_overtaken {
                 schedule.start_ms = schedule.start_ms.max(winner.proposed_ms);
             }
             schedule

@@ -147,6 +147,10 @@ impl Congestion {
         self.latency_ms
     }
 
+    pub fn round_trip_ms(&self) -> u64 {
+        self.round_trip_ms.max(self.slice_round_trip_ms)
+    }
+
     pub fn on_queueing(&mut self, extra_wait_ms: u64) {
         self.queue_ms = extra_wait_ms;
     }

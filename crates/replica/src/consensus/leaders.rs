@@ -10,7 +10,6 @@ use trellis_quorum::{MAX_NODES, NodeId, NodeSet};
 use super::Consensus;
 use super::limits::COMING_LEADERS;
 use super::open_slot::OpenSlot;
-use super::readiness::are_ledgers_spaced;
 use crate::context::{Context, View};
 use crate::rng::first_u64;
 
@@ -125,8 +124,7 @@ impl Consensus {
 
     /// Those who are not to lead the first round of `slot`. Skipping a leader that is down takes a quorum's requests, which is
     /// slowest where a bare quorum is left. Its members all hear each other, and so agree on who is down. So there a validator
-    /// that they need stands in. A node that sees it otherwise asks to skip the round, and the others follow. Between
-    /// spaced ledgers there is time to skip it, and who is down may change before the slot is due.
+    /// that they need stands in. A node that sees it otherwise asks to skip the round, and the others follow.
     pub(super) fn not_to_lead(&self, view: &View, slot: u64) -> NodeSet {
         let (advised, federation) = (
             self.advisers.passed_over(view, slot),
@@ -137,7 +135,6 @@ impl Consensus {
             leaders(view, slot, avoided)[0]
         });
         let has_stand_in = !down.is_empty()
-            && !are_ledgers_spaced(view)
             && view.membership.restart.is_none()
             && federation.holds_a_quorum(&up)
             && down.contains(first(advised))
@@ -169,16 +166,9 @@ impl Consensus {
     /// The few validators most likely to propose a batch that is cut now.
     pub fn coming_leaders(&self, view: &View) -> NodeSet {
         let awaited = self.slots.iter().filter(|open| !open.has_valid_body());
-        if view.window() > 1 {
-            let to_come = awaited.filter(|open| !open.has_begun(view));
-            let leaders = to_come.map(|open| open.leader());
-            return leaders.take(COMING_LEADERS).collect();
-        }
-        let slot = self.first().sequence;
-        let of_next_slot = leaders(view, slot + 1, self.advisers.passed_over(view, slot));
-        let of_this_slot = awaited.flat_map(|open| [1, 2].map(|round| open.scp.leader_of(round)));
-        let coming = of_this_slot.chain(of_next_slot);
-        coming.take(COMING_LEADERS).collect()
+        let to_come = awaited.filter(|open| !open.has_begun(view));
+        let leaders = to_come.map(|open| open.leader());
+        leaders.take(COMING_LEADERS).collect()
     }
 
     /// The leaders that we advise against for something that they did, and what that was.

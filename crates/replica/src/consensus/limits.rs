@@ -62,10 +62,6 @@ pub(super) const LEADER_PENALTY: Backoff = Backoff {
     factor: 4,
     most: 65_536,
 };
-/// With ledgers this far apart, there is time between two slots to find out who is ready to lead.
-pub(super) const SPACED_LEDGER_MS: u64 = 2_000;
-/// The first leaders are then pinged from this many steps before their slot is due.
-pub(super) const PROBED_STEPS: u64 = 2;
 /// How many coming leaders get a batch straight from its author.
 pub(super) const COMING_LEADERS: usize = 3;
 

@@ -24,7 +24,6 @@ mod pacing;
 mod placement;
 mod pledges;
 mod proposals;
-mod readiness;
 mod reminders;
 mod reputation;
 mod restarts;
@@ -32,12 +31,12 @@ mod statements;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
 use trellis_ledger::Hash;
-use trellis_quorum::{NodeId, NodeSet};
+use trellis_quorum::NodeSet;
 use trellis_scp::Paths;
 
 use self::advice::Advisers;
@@ -56,8 +55,6 @@ use crate::progress::{ComingProposal, Forecast, Pace, SlotProgress};
 use crate::vote_journal::VoteJournal;
 use crate::{JournalEntry, SlotStatus};
 
-pub(crate) use readiness::are_ledgers_spaced;
-
 pub(crate) struct Consensus {
     /// In sequence, from the slot after the tip. There is always that one.
     slots: VecDeque<OpenSlot>,
@@ -73,8 +70,6 @@ pub(crate) struct Consensus {
     reminders: Reminders,
     /// A whole slot has been decided since this time, so every voter that is well has been heard since.
     heard_since_ms: u64,
-    /// While ledgers are spaced, our tip when a statement of each validator last came over its own link.
-    directly_heard: BTreeMap<NodeId, u64>,
     /// When we last closed a slot that had lacked a quorum.
     outage_ended_ms: u64,
     far_audience: FarAudience,
@@ -98,14 +93,13 @@ impl Consensus {
             heard,
             forgers: Forgers::default(),
             pledges: Pledges::default(),
-            pacer: Pacer::new(view, advised_ms),
+            pacer: Pacer::new(advised_ms),
             congestion,
             advisers,
             reputation: Reputation::default(),
             placement: Placement::default(),
             reminders: Reminders::new(view),
             heard_since_ms: 0,
-            directly_heard: BTreeMap::new(),
             outage_ended_ms: 0,
             far_audience: FarAudience::default(),
             missing_leaders: NodeSet::EMPTY,
@@ -225,43 +219,32 @@ impl Consensus {
         Pace {
             latency_ms: self.congestion.latency_ms(),
             interval_ms: self.interval_ms(),
+            round_trip_ms: self.congestion.round_trip_ms(),
         }
     }
 
-    /// How long what is not urgent may wait for our next statement. While slots overlap, one comes in every interval.
-    pub fn piggyback_ms(&self, view: &View) -> u64 {
-        if view.window() == 1 || self.is_resting() {
+    /// How long what is not urgent may wait for our next statement. Unless the network rests, one comes in every interval.
+    pub fn piggyback_ms(&self) -> u64 {
+        if self.is_resting() {
             0
         } else {
             self.interval_ms()
         }
     }
 
-    pub fn forecast(&self, view: &View) -> Forecast {
+    pub fn forecast(&self) -> Forecast {
         let awaited = self
             .slots
             .iter()
             .filter(|open| !open.schedule.is_resting && !open.has_valid_body());
-        let mut proposals: Vec<_> = awaited
+        let proposals = awaited
             .map(|open| ComingProposal {
                 due_ms: open.schedule.due_ms,
                 leader: open.leader(),
             })
             .collect();
-        // With no later slot to take them, batches that miss the first leader can still reach one that takes over.
-        if let (1, [coming]) = (view.window(), &proposals[..]) {
-            proposals.push(ComingProposal {
-                due_ms: coming.due_ms + self.congestion.step_ms(view),
-                leader: self.first().scp.leader_of(2),
-            });
-        }
-        let first = self.first();
         Forecast {
             proposals,
-            is_changing_leaders: first.has_begun(view)
-                && first.scp.accepted().is_none()
-                && first.scp.requested() > 1
-                && view.now.steady_ms < first.schedule.due_ms + self.congestion.patience_ms(view),
             interval_ms: self.interval_ms(),
             is_resting: self.is_resting(),
         }

@@ -10,7 +10,6 @@ use super::leaders::leaders;
 use super::limits::OVERTIME_MS;
 use super::pacing::Schedule;
 use super::proposals::Proposed;
-use super::readiness::Probes;
 use crate::context::{Context, View};
 use crate::vote_journal::VoteJournal;
 
@@ -34,7 +33,6 @@ pub(super) struct OpenSlot {
     pub reported_round: u32,
     /// The last round whose leader we pinged for being late.
     pinged_round: u32,
-    pub probes: Probes,
     /// How often we have told our peers that we are waiting in it.
     pub reminders: u32,
 }
@@ -57,7 +55,6 @@ impl OpenSlot {
             proposed: None,
             reported_round: 0,
             pinged_round: 0,
-            probes: Probes::default(),
             reminders: 0,
         }
     }

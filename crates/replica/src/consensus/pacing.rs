@@ -12,7 +12,6 @@ use trellis_quorum::NodeSet;
 use super::limits::{MAX_PROPOSAL_AGE_MS, MAX_ROUNDS_IN_FLIGHT, MIN_INTERVAL_MS};
 use super::open_slot::OpenSlot;
 use crate::Message;
-use crate::chain::SHORTEST_LEDGER_MS;
 use crate::context::{Context, View};
 
 /// When a value that has just arrived was proposed, by our steady clock. Going by its close time keeps all nodes in step,
@@ -55,10 +54,10 @@ pub(super) struct Pacer {
 }
 
 impl Pacer {
-    pub fn new(view: &View, advised_ms: u64) -> Pacer {
+    pub fn new(advised_ms: u64) -> Pacer {
         Pacer {
             tip: None,
-            interval_ms: interval_ms(view, advised_ms),
+            interval_ms: advised_ms,
             wanted_up_to: 0,
         }
     }
@@ -84,7 +83,7 @@ impl Pacer {
             start_ms,
             ..Schedule::default()
         }));
-        self.interval_ms = interval_ms(view, advised_ms).max(least_ms);
+        self.interval_ms = advised_ms.max(least_ms);
     }
 
     /// A peer is at work in `slot`, or waits for it. A slot far ahead counts for one window only, so that no single
@@ -105,8 +104,8 @@ impl Pacer {
         has_batches: bool,
         wants_ledgers: bool,
     ) {
-        let (now_ms, rest_ms) = (cx.now.steady_ms, rest_ms(cx));
-        let may_rest = cx.charter().ledger_ms == 0 && rest_ms > 0;
+        let (now_ms, rest_ms) = (cx.now.steady_ms, cx.rest_ms());
+        let may_rest = rest_ms > self.interval_ms;
         let (mut before, mut rounds_in_flight) = (self.tip, 0u32);
         let mut released = slots.iter().filter(|it| it.schedule.released_ms.is_some());
         let last_released = released.next_back().map_or(0, |it| it.sequence);
@@ -162,18 +161,4 @@ impl Pacer {
             }
         }
     }
-}
-
-/// Wallets give a payment half of the longest lifetime from the latest close time, and a rest may use up only half of that.
-fn rest_ms(view: &View) -> u64 {
-    (view.config.tuning.rest_ms).min(view.charter().max_lifetime_ms / 4)
-}
-
-/// One slot at a time needs no pacing, since each waits for the one before.
-fn interval_ms(view: &View, advised_ms: u64) -> u64 {
-    let paced_ms = match view.window() {
-        1 => SHORTEST_LEDGER_MS,
-        _ => advised_ms,
-    };
-    paced_ms.max(view.charter().ledger_ms)
 }

@@ -16,8 +16,6 @@ pub(super) struct Proposed {
     pub arrived_ms: u64,
     /// When it was made, by our steady clock.
     pub proposed_ms: u64,
-    /// A blocking set had closed the slot by then, so it may be of any age.
-    pub is_stale: bool,
     /// Whether its body is here, and valid.
     pub is_available: bool,
     has_right_outcome: bool,
@@ -64,13 +62,11 @@ impl Consensus {
         match event {
             BodyEvent::Proposed { value, arrived_ms } => {
                 self.pacer.want(view, value.sequence);
-                let ahead = view.peers.at_least(value.sequence);
                 if let Some(open) = self.find_mut(value.sequence) {
                     open.proposals.entry(value.hash()).or_insert(Proposed {
                         proposed_ms: proposed_ms(view, &value),
                         value,
                         arrived_ms,
-                        is_stale: !ahead.is_empty() && view.membership.is_blocking(&ahead),
                         is_available: false,
                         has_right_outcome: false,
                         names_its_change: None,

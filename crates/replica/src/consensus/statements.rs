@@ -10,7 +10,6 @@ use super::Consensus;
 use super::host::Host;
 use super::limits::{HARD_WON_ROUND, LAST_FREE_ROUND, OUTAGE_FACTOR, OVERTIME_MS};
 use super::open_slot::begin_scp;
-use super::readiness::are_ledgers_spaced;
 use crate::context::{Cause, Context, Cost, Relayed, View};
 use crate::seal_book::SealBook;
 use crate::{Envelope, Evidence, JournalEntry, Message, Position, Vote};
@@ -28,9 +27,6 @@ impl Consensus {
                 cx.note_flood(from);
             }
             return;
-        }
-        if envelope.node == *from && are_ledgers_spaced(cx) {
-            self.directly_heard.insert(node, cx.tip());
         }
         let (slot, newest) = (envelope.slot, self.journal.heard().get(&envelope.node));
         let is_newest = newest.is_none_or(|held| held.position() < envelope.position());
@@ -175,7 +171,6 @@ impl Consensus {
         if was_externalized && !self.owes_attestation(cx, slot) {
             return;
         }
-        self.probe_leaders(cx, slot);
         let (timing, position) = (self.timing(cx, slot), self.journal.next_position(slot));
         let open = self.slot_mut(slot);
         let nominated = open.scp.nominated().map(|value| Hash(value.0));
@@ -239,8 +234,7 @@ impl Consensus {
         let first_leaders = NodeSet::from_iter(first_leaders.map(|it| open.scp.leader_of(it)));
         let failing =
             (self.reputation).lately_failed(view, first_leaders - view.membership.only_me());
-        let absent =
-            self.absent(view, first_leaders) | failing | self.unready(view, slot, first_leaders);
+        let absent = self.absent(view, first_leaders) | failing;
         // Looking at every voter in every turn would cost too much.
         let is_late = start_ms.is_some_and(|at_ms| at_ms + step_ms <= view.now.steady_ms);
         let is_in_trouble = is_late && open.scp.phase() <= Phase::Prepare
@@ -284,6 +278,8 @@ impl Consensus {
                 let is_leaders_fault = self.congestion.could_be_liars(cx, failed);
                 let sample_ms = if is_leaders_fault { round_ms } else { took_ms };
                 self.congestion.on_decided(sample_ms.min(longest_ms));
+            } else {
+                self.congestion.measure_links(cx);
             }
             if round >= HARD_WON_ROUND {
                 // That round may itself have sat out a partition.
@@ -404,7 +400,6 @@ impl Consensus {
     pub fn on_map_change(&mut self, view: &View) {
         self.placement = Default::default();
         self.far_audience = Default::default();
-        self.directly_heard.clear();
         self.congestion.on_map_change();
         self.reputation.on_map_change();
         self.heard.forget_retired(|key| view.chain.is_member(key));

@@ -99,7 +99,9 @@ impl Cost {
             | Message::Snapshots(_) => 2,
             Message::Forwarded(batches) => batches.len().max(1) as u64,
             Message::Outline(outline) => 5 + outline.batches.len() as u64 / 256,
-            Message::Holding { batches, .. } => 1 + batches.len() as u64 / 256,
+            Message::Holding { batches, .. } | Message::Have(batches) => {
+                1 + batches.len() as u64 / 256
+            }
             Message::WantProposal(_)
             | Message::WantBatches(_)
             | Message::WantOutlined(_)

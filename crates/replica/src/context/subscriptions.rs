@@ -35,31 +35,19 @@ struct Subscription {
 #[derive(Default)]
 struct Budget {
     shares: BTreeMap<PublicKey, Share>,
-    /// Between spaced ledgers every node asks as soon as a leader is silent, though that leader may simply be down. So
-    /// there a share counts only while it is used.
-    counts_only_used: bool,
 }
 
 struct Share {
     subscribed_ms: u64,
-    used_until_ms: u64,
     copies: TokenBucket,
 }
 
 impl Budget {
     fn pay(&mut self, now: Now, subscriber: &PublicKey) -> bool {
-        let is_sharing = |(key, it): &(&PublicKey, &Share)| {
-            *key == subscriber || it.used_until_ms > now.steady_ms
-        };
-        let sharers = match self.counts_only_used {
-            true => self.shares.iter().filter(is_sharing).count(),
-            false => self.shares.len(),
-        };
-        let rate = RELAY_COPIES_PER_SECOND.div_ceil(sharers.max(1) as u64);
+        let rate = RELAY_COPIES_PER_SECOND.div_ceil(self.shares.len().max(1) as u64);
         let Some(share) = self.shares.get_mut(subscriber) else {
             return false;
         };
-        share.used_until_ms = now.steady_ms + SUBSCRIPTION_MS;
         share.copies.refill(now, rate, RELAY_BURST_MS);
         share.copies.take(1, 0)
     }
@@ -71,7 +59,6 @@ impl RelaySubscriptions {
     pub fn subscribe(&mut self, now: Now, subscriber: PublicKey, node: PublicKey, both_ways: bool) {
         let fresh = Share {
             subscribed_ms: 0,
-            used_until_ms: 0,
             copies: TokenBucket::full(now),
         };
         self.budget
@@ -84,12 +71,6 @@ impl RelaySubscriptions {
         if both_ways {
             self.entry(subscriber, node).author_until_ms = until_ms;
         }
-    }
-
-    /// Whether `author`'s messages go to `recipient`, at the wish of either.
-    pub fn is_relaying(&self, now: Now, author: &PublicKey, recipient: &PublicKey) -> bool {
-        let subscription = self.by_author.get(author).and_then(|it| it.get(recipient));
-        subscription.is_some_and(|it| it.recipient_until_ms.max(it.author_until_ms) > now.steady_ms)
     }
 
     /// Nothing more is relayed at `subscriber`'s wish, until it subscribes again.
@@ -105,8 +86,7 @@ impl RelaySubscriptions {
             .or_default()
     }
 
-    pub fn follow_pace(&mut self, interval_ms: u64, are_ledgers_spaced: bool) {
-        self.budget.counts_only_used = are_ledgers_spaced;
+    pub fn follow_pace(&mut self, interval_ms: u64) {
         self.paced_per_second = 1_000 * MAX_RELAYED_PER_SLOT / interval_ms;
     }
 

@@ -125,19 +125,3 @@ fn a_busy_node_relays_for_several_subscribers_in_few_packets() {
     node.wait(RELAY_WAIT_MS);
     assert_eq!(relay(&mut node), 2);
 }
-
-#[test]
-fn between_spaced_ledgers_requests_for_a_node_that_is_down_take_nothing_from_the_relay_budget() {
-    let copies_beside = |idle: &[usize]| {
-        let (mut node, subscriber) = (TestNode::new(), key(PEERS[0]));
-        let now = node.view().now;
-        node.cx().subscriptions().follow_pace(3_000, true);
-        for peer in idle.iter().chain(&[0]) {
-            (node.cx().subscriptions()).subscribe(now, key(PEERS[*peer]), key(PEERS[3]), false);
-        }
-        (0..)
-            .take_while(|_| node.cx().subscriptions().pay(now, &subscriber))
-            .count()
-    };
-    assert_eq!(copies_beside(&[1, 2]), copies_beside(&[]));
-}

@@ -39,6 +39,16 @@ impl<'a> View<'a> {
         self.state.window()
     }
 
+    /// The gap between the ledgers of a network that has nothing to do. Wallets give a payment half of the longest lifetime
+    /// from the latest close time, and a rest may use up only half of that.
+    pub fn rest_ms(&self) -> u64 {
+        let chosen_ms = match self.charter().ledger_ms {
+            0 => self.config.tuning.rest_ms,
+            ms => ms,
+        };
+        chosen_ms.min(self.charter().max_lifetime_ms / 4)
+    }
+
     /// The ledgers in `count` windows. A window of ledgers takes about as long as one slot does from start to end, or a
     /// little longer, however many slots overlap. So limits that stand for "a few slots' time" are given in windows.
     pub fn windows(&self, count: u64) -> u64 {

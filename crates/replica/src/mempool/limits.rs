@@ -4,28 +4,30 @@ use crate::LOOSE_BATCH_WINDOWS;
 
 // Cutting our own batches.
 
-/// With ledgers this far apart, a lane can afford more than one batch for each.
-pub(super) const LONG_LEDGER_MS: u64 = 1_000;
-/// With shorter ones, a lane that cannot tell when the next will be proposed cuts a batch this often.
-pub(super) const SHORT_LEDGER_CUT_MS: u64 = 50;
+/// A lane that cannot tell when the next proposal will come cuts a batch once in an interval, but no more often than this.
+pub(super) const BLIND_CUT_MS: u64 = 50;
 /// How long payments wait for others to go with them, where there is no proposal to aim for: in a watcher's
 /// handoff, and in the batch that wakes a resting network.
 pub(super) const GATHER_MS: u64 = 5;
-/// TCP paces a batch of more than a few packets over much of a round trip, and it then misses its leader. So while slots
-/// overlap, a lane that holds this much cuts early...
+/// TCP paces a batch of more than a few packets over much of a round trip, and it then misses its leader. So
+/// a lane that holds this much cuts early...
 pub(super) const SMALL_BATCH_BYTES: usize = 3_000;
 /// ...up to this many times in an interval.
 pub(super) const LARGE_CUTS_PER_SLOT: u64 = 6;
-/// How long before its last cut for a proposal a lane makes an early one.
-pub(super) const EARLY_CUT_MS: u64 = 200;
-/// Between long ledgers, how long payments wait for others while the lane cannot count on one last cut for the proposal.
-pub(super) const HURRIED_CUT_MS: u64 = PACING_BURST_MS;
 
 // The window.
 
-/// How long a payment may queue, beyond waiting for a slot and that slot's latency. It is more than the delay that
-/// admission control holds when processors or ledgers are full, so that there the window does not upset its shares.
+/// How long a payment may take to arrive, beyond waiting for a slot. It is more than the delay that admission control
+/// holds when processors are full, so that there the window does not upset its shares.
 pub(super) const QUEUE_MS: u64 = 1_000;
+/// Where voters are far away, it may take the round trip and this long: for their checks to gather, and their word to find a packet.
+pub(super) const CHECKING_MS: u64 = 600;
+/// A round trip that has grown by more than this is taken to stand in a queue. With no bound, full links stayed full.
+pub(super) const MOST_LAG_MS: u64 = 1_000;
+/// A voter that has acknowledged none of our batches for this long is not waited for.
+pub(super) const ACKNOWLEDGING_MS: u64 = 2_000;
+/// Between ledgers, the window is worked out anew at most this often. It takes a pass over the pending payments.
+pub(super) const REVIEW_MS: u64 = 200;
 /// A lane may always have this much more in flight, which is about four payments.
 pub(super) const MIN_WINDOW_BYTES: u64 = 1_000;
 /// Payments that the window makes room for widen it by this many times their bytes. With less, pacing would hold a handoff
@@ -70,7 +72,7 @@ pub(super) const PACKER_BACKOFF_WINDOWS: u64 = 6;
 // A payment is not packed again later than the pool drops the batch that it is in.
 const _: () = assert!(LOST_CROWDED_WINDOWS <= LOOSE_BATCH_WINDOWS);
 
-/// A payment that has waited here for this long, beyond the charter's time between ledgers, is traced...
+/// A payment that has waited here for this long is traced...
 pub(super) const SLOW_PAYMENT_MS: u64 = 1_500;
 /// ...if it is among this many of the slowest that are answered together.
 pub(super) const TRACES_AT_ONCE: usize = 8;

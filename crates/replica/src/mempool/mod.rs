@@ -3,6 +3,7 @@
 //! A validator packs them into its *lane*, the series of signed batches that it cuts. A node that has no use of a
 //! lane hands them to one that does.
 
+mod arrivals;
 mod handoff;
 mod limits;
 mod own_lane;
@@ -18,6 +19,7 @@ use std::collections::BTreeSet;
 
 use trellis_ledger::{Batch, Checked, Hash, Payment, PaymentView, PublicKey};
 
+use self::arrivals::Flights;
 use self::handoff::Packers;
 use self::limits::LOST_MS;
 use self::own_lane::Lane;
@@ -33,6 +35,7 @@ pub(crate) use own_lane::Cut;
 pub(crate) struct Mempool {
     pending: Pending,
     lane: Lane,
+    flights: Flights,
     window: Window,
     slow_start: SlowStart,
     /// The most bytes that should be pending, while a burst that is kept back makes payments late.
@@ -100,7 +103,7 @@ impl Mempool {
         self.pending.insert(view.now.steady_ms, checked, payment);
     }
 
-    /// We have taken on `bytes` that our window knows nothing of. It goes by what ledgers have lately taken from our lane, which
+    /// We have taken on `bytes` that our window knows nothing of. It goes by what has lately arrived from our lane, which
     /// may be a hundredth of them. On a busy node payments are late although no link is full, and it would hold these for seconds.
     pub fn make_room(&mut self, cx: &Context, bytes: u64) {
         if cx.is_busy() {
@@ -116,9 +119,10 @@ impl Mempool {
         self.pending.bytes()
     }
 
-    /// The most bytes that should be pending, if payments have been coming faster than they get into ledgers.
+    /// The most bytes that should be pending, if payments have been coming faster than the network can carry them.
     pub fn most_pending(&self) -> Option<u64> {
-        self.window.most_pending().or(self.most_behind_burst)
+        let most = self.window.most_waiting();
+        (most.map(|it| it + self.pending.arrived_bytes())).or(self.most_behind_burst)
     }
 
     /// Whether we have a use for more ledgers, to show that a payment was lost.

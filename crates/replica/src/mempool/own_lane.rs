@@ -10,15 +10,15 @@ use trellis_ledger::{Batch, Checked, Hash, MAX_BATCH_BYTES, Payment};
 
 use super::Mempool;
 use super::limits::{
-    EARLY_CUT_MS, GATHER_MS, HURRIED_CUT_MS, LARGE_CUTS_PER_SLOT, LONG_LEDGER_MS,
-    PACED_CUTS_PER_SECOND, PACING_BURST_MS, QUEUED_ALLOWANCES, SHORT_LEDGER_CUT_MS,
-    SMALL_BATCH_BYTES,
+    BLIND_CUT_MS, GATHER_MS, LARGE_CUTS_PER_SLOT, PACED_CUTS_PER_SECOND, PACING_BURST_MS,
+    QUEUED_ALLOWANCES, SMALL_BATCH_BYTES,
 };
 use super::pending::Location;
 use super::slow_start::first_allowance;
+use super::window::Backlog;
 use crate::context::{Context, View};
 use crate::peers::NEAR_MS;
-use crate::progress::Forecast;
+use crate::progress::{Forecast, Pace};
 use crate::{Message, Now};
 
 /// A batch of our own lane, which has yet to be kept and sent.
@@ -61,33 +61,22 @@ impl Lane {
     }
 
     /// When the queued payments must go out: at the next moment that is just in time for some proposal, and otherwise
-    /// once the oldest has waited long enough. A lane that `is_paced` could not send at that moment what it had saved up.
-    fn cut_ms(&self, view: &View, forecast: &Forecast, is_paced: bool) -> u64 {
+    /// once the oldest has waited long enough.
+    fn cut_ms(&self, view: &View, forecast: &Forecast) -> u64 {
         let tuning = view.config.tuning;
-        let has_slow_ledgers = view.charter().ledger_ms >= LONG_LEDGER_MS;
-        let deadlines = forecast.proposals.iter().flat_map(|coming| {
+        let deadlines = forecast.proposals.iter().map(|coming| {
             let way_ms = match view.key_of(coming.leader) {
                 leader if leader == view.key && view.spreads() => NEAR_MS / 2,
                 leader => view.peers.one_way_ms(&leader),
             };
-            let lead_ms = way_ms + tuning.cut_margin_ms;
-            // If the last cut is held up and misses, only what came after the early one waits for another ledger.
-            [0, if has_slow_ledgers { EARLY_CUT_MS } else { 0 }]
-                .map(|early_ms| coming.due_ms.saturating_sub(lead_ms + early_ms))
+            (coming.due_ms).saturating_sub(way_ms + tuning.cut_margin_ms)
         });
         let next_ms = deadlines.filter(|at_ms| *at_ms >= self.oldest_ms).min();
         let longest_ms = match next_ms {
-            _ if has_slow_ledgers && (is_paced || forecast.is_changing_leaders) => HURRIED_CUT_MS,
-            _ if has_slow_ledgers => tuning.cut_age_ms,
             _ if forecast.is_resting => GATHER_MS,
-            _ if view.window() > 1 && self.bytes >= SMALL_BATCH_BYTES => {
-                forecast.interval_ms / LARGE_CUTS_PER_SLOT
-            }
-            Some(_) if view.window() > 1 => tuning.cut_age_ms,
-            _ => forecast
-                .interval_ms
-                .min(SHORT_LEDGER_CUT_MS * view.window())
-                .max(SHORT_LEDGER_CUT_MS),
+            _ if self.bytes >= SMALL_BATCH_BYTES => forecast.interval_ms / LARGE_CUTS_PER_SLOT,
+            Some(_) => tuning.cut_age_ms,
+            None => (forecast.interval_ms).clamp(BLIND_CUT_MS, BLIND_CUT_MS * view.window()),
         };
         next_ms.unwrap_or(u64::MAX).min(self.oldest_ms + longest_ms)
     }
@@ -100,8 +89,15 @@ impl Mempool {
         &mut self,
         cx: &mut Context,
         is_stalled: bool,
-        forecast: impl FnOnce(&View) -> Forecast,
+        pace: Pace,
+        forecast: impl FnOnce() -> Forecast,
     ) -> Vec<Cut> {
+        if self.window.is_review_due(cx.now) {
+            let mut backlog = Backlog::default();
+            self.pending.iter().for_each(|(_, it)| backlog.count(it));
+            self.window
+                .review(cx.now, backlog, self.patience_ms(cx, pace));
+        }
         self.step_slow_start(cx);
         if self.is_cut_due(cx, forecast) {
             if self.has_lane(cx) {
@@ -135,7 +131,7 @@ impl Mempool {
         (self.slow_start).room(view, self.pending.in_flight_signatures())
     }
 
-    fn is_cut_due(&self, cx: &mut Context, forecast: impl FnOnce(&View) -> Forecast) -> bool {
+    fn is_cut_due(&self, cx: &mut Context, forecast: impl FnOnce() -> Forecast) -> bool {
         let lane = &self.lane;
         if lane.queue.is_empty() || self.room(cx) == 0 {
             return false;
@@ -145,11 +141,10 @@ impl Mempool {
         }
         let is_full = lane.bytes >= cx.config.tuning.cut_bytes;
         let gathered_ms = lane.oldest_ms + GATHER_MS;
-        let is_paced = self.window.pacing_rate(cx.now).is_some();
         // Even a full queue gathers, or a very busy lane would cut more batches than its peers' rate limits take.
         let at_ms = match self.has_lane(cx) {
-            true if is_full => lane.cut_ms(cx, &forecast(cx), is_paced).min(gathered_ms),
-            true => lane.cut_ms(cx, &forecast(cx), is_paced),
+            true if is_full => lane.cut_ms(cx, &forecast()).min(gathered_ms),
+            true => lane.cut_ms(cx, &forecast()),
             false => return cx.is_due(gathered_ms),
         };
         cx.is_due(at_ms.max(lane.paid_until_ms).max(self.paced_ms(cx)))
@@ -256,11 +251,9 @@ impl Mempool {
             self.pending
                 .move_to(cx, &checked.id(), Location::Batch(number));
         }
-        let checked = group.iter().map(|(checked, _)| *checked);
+        let checked = Vec::from_iter(group.iter().map(|(checked, _)| *checked));
+        self.flights.begin(cx, &batch, &checked);
         cx.counters.batches_cut += 1;
-        Cut {
-            batch,
-            checked: checked.collect(),
-        }
+        Cut { batch, checked }
     }
 }

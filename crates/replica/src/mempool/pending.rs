@@ -36,6 +36,8 @@ pub(super) struct Entry {
     /// The checks that it has passed here. One that was taken on early has not had its funding checked.
     pub checked: Checked,
     pub location: Location,
+    /// From this location it has reached the network, and waits only for a slot.
+    pub has_arrived: bool,
     pub spent_by: Option<Spender>,
     /// The tip and the time when it came to this location.
     pub moved_at: u64,
@@ -61,9 +63,13 @@ impl Entry {
 
     fn in_flight_bytes(&self) -> u64 {
         match self.location {
-            Location::Batch(_) => self.payment.bytes().len() as u64,
+            Location::Batch(_) if !self.has_arrived => self.payment.bytes().len() as u64,
             _ => 0,
         }
+    }
+
+    fn arrived_bytes(&self) -> u64 {
+        u64::from(self.has_arrived) * self.payment.bytes().len() as u64
     }
 }
 
@@ -75,8 +81,11 @@ pub(super) struct Pending {
     inputs: HashMap<u64, Hash>,
     bytes: u64,
     signatures: u64,
-    /// Of those that are in our batches.
+    /// Of those that have arrived.
+    arrived_bytes: u64,
+    /// Of those that are in our batches, and have not.
     in_flight_bytes: u64,
+    /// Of all that are in our batches.
     in_flight_signatures: u64,
     /// The payments that we lately rejected or found expired, and their order from the oldest.
     refusals: BTreeMap<Hash, Answer>,
@@ -94,6 +103,10 @@ impl Pending {
 
     pub fn bytes_per_signature(&self) -> u64 {
         self.bytes / self.signatures.max(1)
+    }
+
+    pub fn arrived_bytes(&self) -> u64 {
+        self.arrived_bytes
     }
 
     pub fn in_flight_bytes(&self) -> u64 {
@@ -140,6 +153,7 @@ impl Pending {
             payment,
             checked,
             location: Location::Queue,
+            has_arrived: false,
             spent_by: None,
             moved_at: 0,
             moved_ms: 0,
@@ -206,7 +220,8 @@ impl Pending {
         if let Some(entry) = self.entries.get_mut(id) {
             self.in_flight_bytes -= entry.in_flight_bytes();
             self.in_flight_signatures -= entry.in_flight_signatures();
-            entry.location = location;
+            self.arrived_bytes -= entry.arrived_bytes();
+            (entry.location, entry.has_arrived) = (location, false);
             self.in_flight_bytes += entry.in_flight_bytes();
             self.in_flight_signatures += entry.in_flight_signatures();
             entry.moved_at = view.tip();
@@ -217,6 +232,18 @@ impl Pending {
         }
     }
 
+    /// Returns the payment's bytes if that is news, and its location is one that the word `is_about`.
+    pub fn note_arrival(&mut self, id: &Hash, is_about: impl Fn(Location) -> bool) -> u64 {
+        let entry = self.entries.get_mut(id);
+        let Some(entry) = entry.filter(|it| !it.has_arrived && is_about(it.location)) else {
+            return 0;
+        };
+        self.in_flight_bytes -= entry.in_flight_bytes();
+        entry.has_arrived = true;
+        self.arrived_bytes += entry.arrived_bytes();
+        entry.arrived_bytes()
+    }
+
     /// Drops the payment if it is pending, and remembers an answer that refuses it for good.
     pub fn conclude(&mut self, id: &Hash, answer: Answer) {
         if let Some(entry) = self.entries.swap_remove(id) {
@@ -225,6 +252,7 @@ impl Pending {
             }
             self.bytes -= entry.payment.bytes().len() as u64;
             self.signatures -= entry.signatures();
+            self.arrived_bytes -= entry.arrived_bytes();
             self.in_flight_bytes -= entry.in_flight_bytes();
             self.in_flight_signatures -= entry.in_flight_signatures();
         }

@@ -40,7 +40,8 @@ impl Mempool {
         let is_crowded = is_crowded(cx, ledger);
         self.pending.note_spends(ledger);
         let (mut settlement, doubtful, backlog) = self.review_pending(cx, is_crowded, pace);
-        self.window.on_ledger(cx.now, backlog, pace);
+        self.window
+            .review(cx.now, backlog, self.patience_ms(cx, pace));
         self.slow_start.on_ledger(cx, backlog.confirmed_signatures);
         let (chain, now, mut failed_packers) = (cx.chain, cx.now, BTreeSet::new());
         for Doubtful {
@@ -61,8 +62,10 @@ impl Mempool {
             }
             self.queue_again(cx, id);
         }
-        self.packers.back_off(cx, failed_packers, backlog.oldest_ms);
+        self.packers
+            .back_off(cx, failed_packers, backlog.oldest_pending_ms);
         self.give_answers(cx, settlement.answers);
+        self.flights.on_ledger(cx, &self.pending);
         self.repeat_handoffs(cx, pace);
         Ok(settlement.wants_relays)
     }
@@ -84,7 +87,7 @@ impl Mempool {
             let patience = match entry.location {
                 _ if is_crowded => view.windows(LOST_CROWDED_WINDOWS),
                 // A stand-in for our own lane is given up once a slot that opened after the handoff has left it out.
-                // Where ledgers are far apart, few slots are open at once, and the tip's own time shows that sooner.
+                // The tip's own time often shows that sooner than its number.
                 Location::HandedTo(_)
                     if view.membership.is_validator()
                         && proposed_ms >= entry.moved_ms + 2 * pace.interval_ms + PACKING_MS =>
@@ -96,7 +99,7 @@ impl Mempool {
             };
             let is_lost = waited >= patience && view.now.steady_ms >= entry.moved_ms + LOST_MS;
             let needs_judging = match entry.location {
-                // Only confirmed payments open the window, so expired ones at the head of the queue would hold up the rest.
+                // Only payments that arrive open the window, so expired ones at the head of the queue would hold up the rest.
                 Location::Queue => {
                     entry.payment.view().expiry_ms() <= view.state.tip().close_time_ms
                 }

@@ -9,7 +9,7 @@
 
 use std::collections::VecDeque;
 
-use super::limits::{FIRST_SIGNATURES, LONG_LEDGER_MS};
+use super::limits::FIRST_SIGNATURES;
 use crate::context::View;
 
 #[derive(Default)]
@@ -40,10 +40,6 @@ impl SlowStart {
 
     /// How many more signatures may leave, beside those that are `in_flight`.
     pub fn room(&self, view: &View, in_flight: u64) -> u64 {
-        // There a payment that is kept back misses a whole ledger, even on machines that have room.
-        if view.charter().ledger_ms >= LONG_LEDGER_MS {
-            return u64::MAX;
-        }
         (self.allowance(view)).saturating_sub(in_flight + sum(&self.unapplied))
     }
 

@@ -5,11 +5,13 @@ use trellis_ledger::{Amendment, Batch, Hash, JunkRules, PublicKey, Rejection, Si
 use super::Mempool;
 use super::limits::{LOST_MS, LOST_WINDOWS, PACING_BURST_MS};
 use crate::context::{Cause, Cost, Share};
+use crate::message::short_hash;
 use crate::progress::Pace;
 use crate::test_node::{ALL_FIVE, ME, PEERS, TestNode, WINDOW, key, network_file};
 use crate::{Answer, Effect, TryLater};
 
 const PACE: Pace = Pace {
+    round_trip_ms: 800,
     latency_ms: 400,
     interval_ms: 100,
 };
@@ -267,6 +269,7 @@ fn a_peer_that_floods_gets_no_handoff_and_no_batch_to_forward_but_no_third_party
 #[test]
 fn a_lost_handoff_goes_elsewhere_in_time_though_ledgers_are_far_apart() {
     let pace = Pace {
+        round_trip_ms: 0,
         latency_ms: 1_000,
         interval_ms: 5_000 / WINDOW,
     };
@@ -295,6 +298,31 @@ fn a_lane_that_was_late_spreads_its_window_over_time() {
     assert!(it.cut().is_none());
     it.node.wait(PACING_BURST_MS);
     assert!(it.cut().is_some());
+}
+
+/// Whether a lane has room for more once `voters` of its four peers have acknowledged a batch that fills its window, and that no
+/// ledger takes.
+fn has_room_after_the_word_of(voters: usize) -> bool {
+    let mut it = WithPending::new();
+    let wide = it.node.split(1, 100);
+    (it.mempool).insert(&it.node.view(), it.node.checked(&wide), wide);
+    let have = [short_hash(&it.cut().unwrap().hash())];
+    it.close(Vec::new());
+    let payment = it.node.payment(2, "bob");
+    (it.mempool).insert(&it.node.view(), it.node.checked(&payment), payment);
+    it.node.wait(2_000);
+    for peer in &PEERS[..voters] {
+        it.mempool.on_have(&it.node.view(), &key(peer), &have);
+    }
+    it.cut().is_some()
+}
+
+#[test]
+fn a_batch_leaves_the_window_once_a_quorum_holds_it_and_no_sooner() {
+    assert_eq!(
+        [0, 1, 4].map(has_room_after_the_word_of),
+        [false, false, true]
+    );
 }
 
 /// How many of three wide payments that another firm hands to a quiet lane leave within a second, while a slot is slow.

@@ -44,8 +44,7 @@ impl Waits {
 
 /// Call it before the payments are dropped. After a stall all are slow, so only the slowest get a span.
 pub(super) fn trace_slowest(view: &View, pending: &Pending, answers: &[(Hash, Answer)]) {
-    let slow_ms = SLOW_PAYMENT_MS + view.charter().ledger_ms;
-    let is_slow = |entry: &Entry| view.now.steady_ms >= entry.taken_ms + slow_ms;
+    let is_slow = |entry: &Entry| view.now.steady_ms >= entry.taken_ms + SLOW_PAYMENT_MS;
     // A pass in order costs much less than looking up each id.
     if answers.is_empty() || !pending.iter().any(|(_, entry)| is_slow(entry)) {
         return;

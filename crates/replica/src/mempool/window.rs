@@ -1,63 +1,71 @@
-//! Flow control for our lane. It works end to end, as TCP's does, and a ledger is the acknowledgement.
+//! Flow control for our lane. It works as TCP's does, and the voters' word that a batch has [arrived](super::arrivals) is
+//! the acknowledgement.
 //!
 //! Where links are too thin for the payments, batches fill them, leaders list batches that voters lack, and no round
-//! ends in time. So once payments are late, the lane keeps no more in flight than ledgers have lately taken from it in
-//! the time that a payment should need. The rest waits here, where it costs the network nothing. If payments go through
+//! ends in time. So once payments are late to arrive, the lane keeps no more in flight than has lately arrived in
+//! the time that a payment should need. The rest waits here, where it costs the network nothing. If payments arrive
 //! in a third of that time, the window triples in each round trip, and soon none is late.
+//!
+//! What has arrived takes no room in the window, however long it waits for a ledger. So slower slots make larger ledgers.
 //!
 //! A window that left at once would fill one uplink after another, and each ledger waits for the fullest. So a lane that
 //! has lately been late is also paced, at twice its window in that time.
 //!
-//! If that queue stands while ledgers close, the node refuses what it could not send soon. A stall refuses nothing,
-//! since no ledger closes in it, and the backlog that it leaves is shrinking.
+//! If that queue stands while payments go on arriving, the node refuses what it could not send soon. A cut refuses nothing,
+//! since nothing arrives in it, and the backlog that it leaves is shrinking.
 
 use std::collections::VecDeque;
 
-use super::limits::{MIN_WINDOW_BYTES, PACED_MS, PACING_GAIN, QUEUE_MS, WIDENING_GAIN};
+use super::limits::{MIN_WINDOW_BYTES, PACED_MS, PACING_GAIN, QUEUE_MS, REVIEW_MS, WIDENING_GAIN};
 use super::pending::{Entry, Spender};
 use crate::Now;
-use crate::progress::Pace;
 
-/// The pending payments, just after a ledger.
+/// What is pending, and what a ledger has just confirmed.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Backlog {
-    /// Of those that the ledger confirmed.
+    /// Of those that the ledger confirmed before we knew that they had arrived.
     pub confirmed_bytes: u64,
+    /// Of all that it confirmed.
     pub confirmed_signatures: u64,
-    /// Of the others, and when we took on the oldest.
+    /// When we took on the oldest of the others.
+    pub oldest_pending_ms: Option<u64>,
+    /// Of those that have yet to arrive, and when we took on the oldest.
     pub bytes: u64,
     pub oldest_ms: Option<u64>,
 }
 
 impl Backlog {
     pub fn count(&mut self, entry: &Entry) {
-        let bytes = entry.payment.bytes().len() as u64;
+        let bytes = u64::from(!entry.has_arrived) * entry.payment.bytes().len() as u64;
         if matches!(entry.spent_by, Some(Spender::Itself { .. })) {
             self.confirmed_bytes += bytes;
             self.confirmed_signatures += entry.signatures();
-        } else {
-            self.bytes += bytes;
-            self.oldest_ms = Some(self.oldest_ms.unwrap_or(u64::MAX).min(entry.taken_ms));
+            return;
+        }
+        let with_it = |ms: Option<u64>| Some(ms.unwrap_or(u64::MAX).min(entry.taken_ms));
+        self.oldest_pending_ms = with_it(self.oldest_pending_ms);
+        if !entry.has_arrived {
+            (self.bytes, self.oldest_ms) = (self.bytes + bytes, with_it(self.oldest_ms));
         }
     }
 }
 
 #[derive(Default)]
 pub(super) struct Window {
-    /// When each of the last ledgers closed, and what it confirmed. Of the first, only the time counts.
-    ledgers: VecDeque<(u64, u64)>,
+    /// When each of the last reviews was, and what had arrived since the one before. Of the first, only the time counts.
+    reviews: VecDeque<(u64, u64)>,
+    /// What has arrived since the last, and what the window has been widened by.
+    arrived_bytes: u64,
     bytes: u64,
     floor_bytes: u64,
-    /// A payment that has been pending for longer than this is late. It is unknown until the first ledger.
+    /// A payment that has not arrived after this long is late. It is unknown until the first ledger.
     patience_ms: Option<u64>,
     oldest_ms: Option<u64>,
-    /// While payments are late: the least that a ledger has left pending, and since when that has not fallen.
+    /// While payments are late: the least that a review has found waiting, and since when that has not fallen.
     least: Option<(u64, u64)>,
     is_congested: bool,
     /// Until when the lane is paced, though no payment is late any longer.
     paced_until_ms: u64,
-    /// What it has been widened by since the last ledger.
-    widened_bytes: u64,
 }
 
 impl Window {
@@ -65,27 +73,37 @@ impl Window {
         self.oldest_ms.get_or_insert(now.steady_ms);
     }
 
-    /// Makes room for `bytes` more. That lasts as long as if a ledger had just taken them from the lane.
+    /// Makes room for `bytes` more. That lasts as long as if they had just arrived.
     pub fn widen(&mut self, bytes: u64) {
         self.bytes += WIDENING_GAIN * bytes;
-        self.widened_bytes += WIDENING_GAIN * bytes;
+        self.arrived_bytes += WIDENING_GAIN * bytes;
     }
 
-    pub fn on_ledger(&mut self, now: Now, backlog: Backlog, pace: Pace) {
+    pub fn on_arrival(&mut self, bytes: u64) {
+        self.arrived_bytes += bytes;
+    }
+
+    /// Whether payments have arrived, and no ledger has lately brought a review.
+    pub fn is_review_due(&self, now: Now) -> bool {
+        let is_old = |(at_ms, _): &(u64, u64)| at_ms + REVIEW_MS <= now.steady_ms;
+        self.arrived_bytes > 0 && self.reviews.back().is_some_and(is_old)
+    }
+
+    pub fn review(&mut self, now: Now, backlog: Backlog, patience_ms: u64) {
         let now_ms = now.steady_ms;
+        self.patience_ms = Some(patience_ms);
         if self.is_late(now) {
             self.paced_until_ms = now_ms + PACED_MS;
         }
-        let patience_ms = pace.interval_ms + pace.latency_ms + QUEUE_MS;
-        let taken_bytes = backlog.confirmed_bytes + std::mem::take(&mut self.widened_bytes);
-        self.ledgers.push_back((now_ms, taken_bytes));
-        while (self.ledgers.get(1)).is_some_and(|(at_ms, _)| at_ms + patience_ms <= now_ms) {
-            self.ledgers.pop_front();
+        let arrived_bytes = backlog.confirmed_bytes + std::mem::take(&mut self.arrived_bytes);
+        self.reviews.push_back((now_ms, arrived_bytes));
+        while (self.reviews.get(1)).is_some_and(|(at_ms, _)| at_ms + patience_ms <= now_ms) {
+            self.reviews.pop_front();
         }
-        let confirmed: u64 = self.ledgers.iter().skip(1).map(|(_, bytes)| bytes).sum();
-        let over_ms = patience_ms.max(now_ms - self.ledgers[0].0);
-        self.bytes = MIN_WINDOW_BYTES + (confirmed * patience_ms / over_ms).max(self.floor_bytes);
-        (self.patience_ms, self.oldest_ms) = (Some(patience_ms), backlog.oldest_ms);
+        let arrived: u64 = self.reviews.iter().skip(1).map(|(_, bytes)| bytes).sum();
+        let over_ms = patience_ms.max(now_ms - self.reviews[0].0);
+        self.bytes = MIN_WINDOW_BYTES + (arrived * patience_ms / over_ms).max(self.floor_bytes);
+        self.oldest_ms = backlog.oldest_ms;
 
         // This is CoDel's way to tell a queue that stands from a burst that is draining.
         self.least = self.is_late(now).then_some(match self.least {
@@ -96,7 +114,7 @@ impl Window {
         self.is_congested = self.least.is_some_and(is_congested);
     }
 
-    /// The time that a payment should need at most.
+    /// The time that a payment should need at most, to arrive.
     pub fn patience_ms(&self) -> u64 {
         self.patience_ms.unwrap_or(QUEUE_MS)
     }
@@ -111,7 +129,7 @@ impl Window {
         times.is_some_and(|(oldest_ms, patience_ms)| now.steady_ms > oldest_ms + patience_ms)
     }
 
-    /// The most that may be in batches which no ledger has taken. While no payment is late there is no limit, so a
+    /// The most that may be in batches which have not arrived. While no payment is late there is no limit, so a
     /// sudden rise is not held up.
     pub fn most_in_flight(&self, now: Now) -> u64 {
         if self.is_late(now) {
@@ -128,8 +146,8 @@ impl Window {
         Some((PACING_GAIN * self.bytes * 1_000).div_ceil(patience_ms))
     }
 
-    /// The most that should be pending, if the lane is congested: the window, and half as much to follow it.
-    pub fn most_pending(&self) -> Option<u64> {
+    /// The most that should have yet to arrive, if the lane is congested: the window, and half as much to follow it.
+    pub fn most_waiting(&self) -> Option<u64> {
         self.is_congested.then_some(self.bytes + self.bytes / 2)
     }
 }
@@ -138,10 +156,6 @@ impl Window {
 mod tests {
     use super::*;
 
-    const PACE: Pace = Pace {
-        latency_ms: 400,
-        interval_ms: 100,
-    };
     const PATIENCE_MS: u64 = 500 + QUEUE_MS;
 
     fn at(steady_ms: u64) -> Now {
@@ -158,7 +172,7 @@ mod tests {
             oldest_ms: Some(now_ms - waited_ms),
             ..Backlog::default()
         };
-        window.on_ledger(at(now_ms), backlog, PACE);
+        window.review(at(now_ms), backlog, PATIENCE_MS);
     }
 
     /// Ledgers have taken 10,000 bytes a second, up to the fifth second.
@@ -178,7 +192,7 @@ mod tests {
         assert_eq!(window.most_in_flight(at(9_000)), usual);
         for step in 0..30 {
             close(&mut window, 9_000 + 100 * step, 45_000 - 500 * step, 4_000);
-            assert_eq!(window.most_pending(), None);
+            assert_eq!(window.most_waiting(), None);
         }
     }
 
@@ -189,8 +203,8 @@ mod tests {
             close(&mut window, 5_000 + 100 * step, 40_000 + step, 2_000);
         }
         close(&mut window, 6_200, 30_000, 2_000);
-        assert!(window.most_pending().is_some_and(|most| most < 30_000));
+        assert!(window.most_waiting().is_some_and(|most| most < 30_000));
         close(&mut window, 6_300, 10_000, 1_000);
-        assert_eq!(window.most_pending(), None);
+        assert_eq!(window.most_waiting(), None);
     }
 }

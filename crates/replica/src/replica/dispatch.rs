@@ -29,7 +29,10 @@ impl Replica {
             }
             Input::SafetyChecked(result) => self.governance.on_result(&self.shared.view(), result),
             Input::Recalled(recalled) => self.on_recalled(*recalled)?,
-            Input::Checked { batch, checked } => self.availability.on_checked(&batch, checked),
+            Input::Checked { batch, checked } => {
+                self.mempool.on_checked(&self.shared.view(), &checked);
+                self.availability.on_checked(&batch, checked)
+            }
         }
         Ok(())
     }
@@ -184,6 +187,7 @@ impl Replica {
             Message::Due(slot) => consensus.on_activity(cx, slot),
 
             Message::Region(region) => self.shared.peers_mut().is_in(&from, region),
+            Message::Have(batches) => mempool.on_have(cx, &from, &batches),
             Message::LeavingOut => availability.on_leaving_out(cx, &from),
             Message::Handoff(payments) => {
                 // Another firm's node gets what any client would.
@@ -392,13 +396,11 @@ impl Replica {
         (self.seals).on_waiting(cx, self.consensus.journal(), from, slots.clone())?;
         self.consensus.repeat_to(cx, from, slots.clone());
         self.consensus.repeat_pledge(cx, from, slot);
-        let routes = self.consensus.new_routes(cx, from, unheard);
         if self
             .consensus
             .relay_unheard(cx, from, slots.clone(), unheard)
         {
             self.seals.relay_unheard(cx, from, slots, unheard)?;
-            self.availability.relay_waiting_batches(cx, &from, &routes);
         }
         Ok(())
     }

@@ -338,11 +338,7 @@ impl Replica {
     pub fn tick(&self) -> Duration {
         let view = &self.shared.view();
         let interval = Duration::from_millis(self.consensus.interval_ms());
-        let ticks = if view.window() > 1 {
-            view.config.tuning.ticks_per_slot
-        } else {
-            0
-        };
+        let ticks = view.config.tuning.ticks_per_slot;
         interval.checked_div(ticks as u32).unwrap_or_default()
     }
 

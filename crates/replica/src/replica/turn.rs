@@ -4,8 +4,7 @@ use trellis_ledger::{Applied, Ledger};
 
 use super::{Replica, check_protocol};
 use crate::availability::Decided;
-use crate::consensus::are_ledgers_spaced;
-use crate::context::{Context, View};
+use crate::context::Context;
 use crate::liveness::{Signs, Stall};
 use crate::mempool::Cut;
 use crate::recovery::{
@@ -351,7 +350,7 @@ impl Replica {
         let ours = self.availability.is_left_out(cx).then_some(cx.key);
         self.mempool.avoid_lanes(bad_lanes.chain(ours).collect());
         self.append(ledger, applied, Some(arrived_ms))?;
-        let piggyback_ms = self.consensus.piggyback_ms(&self.shared.view());
+        let piggyback_ms = self.consensus.piggyback_ms();
         self.announce_tip(|seals, cx| seals.announce_agreed(cx, piggyback_ms))?;
         // Seals on the next ledger that came early have counted as votes. Only now can they be seen to have another parent.
         self.halt_if_forked(self.state().tip().sequence + 1)?;
@@ -393,8 +392,7 @@ impl Replica {
             self.consensus.ask_for_relays(cx);
         }
         let opened = self.consensus.on_ledger(cx, &ledger);
-        let is_spaced = are_ledgers_spaced(cx);
-        (cx.subscriptions()).follow_pace(self.consensus.interval_ms(), is_spaced);
+        (cx.subscriptions()).follow_pace(self.consensus.interval_ms());
         cx.emit(Effect::Closed(ledger));
         self.pass_on_body_events();
         opened.for_each(|slot| self.restart_scp(slot));
@@ -487,8 +485,13 @@ impl Replica {
     fn step_lane(&mut self) -> Result<(), Halt> {
         let cx = &mut self.shared.context();
         self.availability.step(cx)?;
-        let forecast = |view: &View| self.consensus.forecast(view);
-        let cuts = self.mempool.step(cx, self.liveness.is_stalled(), forecast);
+        let forecast = || self.consensus.forecast();
+        let cuts = self.mempool.step(
+            cx,
+            self.liveness.is_stalled(),
+            self.consensus.pace(),
+            forecast,
+        );
         self.publish(cuts)
     }
 

@@ -36,8 +36,6 @@ pub struct Voice {
     /// Forged proposals and batches, which the replica knows nothing of and so cannot serve.
     published: VecDeque<Message>,
     known_batches: VecDeque<BatchRef>,
-    /// Whether its replica sends outlines. Then so does the liar, for half of its proposals.
-    outlines: bool,
     outgoing: Vec<Outgoing>,
 }
 
@@ -53,16 +51,14 @@ impl Voice {
             batch_number: 0,
             published: VecDeque::new(),
             known_batches: VecDeque::new(),
-            outlines: false,
             outgoing: Vec::new(),
         }
     }
 
+    /// Half of the proposals that it sends to several nodes go as outlines.
     pub fn send(&mut self, to: &[PublicKey], message: Message) {
         let message = match message {
-            Message::Proposal(it)
-                if self.outlines && to.len() > 1 && it.value.hash().0[0] < 128 =>
-            {
+            Message::Proposal(it) if to.len() > 1 && it.value.hash().0[0] < 128 => {
                 Message::Outline(Outline::of(&it))
             }
             other => other,
@@ -176,11 +172,10 @@ impl Voice {
     }
 
     /// Turns its replica's outline back into the proposal, which is what liars work on.
-    pub(super) fn spelled_out(&mut self, message: Message) -> Message {
+    pub(super) fn spelled_out(&self, message: Message) -> Message {
         let Message::Outline(outline) = &message else {
             return message;
         };
-        self.outlines = true;
         let known = self.known_batches.iter().map(|it| (it.hash, || Some(*it)));
         let proposal = outline.fill_in(known).ok().filter(Proposal::is_whole);
         proposal.map_or(message, Message::Proposal)

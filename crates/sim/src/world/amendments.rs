@@ -101,6 +101,7 @@ impl World {
             }),
             _ => Amendment::SetCharter(Charter {
                 protocol: self.plan.charter.protocol + 1,
+                max_open_slots: charter.window() as u32,
                 ..charter
             }),
         }

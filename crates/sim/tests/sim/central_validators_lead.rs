@@ -3,11 +3,10 @@
 use std::collections::BTreeSet;
 
 use trellis_ledger::PublicKey;
-use trellis_replica::Message;
 use trellis_sim::network::test_key;
 use trellis_sim::{Broken, Fault, Graph, Plan, World};
 
-use crate::stage::{Scene, WINDOW, overlapping, play};
+use crate::stage::{Scene, WINDOW, overlapping, play, proposal_in};
 
 fn in_a_row() -> Plan {
     let mut plan = overlapping(Plan::calm(0, Graph::flat(6, 10)));
@@ -22,10 +21,7 @@ fn proposers(world: &mut World) -> Result<BTreeSet<usize>, Broken> {
     world.close_ledgers(4 * WINDOW)?;
     let firm_of =
         |key: PublicKey| (0..10).find(|firm| test_key(&format!("f{firm}-1")).public() == key);
-    let proposer = |message| match message {
-        Message::Proposal(proposal) => firm_of(proposal.value.proposer),
-        _ => None,
-    };
+    let proposer = |message| firm_of(proposal_in(&message)?.value.proposer);
     Ok(world.overhear().into_iter().filter_map(proposer).collect())
 }
 

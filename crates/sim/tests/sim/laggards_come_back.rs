@@ -319,22 +319,6 @@ fn laggards_that_need_each_other_decline_no_live_messages_that_they_need() {
     }
 }
 
-#[test]
-fn firms_that_may_all_be_lying_cannot_slow_the_ledgers_by_lagging() {
-    // Only with one slot at a time do ledgers come as fast as the one firm can close them.
-    let mut plan = outrun(2);
-    plan.charter.max_open_slots = 1;
-    play(plan, |world| {
-        world.run_for(10_000)?;
-        assert!(
-            world.height() > 700,
-            "only {} ledgers closed",
-            world.height()
-        );
-        Ok(())
-    });
-}
-
 /// Overlapping slots begin at least 30 ms apart, so ten seconds have room for 333. The window would let the two firms keep
 /// up with that, so they are further apart here.
 #[test]

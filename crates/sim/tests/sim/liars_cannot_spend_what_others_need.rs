@@ -12,7 +12,9 @@ use trellis_sim::liars::Lie;
 use trellis_sim::network::test_key;
 use trellis_sim::{Broken, Fault, Graph, Plan, World};
 
-use crate::stage::{Scene, WINDOW, never_resting, nodes, play, spaced, with_liars};
+use crate::stage::{
+    Scene, WINDOW, crawling, never_resting, nodes, play, proposal_in, spaced, with_liars,
+};
 
 const HONEST: [usize; 5] = [0, 1, 2, 3, 4];
 const LIARS: [usize; 3] = [5, 6, 7];
@@ -249,16 +251,16 @@ fn a_leader_that_pads_its_ledger_and_leaves_out_everyone_else_is_passed_over() {
     play(
         Plan {
             payment_gap_ms: Some(50),
-            ..spaced(plan(), 3_000)
+            ..crawling(spaced(plan(), 3_000))
         },
         |world| {
             let leader = until_a_liar_leads(world)?;
-            world.run_for(2_400)?;
+            world.run_for(3_400)?;
             let padding = junk(world, leader, 0, 20);
             world.forge(leader, &HONEST, Message::Batch(padding.clone()));
             propose(world, leader, &[padding]);
             world.close_ledgers(1)?;
-            world.run_for(100)?;
+            world.wait_for("its ledger", |it| it.tip_of(0) == Some(it.height()))?;
             assert_eq!(world.status(0).unwrap().tip.confirmed_count, 0);
             assert!(passes_over(world, 0, leader));
             Ok(())
@@ -279,13 +281,7 @@ fn empty_batches_cannot_crowd_a_manifest() {
             );
         }
         world.close_ledgers(2 * WINDOW)?;
-        let length = |message| {
-            if let Message::Proposal(it) = message {
-                Some(it.manifest.len())
-            } else {
-                None
-            }
-        };
+        let length = |message| Some(proposal_in(&message)?.batches.len());
         let longest = world
             .overhear()
             .into_iter()
@@ -464,7 +460,7 @@ fn a_lane_whose_bad_batches_are_too_long_to_spot_check_is_out_for_longer_each_ti
     play(
         Plan {
             payment_gap_ms: None,
-            ..spaced(plan(), 500)
+            ..crawling(spaced(plan(), 500))
         },
         |world| {
             let mut left_out = Vec::new();

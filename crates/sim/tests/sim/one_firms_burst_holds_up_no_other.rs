@@ -203,10 +203,8 @@ fn a_burst_at_a_node_behind_a_relay_is_confirmed_in_time() {
     assert_eq!(pending(&run), 0);
 }
 
-/// Its lanes do not wait for the other nodes' checks, since what they kept back would miss a whole ledger.
 #[test]
-#[should_panic(expected = "the p99s were")] // Expected to fail: bug 115.
-fn other_firms_are_prompt_beside_bursts_with_ledgers_a_second_apart() {
+fn other_firms_are_prompt_beside_bursts_with_one_slot_at_a_time() {
     let mut run = start_with(FIRM_OF_ONE, 1_000);
     run.starve();
     run.assert_others_are_prompt_beside_bursts();

@@ -1,15 +1,15 @@
-//! Ledgers of 1 MiB hold 39 of these wide payments a second. Four firms take them in turn.
+//! Ledgers of 4/3 MiB hold 39 of these wide payments a second. Four firms take them in turn.
 //!
-//! The subject is the ceiling of a ledger, so ledgers are three seconds apart. At the default pace no simulated load reaches it.
+//! The subject is the ceiling of a ledger, so slots crawl, four seconds apart. At the usual pace no simulated load reaches it.
 
 use trellis_ledger::trust::NamedQuorumSet;
-use trellis_ledger::{Batch, Output, Payment, PaymentBuilder};
-use trellis_replica::{Answer, Message, OverloadReport, TryLater};
+use trellis_ledger::{Batch, Charter, Output, Payment, PaymentBuilder};
+use trellis_replica::{Answer, Message, OverloadReport, TryLater, Tuning};
 use trellis_sim::liars::Lie;
 use trellis_sim::network::test_key;
 use trellis_sim::{Broken, Fault, Graph, Plan, World};
 
-use crate::stage::{Scene, play, with_liars};
+use crate::stage::{Scene, WINDOW, crawling, play, with_liars};
 
 const FIRMS: usize = 4;
 const WIDTH: u64 = 200;
@@ -17,6 +17,7 @@ const WIDTH: u64 = 200;
 const FOUNDING: [u64; 8] = [0, 4, 12, 16, 24, 28, 36, 40];
 const FOUNDING_AMOUNT: u64 = 1 << 40;
 const STEP_MS: u64 = 200;
+const CEILING: u64 = (4 << 20) / 3;
 
 fn plan() -> Plan {
     let trusts = NamedQuorumSet::of_firms(3, (0..FIRMS).map(|firm| format!("f{firm}")));
@@ -31,11 +32,11 @@ fn plan() -> Plan {
         ..Plan::calm(0, graph)
     };
     (
-        plan.charter.ledger_ms,
+        plan.charter.max_open_slots,
         plan.charter.max_firm_bytes,
         plan.charter.max_ledger_bytes,
-    ) = (3_000, 1 << 20, 1 << 20);
-    plan
+    ) = (1, CEILING, CEILING);
+    crawling(plan)
 }
 
 struct Clients {
@@ -171,7 +172,7 @@ fn a_rate_just_over_the_ceiling_is_noticed_before_a_ledger_s_worth_is_left_over(
     play(plan(), |world| {
         let mut clients = Clients::new(world)?;
         assert_eq!(clients.send(world, 50, 7, 0)?, 0);
-        // 45 a second for 24 s is 144 more than eight ledgers take.
+        // 45 a second for 24 s is 144 more than six ledgers take.
         let refused = clients.send(world, 120, 9, 0)?;
         assert!((144 - 117..144 + 117).contains(&refused), "{refused}");
         Ok(())
@@ -199,7 +200,7 @@ fn one_liar_s_reports_ration_nobody() {
 fn a_rush_is_refused_and_afterwards_new_payments_go_ahead_of_its_backlog() {
     play(plan(), |world| {
         let mut clients = Clients::new(world)?;
-        // Of 1,200 in 15 s, five or six ledgers take 117 each, and the first second or two go unrationed.
+        // Of 1,200 in 15 s, about four ledgers take 156 each, and the first second or two go unrationed.
         let refused = clients.send(world, 75, 16, 0)?;
         assert!((300..620).contains(&refused), "{refused}");
         clients.send(world, 20, 1, 60)?;
@@ -226,11 +227,11 @@ fn a_firm_that_dumps_its_whole_budget_gets_no_payment_of_another_refused() {
         ..with_liars(0, Graph::flat(5, 7), &[(6, Lie::BadHistory)])
     };
     (
-        plan.charter.ledger_ms,
+        plan.charter.max_open_slots,
         plan.charter.max_firm_bytes,
         plan.charter.max_ledger_bytes,
-    ) = (3_000, 1 << 20, (8 << 20) / 3);
-    play(plan, |world| {
+    ) = (1, 1 << 20, (8 << 20) / 3);
+    play(crawling(plan), |world| {
         let mut clients = Clients {
             firms: 1,
             ..Clients::new(world)?
@@ -266,7 +267,7 @@ fn one_slow_validator_of_four_does_not_make_the_others_refuse_more_in_a_rush() {
             ..Clients::new(world)?
         };
         clients.send(world, 30, 10, 0)?;
-        // Of 1,200 in 24 s, eight ledgers can take 117 each.
+        // Of 1,200 in 24 s, six ledgers can take 156 each.
         let refused = clients.send(world, 120, 10, 0)?;
         assert!(refused < 360, "{refused}");
         Ok(())
@@ -275,8 +276,7 @@ fn one_slow_validator_of_four_does_not_make_the_others_refuse_more_in_a_rush() {
 
 #[test]
 fn word_of_a_rush_takes_a_blocking_set_and_does_not_keep_itself_up() {
-    let mut plan = with_liars(0, Graph::flat(5, 7), &[]);
-    plan.charter.ledger_ms = 3_000;
+    let plan = crawling(with_liars(0, Graph::flat(5, 7), &[]));
     play(plan, |world| {
         let report = Message::Overload(OverloadReport { capacity: 0 });
         let rationing = |world: &World| {
@@ -320,9 +320,15 @@ fn a_rush_ends_even_where_short_ledgers_leave_distant_validators_behind() {
 fn an_honest_firm_that_rushes_gets_its_whole_share_and_has_no_batch_dropped() {
     let mut plan = Plan {
         large_files: true,
+        tuning: Tuning::default(),
         ..plan()
     };
-    plan.charter.ledger_ms = 0;
+    plan.charter = Charter {
+        max_firm_bytes: 1 << 20,
+        max_ledger_bytes: 1 << 20,
+        max_open_slots: WINDOW as u32,
+        ..plan.charter
+    };
     play(plan, |world| {
         let mut clients = Clients {
             firms: 1,

@@ -7,7 +7,7 @@ use trellis_scp::Path;
 use trellis_sim::{Aftermath, Broken, Fault, Graph, Plan, World};
 
 use crate::overlapping_slots_take_each_batch::{liars_proposal, liars_slot, with_a_liar};
-use crate::stage::{Scene, TWO_SEEDS, WINDOW, overlapping, play};
+use crate::stage::{Scene, TWO_SEEDS, WINDOW, overlapping, play, proposal_in};
 
 /// The time that each of the next `count` ledgers comes after the one before. The drawn payments have lulls, in which
 /// the network would rest, so `payer` gets one more for each ledger.
@@ -112,7 +112,7 @@ fn a_proposal_ahead_of_its_time_gets_no_honest_leader_passed_over() {
             world.close_ledgers(2 * WINDOW)?;
             let mut rivals = world.overhear();
             rivals.retain(|message| {
-                matches!(message, Message::Proposal(it)
+                matches!(proposal_in(message), Some(it)
                     if it.value.sequence == slot + 1 && it.value.proposer != world.map().firms[victim].nodes[0].key)
             });
             assert_eq!(rivals, []);

@@ -10,7 +10,7 @@ use trellis_sim::network::test_key;
 use trellis_sim::{Aftermath, Broken, Fault, Graph, Plan, Topic, World};
 
 use crate::overlapping_slots_lose_nothing::has_voted;
-use crate::stage::{Scene, TWO_SEEDS, WINDOW, overlapping, play, with_liars};
+use crate::stage::{Scene, TWO_SEEDS, WINDOW, overlapping, play, proposal_in, with_liars};
 
 /// It runs an honest replica, and the scenario speaks in its name too.
 const LIAR: usize = 3;
@@ -99,13 +99,13 @@ fn a_batch_that_two_slots_agree_on_is_applied_once() {
         });
         world.close_ledgers(20 * WINDOW)?;
         let mut slots_of = BTreeMap::<Hash, Vec<u64>>::new();
-        for message in world.overhear() {
-            if let Message::Proposal(Proposal { value, manifest }) = message
-                && value.sequence <= world.height()
-                && world.header(value.sequence).value == value.hash()
-            {
-                for entry in manifest {
-                    slots_of.entry(entry.hash).or_default().push(value.sequence);
+        let said = world.overhear();
+        let batches = Vec::from_iter(said.iter().flat_map(Message::batches).map(|it| it.hash()));
+        for proposal in said.iter().filter_map(proposal_in) {
+            let slot = proposal.value.sequence;
+            if slot <= world.height() && world.header(slot).value == proposal.value.hash() {
+                for batch in batches.iter().filter(|it| proposal.lists(it)) {
+                    slots_of.entry(*batch).or_default().push(slot);
                 }
             }
         }

@@ -178,17 +178,19 @@ fn a_lane_reaches_a_leader_that_it_has_no_link_with_though_no_slot_is_overdue() 
         world.close_ledgers(3)?;
         world.overhear();
         world.close_ledgers(40)?;
-        let (mut batches, mut listed) = (Vec::new(), Vec::new());
+        let (mut batches, mut proposals) = (Vec::new(), Vec::new());
         for message in world.overhear() {
             match message {
                 Message::Batch(batch) if batch.lane() == lane => batches.push(batch.hash()),
-                Message::Proposal(proposal) if proposal.value.proposer == leader => {
-                    listed.extend(proposal.manifest.iter().map(|listed| listed.hash))
-                }
+                Message::Outline(it) if it.value.proposer == leader => proposals.push(it),
                 _ => {}
             }
         }
-        assert!(batches.iter().any(|batch| listed.contains(batch)));
+        assert!(
+            batches
+                .iter()
+                .any(|batch| proposals.iter().any(|it| it.lists(batch)))
+        );
         Ok(())
     });
 }

@@ -5,7 +5,7 @@ use trellis_replica::Stage;
 use trellis_sim::liars::Lie;
 use trellis_sim::{Aftermath, Fault, FaultKind, Graph, Hardware, Plan, RarePath, Topic, World};
 
-use crate::stage::{Scene, crash, never_resting, play, spaced, with_liars};
+use crate::stage::{Scene, crash, crawling, never_resting, play, spaced, with_liars};
 
 /// A healing brings operators who override amnesia only in a plan with faults. This one has a single pause.
 fn with_operators(plan: Plan) -> Plan {
@@ -45,7 +45,7 @@ fn a_node_asks_for_an_override_though_a_liar_keeps_the_ledgers_closing() {
     let mut overridden = 0;
     for seed in 0..6 {
         let plan = with_liars(seed, Graph::flat(4, 5), &[(4, Lie::FalseWitness)]);
-        play(spaced(plan, 500), |world| {
+        play(crawling(spaced(plan, 500)), |world| {
             world.restart([0], Aftermath::Empty);
             world.close_ledgers(10)?;
             if world.is_at(0, Stage::Amnesia) {
@@ -65,7 +65,7 @@ fn a_node_asks_for_an_override_though_a_liar_keeps_the_ledgers_closing() {
 /// All four are needed. Nobody has kept what the expelled one said in its last slot, which machine 2 has yet to close.
 #[test]
 fn an_expelled_validator_with_amnesia_still_votes_others_past_its_last_ledger() {
-    let mut plan = with_operators(spaced(Plan::calm(0, Graph::flat(4, 4)), 500));
+    let mut plan = with_operators(crawling(spaced(Plan::calm(0, Graph::flat(4, 4)), 500)));
     (plan.charter.safety_margin, plan.charter.liveness_margin) = (0, 0);
     let expel = |world: &mut World| {
         let edit = world.sign_edit(0, Change::Expel(vec!["f3".into()]), 600_000);

@@ -1,9 +1,9 @@
-//! With ledgers 3 s apart, a slot has under 2 s of the five to spare. Firms that go down or come back must not use that up.
+//! A network that was founded under protocol 1 with `ledger_ms = 3000` runs one slot at a time, so each failed round holds up
+//! every payment. Firms that go down, come back or lie must not use up the five seconds.
 
 use trellis_ledger::trust::NamedQuorumSet;
 use trellis_replica::Stage;
 use trellis_sim::liars::Lie;
-use trellis_sim::meter::Kind;
 use trellis_sim::network::Network;
 use trellis_sim::{Aftermath, Fault, Graph, Hardware, Load, Plan, World};
 
@@ -158,10 +158,8 @@ fn payments_take_under_five_seconds_though_two_leaders_in_a_row_keep_their_propo
     }
 }
 
-/// These list a batch that they never supply, and so keep each round going for two steps. About one seed in twenty has
-/// them lead in a row, and about one of those in ten breaks the promise.
+/// These list a batch that they never supply, and so keep each round going for two steps.
 #[test]
-#[should_panic(expected = "a payment waited")] // Expected to fail: bug 111.
 fn payments_take_under_five_seconds_though_two_leaders_in_a_row_withhold_a_batch() {
     for seed in 0..2_000 {
         let (pair, others) = cast(seed);
@@ -213,7 +211,6 @@ fn payments_take_under_five_seconds_while_a_needed_firm_looks_for_a_relay_at_ful
 }
 
 #[test]
-#[should_panic(expected = "a payment waited")] // Expected to fail: bug 113.
 fn payments_take_under_five_seconds_beside_a_leader_that_leaves_them_out() {
     five_seconds_hold(&[Lie::Censor], |_, _| Vec::new());
 }
@@ -253,33 +250,6 @@ fn payments_take_under_five_seconds_at_a_firm_that_has_no_vote_and_cannot_reach_
     }
 }
 
-/// Every other node asks for relays to it, and each relay then sends it a copy of that node's batches for 20 s.
-#[test]
-fn a_leader_that_pauses_before_its_slot_is_not_buried_in_copies() {
-    const COUNT: usize = 22;
-    let mut plan = Plan {
-        payment_gap_ms: None,
-        spare_outputs: 4_000,
-        ..far_apart(Plan::calm(0, Graph::flat(15, COUNT)))
-    };
-    plan.charter.ledger_ms = 3_000;
-    let mut world = World::new(plan);
-    world.close_ledgers(2).unwrap();
-    let mut load = Load::new(0, 4 * RATE, [1; COUNT]);
-    load.run(&mut world, 1_000).unwrap();
-    let leader = world.leader_of(world.height() + 1, 2).unwrap();
-    let pause = world.begin(Fault::Pause(leader));
-    load.run(&mut world, 2_000).unwrap();
-    world.end(pause);
-    world.start_meter();
-    load.run(&mut world, 9_000).unwrap();
-    let traffic = world.read_meter().traffic;
-    let bytes_of = |at: usize| traffic[at].received[&Kind::Batches].bytes;
-    let (its, least) = (bytes_of(leader), (0..COUNT).map(bytes_of).min().unwrap());
-    assert!(its > least * 3 / 2, "nobody asked for relays");
-    assert!(its < least * 4, "it got {its} bytes, and another {least}");
-}
-
 /// Nothing fails among 22 validators, whose payments need about a tenth of their links.
 fn five_seconds_hold_on_links_of_five_megabits(ledger_ms: u64) {
     const COUNT: usize = 22;
@@ -302,9 +272,8 @@ fn five_seconds_hold_on_links_of_five_megabits(ledger_ms: u64) {
     assert_all_were_prompt(0, &mut world, load);
 }
 
-/// A leader needs most of a round to send its whole proposal to everyone, and each round that fails makes the next proposal larger.
+/// A leader would need most of a round to send its whole proposal to everyone.
 #[test]
-#[should_panic(expected = "a payment waited")] // Expected to fail: bug 122.
 fn payments_take_under_five_seconds_on_thin_links_that_are_mostly_idle() {
     five_seconds_hold_on_links_of_five_megabits(3_000);
 }

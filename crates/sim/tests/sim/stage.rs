@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use trellis_ledger::{Proposal, SlotId};
 use trellis_quorum::{NodeId, NodeSet};
-use trellis_replica::{Envelope, Message, Stage};
+use trellis_replica::{Envelope, Message, Outline, Stage};
 use trellis_scp::{Ballot, Kind, Statement, Value};
 use trellis_sim::liars::Lie;
 use trellis_sim::meter::Readings;
@@ -85,7 +85,13 @@ pub fn play(plan: Plan, scenario: impl FnOnce(&mut World) -> Result<(), Broken>)
     }
 }
 
-/// `plan` for a network whose firms have chosen to close a ledger only every `ledger_ms`, one at a time.
+/// Slots begin 4 s apart, as they do where machines or links are very slow. A scenario can then act between two of them.
+pub fn crawling(mut plan: Plan) -> Plan {
+    plan.tuning.slot_interval_percent = 1_000_000;
+    plan
+}
+
+/// `plan` for a network that runs one slot at a time, and closes a ledger every `ledger_ms` while it is idle.
 pub fn spaced(mut plan: Plan, ledger_ms: u64) -> Plan {
     (plan.charter.ledger_ms, plan.charter.max_open_slots) = (ledger_ms, 1);
     plan
@@ -217,6 +223,15 @@ pub fn only_links(world: &World, stars: &[(usize, &[usize])]) -> Fault {
     Fault::Cut {
         pairs: Vec::from_iter(pairs.filter(|&(a, b)| a != b && !joins(a, b) && !joins(b, a))),
         noticed: false,
+    }
+}
+
+/// The proposal in `message`, whether that has its outline or all of it.
+pub fn proposal_in(message: &Message) -> Option<Outline> {
+    match message {
+        Message::Outline(outline) => Some(outline.clone()),
+        Message::Proposal(proposal) => Some(Outline::of(proposal)),
+        _ => None,
     }
 }
 

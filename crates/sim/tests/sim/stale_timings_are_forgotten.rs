@@ -56,7 +56,7 @@ fn a_node_that_missed_the_end_of_a_slow_spell_leads_again() {
         world.overhear();
         world.run_for(10_000)?;
         let key = test_key("f3-1").public();
-        let is_its = |it: &Message| matches!(it, Message::Proposal(it) if it.value.proposer == key);
+        let is_its = |it: &Message| matches!(it, Message::Outline(it) if it.value.proposer == key);
         assert!(world.overhear().iter().any(is_its), "it proposed nothing");
         Ok(())
     });

@@ -48,6 +48,7 @@ impl Door {
         let checked = BTreeMap::from([(key(PEERS[0]), self.flood * SAMPLE_MS / 1_000)]);
         let unchecked = self.flood * TARGET_MS / 1_000;
         let pace = Pace {
+            round_trip_ms: 0,
             latency_ms: SAMPLE_MS,
             interval_ms: SAMPLE_MS,
         };

@@ -8,7 +8,7 @@ fn is_overloaded(slot_ms: u64) -> bool {
     for _ in 0..50 {
         node.wait(200);
         let sample = Sample {
-            slot_ms,
+            ledger_gap_ms: slot_ms,
             over_ms: 200,
             checked: [(key(ME), bytes)].into(),
             unchecked: 0,

@@ -136,7 +136,16 @@ fn a_survivor_that_gives_its_word_and_then_no_vote_halts_nobody() {
 /// The liar helps the rounds on until it leads one, and has the others lock on a value of its own, which carries no restart.
 /// Returns the fault that keeps the lost firms away, and the slot.
 fn lock_the_survivors(world: &mut World) -> Result<(FaultId, u64), Broken> {
+    // The liar's own replica must have no value to vote for, or the slot might close before the liar leads.
+    let (machines, to) = (Vec::from_iter(1..LOST.end), Topic::Proposals);
+    let held_up = world.begin(Fault::Deaf { machines, to });
+    world.begin(Fault::Deaf {
+        machines: vec![0],
+        to,
+    });
+    world.run_for(1_000)?;
     let (lost, signed) = halt_and_plan(world)?;
+    world.end(held_up);
     give_a_false_word(world, &signed)?;
     let (slot, others) = (world.height() + 1, Vec::from_iter(1..6));
     let round_at = |world: &World, at| world.replica(at)?.slot(slot).map(|it| it.round());

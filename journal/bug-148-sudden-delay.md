@@ -1,0 +1,10 @@
+# Bug 148: sudden trouble on links takes payments over 5 s (mended for delay)
+
+**How it showed.** On `small.toml` at 1,000 payments a second, 300 ms more on every link took the p99 to 8 to 12 s, with 6,000 refusals as `overloaded`.
+
+**The cause.** The lane window took slow slots for full links. It now [goes by arrivals](window-of-arrivals.md).
+
+**The tests** are in `slow_slots_make_larger_ledgers.rs`. The p99 is 2.8 s at 1,000 and at 6,000 a second, and no payment is sent twice. Without the acknowledgements it is up to 6.3 and 10.4 s.
+
+**Still open.** On real processes, 40% loss into three needed firms gave a p99 of 31 s, and a firm whose large packets vanished kept some of its own clients waiting 26 s. Neither was run again.
+The simulator has no TCP, so it can stage neither. With 600 ms more on every link it shows a p99 of 6 to 10 s.
