@@ -27,6 +27,15 @@ func (a *account) entriesOver(closeTime uint64) []entry {
 	return slices.DeleteFunc(a.entriesByKey(), func(e entry) bool { return a.isLive(e.id, closeTime) })
 }
 
+func (all accounts) entriesOfSponsor(origin Origin) (count int) {
+	for _, a := range all {
+		if a.origin.Sponsor == origin.Sponsor && a.origin.Admission == origin.Admission {
+			count += len(a.entries)
+		}
+	}
+	return count
+}
+
 // hashEntries takes entries by rising keys, which agree in their first `depth` hexadecimal digits.
 func hashEntries(entries []entry, depth int) Hash {
 	if len(entries) == 0 {

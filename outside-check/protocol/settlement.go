@@ -75,7 +75,7 @@ func (l *closing) enter(a *account, id Hash, expiry uint64, t *Transfer) bool {
 	switch {
 	case expiry < l.closeTime || expiry-l.closeTime > l.rules.Charter.MaxLifetime:
 		l.end(a, id, Lapsed)
-	case len(a.entries) > 65536:
+	case len(a.entries) > 65536 || len(a.entries) > 2048 && l.accounts.entriesOfSponsor(a.origin) > 131072:
 		l.end(a, id, NoRoom)
 	default:
 		return true

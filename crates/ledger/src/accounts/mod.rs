@@ -7,12 +7,14 @@ mod account;
 mod entries;
 mod events;
 mod log;
+mod quota;
 mod room;
 mod settlement;
 
 pub use account::{Account, AccountState, Accounts, MAX_OPEN_ENTRIES, Profile};
 pub use events::Outcome;
 pub(crate) use events::{Event, Note, read_events};
+pub use quota::{ASSURED_ENTRIES, MAX_SPONSORED_ENTRIES};
 pub(crate) use room::Room;
 pub(crate) use settlement::{Progress, Settlement};
 

@@ -5,9 +5,10 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use super::account::{Accounts, MAX_OPEN_ENTRIES};
+use super::account::Accounts;
 use super::entries::{Entry, Key};
 use super::events::{EventWriter, Note, Outcome};
+use super::quota::Quota;
 use super::room::lapses_per_ledger;
 use crate::actions::{Act, Action, Append, Move, Payee, Step, Terms, Transfer};
 use crate::trust::Roster;
@@ -128,32 +129,36 @@ impl Settlement<'_> {
         if let Some(urls) = append.urls {
             account.profile.urls = urls;
         }
+        let quota = Quota::of(me);
         for (step, place) in append.steps.into_iter().zip(0..) {
             match step {
-                Step::Initiate(terms) => self.initiate(Transfer {
-                    append: id,
-                    place,
-                    initiator: me,
-                    terms,
-                })?,
+                Step::Initiate(terms) => self.initiate(
+                    &quota,
+                    Transfer {
+                        append: id,
+                        place,
+                        initiator: me,
+                        terms,
+                    },
+                )?,
                 Step::Authorize {
                     transfer,
                     initiator,
                     expiry_ms,
-                } => self.authorize(me, transfer, &initiator, expiry_ms)?,
+                } => self.authorize(&quota, transfer, &initiator, expiry_ms)?,
                 Step::Cancel { transfer } => self.end(me, transfer, Outcome::Cancelled)?,
             }
         }
         Some(())
     }
 
-    fn initiate(&mut self, transfer: Transfer) -> Option<()> {
+    fn initiate(&mut self, quota: &Quota, transfer: Transfer) -> Option<()> {
         let (me, id) = (transfer.initiator, transfer.id(&self.ledger.network)?);
         // It had authorized its own transfer ahead.
         self.end(me, id, Outcome::Repeated)?;
         let (key, expiry_ms) = (Key::of(&id), transfer.terms.expiry_ms);
         let transfer = Arc::new(transfer);
-        match self.enter(me, id, key, expiry_ms, Some(transfer.clone()))? {
+        match self.enter(quota, id, key, expiry_ms, Some(transfer.clone()))? {
             Some(refusal) => self.end(me, id, refusal),
             None => self.try_to_settle(id, &key, &transfer),
         }
@@ -161,17 +166,17 @@ impl Settlement<'_> {
 
     fn authorize(
         &mut self,
-        me: PublicKey,
+        quota: &Quota,
         id: Hash,
         initiator: &PublicKey,
         expiry_ms: u64,
     ) -> Option<()> {
-        let key = Key::of(&id);
+        let (me, key) = (quota.address, Key::of(&id));
         if self.accounts.get(&me)?.entries.get(&key).is_some() {
             self.note_ended(id, Outcome::Repeated, vec![me]);
             return Some(());
         }
-        if let Some(refusal) = self.enter(me, id, key, expiry_ms, None)? {
+        if let Some(refusal) = self.enter(quota, id, key, expiry_ms, None)? {
             return self.end(me, id, refusal);
         }
         match (self.live_entry(initiator, &key)).and_then(|entry| entry.initiated.clone()) {
@@ -183,7 +188,7 @@ impl Settlement<'_> {
     /// Adds an entry, and says with what it must end at once, if it came late or beyond the bound.
     fn enter(
         &mut self,
-        me: PublicKey,
+        quota: &Quota,
         id: Hash,
         key: Key,
         expiry_ms: u64,
@@ -191,7 +196,7 @@ impl Settlement<'_> {
     ) -> Option<Option<Outcome>> {
         let lifetime_ms = self.ledger.rulebook.charter.max_lifetime_ms;
         let left_ms = expiry_ms.checked_sub(self.ledger.close_time_ms);
-        let account = self.accounts.get_mut(&me)?;
+        let account = self.accounts.get_mut(&quota.address)?;
         let entry = Entry {
             id,
             deadline: account.deadline(expiry_ms),
@@ -200,7 +205,7 @@ impl Settlement<'_> {
         account.entries.insert(key, entry);
         Some(match left_ms {
             Some(left_ms) if left_ms <= lifetime_ms => {
-                (account.entries.len() > MAX_OPEN_ENTRIES).then_some(Outcome::NoRoom)
+                quota.is_exceeded(self.accounts)?.then_some(Outcome::NoRoom)
             }
             _ => Some(Outcome::Lapsed),
         })

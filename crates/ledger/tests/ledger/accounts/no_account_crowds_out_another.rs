@@ -58,6 +58,28 @@ fn open_entries_count_only_against_their_writer_and_one_too_many_gets_its_result
 }
 
 #[test]
+fn a_sponsors_accounts_share_a_bound_on_entries_and_each_is_sure_of_some() {
+    let mut net = Network::new();
+    let siblings = ["second", "third", "fourth"];
+    net.accept(&siblings.map(|name| net.opening(origin("north", 0, name), name, "north")));
+    let expiry_ms = net.now_ms() + 10 * GAP_MS;
+    let last_share = ASSURED_ENTRIES + 10;
+    let second_share = MAX_SPONSORED_ENTRIES - MAX_OPEN_ENTRIES - last_share;
+    for (name, wanted, allowed) in [
+        ("north", MAX_OPEN_ENTRIES, MAX_OPEN_ENTRIES),
+        ("second", second_share, second_share),
+        ("third", last_share + 1, last_share),
+        ("fourth", ASSURED_ENTRIES + 1, ASSURED_ENTRIES),
+        ("east", last_share + 1, last_share + 1),
+    ] {
+        let ended = net.accept(&authorizations(&net, name, wanted, expiry_ms));
+        let outcomes = Vec::from_iter(ended.iter().map(|it| it.2));
+        assert_eq!(outcomes, vec![Outcome::NoRoom; wanted - allowed], "{name}");
+        assert_eq!(net.account(name).open_entries(), allowed);
+    }
+}
+
+#[test]
 fn a_flood_of_lapses_is_spread_over_ledgers_and_holds_up_no_other_accounts() {
     for [flooder, other] in [["north", "east"], ["east", "north"]] {
         let mut net = cramped();
