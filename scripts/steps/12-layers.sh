@@ -8,4 +8,4 @@ refuse() {
   fi
 }
 refuse trellis-client trellis-replica
-for crate in quorum scp ledger replica; do refuse "trellis-$crate" utoipa; done
+for crate in quorum scp ledger books replica; do refuse "trellis-$crate" utoipa; done

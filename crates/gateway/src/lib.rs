@@ -31,9 +31,11 @@
 //! | `salted` | Signs so that restored books can recognise a payment's idempotency key |
 //! | `office` | Reconciles the books with the ledger, and mends them |
 //! | `books` | Every transaction and query |
+//! | `account_books` | Stores the books of a settlement account, which nothing serves yet |
 //! | `database` | What differs between PostgreSQL and SQLite |
 //! | `service` | Starts all of the above |
 
+mod account_books;
 mod announcement;
 mod api;
 mod books;
@@ -63,10 +65,14 @@ mod seeds;
 mod service;
 mod submitter;
 mod sweeper;
+#[cfg(test)]
+#[path = "../../books/tests/books/network.rs"]
+mod test_network;
 pub mod typed;
 mod watch;
 mod webhooks;
 
+pub use account_books::AccountBooks;
 pub use api::openapi;
 pub use books::{Alarms, BEACON};
 pub use error::{ApiError, SetupError};

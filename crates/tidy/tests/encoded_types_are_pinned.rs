@@ -13,7 +13,7 @@ use syn::visit::{self, Visit};
 use syn::{Attribute, ExprCall, Fields, ItemEnum, ItemImpl, ItemStruct};
 
 /// The crates whose bytes go to peers and to disk.
-const CRATES: [&str; 5] = ["scp", "ledger", "replica", "store", "node"];
+const CRATES: [&str; 6] = ["scp", "ledger", "books", "replica", "store", "node"];
 
 /// One line for each struct, variant, hand-written encoder and domain. Which file has it does not matter.
 #[derive(Default)]

@@ -1,0 +1,111 @@
+//! The books in memory.
+
+use trellis_ledger::AssetId;
+
+use crate::records::{Deposit, Grant, Received, Review, Rules, Setting, SettingName};
+use crate::rows::{
+    Address, Answered, Balance, BaseSeen, ChunkSeen, Claimed, Customer, Head, InForce,
+    TokenSpending, Transfer,
+};
+use crate::table::{AnyTable, Table};
+use crate::values::Text;
+
+/// The rules read rows that are not in memory, so their outcome is void. [`Table::load`] each table's [`Table::wanted`], and
+/// call again.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("rows must be loaded first")]
+pub struct RowsNeeded;
+
+#[derive(Clone)]
+pub struct Books {
+    pub head: Head,
+    pub tables: Tables,
+}
+
+macro_rules! tables {
+    ($($name:ident: $row:ty,)+) => {
+        #[derive(Clone)]
+        pub struct Tables {
+            $(pub $name: Table<$row>,)+
+        }
+
+        impl Tables {
+            fn new(is_whole: bool) -> Tables {
+                Tables { $($name: Table::new(is_whole),)+ }
+            }
+
+            pub(crate) fn each(&mut self) -> impl Iterator<Item = &mut dyn AnyTable> {
+                [$(&mut self.$name as &mut dyn AnyTable,)+].into_iter()
+            }
+        }
+    };
+}
+
+tables! {
+    customers: Customer,
+    addresses: Address,
+    balances: Balance,
+    deposits: Deposit,
+    answers: Answered,
+    transfers: Transfer,
+    received: Received,
+    claims: Claimed,
+    reviews: Review,
+    token_spending: TokenSpending,
+    settings: InForce,
+    bases: BaseSeen,
+    chunks: ChunkSeen,
+}
+
+impl Books {
+    /// Books that are all in memory, and so never need rows. `head` must be new.
+    pub fn whole(head: Head) -> Books {
+        let tables = Tables::new(true);
+        Books { head, tables }
+    }
+
+    /// Books whose rows are in a database. All must come from the same read as `head`.
+    pub fn partial(head: Head) -> Books {
+        let tables = Tables::new(false);
+        Books { head, tables }
+    }
+
+    /// Whether all rows that have been read were in memory.
+    pub fn check_loaded(&mut self) -> Result<(), RowsNeeded> {
+        match self.tables.each().any(|table| table.wants_rows()) {
+            true => Err(RowsNeeded),
+            false => Ok(()),
+        }
+    }
+
+    /// Makes the last posting's changes part of the rows. A database writes [`Table::changes`] instead.
+    pub fn commit(&mut self) {
+        self.tables.each().for_each(AnyTable::commit);
+    }
+}
+
+impl Tables {
+    pub fn balance(&mut self, customer: &Text, asset: AssetId) -> Balance {
+        let found = self.balances.get(&(customer.clone(), asset)).cloned();
+        found.unwrap_or_else(|| Balance::empty(customer, asset))
+    }
+
+    /// `None` for a firm that has no `[compliance]` section.
+    pub fn rules(&mut self) -> Option<&Rules> {
+        match &self.settings.get(&SettingName::Rules)?.setting {
+            Setting::Rules(rules) => Some(rules),
+            _ => None,
+        }
+    }
+
+    pub fn grant(&mut self, token: &Text) -> Option<&Grant> {
+        match &self
+            .settings
+            .get(&SettingName::Token(token.clone()))?
+            .setting
+        {
+            Setting::Token { grant, .. } => grant.as_ref(),
+            _ => None,
+        }
+    }
+}

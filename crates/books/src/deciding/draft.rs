@@ -1,0 +1,172 @@
+//! An append that is being filled.
+
+use std::collections::BTreeSet;
+
+use trellis_ledger::accounts::{
+    Append, MAX_ACTION_BYTES, MAX_APPEND_FREEZES, MAX_NAMES, MAX_PAYOUTS, MAX_STEPS, ShortId, Step,
+};
+use trellis_ledger::{AssetId, Freeze, Hash, Payment};
+
+use super::request::Decision;
+use super::reserved::{Budget, Reserved, Subject};
+use crate::books::{Books, RowsNeeded};
+use crate::envelope::sign_append;
+use crate::keys::AccountKeys;
+use crate::records::Record;
+use crate::rows::Stage;
+
+/// What is left beside the names, and 256 bytes for the basis, the root, the lengths and the cipher's tag.
+const ROOM_BYTES: usize = MAX_ACTION_BYTES - 8 * MAX_NAMES - 256;
+
+/// `Ok` means that the request is recorded.
+pub type Decided = Result<(), Decision>;
+
+pub struct Draft<'a> {
+    pub books: &'a mut Books,
+    pub network: Hash,
+    pub expiry_ms: u64,
+    pub issues: &'a BTreeSet<AssetId>,
+    ahead: Vec<&'a Reserved>,
+    pub reserved: Reserved,
+    append: Append,
+    records: Vec<Record>,
+    bytes: usize,
+    payouts: usize,
+}
+
+/// One decision's part of an append.
+pub struct Item {
+    pub record: Record,
+    pub step: Option<Step>,
+    pub freeze: Option<Freeze>,
+    pub subjects: Vec<Subject>,
+}
+
+impl Item {
+    pub fn new(record: Record, subject: Subject) -> Item {
+        Item {
+            record,
+            step: None,
+            freeze: None,
+            subjects: vec![subject],
+        }
+    }
+}
+
+impl<'a> Draft<'a> {
+    pub fn new(
+        books: &'a mut Books,
+        network: Hash,
+        expiry_ms: u64,
+        issues: &'a BTreeSet<AssetId>,
+        ahead: Vec<&'a Reserved>,
+    ) -> Draft<'a> {
+        Draft {
+            books,
+            network,
+            expiry_ms,
+            issues,
+            ahead,
+            reserved: Reserved::default(),
+            append: Append::default(),
+            records: Vec::new(),
+            bytes: 0,
+            payouts: 0,
+        }
+    }
+
+    pub fn is_live(&self) -> bool {
+        self.books.head.stage == Stage::Live
+    }
+
+    /// The close time of the last posted ledger. By any other clock, a node could hide a freeze for as long as it liked.
+    pub fn now_ms(&self) -> u64 {
+        self.books.head.close_time_ms
+    }
+
+    pub fn next_step(&self) -> u16 {
+        self.append.steps.len() as u16
+    }
+
+    fn all_reserved(&self) -> impl Iterator<Item = &Reserved> {
+        self.ahead.iter().copied().chain([&self.reserved])
+    }
+
+    /// A request waits while a row that it reads or writes has a change in flight.
+    pub fn await_changes(&self, subject: &Subject) -> Decided {
+        wait_unless(!self.all_reserved().any(|it| it.subjects.contains(subject)))
+    }
+
+    /// Waits unless `amount` fits in what the posted books have `left`, beside all that is in flight.
+    pub fn await_room(&self, budget: &Budget, left: i128, amount: u64) -> Decided {
+        let taken: i128 = self
+            .all_reserved()
+            .filter_map(|it| it.budgets.get(budget))
+            .sum();
+        wait_unless(taken + i128::from(amount) <= left)
+    }
+
+    pub fn push(
+        &mut self,
+        Item {
+            record,
+            step,
+            freeze,
+            subjects,
+        }: Item,
+    ) -> Decided {
+        subjects.iter().try_for_each(|it| self.await_changes(it))?;
+        let bytes = borsh::object_length(&(&record, &step, &freeze));
+        let bytes = bytes
+            .ok()
+            .filter(|it| *it <= ROOM_BYTES)
+            .ok_or(Decision::Malformed)?;
+        let payouts = match &step {
+            Some(Step::Initiate(terms)) => terms.outputs().count(),
+            _ => 0,
+        };
+        wait_unless(
+            self.bytes + bytes <= ROOM_BYTES
+                && self.payouts + payouts <= MAX_PAYOUTS
+                && self.append.steps.len() < MAX_STEPS
+                && self.append.freezes.len() < MAX_APPEND_FREEZES,
+        )?;
+        (self.bytes, self.payouts) = (self.bytes + bytes, self.payouts + payouts);
+        self.records.push(record);
+        self.append.steps.extend(step);
+        self.append.freezes.extend(freeze);
+        self.reserved.subjects.extend(subjects);
+        Ok(())
+    }
+
+    /// `None` if nothing was recorded.
+    pub fn sign(
+        mut self,
+        keys: &AccountKeys,
+        names: BTreeSet<ShortId>,
+    ) -> Result<Option<(Payment, Reserved)>, RowsNeeded> {
+        self.books.check_loaded()?;
+        let (head, mut append) = (&self.books.head, self.append);
+        let Some(account) = head.account.as_ref().filter(|_| !self.records.is_empty()) else {
+            return Ok(None);
+        };
+        (append.basis, append.names) = (account.basis, names.into_iter().collect());
+        let payment = sign_append(
+            keys,
+            &self.network,
+            head.address,
+            append.clone(),
+            &self.records,
+            self.expiry_ms,
+        );
+        let payment = payment.expect("each item was let in only if it fitted");
+        let initiated = append.transfers(head.address, payment.view().id(&self.network));
+        let ids = initiated.filter_map(|transfer| transfer.id(&self.network));
+        self.reserved.subjects.extend(ids.map(Subject::Transfer));
+        Ok(Some((payment, self.reserved)))
+    }
+}
+
+pub fn wait_unless(holds: bool) -> Decided {
+    holds.then_some(()).ok_or(Decision::Wait)
+}

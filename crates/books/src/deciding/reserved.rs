@@ -1,0 +1,62 @@
+//! What an append in flight sets aside. It may never be accepted, so it only makes other requests wait: it causes no refusal,
+//! and its credits do not count.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use trellis_ledger::{AssetId, Hash};
+
+use crate::records::{BaseName, Claim, Deal, SettingName};
+use crate::values::{Id, Text};
+
+/// A row that an append changes.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Subject {
+    Chunk(BaseName, u32),
+    Customer(Text),
+    Key(Id),
+    Claim(Claim),
+    Transfer(Hash),
+    Cancellation(Hash),
+    Review(Text),
+    Setting(SettingName),
+}
+
+/// Something that is bounded, and of which an append takes a part.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Budget {
+    Balance(Text, AssetId),
+    /// On that day.
+    CustomerLimit(Text, AssetId, u64),
+    TokenLimit(Text, AssetId, u64),
+    /// See [`Deal::partner`].
+    OpenTransfers(Option<Text>),
+}
+
+#[derive(Clone, Default)]
+pub struct Reserved {
+    pub subjects: BTreeSet<Subject>,
+    pub budgets: BTreeMap<Budget, i128>,
+}
+
+impl Reserved {
+    pub fn add_deal(&mut self, deal: &Deal, has_transfer: bool) {
+        for (customer, money) in deal.debits() {
+            self.take(Budget::Balance(customer.clone(), money.asset), money.amount);
+            self.take(
+                Budget::CustomerLimit(customer.clone(), money.asset, deal.day()),
+                money.amount,
+            );
+        }
+        if let Some(order) = &deal.order {
+            let limit = Budget::TokenLimit(order.key.token.clone(), order.paid.asset, deal.day());
+            self.take(limit, order.paid.amount);
+        }
+        if has_transfer {
+            self.take(Budget::OpenTransfers(deal.partner().cloned()), 1);
+        }
+    }
+
+    fn take(&mut self, budget: Budget, amount: u64) {
+        *self.budgets.entry(budget).or_default() += i128::from(amount);
+    }
+}

@@ -1,0 +1,122 @@
+//! The encryption of an append's records, and the Merkle root by which one of them can be proved.
+//!
+//! A clone of a running gateway repeats whatever it would draw at random, so nothing here is random. Each append has a key of
+//! its own, which follows from its public part, and AES-GCM-SIV stays safe if two clones use that key for different records.
+
+use aes_gcm_siv::aead::{Aead, Payload};
+use aes_gcm_siv::{Aes256GcmSiv, KeyInit, Nonce};
+use trellis_ledger::accounts::{Act, Action, Append};
+use trellis_ledger::{Domain, Hash, Malformed, Payment, PublicKey, encode, merkle};
+
+use crate::keys::{AccountKeys, ViewKey};
+use crate::records::Record;
+
+const BINDING: Domain = Domain::new("trellis/records-binding");
+const SALT: Domain = Domain::new("trellis/record-salt");
+const LEAF: Domain = Domain::new("trellis/record-leaf");
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unreadable {
+    #[error("the records were not encrypted for this append under this view key")]
+    Ciphertext,
+    #[error("the plaintext is no list of records")]
+    Encoding,
+    #[error("the records are not those of the append's root")]
+    Root,
+}
+
+/// The secrets of one append. Whoever has only the signing key cannot move its records into another, or let it live longer.
+pub(crate) struct Envelope {
+    cipher: Aes256GcmSiv,
+    salt_key: Hash,
+}
+
+impl Envelope {
+    /// `expiry_ms` is that of the payment that carries the append.
+    pub fn of(key: &ViewKey, account: &PublicKey, append: &Append, expiry_ms: u64) -> Envelope {
+        let binding = BINDING.hash_of(&(append.public_digest(account), expiry_ms));
+        Envelope {
+            cipher: Aes256GcmSiv::new(&key.derive("cipher", &binding).0.into()),
+            salt_key: key.derive("salt", &binding),
+        }
+    }
+
+    fn fill(&self, append: &mut Append, records: &[Record]) {
+        append.records_root = merkle::root(self.leaves(records));
+        let plain = Payload {
+            msg: &encode(records),
+            aad: &append.records_root.0,
+        };
+        let encrypted = self.cipher.encrypt(&Nonce::default(), plain);
+        append.records = encrypted.expect("an append is far below the cipher's limit");
+    }
+
+    pub fn open(&self, append: &Append) -> Result<Vec<Record>, Unreadable> {
+        let encrypted = Payload {
+            msg: &append.records,
+            aad: &append.records_root.0,
+        };
+        let plain = self.cipher.decrypt(&Nonce::default(), encrypted);
+        let plain = plain.map_err(|_| Unreadable::Ciphertext)?;
+        let records: Vec<Record> = borsh::from_slice(&plain).map_err(|_| Unreadable::Encoding)?;
+        let is_true = merkle::root(self.leaves(&records)) == append.records_root;
+        is_true.then_some(records).ok_or(Unreadable::Root)
+    }
+
+    /// Without it, whoever holds one record's receipt could test guesses at the records beside it.
+    pub fn salt(&self, index: u32, record: &[u8]) -> Hash {
+        SALT.hash_parts(&[&self.salt_key.0, &index.to_le_bytes(), record])
+    }
+
+    pub fn leaves(&self, records: &[Record]) -> Vec<Hash> {
+        let encoded = (0..).zip(records.iter().map(encode));
+        let salted = encoded.map(|(index, record)| leaf(&self.salt(index, &record), &record));
+        salted.collect()
+    }
+}
+
+/// The payment that carries `append`, with `records` encrypted in it. A [`Writer`](crate::Writer) calls this for what it has
+/// decided.
+pub fn sign_append(
+    keys: &AccountKeys,
+    network: &Hash,
+    account: PublicKey,
+    mut append: Append,
+    records: &[Record],
+    expiry_ms: u64,
+) -> Result<Payment, Malformed> {
+    Envelope::of(&keys.view, &account, &append, expiry_ms).fill(&mut append, records);
+    let act = Act::Append(append);
+    Action { account, act }
+        .draft(expiry_ms)
+        .sign(network, &[&keys.signing])
+}
+
+pub(crate) fn leaf(salt: &Hash, record: &[u8]) -> Hash {
+    LEAF.hash_parts(&[&salt.0, record])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::values::Text;
+
+    /// Otherwise a firm could show a customer the receipt of a record that its supervisor never sees.
+    #[test]
+    fn records_count_only_if_they_are_those_of_the_root() {
+        let (keys, mut append) = (AccountKeys::from_seed(&[7; 32]), Append::default());
+        let envelope = Envelope::of(&keys.view, &keys.view.signer, &append, 0);
+        envelope.fill(
+            &mut append,
+            &[Record::Erasure {
+                customer: Text::suspense(),
+            }],
+        );
+        let others = Payload {
+            msg: &encode::<[Record]>(&[]),
+            aad: &append.records_root.0,
+        };
+        append.records = envelope.cipher.encrypt(&Nonce::default(), others).unwrap();
+        assert_eq!(envelope.open(&append), Err(Unreadable::Root));
+    }
+}

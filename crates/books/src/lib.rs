@@ -1,0 +1,45 @@
+//! A firm's books, as a view of its account on the ledger. It touches no socket, disk, clock or randomness.
+//!
+//! Every decision of a gateway is a [`Record`](records::Record), which it writes to the ledger, encrypted, in an append of
+//! its account. Only [`post`] changes the books, and only from ledgers. So every copy comes to the same books, and a copy
+//! that was restored from a backup is only a copy that is behind.
+//!
+//! ```text
+//! requests ── Writer::decide ─▶ append ──▶ ledger ── Reader::read ──▶ Extract ── post ──▶ Books
+//!                  ▲                                                                        │
+//!                  └────────────────────────────────────────────────────────────────────────┘
+//! ```
+//!
+//! | module | has |
+//! | --- | --- |
+//! | [`records`] | What a firm decides. Their bytes are on the ledger for good |
+//! | [`rows`] | What the books hold |
+//! | `keys`, `envelope`, `receipt` | The keys from a seed, the encryption of an append's records, and the proof of one record |
+//! | `books`, `table` | The books in memory: all of them, or the rows that a database has given so far |
+//! | `reader` | The part of a ledger that concerns one firm |
+//! | `posting` | What each record and each effect of a ledger does to the books |
+//! | `deciding` | What a request may become, beside the appends that are in flight |
+
+mod books;
+mod deciding;
+mod envelope;
+mod keys;
+mod posting;
+mod reader;
+mod receipt;
+pub mod records;
+pub mod rows;
+mod table;
+mod values;
+
+pub use books::{Books, RowsNeeded, Tables};
+pub use deciding::{
+    AUTHORIZATION_MS, Change, Decision, Flight, OPEN_PER_PARTNER, Request, Writer, Written,
+};
+pub use envelope::{Unreadable, sign_append};
+pub use keys::{AccountKeys, ViewKey};
+pub use posting::{Posted, Stop, post};
+pub use reader::{Extract, Reader, RecordLine};
+pub use receipt::{RecordReceipt, RecordReceiptError};
+pub use table::{Row, RowChange, Table};
+pub use values::{BadText, DAY_MS, Id, MAX_TEXT_BYTES, Money, Text};

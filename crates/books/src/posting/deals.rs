@@ -1,0 +1,333 @@
+//! Payments, remittances and trades.
+//!
+//! A deal with a transfer holds its debits from its record until the transfer's result. Only that result ends it, since a
+//! transfer can settle in the same ledger that carries its cancellation.
+
+use std::collections::BTreeMap;
+
+use trellis_ledger::accounts::{Outcome, Step};
+use trellis_ledger::{AssetId, Domain, Hash};
+
+use super::{Contradiction, Posting, require};
+use crate::reader::Appended;
+use crate::records::{
+    Answer, Cancellation, Credit, Deal, Destination, Order, Progress, Received, Refusal, Route,
+    Source, Status, Trade,
+};
+use crate::rows::{
+    Answered, Claimed, Counterparty, Entry, EntryKind, Event, OpenDeal, Spent, TokenSpending,
+    Transfer,
+};
+use crate::values::{Id, Money, Text};
+
+const DEAL_ID: Domain = Domain::new("trellis/books-deal-id");
+
+/// The reference of a remittance. All its firms know the transfer's id, and nobody can give another transfer the same.
+fn reference(deal: &Deal, progress: &Progress) -> Id {
+    match deal.route {
+        Route::WithinFirm => Id::of(DEAL_ID.hash_of(&(progress.ledger_payment, progress.record))),
+        _ => Id::of(progress.ledger_payment),
+    }
+}
+
+/// A trade has no idempotency key to take its id from.
+fn trade_id(deal: &Deal, progress: &Progress) -> Id {
+    Id::of(DEAL_ID.hash_of(&reference(deal, progress)))
+}
+
+/// When its step expires, if the append has the one that the route names.
+fn expiry_ms(route: Route, appended: &Appended) -> Option<u64> {
+    let steps = &appended.append.steps;
+    match route {
+        Route::WithinFirm => Some(appended.expiry_ms),
+        Route::Initiation { step } => match steps.get(usize::from(step))? {
+            Step::Initiate(terms) => Some(terms.expiry_ms),
+            _ => None,
+        },
+        Route::Authorization { transfer: id } => steps.iter().find_map(|step| match *step {
+            Step::Authorize {
+                transfer,
+                expiry_ms,
+                ..
+            } if transfer == id => Some(expiry_ms),
+            _ => None,
+        }),
+    }
+}
+
+impl Posting<'_> {
+    pub(super) fn refuse(&mut self, refusal: &Refusal) -> Result<(), Contradiction> {
+        require(self.tables.answers.get(&refusal.key.id).is_none())?;
+        self.answer(refusal.key.id, Answer::Refused(refusal.clone()));
+        Ok(())
+    }
+
+    pub(super) fn answer(&mut self, id: Id, answer: Answer) {
+        let changed = self.ledger;
+        self.tables.answers.put(Answered {
+            id,
+            answer,
+            changed,
+        });
+    }
+
+    pub(super) fn begin_deal(
+        &mut self,
+        deal: &Deal,
+        appended: &Appended,
+        index: u32,
+    ) -> Result<(), Contradiction> {
+        let transfer = appended.transfer_of(deal.route);
+        let progress = Progress {
+            status: Status::Pending,
+            ledger_payment: transfer.unwrap_or(appended.id),
+            record: index,
+            created_ms: deal.decided_ms,
+            expires_ms: expiry_ms(deal.route, appended).ok_or(Contradiction)?,
+        };
+        // A day ahead of the ledger's would wipe out what has been counted toward today's limits.
+        require(deal.decided_ms <= self.now_ms && self.is_new(deal, transfer))?;
+        self.count_toward_limits(deal, 1);
+        self.mark_returned(deal, true);
+        let Some(id) = transfer else {
+            self.confirm(deal, progress, BTreeMap::new());
+            return Ok(());
+        };
+        self.hold_for(deal, 1);
+        self.put_claims(deal, false);
+        self.put_answers(deal, progress);
+        let open = OpenDeal {
+            deal: deal.clone(),
+            progress,
+            cancellation: None,
+        };
+        self.tables.transfers.put(Transfer {
+            id,
+            open: Some(open.into()),
+        });
+        Ok(())
+    }
+
+    fn is_new(&mut self, deal: &Deal, transfer: Option<Hash>) -> bool {
+        let tables = &mut self.tables;
+        (deal.order.iter()).all(|it| tables.answers.get(&it.key.id).is_none())
+            && transfer.is_none_or(|id| tables.transfers.get(&id).is_none())
+            && deal.claims().all(|it| tables.claims.get(&it).is_none())
+    }
+
+    pub(super) fn note_cancellation(&mut self, cancellation: &Cancellation) {
+        let transfer = self.tables.transfers.get_mut(&cancellation.transfer);
+        if let Some(open) = transfer.and_then(|it| it.open.as_mut()) {
+            open.cancellation
+                .get_or_insert_with(|| cancellation.clone());
+        }
+    }
+
+    /// `moved` is what the transfer did to the account.
+    pub(super) fn settle(&mut self, transfer: Hash, moved: BTreeMap<AssetId, i128>) {
+        match self.take_open(transfer) {
+            Some(open) => self.confirm(&open.deal, open.progress, moved),
+            None => self.suspend(moved),
+        }
+    }
+
+    pub(super) fn end_unsettled(&mut self, transfer: Hash, outcome: Outcome) {
+        let Some(OpenDeal {
+            deal,
+            mut progress,
+            cancellation,
+        }) = self.take_open(transfer)
+        else {
+            return;
+        };
+        deal.claims()
+            .for_each(|claim| self.tables.claims.remove(&claim));
+        self.mark_returned(&deal, false);
+        progress.status = Status::Expired;
+        match (
+            cancellation.filter(|_| outcome == Outcome::Cancelled),
+            &deal.order,
+        ) {
+            (Some(cancellation), Some(order)) => {
+                self.count_toward_limits(&deal, -1);
+                self.withdraw(order, cancellation);
+                self.put_answers(
+                    &Deal {
+                        order: None,
+                        ..deal
+                    },
+                    progress,
+                );
+            }
+            _ => self.put_answers(&deal, progress),
+        }
+    }
+
+    fn withdraw(
+        &mut self,
+        Order { key, .. }: &Order,
+        Cancellation {
+            reason, details, ..
+        }: Cancellation,
+    ) {
+        match reason {
+            Some(reason) => self.answer(
+                key.id,
+                Answer::Refused(Refusal {
+                    key: key.clone(),
+                    reason,
+                    details,
+                }),
+            ),
+            None => self.tables.answers.remove(&key.id),
+        }
+    }
+
+    fn take_open(&mut self, transfer: Hash) -> Option<OpenDeal> {
+        let open = *self.tables.transfers.get_mut(&transfer)?.open.take()?;
+        self.hold_for(&open.deal, -1);
+        Some(open)
+    }
+
+    fn hold_for(&mut self, deal: &Deal, sign: i8) {
+        for (customer, money) in deal.debits() {
+            self.balance(customer, money.asset).held += i128::from(sign) * i128::from(money.amount);
+        }
+        let open = self.head.open.entry(deal.partner().cloned()).or_default();
+        *open = open.saturating_add_signed(sign.into());
+        self.head.open.retain(|_, count| *count > 0);
+    }
+
+    fn count_toward_limits(&mut self, deal: &Deal, sign: i128) {
+        for (customer, money) in deal.debits() {
+            let spent = &mut self.balance(customer, money.asset).spent;
+            spent.add(deal.day(), sign * i128::from(money.amount));
+        }
+        if let Some(Order { key, paid, .. }) = &deal.order {
+            let spent = self.token_spent(&key.token, paid.asset);
+            spent.add(deal.day(), sign * i128::from(paid.amount));
+        }
+    }
+
+    pub(super) fn token_spent(&mut self, token: &Text, asset: AssetId) -> &mut Spent {
+        let new = || TokenSpending {
+            token: token.clone(),
+            asset,
+            spent: Spent::default(),
+        };
+        &mut (self
+            .tables
+            .token_spending
+            .get_or_put(&(token.clone(), asset), new))
+        .spent
+    }
+
+    fn put_claims(&mut self, deal: &Deal, is_final: bool) {
+        for claim in deal.claims() {
+            self.tables.claims.put(Claimed { claim, is_final });
+        }
+    }
+
+    fn put_answers(&mut self, deal: &Deal, progress: Progress) {
+        let order = (deal.order.clone()).map(|it| (it.key.id, Answer::Order(it, progress)));
+        let trade =
+            (deal.trade.clone()).map(|it| (trade_id(deal, &progress), Answer::Trade(it, progress)));
+        for (id, answer) in order.into_iter().chain(trade) {
+            self.answer(id, answer);
+            if progress.status != Status::Pending {
+                self.events.push(Event::Payment(id));
+            }
+        }
+    }
+
+    fn confirm(&mut self, deal: &Deal, mut progress: Progress, mut moved: BTreeMap<AssetId, i128>) {
+        progress.status = Status::Confirmed {
+            ledger: self.ledger,
+        };
+        self.put_claims(deal, true);
+        self.put_answers(deal, progress);
+        if let Some(order) = &deal.order {
+            self.enter_order(order, || reference(deal, &progress));
+        }
+        if let Some(trade) = &deal.trade {
+            self.enter_trade(trade, trade_id(deal, &progress));
+        }
+        if let Some(credit) = &deal.credit {
+            self.enter_credit(credit, reference(deal, &progress));
+        }
+        for (asset, amount) in deal.net() {
+            *moved.entry(asset).or_default() -= amount;
+        }
+        self.suspend(moved);
+    }
+
+    fn enter_order(&mut self, order: &Order, remittance: impl Fn() -> Id) {
+        let (kind, counterparty) = match &order.to {
+            Destination::Customer(payee)
+                if (payee, order.received) == (&order.payer, order.paid) =>
+            {
+                return;
+            }
+            Destination::Customer(payee) => {
+                (EntryKind::Payment, Counterparty::Customer(payee.clone()))
+            }
+            Destination::Address(owner) | Destination::Freeze { owner, .. } => {
+                (EntryKind::Payment, Counterparty::Address(*owner))
+            }
+            Destination::Remittance { firm } => {
+                (EntryKind::RemittanceSent, Counterparty::Firm(firm.clone()))
+            }
+            Destination::Refund { firm, .. } => {
+                (EntryKind::RefundSent, Counterparty::Firm(firm.clone()))
+            }
+        };
+        self.enter(Entry {
+            payment: Some(order.key.id),
+            counterparty: Some(counterparty),
+            reference: match kind {
+                EntryKind::Payment => order.reference.clone(),
+                _ => remittance().0.into(),
+            },
+            ..self.leg(kind, &order.payer, order.paid, -1)
+        });
+        if let Destination::Customer(payee) = &order.to {
+            self.enter(Entry {
+                counterparty: Some(Counterparty::Customer(order.payer.clone())),
+                reference: order.reference.clone(),
+                ..self.leg(EntryKind::TransferReceived, payee, order.received, 1)
+            });
+        }
+    }
+
+    fn enter_trade(&mut self, trade: &Trade, id: Id) {
+        for (money, sign) in [(trade.gives, -1), (trade.gets, 1)] {
+            self.enter(Entry {
+                payment: Some(id),
+                counterparty: Some(Counterparty::Firm(trade.firm.clone())),
+                ..self.leg(EntryKind::Exchange, &trade.customer, money, sign)
+            });
+        }
+    }
+
+    fn enter_credit(&mut self, credit: &Credit, reference: Id) {
+        let kind = match credit.source {
+            Source::Remittance { .. } => EntryKind::RemittanceReceived,
+            Source::Refund { .. } => EntryKind::RefundReceived,
+        };
+        let review = self.enter(Entry {
+            counterparty: Some(Counterparty::Firm(credit.firm.clone())),
+            reference: reference.0.into(),
+            ..self.leg(kind, &credit.customer, credit.money, 1)
+        });
+        let credit = credit.clone();
+        self.tables.received.put(Received {
+            reference,
+            credit,
+            review,
+        });
+    }
+
+    fn leg(&self, kind: EntryKind, customer: &Text, money: Money, sign: i128) -> Entry {
+        self.entry(kind, customer, money.asset, sign * i128::from(money.amount))
+    }
+}

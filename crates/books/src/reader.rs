@@ -1,0 +1,266 @@
+//! Picks out the part of a ledger that concerns one firm, and decrypts its records.
+//!
+//! Nearly all of a ledger is other firms' business, and a database cannot be asked about 400,000 owners a second. So the reader
+//! keeps a Bloom filter of the customers' addresses. What passes it by chance is looked up and ignored.
+
+use fastbloom::BloomFilter;
+use serde::Serialize;
+use trellis_ledger::accounts::{Act, Append, Effect, Outcome, Terms};
+use trellis_ledger::{Hash, Header, Ledger, PaymentView, PublicKey};
+
+use crate::envelope::Envelope;
+use crate::keys::ViewKey;
+use crate::records::{Carried, Record, Route};
+use crate::rows::Address;
+
+/// That takes 11 bits for each address that the filter has room for.
+const FALSE_POSITIVES: f64 = 0.005;
+
+#[derive(Clone)]
+pub struct Reader {
+    network: Hash,
+    account: PublicKey,
+    keys: Vec<ViewKey>,
+    addresses: BloomFilter,
+    known: u64,
+}
+
+pub struct Extract<'a> {
+    pub(crate) header: &'a Header,
+    pub(crate) facts: Vec<Fact<'a>>,
+    /// What [`Reader::known`] was.
+    pub(crate) known: u64,
+}
+
+pub(crate) enum Fact<'a> {
+    /// The account was opened with this signing key, or was given it. Its records need that key's seed.
+    Keyed {
+        key: PublicKey,
+        is_opening: bool,
+        has_seed: bool,
+    },
+    Expelled,
+    Appended(Box<Appended>),
+    /// A payment that may touch the account or a customer's address. A transfer's outputs come as one too.
+    Paid {
+        id: Hash,
+        payment: PaymentView<'a>,
+        first_output: u64,
+    },
+    Settled {
+        id: Hash,
+        terms: Terms,
+    },
+    /// In any other way than by settling.
+    Ended {
+        transfer: Hash,
+        outcome: Outcome,
+    },
+}
+
+pub(crate) struct Appended {
+    pub id: Hash,
+    pub expiry_ms: u64,
+    pub append: Append,
+    /// The id of the transfer that each step initiates.
+    pub initiated: Vec<Option<Hash>>,
+    /// With the signing key whose seed opened them.
+    pub records: Option<(PublicKey, Vec<Record>)>,
+}
+
+/// One line of a dump of an account's log, for checkers and auditors.
+#[derive(Serialize)]
+pub struct RecordLine<'a> {
+    pub ledger: u64,
+    pub append: Hash,
+    pub index: u32,
+    /// That of a deal which has one.
+    pub transfer: Option<Hash>,
+    /// `None` stands for all records of an append that no key opened.
+    pub record: Option<&'a Record>,
+}
+
+impl Reader {
+    /// `keys` are those of all seeds at hand. With more than `room` addresses, more of other firms' payments get through.
+    pub fn new(network: Hash, account: PublicKey, keys: Vec<ViewKey>, room: usize) -> Reader {
+        Reader {
+            network,
+            account,
+            keys,
+            addresses: BloomFilter::with_false_pos(FALSE_POSITIVES).expected_items(room),
+            known: 0,
+        }
+    }
+
+    /// It has learned the addresses with a lower serial than this. It must learn the rest of the books' before it reads on.
+    pub fn known(&self) -> u64 {
+        self.known
+    }
+
+    /// They must come by rising serials.
+    pub fn learn(&mut self, row: &Address) {
+        self.watch(&row.address);
+        self.known += u64::from(row.serial == self.known);
+    }
+
+    fn watch(&mut self, address: &PublicKey) {
+        self.addresses.insert(&address.0);
+    }
+
+    /// `ledger` must be proved, and its body checked.
+    pub fn read<'a>(&mut self, ledger: &'a Ledger) -> Extract<'a> {
+        let (mut facts, me, network) = (Vec::new(), self.account, self.network);
+        for effect in ledger.effects(&network) {
+            match effect {
+                Effect::Applied {
+                    payment,
+                    first_output,
+                } => {
+                    if payment.account() == Some(me) {
+                        facts.extend(self.action(payment));
+                    }
+                    facts.extend(self.paid(payment, first_output));
+                }
+                Effect::Settled {
+                    id,
+                    transfer,
+                    payment,
+                    first_output,
+                } => {
+                    let terms = transfer.terms;
+                    if terms.parties().contains(&me) {
+                        facts.push(Fact::Settled { id, terms });
+                    }
+                    facts.extend(self.paid(payment, first_output));
+                }
+                Effect::Ended {
+                    account,
+                    transfer,
+                    outcome,
+                } => {
+                    if account == me && outcome != Outcome::Settled {
+                        facts.push(Fact::Ended { transfer, outcome });
+                    }
+                }
+                Effect::Expelled { account } => {
+                    facts.extend((account == me).then_some(Fact::Expelled))
+                }
+                // Its payment has the same output.
+                Effect::Credited { .. } => {}
+            }
+        }
+        let header = &ledger.header;
+        Extract {
+            header,
+            facts,
+            known: self.known,
+        }
+    }
+
+    fn paid<'a>(&self, payment: PaymentView<'a>, first_output: u64) -> Option<Fact<'a>> {
+        let may_be_ours = |key: PublicKey| key == self.account || self.addresses.contains(&key.0);
+        let changes_supply =
+            payment.supply_changes().len() > 0 && payment.account() == Some(self.account);
+        let may_matter = changes_supply
+            || payment.outputs().any(|output| may_be_ours(output.owner))
+            || payment.signers().any(may_be_ours)
+            || payment
+                .freezes()
+                .iter()
+                .any(|order| may_be_ours(order.owner));
+        may_matter.then(|| Fact::Paid {
+            id: payment.id(&self.network),
+            payment,
+            first_output,
+        })
+    }
+
+    fn action<'a>(&mut self, payment: PaymentView) -> Option<Fact<'a>> {
+        let (key, is_opening) = match payment.action()?.act {
+            Act::Append(append) => return Some(Fact::Appended(self.open(payment, append).into())),
+            Act::Open(opening) => (opening.mandate.key, true),
+            Act::Rekey(rekeying) => (rekeying.mandate.key, false),
+        };
+        let has_seed = self.keys.iter().any(|it| it.signer == key);
+        Some(Fact::Keyed {
+            key,
+            is_opening,
+            has_seed,
+        })
+    }
+
+    fn open(&mut self, payment: PaymentView, append: Append) -> Appended {
+        let (id, expiry_ms) = (payment.id(&self.network), payment.expiry_ms());
+        let mut signers = self
+            .keys
+            .iter()
+            .filter(|key| payment.lists_signer(&key.signer));
+        let records = signers.find_map(|key| {
+            let records = Envelope::of(key, &self.account, &append, expiry_ms).open(&append);
+            Some((key.signer, records.ok()?))
+        });
+        for record in records.iter().flat_map(|(_, records)| records) {
+            self.watch_new_addresses(record);
+        }
+        let mut initiated = vec![None; append.steps.len()];
+        for transfer in append.transfers(self.account, id) {
+            initiated[usize::from(transfer.place)] = transfer.id(&self.network);
+        }
+        Appended {
+            id,
+            expiry_ms,
+            append,
+            initiated,
+            records,
+        }
+    }
+
+    /// A later payment of the same run may pay them.
+    fn watch_new_addresses(&mut self, record: &Record) {
+        match record {
+            Record::Customer(profile) => self.watch(&profile.address),
+            Record::Base(chunk) => chunk.items.iter().for_each(|item| match item {
+                Carried::Customer(profile, _) => self.watch(&profile.address),
+                Carried::FormerAddress { address, .. } => self.watch(address),
+                _ => {}
+            }),
+            _ => {}
+        }
+    }
+}
+
+impl Appended {
+    pub fn transfer_of(&self, route: Route) -> Option<Hash> {
+        match route {
+            Route::WithinFirm => None,
+            Route::Initiation { step } => *self.initiated.get(usize::from(step))?,
+            Route::Authorization { transfer } => Some(transfer),
+        }
+    }
+}
+
+impl Extract<'_> {
+    pub fn records<'e>(&'e self) -> Vec<RecordLine<'e>> {
+        let mut lines = Vec::new();
+        for fact in &self.facts {
+            let Fact::Appended(it) = fact else { continue };
+            let line = |index, record: Option<&'e Record>| RecordLine {
+                ledger: self.header.sequence,
+                append: it.id,
+                index,
+                transfer: match record {
+                    Some(Record::Deal(deal)) => it.transfer_of(deal.route),
+                    _ => None,
+                },
+                record,
+            };
+            match &it.records {
+                Some((_, records)) => {
+                    lines.extend((0..).zip(records).map(|(index, it)| line(index, Some(it))))
+                }
+                None => lines.push(line(0, None)),
+            }
+        }
+        lines
+    }
+}

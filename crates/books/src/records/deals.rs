@@ -1,0 +1,211 @@
+//! Every movement of customers' money that the firm decides on.
+//!
+//! A remittance has up to three firms: the sender's, the desk, and the payee's. One firm can be any or all of them, so a
+//! [`Deal`] has a place for each part.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::Serialize;
+use trellis_ledger::accounts::{Payee, Terms};
+use trellis_ledger::{AssetId, Hash, PublicKey};
+
+use crate::values::{DAY_MS, Id, Money, Text, as_digits};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct Deal {
+    pub route: Route,
+    /// The close time of the last ledger that its author had posted. The order counts toward the limits of that day.
+    pub decided_ms: u64,
+    pub order: Option<Order>,
+    pub trade: Option<Trade>,
+    pub credit: Option<Credit>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Route {
+    /// No money leaves the account, and so the record is the whole payment.
+    WithinFirm,
+    /// By the transfer that this step of the same append initiates.
+    Initiation { step: u16 },
+    /// By a partner's transfer, which the same append authorizes.
+    Authorization { transfer: Hash },
+}
+
+/// An idempotency key, and the request that it was decided for.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct Key {
+    /// The payment's id, which follows from `text` and the first seed.
+    pub id: Id,
+    pub text: Text,
+    /// A hash under a key from the first seed, so a view key cannot test a guess at the request.
+    pub request: Hash,
+    /// The name of the token that asked.
+    pub token: Text,
+}
+
+/// The part of the sender's firm.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct Order {
+    pub key: Key,
+    pub payer: Text,
+    pub paid: Money,
+    pub to: Destination,
+    /// What the payee gets.
+    pub received: Money,
+    /// The part of `paid` that a desk takes.
+    #[serde(serialize_with = "as_digits")]
+    pub fee: u64,
+    pub quote: Option<Id>,
+    #[serde(with = "hex")]
+    pub reference: Vec<u8>,
+    /// A phone number that named the payee, and what a remittance says of its parties.
+    pub details: Option<Hash>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Destination {
+    Customer(Text),
+    Address(PublicKey),
+    Remittance {
+        firm: Text,
+    },
+    /// Back to the sender of the remittance with this reference.
+    Refund {
+        firm: Text,
+        of: Id,
+    },
+    /// An issuer's order about an owner of the asset, which rides in the same append. It moves no money.
+    Freeze {
+        owner: PublicKey,
+        frozen: bool,
+    },
+}
+
+/// The desk's part.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct Trade {
+    /// Whose money the desk trades with.
+    pub customer: Text,
+    pub gives: Money,
+    pub gets: Money,
+    pub quote: Id,
+    /// The sender's.
+    pub firm: Text,
+}
+
+/// The part of the payee's firm.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct Credit {
+    pub customer: Text,
+    pub money: Money,
+    /// The sender's.
+    pub firm: Text,
+    pub source: Source,
+    pub details: Option<Hash>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Source {
+    /// With the payment's id at the sender's firm, which a refund must name.
+    Remittance { senders_id: Id },
+    /// It returns this firm's payment with this id.
+    Refund { of: Id },
+}
+
+/// What only one deal may use.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Claim {
+    Quote(Id),
+    RefundSent(Id),
+    RefundReceived(Id),
+}
+
+/// A customer, and some money that it pays or gets.
+pub type Leg<'a> = (&'a Text, Money);
+
+impl Deal {
+    pub fn day(&self) -> u64 {
+        self.decided_ms / DAY_MS
+    }
+
+    pub fn debits(&self) -> impl Iterator<Item = Leg<'_>> {
+        let paid = self.order.iter().map(|it| (&it.payer, it.paid));
+        paid.chain(self.trade.iter().map(|it| (&it.customer, it.gives)))
+    }
+
+    pub fn credits(&self) -> impl Iterator<Item = Leg<'_>> {
+        let transferred = self.order.iter().filter_map(|order| match &order.to {
+            Destination::Customer(payee) => Some((payee, order.received)),
+            _ => None,
+        });
+        let price = self.trade.iter().map(|it| (&it.customer, it.gets));
+        (transferred.chain(price)).chain(self.credit.iter().map(|it| (&it.customer, it.money)))
+    }
+
+    /// What it does to the sum of all customers' balances.
+    pub fn net(&self) -> BTreeMap<AssetId, i128> {
+        let mut net = BTreeMap::new();
+        let debits = self.debits().map(|(_, money)| (money, -1));
+        for (money, sign) in debits.chain(self.credits().map(|(_, money)| (money, 1))) {
+            *net.entry(money.asset).or_default() += sign * i128::from(money.amount);
+        }
+        net.retain(|_, amount| *amount != 0);
+        net
+    }
+
+    pub fn claims(&self) -> impl Iterator<Item = Claim> {
+        let ordered = self.order.as_ref().and_then(|it| it.quote);
+        let quote = self.trade.as_ref().map(|it| it.quote).or(ordered);
+        let received = self.credit.as_ref().and_then(|it| match it.source {
+            Source::Refund { of } => Some(Claim::RefundReceived(of)),
+            Source::Remittance { .. } => None,
+        });
+        let sent = self.refunded().map(Claim::RefundSent);
+        [quote.map(Claim::Quote), sent, received]
+            .into_iter()
+            .flatten()
+    }
+
+    /// The reference of the remittance that its order returns.
+    pub fn refunded(&self) -> Option<Id> {
+        match self.order.as_ref()?.to {
+            Destination::Refund { of, .. } => Some(of),
+            _ => None,
+        }
+    }
+
+    /// The partner whose share of the open transfers it counts against. The firm's own orders have none.
+    pub fn partner(&self) -> Option<&Text> {
+        let trade = self.trade.as_ref().map(|it| &it.firm);
+        let sender = trade.or(self.credit.as_ref().map(|it| &it.firm));
+        sender.filter(|_| self.order.is_none())
+    }
+}
+
+/// What a transfer's moves between accounts, and out of them, do to one account. [`Deal::net`] must come to the same.
+pub fn net_of_moves(terms: &Terms, account: &PublicKey) -> BTreeMap<AssetId, i128> {
+    let mut net = BTreeMap::new();
+    for it in &terms.moves {
+        let sign = i128::from(it.to == Payee::Account(*account)) - i128::from(it.from == *account);
+        *net.entry(it.asset).or_default() += sign * i128::from(it.amount);
+    }
+    net.retain(|_, amount| *amount != 0);
+    net
+}

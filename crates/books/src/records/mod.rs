@@ -1,0 +1,43 @@
+//! What a firm decides. A record holds an outcome and not a request, so posting only adds up.
+//!
+//! Rivals keep the ciphertext for good, so **no personal detail goes in a record.** Names, phone numbers, notes and messages
+//! stay in rows that can be erased. A field called `details` holds the hash of such a row, whose salt is in that row.
+
+mod base;
+mod customers;
+mod deals;
+mod outcomes;
+mod reviews;
+mod settings;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::Serialize;
+
+pub use self::base::{BaseName, Carried, Chunk};
+pub use self::customers::{Controls, Deposit, Profile, details_hash};
+pub use self::deals::{
+    Claim, Credit, Deal, Destination, Key, Leg, Order, Route, Source, Trade, net_of_moves,
+};
+pub use self::outcomes::{Answer, Cancellation, Progress, Reason, Received, Refusal, Status};
+pub use self::reviews::{Hold, Review, ReviewState, Reviewed, Verdict};
+pub use self::settings::{Cursor, Grant, Rules, Setting, SettingName};
+use crate::values::Text;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Record {
+    /// A part of the books with which the account begins.
+    Base(Chunk),
+    Customer(Profile),
+    Controls(Controls),
+    /// Every copy of the books deletes the personal details that it has of this customer.
+    Erasure {
+        customer: Text,
+    },
+    Deal(Box<Deal>),
+    Cancellation(Cancellation),
+    Refusal(Refusal),
+    Hold(Hold),
+    Verdict(Verdict),
+    Setting(Setting),
+}

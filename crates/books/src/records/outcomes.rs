@@ -1,0 +1,89 @@
+//! What became of an idempotency key, a trade or a remittance.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::Serialize;
+use trellis_ledger::Hash;
+
+use super::deals::{Credit, Key, Order, Trade};
+use crate::values::{Id, Text};
+
+/// The key has moved no money, and never will.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct Refusal {
+    pub key: Key,
+    pub reason: Reason,
+    /// The message, which may quote the request or a partner.
+    pub details: Option<Hash>,
+}
+
+/// The final errors of the gateway's API, under the same names.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Reason {
+    UnknownCustomer,
+    UnknownFirm,
+    UnknownPayee,
+    NotFound,
+    InsufficientFunds,
+    /// Only a base has it, for a key that was refused while customers' money was in outputs.
+    TooFragmented,
+    BelowLeastAmount,
+    Declined,
+    Blocked,
+    OverLimit,
+    Frozen,
+    NotIssuer,
+    AlreadyRefunded,
+    NoQuote,
+    RateTooLow,
+    QuoteExpired,
+    QuoteUsed,
+}
+
+/// What becomes of a transfer's key if the same append's cancellation ends it. It may have settled first, so this record
+/// alone ends nothing.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct Cancellation {
+    pub transfer: Hash,
+    /// Without one, the key is undecided again, as after a partner's silence.
+    pub reason: Option<Reason>,
+    pub details: Option<Hash>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Answer {
+    Refused(Refusal),
+    Order(Order, Progress),
+    Trade(Trade, Progress),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct Progress {
+    pub status: Status,
+    /// The id of its transfer, or of its append if it has none.
+    pub ledger_payment: Hash,
+    /// Its record's place in its append, for a receipt.
+    pub record: u32,
+    pub created_ms: u64,
+    pub expires_ms: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Status {
+    Pending,
+    Confirmed {
+        ledger: u64,
+    },
+    /// Its transfer lapsed or failed, and moved no money.
+    Expired,
+}
+
+/// A remittance or a refund that has reached a customer.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct Received {
+    pub reference: Id,
+    pub credit: Credit,
+    pub review: Option<Text>,
+}

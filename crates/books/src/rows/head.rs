@@ -1,0 +1,107 @@
+//! How far the books have come, and what they know of the account as a whole.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use trellis_ledger::accounts::Basis;
+use trellis_ledger::{AssetId, Hash, Header, PublicKey};
+
+use crate::records::BaseName;
+use crate::values::Text;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Head {
+    /// The account's.
+    pub address: PublicKey,
+    /// The last ledger that was posted.
+    pub last: Link,
+    pub close_time_ms: u64,
+    pub stage: Stage,
+    /// `None` until the ledger that opens it.
+    pub account: Option<Account>,
+    pub totals: BTreeMap<AssetId, Totals>,
+    /// How many transfers are open for each partner, and under `None` for the firm's own orders.
+    pub open: BTreeMap<Option<Text>, u32>,
+    /// How many addresses customers have.
+    pub addresses: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Link {
+    pub sequence: u64,
+    pub hash: Hash,
+}
+
+/// A base names an earlier ledger than those that carry it, and may be too large for one transaction. So the ledgers from the
+/// account's opening to the base's last chunk are read three times.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Stage {
+    /// Counting the chunks of each base, until one is whole.
+    Seeking,
+    /// Taking in that one's chunks, of which `left` are still to come.
+    Loading {
+        base: BaseName,
+        left: u32,
+    },
+    /// Following the account alone, up to the ledger of that base.
+    Rejoining {
+        ledger: u64,
+    },
+    Live,
+}
+
+/// What validators know of the account. No record changes it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Account {
+    /// The ledger before the one that opened it.
+    pub before: Link,
+    pub key: PublicKey,
+    pub basis: Basis,
+    pub balances: BTreeMap<AssetId, i128>,
+    /// The assets in which it has been frozen since then.
+    pub frozen: BTreeSet<AssetId>,
+    pub is_expelled: bool,
+}
+
+/// Sums over all customers, in one asset.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Totals {
+    pub balances: i128,
+    pub unswept: i128,
+}
+
+impl Link {
+    pub fn of(header: &Header) -> Link {
+        Link {
+            sequence: header.sequence,
+            hash: header.hash(),
+        }
+    }
+}
+
+impl Head {
+    /// Empty books that go on from `last`, which may be any ledger before the account was opened.
+    pub fn new(address: PublicKey, last: Link) -> Head {
+        Head {
+            address,
+            last,
+            close_time_ms: 0,
+            stage: Stage::Seeking,
+            account: None,
+            totals: BTreeMap::new(),
+            open: BTreeMap::new(),
+            addresses: 0,
+        }
+    }
+
+    /// By how much the account and the unswept deposits exceed the customers' balances. **The law** is that this is empty.
+    pub fn surplus(&self) -> BTreeMap<AssetId, i128> {
+        let mut surplus =
+            (self.account.as_ref()).map_or_else(BTreeMap::new, |it| it.balances.clone());
+        for (asset, totals) in &self.totals {
+            *surplus.entry(*asset).or_default() += totals.unswept - totals.balances;
+        }
+        surplus.retain(|_, amount| *amount != 0);
+        surplus
+    }
+}

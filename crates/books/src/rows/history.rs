@@ -1,0 +1,134 @@
+//! What posting adds to the books, and never reads or changes again.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::Serialize;
+use trellis_ledger::{AssetId, Domain, Hash, PublicKey};
+
+use super::head::Link;
+use crate::records::{Controls, Cursor, Review};
+use crate::values::{Id, Text};
+
+const EVENT: Domain = Domain::new("trellis/books-event");
+
+/// One change of one customer's balance.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Entry {
+    pub customer: Text,
+    pub ledger: u64,
+    /// Among the firm's entries of that ledger.
+    pub place: u32,
+    pub close_time_ms: u64,
+    pub asset: AssetId,
+    pub amount: i128,
+    pub kind: EntryKind,
+    pub ledger_payment: Hash,
+    /// The id of the firm's own order or trade.
+    pub payment: Option<Id>,
+    pub counterparty: Option<Counterparty>,
+    pub reference: Vec<u8>,
+    pub review: Option<Text>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Counterparty {
+    Customer(Text),
+    Address(PublicKey),
+    Firm(Text),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum EntryKind {
+    Deposit,
+    Payment,
+    TransferReceived,
+    RemittanceSent,
+    RemittanceReceived,
+    RefundSent,
+    RefundReceived,
+    Exchange,
+    /// A deposit was spent by something other than its sweep.
+    UnknownSpend,
+    /// Money reached or left the account, and no record says whose it is.
+    Suspense,
+}
+
+/// What a webhook reports. It is either written out or names what never changes again, so its body is the same each time.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Event {
+    Entry {
+        customer: Text,
+        place: u32,
+    },
+    /// It is confirmed or expired.
+    Payment(Id),
+    Review(Box<Review>),
+    Controls(Controls),
+    Freeze {
+        customer: Text,
+        address: PublicKey,
+        asset: AssetId,
+        frozen: bool,
+        ledger_payment: Hash,
+    },
+}
+
+/// All of one ledger, so that a database writes one row for them.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Events {
+    pub ledger: Link,
+    pub close_time_ms: u64,
+    pub events: Vec<Event>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Alarm {
+    pub ledger: u64,
+    /// Among the firm's alarms of that ledger.
+    pub place: u32,
+    /// The payment, append or transfer that raised it.
+    pub ledger_payment: Hash,
+    pub trouble: Trouble,
+}
+
+/// What no gateway of the firm does. Posting goes on, and the law still holds.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+pub enum Trouble {
+    #[error(
+        "the account's seed does not open this append's records, so someone else has the signing key; change the seed"
+    )]
+    Unreadable,
+    #[error(
+        "this append has a record that contradicts the books, so someone else has the seed; change it"
+    )]
+    Contradiction,
+    #[error(
+        "a deposit of {0} was spent and not swept, so someone else has the seed, or an old gateway still runs"
+    )]
+    UnknownSpend(Text),
+    #[error(
+        "money has left the account that no record accounts for; look at the suspense customer, and change the seed"
+    )]
+    Unexplained,
+    #[error("the balance of {0} is below zero")]
+    Overdrawn(Text),
+}
+
+impl Entry {
+    /// As the API gives it.
+    pub fn cursor(&self) -> String {
+        format!("{}-{}-{}", self.ledger, self.place, self.asset)
+    }
+}
+
+impl Events {
+    /// Each with its cursor and its `webhook-id`, which are the same in every copy of the books. The id names the ledger by
+    /// its hash, so if a restart of the network gives that ledger up, no other event gets it.
+    pub fn numbered(&self, account: &PublicKey) -> impl Iterator<Item = (Cursor, String, &Event)> {
+        (0..).zip(&self.events).map(move |(index, event)| {
+            let id = Id::of(EVENT.hash_of(&(account, self.ledger.hash, index)));
+            let ledger = self.ledger.sequence;
+            (Cursor { ledger, index }, format!("evt_{id}"), event)
+        })
+    }
+}

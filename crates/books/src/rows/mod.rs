@@ -1,0 +1,14 @@
+//! What the books hold. All of it follows from the ledgers up to [`Head::last`].
+//!
+//! A row's `changed` is the ledger of its last change. A request that came before that must not undo it.
+
+mod head;
+mod history;
+mod tables;
+
+pub use self::head::{Account, Head, Link, Stage, Totals};
+pub use self::history::{Alarm, Counterparty, Entry, EntryKind, Event, Events, Trouble};
+pub use self::tables::{
+    Address, Answered, Balance, BaseSeen, ChunkSeen, Claimed, Customer, InForce, OpenDeal, Spent,
+    TokenSpending, Transfer,
+};

@@ -1,0 +1,167 @@
+//! The rows that posting and deciding read by their keys.
+
+use std::collections::BTreeSet;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use trellis_ledger::{AssetId, Hash, PublicKey};
+
+use crate::records::{
+    Answer, BaseName, Cancellation, Claim, Controls, Deal, Deposit, Profile, Progress, Received,
+    Review, Setting, SettingName,
+};
+use crate::table::Row;
+use crate::values::{Id, Text};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Customer {
+    pub profile: Profile,
+    pub controls: Controls,
+    pub changed: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Address {
+    pub address: PublicKey,
+    pub customer: Text,
+    pub seed: u32,
+    /// Counts from 0, in the order in which the books learned of them.
+    pub serial: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Balance {
+    pub customer: Text,
+    pub asset: AssetId,
+    /// It is negative only after an alarm.
+    pub amount: i128,
+    /// The part that open transfers would pay.
+    pub held: i128,
+    /// The part that is still in outputs.
+    pub unswept: i128,
+    /// The part that came in credits which have not been allowed, and of that, the part that is being screened.
+    pub under_review: i128,
+    pub screening: i128,
+    /// The customer's addresses that the asset's issuer has frozen. With any, it can spend nothing.
+    pub frozen: BTreeSet<PublicKey>,
+    pub spent: Spent,
+}
+
+/// What was ordered on the last day on which anything was.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Spent {
+    day: u64,
+    amount: i128,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct TokenSpending {
+    pub token: Text,
+    pub asset: AssetId,
+    pub spent: Spent,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Answered {
+    pub id: Id,
+    pub answer: Answer,
+    pub changed: u64,
+}
+
+/// One that the firm has initiated or authorized. It stays, so that none is authorized twice.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Transfer {
+    pub id: Hash,
+    /// Until its result.
+    pub open: Option<Box<OpenDeal>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct OpenDeal {
+    pub deal: Deal,
+    pub progress: Progress,
+    pub cancellation: Option<Cancellation>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Claimed {
+    pub claim: Claim,
+    /// If not, its deal is open, and gives it back unless it settles.
+    pub is_final: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct InForce {
+    pub setting: Setting,
+    pub changed: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BaseSeen {
+    pub base: BaseName,
+    pub chunks: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ChunkSeen {
+    pub base: BaseName,
+    pub index: u32,
+    pub is_loaded: bool,
+}
+
+impl Balance {
+    pub(crate) fn empty(customer: &Text, asset: AssetId) -> Balance {
+        Balance {
+            customer: customer.clone(),
+            asset,
+            amount: 0,
+            held: 0,
+            unswept: 0,
+            under_review: 0,
+            screening: 0,
+            frozen: BTreeSet::new(),
+            spent: Spent::default(),
+        }
+    }
+}
+
+impl Spent {
+    pub fn on(self, day: u64) -> i128 {
+        if self.day == day { self.amount } else { 0 }
+    }
+
+    /// An earlier day is over, and so no longer counted.
+    pub(crate) fn add(&mut self, day: u64, amount: i128) {
+        if day >= self.day {
+            let amount = self.on(day) + amount;
+            *self = Spent { day, amount };
+        }
+    }
+}
+
+macro_rules! keyed {
+    ($($row:ty: $key:ty = |$it:ident| $value:expr;)+) => {$(
+        impl Row for $row {
+            type Key = $key;
+            fn key(&self) -> $key {
+                let $it = self;
+                $value
+            }
+        }
+    )+};
+}
+
+keyed! {
+    Customer: Text = |it| it.profile.id.clone();
+    Address: PublicKey = |it| it.address;
+    Balance: (Text, AssetId) = |it| (it.customer.clone(), it.asset);
+    Deposit: u64 = |it| it.number;
+    Answered: Id = |it| it.id;
+    Transfer: Hash = |it| it.id;
+    Received: Id = |it| it.reference;
+    Claimed: Claim = |it| it.claim;
+    Review: Text = |it| it.id.clone();
+    TokenSpending: (Text, AssetId) = |it| (it.token.clone(), it.asset);
+    InForce: SettingName = |it| it.setting.name();
+    BaseSeen: BaseName = |it| it.base;
+    ChunkSeen: (BaseName, u32) = |it| (it.base, it.index);
+}

@@ -1,0 +1,140 @@
+//! A table of the books, of which memory may hold only a part.
+//!
+//! The rules read rows as if all were there. A row that has not been loaded reads as absent, and its key is noted. The caller
+//! then loads those, and runs the rules again. So which rows a rule needs is written only once, in that rule.
+
+use std::hash::Hash;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use hashbrown::{HashMap, HashSet};
+
+pub trait Row: Clone + BorshSerialize + BorshDeserialize {
+    type Key: Clone + Ord + Hash;
+    fn key(&self) -> Self::Key;
+}
+
+#[derive(Clone)]
+pub struct Table<R: Row> {
+    /// Whether a key that is not in `loaded` is known to have no row.
+    is_whole: bool,
+    loaded: HashMap<R::Key, Option<R>>,
+    /// `None` deletes.
+    changed: HashMap<R::Key, Option<R>>,
+    wanted: HashSet<R::Key>,
+}
+
+pub struct RowChange<'a, R: Row> {
+    pub key: &'a R::Key,
+    /// `None` deletes.
+    pub row: Option<&'a R>,
+    /// The database was asked for this key, and had no row.
+    pub is_new: bool,
+}
+
+impl<R: Row> Table<R> {
+    pub(crate) fn new(is_whole: bool) -> Table<R> {
+        Table {
+            is_whole,
+            loaded: HashMap::new(),
+            changed: HashMap::new(),
+            wanted: HashSet::new(),
+        }
+    }
+
+    pub fn get(&mut self, key: &R::Key) -> Option<&R> {
+        let found = self.changed.get(key).or_else(|| self.loaded.get(key));
+        if found.is_none() && !self.is_whole {
+            self.wanted.insert(key.clone());
+        }
+        found?.as_ref()
+    }
+
+    pub(crate) fn get_mut(&mut self, key: &R::Key) -> Option<&mut R> {
+        if !self.changed.contains_key(key) {
+            let row = self.get(key)?.clone();
+            self.changed.insert(key.clone(), Some(row));
+        }
+        self.changed.get_mut(key)?.as_mut()
+    }
+
+    pub(crate) fn get_or_put(&mut self, key: &R::Key, new: impl FnOnce() -> R) -> &mut R {
+        if !self.changed.contains_key(key) {
+            let row = self.get(key).cloned();
+            self.changed.insert(key.clone(), row);
+        }
+        let row = self
+            .changed
+            .get_mut(key)
+            .expect("it has just been inserted");
+        row.get_or_insert_with(new)
+    }
+
+    pub(crate) fn put(&mut self, row: R) {
+        self.changed.insert(row.key(), Some(row));
+    }
+
+    pub(crate) fn remove(&mut self, key: &R::Key) {
+        self.changed.insert(key.clone(), None);
+    }
+
+    /// The keys that were read, and have not been loaded.
+    pub fn wanted(&self) -> impl Iterator<Item = &R::Key> {
+        sorted(self.wanted.iter().map(|key| (key, ()))).map(|(key, ())| key)
+    }
+
+    /// Takes the rows that exist for the wanted keys. The rest of those keys have none.
+    pub fn load(&mut self, found: impl IntoIterator<Item = R>) {
+        let wanted = std::mem::take(&mut self.wanted);
+        self.loaded
+            .extend(wanted.into_iter().map(|key| (key, None)));
+        self.loaded
+            .extend(found.into_iter().map(|row| (row.key(), Some(row))));
+    }
+
+    /// What the last posting wrote or deleted, by rising keys.
+    pub fn changes(&self) -> impl Iterator<Item = RowChange<'_, R>> {
+        sorted(self.changed.iter()).map(|(key, row)| RowChange {
+            key,
+            row: row.as_ref(),
+            is_new: matches!(self.loaded.get(key), Some(None)),
+        })
+    }
+
+    /// Those that are in memory and committed, by rising keys.
+    pub fn rows(&self) -> impl Iterator<Item = &R> {
+        sorted(self.loaded.iter()).filter_map(|(_, row)| row.as_ref())
+    }
+}
+
+/// So that no hash map's order shows. A database also finds and writes keys faster in the order of its index.
+fn sorted<K: Ord, V>(pairs: impl Iterator<Item = (K, V)>) -> impl Iterator<Item = (K, V)> {
+    let mut pairs = Vec::from_iter(pairs);
+    pairs.sort_unstable_by(|left, right| left.0.cmp(&right.0));
+    pairs.into_iter()
+}
+
+/// What is done to all tables alike.
+pub(crate) trait AnyTable {
+    fn wants_rows(&self) -> bool;
+    fn discard(&mut self);
+    fn commit(&mut self);
+}
+
+impl<R: Row> AnyTable for Table<R> {
+    fn wants_rows(&self) -> bool {
+        !self.wanted.is_empty()
+    }
+
+    fn discard(&mut self) {
+        self.changed.clear();
+    }
+
+    fn commit(&mut self) {
+        for (key, row) in std::mem::take(&mut self.changed) {
+            match row {
+                None if self.is_whole => self.loaded.remove(&key),
+                row => self.loaded.insert(key, row),
+            };
+        }
+    }
+}

@@ -1,0 +1,12 @@
+//! The books, on ledgers that the real rules have closed.
+
+mod a_base_begins_the_books;
+mod appends_in_flight_only_make_others_wait;
+mod copies_agree_whatever_is_restored;
+mod credits_wait_for_their_reviews;
+mod deposits_are_credited_once;
+mod network;
+mod only_a_result_ends_a_transfer;
+mod records_are_secret_and_provable;
+mod scene;
+mod stolen_keys_stop_no_posting;
