@@ -19,6 +19,12 @@ The lab's clients name no ledger, since its checks are there to see what a node 
 
 **The tests.** `nor_for_a_client_whose_node_was_put_back_whole` and `no_route_answers_from_before_the_ledger_that_a_client_names` fail on the earlier program.
 
+## The gateway
+
+Its books change only by ledgers that seals prove, so an earlier ledger can only delay them. But reconciliation compared the books at whichever ledger a node gave,
+and so called them balanced on the word of a node that had gone back. It now names the books' last ledger.
+`books_are_not_called_balanced_on_the_word_of_a_node_that_lacks_their_last_ledger` failed before that.
+
 ## The archive
 
 **The cause.** A node compared the archive with its own ledgers only as it archived them. That comes in rounds, and from the oldest on, so after a long history the

@@ -45,12 +45,6 @@ pub struct Office {
     nothing_lost: AtomicBool,
 }
 
-/// An address's balances after some ledger, by a node's word.
-struct OnLedger {
-    ledger: u64,
-    balances: BTreeMap<AssetId, i128>,
-}
-
 impl Office {
     pub(crate) fn new(books: Arc<Books>, nodes: Nodes) -> Office {
         Office {
@@ -420,8 +414,8 @@ impl Office {
             ErrorCode::TryLater.because(format!("no node gave a balance: {error}"))
         })?;
         let mut differences = Vec::new();
-        for holding in self.books.holdings(&holder.id, found.ledger).await? {
-            let expected = found.balances.get(&holding.asset).copied().unwrap_or(0);
+        for holding in self.books.holdings(&holder.id, ledger).await? {
+            let expected = found.get(&holding.asset).copied().unwrap_or(0);
             for (what, books) in [
                 ("balance by entries", holding.by_entries),
                 ("balance by outputs", holding.by_outputs()),
@@ -439,30 +433,28 @@ impl Office {
     }
 }
 
-/// The same for all of a customer's addresses together.
+/// The same for all of a customer's addresses together. A node that lacks `ledger` says to try later.
 async fn all_on_ledger(
     node: Client,
     owners: &BTreeSet<PublicKey>,
     ledger: u64,
-) -> Result<OnLedger, ClientError> {
-    let mut total = OnLedger {
-        ledger,
-        balances: BTreeMap::new(),
-    };
+) -> Result<BTreeMap<AssetId, i128>, ClientError> {
+    let mut total = BTreeMap::new();
     for owner in owners {
-        // A node never goes backward, so only the first can give an earlier ledger.
-        let found = on_ledger(node.clone(), *owner, total.ledger).await?;
-        total.ledger = found.ledger;
-        for (asset, amount) in found.balances {
-            *total.balances.entry(asset).or_default() += amount;
+        for (asset, amount) in on_ledger(node.not_before(ledger), *owner, ledger).await? {
+            *total.entry(asset).or_default() += amount;
         }
     }
     Ok(total)
 }
 
-/// The balances after `ledger`, or after the node's last if that is earlier. A node that is further on has its later
-/// history taken off again, so the two can be compared while payments go on, and while the gateway is stopped.
-async fn on_ledger(node: Client, owner: PublicKey, ledger: u64) -> Result<OnLedger, ClientError> {
+/// An address's balances after `ledger`, by a node's word. A node that is further on has its later history taken off again,
+/// so the two can be compared while payments go on, and while the gateway is stopped.
+async fn on_ledger(
+    node: Client,
+    owner: PublicKey,
+    ledger: u64,
+) -> Result<BTreeMap<AssetId, i128>, ClientError> {
     let now = node.balances(&owner).await?;
     let mut balances = BTreeMap::from_iter(
         now.balances
@@ -492,8 +484,5 @@ async fn on_ledger(node: Client, owner: PublicKey, ledger: u64) -> Result<OnLedg
                 .is_some_and(|entry| entry.ledger > ledger);
         cursor = page.entries.last().map(|entry| entry.cursor.clone());
     }
-    Ok(OnLedger {
-        ledger: ledger.min(now.as_of),
-        balances,
-    })
+    Ok(balances)
 }
