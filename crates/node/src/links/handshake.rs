@@ -11,6 +11,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use trellis_ledger::{Hash, PublicKey, SecretKey, encode};
 use trellis_replica::{Channel, WIRE_VERSION};
 
+use super::dial::connect;
 use super::socket::{OnBytes, Socket};
 use super::tls;
 
@@ -120,7 +121,7 @@ impl Handshaker {
         channel: Channel,
         check: impl Fn(&PublicKey) -> Result<(), LinkError>,
     ) -> Result<Connection, LinkError> {
-        let socket = TcpStream::connect(address).await?;
+        let socket = connect(address).await?;
         let name = socket.peer_addr()?.ip().into();
         let mut stream = Stream::from(self.connector.connect(name, prepare(socket)?).await?);
         let peer = proven_key(&stream)?;

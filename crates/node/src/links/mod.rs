@@ -9,6 +9,7 @@
 
 mod allowance;
 mod compression;
+mod dial;
 mod handshake;
 mod heartbeat;
 mod listener;
