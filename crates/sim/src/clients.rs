@@ -13,9 +13,8 @@ use super::machine::EPOCH_MS;
 use super::oracle::ChainModel;
 use super::plan::Plan;
 use super::rng::SeededRng;
-use crate::network::test_key;
+use crate::keys::{WALLETS, wallets};
 
-const WALLETS: usize = 4;
 const FIRST_OUTPUTS: usize = 48;
 /// Drawn, or every try might come at the same unlucky point of a slot.
 const PROBE_RETRY_MS: std::ops::RangeInclusive<u64> = 100..=2_000;
@@ -41,19 +40,13 @@ struct Probe {
     due_ms: u64,
 }
 
-pub fn wallets() -> Vec<SecretKey> {
-    (0..WALLETS)
-        .map(|wallet| test_key(&format!("wallet-{wallet}")))
-        .collect()
-}
-
 /// The genesis that funds the wallets, with its outputs and their bytes.
 pub fn genesis_of(plan: &Plan) -> (Genesis, Vec<Output>, Vec<u8>) {
     let wallets = wallets();
     let asset = |code: &str| Asset {
         code: code.into(),
         decimals: 2,
-        freezable: plan.freezes && code == "USD",
+        freezable: (plan.freezes || plan.action_gap_ms.is_some()) && code == "USD",
         issuer: wallets[0].public(),
         supply: 0,
     };
@@ -126,9 +119,10 @@ impl Clients {
 
     /// Spends one to three outputs that are unspent on the chain. Payments under way may want the same ones.
     fn draft(&self, rng: &mut SeededRng, chain: &ChainModel, expiry_ms: u64) -> PaymentBuilder {
-        let unspent = (0..).zip(&chain.outputs).filter(|(_, (output, spent))| {
-            spent.is_none() && output.owner != self.treasury_address
-        });
+        let owners = Vec::from_iter(self.wallets.iter().map(SecretKey::public));
+        let unspent = (0..)
+            .zip(&chain.outputs)
+            .filter(|(_, (output, spent))| spent.is_none() && owners.contains(&output.owner));
         let count = rng.one_of([1, 1, 2, 3]);
         let mut draft = PaymentBuilder {
             expiry_ms,
@@ -300,6 +294,32 @@ impl Clients {
             draft.outputs[0].owner = self.treasury_address;
         }
         self.sign(chain, draft)
+    }
+
+    /// Pays `amount` to an address, or as much of it as the first of the drawn outputs has.
+    pub fn draw_deposit(
+        &mut self,
+        rng: &mut SeededRng,
+        chain: &ChainModel,
+        expiry_ms: u64,
+        (owner, amount): (PublicKey, u64),
+    ) -> Payment {
+        let mut draft = self.draft(rng, chain, expiry_ms);
+        let source = &mut draft.outputs[0];
+        let (asset, amount) = (source.asset, amount.min(source.amount));
+        source.amount -= amount;
+        draft.outputs.retain(|it| it.amount > 0);
+        draft.outputs.push(Output {
+            owner,
+            asset,
+            amount,
+        });
+        self.sign(chain, draft)
+    }
+
+    /// From now on it may be sent again or asked about, like the wallets' own.
+    pub fn remember(&mut self, payment: &Payment) {
+        self.sent.push(payment.clone());
     }
 
     pub fn probe(&mut self, machines: Vec<usize>) {

@@ -40,6 +40,7 @@ pub enum Event {
     Maintenance(Incarnation),
     Submit(usize, Payment),
     NextPayment,
+    NextAction,
     NextEdit,
     NextAmendment,
     NextFault,

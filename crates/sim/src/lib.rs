@@ -19,7 +19,9 @@ mod event;
 mod fault;
 mod graph;
 mod guarantees;
+mod holders;
 mod incarnation;
+mod keys;
 mod links;
 mod load;
 mod log;
@@ -31,8 +33,12 @@ mod parcel;
 mod plan;
 mod rng;
 mod tally;
+mod writers;
 
 mod world;
+
+#[cfg(test)]
+mod tests;
 
 pub use campaign::{Campaign, Failure};
 pub use capacity::Hardware;
@@ -42,8 +48,9 @@ pub use graph::Graph;
 pub use guarantees::{intact, intertwined};
 pub use load::{Load, Outcome};
 pub use mutate::mutate;
-pub use oracle::{Broken, Promise, Verdict};
+pub use oracle::{AccountModel, Broken, Fact, Promise, Verdict, facts_of, growth_of};
 pub use plan::{Conduct, Plan};
 pub use rng::SeededRng;
 pub use tally::{RarePath, Tally};
 pub use world::World;
+pub use writers::{Writer, transfers_of};

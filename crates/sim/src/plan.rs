@@ -27,6 +27,8 @@ const THIEVING_PERCENT: u64 = 30;
 const ADAPTIVE_PERCENT: u64 = 25;
 /// The runs whose processors and links fill. The rest try more orders of events, and lose single messages.
 const HARDWARE_PERCENT: u64 = 25;
+/// The runs whose clients also use settlement accounts.
+const ACCOUNTS_PERCENT: u64 = 35;
 /// No drawn graph bears more.
 const HIGHEST_MARGIN: u32 = 2;
 /// How many firms have a spare machine in a run that changes its members.
@@ -62,6 +64,8 @@ pub struct Plan {
     pub may_stall: bool,
     /// `None` leaves the payments to a scenario.
     pub payment_gap_ms: Option<u64>,
+    /// `None` draws no actions of accounts. Otherwise the first asset is freezable.
+    pub action_gap_ms: Option<u64>,
     /// More outputs in the genesis, for a steady load to spend one by one.
     pub spare_outputs: usize,
     /// Whether the store's files are about as large as a real node's. Otherwise a few ledgers fill one.
@@ -110,6 +114,7 @@ impl Plan {
             fault_gap_ms: 1_000,
             may_stall: false,
             payment_gap_ms: Some(200),
+            action_gap_ms: None,
             spare_outputs: 0,
             large_files: false,
             edit_gap_ms: None,
@@ -126,6 +131,31 @@ impl Plan {
     }
 
     pub fn draw(seed: u64, graph: Option<&Graph>) -> Plan {
+        let mut plan = Plan::draw_without_accounts(seed, graph);
+        plan.draw_accounts();
+        plan
+    }
+
+    /// It draws from a stream of its own, and leaves the other runs just as they were.
+    fn draw_accounts(&mut self) {
+        let rng = &mut SeededRng::new(!self.seed.rotate_left(32) ^ 0xacc0);
+        if !rng.percent(ACCOUNTS_PERCENT) {
+            return;
+        }
+        // Where the firms amend the rules, they may have to move to protocol 2 first.
+        if self.amendment_gap_ms.is_none() || rng.percent(50) {
+            self.charter.protocol = 2;
+        }
+        self.action_gap_ms = Some(self.pace_ms() / rng.within(2..=8));
+        for (_, conduct) in &mut self.liars {
+            if matches!(conduct, Conduct::Lies(lie) if Lie::ALL.contains(lie)) && rng.percent(30) {
+                *conduct = Conduct::Lies(Lie::Embezzle);
+            }
+        }
+    }
+
+    /// The plan of protocol 1 that [`Plan::draw`] adds accounts to.
+    pub fn draw_without_accounts(seed: u64, graph: Option<&Graph>) -> Plan {
         // The run itself draws from another stream than this.
         let rng = &mut SeededRng::new(!seed);
         // Honest nodes make one withdraw a commit vote in one run of a hundred. So some runs have a liar for that, in a
@@ -485,6 +515,8 @@ impl fmt::Display for Plan {
             self.tuning.spread_from_nodes
         )?;
         writeln!(f, "hardware: {:?}", self.hardware)?;
+        let (protocol, gap_ms) = (self.charter.protocol, self.action_gap_ms);
+        writeln!(f, "protocol {protocol}, an action every {gap_ms:?} ms")?;
         writeln!(f, "snapshots: {:?}", self.snapshots)?;
         let (safety, liveness) = (self.charter.safety_margin, self.charter.liveness_margin);
         writeln!(

@@ -58,10 +58,16 @@ pub enum RarePath {
     SnapshotFetched,
     RulebookAmended,
     ProtocolUpgraded,
+    TransferSettled,
+    TransferCancelled,
+    TransferLapsed,
+    TransferUnfunded,
+    AccountRekeyed,
+    AppendConflicted,
 }
 
 impl RarePath {
-    const NAMES: [(RarePath, &'static str); 29] = [
+    const NAMES: [(RarePath, &'static str); 35] = [
         (RarePath::CrashInTurn, "crash in the middle of a turn"),
         (
             RarePath::CrashInRecovery,
@@ -112,6 +118,12 @@ impl RarePath {
         (RarePath::SnapshotFetched, "snapshot fetched"),
         (RarePath::RulebookAmended, "rulebook amended"),
         (RarePath::ProtocolUpgraded, "protocol upgraded"),
+        (RarePath::TransferSettled, "transfer settled"),
+        (RarePath::TransferCancelled, "transfer cancelled"),
+        (RarePath::TransferLapsed, "transfer lapsed"),
+        (RarePath::TransferUnfunded, "transfer unfunded"),
+        (RarePath::AccountRekeyed, "account's key replaced"),
+        (RarePath::AppendConflicted, "append refused for a conflict"),
     ];
 }
 

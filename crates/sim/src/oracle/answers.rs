@@ -5,8 +5,7 @@ use std::collections::BTreeMap;
 use trellis_ledger::{Hash, Payment};
 use trellis_replica::{Answer, OutputState};
 
-use super::chain::Obstacle;
-use super::{ChainModel, Verdict, ensure};
+use super::{ChainModel, Obstacle, Verdict, ensure};
 
 /// A refusal is checked to be beyond the reach of every later ledger, so it needs no watching afterwards.
 #[derive(Default)]

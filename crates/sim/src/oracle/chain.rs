@@ -6,11 +6,11 @@ use std::sync::Arc;
 use trellis_ledger::snapshot::Snapshot;
 use trellis_ledger::trust::Roster;
 use trellis_ledger::{
-    Amendment, Genesis, Hash, Header, JunkRules, KeySet, Ledger, Output, PaymentView, PublicKey,
-    State,
+    ACCOUNT_FORMAT, Amendment, Charter, FREEZE_FORMAT, Genesis, Hash, Header, JunkRules, KeySet,
+    Ledger, Output, PaymentView, PublicKey, State,
 };
 
-use super::{Broken, Verdict, ensure};
+use super::{AccountModel, Broken, Obstacle, Verdict, ensure, facts_of, growth_of};
 
 pub struct ChainModel {
     genesis: Arc<Genesis>,
@@ -19,27 +19,21 @@ pub struct ChainModel {
     pub headers: Vec<Header>,
     /// By number, each with the ledger that spent it.
     pub outputs: Vec<(Output, Option<u64>)>,
-    /// Each payment's ledger and first output.
+    /// The ledger and the first output of each applied payment and settled transfer.
     pub confirmed: BTreeMap<Hash, (u64, u64)>,
     /// By sequence, the manifest of each snapshot that a node has signed.
     snapshots: BTreeMap<u64, Hash>,
     pub protocol: u16,
+    charter: Charter,
     /// By asset: its code and its issuer.
     issuers: Vec<(String, KeySet)>,
     junk: JunkRules,
     /// By firm, the level of its bucket in thousandths of an output.
     buckets: BTreeMap<String, i128>,
     freezable: Vec<bool>,
-    /// Each asset and owner that an issuer has frozen.
-    frozen: BTreeSet<(u16, PublicKey)>,
-}
-
-/// Why a ledger cannot take a payment.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Obstacle {
-    ForNow,
-    Expired,
-    ForGood,
+    pub accounts: AccountModel,
+    /// By asset.
+    supplies: BTreeMap<u16, i128>,
 }
 
 impl ChainModel {
@@ -51,6 +45,7 @@ impl ChainModel {
             confirmed: BTreeMap::new(),
             snapshots: BTreeMap::new(),
             protocol: genesis.charter.protocol,
+            charter: genesis.charter.clone(),
             issuers: genesis
                 .assets
                 .iter()
@@ -59,7 +54,10 @@ impl ChainModel {
             junk: JunkRules::default(),
             buckets: BTreeMap::new(),
             freezable: genesis.assets.iter().map(|it| it.freezable).collect(),
-            frozen: BTreeSet::new(),
+            accounts: AccountModel::new(&genesis),
+            supplies: (0..)
+                .zip(genesis.assets.iter().map(|it| it.supply.into()))
+                .collect(),
             genesis,
         }
     }
@@ -84,7 +82,9 @@ impl ChainModel {
                 let named = self.issuers.iter_mut().filter(|(held, _)| held == code);
                 named.for_each(|(_, keys)| *keys = issuer.clone());
             }
-            Amendment::SetCharter(charter) => self.protocol = charter.protocol,
+            Amendment::SetCharter(charter) => {
+                (self.protocol, self.charter) = (charter.protocol, charter.clone());
+            }
             Amendment::SetJunkRules(rules) => {
                 self.junk = rules.clone();
                 self.buckets.retain(|_, _| rules.growth_per_s > 0);
@@ -124,13 +124,16 @@ impl ChainModel {
         let firms = ledger.batches.iter().flat_map(|batch| {
             let firm = roster.id(&batch.lane()).map(|lane| roster.firm_index(lane));
             let name = firm.map_or("", |firm| &roster.map().firms[firm].name);
-            batch.payments().map(move |_| name)
+            batch.payments().map(move |_| (firm.unwrap_or(0), name))
         });
-        for ((payment, applied), firm) in ledger.payments().zip(firms) {
+        let rules = (&self.charter, &self.junk);
+        (self.accounts).begin(close_time_ms, existing as u64, rules, roster.map());
+        for ((payment, applied), (firm, name)) in ledger.payments().zip(firms) {
             let id = payment.id(&self.network);
-            let level = self.level_after(firm, payment);
+            let level = self.level_after(name, payment);
+            let fits = level.is_some() && self.accounts.has_room(firm, payment);
             let bar = (self.bar(payment, close_time_ms, existing))
-                .or(level.is_none().then_some(Obstacle::ForNow));
+                .or((!fits).then_some(Obstacle::ForNow));
             let due = bar.is_none() && payment.is_signed(&id);
             ensure!(
                 applied == due,
@@ -138,21 +141,15 @@ impl ChainModel {
                 "ledger {sequence} has {id:?} as applied: {applied}; its bar is {bar:?}"
             );
             if applied {
-                self.buckets.extend(level.map(|level| (firm.into(), level)));
-                payment
-                    .inputs()
-                    .for_each(|input| self.outputs[input as usize].1 = Some(sequence));
-                for order in payment.freezes() {
-                    self.frozen.remove(&(order.asset, order.owner));
-                    self.frozen
-                        .extend(order.frozen.then_some((order.asset, order.owner)));
-                }
-                self.confirmed
-                    .insert(id, (sequence, self.outputs.len() as u64));
-                self.outputs
-                    .extend(payment.outputs().map(|output| (output, None)));
+                self.buckets.extend(level.map(|level| (name.into(), level)));
+                self.take(sequence, firm, id, payment);
             }
         }
+        let told = facts_of(ledger, &self.network);
+        self.accounts.finish(&told).map_err(|broken| Broken {
+            what: format!("ledger {sequence}: {}", broken.what),
+            ..broken
+        })?;
         ensure!(
             output_count == self.outputs.len() as u64,
             Money,
@@ -162,12 +159,66 @@ impl ChainModel {
         Ok(())
     }
 
+    fn take(&mut self, sequence: u64, firm: usize, id: Hash, payment: PaymentView) {
+        for input in payment.inputs() {
+            self.outputs[input as usize].1 = Some(sequence);
+        }
+        for it in payment.supply_changes() {
+            *self.supplies.entry(it.asset).or_default() += it.issued as i128 - it.redeemed as i128;
+        }
+        let settled = self.accounts.take(firm, id, payment);
+        for (id, outputs) in [(id, payment.outputs().collect())]
+            .into_iter()
+            .chain(settled)
+        {
+            (self.confirmed).insert(id, (sequence, self.outputs.len() as u64));
+            for output in outputs {
+                let spent_in = self.accounts.is_born_spent(&output).then_some(sequence);
+                self.outputs.push((output, spent_in));
+            }
+        }
+    }
+
+    /// Whether `state`, which is the tip's, has the model's accounts, and its supplies are all in those and in unspent outputs.
+    pub fn check_holdings(&self, state: &State) -> Verdict {
+        self.accounts.check_state(state)?;
+        // It reads every output, and runs with a heavy load have no accounts.
+        if self.accounts.iter().len() == 0 {
+            return Ok(());
+        }
+        let mut left = self.supplies.clone();
+        for (number, (output, spent_in)) in (0..).zip(&self.outputs) {
+            let is_spent = state.spent().is_spent(number);
+            ensure!(
+                is_spent == spent_in.is_some(),
+                Money,
+                "it has output {number} as spent: {is_spent}"
+            );
+            if !is_spent {
+                *left.entry(output.asset).or_default() -= i128::from(output.amount);
+            }
+        }
+        for (asset, balance) in self.accounts.iter().flat_map(|(_, it)| &it.balances) {
+            *left.entry(*asset).or_default() -= balance;
+        }
+        let is_right =
+            |(asset, it): (u16, &u64)| *self.supplies.get(&asset).unwrap_or(&0) == *it as i128;
+        ensure!(
+            left.values().all(|it| *it == 0) && (0..).zip(state.supplies()).all(is_right),
+            Money,
+            "its supplies are {:?} and should be {:?}, of which nobody holds {left:?}",
+            state.supplies(),
+            self.supplies
+        );
+        Ok(())
+    }
+
     /// The level of the firm's bucket with `payment` in it, unless it does not fit.
     fn level_after(&self, firm: &str, payment: PaymentView) -> Option<i128> {
         if self.junk.growth_per_s == 0 {
             return Some(0);
         }
-        let growth = payment.outputs().len() as i128 - payment.inputs().len() as i128;
+        let growth = growth_of(payment);
         let level = self.buckets.get(firm).unwrap_or(&0) + 1_000 * growth;
         let size = i128::from(self.junk.growth_burst) * if growth == 1 { 2_000 } else { 1_000 };
         (growth <= 0 || level <= size).then_some(level.max(0))
@@ -190,6 +241,14 @@ impl ChainModel {
             set.keys.iter().filter(|key| signers.contains(key)).count() >= set.need.into()
         };
         let key_sets = payment.key_sets();
+        let is_action = payment.format() == ACCOUNT_FORMAT;
+        let objection = is_action.then(|| self.accounts.objection(payment));
+        let objection = objection.flatten().map(|(obstacle, _)| obstacle);
+        let newest_format = if self.protocol >= 2 {
+            ACCOUNT_FORMAT
+        } else {
+            FREEZE_FORMAT
+        };
         let may_spend = |place: usize, owner| {
             let mut signers = signers.clone();
             for (signer, span) in payment.signers().zip(payment.spans()) {
@@ -198,6 +257,7 @@ impl ChainModel {
                 }
             }
             signers.contains(&owner)
+                || payment.account() == Some(owner)
                 || key_sets
                     .iter()
                     .any(|set| set.joint_address() == owner && is_met(set, &signers))
@@ -213,14 +273,15 @@ impl ChainModel {
         };
         let freezes = payment.freezes();
         // An amendment or a thaw may yet allow these.
-        let is_forbidden = payment.format() > trellis_ledger::FREEZE_FORMAT
+        let is_forbidden = payment.format() > newest_format
+            || objection.is_some()
             || freezes.iter().any(|order| !may_issue(order.asset))
             || known
                 .iter()
-                .any(|(it, _)| self.frozen.contains(&(it.asset, it.owner)))
+                .any(|(it, _)| self.accounts.is_frozen(it.asset, it.owner))
             || payment
                 .outputs()
-                .any(|output| output.amount < self.junk.min_amount(output.asset))
+                .any(|output| self.accounts.is_below_minimum(&output, &self.junk))
             || payment
                 .supply_changes()
                 .any(|change| !may_issue(change.asset));
@@ -232,13 +293,22 @@ impl ChainModel {
         payment
             .outputs()
             .for_each(|output| book(output.asset, -i128::from(output.amount)));
-        payment.supply_changes().for_each(|change| {
-            book(
-                change.asset,
-                change.issued as i128 - change.redeemed as i128,
-            )
-        });
-        let flawed = inputs.is_empty()
+        // An append's supply changes go to its account's balance.
+        payment
+            .supply_changes()
+            .filter(|_| !is_action)
+            .for_each(|change| {
+                book(
+                    change.asset,
+                    change.issued as i128 - change.redeemed as i128,
+                )
+            });
+        // It has the id of a transfer that may yet settle, so no node may call it rejected.
+        let is_transfer = payment.format() == 2 && inputs.is_empty() && signers.is_empty();
+        let changed = BTreeSet::from_iter(payment.supply_changes().map(|it| it.asset));
+        let flawed = (inputs.is_empty() && !is_action)
+            || objection == Some(Obstacle::ForGood)
+            || changed.len() < payment.supply_changes().len()
             || inputs.len() < payment.inputs().len()
             || payment.outputs().any(|output| output.amount == 0)
             || known.iter().any(|(_, spent)| spent.is_some())
@@ -249,12 +319,13 @@ impl ChainModel {
             || (known.len() == inputs.len() && balance.values().any(|left| *left != 0));
         let early = payment.expiry_ms()
             > close_time_ms.saturating_add(self.genesis.charter.max_lifetime_ms);
-        if flawed {
+        if flawed && !is_transfer {
             Some(Obstacle::ForGood)
         } else if payment.expiry_ms() < close_time_ms {
             Some(Obstacle::Expired)
         } else {
-            (early || is_forbidden || known.len() < inputs.len()).then_some(Obstacle::ForNow)
+            (early || is_forbidden || is_transfer || known.len() < inputs.len())
+                .then_some(Obstacle::ForNow)
         }
     }
 

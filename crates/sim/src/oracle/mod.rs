@@ -1,5 +1,6 @@
 //! The promises, checked against everything that a node does. Only intertwined nodes are held to them.
 
+mod accounts;
 mod answers;
 mod chain;
 mod maps;
@@ -8,6 +9,7 @@ mod votes;
 
 use std::fmt;
 
+pub use accounts::{AccountModel, Fact, Obstacle, facts_of, growth_of, transfer_as_payment};
 pub use answers::Answers;
 pub use chain::ChainModel;
 pub use maps::{MOST_EDITED_NODES, Maps};
@@ -20,7 +22,8 @@ pub enum Promise {
     Agreement,
     /// What a node has confirmed, sealed or stated survives any crash.
     Durability,
-    /// A ledger applies the payments that the rules allow and no others, so each output is spent once at most.
+    /// A ledger applies the payments that the rules allow and no others, so each output is spent once at most. A transfer
+    /// settles whole, once, and only by its parties' consent, and each of them gets one result.
     Money,
     /// Ledgers are served in order, and a node never goes backward.
     Order,

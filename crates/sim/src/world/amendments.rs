@@ -4,9 +4,9 @@ use trellis_ledger::trust::Change;
 use trellis_ledger::{Amendment, AssetRules, Charter, KeySet, Payment, SecretKey};
 
 use super::World;
-use crate::clients::wallets;
 use crate::event::Event;
 use crate::fault::Aftermath;
+use crate::keys::wallets;
 use crate::machine::EPOCH_MS;
 use crate::tally::RarePath;
 

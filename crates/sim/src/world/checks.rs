@@ -1,7 +1,7 @@
 //! Where the oracles look: at each start, each input, each effect and each answer of an intertwined node.
 
 use trellis_ledger::trust::{Change, Member, NamedQuorumSet};
-use trellis_ledger::{Hash, Header, Ledger};
+use trellis_ledger::{Hash, Header, Ledger, Rejection};
 use trellis_quorum::{NodeId, NodeSet};
 use trellis_replica::{
     Answer, Counters, Effect, Envelope, Halt, History, HistoryRequest, Input, Message, Pledge,
@@ -351,6 +351,9 @@ impl World {
             .detail(self.now_ms, format_args!("{at} answers {id:?}: {answer:?}"));
         self.tally.final_answers += u64::from(answer.is_final());
         match answer {
+            Answer::Rejected(Rejection::Conflict { .. }) => {
+                self.tally.reach(RarePath::AppendConflicted)
+            }
             Answer::Rejected(_) => self.tally.reach(RarePath::Rejected),
             Answer::Expired => self.tally.reach(RarePath::Expired),
             _ => {}

@@ -14,10 +14,10 @@ use trellis_ledger::{Charter, Ledger, SecretKey};
 use trellis_replica::{CheckTier, Input, SafetyCheck};
 
 use super::World;
-use crate::clients::wallets;
 use crate::event::Event;
 use crate::fault::Aftermath;
 use crate::incarnation::Incarnation;
+use crate::keys::{admin_keys, wallets};
 use crate::network::test_key;
 use crate::oracle::Verdict;
 use crate::plan::MOST_UNRUN;
@@ -27,19 +27,6 @@ use crate::tally::RarePath;
 const RESTART_MS: u64 = 500;
 /// How many windows of ledgers the admins mostly give a change of members, before they send the next edit.
 const AWAITED_WINDOWS: u64 = 3;
-
-/// Each firm takes turns between two admin keys.
-fn admin_keys(firm: &Firm) -> (SecretKey, SecretKey) {
-    let (first, second) = (
-        test_key(&firm.name),
-        test_key(&format!("{} again", firm.name)),
-    );
-    if firm.admin == first.public() {
-        (first, second)
-    } else {
-        (second, first)
-    }
-}
 
 impl World {
     /// An edit with all the signatures that it needs, and a serial above any before it.
@@ -266,7 +253,9 @@ impl World {
             .iter()
             .map(|node| self.roster.node(node).key)
             .collect();
-        let Some(edit) = self.maps.extend(ledger, &liars)? else {
+        let edit = self.maps.extend(ledger, &liars)?;
+        self.check_accounts()?;
+        let Some(edit) = edit else {
             return Ok(());
         };
         if let Change::Amend(amendment) = &edit.change {

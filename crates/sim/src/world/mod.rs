@@ -1,5 +1,6 @@
 //! A whole network in one thread, moved on one event at a time.
 
+mod accounts;
 mod amendments;
 mod attacks;
 mod capacity;
@@ -33,6 +34,7 @@ use crate::disk::SimDisk;
 use crate::event::{Event, EventQueue};
 use crate::fault::{Fault, FaultId};
 use crate::guarantees::{MapInForce, intact};
+use crate::holders::AccountTraffic;
 use crate::incarnation::Incarnation;
 use crate::liars::Lying;
 use crate::links::Links;
@@ -73,6 +75,7 @@ pub struct World {
     /// By sequence, when each ledger was first closed. Close times would do only if all clocks were true.
     closed_ms: Vec<u64>,
     clients: Clients,
+    traffic: AccountTraffic,
     /// What the liars that adapt are doing to each open slot.
     attacks: BTreeMap<u64, Attack>,
     /// The outcome of checking a batch is the same on every machine, so it is worked out once.
@@ -136,6 +139,7 @@ impl World {
             },
             fingerprint: 0,
             capacity: plan.hardware.map(|it| Capacity::new(it, machines.len())),
+            traffic: AccountTraffic::new(plan.seed),
             plan,
             rng,
             roster,
@@ -170,6 +174,7 @@ impl World {
             self.start_soon(machine, 50);
         }
         self.events.add(self.plan.pace_ms(), Event::NextPayment);
+        self.events.add(self.plan.pace_ms(), Event::NextAction);
         self.events.add(self.plan.pace_ms(), Event::NextEdit);
         self.events.add(self.plan.pace_ms(), Event::NextAmendment);
         let first_fault_ms =
@@ -319,6 +324,7 @@ impl World {
             Event::Check(incarnation) => self.check_batches(incarnation),
             Event::Submit(machine, payment) => self.submit(machine, payment),
             Event::NextPayment => self.next_payment(),
+            Event::NextAction => self.next_action(),
             Event::Found(incarnation, finding) => self.input(incarnation, *finding),
             Event::NextEdit => self.next_edit(),
             Event::Adversary => self.tick_adversary(),

@@ -35,7 +35,7 @@ impl World {
     }
 
     /// What clients reckon expiries from: the true time, or the last close time if wrong clocks have put that ahead.
-    pub(super) fn ledger_time_ms(&self) -> u64 {
+    pub fn ledger_time_ms(&self) -> u64 {
         self.chain.tip().close_time_ms.max(EPOCH_MS + self.now_ms)
     }
 
