@@ -1,12 +1,16 @@
 //! A plain replay of the ledgers. It does what each ledger says was done, and notes wherever that was wrong.
+//!
+//! Its rules for accounts and freezes are those of the simulator's oracles.
 
 use std::collections::{BTreeMap, HashMap};
 
-use trellis_ledger::trust::{Change, Notice, Roster};
+use trellis_ledger::accounts::ACCOUNTS_PROTOCOL;
+use trellis_ledger::trust::{Change, Edit, Notice, Roster};
 use trellis_ledger::{
-    Amendment, AssetId, Genesis, Hash, Header, KeySet, Ledger, Output, PaymentView, PublicKey,
-    Rulebook, State,
+    ACCOUNT_FORMAT, AssetId, FREEZE_FORMAT, Freeze, Genesis, Hash, Header, KeySet, Ledger, Output,
+    PaymentView, PublicKey, Rulebook, State,
 };
+use trellis_sim::{AccountModel, facts_of, growth_of};
 
 use super::{Examined, Findings, Promise};
 use crate::wallets::Numbering;
@@ -30,21 +34,23 @@ pub struct Replay {
     genesis: Genesis,
     /// As the last ledger left it.
     pub(super) rulebook: Rulebook,
-    /// By firm, the level of its bucket under the junk rules, in thousandths of an output. No run changes a firm's keys.
-    buckets: HashMap<Option<usize>, i128>,
+    /// By firm, the level of its bucket under the junk rules, in thousandths of an output.
+    buckets: HashMap<String, i128>,
     roster: Roster,
-    /// Every motion that a ledger has carried.
-    motions: Vec<Amendment>,
+    /// Every edit of the map or the rulebook that a ledger has carried.
+    edits: Vec<Edit>,
+    network: Hash,
+    pub(super) accounts: AccountModel,
     numbering: Numbering,
     /// Every output after the first ones.
     created: Vec<Output>,
     /// By place in the numbering.
     spent: Vec<bool>,
-    /// For each applied payment: its ledger, and the number of its first output.
+    /// For each applied payment and settled transfer: its ledger, and the number of its first output.
     confirmed: HashMap<Hash, (u64, u64)>,
 }
 
-/// By asset: what is in unspent outputs, less the supply. It must be 0 after every ledger.
+/// By asset: what is in unspent outputs and accounts, less the supply. It must be 0 after every ledger.
 type Surplus = BTreeMap<AssetId, i128>;
 
 impl Replay {
@@ -68,7 +74,9 @@ impl Replay {
             rulebook: genesis.rulebook(),
             buckets: HashMap::new(),
             roster: Roster::new(genesis.map.clone()),
-            motions: Vec::new(),
+            edits: Vec::new(),
+            network: genesis.hash(),
+            accounts: AccountModel::new(genesis),
             created: Vec::new(),
             numbering,
             spent: vec![false; numbering.count as usize],
@@ -115,11 +123,15 @@ impl Replay {
         let (mut first_outputs, mut surplus) = (first_outputs.into_iter(), Surplus::new());
         let (mut count, mut payment_bytes) = (0, 0);
         self.drain_buckets(ledger.header.close_time_ms);
-        let lanes = ledger
-            .batches
-            .iter()
-            .flat_map(|batch| batch.payments().map(|_| batch.lane()));
-        for (((payment, applied), (id, signed)), lane) in ledger.payments().zip(payments).zip(lanes)
+        let (close_time_ms, next_output) = (ledger.header.close_time_ms, self.output_count());
+        let rules = (&self.rulebook.charter, &self.rulebook.junk);
+        (self.accounts).begin(close_time_ms, next_output, rules, self.roster.map());
+        let firms = Vec::from_iter(ledger.batches.iter().flat_map(|batch| {
+            let lane = self.roster.id(&batch.lane());
+            let firm = lane.map_or(0, |it| self.roster.firm_index(it));
+            std::iter::repeat_n(firm, batch.payment_count())
+        }));
+        for (((payment, applied), (id, signed)), firm) in ledger.payments().zip(payments).zip(firms)
         {
             // A ledger cannot spend the outputs that it creates.
             let output = |input: u64| match input.checked_sub(self.numbering.end()) {
@@ -130,10 +142,12 @@ impl Replay {
                 Some(place) => self.created[..made_before].get(place as usize).copied(),
             };
             let inputs: Vec<Option<Output>> = payment.inputs().map(output).collect();
-            let objection = self.objection(payment, &inputs, signed, ledger.header.close_time_ms);
-            let fits = self.fill_bucket(&lane, payment, applied);
+            let objection = self.objection(payment, &inputs, signed, close_time_ms);
+            let fits = self.fill_bucket(firm, payment, applied);
             let too_wide = (!fits).then_some((Promise::Rules, "does not fit its firm's bucket"));
-            match (applied, objection.or(too_wide)) {
+            let crowded = (!self.accounts.has_room(firm, payment))
+                .then_some((Promise::Rules, "finds the ledger's events full"));
+            match (applied, objection.or(too_wide).or(crowded)) {
                 (true, Some((promise, why))) => {
                     self.findings.violate(
                         promise,
@@ -150,16 +164,20 @@ impl Replay {
             }
             if applied {
                 add_surplus(payment, &inputs, &mut surplus);
-                self.take(payment, id, sequence);
-                (count, payment_bytes) = (count + 1, payment_bytes + payment.bytes().len() as u64);
+                count += self.take(firm, payment, id);
+                payment_bytes += payment.bytes().len() as u64;
             }
         }
         for (asset, amount) in surplus.into_iter().filter(|(_, amount)| *amount != 0) {
             let what = format!("ledger {sequence} changed the total of asset {asset} by {amount}");
             self.findings.violate(Promise::Conservation, what);
         }
+        if let Err(broken) = self.accounts.finish(&facts_of(&ledger, &self.network)) {
+            let what = format!("ledger {sequence}: {}", broken.what);
+            self.findings.violate(Promise::Rules, what);
+        }
         self.check_header(&ledger.header, count, made_before);
-        self.follow_motions(&ledger);
+        self.follow_edits(&ledger);
         let (hash, proposer) = (ledger.header.hash(), Some(ledger.proposal.value.proposer));
         self.ledgers.push(Closed {
             header: ledger.header,
@@ -179,15 +197,14 @@ impl Replay {
         });
     }
 
-    /// Returns whether the payment fits the bucket of the lane's firm. It goes in if it was `applied`.
-    fn fill_bucket(&mut self, lane: &PublicKey, payment: PaymentView, applied: bool) -> bool {
+    /// Returns whether the payment fits the bucket of the firm at this place in the map. It goes in if it was `applied`.
+    fn fill_bucket(&mut self, firm: usize, payment: PaymentView, applied: bool) -> bool {
         let rules = &self.rulebook.junk;
         if rules.growth_per_s == 0 {
             return true;
         }
-        let firm = self.roster.id(lane).map(|it| self.roster.firm_index(it));
-        let growth = payment.outputs().len() as i128 - payment.inputs().len() as i128;
-        let level = self.buckets.entry(firm).or_default();
+        let (name, growth) = (&self.roster.map().firms[firm].name, growth_of(payment));
+        let level = self.buckets.entry(name.clone()).or_default();
         let filled = (*level + 1_000 * growth).max(0);
         if applied {
             *level = filled;
@@ -209,12 +226,22 @@ impl Replay {
         let signs = |key: PublicKey| payment.signers().any(|signer| signer == key);
         let owner_signs = |(input, place): (&Output, u8)| {
             let mut spans = payment.signers().zip(payment.spans());
-            signs(input.owner)
-                && spans.all(|(key, span)| key != input.owner || span.contains(&place))
+            payment.account() == Some(input.owner)
+                || (signs(input.owner)
+                    && spans.all(|(key, span)| key != input.owner || span.contains(&place)))
         };
         let asset = |asset: AssetId| self.rulebook.asset(asset);
         let is_signed_by = |issuer: &KeySet| {
             issuer.keys.iter().filter(|key| signs(**key)).count() >= issuer.need.into()
+        };
+        let is_action = payment.format() == ACCOUNT_FORMAT;
+        let newest_format = match self.rulebook.charter.protocol {
+            ACCOUNTS_PROTOCOL.. => ACCOUNT_FORMAT,
+            _ => FREEZE_FORMAT,
+        };
+        let is_frozen = |input: &Output| self.accounts.is_frozen(input.asset, input.owner);
+        let may_freeze = |order: &Freeze| {
+            asset(order.asset).is_some_and(|it| it.freezable && is_signed_by(&it.issuer))
         };
         let lifetime =
             close_time_ms..=close_time_ms.saturating_add(self.genesis.charter.max_lifetime_ms);
@@ -224,7 +251,11 @@ impl Replay {
         let against =
             if (0..numbers.len()).any(|place| repeats(place) || self.is_spent(numbers[place])) {
                 return Some((Promise::SingleSpend, "spends an output a second time"));
-            } else if inputs.is_empty() || inputs.contains(&None) {
+            } else if payment.format() > newest_format {
+                "has a format of a later protocol"
+            } else if is_action && let Some((_, why)) = self.accounts.objection(payment) {
+                why
+            } else if (inputs.is_empty() && !is_action) || inputs.contains(&None) {
                 "spends nothing, or an output that does not exist"
             } else if !signed || !inputs.iter().flatten().zip(0..=u8::MAX).all(owner_signs) {
                 "lacks a good signature by the owner of each input"
@@ -237,7 +268,7 @@ impl Replay {
                 "makes an output of nothing"
             } else if payment
                 .outputs()
-                .any(|output| output.amount < self.rulebook.junk.min_amount(output.asset))
+                .any(|output| self.accounts.is_below_minimum(&output, &self.rulebook.junk))
             {
                 "makes an output below the least amount"
             } else if !payment
@@ -245,6 +276,10 @@ impl Replay {
                 .all(|change| asset(change.asset).is_some_and(|asset| is_signed_by(&asset.issuer)))
             {
                 "changes a supply without its issuer"
+            } else if !payment.freezes().iter().all(may_freeze) {
+                "freezes what it may not"
+            } else if inputs.iter().flatten().any(is_frozen) {
+                "spends a frozen output"
             } else if surplus.values().any(|amount| *amount != 0) {
                 "does not balance"
             } else {
@@ -253,8 +288,9 @@ impl Replay {
         Some((Promise::Rules, against))
     }
 
-    fn take(&mut self, payment: PaymentView, id: Hash, sequence: u64) {
-        let (numbering, first_output) = (self.numbering, self.output_count());
+    /// Returns how many leaves that makes: its own, and those of the transfers that it settles.
+    fn take(&mut self, firm: usize, payment: PaymentView, id: Hash) -> u32 {
+        let numbering = self.numbering;
         for place in payment
             .inputs()
             .filter_map(|input| numbering.place_of(input))
@@ -264,40 +300,53 @@ impl Replay {
                 .into_iter()
                 .for_each(|spent| *spent = true);
         }
-        self.confirmed.entry(id).or_insert((sequence, first_output));
-        self.created.extend(payment.outputs());
-        self.spent.extend(payment.outputs().map(|_| false));
+        let settled = self.accounts.take(firm, id, payment);
+        let leaves = 1 + settled.len() as u32;
+        self.add_leaf(id, payment.outputs());
+        (settled.into_iter()).for_each(|(id, outputs)| self.add_leaf(id, outputs));
+        leaves
     }
 
-    /// The rulebook may change only to what some motion makes of it. Who signed that is not checked here.
-    fn follow_motions(&mut self, ledger: &Ledger) {
+    fn add_leaf(&mut self, id: Hash, outputs: impl IntoIterator<Item = Output>) {
+        let confirmation = (self.next_sequence(), self.output_count());
+        self.confirmed.entry(id).or_insert(confirmation);
+        for output in outputs {
+            self.spent.push(self.accounts.is_born_spent(&output));
+            self.created.push(output);
+        }
+    }
+
+    /// The rulebook and the map may change only to what some edit makes of them. Who signed that is not checked here.
+    fn follow_edits(&mut self, ledger: &Ledger) {
         for notice in ledger.batches.iter().flat_map(|batch| batch.notices()) {
-            if let Notice::Edit(signed) = notice
-                && let Change::Amend(motion) = &signed.edit.change
-            {
-                self.motions.push(motion.clone());
+            if let Notice::Edit(signed) = notice {
+                self.edits.push(signed.edit.clone());
             }
         }
-        let Header {
-            sequence, rulebook, ..
-        } = ledger.header;
-        if self
-            .ledgers
-            .last()
-            .is_some_and(|parent| parent.header.rulebook == rulebook)
-        {
-            return;
+        let (header, parent) = (&ledger.header, &self.ledgers[self.ledgers.len() - 1].header);
+        let mut unexplained = |what| {
+            let what = format!("ledger {} changed {what}", header.sequence);
+            self.findings.violate(Promise::Rules, what);
+        };
+        if header.rulebook != parent.rulebook {
+            let mut amended = self.edits.iter().filter_map(|edit| match &edit.change {
+                Change::Amend(motion) => self.rulebook.amended(motion).ok(),
+                _ => None,
+            });
+            match amended.find(|it| it.hash() == header.rulebook) {
+                Some(amended) => self.rulebook = amended,
+                None => unexplained("the rules without a motion"),
+            }
         }
-        let mut amended = self
-            .motions
-            .iter()
-            .flat_map(|motion| self.rulebook.amended(motion));
-        match amended.find(|amended| amended.hash() == rulebook) {
-            Some(amended) => self.rulebook = amended,
-            None => self.findings.violate(
-                Promise::Rules,
-                format!("ledger {sequence} changed the rules without a motion"),
-            ),
+        if header.trust_map != parent.trust_map {
+            let mut edited = self
+                .edits
+                .iter()
+                .flat_map(|it| it.applied_to(self.roster.map()));
+            match edited.find(|it| it.hash() == header.trust_map) {
+                Some(map) => self.roster = Roster::new(map),
+                None => unexplained("the trust map without an edit"),
+            }
         }
     }
 
@@ -337,7 +386,11 @@ fn add_surplus(payment: PaymentView, inputs: &[Option<Output>], surplus: &mut Su
     payment
         .outputs()
         .for_each(|output| add(output.asset, output.amount.into()));
-    for change in payment.supply_changes() {
+    // An append's go to its account's balance, where the model of the accounts follows them.
+    for change in payment
+        .supply_changes()
+        .filter(|_| payment.format() != ACCOUNT_FORMAT)
+    {
         add(
             change.asset,
             i128::from(change.redeemed) - i128::from(change.issued),

@@ -219,6 +219,12 @@ fn rules_that_change_without_a_motion_break_the_rules() {
 }
 
 #[test]
+fn a_map_that_changes_without_an_edit_breaks_the_rules() {
+    let broken = broken_by(|run| run.ledgers[1].header.trust_map = Hash::default());
+    assert!(broken.contains(&Promise::Rules), "{broken:?}");
+}
+
+#[test]
 fn a_ledger_that_ignores_the_junk_rules_breaks_the_rules() {
     let under = |growth_per_s, growth_burst, least| {
         let min_amounts = vec![least; 8];

@@ -32,6 +32,8 @@ pub const FLAWS: [Flaw; 8] = [
 pub struct Run {
     setting: Setting,
     genesis: Genesis,
+    pub state: State,
+    outputs: Vec<Output>,
     pub ledgers: Vec<Ledger>,
     /// What node 1 serves at the end.
     pub headers: Vec<Header>,
@@ -44,19 +46,19 @@ impl Run {
     pub fn sound() -> Run {
         let setting = setting(SMOKE);
         let wallets = setting.wallets.clone();
-        let genesis =
+        let mut genesis =
             crate::genesis::make(&wallets, setting.charter(), setting.map().unwrap(), 0, None)
                 .unwrap();
+        // The simulator's writers have this key.
+        genesis.assets[0].issuer = test_key("wallet-0").public();
         let (mix, mint) = (
             Mix::new(&setting.workload.phases[0].traffic, wallets.count),
             Mint::new(wallets.clone(), &genesis),
         );
-        let (mut spender, mut state) = (
-            Spender::new(wallets.clone(), Slice::ALL, 7),
-            State::at_genesis(&genesis),
-        );
-        let mut outputs = wallets.first_outputs(0..wallets.output_count());
+        let mut spender = Spender::new(wallets.clone(), Slice::ALL, 7);
         let mut run = Run {
+            state: State::at_genesis(&genesis),
+            outputs: wallets.first_outputs(0..wallets.output_count()),
             setting,
             genesis,
             ledgers: Vec::new(),
@@ -83,7 +85,7 @@ impl Run {
                 Flaw::SpentInput => mint.sign_flawed(&rival, flaw, now),
                 _ => mint.sign_flawed(&spender.draft(&mix, Shape::PLAIN).unwrap(), flaw, now),
             }));
-            let firsts = run.close(&mut state, &mut outputs, &signed, now);
+            let firsts = run.close(signed.iter().flat_map(|it| it.bytes.to_vec()).collect());
             assert_eq!(
                 firsts.len(),
                 VALID,
@@ -121,8 +123,8 @@ impl Run {
         self.findings().broken.into_keys().collect()
     }
 
-    pub fn findings(&self) -> Findings {
-        let (mut replay, network) = (Replay::new(&self.genesis), &self.setting.network);
+    pub fn replay(&self) -> Replay {
+        let mut replay = Replay::new(&self.genesis);
         replay.rulebook.junk = self.junk.clone();
         for ledger in &self.ledgers {
             replay.apply(Examined::new(
@@ -131,33 +133,30 @@ impl Run {
                 &self.setting.wallets,
             ));
         }
+        replay
+    }
+
+    pub fn findings(&self) -> Findings {
+        let (replay, network) = (self.replay(), &self.setting.network);
         let mut findings = replay.findings.clone();
         check_answers(network, &replay, &self.record.exchanges, &mut findings);
         check_reads(network, &replay, &self.record, &mut findings);
         check_headers(
             network.name(1),
             &self.headers,
-            LEDGERS,
+            self.ledgers.len() as u64,
             &replay,
             &mut findings,
         );
         findings
     }
 
-    /// Returns the first output of each payment that was applied.
-    fn close(
-        &mut self,
-        state: &mut State,
-        outputs: &mut Vec<Output>,
-        signed: &[Signed],
-        now: u64,
-    ) -> Vec<u64> {
+    /// Closes the next ledger, 3 s on. Returns the first output of each of its leaves.
+    pub fn close(&mut self, payments: Vec<u8>) -> Vec<u64> {
+        let (state, outputs) = (&mut self.state, &mut self.outputs);
         let (network, key, sequence) =
             (state.network(), test_key("m01-1"), state.tip().sequence + 1);
-        let payments = signed
-            .iter()
-            .flat_map(|signed| signed.bytes.to_vec())
-            .collect();
+        let now = 3_000 * sequence;
         let batches = vec![Batch::sign(&network, &key, sequence, Vec::new(), payments).unwrap()];
         let proposal = state.propose(&key, now, &batches);
         let checked = check_batches(&network, &batches).concat();
