@@ -53,6 +53,17 @@ fn entries_beyond_the_bound_get_no_room_and_the_rest_lapse_by_shares() {
 }
 
 #[test]
+fn once_its_siblings_fill_the_sponsors_bound_an_account_keeps_2048_entries() {
+    let mut bench = Bench::new();
+    for (name, appends) in [("first", 128), ("second", 128), ("third", 5)] {
+        let mut writer = bench.open(name);
+        let expiry_ms = bench.state.tip().close_time_ms + 10 * GAP_MS;
+        bench.close(&full_appends(&mut writer, appends, expiry_ms));
+    }
+    assert_eq!(count(&bench, Outcome::NoRoom), 512);
+}
+
+#[test]
 fn a_firm_that_fills_the_events_leaves_the_next_its_share() {
     let mut bench = Bench::new();
     let (mut first, mut second) = (bench.open("first"), bench.open("second"));

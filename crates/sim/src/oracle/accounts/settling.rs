@@ -11,7 +11,6 @@ use super::model::{AccountModel, Entry, Logged, PlainAccount};
 
 const LOG: Domain = Domain::new("trellis/account-log");
 const ENTRY_KEY: Domain = Domain::new("trellis/entry-key");
-const MOST_ENTRIES: usize = 65_536;
 /// Each event begins with `after` and its tag.
 const EVENT_HEAD_BYTES: usize = 5;
 
@@ -128,10 +127,27 @@ impl AccountModel {
         account.entries.insert(id, entry);
         if !in_time.contains(&expiry_ms) {
             self.end(me, id, Outcome::Lapsed);
-        } else if account.entries.len() > MOST_ENTRIES {
+        } else if self.is_over_its_bound(&me) {
             self.end(me, id, Outcome::NoRoom);
         }
         self.accounts[&me].entries.contains_key(&id)
+    }
+
+    fn is_over_its_bound(&self, me: &PublicKey) -> bool {
+        let firm = |it: &PlainAccount| {
+            (
+                it.profile.origin.sponsor.clone(),
+                it.profile.origin.admission,
+            )
+        };
+        let account = &self.accounts[me];
+        let siblings = self
+            .accounts
+            .values()
+            .filter(|it| firm(it) == firm(account));
+        let own = account.entries.len();
+        own > 65_536
+            || (own > 2_048 && siblings.map(|it| it.entries.len()).sum::<usize>() > 131_072)
     }
 
     fn live_entry(&self, address: &PublicKey, id: &Hash) -> Option<&Entry> {
