@@ -253,3 +253,17 @@ fn load_hosts_that_read_different_ledgers_break_agreement() {
 fn a_host_that_hands_nothing_back_fails_the_run() {
     assert!(!judge(&expecting(""), Vec::new(), &[]).unwrap().passed);
 }
+
+#[test]
+#[should_panic(expected = "the network is blamed")] // Expected to fail: bug 157.
+fn a_load_that_fell_behind_is_not_taken_for_a_slow_network() {
+    let mut errands = errands(|_| 30.5);
+    for errand in &mut errands {
+        errand.sent = Some(errand.due + 30 * SECOND);
+    }
+    let misses = report("p99_s = 5", &errands).fields.findings.misses;
+    assert!(
+        misses.iter().all(|miss| !miss.contains("p99")),
+        "the network is blamed, though it took 0.5 s: {misses:?}"
+    );
+}
