@@ -137,8 +137,8 @@ An entry tells of the code as it was then. [The book](../docs/introduction.md) t
 
 ## Bugs
 
-One file for each bug that was found in version 0.1.0 or since: how it showed, its cause, the fix, the test and the cost. The README's
-[known issues](../README.md#known-issues) say which are still open.
+One file for each bug that was found in version 0.1.0 or since: how it showed, its cause, the fix, the test and the cost. The
+[known issues](../docs/known-issues.md) say which are still open.
 
 | Bug | What went wrong |
 | --- | --- |

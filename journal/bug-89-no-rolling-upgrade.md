@@ -10,7 +10,7 @@ with an edit. If old and new nodes linked, one lying firm could send a notice th
 **What we weighed.** The usual way is to keep the old rules until the firms vote for a new version of the protocol. That keeps bugs 71, 72 and 74 until such a vote, and a firm that bug 72 has
 locked out cannot take part in it. Above all, one watcher's key can still fork the old validators of a mixed network (bug 1), so we do not want such a network to run. That way was not built.
 
-**What to do.** Stop all nodes, and start the new program on the same folders: see [the guide](../docs/operating/upgrades.md#from-010). The trial `upgrade-together` does so, and loses nothing.
+**What to do.** Stop all nodes, and start the new program on the same folders: see [the guide](../docs/operating/upgrades.md#upgrading-all-nodes-together). The trial `upgrade-together` does so, and loses nothing.
 
 **Test.** `a_node_links_with_the_release_before_it` is expected to fail.
 

@@ -1,4 +1,4 @@
-// Marks the test of a bug that is still open. The README lists these bugs under "Known issues".
+// Marks the test of a bug that is still open. docs/known-issues.md lists these bugs.
 import assert from "node:assert/strict";
 
 /**
@@ -20,7 +20,7 @@ export function knownBug(number, test, { racy = false } = {}) {
         context.diagnostic(`bug ${number} shows: ${error.message.split("\n")[0]}`);
         return;
       }
-      assert.ok(racy, `bug ${number} no longer shows. Take the mark off this test, and the bug out of the README.`);
+      assert.ok(racy, `bug ${number} no longer shows. Take the mark off this test, and the bug out of the known issues.`);
     });
   };
 }
