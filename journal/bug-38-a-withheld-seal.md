@@ -109,3 +109,18 @@ kept a proof. It now fails any run in which an honest node closes a change witho
 
 **What is left.** Where a proof rests on seals beside attestations, those seals follow the ledger in the log, in the same sync. A power cut in the middle of that write can keep the ledger without them. The node then asks its peers, as it did before.
 A node that lacks the certificate can no longer close a change on the acceptance of a peer that was lost before it attested. No honest quorum is left in that case, and closing is what made this bug.
+
+## An attempt to break the last fix
+
+A reader who did not write it found [bug 159](bug-159-a-rival-seal-hid-a-proof.md) with a scenario. The rest was reading, and found no fork, no forged proof and no halt by one liar.
+
+| Tried | Why it holds |
+| --- | --- |
+| A commit of round 0 with no votes, or with liars' alone | Its signers and the verified sealers must still hold a quorum, in the Rust, SDK and Go readers alike |
+| True attestations beside a false header | All three readers demand that the value names that header. The tag keeps a vote of another kind from passing for one |
+| Attestations of a value that names an earlier header | No honest node signs those, so the quorum's honest member is a sealer of the header itself |
+| A liar attests different values to different nodes | Only its own attestation is lost, and an honest quorum needs none of it |
+| An honest node that is reached only through a watcher | Acceptances still go out at once, and attestations and seals are relayed like them |
+| A thinner commit, sent unasked to replace a stored one | It must prove the change together with seals that the node has verified |
+
+The power cut is as described above. It loses the proof only if it strikes every honest node that closed on such seals, in that one write. It was not staged.

@@ -87,3 +87,6 @@ and `halted_networks_restart::unfinished_ones_halt_nobody`. There, `a_survivor_t
 
 **The cost.** Two new kinds of message, sent only while a restart is installed, so all its survivors must run this version. A restart begins one round
 trip later, and the turns of a firm that is linked but will not vote now cost a round each until it is in force.
+
+**An attempt to break the fourth fix,** by reading alone, found nothing. A certificate that is no quorum's lifts a lock only if its signatures hold and its signers convince the node, which
+their plain votes already could. Kept acceptances are verified before they are passed on. One liar cannot make a node refuse to start, since it cannot make it vote for or accept a restart.

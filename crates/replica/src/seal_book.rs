@@ -92,16 +92,22 @@ impl SealBook {
     }
 
     pub fn insert(&mut self, header: &Header, hash: Hash, seal: Seal) {
-        let page = self.pages.entry(header.sequence).or_default();
-        page.headers.entry(hash).or_insert_with(|| header.clone());
-        page.entries.insert(
-            seal.signer,
-            Entry {
-                header: hash,
-                seal,
-                saved: false,
-            },
-        );
+        let Page { headers, entries } = self.pages.entry(header.sequence).or_default();
+        headers.entry(hash).or_insert_with(|| header.clone());
+        let entry = Entry {
+            header: hash,
+            seal,
+            saved: false,
+        };
+        if entries.insert(seal.signer, entry).is_some() {
+            headers.retain(|hash, _| entries.values().any(|entry| entry.header == *hash));
+        }
+    }
+
+    /// How many have sealed `header`.
+    pub fn count(&self, header: &Header) -> usize {
+        let seals = self.on(header.sequence);
+        seals.filter(|(sealed, _)| *sealed == header).count()
     }
 
     /// Every seal on any header of this sequence.

@@ -75,11 +75,20 @@ impl Seals {
             }
             return Received::Ignored;
         }
+        let may_be_change = header.sequence > cx.tip() && header.trust_map != cx.roster().hash();
+        let is_signed = |view: &View| seal.is_for(view.network, header);
         if let Some((sealed, held)) = self.book.held(header.sequence, &seal.signer) {
             if sealed == header {
                 return Received::Ignored;
             }
             let pair = [(sealed.clone(), held), (header.clone(), *seal)];
+            // The only proof of a change of the map may need a liar's seal, which its seal on a rival must not keep out.
+            if may_be_change
+                && self.book.count(header) > self.book.count(sealed)
+                && cx.check_relayed(from, &seal.signer, Relayed::Proof, is_signed)
+            {
+                self.book.insert(header, hash, *seal);
+            }
             return Received::Contradiction(Evidence::Seals(Box::new(pair)));
         }
         let relayed = match header.sequence > cx.tip() || self.book.needs(cx, header.sequence) {
@@ -88,11 +97,8 @@ impl Seals {
         };
         // As with statements, the link vouches for a peer's own seal. Whoever gets it from us checks it. But we may
         // close a change of the map on its seals, and must then be able to prove it to others.
-        let may_be_change = header.sequence > cx.tip() && header.trust_map != cx.roster().hash();
-        let is_vouched = is_direct && !may_be_change
-            || cx.check_relayed(from, &seal.signer, relayed, |view| {
-                seal.is_for(view.network, header)
-            });
+        let is_vouched =
+            is_direct && !may_be_change || cx.check_relayed(from, &seal.signer, relayed, is_signed);
         if !is_vouched {
             return Received::Ignored;
         }
