@@ -35,3 +35,10 @@ abandoned chain was served until the node had read back all that the chains shar
 **What has no fix.** Before the node holds a ledger from after the split, nothing on its machine says which chain was kept.
 
 **The test.** `readers_lose_the_other_chain_as_soon_as_the_node_holds_a_ledger_that_differs`.
+
+## An attempt to break it
+
+By reading, no route goes backward for a client that names a ledger: the layer is in front of all of them, and a read of the indexes waits for the served tip or fails. No node's word binds another, and
+the SDK passes a ledger on only once its receipt is verified. The console's pages name no ledger.
+
+But the lab's pollers had begun to name ledgers, with the client that they use. A node that went backward would then have hidden its tip from them, and the check of order could not have failed on a poll. They name none again.

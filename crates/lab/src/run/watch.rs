@@ -22,7 +22,8 @@ pub struct Watch {
     pollers: JoinSet<()>,
 }
 
-/// For reads that are repeated anyway, so that a frozen node does not hold up the next.
+/// For reads that are repeated anyway, so that a frozen node does not hold up the next. It names no ledger, or the node
+/// would refuse the very polls that show it going backward.
 pub fn impatient_client(url: &str) -> Result<Client, ClientError> {
     Client::with_options(
         url,
@@ -31,6 +32,7 @@ pub fn impatient_client(url: &str) -> Result<Client, ClientError> {
             ..ClientOptions::default()
         },
     )
+    .map(|client| client.forgetful())
 }
 
 impl Watch {
