@@ -39,3 +39,23 @@ leader. After a crash during a lease, new keys wait for up to five eighths of a 
 
 **The test.** `tests/wallets/a_stale_journal_pays_nothing_twice.test.js`. All but its controls failed before. The one about a rush also fails
 without the wait alone. Journals that the previous release's program and SDK wrote were tried by hand: they answered old keys, and paid new ones.
+
+## An attempt to break it
+
+A reader who did not write it found no second payment outside the book's limits, by going through each point at which a copy can be taken. It found two ways to stop an honest wallet.
+
+- [Bug 158](bug-158-forgotten-history-stopped-wallets.md): a node that has forgotten old history.
+- If the last order of a rush failed, as for want of money, the lease stayed in the journal. The next start then waited as after a crash. Both wallets now end it.
+  The tests are named `a rush whose last order fails…`. The SDK's was seen to fail before.
+
+By reading, and left as they are: a node that lies or lags can offer a spent output to a journal without a baton, which costs a `resume`. An SDK's offer that lapses or is refused does not end a lease.
+
+A devnet that 0.1.0 made and paid on was opened by this version. Its journals answered their old keys with the same payments, and paid and issued under new ones, with no `resume`.
+
+**The wait after a crash** was left at 94 s. None of these is both sound and small:
+
+| Idea | |
+| --- | --- |
+| Give followers a shorter life | They would expire in a short stall, and that is final for their keys |
+| Keep a witness outside the journal, as the gateway does, to tell a crash from a restore | Sound, and it would spare a killed process the wait. It does not outlast a reboot, and a browser has no such place |
+| Let followers spend only their leader's change, and void them all with one payment at a start | Sound, and it costs one ledger. But a lease could then carry only as many followers as a payment has outputs |

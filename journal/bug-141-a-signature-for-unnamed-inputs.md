@@ -15,3 +15,5 @@ The new arguments are required. An optional one would have left every existing c
 **What is left.** `Key.sign` signs any 32 bytes, and knows nothing of payments. `--own-money` names all of a key's own money, as before.
 
 **The test.** The two tests in `tests/wallets/a_cosigner_keeps_its_own_money.test.js` whose names end in "has not named". Both failed before.
+
+**A second reader** compared the SDK's spans with the ledger's, also for a sole signer and a key that is listed twice, and looked for a key set in an exchange that could spend. By reading, it holds.

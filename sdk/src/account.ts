@@ -100,7 +100,11 @@ export class Account {
     this.#waiting++;
     const turn = this.#queue.then(takeTurn).finally(() => this.#waiting--);
     this.#queue = turn.catch(() => {});
-    return turn;
+    return turn.catch(async (error) => {
+      // It may have been the last of a rush.
+      await this.restIfIdle();
+      throw error;
+    });
   }
 
   /**

@@ -33,7 +33,8 @@ export class JournalBehind extends TrellisError {
       "journal_behind",
       `this key has made payments that the wallet's journal lacks${unrecorded[0] ? `, such as ${unrecorded[0]}` : ""}, ` +
         "so the order may have been paid already. The journal was restored or cleared, or the key also pays from " +
-        "elsewhere. Look in the address's history for what was paid, and then call the wallet's resume()",
+        "elsewhere, or no node remembers enough to rule that out. Look in the address's history for what was paid, and " +
+        "then call the wallet's resume()",
     );
   }
 }

@@ -145,7 +145,7 @@ export class Guard {
 
   async #check(also?: Also): Promise<Findings> {
     const found = await this.history.examine(this.standing.checked, also);
-    if (found.unrecorded.length > 0) {
+    if (found.isBlind || found.unrecorded.length > 0) {
       this.#endLease();
       throw new JournalBehind(found.unrecorded);
     }

@@ -6,6 +6,7 @@ import type { Hex } from "./codec.js";
 import { check } from "./error.js";
 import type { Journal, PaymentRecord } from "./journal.js";
 import type { Network } from "./network.js";
+import { type Node, Refusal } from "./nodes.js";
 import { decodePayment, paymentId } from "./payment.js";
 
 /** Most checks find a payment or two since the last. */
@@ -25,12 +26,26 @@ export interface Findings {
   /** Payments that spent the key's money and are not in the journal: the newest, and at most a page of them. */
   unrecorded: Hex[];
   oldest: OutputInfo[];
+  /**
+   * The journal has never been checked, the key's money is older than all that the node remembers, and it has not paid since.
+   * So nothing tells a cleared journal from that of a key which has never paid.
+   */
+  isBlind: boolean;
+}
+
+interface Held {
+  as_of: number;
+  balances: { asset: number; amount: string }[];
 }
 
 interface Page {
   as_of: number;
   entries: HistoryEntry[];
   more: boolean;
+}
+
+function isForgotten(error: unknown): boolean {
+  return error instanceof Refusal && error.code === "no_index";
 }
 
 export class History {
@@ -43,27 +58,57 @@ export class History {
     private readonly journal: Journal,
   ) {}
 
-  /** Reads back to the ledger `checked`, so each stranger's dust is read once. */
-  examine(checked: number, { closedAfterMs, oldestOf }: Also = {}): Promise<Findings> {
+  /**
+   * Reads back to the ledger `checked`, so each stranger's dust is read once. It makes do with what a node remembers, unless
+   * that leaves it blind and another node has the rest.
+   */
+  async examine(checked: number, { closedAfterMs, oldestOf }: Also = {}): Promise<Findings> {
     const base = `/v1/addresses/${this.owner}`;
-    const isNew = (entry: HistoryEntry) => entry.ledger > checked;
-    return this.network.nodes.ask(async (node) => {
+    const read = async (node: Node, mayBeShort: boolean) => {
       if (closedAfterMs) {
         check((await node.get<Tip>("/v1/network")).close_time_ms > closedAfterMs, "unavailable", "it lags");
       }
       const listing = `${base}/outputs?asset=${oldestOf}&limit=${PAGE}`;
       const oldest = oldestOf === undefined ? [] : (await node.get<{ outputs: OutputInfo[] }>(listing)).outputs;
-      let page = await node.get<Page>(`${base}/history?limit=${FIRST_PAGE}`);
-      const asOf = page.as_of;
-      check(Number.isSafeInteger(asOf), "unproved", "its history names no ledger");
-      for (;;) {
-        const spends = page.entries.filter((it) => isNew(it) && it.movements.some(({ spent }) => BigInt(spent) > 0n));
-        const unrecorded = await this.#lacking(spends.flatMap(({ payment }) => payment ?? []));
-        const last = page.entries.at(-1);
-        if (unrecorded.length > 0 || !page.more || !last || !isNew(last)) return { asOf, unrecorded, oldest };
-        page = await node.get<Page>(`${base}/history?cursor=${last.cursor}&limit=${PAGE}`);
+      const found = await this.#read(node, checked).catch(async (error) => {
+        if (!mayBeShort || !isForgotten(error)) throw error;
+        // A node that keeps no indexes at all refuses this too.
+        return this.#read(node, checked, await node.get<Held>(`${base}/balances`));
+      });
+      check(Number.isSafeInteger(found.asOf), "unproved", "its history names no ledger");
+      return { ...found, oldest };
+    };
+    const found = await this.network.nodes.ask((node) => read(node, true));
+    return found.isBlind ? this.network.nodes.ask((node) => read(node, false)).catch(() => found) : found;
+  }
+
+  /** Given what the key `held` just before, it stops where the node's memory does. */
+  async #read(node: Node, checked: number, held?: Held): Promise<Omit<Findings, "oldest">> {
+    const isNew = (entry: HistoryEntry) => entry.ledger > checked;
+    // What the entries so far leave unexplained.
+    const older = new Map(held?.balances.map(({ asset, amount }) => [asset, BigInt(amount)]));
+    let asOf: number | undefined;
+    for (let query = `limit=${FIRST_PAGE}`, hasPaid = false; ;) {
+      let page: Page;
+      try {
+        page = await node.get<Page>(`/v1/addresses/${this.owner}/history?${query}`);
+      } catch (error) {
+        if (!held || !isForgotten(error)) throw error;
+        const hasOldMoney = [...older.values()].some((amount) => amount > 0n);
+        return { asOf: held.as_of, unrecorded: [], isBlind: checked === 0 && !hasPaid && hasOldMoney };
       }
-    });
+      asOf ??= page.as_of;
+      const spends = page.entries.filter((it) => isNew(it) && it.movements.some(({ spent }) => BigInt(spent) > 0n));
+      hasPaid ||= spends.length > 0;
+      const unrecorded = await this.#lacking(spends.flatMap(({ payment }) => payment ?? []));
+      const last = page.entries.at(-1);
+      if (unrecorded.length > 0 || !page.more || !last || !isNew(last)) return { asOf, unrecorded, isBlind: false };
+      const counted = page.entries.filter((it) => held && it.ledger <= held.as_of);
+      for (const { asset, received } of counted.flatMap((it) => it.movements)) {
+        older.set(asset, (older.get(asset) ?? 0n) - BigInt(received));
+      }
+      query = `cursor=${last.cursor}&limit=${PAGE}`;
+    }
   }
 
   async #lacking(ids: Hex[]): Promise<Hex[]> {

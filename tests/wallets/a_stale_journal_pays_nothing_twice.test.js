@@ -10,7 +10,7 @@ import { after, describe, test } from "node:test";
 
 import { Key, Network, Wallet, decodePayment } from "../../sdk/dist/src/index.js";
 import { Site, eventually, startNetwork } from "../gateway/processes.js";
-import { commandLineWallet, fundedKey, holdings, lyingNode, order } from "./users.js";
+import { commandLineWallet, fundedKey, holdings, lyingNode, order, statusWithin } from "./users.js";
 
 const site = await Site.open();
 const network = await startNetwork(site, { charter: { max_lifetime_ms: 40_000 } });
@@ -203,6 +203,15 @@ describe("a journal that lacks payments of its key", { concurrency: 4, timeout: 
     assert.match(await submit(follower), /"confirmed"/);
     assert.equal(await again, "journal_behind");
     assert.equal(await holdings(network, payee), "2.00 USD");
+  });
+
+  test("control: a rush whose last order fails leaves nothing to wait for", async () => {
+    const [key, payee, journal] = [await fundedKey(network, "3"), Key.generate().address, memoryJournal()];
+    const wallet = await openWallet(key, journal);
+    const paying = [100n, 300n].map((amount, place) => wallet.pay(`${place}`, order(payee, amount)));
+    const ends = await Promise.all(paying.map((it) => it.then(({ status }) => status, ({ kind }) => kind)));
+    assert.deepEqual(ends, ["confirmed", "insufficient"]);
+    assert.equal(await statusWithin(15_000, (await openWallet(key, journal)).pay("next", order(payee, 100n))), "confirmed");
   });
 
   test("control: a journal of the SDK in the form of 0.1.0 knows its own payments", async () => {

@@ -5,7 +5,7 @@ import { after, before, describe, test } from "node:test";
 
 import { Key } from "../../sdk/dist/src/index.js";
 import { Site, startNetwork } from "../gateway/processes.js";
-import { commandLineWallet, fundedKey, lyingNode, order, sdkWallet, statusWithin } from "./users.js";
+import { commandLineWallet, fundedKey, holdings, lyingNode, order, sdkWallet, statusWithin } from "./users.js";
 
 const PATIENCE_S = 30;
 
@@ -47,6 +47,38 @@ describe("a wallet", { timeout: 300_000 }, () => {
       assert.equal(await statusWithin(PATIENCE_S * 1_000, wallet.pay("one", order(Key.generate().address, 290n))), "confirmed");
     });
   }
+
+  /** The key's oldest output, and so its baton, is one cent. The liar lists that among its false cents, so the wallet merges them. */
+  async function payPastARejectedMerge(address, pay, options) {
+    await network.issue(address, "0.01", "USD");
+    await network.issue(address, "10", "USD");
+    await holdings(network, address);
+    let hasFailed = false;
+    const lie = (path, reply) => {
+      // A wallet asks after its baton once the payment that carried it has failed.
+      hasFailed ||= path.startsWith("/v1/outputs/");
+      if (!path.endsWith("/outputs/largest")) return;
+      const cent = reply.outputs.at(-1);
+      LIES["cents that are not the wallet's to merge"](path, reply);
+      reply.outputs.push(cent);
+    };
+    assert.equal(await pay([await lyingNode(site, network.nodes[0], lie, options), ...honest]), "confirmed");
+    assert.ok(hasFailed, "no merge was rejected");
+  }
+
+  test("of `trellis wallet` moves on once a ledger has rejected its merge of such cents", async () => {
+    const wallet = await commandLineWallet(site, network, honest);
+    await payPastARejectedMerge((await wallet("new", "payer")).out.trim(), async (urls) => {
+      await wallet.connect(urls);
+      return JSON.parse((await wallet("pay", "payer", "bob", "2.90", "USD", "--timeout", PATIENCE_S, "--json")).out).status;
+    });
+  });
+
+  test("of the SDK moves on once a ledger has rejected its merge of such cents", async () => {
+    const key = Key.generate();
+    const pay = async (urls) => statusWithin(PATIENCE_S * 1_000, (await sdkWallet(site, network, key, urls)).wallet.pay("one", order(Key.generate().address, 290n)));
+    await payPastARejectedMerge(key.address, pay, { forSdk: true });
+  });
 
   test("of `trellis wallet` gives an error if no node will look at the merge that it waits for", async () => {
     const refusal = { code: "bad_request", retry: false, message: "this node takes no payments" };

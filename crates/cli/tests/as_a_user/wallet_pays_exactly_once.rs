@@ -81,6 +81,21 @@ fn a_payer_that_is_killed_at_any_moment_and_run_again_pays_once() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_rush_whose_last_order_fails_leaves_nothing_to_wait_for() {
+    let (user, ports) = (User::new(), Ports::claim());
+    let _devnet = Devnet::start(&user, &ports);
+    let wallet = funded(&user, &ports, 3).await;
+    let (small, large) = (to(2, 100), to(2, 300));
+    let (first, last) = tokio::join!(wallet.pay("small", &small), wallet.pay("large", &large));
+    assert!(first.is_ok() && matches!(last, Err(WalletError::Insufficient { .. })));
+    drop(wallet);
+    let wallet = open(&user, &ports, 1, "records").await.unwrap();
+    // A lease that was left standing would take over a minute to end.
+    let next = tokio::time::timeout(Duration::from_secs(30), wallet.pay("next", &small));
+    assert!(next.await.is_ok_and(|paid| paid.is_ok()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_key_that_pays_from_elsewhere_stops_the_wallet_until_it_resumes() {
     let (user, ports) = (User::new(), Ports::claim());
     let _devnet = Devnet::start(&user, &ports);

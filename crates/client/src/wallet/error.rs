@@ -102,8 +102,8 @@ pub enum WalletError {
     /// The key has made payments that the journal lacks. These are the newest, if a node has shown any.
     #[error(
         "this key has made payments that the wallet's journal lacks{}, so the order may have been paid already. The journal was \
-         restored or cleared, or the key also pays from elsewhere. Look in the address's history for what was paid, and then \
-         tell the wallet to resume",
+         restored or cleared, or the key also pays from elsewhere, or no node remembers enough to rule that out. Look in the \
+         address's history for what was paid, and then tell the wallet to resume",
         .0.first().map(|id| format!(", such as {id}")).unwrap_or_default()
     )]
     JournalBehind(Vec<Hash>),

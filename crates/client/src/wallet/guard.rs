@@ -192,7 +192,7 @@ impl Guard<'_> {
     /// Gives the oldest outputs, if `also` asks for them.
     async fn check(&self, account: &Account, also: Also) -> Result<Vec<Coin>, WalletError> {
         let found = examine(self.nodes, self.journal, self.owner, also).await?;
-        if !found.unrecorded.is_empty() {
+        if found.is_blind || !found.unrecorded.is_empty() {
             account.lease.lock().end();
             return Err(WalletError::JournalBehind(found.unrecorded));
         }

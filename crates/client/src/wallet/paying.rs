@@ -121,7 +121,17 @@ impl Wallet {
                 self.shared.account(order).reserve(&unanswered);
                 unanswered
             }
-            None => self.reserve_and_sign(order).await?,
+            None => match self.reserve_and_sign(order).await {
+                Ok(record) => record,
+                Err(error) => {
+                    // It may have been the last of a rush.
+                    let account = self.shared.accounts.lock().get(&order.asset).cloned();
+                    if let Some(account) = account {
+                        self.shared.rest(&account).await?;
+                    }
+                    return Err(error);
+                }
+            },
         };
         joined(self.send(claim, record)).await
     }
@@ -419,10 +429,15 @@ impl Shared {
             Ok(paid) => account.settle(&record, paid.outcome),
             Err(_) => account.abandon(&record),
         }
-        if self.guard().rest(&account)? {
+        self.rest(&account).await?;
+        paid
+    }
+
+    async fn rest(self: &Arc<Shared>, account: &Account) -> Result<(), WalletError> {
+        if self.guard().rest(account)? {
             self.sync_standing().await?;
         }
-        paid
+        Ok(())
     }
 
     async fn record_and_deliver(
