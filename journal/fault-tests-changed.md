@@ -336,3 +336,15 @@ Tests that were only added to, or that only follow a changed interface with the 
 | The lab's clients, in `crates/lab/src/load/entry.rs` (bug 103) | A draw of a node reads the clock once, where it read it for each node. | The odds, the random numbers, the rates and the limits are the same. | A reader who did not write it: as strict. Only a node whose state changes within one draw can be judged otherwise. The clients use less of the machine, so a run at full size owes some of any gain to them. |
 | `Run::burst` in `one_firms_burst_holds_up_no_other.rs` (bug 115) | It can also put a burst straight into a liar's lane, for a new test. | The other tests send the same payments to the same nodes. | As strict. Without the new flag it submits the same payments, with the same expiry, in the same order. |
 | `a_snapshot_notices_a_mark_under_a_seed_that_it_lacks` (bug 24) | The snapshot decides its key and signs its mark before it reads the lost books' mark, and not after. It then also expects `paused`, and the missing address. | Mended books decide nothing after that ledger. The assertion is the same, and it fails without the mend. | A reader who did not write it: as strict. With the mend taken out it fails at the old assertion. The old order, a key that comes after that mark, is now the check for `paused`. |
+| The gateway's tests that remove a phone number or limits (bug 144), its CSV line and `load.js` | They say `null` or `{}` where leaving a field out did it. The line has three more columns, and the secret is longer. | The interface changed, and no assertion did. | A reader who did not write it: as strict. Each still makes the removal that it is about, and the line is compared whole. |
+| `a_rejection_is_final_for_its_key_and_the_wallet_recovers` (bug 140) | `a_key_that_pays_from_elsewhere_stops_the_wallet_until_it_resumes` replaces it. | It asserted the bug. A control in `a_stale_journal_pays_nothing_twice.test.js` has the rejection. | A reader who did not write it: as strict. That control demands the same answer twice and a later payment, of both wallets. |
+| The wallets' tests that call `resume`, name a joint address or pass inputs to a signer (bugs 140 and 141) | Steps were added to their set-up. Dust may cost one page of each of two listings, where it was one page. | The assertions are the same, and two tests also demand the new refusal. | A reader who did not write it: as strict. No `resume` comes between a fault and its check. The second page is the baton's, and does not grow with the dust. |
+| The two tests of "cents that are not the wallet's to merge" (bug 140) | Unchanged, but the wallet now leaves that node before it merges. | They were not. | A reader who did not write it: weaker. Two new tests, `…once a ledger has rejected its merge of such cents`, restore the case and assert that the merge failed. |
+| The lab's clients and `read_all` (bug 142) | They use `Client::forgetful`, since a plain client now names its last ledger. | They must see what a node does by itself. | A reader who did not write it: weaker, since the pollers had been left out, and could no longer see a node go backward. They are forgetful now too. |
+| Five tests of bugs 38, 39, 123 and 124, `desert_after_voting` and `recorded_messages.txt` | The marks went, the helper was split, and the prefix is 13. | No body, seed or byte changed. | A reader who did not write it: as strict. A seed that a later change moves shows nothing about its bug, so 123 rests on its scenario. |
+| The simulator's check that a message decodes (bug 124) | A liar's message that does not decode is dropped. | The wire would drop it. | A reader who did not write it: looser only for liars, of whom nothing is promised. Honest nodes' messages must still decode to themselves. |
+| The oracles of steps, votes, halts and proofs, and `proof/readers.py` (bugs 38 and 39) | They allow `Attest`, a vouched prepare and `RestartWithdrawn`, and demand a proof on disk. The promise also counts a quorum's acceptances. | Each new step has its proof and controls. | A reader who did not write it: as strict for the old steps, and stricter on proofs. The oracle of steps does not check an attested header, which one scenario does. |
+| `forgotten_votes_fork_nothing.rs` (bug 5) | The old test is the control for a margin of 0, and its name went to a twin on five firms. The twins give overrides before they demand progress. | On four firms the helpers do what they did. | A reader who did not write it: as strict, and `never_goes_backward` is stricter. The twins' first draft demanded progress with two of five in amnesia, which is not promised. |
+| The guide's tests, `the_nearest_acceptable_threshold_…`, the trust workloads and the lab's judge of refusals (bug 5) | Five firms need four. The threshold is 3, the pair of edits needs one more firm, and a refusal may name that many more. | Each follows from one more firm that may vote twice. | A reader who did not write it: as strict, by arithmetic. The workloads were not run. But no test now restarts two firms by the guide, or reaches the warning that the new map has no room. |
+| `rollback_margin = 0` in harnesses, `Network::staged_charter`, and protocol 1 in `Plan::calm` and the ledger's and store's fixtures | They keep the charters that they had. | A charter's hash picks the leaders, so it is part of a seed. | A reader who did not write it: as strict. Scenarios on network files still moved with the default protocol. Two whose staging depends on who leads fail under some other hash, and are fragile. |
+| The tests of an upgrade, in Rust and Go, and `upgrade.toml` | They move from version 2 to 3. The outside check takes a network founded at 1 or 2. | The assertions are the same. | A reader who did not write it: as strict. The refused motion must ask for exactly one more. These no longer move real processes from 1 to 2. |

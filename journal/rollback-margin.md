@@ -40,3 +40,9 @@ a network that is down to two firms could never restart.
 
 **The tests.** `one_liar_and_one_old_machine_do_not_fork_the_ledger` takes the smallest map that the safety check allows, so without the margin it gets four
 firms, and forks. Its old form is now the control for a margin of 0. See also `maps_leave_room_for_a_restore`.
+
+**An attempt to break it,** by reading, found no way round the margin. A genesis, every edit of the map and every motion that raises either margin go through one check. Applying a ledger reads neither half of the
+old field, and a devnet that 0.1.0 founded started and went on under this version. The rules that still count `safety_margin` alone ask whether a signer tells the truth, which a restored firm does.
+
+Two gaps are left. The verdict `Proved` of a restart counts a restored firm as a liar, which its guide now says. On a flat map with a margin of 1 that costs nothing, since enough survivors always share one more firm with an
+old quorum than the proof needs. And the simulator's drawn runs never draw a rollback margin, so only scenarios and unit tests try it.
