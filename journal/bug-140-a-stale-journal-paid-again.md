@@ -46,7 +46,7 @@ A reader who did not write it found no second payment outside the book's limits,
 
 - [Bug 158](bug-158-forgotten-history-stopped-wallets.md): a node that has forgotten old history.
 - If the last order of a rush failed, as for want of money, the lease stayed in the journal. The next start then waited as after a crash. Both wallets now end it.
-  The tests are named `a rush whose last order fails…`. The SDK's was seen to fail before.
+  The tests are named `a rush whose last order fails…`. Both fail without the mend.
 
 By reading, and left as they are: a node that lies or lags can offer a spent output to a journal without a baton, which costs a `resume`. An SDK's offer that lapses or is refused does not end a lease.
 
