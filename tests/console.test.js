@@ -234,6 +234,45 @@ for (const screen of Object.keys(SCREENS)) {
   });
 }
 
+test("an account, its opening, a deposit and a transfer are shown, and its URLs stay text", async (t) => {
+  const [key, file] = ["shop.key", "mandate.json"].map((name) => join(devnet.folder, name));
+  const holder = (await devnet.trellis("key", "new", key)).trim();
+  const admin = join(devnet.dir, "admin/m01.key");
+  await devnet.trellis("account", "mandate", "shop", "--sponsor", "m01", "--holder", holder, "--key", admin, "--out", file);
+  const opened = await devnet.trellis("account", "open", file, "--key", key, "--url", "https://<img/src=x>");
+  const [address, ledger] = [opened.match(/trl1\w+/)[0], opened.match(/ledger (\d+)/)[1]];
+  const deposit = await devnet.wallet("pay", "alice", address, "7.25", "USD");
+  const { effects } = await (await fetch(`${devnet.url}/v1/ledgers/${ledger}/effects?account=${address}`)).json();
+  const pages = [
+    ["accounts", "#/accounts", "7.25 USD"],
+    ["account", `#/address/${address}`, "https://<img/src=x>"],
+    ["opening", `#/payment/${effects[0].id}`, "was opened"],
+    ["credit", `#/ledger/${deposit.ledger}`, "Was paid 7.25 USD"],
+  ];
+  for (const screen of Object.keys(SCREENS)) {
+    for (const [name, hash, text] of pages) {
+      const page = await open(t, hash, { screen });
+      await shows(page, text);
+      await isFitForAll(page, name);
+    }
+  }
+
+  // No command makes a transfer, so the deposit's replies are given the shape of one.
+  const moves = [{ from: address, to: devnet.addresses.bob, to_party: true, asset: 0, amount: "333" }];
+  const settled = { inputs: [], outputs: [], signers: [], transfer: { initiator: address, append: effects[0].id, place: 0, moves } };
+  const page = await open(t, "#/accounts");
+  await page.route(/\/(details|payments\?.*)$/, async (route) => {
+    const reply = await (await route.fetch()).json();
+    for (const payment of reply.payments ?? [reply.payment]) Object.assign(payment, settled);
+    await route.fulfill({ json: reply });
+  });
+  for (const [query, title] of [[deposit.id, "Payment"], [`${deposit.ledger}`, "Ledger"]]) {
+    await searchFor(page, query);
+    await titled(page, title);
+    await shows(page, "3.33 USD");
+  }
+});
+
 test("a freezable asset, a freeze and a frozen owner are each shown as that", async (t) => {
   const { address } = await devnet.wallet("new", "suspect");
   for (const asset of ["USD", "KES"]) await devnet.wallet("issue", "mint", address, "250", asset);

@@ -2,6 +2,7 @@
 //!
 //! Exit codes: 0 when what was asked holds or was done, 1 when it does not hold, 2 for bad input.
 
+mod account;
 mod archive;
 mod audit;
 mod clock;
@@ -46,6 +47,9 @@ enum Command {
     Devnet(devnet::Args),
     /// Keep keys, pay, and check receipts
     Wallet(wallet::Args),
+    /// Open a settlement account, replace its key, or show accounts
+    #[command(subcommand)]
+    Account(account::Command),
     /// Run a validator or a watcher
     Node(node::Args),
     /// Run a firm's gateway: customers, payments and remittances behind a REST API
@@ -80,6 +84,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Devnet(args) => devnet::run(args),
         Command::Wallet(args) => wallet::run(args),
+        Command::Account(command) => account::run(command),
         Command::Node(args) => node::run(&args),
         Command::Gateway(args) => gateway::run(args),
         Command::Status(args) => status::run(&args),

@@ -91,6 +91,13 @@ impl Bucket<'_> {
 }
 
 fn growth_of(payment: PaymentView) -> i64 {
-    let payouts = payment.append().map_or(0, |append| append.payouts());
-    ((payment.outputs().len() + payouts) as i64 - payment.inputs().len() as i64) * PARTS as i64
+    payment.growth() * PARTS as i64
+}
+
+impl PaymentView<'_> {
+    /// By how many it can add to the unspent outputs.
+    pub fn growth(self) -> i64 {
+        let payouts = self.append().map_or(0, |append| append.payouts());
+        (self.outputs().len() + payouts) as i64 - self.inputs().len() as i64
+    }
 }

@@ -78,6 +78,22 @@ impl Ledger {
         })
     }
 
+    /// The rising numbers of its outputs that went to accounts.
+    pub fn born_spent(&self) -> Vec<u64> {
+        if self.event_bytes().is_empty() {
+            return Vec::new();
+        }
+        let (mut numbers, mut first) = (Vec::new(), 0);
+        for item in self.items() {
+            match item {
+                Item::Leaf(_, first_output) => first = first_output,
+                Item::Note(Note::Credited { place }) => numbers.push(first + u64::from(place)),
+                Item::Note(_) => {}
+            }
+        }
+        numbers
+    }
+
     pub(crate) fn event_bytes(&self) -> &[u8] {
         let bits = self.batches.iter().map(Batch::payment_count).sum::<usize>();
         (self.results.applied.get(bits.div_ceil(8)..)).unwrap_or_default()

@@ -132,7 +132,12 @@ impl<'a> PaymentView<'a> {
 
     /// What the signers sign. It leaves the signatures out, so damaging those cannot make a different payment.
     pub fn id(self, network: &Hash) -> Hash {
-        ID.hash_parts(&[&network.0, &self.bytes[..self.signatures_at()]])
+        ID.hash_parts(&[&network.0, self.body()])
+    }
+
+    /// All but the signatures. Two payments have one id just if they have one body.
+    pub fn body(self) -> &'a [u8] {
+        &self.bytes[..self.signatures_at()]
     }
 
     /// The last close time at which a ledger can take the payment.

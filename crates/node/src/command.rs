@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use tokio::time::Instant;
+use trellis_ledger::accounts::SealedAccounts;
 use trellis_ledger::trust::{Governance, Motion, Roster, SealedMotions, SignedEdit, Verdict};
 use trellis_ledger::{Hash, Payment, PaymentView, Rejection, Rulebook, Seal, State};
 use trellis_replica::{
@@ -58,6 +59,8 @@ pub(crate) enum Command {
     Edits(Reply<Vec<(Motion, Option<Verdict>)>>),
     /// As yet without seals.
     Motions(Reply<SealedMotions>),
+    /// As yet without seals.
+    Accounts(Reply<SealedAccounts>),
     SubmitEdit(Box<SignedEdit>, Reply<Result<(), EditNotTaken>>),
 }
 
@@ -175,6 +178,9 @@ impl Command {
             Command::Edits(reply) => if_serving(replica, reply, |replica| Ok(replica.edits()))?,
             Command::Motions(reply) => if_serving(replica, reply, |replica| {
                 Ok(SealedMotions::of(replica.state()))
+            })?,
+            Command::Accounts(reply) => if_serving(replica, reply, |replica| {
+                Ok(SealedAccounts::of(replica.state()))
             })?,
             Command::SubmitEdit(signed, reply) => {
                 if_serving(replica, reply, |replica| Ok(replica.submit_edit(*signed)))?

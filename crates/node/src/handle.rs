@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use tokio::sync::{Semaphore, oneshot, watch};
+use trellis_ledger::accounts::{Accounts, SealedAccounts};
 use trellis_ledger::trust::{
     Governance, Motion, Restarts, Roster, SealedMotions, SignedEdit, Verdict,
 };
@@ -38,6 +39,7 @@ pub(crate) struct View {
     pub roster: Arc<Roster>,
     pub rulebook: Arc<Rulebook>,
     pub frozen: Frozen,
+    pub accounts: Accounts,
     pub restarts: Restarts,
     /// Why all new payments would be refused now.
     pub refusal: Option<TryLater>,
@@ -53,6 +55,7 @@ impl View {
             roster: replica.state().roster().clone(),
             rulebook: replica.state().rulebook().clone(),
             frozen: replica.state().frozen().clone(),
+            accounts: replica.state().accounts().clone(),
             restarts: replica.restarts().clone(),
             refusal: replica.refusal(now),
             overloaded: replica.is_overloaded(),
@@ -236,6 +239,10 @@ impl Handle {
 
     pub async fn edits(&self) -> Served<Vec<(Motion, Option<Verdict>)>> {
         self.query(Command::Edits).await
+    }
+
+    pub async fn sealed_accounts(&self) -> Served<SealedAccounts> {
+        self.query(Command::Accounts).await
     }
 
     pub async fn motions(&self) -> Served<SealedMotions> {

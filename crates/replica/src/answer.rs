@@ -34,6 +34,10 @@ pub enum TryLater {
         "another payment that spends output {input} is pending here; try again after the next ledger"
     )]
     InputPending { input: u64 },
+    #[error(
+        "this account has as many actions pending here as it may; try again after the next ledger"
+    )]
+    AccountBusy,
     /// The rules refuse it now, but may not later.
     #[error(transparent)]
     NotYet(Rejection),

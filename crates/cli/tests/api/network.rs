@@ -13,7 +13,9 @@ use tokio::net::TcpSocket;
 use trellis_client::api::{Answer, PaymentStatus};
 use trellis_client::{Client, ClientOptions};
 use trellis_ledger::trust::{Firm, NamedQuorumSet, Node, Role, TrustMap};
-use trellis_ledger::{Asset, Charter, Genesis, Hash, Output, Payment, PaymentBuilder, SecretKey};
+use trellis_ledger::{
+    Asset, Charter, Domain, Genesis, Hash, Output, Payment, PaymentBuilder, SecretKey,
+};
 use trellis_node::api::ApiConfig;
 use trellis_node::{DataFolder, LinksConfig, NodeConfig, key_file};
 use trellis_store::{Folder, write_genesis};
@@ -27,12 +29,18 @@ pub const LIFETIME_MS: u64 = 20_000;
 /// Long enough for anything, however busy the machine.
 pub const PATIENCE: Duration = Duration::from_secs(120);
 
+const TWO_FIRMS: &[(&str, &[&str])] = &[("a", &["a-1", "a-w"]), ("b", &["b-1"])];
+
 pub fn alice() -> SecretKey {
     SecretKey::from_seed([1; 32])
 }
 
 pub fn bob() -> SecretKey {
     SecretKey::from_seed([2; 32])
+}
+
+pub fn admin(firm: &str) -> SecretKey {
+    SecretKey::from_seed(Domain::new("admin").hash(firm.as_bytes()).0)
 }
 
 /// It does not listen. A process that another test is starting holds a copy of it for a moment, and a listener there
@@ -60,11 +68,19 @@ impl Network {
     }
 
     pub fn found_with(first_outputs: u64) -> Network {
-        Network::of_firms(&[("a", &["a-1", "a-w"]), ("b", &["b-1"])], 2, first_outputs)
+        Network::of_firms(TWO_FIRMS, 2, first_outputs)
+    }
+
+    pub fn found_at_protocol(protocol: u16) -> Network {
+        Network::new(TWO_FIRMS, 2, FIRST_OUTPUTS, protocol)
     }
 
     /// Each firm has the named nodes, and needs `need` of all the firms. A watcher's name ends in `w`.
     pub fn of_firms(firms: &[(&str, &[&str])], need: u32, first_outputs: u64) -> Network {
+        Network::new(firms, need, first_outputs, Charter::default().protocol)
+    }
+
+    fn new(firms: &[(&str, &[&str])], need: u32, first_outputs: u64, protocol: u16) -> Network {
         // A loopback address of its own, so that no other test can take a port while its node is down.
         let host = Ipv4Addr::new(
             127,
@@ -93,7 +109,7 @@ impl Network {
         };
         let firm = |(name, _): &(&str, _)| Firm {
             name: name.to_string(),
-            admin: key_file::generate().public(),
+            admin: admin(name).public(),
             trusts: NamedQuorumSet::of_firms(need, firms.iter().map(|(name, _)| *name)),
             nodes: (0..count)
                 .filter(|number| nodes[*number].0 == *name)
@@ -108,6 +124,7 @@ impl Network {
                 // The default pace and window, but without rests, since these tests wait for empty ledgers.
                 ledger_ms: 1,
                 max_lifetime_ms: LIFETIME_MS,
+                protocol,
                 ..Charter::default()
             },
             assets: vec![Asset {
@@ -166,19 +183,16 @@ impl Network {
     }
 
     pub async fn running() -> Network {
-        let mut network = Network::found();
-        (0..3).for_each(|node| network.start(node));
+        Network::found().run().await
+    }
+
+    pub async fn run(mut self) -> Network {
+        (0..3).for_each(|node| self.start(node));
         for node in 0..3 {
-            eventually(async || {
-                network
-                    .client(node)
-                    .get::<serde_json::Value>("/v1/ledgers/2")
-                    .await
-                    .ok()
-            })
-            .await;
+            let node = self.client(node);
+            eventually(async || node.get::<serde_json::Value>("/v1/ledgers/2").await.ok()).await;
         }
-        network
+        self
     }
 
     pub fn save_config(&self, node: usize) -> PathBuf {

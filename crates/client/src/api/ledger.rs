@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use trellis_ledger::{AssetId, Hash, Header, PaymentView, Receipt, Seal};
 use utoipa::ToSchema;
 
-use super::{Address, Amount, OutputInfo};
+use super::{ActionInfo, Address, Amount, OutputInfo, TransferInfo};
 
 /// One ledger, without its payments.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -53,6 +53,12 @@ pub struct PaymentInfo {
     /// The issuer's orders that it carried. Left out if there are none.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub freezes: Vec<FreezeInfo>,
+    /// Left out unless it is an account's action.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub action: Option<ActionInfo>,
+    /// Left out unless it stands for a settled transfer, which has no inputs or signers.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub transfer: Option<TransferInfo>,
     /// The keys that signed it.
     pub signers: Vec<Address>,
     /// In hexadecimal.
@@ -104,6 +110,8 @@ impl PaymentInfo {
                 .collect(),
             supply_changes: supply_changes.collect(),
             freezes: freezes.collect(),
+            action: ActionInfo::of(payment),
+            transfer: payment.transfer().map(TransferInfo::from),
             signers: payment.signers().map(Address).collect(),
             reference: hex::encode(payment.reference()),
         }
@@ -159,7 +167,7 @@ pub struct LedgerTotals {
 pub struct AssetTotal {
     /// The asset's id.
     pub asset: AssetId,
-    /// In outputs for others than their payment's signers.
+    /// In outputs for others than their payment's signers, and in moves between accounts.
     pub paid: Amount,
     /// In outputs for the signers or their joint addresses: change, and what the sides of an exchange get from each other.
     pub to_signers: Amount,

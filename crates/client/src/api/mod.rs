@@ -3,6 +3,7 @@
 //! Amounts are strings of digits in the asset's smallest unit, because JSON numbers lose digits above 2^53. Every
 //! read has an `as_of`: the sequence of the ledger that it reflects.
 
+mod account;
 mod address;
 mod answer;
 mod error;
@@ -12,6 +13,10 @@ mod node;
 mod text;
 mod trust;
 
+pub use account::{
+    AccountBalance, AccountInfo, AccountPage, AccountReply, ActionInfo, ActionKind, EffectInfo,
+    EffectKind, EffectPage, MoveInfo, SealedAccountsReply, TransferInfo,
+};
 pub use address::{
     Balance, Balances, FrozenOwners, HistoryEntry, HistoryPage, LargestOutputs, Movement,
     OutputInfo, OutputPage, OutputReply, OutputStatus,

@@ -10,14 +10,57 @@ use trellis_ledger::{AssetId, Genesis, Hash, Ledger, Payment, PublicKey};
 use super::lines::Lines;
 use super::{Answers, Client, ClientError, LedgerStream};
 use crate::api::{
-    Address, Answer, Balances, EvidenceList, FrozenOwners, HeaderPage, HistoryPage, LargestOutputs,
-    LedgerInfo, Network, NodeStatus, OutputPage, OutputReply, PaymentPage, PaymentReply,
-    ReceiptReply, RulebookReply, SealedHeader, SubmitOne,
+    AccountPage, AccountReply, Address, Answer, Balances, EffectPage, EvidenceList, FrozenOwners,
+    HeaderPage, HistoryPage, LargestOutputs, LedgerInfo, Network, NodeStatus, OutputPage,
+    OutputReply, PaymentPage, PaymentReply, ReceiptReply, RulebookReply, SealedAccountsReply,
+    SealedHeader, SubmitOne,
 };
 
 type Reply<T> = Result<T, ClientError>;
 
 const NO_WAIT: Duration = Duration::ZERO;
+
+/// Accounts. An action is submitted, and a settled transfer looked up, as any payment is.
+impl Client {
+    /// Those whose addresses are at least `from`, of one sponsor or of all.
+    pub async fn accounts(
+        &self,
+        sponsor: Option<&str>,
+        from: Option<Address>,
+        limit: u32,
+    ) -> Reply<AccountPage> {
+        let query = pair("sponsor", sponsor) + &pair("from", from);
+        self.get(&format!("/v1/accounts?{query}limit={limit}"))
+            .await
+    }
+
+    /// It fails with `not_yet` if there is none.
+    pub async fn account(&self, address: &PublicKey) -> Reply<AccountReply> {
+        self.get(&format!("/v1/accounts/{}", address.address()))
+            .await
+    }
+
+    /// Unchecked. Its seals should convince a reader who relies on `firm`, by default the node's own.
+    pub async fn sealed_accounts(&self, firm: Option<&str>) -> Reply<SealedAccountsReply> {
+        self.get(&format!("/v1/sealed-accounts?{}", pair("firm", firm)))
+            .await
+    }
+
+    /// What a ledger did to one account, or to all, from the place `from` on.
+    pub async fn ledger_effects(
+        &self,
+        sequence: u64,
+        account: Option<Address>,
+        from: u32,
+        limit: u32,
+    ) -> Reply<EffectPage> {
+        let account = pair("account", account);
+        self.get(&format!(
+            "/v1/ledgers/{sequence}/effects?{account}from={from}&limit={limit}"
+        ))
+        .await
+    }
+}
 
 /// Payments. With a `wait`, the node holds its reply for up to that long while a payment is pending.
 impl Client {

@@ -1,6 +1,7 @@
 //! The accounts, as part of the ledger's state.
 
 use std::collections::BTreeMap;
+use std::fmt;
 use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -126,7 +127,13 @@ impl Account {
 
 /// Every account, by its address. A copy shares whatever has not changed since.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub struct Accounts(BTreeMap<PublicKey, Arc<Account>>);
+pub struct Accounts(Arc<BTreeMap<PublicKey, Arc<Account>>>);
+
+impl fmt::Debug for Accounts {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_set().entries(self.0.keys()).finish()
+    }
+}
 
 impl Accounts {
     pub fn is_empty(&self) -> bool {
@@ -176,7 +183,7 @@ impl Accounts {
     }
 
     pub(super) fn get_mut(&mut self, address: &PublicKey) -> Option<&mut Account> {
-        let account = Arc::make_mut(self.0.get_mut(address)?);
+        let account = Arc::make_mut(Arc::make_mut(&mut self.0).get_mut(address)?);
         account.hash.take();
         Some(account)
     }
@@ -197,7 +204,7 @@ impl Accounts {
             entries: Entries::default(),
             hash: OnceLock::new(),
         };
-        self.0.insert(address, Arc::new(account));
+        Arc::make_mut(&mut self.0).insert(address, Arc::new(account));
     }
 
     /// The Merkle root over the accounts' hashes.

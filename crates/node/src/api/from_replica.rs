@@ -17,7 +17,7 @@ pub(super) fn try_later(why: TryLater) -> PaymentStatus {
         TryLater::NotYet(Rejection::UnknownInput { .. }) => Delay::UnknownInput,
         TryLater::NotYet(Rejection::TooEarly) => Delay::TooEarly,
         TryLater::NotYet(Rejection::Frozen { .. }) => Delay::Frozen,
-        TryLater::NotYet(_) => Delay::NotYet,
+        TryLater::NotYet(_) | TryLater::AccountBusy => Delay::NotYet,
     };
     PaymentStatus::TryLater {
         reason,

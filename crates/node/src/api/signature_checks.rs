@@ -188,7 +188,7 @@ async fn screen(handle: &Handle, payments: Vec<QueuedPayment>) -> Vec<QueuedPaym
 fn signatures(payments: &[QueuedPayment]) -> usize {
     payments
         .iter()
-        .map(|queued| queued.payment.view().signers().len())
+        .map(|queued| queued.payment.view().weight() as usize)
         .sum()
 }
 

@@ -151,7 +151,7 @@ impl Mempool {
         from: &PublicKey,
         mut payments: Vec<Payment>,
     ) -> Vec<(Checked, Payment)> {
-        let signatures = payments.iter().map(|it| it.view().signatures().len()).sum();
+        let signatures = payments.iter().map(|it| it.view().weight() as usize).sum();
         let bytes = payments.iter().map(|it| it.bytes().len()).sum();
         let is_ours = cx.membership.is_colleague(from);
         let is_paid_for = cx.charge_handoff(from, Cost::of_packing(signatures, bytes));
@@ -167,7 +167,7 @@ impl Mempool {
         let outputs = (self.pending.bytes() + bytes as u64) / OUTPUT_BYTES as u64;
         let now_ms = cx.chain.clock().now_ms(cx.now);
         if !is_ours && !cx.state.can_spare_growth(&cx.key, outputs, now_ms) {
-            payments.retain(|it| it.view().outputs().len() <= it.view().inputs().len());
+            payments.retain(|it| it.view().growth() <= 0);
         }
         if !is_ours && cx.is_busy() {
             payments.retain(|it| self.could_take_on(cx, it));
@@ -199,7 +199,7 @@ fn signed_ones(
     while rest.peek().is_some() {
         let (mut group, mut signatures) = (Vec::new(), 0);
         while let Some(payment) = rest.next_if(|_| signatures < HANDOFF_GROUP_SIGNATURES) {
-            signatures += payment.view().signatures().len();
+            signatures += payment.view().weight() as usize;
             group.push(payment);
         }
         let views: Vec<PaymentView> = group.iter().map(Payment::view).collect();

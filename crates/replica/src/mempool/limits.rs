@@ -50,6 +50,8 @@ pub(super) const QUEUED_ALLOWANCES: u64 = 4;
 
 /// How many rejections and expiries are remembered for clients that ask by id.
 pub(super) const MAX_REFUSALS: usize = 1 << 15;
+/// How many actions of one account can be pending: all that one writer can have in flight. Rivals cost their author nothing.
+pub(super) const MAX_PENDING_ACTIONS: usize = trellis_ledger::accounts::MAX_NAMES + 1;
 /// A payment is taken for lost once this many windows with room have left it out...
 pub(super) const LOST_WINDOWS: u64 = 2;
 /// ...or this many, if the last had no room...

@@ -3,6 +3,8 @@
 //! A validator packs them into its *lane*, the series of signed batches that it cuts. A node that has no use of a
 //! lane hands them to one that does.
 
+#[cfg(test)]
+mod action_tests;
 mod arrivals;
 mod handoff;
 mod limits;
@@ -21,7 +23,7 @@ use trellis_ledger::{Batch, Checked, Hash, Payment, PaymentView, PublicKey};
 
 use self::arrivals::Flights;
 use self::handoff::Packers;
-use self::limits::LOST_MS;
+use self::limits::{LOST_MS, MAX_PENDING_ACTIONS};
 use self::own_lane::Lane;
 use self::pending::{Location, Pending};
 use self::slow_start::SlowStart;
@@ -75,9 +77,11 @@ impl Mempool {
     }
 
     /// A cheap test of whether a payment may be answered without being taken on. A copy of a confirmed payment has
-    /// spent inputs, and those are much cheaper to look up than its id.
+    /// spent inputs, and those are much cheaper to look up than its id. An action or a transfer has none.
     pub fn may_have_answer(&self, view: &View, payment: PaymentView, id: &Hash) -> bool {
-        view.chain.has_spent_input(payment) || self.answer(id).is_some()
+        view.chain.has_spent_input(payment)
+            || self.answer(id).is_some()
+            || payment.inputs().len() == 0 && view.chain.look_up(id).is_some()
     }
 
     /// The answer to a payment that is pending here, or that we lately refused for good.
@@ -85,11 +89,16 @@ impl Mempool {
         self.pending.answer(id)
     }
 
-    /// The refusal for a payment that spends an input of a pending one.
+    /// The refusal for a payment that spends an input of a pending one, or whose account has too many actions pending.
     pub fn conflict(&self, payment: &Payment) -> Option<TryLater> {
-        self.pending
-            .contested_input(payment)
-            .map(|input| TryLater::InputPending { input })
+        if let Some(input) = self.pending.contested_input(payment) {
+            return Some(TryLater::InputPending { input });
+        }
+        let pending = self.pending.actions_of(&payment.view().account()?);
+        // A thief of an account's key must not keep out its replacement.
+        let is_full = pending >= 2 * MAX_PENDING_ACTIONS
+            || pending >= MAX_PENDING_ACTIONS && payment.view().append().is_some();
+        is_full.then_some(TryLater::AccountBusy)
     }
 
     /// Takes a payment on. An [`crate::Effect::Answers`] will follow.
@@ -125,9 +134,12 @@ impl Mempool {
         (most.map(|it| it + self.pending.arrived_bytes())).or(self.most_behind_burst)
     }
 
-    /// Whether we have a use for more ledgers, to show that a payment was lost.
+    /// Whether we have a use for more ledgers, to show that a payment was lost, or to end an account's entry that has lapsed.
     pub fn wants_ledgers(&self, cx: &mut Context) -> bool {
+        let now_ms = cx.chain.clock().now_ms(cx.now);
+        let lapse_ms = cx.state.accounts().next_lapse_ms();
         self.pending.len() > 0 && cx.is_due(self.last_settled_ms + LOST_MS)
+            || lapse_ms.is_some_and(|ms| cx.is_due(cx.now.steady_ms + ms.saturating_sub(now_ms)))
     }
 
     /// Takes note of the lanes that leaders leave out, so that no payment goes into one.

@@ -50,8 +50,9 @@ pub(super) struct Entry {
 }
 
 impl Entry {
+    /// An account's action counts as the signatures that would cost as much.
     pub fn signatures(&self) -> u64 {
-        self.payment.view().signatures().len() as u64
+        self.payment.view().weight()
     }
 
     fn in_flight_signatures(&self) -> u64 {
@@ -79,6 +80,8 @@ pub(super) struct Pending {
     entries: IndexMap<Hash, Entry, DefaultHashBuilder>,
     /// Their inputs. With one payment for each, nobody can fill our lane with rivals that cost them nothing.
     inputs: HashMap<u64, Hash>,
+    /// Those that are actions, by their accounts. They need no inputs, so this stands in for those.
+    actions: HashMap<PublicKey, Vec<Hash>>,
     bytes: u64,
     signatures: u64,
     /// Of those that have arrived.
@@ -144,8 +147,15 @@ impl Pending {
             .find(|input| self.inputs.contains_key(input))
     }
 
+    pub fn actions_of(&self, account: &PublicKey) -> usize {
+        self.actions.get(account).map_or(0, Vec::len)
+    }
+
     pub fn insert(&mut self, now_ms: u64, checked: Checked, payment: Payment) {
         let id = checked.id();
+        if let Some(account) = payment.view().account() {
+            self.actions.entry(account).or_default().push(id);
+        }
         self.inputs
             .extend(payment.view().inputs().map(|input| (input, id)));
         self.bytes += payment.bytes().len() as u64;
@@ -165,7 +175,7 @@ impl Pending {
         self.entries.insert(id, entry);
     }
 
-    /// Marks the payments whose inputs `ledger` has spent. It goes through the ledger and not through them, so a long
+    /// Marks the payments whose inputs `ledger` has spent, and the actions that it has accepted. It goes through the ledger and not through them, so a long
     /// queue does not make each ledger slower.
     pub fn note_spends(&mut self, ledger: &Ledger) {
         for (applied, first_output) in ledger.applied() {
@@ -176,6 +186,13 @@ impl Pending {
                     break;
                 }
                 entry.spent_by = Some(Spender::Other);
+            }
+            let siblings = applied.account().and_then(|it| self.actions.get(&it));
+            for id in siblings.into_iter().flatten() {
+                let entry = &mut self.entries[id];
+                if entry.payment.view().body() == applied.body() {
+                    entry.spent_by = Some(Spender::Itself { first_output });
+                }
             }
         }
     }
@@ -249,6 +266,14 @@ impl Pending {
         if let Some(entry) = self.entries.swap_remove(id) {
             for input in entry.payment.view().inputs() {
                 self.inputs.remove(&input);
+            }
+            if let Some(account) = entry.payment.view().account()
+                && let Some(ids) = self.actions.get_mut(&account)
+            {
+                ids.retain(|it| it != id);
+                if ids.is_empty() {
+                    self.actions.remove(&account);
+                }
             }
             self.bytes -= entry.payment.bytes().len() as u64;
             self.signatures -= entry.signatures();

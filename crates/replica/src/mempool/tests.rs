@@ -10,7 +10,7 @@ use crate::progress::Pace;
 use crate::test_node::{ALL_FIVE, ME, PEERS, TestNode, WINDOW, key, network_file};
 use crate::{Answer, Effect, TryLater};
 
-const PACE: Pace = Pace {
+pub(super) const PACE: Pace = Pace {
     round_trip_ms: 800,
     latency_ms: 400,
     interval_ms: 100,

@@ -1,12 +1,12 @@
 //! Turning ledgers into entries, and reading those back.
 //!
 //! A payment's inputs are only numbers, and looking up their owners would cost a read each. But each input's owner is
-//! among the signers, or a joint address that they speak for. So the entry of each of those lists all the inputs, and a
-//! reader picks out those that it owns.
+//! among the signers, or a joint address or account that they speak for. So the entry of each of those lists all the inputs, and a
+//! reader picks out those that it owns. An output that goes to an account's balance is never held, and has no entry.
 
 use std::ops::Range;
 
-use trellis_ledger::{AssetId, Hash, Ledger, PaymentView};
+use trellis_ledger::{AssetId, Hash, Ledger, Output, PaymentView};
 
 use super::IndexError;
 use super::keys::{
@@ -50,7 +50,7 @@ impl Draft {
     }
 
     pub fn add(&mut self, network: &Hash, salt: &Salt, ledger: &Ledger) {
-        let when = When::from(&ledger.header);
+        let (when, born_spent) = (When::from(&ledger.header), ledger.born_spent());
         for (index, (payment, first_output)) in (0..).zip(ledger.applied()) {
             let id = payment.id(network);
             self.ids.push((
@@ -71,15 +71,20 @@ impl Draft {
                 put_number(run, payment.reference().len() as u64);
                 run.extend(payment.reference());
             }
-            self.add_pieces(salt, index.into(), payment, when.end - first_output);
+            self.add_inputs(salt, index.into(), payment);
+            for (number, output) in (first_output..).zip(payment.outputs()) {
+                if born_spent.binary_search(&number).is_err() {
+                    self.add_output(salt, index.into(), output, when.end - number);
+                }
+            }
         }
         self.ledgers.push(when);
     }
 
-    /// An output's number is written as its distance from the ledger's end, which is shorter.
-    fn add_pieces(&mut self, salt: &Salt, index: u64, payment: PaymentView, first_distance: u64) {
-        let joint_owners = payment.joint_owners();
-        let spenders = || payment.signers().chain(joint_owners.iter().copied());
+    fn add_inputs(&mut self, salt: &Salt, index: u64, payment: PaymentView) {
+        let mut keyless = payment.joint_owners();
+        keyless.extend(payment.account().filter(|_| payment.inputs().len() > 0));
+        let spenders = || payment.signers().chain(keyless.iter().copied());
         for (place, spender) in spenders().enumerate() {
             if !spenders().take(place).any(|earlier| earlier == spender) {
                 let head = [2 * index, payment.inputs().len() as u64];
@@ -89,15 +94,12 @@ impl Draft {
                 );
             }
         }
-        for (place, output) in (0..).zip(payment.outputs()) {
-            let numbers = [
-                2 * index + 1,
-                first_distance - place,
-                output.asset.into(),
-                output.amount,
-            ];
-            self.add_piece(salt.of_owner(&output.owner), numbers);
-        }
+    }
+
+    /// An output's number is written as its distance from the ledger's end, which is shorter.
+    fn add_output(&mut self, salt: &Salt, index: u64, output: Output, distance: u64) {
+        let numbers = [2 * index + 1, distance, output.asset.into(), output.amount];
+        self.add_piece(salt.of_owner(&output.owner), numbers);
     }
 
     fn add_piece(&mut self, owner: Tag, numbers: impl IntoIterator<Item = u64>) {

@@ -5,6 +5,7 @@
 
 import { get, Refused, useToken } from "./api.js";
 import { h, patch } from "./dom.js";
+import * as accounts from "./pages/accounts.js";
 import * as address from "./pages/address.js";
 import * as day from "./pages/day.js";
 import * as ledger from "./pages/ledger.js";
@@ -14,7 +15,7 @@ import * as payment from "./pages/payment.js";
 import * as trust from "./pages/trust.js";
 import { badge, card, condition, heading, note, sentence } from "./parts.js";
 
-const PAGES = new Map(Object.entries({ "": overview, day, trust, node, ledger, payment, address }));
+const PAGES = new Map(Object.entries({ "": overview, day, trust, node, ledger, payment, address, accounts }));
 const REFRESH_MS = 1000;
 /** A node that takes longer over one refresh may be frozen, and what the page shows may no longer be true. */
 const LATE_MS = 2000;

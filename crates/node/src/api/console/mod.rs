@@ -39,6 +39,7 @@ const FILES: &[File] = &[
     file!("graph.js", SCRIPT),
     file!("main.js", SCRIPT),
     file!("parts.js", SCRIPT),
+    file!("pages/accounts.js", SCRIPT),
     file!("pages/address.js", SCRIPT),
     file!("pages/day.js", SCRIPT),
     file!("pages/ledger.js", SCRIPT),

@@ -10,6 +10,7 @@ use trellis_client::api::{
     Movement, OutputInfo, OutputPage, OutputReply, OutputStatus,
 };
 use trellis_ledger::AssetId;
+use trellis_ledger::accounts::Account;
 use trellis_replica::OutputState;
 use trellis_store::index::{BySize, Cursor, Entry, Holdings, Order, OwnedOutput};
 use utoipa::{IntoParams, ToSchema};
@@ -17,6 +18,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::page_size;
 use crate::api::context::Context;
 use crate::api::failure::{Failure, InPath, InQuery};
+use crate::handle::View;
 
 /// An output, by its number
 #[utoipa::path(get, path = "/v1/outputs/{number}", tag = "addresses", params(("number" = u64, Path)),
@@ -38,6 +40,8 @@ pub(super) async fn output(
 }
 
 /// An address's balances
+///
+/// Those of its unspent outputs, and of its account if it is one.
 #[utoipa::path(get, path = "/v1/addresses/{address}/balances", tag = "addresses", params(("address" = Address, Path)),
     responses((status = 200, description = "One for each asset that it holds", body = Balances)))]
 pub(super) async fn balances(
@@ -46,11 +50,20 @@ pub(super) async fn balances(
 ) -> Result<Json<Balances>, Failure> {
     let view = api.served().await?;
     let as_of = view.tip.sequence;
-    let held = api
+    let mut held = api
         .read_index(view.tip, move |_, reader| {
             reader.holdings(&owner.0, Holdings::balances)
         })
         .await?;
+    for (asset, amount) in view
+        .accounts
+        .get(&owner.0)
+        .into_iter()
+        .flat_map(Account::balances)
+    {
+        let total = &mut held.entry(*asset).or_default().amount;
+        *total = total.saturating_add(*amount);
+    }
     let balances = held.into_iter().map(|(asset, held)| Balance {
         asset,
         amount: Amount(held.amount),
@@ -198,8 +211,9 @@ pub(super) async fn history(
     } else {
         Order::NewestFirst
     };
-    let tip = api.served().await?.tip;
-    let as_of = tip.sequence;
+    let view = api.served().await?;
+    check_has_history(&view, owner)?;
+    let (as_of, tip) = (view.tip.sequence, view.tip);
     // Going back from a ledger that this node has yet to reach would skip what lies between.
     if let Some(Cursor { ledger, .. }) =
         after.filter(|after| order == Order::NewestFirst && after.ledger > as_of)
@@ -221,6 +235,15 @@ pub(super) async fn history(
         ))
     })
     .await?
+}
+
+/// The indexes follow outputs, so what they have of an account would leave out nearly all that it did.
+pub(super) fn check_has_history(view: &View, owner: Address) -> Result<(), Failure> {
+    let message = "that address is an account's, and nodes keep no history by account; read each ledger's effects";
+    match view.accounts.get(&owner.0) {
+        Some(_) => Err(Failure::new(ErrorCode::NotFound, message)),
+        None => Ok(()),
+    }
 }
 
 /// A cursor is two numbers joined by a dash.

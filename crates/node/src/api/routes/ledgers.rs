@@ -9,6 +9,7 @@ use trellis_client::api::{
     Amount, AssetTotal, HeaderPage, LedgerInfo, LedgerTotals, PaymentInfo, PaymentPage,
     SealedHeader,
 };
+use trellis_ledger::accounts::Payee;
 use trellis_ledger::trust::TrustMap;
 use trellis_ledger::{AssetId, Ledger, encode};
 use utoipa::IntoParams;
@@ -79,6 +80,8 @@ pub(super) async fn ledger(
 }
 
 /// The payments that a ledger applied
+///
+/// The transfers that it settled are among them.
 #[utoipa::path(get, path = "/v1/ledgers/{sequence}/payments", tag = "ledgers", params(("sequence" = u64, Path), Page),
     responses((status = 200, description = "In ledger order", body = PaymentPage)))]
 pub(super) async fn ledger_payments(
@@ -154,6 +157,11 @@ fn totals(ledger: &Ledger) -> Vec<AssetTotal> {
                 },
                 output.amount,
             );
+        }
+        for it in payment.transfer().into_iter().flat_map(|it| it.terms.moves) {
+            if matches!(it.to, Payee::Account(_)) {
+                add(&mut totals.entry(it.asset).or_default().paid, it.amount);
+            }
         }
         for change in payment.supply_changes() {
             let total = totals.entry(change.asset).or_default();

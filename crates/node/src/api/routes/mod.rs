@@ -1,5 +1,6 @@
 //! The routes, and the OpenAPI document that is generated from them.
 
+mod accounts;
 mod addresses;
 mod ledgers;
 mod margins;
@@ -77,6 +78,10 @@ fn documented() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(addresses::largest_outputs))
         .routes(routes!(addresses::history))
         .routes(routes!(statement::statement))
+        .routes(routes!(accounts::accounts))
+        .routes(routes!(accounts::account))
+        .routes(routes!(accounts::sealed_accounts))
+        .routes(routes!(accounts::ledger_effects))
         .routes(routes!(trust::trust_map))
         .routes(routes!(trust::map_changes))
         .routes(routes!(trust::edits, trust::submit_edit))

@@ -129,7 +129,7 @@ fn charge_for(api: &Context, payments: &[Result<Payment, Malformed>]) -> Result<
     let signers = payments
         .iter()
         .flatten()
-        .map(|payment| payment.view().signers().len());
+        .map(|payment| payment.view().weight() as usize);
     client.admit_payments(payments.len(), signers.sum())
 }
 

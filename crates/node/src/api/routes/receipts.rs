@@ -33,7 +33,8 @@ pub(super) async fn payment_details(
             .applied()
             .find(|(payment, _)| payment.id(&api.network) == id);
         let (payment, first_output) = found.ok_or_else(|| not_in(sequence))?;
-        let spenders = Vec::from_iter(payment.signers().chain(payment.joint_owners()).map(Address));
+        let spenders = payment.signers().chain(payment.joint_owners());
+        let spenders = Vec::from_iter(spenders.chain(payment.account()).map(Address));
         let reply = PaymentReply {
             as_of: view.tip.sequence,
             ledger: sequence,
@@ -52,7 +53,7 @@ pub(super) async fn payment_details(
     Ok(Json(reply))
 }
 
-/// Each input belonged to one of the `spenders`: a signer, or a joint address.
+/// Each input belonged to one of the `spenders`: a signer, a joint address or an account.
 fn spent_by(
     spenders: &[Address],
     inputs: &[u64],

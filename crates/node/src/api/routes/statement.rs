@@ -46,6 +46,7 @@ pub(super) async fn statement(
     let from_ms = period.from_ms.unwrap_or(0);
     let period_ms = from_ms..period.to_ms.unwrap_or(u64::MAX).max(from_ms);
     let view = api.served().await?;
+    super::addresses::check_has_history(&view, owner)?;
     let as_of = view.tip.sequence;
     let read = api.read_index(view.tip.clone(), move |_, reader| {
         reader.statement(&owner.0, period_ms, MAX_ENTRIES)
@@ -106,10 +107,14 @@ fn counterparties(
     Ok(found)
 }
 
-/// For a payer, whom it paid and who else paid. For anyone else, who paid. A joint address stands for its signers.
+/// For a payer, whom it paid and who else paid. For anyone else, who paid. A joint address or an account stands for its signers.
 fn others_in(payment: PaymentView, owner: PublicKey) -> String {
     let joint = payment.joint_owners();
-    let payers = if joint.is_empty() {
+    let payers = if let Some(transfer) = payment.transfer() {
+        transfer.terms.moves.iter().map(|it| it.from).collect()
+    } else if let Some(account) = payment.account() {
+        vec![account]
+    } else if joint.is_empty() {
         payment.signers().collect()
     } else {
         joint

@@ -4,6 +4,7 @@ import { getFor, network, request } from "../api.js";
 import { h } from "../dom.js";
 import { actions, asOf, badge, card, code, columns, count, decimal, go, heading, ledgerLink, moment, money, note } from "../parts.js";
 import { paymentLink, reference, save, table } from "../parts.js";
+import { showOne } from "./accounts.js";
 
 export const live = true;
 
@@ -12,6 +13,9 @@ const DAY_MS = 86_400_000;
 
 export async function show({ status, id, query }) {
   const version = `${status.applied} ${id} ${query.cursor}`;
+  // Asking for a page that begins here finds the account, if there is one, with no failed request if there is none.
+  const { accounts, as_of } = await getFor(version, "/v1/accounts", { from: id, limit: 1 });
+  if (accounts[0]?.address === id.toLowerCase()) return showOne(accounts[0], (await network(status)).assets, as_of);
   const [{ assets }, held, history] = await Promise.all([
     network(status),
     getFor(version, `/v1/addresses/${id}/balances`),

@@ -2,7 +2,7 @@
 
 import { get, getFor, network } from "../api.js";
 import { actions, addressLink, card, code, count, decimal, facts, go, heading, moment, money, note, paymentLink } from "../parts.js";
-import { reference, table } from "../parts.js";
+import { reference, shortCode, table } from "../parts.js";
 
 const PAGE = 25;
 /** The API finds no ledger by its hash, so the console looks among this many of the newest. */
@@ -24,17 +24,19 @@ export async function numberOf(hash) {
 }
 
 export async function show({ status, id, query }) {
-  const [{ assets }, { hash, header }, page, { totals }] = await Promise.all([
+  const [{ assets }, { hash, header }, page, { totals }, effects] = await Promise.all([
     network(status),
     get(`/v1/ledgers/${id}`),
     get(`/v1/ledgers/${id}/payments`, { from: query.from, limit: PAGE }),
     get(`/v1/ledgers/${id}/totals`),
+    get(`/v1/ledgers/${id}/effects`, { from: query.effects, limit: PAGE }),
   ]);
   const [{ sequence }, from] = [header, Number(query.from ?? 0)];
   shown.set(hash, sequence);
   if (sequence > 0) shown.set(header.parent, sequence - 1);
   // What goes back to a signer is most likely change, so the first output that does not is the one to show.
-  const paid = ({ outputs, signers }) => outputs.find((output) => !signers.includes(output.owner)) ?? outputs[0];
+  const paid = ({ outputs, signers, transfer }) =>
+    transfer ? { ...transfer.moves[0], owner: transfer.moves[0].to } : outputs.find((output) => !signers.includes(output.owner)) ?? outputs[0];
   const ofPaid = (cell) => (payment) => (paid(payment) ? cell(paid(payment)) : "–");
   return [
     heading(
@@ -62,7 +64,7 @@ export async function show({ status, id, query }) {
         empty: "None.",
         columns: [
           ["Payment", (payment) => paymentLink(payment.id)],
-          ["First signer", (payment) => addressLink(payment.signers[0]), "spare"],
+          ["First signer", ({ signers, action, transfer }) => addressLink(transfer?.initiator ?? action?.account ?? signers[0]), "spare"],
           ["First payee", ofPaid((output) => addressLink(output.owner)), "spare"],
           ["Reference", (payment) => reference(payment.reference), "spare"],
           ["Gets", ofPaid((output) => money(output.amount, assets[output.asset])), "number"],
@@ -73,6 +75,12 @@ export async function show({ status, id, query }) {
         page.next != null && go(`#/ledger/${sequence}?from=${page.next}`, "Later payments"),
       ),
     ),
+    effects.effects.length > 0 &&
+      card(
+        "Accounts",
+        effectsTable(effects.effects, assets),
+        actions(effects.next != null && go(`#/ledger/${sequence}?effects=${effects.next}`, "Later effects")),
+      ),
   ];
 }
 
@@ -89,4 +97,15 @@ function totalsTable(totals, assets) {
       any("redeemed") && column("Redeemed", "redeemed"),
     ].filter(Boolean),
   });
+}
+
+function effectsTable(effects, assets) {
+  const what = ({ kind, id, outcome, output }) => {
+    if (kind === "accepted") return ["Acted by ", paymentLink(id)];
+    if (kind === "credited") return `Was paid ${money(output.amount, assets[output.asset])}`;
+    if (kind === "expelled") return "Lost its sponsor";
+    return ["Transfer ", outcome === "settled" ? paymentLink(id) : shortCode(id), `: ${outcome.replace("_", " ")}`];
+  };
+  const rows = effects.map((effect, key) => ({ ...effect, key }));
+  return table(rows, { key: (row) => row.key, columns: [["Account", (row) => addressLink(row.account)], ["What happened", what]] });
 }

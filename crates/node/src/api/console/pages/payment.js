@@ -28,22 +28,34 @@ export async function show({ status, id }) {
   const order = ({ asset, owner, frozen }) => [frozen ? "froze " : "thawed ", assets[asset]?.code, " of ", addressLink(owner), " "];
   return [
     top,
-    card("Who paid whom", transfersTable(transfers(payment, spent), assets)),
+    payment.action ? card("What the account did", actionFacts(payment.action)) : card("Who paid whom", transfersTable(transfers(payment, spent), assets)),
     card(
       "How it stands",
       facts(
         state,
         ["Ledger", ledgerLink(answer.ledger), `, closed ${moment(close_time_ms)}`],
-        ["Signed by", payment.signers.map((signer) => [addressLink(signer), " "])],
+        payment.transfer && ["Initiated by", addressLink(payment.transfer.initiator), " in ", paymentLink(payment.transfer.append)],
+        payment.signers.length > 0 && ["Signed by", payment.signers.map((signer) => [addressLink(signer), " "])],
         payment.supply_changes.length > 0 && ["Changed the supply by", list(payment.supply_changes.map(supply))],
         payment.freezes?.length > 0 && ["The issuer", payment.freezes.map(order)],
         payment.reference && ["Reference", reference(payment.reference)],
       ),
       h("form", { "data-form": "receipt", class: "fields" }, h("button", {}, "Download a receipt"), h("output")),
     ),
-    columns(card("Inputs", inputsTable(payment, spent, assets)), card("Outputs", outputsTable(payment, spent, assets))),
+    payment.inputs.length > 0
+      ? columns(card("Inputs", inputsTable(payment, spent, assets)), card("Outputs", outputsTable(payment, spent, assets)))
+      : payment.outputs.length > 0 && card("Outputs", outputsTable(payment, spent, assets)),
   ];
 }
+
+const ACTS = { open: "was opened", append: "added to its log", rekey: "replaced its key" };
+
+const actionFacts = ({ account, kind, steps, record_bytes }) =>
+  facts(
+    ["Account", addressLink(account), ` ${ACTS[kind]}`],
+    kind === "append" && ["Steps of transfers", count(steps)],
+    kind === "append" && ["Its own records", plural(record_bytes, "byte")],
+  );
 
 /** Who put in each asset: the owners of its inputs. Without an index, all that is known is that they signed. */
 function payersOf(asset, payment, spent) {
@@ -59,6 +71,7 @@ function isChange({ owner, asset }, payment, spent) {
 
 /** What each payee got of each asset, without change. */
 function transfers(payment, spent) {
+  if (payment.transfer) return payment.transfer.moves.map((move, key) => ({ ...move, key, from: [move.from] }));
   const byPayee = new Map();
   for (const { owner, asset, amount } of payment.outputs.filter((output) => !isChange(output, payment, spent))) {
     const key = `${owner} ${asset}`;
