@@ -62,6 +62,19 @@ tests:
 
   - interval: 1m
     input_series:
+      - { series: 'trellis_slow_disk{job="trellis", instance="hung"}', values: 1x30 }
+      - { series: 'trellis_slow_disk{job="trellis", instance="well"}', values: 0x30 }
+      - { series: 'trellis_sync_seconds_sum{job="trellis", instance="ailing"}', values: 0+10x30 }
+      - { series: 'trellis_sync_seconds_count{job="trellis", instance="ailing"}', values: 0+100x30 }
+      - { series: 'trellis_sync_seconds_sum{job="trellis", instance="well"}', values: 0+1x30 }
+      - { series: 'trellis_sync_seconds_count{job="trellis", instance="well"}', values: 0+100x30 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="TrellisSlowDisk", alertstate="firing"})
+        eval_time: 25m
+        exp_samples: [{ labels: '{instance="ailing"}', value: 1 }, { labels: '{instance="hung"}', value: 1 }]
+
+  - interval: 1m
+    input_series:
       - { series: 'trellis_turn_seconds_bucket{le="0.4", job="trellis", instance="ailing"}', values: 0+90x30 }
       - { series: 'trellis_turn_seconds_bucket{le="1.6", job="trellis", instance="ailing"}', values: 0+100x30 }
       - { series: 'trellis_turn_seconds_bucket{le="+Inf", job="trellis", instance="ailing"}', values: 0+100x30 }

@@ -97,7 +97,7 @@ impl Report {
                 .flat_map(|rules| margin_warnings(&rules.charter, liars))
                 .collect(),
             ledger_time_ahead_ms: close_time_ms.saturating_sub(now_ms()),
-            healthy: status.serving && !stalled,
+            healthy: status.serving && !stalled && !status.slow_disk,
             stalled,
             status,
             peers,
@@ -252,6 +252,7 @@ impl Report {
             ..
         } = &self.status;
         match (stage, catch_up) {
+            _ if self.status.slow_disk => "SLOW DISK: it sends clients to other nodes".into(),
             (Stage::Starting, _) => "STARTING: it has not heard from a quorum yet".into(),
             (Stage::CatchingUp, None) => "CATCHING UP".into(),
             (Stage::CatchingUp, Some(progress)) => {

@@ -35,6 +35,14 @@ impl StatusUpdate {
         matches!(self, StatusUpdate::Answer(Answer::Pending))
     }
 
+    pub fn tells_of_ledgers(&self) -> bool {
+        match self {
+            StatusUpdate::BadSignature => false,
+            StatusUpdate::Answer(answer) => answer.tells_of_ledgers(),
+            StatusUpdate::TooOld { .. } => true,
+        }
+    }
+
     /// Whether a later ledger could make it untrue.
     pub fn can_go_stale(&self) -> bool {
         matches!(

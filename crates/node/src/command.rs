@@ -1,6 +1,7 @@
 //! Everything that the API can ask of the replica.
 //!
-//! Commands run on the replica's thread, and votes wait meanwhile, so each must be quick.
+//! Commands run on the replica's thread, and votes wait meanwhile, so each must be quick. A reply that tells of ledgers is
+//! held until they are durable.
 
 use std::sync::Arc;
 
@@ -14,6 +15,7 @@ use trellis_replica::{
 };
 
 use crate::answer_queue::{AnswerQueue, InitialStatus, StatusUpdate, Subscriber};
+use crate::held_reads::HeldReads;
 
 pub(crate) enum Command {
     /// Shows that the replica's thread is running.
@@ -108,14 +110,16 @@ impl Command {
         self,
         replica: &mut Replica,
         now: Now,
-        answers: &AnswerQueue,
+        answers: &Arc<AnswerQueue>,
+        reads: &mut HeldReads,
     ) -> Result<(), Halt> {
         match self {
             Command::Ping(reply) => _ = reply.send(()),
             Command::Status(reply) => _ = reply.send(replica.status(now)),
             Command::Governance(reply) => {
                 let state = replica.state();
-                _ = reply.send((state.tip().sequence, state.governance().clone()));
+                let read = (state.tip().sequence, state.governance().clone());
+                reads.hold(replica, move || drop(reply.send(read)));
             }
             Command::Screen { payments, reply } => _ = reply.send(screen(replica, now, payments)),
             Command::Submit { payments, places } => {
@@ -124,7 +128,8 @@ impl Command {
                 let statuses = payments
                     .into_iter()
                     .map(|queued| submit(replica, now, queued));
-                answers.push_initial(statuses.collect::<Result<_, _>>()?, Some(Instant::now()));
+                let statuses = statuses.collect::<Result<_, _>>()?;
+                tell(replica, reads, answers, statuses, Some(Instant::now()));
                 drop(places);
             }
             Command::Subscribe {
@@ -133,65 +138,83 @@ impl Command {
                 reply,
             } => {
                 let update = StatusUpdate::Answer(replica.payment(&id));
-                answers.push_initial(
-                    vec![InitialStatus {
-                        id,
-                        update,
-                        subscriber,
-                    }],
-                    None,
-                );
-                _ = reply.send(replica.state().tip().sequence);
+                let status = InitialStatus {
+                    id,
+                    update,
+                    subscriber,
+                };
+                tell(replica, reads, answers, vec![status], None);
+                let sequence = replica.state().tip().sequence;
+                reads.hold(replica, move || _ = reply.send(sequence));
             }
             Command::ConfirmedAfter {
                 ids,
                 sequence,
                 reply,
-            } => if_serving(replica, reply, |replica| {
+            } => if_serving(replica, reads, reply, |replica| {
                 Ok(ids
                     .iter()
                     .map(|id| replica.confirmed_after(id, sequence))
                     .collect())
             })?,
             Command::Output(number, reply) => {
-                if_serving(replica, reply, |replica| replica.output(number))?
+                if_serving(replica, reads, reply, |replica| replica.output(number))?
             }
-            Command::Supplies(reply) => if_serving(replica, reply, |replica| {
+            Command::Supplies(reply) => if_serving(replica, reads, reply, |replica| {
                 Ok(replica.state().supplies().to_vec())
             })?,
             Command::Seals(sequence, reply) => {
-                if_serving(replica, reply, |replica| replica.seals(sequence))?
+                if_serving(replica, reads, reply, |replica| replica.seals(sequence))?
             }
             Command::RequestSeals {
                 sequence,
                 roster,
                 reply,
-            } => if_serving(replica, reply, |replica| {
+            } => if_serving(replica, reads, reply, |replica| {
                 replica.want_seals(now, sequence, roster)
             })?,
-            Command::PresentValidators(reply) => {
-                if_serving(replica, reply, |replica| Ok(replica.status(now).present))?
-            }
-            Command::Evidence(reply) => if_serving(replica, reply, |replica| {
+            Command::PresentValidators(reply) => if_serving(replica, reads, reply, |replica| {
+                Ok(replica.status(now).present)
+            })?,
+            Command::Evidence(reply) => if_serving(replica, reads, reply, |replica| {
                 Ok(replica.evidence().cloned().collect())
             })?,
-            Command::Edits(reply) => if_serving(replica, reply, |replica| Ok(replica.edits()))?,
-            Command::Motions(reply) => if_serving(replica, reply, |replica| {
+            Command::Edits(reply) => {
+                if_serving(replica, reads, reply, |replica| Ok(replica.edits()))?
+            }
+            Command::Motions(reply) => if_serving(replica, reads, reply, |replica| {
                 Ok(SealedMotions::of(replica.state()))
             })?,
-            Command::Accounts(reply) => if_serving(replica, reply, |replica| {
+            Command::Accounts(reply) => if_serving(replica, reads, reply, |replica| {
                 Ok(SealedAccounts::of(replica.state()))
             })?,
-            Command::SubmitEdit(signed, reply) => {
-                if_serving(replica, reply, |replica| Ok(replica.submit_edit(*signed)))?
-            }
+            Command::SubmitEdit(signed, reply) => if_serving(replica, reads, reply, |replica| {
+                Ok(replica.submit_edit(*signed))
+            })?,
         }
         Ok(())
     }
 }
 
-fn if_serving<T>(
+/// Only the statuses that tell of ledgers are held.
+fn tell(
+    replica: &Replica,
+    reads: &mut HeldReads,
+    answers: &Arc<AnswerQueue>,
+    mut statuses: Vec<InitialStatus>,
+    submitted: Option<Instant>,
+) {
+    let held = Vec::from_iter(statuses.extract_if(.., |it| it.update.tells_of_ledgers()));
+    answers.push_initial(statuses, submitted);
+    if !held.is_empty() {
+        let answers = answers.clone();
+        reads.hold(replica, move || answers.push_initial(held, submitted));
+    }
+}
+
+fn if_serving<T: Send + 'static>(
     replica: &mut Replica,
+    reads: &mut HeldReads,
     reply: Reply<T>,
     answer: impl FnOnce(&mut Replica) -> Result<T, Halt>,
 ) -> Result<(), Halt> {
@@ -207,7 +230,7 @@ fn if_serving<T>(
         }),
         false => None,
     };
-    _ = reply.send(served);
+    reads.hold(replica, move || drop(reply.send(served)));
     Ok(())
 }
 

@@ -29,7 +29,7 @@ const MAX_COMMANDS: u32 = 256;
 /// A question about an id takes a microsecond or two, so this many count as one command.
 const LOOK_UPS_PER_COMMAND: u32 = 16;
 
-/// The replica's state at the end of its last turn. Reading it costs the replica nothing.
+/// The replica's state as of its last durable ledger, and its refusals as of its last turn. Reading it costs the replica nothing.
 #[derive(Clone, Debug)]
 pub(crate) struct View {
     /// While this is false, nothing about the ledger may be shown to clients.
@@ -61,12 +61,6 @@ impl View {
             overloaded: replica.is_overloaded(),
         }
     }
-
-    /// Whether the change is worth waking those who watch the view.
-    pub fn differs(&self, other: &View) -> bool {
-        (self.serving, self.tip.sequence, self.refusal)
-            != (other.serving, other.tip.sequence, other.refusal)
-    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -75,6 +69,8 @@ pub(crate) enum Unavailable {
     Stopped,
     #[error("{}", TryLater::NotInSync)]
     NotServing,
+    #[error("{}", TryLater::SlowDisk)]
+    SlowDisk,
 }
 
 type Served<T> = Result<AsOf<T>, Unavailable>;
@@ -85,7 +81,9 @@ pub(crate) struct Handle {
     inbox: Arc<Inbox>,
     commands: Arc<Semaphore>,
     view: watch::Receiver<View>,
-    /// The latest ledger that the replica has shown to anyone. The [`View`] follows at the end of the same turn.
+    /// Apart from the view, so that those who wait for it are not woken by each ledger.
+    is_disk_hung: watch::Receiver<bool>,
+    /// The latest ledger that the replica has shown to anyone. The [`View`] follows at once.
     shown: Arc<AtomicU64>,
     history: Arc<dyn History>,
     metrics: Arc<Metrics>,
@@ -96,6 +94,7 @@ impl Handle {
     pub fn new(
         inbox: Arc<Inbox>,
         view: watch::Receiver<View>,
+        is_disk_hung: watch::Receiver<bool>,
         history: Arc<dyn History>,
         metrics: Arc<Metrics>,
         clock: Clock,
@@ -106,6 +105,7 @@ impl Handle {
                 (MAX_COMMANDS * LOOK_UPS_PER_COMMAND) as usize,
             )),
             view,
+            is_disk_hung,
             shown: Arc::default(),
             history,
             metrics,
@@ -160,15 +160,33 @@ impl Handle {
         self.request(Command::Ping).await
     }
 
+    /// It waits for no write, so its tip is the last durable one.
     pub async fn status(&self) -> Result<Status, Unavailable> {
         let status = self.request(Command::Status).await?;
-        self.note_shown(status.tip.sequence);
-        Ok(status)
+        let view = self.view.borrow();
+        Ok(Status {
+            serving: status.serving && view.serving,
+            tip: view.tip.clone(),
+            ..status
+        })
+    }
+
+    /// What `work` gives, unless the disk hangs first. Whatever waits for a write must give up then.
+    pub async fn unless_disk_hangs<T>(
+        &self,
+        work: impl Future<Output = T>,
+    ) -> Result<T, Unavailable> {
+        let mut is_disk_hung = self.is_disk_hung.clone();
+        tokio::select! {
+            biased;
+            Ok(_) = is_disk_hung.wait_for(|it| *it) => Err(Unavailable::SlowDisk),
+            done = work => Ok(done),
+        }
     }
 
     /// With the last ledger applied, whether or not the replica is serving.
     pub async fn governance(&self) -> Result<(u64, Governance), Unavailable> {
-        self.request(Command::Governance).await
+        self.read(Command::Governance).await
     }
 
     pub async fn screen(&self, payments: Vec<QueuedPayment>) -> Result<Screened, Unavailable> {
@@ -190,7 +208,7 @@ impl Handle {
             subscriber,
             reply,
         };
-        if let Ok(sequence) = self.request(command).await {
+        if let Ok(sequence) = self.read(command).await {
             self.note_shown(sequence);
         }
     }
@@ -255,12 +273,17 @@ impl Handle {
     }
 
     async fn query<T>(&self, command: impl FnOnce(Reply<T>) -> Command) -> Served<T> {
-        let served = self
-            .request(command)
-            .await?
-            .ok_or(Unavailable::NotServing)?;
+        let served = self.read(command).await?.ok_or(Unavailable::NotServing)?;
         self.note_shown(served.sequence);
         Ok(served)
+    }
+
+    /// For a command whose reply waits for a write.
+    async fn read<T>(
+        &self,
+        command: impl FnOnce(oneshot::Sender<T>) -> Command,
+    ) -> Result<T, Unavailable> {
+        self.unless_disk_hangs(self.request(command)).await?
     }
 
     async fn request<T>(

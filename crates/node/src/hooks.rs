@@ -11,6 +11,8 @@ use trellis_store::Disk;
 pub struct Hooks {
     /// Stands in for the data folder's real disk.
     pub disk: Option<Arc<dyn Disk>>,
+    /// Is put around the data folder's disk, and around the vote mark's.
+    pub wrap_disks: Option<Arc<DiskWrapper>>,
     pub tuning: Tuning,
     pub interceptor: Option<Arc<dyn Interceptor>>,
     /// Caps what the node sends to all its peers together.
@@ -18,6 +20,14 @@ pub struct Hooks {
     /// Makes the node stand in for a later release, which can also run the next version of the protocol. That version
     /// has the same rules, and exists only so that upgrades can be tested.
     pub runs_next_protocol: bool,
+}
+
+pub type DiskWrapper = dyn Fn(Arc<dyn Disk>) -> Arc<dyn Disk> + Send + Sync;
+
+impl Hooks {
+    pub(crate) fn wrapped(&self, disk: Arc<dyn Disk>) -> Arc<dyn Disk> {
+        (self.wrap_disks.iter()).fold(disk, |disk, wrap| wrap(disk))
+    }
 }
 
 /// Takes a message and its receivers, and sends it as it is.

@@ -22,6 +22,7 @@ mod error;
 mod folder;
 mod full_disk;
 mod handle;
+mod held_reads;
 mod history_server;
 mod hooks;
 mod inbox;
@@ -36,6 +37,7 @@ mod run;
 mod safety_checker;
 mod threads;
 mod turns;
+mod writer_threads;
 
 pub use archive::{ArchiveConfig, Objects, open_archive};
 pub use config::{
@@ -43,7 +45,7 @@ pub use config::{
 };
 pub use error::NodeError;
 pub use folder::{DataFolder, FolderError, FolderProblem};
-pub use hooks::{Hooks, Interceptor, Sender};
+pub use hooks::{DiskWrapper, Hooks, Interceptor, Sender};
 use metrics::Metrics;
 pub use restore::restore;
 pub use run::run;

@@ -48,6 +48,7 @@ pub(crate) struct Metrics {
     pub(crate) links_opened: Counter,
     pub(crate) links_refused: Counter,
     pub(crate) turn_seconds: Histogram,
+    pub(crate) sync_seconds: Histogram,
     /// As the disk keeper last found it. `None` without a budget.
     pub(crate) disk: Mutex<Option<DiskStatus>>,
 }
@@ -71,6 +72,7 @@ impl Metrics {
             links_opened: Counter::default(),
             links_refused: Counter::default(),
             turn_seconds: Histogram::new(exponential_buckets(0.000_1, 4.0, 9)),
+            sync_seconds: Histogram::new(exponential_buckets(0.000_1, 4.0, 9)),
             disk: Mutex::default(),
             registry: Mutex::new(registry),
         };
@@ -86,8 +88,13 @@ impl Metrics {
         );
         metrics.register(
             "turn_seconds",
-            "Time for one pass of the replica's main loop, disk syncs included",
+            "Time for one pass of the replica's main loop",
             metrics.turn_seconds.clone(),
+        );
+        metrics.register(
+            "sync_seconds",
+            "Time for one sync of the log, the vote journal or the vote mark",
+            metrics.sync_seconds.clone(),
         );
         metrics
     }
@@ -144,6 +151,16 @@ fn of_status(status: &Status) -> Registry {
             "slot_open_seconds",
             "How long ago the next ledger's proposal was due",
             slot.open_ms as f64 / 1e3,
+        ),
+        (
+            "slow_disk",
+            "Whether the node turns clients away because its disk is slow or has hung",
+            f64::from(u8::from(status.is_disk_slow)),
+        ),
+        (
+            "write_wait_seconds",
+            "How long its oldest write that is not yet durable has waited",
+            status.write_wait_ms as f64 / 1e3,
         ),
         (
             "linked_peers",

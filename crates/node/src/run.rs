@@ -11,7 +11,7 @@ use tokio::sync::{oneshot, watch};
 use trellis_ledger::NEWEST_PROTOCOL;
 use trellis_ledger::{Genesis, SecretKey};
 use trellis_replica::{Config, Halt, Replica, Storage, StorageError};
-use trellis_store::{Opened, Store, Unfinished, read_genesis, write_genesis};
+use trellis_store::{Opened, Store, Unfinished, Writer, read_genesis, write_genesis};
 
 use crate::answer_queue::AnswerQueue;
 use crate::api_config::Tokens;
@@ -30,6 +30,7 @@ use crate::recaller::Recaller;
 use crate::safety_checker::SafetyChecker;
 use crate::threads::{Priority, TaskThread, Thread};
 use crate::turns::Turns;
+use crate::writer_threads::WriterThreads;
 use crate::{
     DataFolder, FolderError, FolderProblem, Hooks, NodeConfig, NodeError, api, join, key_file,
     logging,
@@ -147,7 +148,7 @@ impl Node {
         let mut stopped = pin!(async {
             tokio::select! { _ = terminate.recv() => (), _ = interrupt.recv() => () }
         });
-        let disk = self.disk()?;
+        let disk = self.hooks.wrapped(self.disk()?);
         if read_genesis(disk.clone())?.is_none() {
             let Some(genesis) = self.fetch_genesis(&mut stopped).await? else {
                 return Ok(());
@@ -158,10 +159,12 @@ impl Node {
             tracing::warn!("the disk is nearly full, and pruning has failed: {error}");
         }
         let archive = self.config.archive.open()?;
-        let options = self.config.store_options(&self.key, archive.as_ref())?;
+        let mut options = self.config.store_options(&self.key, archive.as_ref())?;
+        options.vote_mark = options.vote_mark.map(|it| self.hooks.wrapped(it));
         let Opened {
             store,
             recovered,
+            writer,
             maintenance,
             archiver,
         } = impatiently(|| Store::open(disk, options))?;
@@ -178,7 +181,7 @@ impl Node {
 
         keep_reserve(&self.config.data);
         let history = store.history();
-        let turns = impatiently(|| self.assemble(store, recovered))?;
+        let turns = impatiently(|| self.assemble(store, recovered, writer))?;
         let _disk_keeper = DiskKeeper::start(
             &self.config,
             self.folder.index(),
@@ -268,6 +271,7 @@ impl Node {
         &self,
         store: Store,
         recovered: trellis_replica::Recovered,
+        writer: Arc<Writer>,
     ) -> Result<Turns, NodeError> {
         let Node {
             config,
@@ -308,7 +312,15 @@ impl Node {
         let safety_checker = SafetyChecker::start(&inbox)?;
         let history_server = HistoryServer::start(history.clone(), links.table.clone())?;
         let (view, viewed) = watch::channel(View::of(&replica, clock.now()));
-        let handle = Handle::new(inbox.clone(), viewed, history, metrics.clone(), clock);
+        let (hung_disk, is_disk_hung) = watch::channel(false);
+        let handle = Handle::new(
+            inbox.clone(),
+            viewed,
+            is_disk_hung,
+            history,
+            metrics.clone(),
+            clock,
+        );
         let answers = Arc::new(AnswerQueue::default());
         let (tokens, indexes) = (tokens.subscribe(), folder.index());
         api::start(
@@ -320,6 +332,12 @@ impl Node {
             answers.clone(),
         )?;
         Ok(Turns {
+            writers: WriterThreads::start(writer, metrics.clone())?,
+            reads: Default::default(),
+            last_view: None,
+            closed: None,
+            was_disk_slow: false,
+            hung_disk,
             replica,
             clock,
             inbox,

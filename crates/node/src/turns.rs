@@ -1,16 +1,18 @@
 //! The replica's thread: each turn takes all that has arrived, advances once, and hands out the effects.
+//! Those that wait for the disk are handed out between turns, as soon as their writes are durable.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tokio::sync::watch;
 use trellis_ledger::Ledger;
-use trellis_replica::{Effect, Halt, Listened, Now, Replica, Stage};
+use trellis_replica::{Effect, Halt, Listened, Now, Replica, Stage, TryLater};
 
 use crate::answer_queue::AnswerQueue;
 use crate::checker::Checker;
 use crate::clock::Clock;
 use crate::handle::View;
+use crate::held_reads::HeldReads;
 use crate::history_server::HistoryServer;
 use crate::inbox::{Entry, Inbox, Item};
 use crate::links::Links;
@@ -18,6 +20,7 @@ use crate::metrics::Metrics;
 use crate::preparer::Preparer;
 use crate::recaller::Recaller;
 use crate::safety_checker::SafetyChecker;
+use crate::writer_threads::WriterThreads;
 
 /// How long the links get to deliver what a node that has halted still has to say.
 const LAST_WORDS: Duration = Duration::from_millis(200);
@@ -40,7 +43,15 @@ pub(crate) struct Turns {
     pub safety_checker: SafetyChecker,
     pub history_server: HistoryServer,
     pub answers: Arc<AnswerQueue>,
+    pub writers: WriterThreads,
+    pub reads: HeldReads,
     pub view: watch::Sender<View>,
+    /// Whether the replica was serving, and its tip, in the last view that went into `reads`.
+    pub last_view: Option<(bool, u64)>,
+    /// The last ledger that has closed since the last report.
+    pub closed: Option<Arc<Ledger>>,
+    pub was_disk_slow: bool,
+    pub hung_disk: watch::Sender<bool>,
     pub metrics: Arc<Metrics>,
 }
 
@@ -63,19 +74,23 @@ impl Turns {
             let began = Instant::now();
             self.take_in(&mut entries)?;
             let now = self.clock.now();
+            if let Some(took) = self.writers.wait_for_news(began) {
+                self.replica.note_sync(took);
+            }
             let effects = self.replica.advance(now)?;
-            let closed = self.carry_out(effects, now);
-            reporter.report(&self.replica, now, closed.as_deref());
+            self.hold_view(now);
+            self.carry_out(effects, now);
+            reporter.report(&self.replica, now, self.closed.take().as_deref());
             self.note_length(began.elapsed());
 
             self.links.flush();
             let sent_ms = self.clock.now().steady_ms;
 
             let checks_due = self.checker.deadline();
-            let deadline = self.clock.instant(self.replica.deadline());
             let tick = began + self.replica.tick();
-            let next_turn = deadline.min(tick);
-            let (ended, awake) = (Instant::now(), sleep_until(next_turn));
+            let next_turn = self.clock.instant(self.replica.deadline()).min(tick);
+            let (ended, awake) = (Instant::now(), self.sleep_until(next_turn)?);
+            let deadline = self.clock.instant(self.replica.deadline());
             // A timer that fell due during the turn says nothing about load.
             self.replica
                 .note_tick(awake.saturating_duration_since(next_turn.max(ended.min(tick))));
@@ -90,10 +105,22 @@ impl Turns {
         }
     }
 
+    /// Meanwhile it hands out whatever becomes durable. Returns when it woke.
+    fn sleep_until(&mut self, at: Instant) -> Result<Instant, Halt> {
+        while let Some(took) = self.writers.wait_for_news(at) {
+            let now = self.clock.now();
+            self.replica.note_sync(took);
+            let effects = self.replica.release(now)?;
+            self.carry_out(effects, now);
+            self.links.flush();
+        }
+        Ok(Instant::now())
+    }
+
     /// Returns the time up to which all votes have been read, or `None` once the inbox is closed.
     fn receive(&self, last_turn: Instant, until: Instant, entries: &mut Vec<Entry>) -> Option<u64> {
         let began_ms = self.clock.now().steady_ms;
-        if !self.links.receive(until, entries) {
+        if !(self.links).receive_until(until, self.writers.has_news(), entries) {
             return None;
         }
         let woken_ms = self.clock.now().steady_ms;
@@ -104,7 +131,7 @@ impl Turns {
         (self.links.receive(Instant::now(), entries)).then_some(woken_ms)
     }
 
-    /// From outside, a disk that stalls looks just like peers that are silent.
+    /// From outside, a turn that stalls looks just like peers that are silent.
     fn note_length(&self, turn: Duration) {
         self.metrics.turn_seconds.observe(turn.as_secs_f64());
         if turn >= SLOW_TURN {
@@ -119,16 +146,46 @@ impl Turns {
         let now = self.clock.now();
         entries.drain(..).try_for_each(|entry| match entry.item {
             Item::Input(input) => self.replica.handle(now, input),
-            Item::Command(command) => command.execute(&mut self.replica, now, &self.answers),
+            Item::Command(command) => {
+                command.execute(&mut self.replica, now, &self.answers, &mut self.reads)
+            }
         })
     }
 
-    /// Returns the last ledger that closed.
-    fn carry_out(&mut self, effects: Vec<Effect>, now: Now) -> Option<Arc<Ledger>> {
-        let view = View::of(&self.replica, now);
-        self.view
-            .send_if_modified(|shown| view.differs(&std::mem::replace(shown, view.clone())));
-        let mut closed = None;
+    /// Clients see a new tip once it is durable.
+    fn hold_view(&mut self, now: Now) {
+        let latest = (
+            self.replica.is_serving(),
+            self.replica.state().tip().sequence,
+        );
+        if self.last_view.replace(latest) != Some(latest) {
+            let (view, views) = (View::of(&self.replica, now), self.view.clone());
+            (self.reads).hold(&self.replica, move || drop(views.send_replace(view)));
+        }
+    }
+
+    /// Refusals wait for no write, least of all that of a slow disk.
+    fn show_refusal(&mut self, now: Now) {
+        let refusal = self.replica.refusal(now);
+        let is_slow = refusal == Some(TryLater::SlowDisk);
+        match (std::mem::replace(&mut self.was_disk_slow, is_slow), is_slow) {
+            (false, true) => {
+                tracing::warn!("the disk is slow or has hung, so clients are sent to other nodes")
+            }
+            (true, false) => tracing::info!("the disk has caught up"),
+            _ => {}
+        }
+        self.view.send_if_modified(|view| {
+            view.overloaded = self.replica.is_overloaded();
+            std::mem::replace(&mut view.refusal, refusal) != refusal
+        });
+        let is_hung = self.replica.is_disk_hung(now);
+        (self.hung_disk).send_if_modified(|it| std::mem::replace(it, is_hung) != is_hung);
+    }
+
+    fn carry_out(&mut self, effects: Vec<Effect>, now: Now) {
+        self.reads.release(&self.replica);
+        self.show_refusal(now);
         for effect in effects {
             match effect {
                 Effect::Send { to, message } => self.links.table.send(to, message),
@@ -139,19 +196,12 @@ impl Turns {
                 Effect::Serve { to, request } => self.history_server.serve(to, request),
                 Effect::Recall(recall) => self.recaller.recall(recall),
                 Effect::Answers(answers) => self.answers.push_resolved(answers),
-                Effect::Closed(ledger) => closed = Some(ledger),
+                Effect::Closed(ledger) => self.closed = Some(ledger),
                 Effect::Relink(peers) => self.links.table.end_links(&peers),
                 Effect::Roster(roster) => self.links.follow(roster),
             }
         }
-        closed
     }
-}
-
-/// Returns when it woke.
-fn sleep_until(at: Instant) -> Instant {
-    std::thread::sleep(at.saturating_duration_since(Instant::now()));
-    Instant::now()
 }
 
 /// Logs new ledgers, each change of stage, and whom a node that makes no progress is waiting for.

@@ -28,6 +28,8 @@ pub enum TryLater {
     Overloaded,
     #[error("this node seems to be cut off from its quorum; try another")]
     Stalled,
+    #[error("this node's disk is slow or has hung; try another")]
+    SlowDisk,
     #[error("this node has no lane, and reaches no validator that has; try another")]
     NoValidator,
     #[error(
@@ -44,6 +46,15 @@ pub enum TryLater {
 }
 
 impl Answer {
+    /// Whether it says something about the ledgers so far, and so must wait until they are durable.
+    pub fn tells_of_ledgers(&self) -> bool {
+        match self {
+            Answer::Pending => false,
+            Answer::TryLater(why) => matches!(why, TryLater::NotYet(_)),
+            _ => true,
+        }
+    }
+
     pub fn is_final(&self) -> bool {
         matches!(
             self,

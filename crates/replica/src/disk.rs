@@ -1,4 +1,4 @@
-//! The store as components see it. They can read and append, but only the router can sync.
+//! The store as components see it. They can read and append, but only the router hands writes over.
 
 use trellis_ledger::snapshot::Manifest;
 use trellis_ledger::{Applied, Batch, Commit, Ledger, Output, Proposal, Seal, State};
@@ -11,12 +11,15 @@ pub(crate) struct DiskState {
     pub needs_sync: bool,
     /// What the store said after the last call that could change it. Every view has it, and asking is not free.
     pub has_all_outputs: bool,
+    /// See [`crate::context::View::write_ms`].
+    pub write_ms: u64,
 }
 
 impl DiskState {
     pub fn of(storage: &dyn Storage) -> DiskState {
         DiskState {
             needs_sync: false,
+            write_ms: 0,
             has_all_outputs: storage.has_all_outputs(),
         }
     }
@@ -32,7 +35,7 @@ impl<'a> Disk<'a> {
         Disk { storage, state }
     }
 
-    /// Has the log synced before any effect of this turn leaves.
+    /// Makes the log part of this turn's write.
     pub fn require_sync(&mut self) {
         self.state.needs_sync = true;
     }

@@ -45,7 +45,7 @@ pub struct Listened {
     pub read_ms: u64,
 }
 
-/// Whatever an effect depends on is already durable.
+/// The replica gives an effect out only once the write that it depends on is durable.
 #[derive(Clone, Debug)]
 pub enum Effect {
     Send {

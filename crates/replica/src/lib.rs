@@ -4,10 +4,12 @@
 //!
 //! 1. `handle(now, input)` for each [`Input`] that has arrived, and `submit(now, payment, id)` for each payment
 //!    whose signatures it has checked;
-//! 2. `advance(now)` once, which runs the protocol, syncs the disk if need be, and returns the [`Effect`]s;
-//! 3. carry those out, and sleep until the next input or `deadline()`.
+//! 2. `advance(now)` once, which runs the protocol, hands a write to the store if need be, and returns the [`Effect`]s
+//!    that may leave;
+//! 3. carry those out, and sleep until the next input or `deadline()`;
+//! 4. whenever a write has become durable, `release(now)` for the effects that were waiting for it.
 //!
-//! Between calls, everything that the replica can be asked about is durable.
+//! What the replica can be asked about may be ahead of its disk. The driver holds it in a [`Gate`] until `last_write()` is published.
 //!
 //! # Inside
 //!
@@ -26,7 +28,7 @@
 //!
 //! A component has private fields and never calls another. It reads a `View` (the time, the chain, the peers), and
 //! queues messages, writes and timers on a `Context`. What another component must hear of, it returns to the router
-//! in `replica`, which alone knows them all and alone syncs the disk. Each keeps its constants in a `limits.rs`.
+//! in `replica`, which alone knows them all and alone hands writes over. Each keeps its constants in a `limits.rs`.
 
 // The router.
 mod replica;
@@ -55,6 +57,7 @@ mod rng;
 mod seal_book;
 mod token_bucket;
 mod vote_journal;
+mod writes;
 
 // What the driver and other nodes see.
 mod answer;
@@ -62,6 +65,7 @@ mod commits;
 mod config;
 mod envelope;
 mod evidence;
+mod gate;
 mod halt;
 mod io;
 mod journal;
@@ -93,6 +97,7 @@ pub use envelope::{Envelope, Position};
 pub use evidence::Evidence;
 pub use fetched::Fetched;
 pub use funding::mark_funded;
+pub use gate::{Gate, WriteNumber};
 pub use governance::EditNotTaken;
 pub use halt::Halt;
 pub use header_run::HeaderRun;
@@ -115,5 +120,7 @@ pub use safety_check::{CheckTier, SafetyCheck, SafetyResult};
 pub use status::{
     CatchUpStatus, Counters, SlotStatus, SnapshotProgress, Stage, Status, WrongClock,
 };
-pub use storage::{History, LOOSE_BATCH_WINDOWS, Missing, Recovered, Storage, StorageError};
+pub use storage::{
+    History, LOOSE_BATCH_WINDOWS, Missing, Recovered, Storage, StorageError, Write, Written,
+};
 pub use trellis_scp::Certificate;

@@ -55,6 +55,10 @@ pub struct Status {
     pub wrong_clocks: Vec<WrongClock>,
     /// Payments that it has taken on and not yet answered for good.
     pub pending_payments: u64,
+    /// Whether it turns clients away because of its disk.
+    pub is_disk_slow: bool,
+    /// How long its oldest write that is not durable has waited.
+    pub write_wait_ms: u64,
     pub counters: Counters,
 }
 

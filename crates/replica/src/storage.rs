@@ -1,7 +1,7 @@
 //! What a replica needs of its disk.
 //!
-//! Writes are buffered until the matching sync. The replica syncs before it lets out anything that depends on a
-//! write, so an implementation never has to sync of its own accord.
+//! What is appended need not outlast a power cut until a [`Write`] that covers it is durable. The replica hands that over
+//! and goes on, and holds back whatever depends on it.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -13,7 +13,7 @@ use trellis_ledger::{
     State, Value,
 };
 
-use crate::{Certificate, Journal, JournalEntry};
+use crate::{Certificate, Journal, JournalEntry, WriteNumber};
 
 /// A batch that is in no ledger must come back from a restart until this many more windows of ledgers have been appended.
 pub const LOOSE_BATCH_WINDOWS: u64 = 8;
@@ -29,9 +29,33 @@ pub enum StorageError {
     Damaged(String),
     #[error("the disk failed ({0}); check it, then start the node again")]
     Failed(String),
+    #[error(
+        "no file could be opened for ten minutes ({0}); raise the limit on open files, then start the node again"
+    )]
+    OutOfFiles(String),
     /// Only reads of old history meet this, and whoever can do without them should go on.
     #[error("the archive cannot be used ({0}); check it, and its address in the configuration")]
     Unreachable(String),
+}
+
+/// What one turn needs on the disk.
+pub struct Write {
+    pub number: WriteNumber,
+    /// Whether it covers all that has been appended to the log.
+    pub syncs_log: bool,
+    /// For the vote journal. They must not reach it before the log is durable as far as this write and earlier ones cover it.
+    /// If there was no usable journal, the first is [`JournalEntry::Amnesia`], and it must never be possible to find the new
+    /// journal without that entry.
+    pub entries: Vec<JournalEntry>,
+}
+
+/// How far the writes have come. Each number stands for that write and all before it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Written {
+    /// Its part of the log is synced.
+    pub logged: WriteNumber,
+    /// So are its entries in the journal, and the vote mark that names them.
+    pub durable: WriteNumber,
 }
 
 pub trait Storage: Send {
@@ -61,12 +85,17 @@ pub trait Storage: Send {
     /// Keeps for good the commit of ledger `sequence`, which changes the trust map, in place of any earlier ones.
     fn keep_commits(&mut self, sequence: u64, commits: &[Commit]) -> Result<(), StorageError>;
 
-    /// Makes all of the above durable, and only then visible through [`History`].
-    fn sync_log(&mut self) -> Result<(), StorageError>;
+    /// Hands the next write over, without waiting for the disk.
+    fn write(&mut self, write: Write);
 
-    /// Appends to the vote journal and syncs it. If there was no usable journal, the first entry is
-    /// [`JournalEntry::Amnesia`], and it must never be possible to find the new journal without that entry.
-    fn write_journal(&mut self, entries: &[JournalEntry]) -> Result<(), StorageError>;
+    /// Fails from the moment that any write has.
+    fn written(&self) -> Result<Written, StorageError>;
+
+    /// Lets [`History`] show what the writes up to `last` cover. They must be logged.
+    fn publish(&mut self, last: WriteNumber) -> Result<(), StorageError>;
+
+    /// How much of the log is only in memory.
+    fn unwritten_bytes(&self) -> usize;
 
     fn history(&self) -> Arc<dyn History>;
 

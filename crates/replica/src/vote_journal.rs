@@ -292,6 +292,18 @@ impl VoteJournal {
         }
     }
 
+    /// The first ledger that may not be shown until `entries` are durable. A ledger was decided with our own votes in its
+    /// slot, and our seal on it says that the journal reaches it. Votes in later slots have no bearing on it.
+    pub fn first_ledger_held_by(&self, entries: &[JournalEntry]) -> Option<u64> {
+        let held_by = |entry: &JournalEntry| match entry {
+            JournalEntry::Vote(vote) => Some(vote.envelope.slot),
+            JournalEntry::Heard(_) => None,
+            JournalEntry::Closed(header) if self.accepted_commit(header.sequence).is_some() => None,
+            _ => Some(0),
+        };
+        entries.iter().filter_map(held_by).min()
+    }
+
     /// The entries to write and sync now. There are none unless an effect of this turn depends on one.
     pub fn take_unwritten(&mut self) -> Vec<JournalEntry> {
         let mut entries = std::mem::take(&mut self.unwritten);

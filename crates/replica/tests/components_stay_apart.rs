@@ -75,8 +75,13 @@ fn paths_where(test: impl Fn(&Source) -> bool) -> Vec<String> {
 }
 
 #[test]
-fn the_router_is_three_files_and_no_other_knows_the_replica() {
-    let router = ["replica/dispatch.rs", "replica/mod.rs", "replica/turn.rs"];
+fn the_router_is_four_files_and_no_other_knows_the_replica() {
+    let router = [
+        "replica/dispatch.rs",
+        "replica/mod.rs",
+        "replica/release.rs",
+        "replica/turn.rs",
+    ];
     assert_eq!(paths_where(|it| it.is_in("replica")), router);
     assert_eq!(
         paths_where(|it| it.path != "lib.rs" && it.has_word("Replica")),
@@ -138,13 +143,14 @@ fn only_the_router_syncs_the_disk_and_lets_effects_out() {
         ["context/mod.rs", "context/shared.rs", "replica/mod.rs"]
     );
     for call in [
-        ".sync_log(",
-        ".sync_journal(",
-        ".write_journal(",
+        ".end_turn(",
+        ".storage.write(",
+        ".writes.release(",
         ".take_effects(",
     ] {
         let callers = paths_where(|it| {
-            it.code.contains(call) && it.path != "context/shared.rs" && it.path != "replica/turn.rs"
+            let routers = ["context/shared.rs", "replica/turn.rs", "replica/release.rs"];
+            it.code.contains(call) && !routers.contains(&it.path.as_str())
         });
         assert!(callers.is_empty(), "{callers:?} call {call}");
     }

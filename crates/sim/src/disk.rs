@@ -37,6 +37,8 @@ struct Platter {
     sound_syncs: Option<u64>,
     has_failed_a_sync: bool,
     syncs: u64,
+    /// Syncs of the files whose names begin with this do nothing.
+    ignored: Option<&'static str>,
 }
 
 #[derive(Clone, Default)]
@@ -151,6 +153,7 @@ impl SimDisk {
             blown: false,
             room: None,
             sound_syncs: None,
+            ignored: None,
             handles: BTreeMap::new(),
             ..self.0.lock().clone()
         })))
@@ -184,6 +187,10 @@ impl SimDisk {
 
     pub fn fail_sync_after(&self, syncs: Option<u64>) {
         self.0.lock().sound_syncs = syncs;
+    }
+
+    pub fn ignore_syncs(&self, prefix: &'static str) {
+        self.0.lock().ignored = Some(prefix);
     }
 
     pub fn has_failed_a_sync(&self) -> bool {
@@ -437,6 +444,11 @@ impl File for SimFile {
         let mut platter = self.disk.0.lock();
         platter.burn()?;
         platter.syncs += 1;
+        if let Some(prefix) = platter.ignored
+            && (platter.names.iter()).any(|(name, it)| *it == self.file && name.starts_with(prefix))
+        {
+            return Ok(());
+        }
         let fails = platter.sound_syncs == Some(0);
         platter.sound_syncs = platter.sound_syncs.and_then(|left| left.checked_sub(1));
         platter.has_failed_a_sync |= fails;

@@ -5,6 +5,7 @@ use std::rc::Rc;
 
 use trellis_ledger::{Payment, PublicKey};
 use trellis_replica::{HistoryRequest, Input, Message};
+use trellis_store::Stage;
 
 use super::capacity::{Direction, Write};
 use super::fault::FaultId;
@@ -37,6 +38,8 @@ pub enum Event {
     },
     /// The outcome of a trust edit's check, or of a read of old ledgers.
     Found(Incarnation, Box<Input>),
+    /// The disk has had the time for the step that this stage began.
+    Written(Incarnation, Stage),
     Maintenance(Incarnation),
     Submit(usize, Payment),
     NextPayment,

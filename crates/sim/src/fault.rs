@@ -6,6 +6,8 @@ use trellis_scp::Kind;
 use super::rng::SeededRng;
 
 const YEAR_MS: u64 = 365 * 86_400_000;
+/// Longer than any run.
+pub const HUNG_MS: u64 = YEAR_MS;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Fault {
@@ -27,6 +29,13 @@ pub enum Fault {
     FailedSync {
         machine: usize,
         after: u64,
+    },
+    /// Of each thousand syncs of these machines, `per_mille` take `sync_ms`. One that is under way ends with the fault, so
+    /// [`HUNG_MS`] makes a disk that hangs.
+    SlowDisk {
+        machines: Vec<usize>,
+        sync_ms: u64,
+        per_mille: u64,
     },
     Damage(usize, Damage),
     /// Every machine of this machine's firm stops for good. Neither ending the fault nor healing brings them back.
@@ -225,13 +234,15 @@ pub enum FaultKind {
     Deaf,
     Starve,
     Throttle,
+    /// Slow, stalling or hung.
+    SlowDisk,
 }
 
 impl FaultKind {
     /// These need a plan with hardware.
     pub const SHORTAGES: [FaultKind; 2] = [FaultKind::Starve, FaultKind::Throttle];
 
-    /// All that any plan can have.
+    /// All that any plan can have, but for slow disks, which are drawn apart.
     pub const ALL: [FaultKind; 20] = {
         use FaultKind::*;
         [
@@ -361,6 +372,16 @@ impl FaultKind {
                 machines: rng.one_of([some, all.collect()]),
                 kbit_s: rng.spread(10..=2_000),
             },
+            FaultKind::SlowDisk => {
+                let (slow_ms, stall_ms) = (rng.spread(20..=400), rng.spread(500..=5_000));
+                let (sync_ms, per_mille) =
+                    rng.one_of([(slow_ms, 1_000), (stall_ms, 20), (HUNG_MS, 1_000)]);
+                Fault::SlowDisk {
+                    machines: rng.one_of([vec![machine], some, all.collect()]),
+                    sync_ms,
+                    per_mille,
+                }
+            }
             FaultKind::Deaf => {
                 use Topic::*;
                 let topics = [

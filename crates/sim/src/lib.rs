@@ -43,7 +43,7 @@ mod tests;
 pub use campaign::{Campaign, Failure};
 pub use capacity::Hardware;
 pub use clients::{genesis_of, spend_spare_output};
-pub use fault::{Aftermath, Damage, Fault, FaultId, FaultKind, Topic};
+pub use fault::{Aftermath, Damage, Fault, FaultId, FaultKind, HUNG_MS, Topic};
 pub use graph::Graph;
 pub use guarantees::{intact, intertwined};
 pub use load::{Load, Outcome};

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use trellis_ledger::trust::{NamedQuorumSet, SignedEdit};
 use trellis_ledger::{Batch, Hash, Payment, PublicKey, SecretKey};
 use trellis_quorum::NodeId;
-use trellis_replica::{History, Input, Joining, Now, Replica};
-use trellis_store::Maintenance;
+use trellis_replica::{History, Input, Joining, Journal, Now, Position, Replica};
+use trellis_store::{Maintenance, Writer};
 
 use super::capacity::Write;
 use super::disk::SimDisk;
@@ -41,6 +41,10 @@ pub struct Machine {
 pub struct Process {
     pub replica: Replica,
     pub history: Arc<dyn History>,
+    pub writer: Arc<Writer>,
+    /// By stage, when its last step began, and the longest step since the replica last had news.
+    pub steps_began_ms: [u64; 3],
+    pub longest_sync_ms: u64,
     pub maintenance: Maintenance,
     pub inbox: Vec<Arrival>,
     pub unchecked: Vec<Batch>,
@@ -58,6 +62,10 @@ pub struct Process {
     pub busy_until_ms: u64,
     /// What arrives before then waits, unless a timer begins a turn sooner.
     pub next_tick_ms: u64,
+    /// Of its last statement that is durable.
+    pub durable_position: Option<Position>,
+    /// Its tip when the oracles last read from it.
+    pub last_read: Option<u64>,
     pub maintenance_scheduled: bool,
     /// How many turns in a row it has asked for at once, with nothing to take in.
     pub idle_turns: u32,
@@ -103,6 +111,10 @@ pub struct Record {
     pub ever_closed: u64,
     pub ever_served: u64,
     pub snapshots_fetched: u64,
+    /// How often it has let out something that depends on a write.
+    pub releases: u64,
+    /// The copy of its disk that the oracle of power cuts last looked at, and the journal on that.
+    pub last_power_cut: Option<(SimDisk, Journal)>,
     /// The quorum sets that peers have shown it as its firm's newer choice, under its admin's signature.
     pub newer_sets: Vec<NamedQuorumSet>,
 }

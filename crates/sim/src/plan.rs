@@ -23,6 +23,8 @@ const HOARDING_PERCENT: u64 = 8;
 const PERJURING_PERCENT: u64 = 6;
 /// Of the runs that would have no liar.
 const THIEVING_PERCENT: u64 = 30;
+/// The share of runs with slow, stalling and hung disks.
+const SLOW_DISK_PERCENT: u64 = 40;
 /// Of the runs that have liars.
 const ADAPTIVE_PERCENT: u64 = 25;
 /// The runs whose processors and links fill. The rest try more orders of events, and lose single messages.
@@ -82,6 +84,8 @@ pub struct Plan {
     pub hard_edits: Vec<String>,
     /// The most that one sync, one check of signatures or one maintenance task takes.
     pub work_ms: u64,
+    /// Of the times that a node lets out what depends on a write, one in this many is checked against a power cut.
+    pub power_cut_one_in: u64,
     /// Whether a batch may wait for others before its signatures are checked. With hardware it does as in a real node.
     pub checks_gather: bool,
     /// Whether inputs gather until the replica's next tick, as in a real node. Otherwise each begins a turn at once.
@@ -123,6 +127,7 @@ impl Plan {
             outdated: NodeSet::EMPTY,
             hard_edits: Vec::new(),
             work_ms: 2,
+            power_cut_one_in: 200,
             checks_gather: true,
             ticks: true,
             hardware: None,
@@ -256,6 +261,10 @@ impl Plan {
         }
         if plan.liars.is_empty() && rng.percent(THIEVING_PERCENT) {
             plan.draw_thief(rng, &roster);
+        }
+        if rng.percent(SLOW_DISK_PERCENT) {
+            // Listed twice, so that power cuts often find writes in flight.
+            plan.faults.extend([FaultKind::SlowDisk; 2]);
         }
         plan
     }

@@ -3,11 +3,12 @@
 //! ```text
 //! write_genesis(disk, &genesis, &outputs)?;   // or GenesisWriter, or link_genesis(from, to)
 //! Store::init(disk, owner)?;                  // once, when the network is founded: the first vote journal
-//! let Opened { store, recovered, maintenance, .. } = Store::open(disk, Options::new(&key))?;
+//! let Opened { store, recovered, writer, maintenance, .. } = Store::open(disk, Options::new(&key))?;
 //! Replica::start(config, Box::new(store), recovered, now)
 //! ```
 //!
-//! The store starts no threads. Whatever is slow is left in [`Maintenance`]: a node calls `maintenance.run()` on a thread of
+//! The store starts no threads. The replica's writes are made and synced by whoever runs the [`Writer`]. Whatever else is slow
+//! is left in [`Maintenance`]: a node calls `maintenance.run()` on a thread of
 //! its own, which returns once the store is dropped, and a simulator calls `maintenance.run_one()` when it likes.
 //! No maintenance task stands between a ledger and "confirmed".
 //!
@@ -51,6 +52,7 @@ mod span;
 mod store;
 mod table;
 mod task_queue;
+mod writer;
 
 pub use archive::{Archive, ArchivedHistory, Unfinished};
 pub use archiver::Archiver;
@@ -63,6 +65,7 @@ pub use options::Options;
 pub use outputs::CHUNKS_PER_FILE;
 pub use restore::{RestoreError, Restored, restore};
 pub use store::Store;
+pub use writer::{Stage, Writer};
 
 use name::Name;
 use trellis_replica::StorageError;

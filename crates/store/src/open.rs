@@ -1,26 +1,27 @@
 //! Starting from whatever is on the disk: a checkpoint, and the tail of the log after it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use trellis_ledger::{Batch, Genesis, Hash, Proposal, PublicKey, State};
-use trellis_replica::{History, LOOSE_BATCH_WINDOWS, Recovered, StorageError};
+use trellis_replica::{History, LOOSE_BATCH_WINDOWS, Recovered, StorageError, WriteNumber};
 
 use crate::checkpoint::{Checkpoint, Due};
 use crate::disk::Files;
 use crate::gaps::Gaps;
 use crate::journal::VoteJournal;
-use crate::log::{self, Found, Place, Position, Writer};
+use crate::log::{self, Appender, Found, Place, Position};
 use crate::outputs::{Created, First};
 use crate::shared_store::SharedStore;
 use crate::snapshots::staged_sequence;
 use crate::store::{Loose, Unsynced};
 use crate::task_queue::Task;
-use crate::{Archiver, Disk, Maintenance, Name, OpenError, Options, Store};
+use crate::{Archiver, Disk, Maintenance, Name, OpenError, Options, Store, Writer};
 
 pub struct Opened {
     pub store: Store,
     pub recovered: Recovered,
+    pub writer: Arc<Writer>,
     pub maintenance: Maintenance,
     /// `None` without an archive.
     pub archiver: Option<Archiver>,
@@ -83,7 +84,9 @@ impl Store {
         let (loose, batches) = tail.loose_batches(&shared, state.tip().sequence)?;
         let first = First::open(&files, &shared.genesis)?;
         shared.damage.lock().chunks.extend(first.absent_chunks());
-        let log = Writer::new(files, &shared.options, next_segment);
+        let log = Appender::new(&shared.options, next_segment);
+        let found = journal.as_ref().map(|it| it.journal().clone());
+        let writer = Arc::new(Writer::new(files, shared.options.clone(), journal));
         shared.queue.note_synced(log.end())?;
         checkpoint_due.appended_bytes = checkpoint_due.appended_bytes.saturating_sub(tail.bytes);
         let mut open = tail.proposals;
@@ -97,7 +100,9 @@ impl Store {
             log,
             first,
             created,
-            journal,
+            writer: writer.clone(),
+            last_write: WriteNumber::default(),
+            in_flight: VecDeque::new(),
             tip: state.tip().clone(),
             loose,
             unsynced: Unsynced::default(),
@@ -108,18 +113,15 @@ impl Store {
         };
         store.mend_outputs()?;
         let proposals = open.into_iter().map(|(proposal, _)| proposal).collect();
-        let journal = store
-            .journal
-            .as_ref()
-            .map(|journal| journal.journal().clone());
         Ok(Opened {
             store,
             recovered: Recovered {
                 state,
                 batches,
                 proposals,
-                journal,
+                journal: found,
             },
+            writer,
             archiver: Archiver::new(&shared),
             maintenance: Maintenance::new(shared),
         })

@@ -207,7 +207,8 @@ fn copy_recent_ledgers(
         let Some(ledger) = ledger.filter(|it| it.header.hash() == hash) else {
             break;
         };
-        store.write_ledger(&ledger, None)?;
+        let entry = store.write_ledger(&ledger, None);
+        store.unsynced.ledgers.push(entry);
         store.append_seals(sequence, &history.seals_on(&ledger.header)?)?;
         if !is_read_at_start(history, sequence, last.sequence)? {
             break;

@@ -145,7 +145,10 @@ pub struct NodeStatus {
     pub wrong_clocks: Vec<WrongClock>,
     /// Payments that it has taken on and not yet answered for good.
     pub pending_payments: u64,
-    /// Missing until one of them is confirmed.
+    /// Whether it sends clients away because a sync of its disk has taken 1.5 s or more.
+    #[serde(default)]
+    pub slow_disk: bool,
+    /// Missing until a payment that it took on is confirmed.
     pub wait: Option<Wait>,
     /// What it has done since it started.
     pub counters: Counters,

@@ -142,6 +142,7 @@ impl Timeline<'_> {
                 Action::Lag { .. }
                 | Action::Starve { .. }
                 | Action::Throttle { .. }
+                | Action::SlowDisk { .. }
                 | Action::Trust { .. }
                 | Action::Upgrade
                 | Action::Command(_) => {}

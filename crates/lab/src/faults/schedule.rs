@@ -8,7 +8,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::tolerance::Tolerance;
 use super::{Episode, TrustRequest};
-use crate::node::{Conditions, Cut};
+use crate::node::{Conditions, Cut, SlowSyncs};
 use crate::workload::{Action, Fault, Workload};
 use trellis_sim::network::Network;
 
@@ -199,6 +199,9 @@ impl Schedule {
                 }
                 Action::Throttle { mbit_s } => {
                     conditions.mbit_s = Some(mbit_s.min(conditions.mbit_s.unwrap_or(mbit_s)))
+                }
+                Action::SlowDisk { sync_ms, share } => {
+                    conditions.slow_syncs.push(SlowSyncs { sync_ms, share })
                 }
                 Action::Lie(mode) => conditions.lie = Some(mode),
                 Action::Kill(_)

@@ -160,6 +160,7 @@ fn may_fall_silent(action: &Action) -> bool {
     match action {
         Action::Kill(_) | Action::Pause | Action::Partition { .. } | Action::Lie(_) => true,
         Action::Lag { loss, .. } => *loss >= 1.0,
+        Action::SlowDisk { sync_ms, .. } => sync_ms.is_none(),
         Action::Starve { .. } | Action::Throttle { .. } => false,
         // An upgrade is over as soon as it begins.
         Action::Trust { .. } | Action::Upgrade | Action::Command(_) => false,

@@ -15,9 +15,20 @@ pub struct Conditions {
     pub loss: f64,
     /// Caps all that it sends, votes included.
     pub mbit_s: Option<f64>,
+    /// Left out when there are none, so that an older program can read the rest.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub slow_syncs: Vec<SlowSyncs>,
     pub lie: Option<LieMode>,
-    /// For the losses and the lies.
+    /// For the losses, the slow syncs and the lies.
     pub seed: u64,
+}
+
+/// This share of its syncs take `sync_ms`, or without that hang until the fault ends.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SlowSyncs {
+    pub sync_ms: Option<u64>,
+    pub share: f64,
 }
 
 /// The node reaches only the nodes of `side`, and unless `one_way` hears only them.

@@ -6,6 +6,7 @@
 mod conditions;
 mod process;
 mod ration;
+mod slow_disk;
 mod tuning;
 mod uncached;
 mod volatile_disk;
@@ -22,10 +23,11 @@ use anyhow::Context;
 use trellis_node::{DataFolder, Hooks, NodeConfig, key_file};
 use trellis_store::{Disk, Folder};
 
-pub use conditions::{Conditions, Cut};
+pub use conditions::{Conditions, Cut, SlowSyncs};
 pub use process::{Launch, NodeProcess};
 pub use tuning::tuned;
 
+use slow_disk::Brake;
 use trellis_sim::network::Network;
 use uncached::Uncached;
 use volatile_disk::VolatileDisk;
@@ -86,22 +88,28 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         (false, true) => Some(Uncached::over(Arc::new(folder()?))),
         (false, false) => None,
     };
+    let brake = Brake::new();
+    let for_disks = brake.clone();
     let hooks = Hooks {
         disk,
+        wrap_disks: Some(Arc::new(move |disk| for_disks.apply(disk))),
         tuning: tuned(&arguments.tune)?,
         interceptor: Some(weather.clone()),
         upload_mbit_s: arguments.upload_mbit_s.map(f64::from),
         runs_next_protocol: true,
     };
-    std::thread::spawn(move || obey_standard_input(&weather));
+    std::thread::spawn(move || obey_standard_input(&weather, &brake));
     trellis_node::run(config, hooks)?;
     Ok(ExitCode::SUCCESS)
 }
 
-fn obey_standard_input(weather: &Weather) {
+fn obey_standard_input(weather: &Weather, brake: &Brake) {
     for line in std::io::stdin().lines().map_while(Result::ok) {
         match serde_json::from_str(&line) {
-            Ok(conditions) => weather.set(conditions),
+            Ok(conditions) => {
+                brake.set(&conditions);
+                weather.set(conditions)
+            }
             Err(error) => {
                 eprintln!("error: {line:?} is not a node's conditions: {error}");
                 std::process::exit(2);

@@ -40,6 +40,11 @@ pub enum Action {
     Throttle {
         mbit_s: f64,
     },
+    /// This share of the target's syncs take `sync_ms`, or without that hang.
+    SlowDisk {
+        sync_ms: Option<u64>,
+        share: f64,
+    },
     Lie(LieMode),
     Trust {
         need: f64,
@@ -116,6 +121,11 @@ enum ActionEntry {
     Throttle {
         mbit_s: f64,
     },
+    SlowDisk {
+        sync_ms: u64,
+        share: Option<f64>,
+    },
+    HungDisk {},
     Lie {
         mode: LieMode,
     },
@@ -235,6 +245,15 @@ impl TryFrom<ActionEntry> for Action {
                 check_positive("mbit_s", mbit_s)?;
                 Action::Throttle { mbit_s }
             }
+            ActionEntry::SlowDisk { sync_ms, share } => {
+                let (sync_ms, share) = (Some(sync_ms), share.unwrap_or(1.0));
+                check_share("share", share)?;
+                Action::SlowDisk { sync_ms, share }
+            }
+            ActionEntry::HungDisk {} => Action::SlowDisk {
+                sync_ms: None,
+                share: 1.0,
+            },
             ActionEntry::Lie { mode } => Action::Lie(mode),
             ActionEntry::Trust {
                 need,

@@ -6,3 +6,4 @@ mod killed_nodes_come_back;
 mod liars_cost_only_time;
 mod run;
 mod short_nodes_come_back;
+mod slow_disks_cost_only_time;

@@ -11,7 +11,7 @@ pub(super) fn try_later(why: TryLater) -> PaymentStatus {
     let reason = match why {
         TryLater::NotInSync => Delay::NotInSync,
         TryLater::Overloaded => Delay::Overloaded,
-        TryLater::Stalled => Delay::Stalled,
+        TryLater::Stalled | TryLater::SlowDisk => Delay::Stalled,
         TryLater::NoValidator => Delay::NoValidator,
         TryLater::InputPending { .. } => Delay::InputPending,
         TryLater::NotYet(Rejection::UnknownInput { .. }) => Delay::UnknownInput,

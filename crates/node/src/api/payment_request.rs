@@ -162,11 +162,18 @@ impl PaymentRequest {
     async fn receive(&mut self) -> Vec<IndexedUpdate> {
         let mut updates = Vec::new();
         let receiving = self.updates.recv_many(&mut updates, usize::MAX);
-        let received = match self.cutoff.or(self.deadline) {
-            Some(deadline) => timeout_at(deadline, receiving).await,
-            None => Ok(receiving.await),
-        };
+        let until = self.cutoff.or(self.deadline);
+        let received = self.api.handle.unless_disk_hangs(async {
+            match until {
+                Some(deadline) => timeout_at(deadline, receiving).await,
+                None => Ok(receiving.await),
+            }
+        });
         let is_unreplied = |progress| progress != Progress::Replied;
+        let Ok(received) = received.await else {
+            return self
+                .for_each_payment(is_unreplied, StatusUpdate::try_later(TryLater::SlowDisk));
+        };
         match received {
             Err(_) if self.cutoff.take().is_some() => {
                 let is_overloaded = self.api.handle.view().borrow().overloaded;
@@ -337,6 +344,10 @@ impl Basis {
             (StatusUpdate::BadSignature, _) => {
                 let message = "a signature fails; sign again for this network. Another copy may be well signed";
                 return Reply::Error(ErrorCode::BadSignature.because(message));
+            }
+            // It reflects no ledger, since the replica cannot be asked about any.
+            (StatusUpdate::Answer(Answer::TryLater(why @ TryLater::SlowDisk)), _) => {
+                (from_replica::try_later(why), None)
             }
             (_, None) => (from_replica::try_later(TryLater::NotInSync), None),
             (StatusUpdate::Answer(Answer::TryLater(TryLater::Overloaded)), Some(view)) => {

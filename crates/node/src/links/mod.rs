@@ -115,10 +115,26 @@ impl Links {
 
     /// Reads the votes that have arrived, and then does as [`Inbox::take`]. While it waits, votes come and go.
     pub fn receive(&self, deadline: Instant, entries: &mut Vec<Entry>) -> bool {
+        self.receive_until(deadline, std::future::pending(), entries)
+    }
+
+    /// The same, but it stops waiting when `woken` is ready.
+    pub fn receive_until(
+        &self,
+        deadline: Instant,
+        woken: impl Future<Output = ()>,
+        entries: &mut Vec<Entry>,
+    ) -> bool {
         // The first round finds the sockets that have something, and the second reads them.
         self.votes.run_one_round();
         self.votes.run_one_round();
-        self.votes.run_until(self.inbox.take(deadline, entries))
+        self.votes.run_until(async {
+            tokio::select! {
+                biased;
+                is_open = self.inbox.take(deadline, entries) => is_open,
+                () = woken => true,
+            }
+        })
     }
 
     /// Writes the votes that have been sent since the last call, as far as their sockets have room.

@@ -51,6 +51,8 @@ pub(crate) struct Chain {
     basis: (Hash, Hash),
     /// Newest first, each with the size of its batches.
     last_ledgers: VecDeque<(Arc<Ledger>, usize)>,
+    /// Those that [`History`] does not show yet, oldest first.
+    in_flight: VecDeque<Record>,
     /// What was read on another thread for the message that is being handled.
     recalled: Vec<Record>,
     confirmations: RecentConfirmations,
@@ -81,6 +83,7 @@ impl Chain {
             tip_roster: state.roster().clone(),
             basis: basis_of(&state),
             last_ledgers: VecDeque::new(),
+            in_flight: VecDeque::new(),
             recalled: Vec::new(),
             confirmations: RecentConfirmations::load(&*history, &state, salt)?,
             clock: LedgerClock::new(state.tip().close_time_ms, now),
@@ -120,6 +123,14 @@ impl Chain {
         now: Now,
     ) -> Result<Arc<Ledger>, StorageError> {
         disk.append_ledger(&ledger, certificate, &applied, &self.state)?;
+        let sequence = ledger.header.sequence;
+        self.in_flight.push_back(Record {
+            sequence,
+            header: Some(ledger.header.clone()),
+            certificate: certificate.cloned(),
+            value: Some(ledger.proposal.value.clone()),
+            ..Record::default()
+        });
         self.tip_roster = self.membership.roster.clone();
         let basis = basis_of(&self.state);
         let has_new_basis = std::mem::replace(&mut self.basis, basis) != basis;
@@ -151,6 +162,15 @@ impl Chain {
             later_bytes += bytes;
             has_room
         });
+    }
+
+    pub fn ledgers_in_flight(&self) -> u64 {
+        self.in_flight.len() as u64
+    }
+
+    pub fn forget_published(&mut self) {
+        let published = self.history.tip();
+        self.in_flight.retain(|it| it.sequence > published);
     }
 
     pub fn genesis(&self) -> &Arc<Genesis> {
@@ -213,7 +233,7 @@ impl Chain {
             .chain([self.state.tip()]);
         match in_memory.find(|header| header.sequence == sequence) {
             Some(header) => Ok(Some(header.clone())),
-            None => match self.recalled(sequence) {
+            None => match self.at_hand(sequence) {
                 Some(record) => Ok(record.header.clone()),
                 None => self.history.header_at_hand(sequence),
             },
@@ -227,7 +247,7 @@ impl Chain {
     }
 
     pub fn certificate(&self, sequence: u64) -> Result<Option<Certificate>, StorageError> {
-        let recalled = self.recalled(sequence).map(|it| Ok(it.certificate.clone()));
+        let recalled = self.at_hand(sequence).map(|it| Ok(it.certificate.clone()));
         recalled.unwrap_or_else(|| self.history.certificate(sequence))
     }
 
@@ -237,7 +257,7 @@ impl Chain {
     }
 
     pub fn value(&self, sequence: u64) -> Result<Option<Value>, StorageError> {
-        let recalled = self.recalled(sequence).map(|it| Ok(it.value.clone()));
+        let recalled = self.at_hand(sequence).map(|it| Ok(it.value.clone()));
         recalled.unwrap_or_else(|| self.history.value_at_hand(sequence))
     }
 
@@ -255,6 +275,12 @@ impl Chain {
 
     pub fn set_recalled(&mut self, records: Vec<Record>) {
         self.recalled = records;
+    }
+
+    fn at_hand(&self, sequence: u64) -> Option<&Record> {
+        let first = self.in_flight.front().map(|it| it.sequence);
+        let index = first.and_then(|first| sequence.checked_sub(first));
+        (index.and_then(|it| self.in_flight.get(it as usize))).or_else(|| self.recalled(sequence))
     }
 
     fn recalled(&self, sequence: u64) -> Option<&Record> {

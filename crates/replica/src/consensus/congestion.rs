@@ -194,7 +194,8 @@ impl Congestion {
         let spread_ms = (4 * self.spread_ms).min(self.latency_ms / 4);
         let margin_ms = view.config.tuning.timeout_margin_ms.max(spread_ms);
         let latency_ms = self.needed.map_or(0, |(ms, _)| ms).max(self.latency_ms);
-        let two_delays_ms = (latency_ms / 2).max(self.round_trip_ms);
+        // Each delay includes a write. If our disk has become slow, others' may have too, and slots would show that too late.
+        let two_delays_ms = (latency_ms / 2).max(self.round_trip_ms + 2 * view.write_ms);
         // The margin is there to cover a needed peer that is only a little further off than most.
         let two_delays_ms = match self.slice_round_trip_ms {
             ms if ms > two_delays_ms + margin_ms => ms,

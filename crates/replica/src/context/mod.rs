@@ -1,6 +1,6 @@
 //! All that a component may touch outside itself: a read-only [`View`], and a [`Context`] that adds ways to queue work.
 //!
-//! Nothing that is queued leaves the replica until the router has synced the disk at the end of the turn.
+//! Nothing that is queued leaves the replica before the end of the turn, and most of it waits for that turn's write.
 
 mod disk_shares;
 mod limits;

@@ -1,5 +1,5 @@
 //! The owner of all that a [`View`] and a [`Context`] lend out. Only the router holds it, so only the router can change
-//! the chain and the peers, sync the disk, or let effects out.
+//! the chain and the peers, hand writes over, or let effects out.
 
 use std::sync::Arc;
 
@@ -17,8 +17,9 @@ use crate::disk::{Disk, DiskState};
 use crate::peers::Peers;
 use crate::recall::Record;
 use crate::rng::SeededRng;
+use crate::writes::Writes;
 use crate::{
-    Certificate, Config, Counters, Effect, Halt, JournalEntry, Now, Storage, StorageError,
+    Certificate, Config, Counters, Effect, Halt, JournalEntry, Now, Storage, StorageError, Write,
 };
 
 pub(crate) struct Shared {
@@ -29,6 +30,7 @@ pub(crate) struct Shared {
     peers: Peers,
     storage: Box<dyn Storage>,
     disk_state: DiskState,
+    writes: Writes,
     outbox: Outbox,
     rng: SeededRng,
     counters: Counters,
@@ -53,6 +55,7 @@ impl Shared {
             )?,
             peers: Peers::default(),
             disk_state: DiskState::of(&*storage),
+            writes: Writes::default(),
             outbox: Outbox {
                 effects: Vec::new(),
                 piggyback: Piggyback::default(),
@@ -201,6 +204,7 @@ impl Shared {
     pub fn begin_turn(&mut self, now: Now) {
         self.now = now;
         self.outbox.wake_ms = now.steady_ms + IDLE_MS;
+        self.disk_state.write_ms = self.writes.latency_ms(now);
         for peer in std::mem::take(&mut self.outbox.rate_limits.overrun) {
             self.peers.floods(&peer, now.steady_ms + TOKEN_BURST_MS);
             self.outbox.subscriptions.cancel(&peer);
@@ -216,18 +220,59 @@ impl Shared {
         self.outbox.wake_ms
     }
 
-    pub fn sync_log(&mut self) -> Result<(), StorageError> {
-        if std::mem::take(&mut self.disk_state.needs_sync) {
-            self.storage.sync_log()?;
-        }
-        Ok(())
+    pub fn writes(&self) -> &Writes {
+        &self.writes
     }
 
-    pub fn sync_journal(&mut self, entries: &[JournalEntry]) -> Result<(), StorageError> {
-        if !entries.is_empty() {
-            self.storage.write_journal(entries)?;
+    pub fn note_sync(&mut self, took_ms: u64) {
+        self.writes.note_sync(took_ms);
+    }
+
+    /// Whether the disk is near enough for us to apply more ledgers. If not, the replica wakes when it is.
+    pub fn has_room_for_ledgers(&self) -> bool {
+        Writes::has_room(
+            self.chain.ledgers_in_flight(),
+            self.storage.unwritten_bytes(),
+        )
+    }
+
+    /// Whether the disk is so far behind that we take nothing more from peers.
+    pub fn is_deaf(&self) -> bool {
+        (self.writes).is_deaf(self.now, self.storage.unwritten_bytes())
+    }
+
+    /// Hands over what this turn has appended and the journal's `entries`, and holds the turn's effects for that write.
+    /// The ledgers from `holds_from` on wait for those entries.
+    pub fn end_turn(&mut self, entries: Vec<JournalEntry>, holds_from: Option<u64>) {
+        let syncs_log = std::mem::take(&mut self.disk_state.needs_sync);
+        if syncs_log || !entries.is_empty() {
+            self.storage.write(Write {
+                number: self
+                    .writes
+                    .begin(self.now, self.chain.state().tip().sequence, holds_from),
+                syncs_log,
+                entries,
+            });
         }
-        Ok(())
+        let (effects, is_deaf) = (self.take_effects(), self.is_deaf());
+        self.writes.hold(&self.key, effects, is_deaf);
+        for at_ms in [self.writes.slow_from_ms(), self.writes.hung_from_ms()]
+            .into_iter()
+            .flatten()
+        {
+            self.context().is_due(at_ms);
+        }
+    }
+
+    pub fn release(&mut self, now: Now) -> Result<Vec<Effect>, StorageError> {
+        let (had_room, was_slow) = (self.has_room_for_ledgers(), self.writes.is_slow(now));
+        self.writes.on_written(now, self.storage.written()?);
+        self.storage.publish(self.writes.published())?;
+        self.chain.forget_published();
+        if !had_room && self.has_room_for_ledgers() || was_slow && !self.writes.is_slow(now) {
+            self.context().wake_at(now.steady_ms);
+        }
+        Ok(self.writes.release())
     }
 
     pub fn take_effects(&mut self) -> Vec<Effect> {
@@ -256,5 +301,6 @@ fn view<'a>(
         network: chain.network(),
         peers,
         has_all_outputs: disk.has_all_outputs,
+        write_ms: disk.write_ms,
     }
 }

@@ -26,6 +26,8 @@ pub(crate) struct View<'a> {
     pub peers: &'a Peers,
     /// False while the store lacks some unspent outputs, so that payments cannot be judged.
     pub has_all_outputs: bool,
+    /// How long our writes take to become durable, and so how long a vote waits for the disk.
+    pub write_ms: u64,
 }
 
 impl<'a> View<'a> {

@@ -16,8 +16,17 @@ use crate::{
 
 impl Replica {
     pub fn handle(&mut self, now: Now, input: Input) -> Result<(), Halt> {
+        if self.halt.is_some() {
+            return Ok(());
+        }
         self.shared.set_time(now);
+        let outcome = self.on_input(now, input);
+        self.halt_when_durable(outcome)
+    }
+
+    fn on_input(&mut self, now: Now, input: Input) -> Result<(), Halt> {
         match input {
+            Input::Message { .. } if self.shared.is_deaf() => {}
             Input::Message { from, message } => {
                 self.shared.peers_mut().heard_from(now, &from);
                 self.on_message(from, message)?;
@@ -361,8 +370,6 @@ impl Replica {
         let halt = Halt::from(&fork);
         self.consensus
             .record(Some(JournalEntry::Fork(Box::new(fork))));
-        self.shared.context().disk.require_sync();
-        self.sync()?;
         Err(halt)
     }
 

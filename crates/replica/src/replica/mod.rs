@@ -1,9 +1,10 @@
 //! The router: the one place that knows every component, and passes what one returns to those that need it.
 //!
-//! This file has the start, and what clients and operators may ask. `dispatch` routes inputs, and `turn` runs the
-//! components in order and then syncs the disk.
+//! This file has the start, and what clients and operators may ask. `dispatch` routes inputs, `turn` runs the
+//! components in order, and `release` lets their effects out.
 
 mod dispatch;
+mod release;
 mod turn;
 
 use std::sync::Arc;
@@ -42,6 +43,8 @@ pub struct Replica {
     recovery: Recovery,
     governance: Governance,
     clock_monitor: ClockMonitor,
+    /// Why we stop, once our writes are durable. Until then we do nothing else.
+    halt: Option<Halt>,
 }
 
 impl Replica {
@@ -83,6 +86,7 @@ impl Replica {
             recovery: Recovery::new(cx),
             governance: Governance::default(),
             clock_monitor: ClockMonitor::default(),
+            halt: None,
             shared,
         })
     }
@@ -98,6 +102,9 @@ impl Replica {
     ) -> Result<Answer, Halt> {
         assert!(checked.is_signed(), "only a signed payment is submitted");
         self.shared.set_time(now);
+        if self.shared.writes().is_slow(now) {
+            return Ok(Answer::TryLater(TryLater::SlowDisk));
+        }
         self.admit(payment, checked, Submitter::Client(attempt))
     }
 
@@ -182,7 +189,7 @@ impl Replica {
 
     fn health(&self, view: &View) -> Health {
         Health {
-            is_serving: self.recovery.is_serving(view),
+            is_serving: self.halt.is_none() && self.recovery.is_serving(view),
             is_stalled: self.liveness.is_stalled(),
             lacks_packer: self.mempool.lacks_packer(view),
             pending_bytes: self.mempool.pending_bytes(),
@@ -192,6 +199,9 @@ impl Replica {
 
     /// Why a payment's first try would be turned away now.
     pub fn refusal(&self, now: Now) -> Option<TryLater> {
+        if self.shared.writes().is_slow(now) {
+            return Some(TryLater::SlowDisk);
+        }
         let view = &self.shared.view_at(now);
         self.admission
             .refusal(view, &self.health(view), Submitter::Client(Try::First))
@@ -237,7 +247,7 @@ impl Replica {
 
     /// Whether clients may be shown anything. It is false until we are as far as we can ever have been before.
     pub fn is_serving(&self) -> bool {
-        self.recovery.is_serving(&self.shared.view())
+        self.halt.is_none() && self.recovery.is_serving(&self.shared.view())
     }
 
     /// What we know of a payment by its id alone.
@@ -463,6 +473,8 @@ impl Replica {
                 .collect(),
             wrong_clocks: self.clock_monitor.wrong_clocks(view),
             pending_payments: self.mempool.pending_count() as u64,
+            is_disk_slow: self.shared.writes().is_slow(now),
+            write_wait_ms: self.shared.writes().wait_ms(now),
             counters: self.counters(),
         }
     }

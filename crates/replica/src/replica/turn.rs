@@ -1,4 +1,4 @@
-//! One turn: each component runs in a fixed order, the disk is synced, and only then do the effects leave.
+//! One turn: each component runs in a fixed order.
 
 use trellis_ledger::{Applied, Ledger};
 
@@ -14,8 +14,17 @@ use crate::seals::Seals;
 use crate::{Effect, Halt, Now};
 
 impl Replica {
+    /// Returns the effects that may leave now. The rest come from a later turn, or from [`Replica::release`].
     pub fn advance(&mut self, now: Now) -> Result<Vec<Effect>, Halt> {
         self.shared.begin_turn(now);
+        if self.halt.is_none() {
+            let outcome = self.step_all();
+            self.halt_when_durable(outcome)?;
+        }
+        self.release(now)
+    }
+
+    fn step_all(&mut self) -> Result<(), Halt> {
         self.step_repair()?;
         self.step_catch_up()?;
         self.step_restart();
@@ -42,14 +51,7 @@ impl Replica {
         }
         self.seals.save(&mut self.shared.context())?;
         self.consensus.record_tip(&self.shared.view());
-        self.sync()?;
-        Ok(self.shared.take_effects())
-    }
-
-    /// The log goes first, so that the journal never holds a vote whose body or parent could still be lost.
-    pub(super) fn sync(&mut self) -> Result<(), Halt> {
-        self.shared.sync_log()?;
-        self.shared.sync_journal(&self.consensus.take_unwritten())?;
+        self.end_turn();
         Ok(())
     }
 
@@ -161,6 +163,9 @@ impl Replica {
             &mut ReplayBudget,
         ) -> Result<Option<Replayable>, Halt>,
     ) -> Result<bool, Halt> {
+        if !self.shared.has_room_for_ledgers() {
+            return Ok(false);
+        }
         let (mut budget, mut any) = (ReplayBudget::default(), false);
         while let Some(Replayable { ledger, summary }) =
             next(&mut self.recovery, &mut self.shared.context(), &mut budget)?
@@ -194,7 +199,10 @@ impl Replica {
         self.availability.forget_missing(&self.shared.view());
         self.pass_on_body_events();
         // Once seals have proved a slot's ledger we say no more in it, since that proof may have counted on us.
-        if !self.shared.view().can_follow_slots() || self.recovery.is_replaying() {
+        if !self.shared.view().can_follow_slots()
+            || self.recovery.is_replaying()
+            || !self.shared.has_room_for_ledgers()
+        {
             return Ok(None);
         }
         for slot in self.consensus.open_slots() {
@@ -373,10 +381,7 @@ impl Replica {
         let slot = self.consensus.scp_of(ledger.header.sequence);
         let certificate = slot.and_then(|it| it.commit_certificate());
         let ledger = (self.shared).append(ledger, certificate, applied, proposed_ms)?;
-        if let Err(outdated) = check_protocol(self.state(), self.shared.view().config) {
-            self.sync()?;
-            return Err(outdated);
-        }
+        check_protocol(self.state(), self.shared.view().config)?;
         let cx = &mut self.shared.context();
         if cx.chain.has_just_changed_map() {
             self.seals.on_map_change(cx);

@@ -10,7 +10,7 @@ use trellis_ledger::{
     Applied, Batch, Commit, Genesis, Header, Ledger, MapChanges, Output, Proposal, Seal, State,
 };
 
-use crate::{Certificate, History, JournalEntry, Missing, Storage, StorageError};
+use crate::{Certificate, History, Missing, Storage, StorageError, Write, WriteNumber, Written};
 
 type Stored<T> = Result<T, StorageError>;
 
@@ -31,6 +31,7 @@ struct Contents {
     certificates: BTreeMap<u64, Certificate>,
     changes_of_keys: BTreeMap<u64, SignedEdit>,
     map_changes: MapChanges,
+    last_write: WriteNumber,
 }
 
 impl MemoryStore {
@@ -111,12 +112,23 @@ impl Storage for MemoryStore {
         self.with(|it| it.seals.entry(sequence).or_default().extend(seals))
     }
 
-    fn sync_log(&mut self) -> Stored<()> {
+    fn write(&mut self, write: Write) {
+        self.contents.lock().unwrap().last_write = write.number;
+    }
+
+    fn written(&self) -> Stored<Written> {
+        self.with(|it| Written {
+            logged: it.last_write,
+            durable: it.last_write,
+        })
+    }
+
+    fn publish(&mut self, _: WriteNumber) -> Stored<()> {
         Ok(())
     }
 
-    fn write_journal(&mut self, _: &[JournalEntry]) -> Stored<()> {
-        Ok(())
+    fn unwritten_bytes(&self) -> usize {
+        0
     }
 
     fn history(&self) -> Arc<dyn History> {

@@ -4,7 +4,7 @@
 use std::rc::Rc;
 
 use trellis_ledger::Batch;
-use trellis_replica::{Channel, Effect, Input, Listened};
+use trellis_replica::{Channel, Input, Listened};
 
 use super::World;
 use crate::capacity::{Capacity, Direction, Processor, Route, Work, Write, cost};
@@ -148,20 +148,16 @@ impl World {
         }
     }
 
-    /// Pays for the signatures checked since the turn began, its ledgers and its syncs. Returns when its effects leave.
+    /// Pays for the signatures checked since the turn began, the payments that it `applied` and the machine's syncs. Returns when its effects leave.
     pub(super) fn pay_for_turn(
         &mut self,
         at: usize,
-        effects: &[Effect],
+        applied: u64,
         syncs: u64,
-        sync_ms: u64,
+        blocked_ms: u64,
     ) -> u64 {
-        let applied = effects.iter().map(|effect| match effect {
-            Effect::Closed(ledger) => ledger.payments().count() as u64,
-            _ => 0,
-        });
         let serial_us = cost::signatures_us(trellis_ed25519::take_effort())
-            + applied.sum::<u64>() * cost::APPLY_US
+            + applied * cost::APPLY_US
             + syncs * cost::SYNC_US;
         let now_us = self.now_us();
         let processor = self.processor(at);
@@ -172,7 +168,7 @@ impl World {
                 parallel_us: 0,
             },
         );
-        processor.block(now_us, syncs * sync_ms * 1_000) / 1_000
+        processor.block(now_us, blocked_ms * 1_000) / 1_000
     }
 
     /// What a real node's driver does between a turn's effects and its sleep.

@@ -227,43 +227,48 @@ impl World {
 
     /// Peers take a voter's seal for its acceptance of the commit. Should its log lose that ledger, only its journal
     /// keeps it from accepting another. `before` tells whether it could vote when the turn began, and what it had done.
-    pub(super) fn check_acceptance(&mut self, at: usize, before: (bool, Counters)) -> Verdict {
+    pub(super) fn check_acceptance(&mut self, at: usize, before: (bool, Counters)) {
         let checked = self.is_held_to_promises(at);
         let Some(replica) = self
             .replica(at)
-            .filter(|it| checked && before.0 && it.may_vote())
+            .filter(|it| checked && before.0 && it.may_vote() && !it.is_halting())
         else {
-            return Ok(());
+            return;
         };
         let (counters, state) = (replica.counters(), replica.state());
         if counters.ledgers_fetched > before.1.ledgers_fetched {
-            return Ok(());
+            return;
         }
         let (tip, agreed) = (
             state.tip().sequence,
             counters.ledgers_agreed - before.1.ledgers_agreed,
         );
-        let headers = &self.chain.headers[(tip - agreed) as usize..=tip as usize];
-        // Once the map has changed, later slots of this turn may have had no use for its vote.
-        let under_first_map = |pair: &&[Header]| pair[0].trust_map == headers[0].trust_map;
-        for header in headers
-            .windows(2)
-            .take_while(under_first_map)
-            .map(|pair| &pair[1])
-        {
-            let accepted = replica
-                .vote_in(header.sequence)
-                .and_then(|vote| vote.saved.accepted());
-            // A vote that is a whole window later shows that the ledger was applied, and closes its slot for good.
-            let is_shut = |vote: &Envelope| vote.frontier() >= header.sequence + state.window();
-            ensure!(
-                accepted == Some(Value(header.value.0)) || replica.last_vote().is_some_and(is_shut),
-                Durability,
-                "it sealed {}, but its journal holds no acceptance",
-                header.sequence
-            );
+        if agreed == 0 {
+            return;
         }
-        Ok(())
+        let accepted = |slot| replica.vote_in(slot).and_then(|vote| vote.saved.accepted());
+        let accepted = Vec::from_iter((tip - agreed + 1..=tip).map(accepted));
+        // A vote that is a whole window later shows that the ledger was applied, and closes its slot for good.
+        let frontier = replica.last_vote().map_or(0, Envelope::frontier);
+        let shut = frontier.saturating_sub(state.window());
+        self.once_durable(at, move |world, _| {
+            if !world.is_held_to_promises(at) {
+                return Ok(());
+            }
+            let headers = &world.chain.headers[(tip - agreed) as usize..=tip as usize];
+            // Once the map has changed, later slots of this turn may have had no use for its vote.
+            let under_first_map = |pair: &&[Header]| pair[0].trust_map == headers[0].trust_map;
+            for (pair, accepted) in headers.windows(2).take_while(under_first_map).zip(accepted) {
+                let header = &pair[1];
+                ensure!(
+                    accepted == Some(Value(header.value.0)) || header.sequence <= shut,
+                    Durability,
+                    "it sealed {}, but its journal holds no acceptance",
+                    header.sequence
+                );
+            }
+            Ok(())
+        });
     }
 
     fn check_ledger(&mut self, at: usize, ledger: &Ledger) -> Verdict {
@@ -330,14 +335,19 @@ impl World {
         set.members.iter().filter(agrees).count() >= set.need as usize
     }
 
-    pub(super) fn check_submission(&mut self, at: usize, id: Hash, answer: Answer) -> Verdict {
+    pub(super) fn check_submission(
+        &mut self,
+        at: usize,
+        id: Hash,
+        answer: Answer,
+        serving: bool,
+    ) -> Verdict {
         if !self.is_held_to_promises(at) {
             return Ok(());
         }
         if matches!(answer, Answer::Confirmed { .. }) {
             self.tally.reach(RarePath::CopyConfirmed);
         }
-        let serving = self.running(at).replica.is_serving();
         ensure!(
             serving || !answer.is_final(),
             Order,
@@ -363,12 +373,38 @@ impl World {
             .check(&self.chain, self.machines[at].record.closed, id, answer)
     }
 
-    /// What a client would see if it looked now. The inner error is the node's own disk failing it.
+    /// What a client would be told if it looked now, once that is durable. The inner error is the node's own disk failing it.
     pub(super) fn check_reads(&mut self, at: usize) -> Result<Result<(), Halt>, Broken> {
         if !self.is_held_to_promises(at) || !self.running(at).replica.is_serving() {
             return Ok(Ok(()));
         }
         let tip = self.running(at).replica.state().tip().sequence;
+        let is_new = self.running(at).last_read.replace(tip) != Some(tip);
+        if !is_new && !self.rng.percent(3) {
+            return Ok(Ok(()));
+        }
+        let id = (self.clients.any_sent(&mut self.rng)).map(|it| it.view().id(&self.chain.network));
+        let answer = id.map(|id| (id, self.running(at).replica.payment(&id)));
+        self.check_evidence(at)?;
+        let number = self.rng.within(0..=self.chain.outputs.len() as u64);
+        let output = match self.running(at).replica.output(number) {
+            Ok(output) => output,
+            Err(halt) => return Ok(Err(halt)),
+        };
+        self.once_published(at, move |world, _| {
+            if !world.is_held_to_promises(at) {
+                return Ok(());
+            }
+            world.check_served(at, tip)?;
+            if let Some((id, answer)) = answer {
+                world.answers.check(&world.chain, tip, &id, answer)?;
+            }
+            Answers::check_output(&world.chain, tip, number, output)
+        });
+        Ok(Ok(()))
+    }
+
+    fn check_served(&mut self, at: usize, tip: u64) -> Verdict {
         let record = &mut self.machines[at].record;
         let served = std::mem::replace(&mut record.ever_served, tip);
         ensure!(
@@ -377,28 +413,12 @@ impl World {
             "it serves ledger {tip}, having served {served}"
         );
         ensure!(
-            tip == record.closed,
+            tip <= record.closed,
             Durability,
             "it serves ledger {tip}, having closed {}",
             record.closed
         );
-        if tip == served && !self.rng.percent(3) {
-            return Ok(Ok(()));
-        }
-        if let Some(id) = self
-            .clients
-            .any_sent(&mut self.rng)
-            .map(|payment| payment.view().id(&self.chain.network))
-        {
-            let answer = self.running(at).replica.payment(&id);
-            self.answers.check(&self.chain, tip, &id, answer)?;
-        }
-        self.check_evidence(at)?;
-        let number = self.rng.within(0..=self.chain.outputs.len() as u64);
-        match self.running(at).replica.output(number) {
-            Ok(read) => Answers::check_output(&self.chain, tip, number, read).map(Ok),
-            Err(halt) => Ok(Err(halt)),
-        }
+        Ok(())
     }
 
     fn check_evidence(&mut self, at: usize) -> Verdict {

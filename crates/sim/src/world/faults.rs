@@ -117,8 +117,11 @@ impl World {
                 self.faults.insert(id, fault.clone());
                 self.resize(machines);
             }
-            Fault::Lag { .. } | Fault::Delay { .. } | Fault::Dawdle { .. } | Fault::Deaf { .. } => {
-            }
+            Fault::SlowDisk { .. }
+            | Fault::Lag { .. }
+            | Fault::Delay { .. }
+            | Fault::Dawdle { .. }
+            | Fault::Deaf { .. } => {}
         }
         self.faults.insert(id, fault);
         id
@@ -176,6 +179,7 @@ impl World {
             Fault::Starve { machines, .. } | Fault::Throttle { machines, .. } => {
                 self.resize(&machines)
             }
+            Fault::SlowDisk { machines, .. } => self.end_slow_syncs(&machines),
             Fault::Damage(..)
             | Fault::Depart(_)
             | Fault::Lag { .. }

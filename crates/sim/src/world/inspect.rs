@@ -3,7 +3,7 @@
 use std::fmt::Write;
 
 use trellis_ledger::{Batch, BatchRef, Hash, Header, SlotId};
-use trellis_replica::{Replica, Status};
+use trellis_replica::{Envelope, Replica, Status, Vote};
 
 use super::World;
 use crate::tally::Tally;
@@ -72,6 +72,15 @@ impl World {
             .process
             .as_ref()
             .map(|process| &process.replica)
+    }
+
+    /// The machine's newest statement of each kind in `slot`, as far as they are durable and so have left.
+    pub fn durable_statements(&self, machine: usize, slot: u64) -> Vec<Envelope> {
+        let Some(process) = &self.machines[machine].process else {
+            return Vec::new();
+        };
+        let all = (process.replica.vote_in(slot).into_iter()).flat_map(Vote::envelopes);
+        Vec::from_iter(all.filter(|it| Some(it.position()) <= process.durable_position))
     }
 
     pub fn status(&self, machine: usize) -> Option<Status> {

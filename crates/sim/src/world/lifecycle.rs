@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use trellis_ledger::PublicKey;
-use trellis_replica::{Config, Halt, Input, Replica, Storage, StorageError};
+use trellis_replica::{Config, Envelope, Halt, Input, Replica, Storage, StorageError};
 use trellis_store::{OpenError, Opened, Options, Store};
 
 use super::World;
@@ -42,25 +42,12 @@ impl World {
                 );
             machine.disk.set_fuse(Some(self.rng.spread(1..=20) - 1));
         }
-        let sizes = match self.plan.large_files {
-            true => Options {
-                log_segment_bytes: 1 << 20,
-                journal_bytes: 256 << 10,
-                ..Options::new(&machine.key)
-            },
-            false => Options::tiny(&machine.key),
-        };
-        let options = Options {
-            snapshots: self.plan.snapshots,
-            // The same faults strike it as any file, but a backup of the disk leaves it out.
-            vote_mark: Some(Arc::new(machine.disk.clone())),
-            // No simulated node has an archive, so none would prune a smaller volume.
-            volume_ledgers: Options::new(&machine.key).volume_ledgers,
-            ..sizes
-        };
+        let options = self.store_options(at);
+        let machine = &self.machines[at];
         let Opened {
             store,
             recovered,
+            writer,
             maintenance,
             ..
         } = match Store::open(Arc::new(machine.disk.clone()), options) {
@@ -107,8 +94,12 @@ impl World {
         };
         machine.incarnations += 1;
         machine.process = Some(Process {
+            durable_position: replica.last_vote().map(Envelope::position),
             replica,
             history,
+            writer,
+            steps_began_ms: [0; 3],
+            longest_sync_ms: 0,
             maintenance,
             inbox: Vec::new(),
             unchecked: Vec::new(),
@@ -120,12 +111,33 @@ impl World {
             next_turn_ms: None,
             busy_until_ms: 0,
             next_tick_ms: 0,
+            last_read: None,
             maintenance_scheduled: false,
             idle_turns: 0,
         });
         self.wake(self.incarnation(at), self.now_ms);
         self.reset_links(at);
         Ok(())
+    }
+
+    pub(super) fn store_options(&self, at: usize) -> Options {
+        let machine = &self.machines[at];
+        let sizes = match self.plan.large_files {
+            true => Options {
+                log_segment_bytes: 1 << 20,
+                journal_bytes: 256 << 10,
+                ..Options::new(&machine.key)
+            },
+            false => Options::tiny(&machine.key),
+        };
+        Options {
+            snapshots: self.plan.snapshots,
+            // The same faults strike it as any file, but a backup of the disk leaves it out.
+            vote_mark: Some(Arc::new(machine.disk.clone())),
+            // No simulated node has an archive, so none would prune a smaller volume.
+            volume_ledgers: Options::new(&machine.key).volume_ledgers,
+            ..sizes
+        }
     }
 
     /// The process has stopped by itself, which only its own disk, a snapshot or an outdated program can excuse.
@@ -185,6 +197,8 @@ impl World {
 
     pub(super) fn crash(&mut self, at: usize, aftermath: Aftermath) {
         self.count_paths(at);
+        self.interrupt_steps(at);
+        self.held_checks.remove(&at);
         if let Some(capacity) = &mut self.capacity {
             capacity.connections.close(at);
         }

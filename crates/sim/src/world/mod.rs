@@ -15,9 +15,11 @@ mod losses;
 mod margins;
 mod membership;
 mod payments;
+mod power_cuts;
 mod signing;
 mod timing;
 mod turn;
+mod writes;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -25,7 +27,7 @@ use std::sync::Arc;
 use trellis_ledger::trust::Roster;
 use trellis_ledger::{Checked, Hash, PublicKey};
 use trellis_quorum::{NodeId, NodeSet};
-use trellis_replica::{Answer, Message};
+use trellis_replica::{Answer, Effect, Gate, Message};
 
 use crate::adversary::Attack;
 use crate::capacity::Capacity;
@@ -49,6 +51,9 @@ use crate::tally::{RarePath, Tally};
 
 /// A run that sends more than this over the average link is feeding on itself.
 const MOST_MESSAGES_PER_LINK: u64 = 20_000;
+
+/// It is given the effects that leave with it.
+type HeldCheck = Box<dyn FnOnce(&mut World, &[Effect]) -> Verdict + Send>;
 
 pub struct World {
     plan: Plan,
@@ -76,6 +81,8 @@ pub struct World {
     closed_ms: Vec<u64>,
     clients: Clients,
     traffic: AccountTraffic,
+    /// By machine, the checks that wait for its writes to be durable, and those that wait for them to be published.
+    held_checks: BTreeMap<usize, [Gate<HeldCheck>; 2]>,
     /// What the liars that adapt are doing to each open slot.
     attacks: BTreeMap<u64, Attack>,
     /// The outcome of checking a batch is the same on every machine, so it is worked out once.
@@ -147,6 +154,7 @@ impl World {
             machines_of,
             links,
             clients: Clients::new(),
+            held_checks: BTreeMap::new(),
             attacks: BTreeMap::new(),
             overheard: None,
             told: None,
@@ -302,6 +310,10 @@ impl World {
             }
             Event::Turn(incarnation) => {
                 return self.attributed_to(incarnation.machine, |world| world.turn(incarnation));
+            }
+            Event::Written(incarnation, stage) => {
+                return self
+                    .attributed_to(incarnation.machine, |it| it.finish_step(incarnation, stage));
             }
             Event::Maintenance(incarnation) => {
                 return self

@@ -18,30 +18,33 @@ impl World {
         self.steps.change_rules(self.height() + 1, rules);
     }
 
-    /// After a turn in which the machine has signed `count` statements. Its journal keeps only the newest of each kind,
-    /// so one that was replaced within the turn is looked for among the `effects`.
-    pub(super) fn check_turns_statements(
-        &mut self,
-        at: usize,
-        effects: &[Effect],
-        count: u64,
-    ) -> Verdict {
-        let Some(replica) = self.replica(at).filter(|_| count > 0) else {
-            return Ok(());
+    /// After a turn in which the machine has signed `count` statements. They bind it once they are durable. Its journal keeps
+    /// only the newest of each kind, so one that was replaced within the turn is looked for among the effects.
+    pub(super) fn check_turns_statements(&mut self, at: usize, count: u64) {
+        let Some(replica) = self.replica(at).filter(|it| count > 0 && !it.is_halting()) else {
+            return;
         };
         let frontier = replica.last_vote().map_or(0, Envelope::frontier);
         // One turn can sign in a slot, close a whole window, and sign at the far end of the next.
         let slots = frontier.saturating_sub(2 * MAX_WINDOW)..=frontier;
-        let sent = effects.iter().filter_map(|effect| match effect {
-            Effect::Send {
-                message: Message::Statement(said),
-                ..
-            } if said.node == self.machines[at].public => Some(said.clone()),
-            _ => None,
+        let is_new = |it: &&Vote| !self.machines[at].record.votes.has_signed(&it.envelope);
+        let votes = slots.filter_map(|it| replica.vote_in(it)).filter(is_new);
+        let votes = Vec::from_iter(votes.cloned());
+        let last = replica.last_vote().map(Envelope::position);
+        self.once_durable(at, move |world, effects| {
+            world.running(at).durable_position = last;
+            let me = world.machines[at].public;
+            let sent = effects.iter().filter_map(|effect| match effect {
+                Effect::Send {
+                    message: Message::Statement(said),
+                    ..
+                } if said.node == me && Some(said.position()) <= last => Some(said.clone()),
+                _ => None,
+            });
+            let new = world.new_statements(at, votes.iter(), sent);
+            let are_all = new.len() as u64 >= count;
+            world.check_statements(at, new, are_all)
         });
-        let new = self.new_statements(at, slots.filter_map(|it| replica.vote_in(it)), sent);
-        let are_all = new.len() as u64 >= count;
-        self.check_statements(at, new, are_all)
     }
 
     /// A machine may have died between syncing statements and sending them.

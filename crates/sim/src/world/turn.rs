@@ -20,6 +20,8 @@ use crate::tally::RarePath;
 
 /// A replica that asks for this many turns in a row, each at once and for nothing, is spinning.
 const MOST_IDLE_TURNS: u32 = 100;
+/// A turn cannot be ended early, so a sync within one takes no longer than this even on a disk that hangs.
+const MOST_BLOCKED_MS: u64 = 5_000;
 /// One message in this many goes through its encoding. The others are only shared, which is far cheaper.
 const ENCODED_ONE_IN: u64 = 16;
 
@@ -128,6 +130,7 @@ impl World {
         self.tally.turns += 1;
         let replica = &self.running(at).replica;
         let before = (replica.may_vote(), replica.counters());
+        let writers_syncs = self.machines[at].disk.take_syncs();
         for arrival in arrivals {
             if let Err(halt) = self.take_in(at, now, arrival)? {
                 return self.halted(at, halt, RarePath::CrashInTurn);
@@ -137,30 +140,28 @@ impl World {
             Ok(effects) => effects,
             Err(halt) => return self.halted(at, halt, RarePath::CrashInTurn),
         };
-        let (syncs, work_ms) = (
-            self.machines[at].disk.take_syncs(),
-            self.rng.within(0..=self.plan.work_ms),
-        );
-        self.running(at).busy_until_ms = match has_hardware {
-            true => self.pay_for_turn(at, &effects, syncs, work_ms),
-            false => now_ms + syncs * work_ms,
+        // The replica's own thread syncs only for rare things, such as a repair.
+        let syncs = self.machines[at].disk.take_syncs();
+        let blocked_ms = (0..syncs)
+            .map(|_| self.draw_sync_ms(at).min(MOST_BLOCKED_MS))
+            .sum();
+        let counters = self.running(at).replica.counters();
+        let applied = counters.payments_confirmed - before.1.payments_confirmed;
+        let free_ms = match has_hardware {
+            true => self.pay_for_turn(at, applied, syncs + writers_syncs, blocked_ms),
+            false => now_ms + blocked_ms,
         };
+        self.running(at).busy_until_ms = free_ms;
         self.fingerprint =
             (self.fingerprint.rotate_left(5) ^ now_ms << 24 ^ (at << 12 ^ effects.len()) as u64)
                 .wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        self.check_effects(at, &effects)?;
-        let signed = self.running(at).replica.counters().statements_signed;
-        self.check_turns_statements(at, &effects, signed - before.1.statements_signed)?;
-        self.check_acceptance(at, before)?;
+        self.check_turns_statements(at, counters.statements_signed - before.1.statements_signed);
+        self.check_acceptance(at, before);
         if let Err(halt) = self.check_reads(at)? {
             return self.halted(at, halt, RarePath::CrashInTurn);
         }
-        effects
-            .into_iter()
-            .for_each(|effect| self.effect(incarnation, effect));
-        if syncs > 0 {
-            self.maintenance_soon(incarnation);
-        }
+        self.let_out(incarnation, Ok(effects))?;
+        self.begin_steps(incarnation, free_ms);
         if has_hardware {
             self.end_turn(incarnation);
         } else if self.plan.ticks {
@@ -218,8 +219,16 @@ impl World {
                 if answer == Answer::Pending {
                     self.running(at).owed.insert(id);
                 }
-                self.tell(self.now_ms, id, answer);
-                self.check_submission(at, id, answer).map(Ok)
+                let is_serving = self.running(at).replica.is_serving();
+                let tell = move |world: &mut World, _: &[Effect]| {
+                    world.tell(world.now_ms, id, answer);
+                    world.check_submission(at, id, answer, is_serving)
+                };
+                match answer.tells_of_ledgers() {
+                    true => self.once_published(at, tell),
+                    false => tell(self, &[])?,
+                }
+                Ok(Ok(()))
             }
         }
     }
@@ -230,10 +239,11 @@ impl World {
         }
     }
 
-    fn effect(&mut self, incarnation: Incarnation, effect: Effect) {
+    pub(super) fn effect(&mut self, incarnation: Incarnation, effect: Effect) {
         let (at, has_hardware) = (incarnation.machine, self.capacity.is_some());
         let work_ms = if has_hardware { 0 } else { self.plan.work_ms };
-        let done_ms = self.running(at).busy_until_ms + self.rng.within(0..=work_ms);
+        let done_ms =
+            self.running(at).busy_until_ms.max(self.now_ms) + self.rng.within(0..=work_ms);
         match effect {
             Effect::Send { to, message } => self.send(incarnation, to, message),
             Effect::Check(batch) if has_hardware => self.queue_check(incarnation, batch),
@@ -432,7 +442,7 @@ impl World {
         Ok(())
     }
 
-    fn maintenance_soon(&mut self, incarnation: Incarnation) {
+    pub(super) fn maintenance_soon(&mut self, incarnation: Incarnation) {
         if !std::mem::replace(
             &mut self.running(incarnation.machine).maintenance_scheduled,
             true,

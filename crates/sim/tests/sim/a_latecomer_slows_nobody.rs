@@ -47,9 +47,13 @@ fn catch_up(disk: Aftermath, kbit_s: u64, snapshots: Option<Schedule>) -> u64 {
     world.end(away);
 
     let (back_ms, mut voted_ms) = (world.now_ms(), 0);
-    while !world.is_at(LATECOMER, Stage::Voting) || !world.gaps(LATECOMER).is_empty() {
+    // Between its handshake and its first request for history, it may call itself voting for a moment.
+    let height = Some(world.height());
+    let is_voting =
+        |it: &World| it.is_at(LATECOMER, Stage::Voting) && it.tip_of(LATECOMER) >= height;
+    while !is_voting(&world) || !world.gaps(LATECOMER).is_empty() {
         assert!(world.now_ms() < back_ms + 30_000, "it does not catch up");
-        voted_ms += 100 * u64::from(world.is_at(LATECOMER, Stage::Voting));
+        voted_ms += 100 * u64::from(is_voting(&world));
         load.run(&mut world, 100).unwrap();
     }
     let level_ms = world.now_ms();

@@ -380,11 +380,11 @@ fn send_bad_signatures(world: &mut World, number: u64, count: usize) {
 /// The ledgers for which node 0 leaves the liar's lane out, from when it does.
 fn ledgers_out(world: &mut World) -> Result<Range<u64>, Broken> {
     world.wait_for("the lane's ban", |world| passes_over(world, 0, LIARS[0]))?;
-    let from = world.tip_of(0).unwrap();
+    let from = world.applied_by(0).unwrap();
     world.wait_for("the lane's return", |world| {
         !passes_over(world, 0, LIARS[0])
     })?;
-    Ok(from..world.tip_of(0).unwrap())
+    Ok(from..world.applied_by(0).unwrap())
 }
 
 #[test]
@@ -467,6 +467,7 @@ fn a_lane_whose_bad_batches_are_too_long_to_spot_check_is_out_for_longer_each_ti
             for number in 0..120 {
                 send_bad_signatures(world, number, 65);
                 world.close_ledgers(1)?;
+                world.wait_for("its ledger", |it| it.tip_of(0) == Some(it.height()))?;
                 world.run_for(100)?;
                 left_out.push(passes_over(world, 0, LIARS[0]));
             }

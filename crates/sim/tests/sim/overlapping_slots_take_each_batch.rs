@@ -81,7 +81,7 @@ fn ledger_of(world: &World, payment: &Payment) -> Option<u64> {
         .replica(0)?
         .payment(&payment.view().id(&network(world)))
     {
-        Answer::Confirmed { ledger, .. } => Some(ledger),
+        Answer::Confirmed { ledger, .. } if Some(ledger) <= world.tip_of(0) => Some(ledger),
         _ => None,
     }
 }

@@ -89,7 +89,9 @@ fn slow_slots_that_overlap_are_not_taken_for_a_stall() {
             world.wait_for("its ledger", |world| world.tip_of(machine) >= Some(height))?;
             let payment = world.sound_payment();
             world.submit(machine, payment.clone());
-            world.run_for(20)?;
+            world.wait_for("its answer", |it| {
+                it.last_answer(machine, &payment).is_some()
+            })?;
             assert_eq!(world.last_answer(machine, &payment), Some(Answer::Pending));
         }
         Ok(())

@@ -67,6 +67,18 @@ pub fn crash(machines: impl IntoIterator<Item = usize>, disk: Aftermath) -> Faul
     }
 }
 
+pub fn slow_disks(
+    machines: impl IntoIterator<Item = usize>,
+    sync_ms: u64,
+    per_mille: u64,
+) -> Fault {
+    Fault::SlowDisk {
+        machines: machines.into_iter().collect(),
+        sync_ms,
+        per_mille,
+    }
+}
+
 pub fn apart(machine: usize, from: impl IntoIterator<Item = usize>, noticed: bool) -> Fault {
     Fault::Cut {
         pairs: from
@@ -108,7 +120,10 @@ pub trait Scene {
     fn close_ledgers(&mut self, count: u64) -> Result<(), Broken>;
     /// Crashes the machines, and starts them again at once.
     fn restart(&mut self, machines: impl IntoIterator<Item = usize>, disk: Aftermath);
+    /// Its last durable ledger.
     fn tip_of(&self, machine: usize) -> Option<u64>;
+    /// Its last ledger, durable or not.
+    fn applied_by(&self, machine: usize) -> Option<u64>;
     fn is_at(&self, machine: usize, stage: Stage) -> bool;
     /// Who leads a round of `slot`, if that is open anywhere.
     fn leader_of(&self, slot: u64, round: u32) -> Option<usize>;
@@ -141,8 +156,11 @@ impl Scene for World {
     }
 
     fn tip_of(&self, machine: usize) -> Option<u64> {
-        self.replica(machine)
-            .map(|replica| replica.state().tip().sequence)
+        self.history(machine).map(|history| history.tip())
+    }
+
+    fn applied_by(&self, machine: usize) -> Option<u64> {
+        Some(self.replica(machine)?.state().tip().sequence)
     }
 
     fn is_at(&self, machine: usize, stage: Stage) -> bool {
@@ -173,7 +191,7 @@ impl Scene for World {
     }
 
     fn said(&self, machine: usize, slot: u64, kind: Kind) -> Option<Statement> {
-        let statements = self.replica(machine)?.vote_in(slot)?.envelopes();
+        let statements = self.durable_statements(machine, slot).into_iter();
         statements
             .map(|it| it.statement)
             .find(|it| it.kind() == kind)

@@ -5,12 +5,17 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 
 use super::{Disk, File, Mapping};
 
 const ERASE_STEP_BYTES: u64 = 1 << 20;
+/// While there is no free file descriptor, the store tries this often for ten minutes, and warns every ten seconds.
+const DESCRIPTOR_GAP: Duration = Duration::from_millis(100);
+const DESCRIPTOR_TRIES: u32 = 6_000;
+const TRIES_A_WARNING: u32 = 100;
 
 pub struct Folder {
     path: PathBuf,
@@ -34,21 +39,16 @@ impl Folder {
 
 impl Disk for Folder {
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        Ok(OpenFile::new(
-            OpenOptions::new()
-                .read(true)
-                .write(true)
-                .create_new(true)
-                .open(self.path.join(name))?,
-        ))
+        let mut options = OpenOptions::new();
+        options.read(true).write(true).create_new(true);
+        let file = with_a_descriptor(|| options.open(self.path.join(name)))?;
+        Ok(OpenFile::new(file))
     }
 
     fn open(&self, name: &str) -> io::Result<Option<Arc<dyn File>>> {
-        match OpenOptions::new()
-            .read(true)
-            .write(true)
-            .open(self.path.join(name))
-        {
+        let mut options = OpenOptions::new();
+        options.read(true).write(true);
+        match with_a_descriptor(|| options.open(self.path.join(name))) {
             Ok(file) => Ok(Some(OpenFile::new(file))),
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
             Err(error) => Err(error),
@@ -64,7 +64,7 @@ impl Disk for Folder {
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
-        fs::read_dir(&self.path)?
+        with_a_descriptor(|| fs::read_dir(&self.path))?
             .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
             .collect()
     }
@@ -96,8 +96,29 @@ impl Disk for Folder {
     }
 
     fn sync_names(&self) -> io::Result<()> {
-        fs::File::open(&self.path)?.sync_all()
+        with_a_descriptor(|| fs::File::open(&self.path))?.sync_all()
     }
+}
+
+pub(super) fn lacks_descriptors(error: &io::Error) -> bool {
+    matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE))
+}
+
+/// Nothing is wrong with the disk when the process or the machine has no descriptor left, and that seldom lasts.
+fn with_a_descriptor<T>(open: impl Fn() -> io::Result<T>) -> io::Result<T> {
+    for tries in 0..DESCRIPTOR_TRIES {
+        match open() {
+            Err(error) if lacks_descriptors(&error) && tries % TRIES_A_WARNING == 0 => {
+                tracing::warn!(
+                    "waiting for a free file descriptor; raise the limit on open files: {error}"
+                )
+            }
+            Err(error) if lacks_descriptors(&error) => {}
+            opened => return opened,
+        }
+        std::thread::sleep(DESCRIPTOR_GAP);
+    }
+    open()
 }
 
 struct OpenFile {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use trellis_replica::StorageError;
 
+use super::folder::lacks_descriptors;
 use super::{Disk, File, Mapping};
 use crate::Name;
 
@@ -27,6 +28,7 @@ fn explain(what: impl std::fmt::Display, error: io::Error) -> StorageError {
         ErrorKind::StorageFull | ErrorKind::QuotaExceeded => {
             StorageError::Full(format!("writing {what}"))
         }
+        _ if lacks_descriptors(&error) => StorageError::OutOfFiles(format!("{what}: {error}")),
         _ => StorageError::Failed(format!("{what}: {error}")),
     }
 }

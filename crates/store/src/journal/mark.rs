@@ -19,7 +19,7 @@ const PAGES: u64 = 2;
 const RECORD_BYTES: usize = 8 + 17 + 4;
 
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(super) struct Mark {
+pub(crate) struct Mark {
     pub generation: u64,
     pub write: u32,
     /// The CRC of the generation's writes up to this one. A journal that was begun anew can reach the same numbers.
@@ -28,7 +28,7 @@ pub(super) struct Mark {
     pub amnesia: bool,
 }
 
-pub(super) struct MarkFile {
+pub(crate) struct MarkFile {
     folder: Files,
     file: Handle,
     serial: u64,

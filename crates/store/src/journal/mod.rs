@@ -18,10 +18,11 @@ use borsh::BorshDeserialize;
 use trellis_ledger::PublicKey;
 use trellis_replica::{Journal, JournalEntry, StorageError};
 
-use self::mark::{Mark, MarkFile};
 use self::sector::PAGE_BYTES;
 use crate::disk::{Files, Handle};
 use crate::{Name, OpenError, Options};
+
+pub(crate) use mark::{Mark, MarkFile};
 
 const NAMES: [Name; 2] = [Name::Votes(0), Name::Votes(1)];
 /// A journal that has a mark numbers its generations from here, so that it can tell a lost mark from one that it never
@@ -43,6 +44,7 @@ pub(crate) struct VoteJournal {
     /// The CRC of those writes.
     check: u32,
     end: u64,
+    /// Until [`VoteJournal::take_mark`].
     mark: Option<MarkFile>,
 }
 
@@ -196,6 +198,21 @@ impl VoteJournal {
         &self.journal
     }
 
+    /// From now on the caller marks the writes, so that the next need not wait for that. It must mark some write of each
+    /// generation before the next generation begins.
+    pub fn take_mark(&mut self) -> Option<MarkFile> {
+        self.mark.take()
+    }
+
+    pub fn last_write(&self) -> Mark {
+        Mark {
+            generation: self.generation,
+            write: self.writes - 1,
+            check: self.check,
+            amnesia: self.journal.amnesia,
+        }
+    }
+
     pub fn write(&mut self, entries: &[JournalEntry]) -> Result<(), StorageError> {
         entries
             .iter()
@@ -249,12 +266,7 @@ impl VoteJournal {
 
     /// That write must be durable.
     fn mark_last_write(&mut self) -> Result<(), StorageError> {
-        let mark = Mark {
-            generation: self.generation,
-            write: self.writes - 1,
-            check: self.check,
-            amnesia: self.journal.amnesia,
-        };
+        let mark = self.last_write();
         self.mark.as_mut().map_or(Ok(()), |file| file.write(mark))
     }
 }

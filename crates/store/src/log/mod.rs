@@ -3,20 +3,22 @@
 //! A batch is written once, when it arrives, and a ledger's record lists the places of its batches. Each start of the
 //! node begins a new segment, so a torn tail is simply left behind, and no place is ever used twice.
 
+mod appender;
 mod frame;
 mod index;
 mod reader;
 mod scan;
-mod writer;
+mod segments;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use trellis_ledger::{Header, Proposal, Results, Seal};
 use trellis_replica::Certificate;
 
+pub(crate) use appender::{Appender, Piece};
 pub(crate) use index::Index;
 pub(crate) use reader::Reader;
 pub(crate) use scan::{Found, Users, ledgers_using, scan};
-pub(crate) use writer::Writer;
+pub(crate) use segments::Segments;
 
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,

@@ -2,27 +2,30 @@
 
 mod repair;
 mod skipping;
+mod unsynced;
+mod writes;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use borsh::BorshSerialize;
 use trellis_ledger::snapshot::Manifest;
-use trellis_ledger::{
-    Applied, Batch, Commit, Hash, Header, Ledger, MapChanges, Output, Proposal, Seal, State,
-};
+use trellis_ledger::{Applied, Batch, Commit, Hash, Header, Ledger, Output, Proposal, Seal, State};
 use trellis_replica::{
-    Certificate, History, Journal, JournalEntry, LOOSE_BATCH_WINDOWS, Missing, Storage,
-    StorageError,
+    Certificate, History, LOOSE_BATCH_WINDOWS, Missing, Storage, StorageError, Write, WriteNumber,
+    Written,
 };
 
-use crate::Name;
+use self::unsynced::InFlight;
 use crate::checkpoint::{Checkpoint, Due};
-use crate::journal::VoteJournal;
-use crate::log::{Kind, LedgerEntry, LedgerRecord, Place, Position, SealsRecord, Writer};
+use crate::log::{Appender, Kind, LedgerEntry, LedgerRecord, Place, Position, SealsRecord};
 use crate::outputs::{Created, First, Recreated, chunk_place, chunks_of, numbers_of};
 use crate::shared_store::SharedStore;
 use crate::snapshots::Staging;
-use crate::task_queue::{Replaced, Task};
+use crate::task_queue::Replaced;
+use crate::{Name, Writer};
+
+pub(crate) use unsynced::Unsynced;
 
 /// A batch in the log that no ledger has taken.
 #[derive(Clone, Copy)]
@@ -37,29 +40,22 @@ impl Loose {
     }
 }
 
-/// What becomes visible at the next sync.
-#[derive(Default)]
-pub(crate) struct Unsynced {
-    ledgers: Vec<LedgerEntry>,
-    seals: BTreeMap<u64, Place>,
-    /// Those of the tip, if it has moved.
-    map_changes: Option<MapChanges>,
-    snapshot: Option<Box<State>>,
-    checkpoint: Option<Box<Checkpoint>>,
-}
-
 pub struct Store {
     pub(crate) shared: Arc<SharedStore>,
-    pub(crate) log: Writer,
+    pub(crate) log: Appender,
+    pub(crate) writer: Arc<Writer>,
     pub(crate) first: First,
     pub(crate) created: Created,
-    pub(crate) journal: Option<VoteJournal>,
     /// The last ledger appended.
     pub(crate) tip: Header,
     pub(crate) loose: BTreeMap<Hash, Loose>,
     /// For each slot after the tip, where the first proposal that was kept for it begins.
     pub(crate) proposals: BTreeMap<u64, Position>,
+    /// What is in no write yet.
     pub(crate) unsynced: Unsynced,
+    /// Oldest first.
+    pub(crate) in_flight: VecDeque<InFlight>,
+    pub(crate) last_write: WriteNumber,
     pub(crate) checkpoint_due: Due,
     /// The outputs that were last made again, since damage seldom takes only one.
     pub(crate) recreated: Option<Recreated>,
@@ -72,7 +68,7 @@ pub struct Store {
 }
 
 impl Store {
-    /// The checkpoint becomes a maintenance task only at the next sync, so that it is never ahead of the log.
+    /// The checkpoint becomes a maintenance task only once its write is durable, so that it is never ahead of the log.
     fn checkpoint(&mut self, state: &State) {
         let tail = self
             .loose
@@ -94,7 +90,7 @@ impl Store {
             appended_bytes,
         } = self.checkpoint_due;
         (self.tip.sequence >= sequence || self.log.appended_bytes() >= appended_bytes)
-            && self.unsynced.checkpoint.is_none()
+            && self.all_unsynced().all(|it| it.checkpoint.is_none())
             && !self.shared.queue.is_checkpointing()
     }
 
@@ -118,14 +114,16 @@ impl Store {
         &mut self,
         ledger: &Ledger,
         certificate: Option<&Certificate>,
-    ) -> Result<(), StorageError> {
+    ) -> LedgerEntry {
         let mut batches = Vec::with_capacity(ledger.batches.len());
         for batch in &ledger.batches {
             batches.push(match self.loose.remove(&batch.hash()) {
                 Some(loose) => loose.place,
-                None => self
-                    .log
-                    .append_fetched(Kind::Batch, &(self.tip.sequence, batch))?,
+                None => {
+                    let body = (self.tip.sequence, batch);
+                    let appended = self.log.append_fetched(Kind::Batch, &body);
+                    self.pass_on(appended)
+                }
             });
         }
         let (header, proposal, results) = (
@@ -140,12 +138,15 @@ impl Store {
             batches,
             certificate: certificate.cloned(),
         };
-        let place = self.log.append(Kind::Ledger, &record)?;
-        self.unsynced.ledgers.push(LedgerEntry {
+        LedgerEntry {
+            place: self.append(Kind::Ledger, &record),
             header: record.header,
-            place,
-        });
-        Ok(())
+        }
+    }
+
+    fn append(&mut self, kind: Kind, body: &impl BorshSerialize) -> Place {
+        let appended = self.log.append(kind, body);
+        self.pass_on(appended)
     }
 }
 
@@ -170,7 +171,7 @@ impl Storage for Store {
             .get(&batch.hash())
             .is_none_or(|loose| loose.kept_at < kept_at)
         {
-            let place = self.log.append(Kind::Batch, &(kept_at, batch))?;
+            let place = self.append(Kind::Batch, &(kept_at, batch));
             self.loose.insert(batch.hash(), Loose { place, kept_at });
             self.created.write_back.note_batch(batch.size());
         }
@@ -178,7 +179,7 @@ impl Storage for Store {
     }
 
     fn keep_proposal(&mut self, proposal: &Proposal) -> Result<(), StorageError> {
-        let place = self.log.append(Kind::Proposal, proposal)?;
+        let place = self.append(Kind::Proposal, proposal);
         self.proposals
             .entry(proposal.value.sequence)
             .or_insert(place.start);
@@ -203,7 +204,8 @@ impl Storage for Store {
             .stranded_ledger(sequence)?
             .is_none_or(|held| held.header != ledger.header)
         {
-            self.write_ledger(ledger, certificate)?;
+            let entry = self.write_ledger(ledger, certificate);
+            self.unsynced.ledgers.push(entry);
         }
         if let Some(signed) = state.governance().change_of_keys(sequence) {
             (self.shared.files).save(Name::ChangeOfKeys(sequence), &signed)?;
@@ -236,73 +238,36 @@ impl Storage for Store {
         if seals.is_empty() {
             return Ok(());
         }
-        let earlier = match self.unsynced.seals.get(&sequence) {
+        let earlier = match self.all_unsynced().find_map(|it| it.seals.get(&sequence)) {
             Some(place) => Some(*place),
             None => self.shared.index.seals.get(sequence)?,
         };
-        let place = self.log.append(
+        let place = self.append(
             Kind::Seals,
             &SealsRecord {
                 sequence,
                 earlier,
                 seals: seals.to_vec(),
             },
-        )?;
+        );
         self.unsynced.seals.insert(sequence, place);
         Ok(())
     }
 
-    fn sync_log(&mut self) -> Result<(), StorageError> {
-        self.log.sync()?;
-        let Unsynced {
-            ledgers,
-            seals,
-            map_changes,
-            snapshot,
-            checkpoint,
-        } = std::mem::take(&mut self.unsynced);
-        let SharedStore { index, queue, .. } = &*self.shared;
-        ledgers
-            .into_iter()
-            .try_for_each(|entry| index.ledgers.put(entry.header.sequence, &entry))?;
-        seals
-            .into_iter()
-            .try_for_each(|(sequence, place)| index.seals.put(sequence, &place))?;
-        self.shared.set_output_count(self.tip.output_count);
-        if let Some(changes) = map_changes {
-            self.shared.set_map_changes(self.tip.sequence, changes);
-        }
-        self.shared.set_tip(self.tip.sequence);
-        queue.note_synced(self.log.end())?;
-        if let Some(state) = snapshot {
-            queue.add(Task::Snapshot(state));
-        }
-        if let Some(checkpoint) = checkpoint {
-            queue.add(Task::Checkpoint {
-                checkpoint,
-                outputs: self.created.take_unsynced(),
-            });
-        }
-        Ok(())
+    fn write(&mut self, write: Write) {
+        self.hand_over(write.number, write.syncs_log, write.entries);
     }
 
-    fn write_journal(&mut self, entries: &[JournalEntry]) -> Result<(), StorageError> {
-        if let Some(journal) = &mut self.journal {
-            return journal.write(entries);
-        }
-        let mut journal = Journal {
-            amnesia: true,
-            ..Journal::default()
-        };
-        entries
-            .iter()
-            .for_each(|entry| journal.apply(entry.clone()));
-        self.journal = Some(VoteJournal::create(
-            &self.shared.files,
-            &self.shared.options,
-            journal,
-        )?);
-        Ok(())
+    fn written(&self) -> Result<Written, StorageError> {
+        self.writer.written()
+    }
+
+    fn publish(&mut self, last: WriteNumber) -> Result<(), StorageError> {
+        self.publish_up_to(last)
+    }
+
+    fn unwritten_bytes(&self) -> usize {
+        self.writer.unwritten_bytes()
     }
 
     fn history(&self) -> Arc<dyn History> {
@@ -336,8 +301,7 @@ impl Storage for Store {
     }
 
     fn mend_ledger(&mut self, ledger: &Ledger) -> Result<(), StorageError> {
-        self.write_ledger(ledger, None)?;
-        self.sync_log()?;
+        self.write_earlier(std::slice::from_ref(ledger))?;
         self.shared
             .damage
             .lock()
@@ -375,6 +339,7 @@ impl Storage for Store {
 
 impl Drop for Store {
     fn drop(&mut self) {
+        self.writer.close();
         self.shared.queue.close();
     }
 }

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use trellis_ledger::{GENESIS_CHUNK_OUTPUTS, Hash, Output, State};
-use trellis_replica::{History, Missing, Storage, StorageError, is_read_at_start};
+use trellis_replica::{History, Missing, StorageError, is_read_at_start};
 
 use crate::gaps::Gap;
 use crate::outputs::{Lacking, Reach, recreate};

@@ -8,7 +8,7 @@ use std::io;
 use borsh::BorshSerialize;
 use trellis_ledger::snapshot::Manifest;
 use trellis_ledger::{Ledger, State};
-use trellis_replica::{History, Storage, StorageError};
+use trellis_replica::{History, StorageError};
 
 use crate::checkpoint::Checkpoint;
 use crate::gaps::Gaps;
@@ -110,10 +110,7 @@ impl Store {
     }
 
     pub(super) fn write_skipped(&mut self, ledgers: &[Ledger]) -> Result<(), StorageError> {
-        ledgers
-            .iter()
-            .try_for_each(|ledger| self.write_ledger(ledger, None))?;
-        self.sync_log()?;
+        self.write_earlier(ledgers)?;
         for ledger in ledgers {
             self.shared.gaps.lock().fill(&ledger.header);
             (self.shared.damage.lock().ledgers).remove(&ledger.header.sequence);

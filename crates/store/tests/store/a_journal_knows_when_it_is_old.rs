@@ -1,6 +1,6 @@
 //! The vote mark. It lies on the journal's own tape here, so that one power cut strikes both.
 
-use trellis_replica::{Journal, JournalEntry, Storage};
+use trellis_replica::{Journal, JournalEntry};
 use trellis_store::Options;
 
 use crate::chain::{Chain, key};

@@ -45,6 +45,7 @@ impl<'a> Node<'a> {
             recovered,
             maintenance,
             archiver,
+            ..
         } = Store::open(disk, options).unwrap();
         Node {
             chain,

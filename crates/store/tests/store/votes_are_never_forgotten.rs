@@ -1,5 +1,5 @@
 use trellis_ledger::{Hash, PublicKey, SecretKey};
-use trellis_replica::{Evidence, Journal, JournalEntry, Loss, Pledge, Storage};
+use trellis_replica::{Evidence, Journal, JournalEntry, Loss, Pledge};
 use trellis_store::{OpenError, Options, Store};
 
 use crate::chain::{Chain, key};

@@ -75,6 +75,7 @@ export function save(name, blob) {
 
 /** How the node is, in a tone and a few words. */
 export function condition(status) {
+  if (status.slow_disk) return ["bad", "slow disk"];
   if (!status.serving) return ["warn", status.stage === "catching_up" ? "catching up" : "starting"];
   if (status.slot.open_ms > 5000) return ["bad", "stalled"];
   return status.stage === "amnesia" ? ["warn", "not voting yet"] : ["good", status.stage];

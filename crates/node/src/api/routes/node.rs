@@ -55,6 +55,7 @@ pub(super) async fn node_status(
             .map(from_replica::wrong_clock)
             .collect(),
         pending_payments: status.pending_payments,
+        slow_disk: status.is_disk_slow,
         wait: api.confirmation_times.summary(),
         counters: from_replica::counters(status.counters),
         index: api.indexes.status(applied),
@@ -148,10 +149,11 @@ pub(super) async fn health(api: Context) -> Result<&'static str, Failure> {
 
 /// Whether to send clients here
 ///
-/// Yes if the node is serving and keeps up. One that is only overloaded is still ready.
+/// Yes if the node is alive, is serving, and keeps up, and its disk does too. One that is only overloaded is still ready.
 #[utoipa::path(get, path = "/ready", tag = "node", security(()),
     responses((status = 200, description = "Yes", body = String, content_type = "text/plain")))]
 pub(super) async fn ready(api: Context) -> Result<&'static str, Failure> {
+    api.check_health().await?;
     match api.served().await?.refusal {
         None | Some(TryLater::Overloaded) => Ok("ready\n"),
         Some(why) => Err(why.into()),

@@ -58,6 +58,7 @@ fn install_proved(world: &mut World, survivors: Range<usize>) -> SignedEdit {
 fn has_restarted(world: &World, at: usize) -> bool {
     let firms = world
         .replica(at)
+        .filter(|replica| world.tip_of(at) == Some(replica.state().tip().sequence))
         .map(|replica| replica.state().roster().map().firms.len());
     firms.is_some_and(|firms| firms < world.machine_count())
 }

@@ -1,0 +1,90 @@
+use std::io::{self, Read, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use parking_lot::RwLock;
+
+use super::alone::{Call, found_alone, step_in};
+use crate::run;
+
+/// The whole reply, or nothing while the node does not listen.
+fn get(node: SocketAddr, path: &str) -> String {
+    let mut reply = String::new();
+    if let Ok(mut socket) = TcpStream::connect(node) {
+        (socket.set_read_timeout(Some(Duration::from_secs(30)))).unwrap();
+        write!(
+            socket,
+            "GET {path} HTTP/1.1\r\nhost: {node}\r\nconnection: close\r\n\r\n"
+        )
+        .unwrap();
+        socket.read_to_string(&mut reply).unwrap();
+    }
+    reply
+}
+
+fn wait_for(node: SocketAddr, path: &str, text: &str) {
+    let began = Instant::now();
+    while !get(node, path).contains(text) {
+        assert!(began.elapsed().as_secs() < 30, "{path} never said {text}");
+        thread::sleep(Duration::from_millis(20));
+    }
+}
+
+fn tip(node: SocketAddr) -> u64 {
+    let status = get(node, "/v1/node");
+    let (_, after) = status.split_once("\"applied\":").unwrap();
+    after[..after.find(',').unwrap()].parse().unwrap()
+}
+
+#[test]
+fn it_says_so_everywhere_shows_nothing_new_and_goes_on_when_the_disk_does() {
+    let root = tempfile::tempdir().unwrap();
+    let mut config = found_alone(root.path());
+    let free = TcpListener::bind("127.0.0.1:0").and_then(|it| it.local_addr());
+    config.api.listen = free.unwrap();
+    let (node, disk) = (
+        config.api.listen,
+        Arc::new((RwLock::new(()), AtomicBool::new(false))),
+    );
+    let for_node = disk.clone();
+    let hooks = step_in(move |call| {
+        let (hang, has_failed) = &*for_node;
+        let _turn = (call == Call::Sync).then(|| hang.read());
+        match has_failed.load(Ordering::Relaxed) {
+            true => Err(io::Error::other("the test is over")),
+            false => Ok(()),
+        }
+    });
+    let running = thread::spawn(move || run(config, hooks));
+    wait_for(node, "/ready", "200 OK");
+
+    let hang = disk.0.write();
+    wait_for(node, "/ready", "disk is slow or has hung");
+    let durable = tip(node);
+    let lookup = format!("/v1/payments/{}?wait_ms=20000", "00".repeat(32));
+    for (path, says) in [
+        ("/ready", "503"),
+        ("/health", "200 OK"),
+        ("/v1/node", "\"slow_disk\":true"),
+        ("/metrics", "trellis_slow_disk 1"),
+        ("/v1/outputs/0", "disk is slow or has hung"),
+        (&lookup, "\"reason\":\"stalled\""),
+        ("/v1/ledgers/latest", &format!("\"sequence\":{durable},")),
+    ] {
+        let reply = get(node, path);
+        assert!(reply.contains(says), "{path}: {reply}");
+    }
+    let ahead = get(node, &format!("/v1/ledgers/{}", durable + 1));
+    assert!(!ahead.contains("200 OK"), "{ahead}");
+    assert_eq!(tip(node), durable);
+
+    drop(hang);
+    wait_for(node, "/ready", "200 OK");
+    assert!(tip(node) > durable);
+    disk.1.store(true, Ordering::Relaxed);
+    let stopped = running.join().unwrap().unwrap_err().to_string();
+    assert!(stopped.starts_with("the disk failed"), "{stopped}");
+}

@@ -1,0 +1,103 @@
+//! The replica goes on while its disk syncs. Whatever it lets out meanwhile must outlast a power cut at that very moment.
+
+use trellis_replica::Stage;
+use trellis_sim::{Aftermath, Broken, Graph, HUNG_MS, Plan, Promise, World};
+
+use crate::stage::{Scene, crash, overlapping, play, slow_disks};
+
+/// Every vote, seal and answer is checked against a power cut.
+fn plan(seed: u64) -> Plan {
+    overlapping(Plan {
+        power_cut_one_in: 1,
+        ..Plan::calm(seed, Graph::flat(3, 4))
+    })
+}
+
+#[test]
+fn no_vote_seal_or_answer_leaves_before_its_write_is_durable() {
+    for (seed, sync_ms, per_mille) in [(0, 30, 1_000), (1, 200, 1_000), (2, 700, 100)] {
+        play(plan(seed), |world| {
+            world.begin(slow_disks(0..4, sync_ms, per_mille));
+            world.close_ledgers(40)
+        });
+    }
+}
+
+/// Its log is then far ahead of its journal, and the journal of its mark, through many generations of the journal.
+#[test]
+fn nor_at_a_node_whose_disk_is_far_slower_than_the_network() {
+    play(plan(3), |world| {
+        world.begin(slow_disks([0], 400, 500));
+        world.close_ledgers(150)
+    });
+}
+
+fn complaint_if_syncs_are_ignored(files: &'static str) -> Broken {
+    let mut world = World::new(plan(0));
+    world.close_ledgers(3).unwrap();
+    world.ignore_syncs(0, files);
+    world.close_ledgers(20).unwrap_err()
+}
+
+#[test]
+fn the_oracle_notices_a_write_that_is_not_durable_in_the_log_the_journal_or_the_mark() {
+    for (files, complaints) in [
+        ("log-", ["would lose that proposal", "would leave it at"]),
+        ("votes-0", ["would give it amnesia"; 2]),
+        (
+            "votes-mark",
+            ["its vote mark would not show", "would give it amnesia"],
+        ),
+    ] {
+        let Broken { promise, what } = complaint_if_syncs_are_ignored(files);
+        assert_eq!(promise, Promise::Durability, "{what}");
+        assert!(complaints.iter().any(|it| what.contains(it)), "{what}");
+    }
+}
+
+#[test]
+fn a_blackout_with_writes_in_flight_loses_nothing_and_gives_nobody_amnesia() {
+    for seed in 0..20 {
+        let plan = overlapping(Plan::calm(seed, Graph::flat(3, 4)));
+        play(plan, |world| {
+            world.begin(slow_disks(0..4, 60, 1_000));
+            world.begin(slow_disks([0], 500, 300));
+            for cut in 0..5 {
+                world.run_for(2_000 + 37 * (5 * seed + cut))?;
+                world.wait_for("a write in flight", |it| {
+                    (it.replica(0)).is_some_and(|it| it.durable_write() < it.last_write())
+                })?;
+                let disk = [Aftermath::Synced, Aftermath::Torn][cut as usize % 2];
+                let blackout = world.begin(crash(0..4, disk));
+                world.end(blackout);
+                world.wait_for("all to vote", |it| {
+                    (0..4).all(|at| it.is_at(at, Stage::Voting))
+                })?;
+                assert!((0..4).all(|at| world.status(at).unwrap().fence == 0));
+            }
+            world.heal()
+        });
+    }
+}
+
+#[test]
+fn a_hung_disk_lets_nothing_out_and_holds_only_so_much() {
+    play(plan(4), |world| {
+        let hung = world.begin(slow_disks([0], HUNG_MS, 1_000));
+        world.run_for(500)?;
+        let (said, durable) = (world.statements_of(0), world.tip_of(0).unwrap());
+        world.run_for(20_000)?;
+        let writes = world.replica(0).unwrap().last_write();
+        world.run_for(5_000)?;
+        assert!(world.height() > durable + 200, "the others go on");
+        assert_eq!(
+            (world.statements_of(0), world.tip_of(0)),
+            (said, Some(durable))
+        );
+        let replica = world.replica(0).unwrap();
+        assert!(replica.state().tip().sequence <= durable + 64);
+        assert_eq!(replica.last_write(), writes);
+        world.end(hung);
+        world.heal()
+    });
+}
