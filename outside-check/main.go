@@ -118,7 +118,7 @@ func run(o options, dir string, writer *record.Writer) (err error) {
 	if err != nil {
 		return err
 	}
-	setup := &record.Setup{Network: network.Hash, CutOffWithin: o.cutOffWithin, LedgerMs: uint64(o.ledgerMs), Mishaps: o.mishaps}
+	setup := &record.Setup{Network: network.Hash, CutOffWithin: o.cutOffWithin, LedgerMs: uint64(o.ledgerMs), Mishaps: o.mishaps, Accounts: true}
 	for _, node := range network.Nodes {
 		if node.Indexed {
 			setup.Indexed = append(setup.Indexed, node.Name)
@@ -147,6 +147,9 @@ func underLoad(s *storm) error {
 	starting, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
 	if err := s.clients.ReadGenesis(starting); err != nil {
+		return err
+	}
+	if err := s.clients.Sponsor(); err != nil {
 		return err
 	}
 	paying, stopPaying := context.WithCancel(context.Background())

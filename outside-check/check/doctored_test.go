@@ -22,9 +22,11 @@ type specimen struct {
 
 var original = sync.OnceValues(func() (*record.Record, error) { return record.Read("testdata/record.jsonl.gz") })
 
-// load copies every part that a test changes in place.
-func load(t *testing.T) specimen {
-	shared, err := original()
+func load(t *testing.T) specimen { return copyOf(t, original) }
+
+// copyOf copies every part that a test changes in place.
+func copyOf(t *testing.T, read func() (*record.Record, error)) specimen {
+	shared, err := read()
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -65,6 +65,10 @@ func Judge(r *record.Record) *Report {
 			check()
 		}
 	}
+	if r.Setup.Accounts {
+		j.due = slices.Concat(j.due, PromisesOfAccounts)
+		j.accounts()
+	}
 	for _, what := range r.Overdue {
 		j.require(Progress, false, "two minutes were not enough until %s", what)
 	}

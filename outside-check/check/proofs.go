@@ -21,6 +21,11 @@ func (j *judge) proofs() {
 			id, err := body.Receipt.Verify(j.chain.Network, before, h.query.Get("firm"))
 			j.require(Receipts, err == nil && id == h.id && body.TrustMap == before.Hash(), "%v, or it is of another payment or map: %v", err, h)
 			proved[header.Sequence] = true
+			if leaf := j.chain.Applied[id]; leaf != nil && leaf.IsTransfer() {
+				j.Counts["receipts: of transfers"]++
+			} else if leaf != nil && leaf.Action() != nil {
+				j.Counts["receipts: of actions"]++
+			}
 		}
 	}
 	for sequence, payments := range j.chain.Payments {

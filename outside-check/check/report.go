@@ -46,6 +46,9 @@ const (
 	Replies      Promise = "replies"
 	Progress     Promise = "progress"
 
+	Appends   Promise = "appends"
+	Transfers Promise = "transfers"
+
 	FullDisks Promise = "full-disks"
 	Damage    Promise = "damage"
 	Clocks    Promise = "clocks"
@@ -61,6 +64,9 @@ var Promises = []Promise{Agreement, Durability, OnDisk, SingleSpend, Order, Stal
 var PromisesUnderMishaps = []Promise{Agreement, Durability, OnDisk, SingleSpend, Order, Stall, Ledgers, Rules, Headers, FinalAnswers,
 	Reasons, BadBytes, TryLater, NotCutOff, Submissions, Indexes, Reads, Paging, Streams, Receipts, TrustEdits, Spans, Evidence, Replies,
 	Progress, FullDisks, Damage, Clocks, Archives, Mistakes}
+
+// PromisesOfAccounts are due as well in a run that has accounts.
+var PromisesOfAccounts = []Promise{Appends, Transfers}
 
 const examplesShown = 5
 

@@ -14,7 +14,7 @@ func (j *judge) spans() {
 		return slices.ContainsFunc(j.chain.Faults(p, tip, tip, p.Expiry), func(r protocol.Rejection) bool { return r.Reason == "wrong_owner" })
 	}
 	for id, p := range j.sent {
-		unbounded, joint := *p, p.Later != nil
+		unbounded, joint := *p, p.Later != nil && p.Action() == nil && !p.IsTransfer()
 		if unbounded.Spans = nil; lacksOwner(p) && !lacksOwner(&unbounded) {
 			confirmed := slices.ContainsFunc(j.tries[id], func(h *heard) bool { return h.reply.Status == "confirmed" && !j.lied(h.Node, h.Ended, h.Ended) })
 			j.require(Spans, j.chain.Applied[id] == nil && !confirmed, "payment %s spends outside its signers' spans", id)

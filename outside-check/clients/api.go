@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"trellis/outside-check/protocol"
 	"trellis/outside-check/record"
 	"trellis/outside-check/testnet"
 )
@@ -40,6 +41,9 @@ type shared struct {
 	network *testnet.Network
 	wallets *Wallets
 	record  *record.Writer
+	holders []*holder
+	// Settled transfers that no client has asked about yet.
+	transfers chan *protocol.Payment
 
 	newest, newestConfirmed atomic.Uint64
 	// Whether close times may leap, and if so the latest that a stream has shown.
@@ -57,7 +61,8 @@ type shared struct {
 }
 
 func New(network *testnet.Network, wallets *Wallets, writer *record.Writer) *Clients {
-	return &Clients{shared: &shared{FreshConfirmation: make(chan struct{}), network: network, wallets: wallets, record: writer}, http: connections()}
+	return &Clients{shared: &shared{FreshConfirmation: make(chan struct{}), network: network, wallets: wallets, record: writer,
+		transfers: make(chan *protocol.Payment, 8)}, http: connections()}
 }
 
 // Silent gives the same clients on new connections, on which they never mark a retry.

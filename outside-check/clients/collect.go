@@ -43,7 +43,7 @@ func (c *Clients) ReadGenesis(ctx context.Context) error {
 }
 
 // Collect ends a run: from every node it takes each ledger that any client has heard of, and the evidence that it holds;
-// and for each ledger with a confirmed payment, a receipt from some node.
+// and for each ledger with a confirmed payment, a receipt from some node, and so for actions and for transfers.
 func (c *Clients) Collect(ctx context.Context) {
 	tip, inFull := c.Newest(), c.anyNode(false)
 	var tasks []func()
@@ -62,10 +62,10 @@ func (c *Clients) Collect(ctx context.Context) {
 			c.keep(c.fetch(ctx, node, "/v1/rulebook?firm="+pick(c.network.Firms).Name))
 		})
 	}
-	asked := map[uint64]bool{0: true}
+	asked := map[[3]any]bool{}
 	for _, old := range c.past {
-		if !asked[old.ledger] {
-			asked[old.ledger] = true
+		if kind := [3]any{old.ledger, old.IsTransfer(), old.Action() != nil}; old.ledger > 0 && !asked[kind] {
+			asked[kind] = true
 			path := fmt.Sprintf("/v1/payments/%s/receipt?firm=%s&ledger=%d", old.ID(c.network.Hash), pick(c.network.Firms).Name, old.ledger)
 			tasks = append(tasks, func() { c.keep(c.fetch(ctx, c.anyNode(false), path)) })
 		}

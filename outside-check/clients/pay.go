@@ -20,14 +20,18 @@ type settled struct {
 	ledger uint64 // 0 unless it was confirmed
 }
 
-// Pay starts errands by the clock until `stop`, and returns when each has had its last word or `giveUp` has come.
+// Pay starts the errands of wallets and of accounts until `stop`, and returns when each has had its last word or `giveUp` has come.
 func (c *Clients) Pay(stop, giveUp context.Context, perSecond int) {
+	together(func() { c.byTheClock(stop, perSecond, func() { c.errand(giveUp) }) }, func() { c.keepAccounts(stop, giveUp) })
+}
+
+func (c *Clients) byTheClock(stop context.Context, perSecond int, errand func()) {
 	var all sync.WaitGroup
 	for due := time.Now(); stop.Err() == nil && !c.stopped.Load(); due = due.Add(time.Second / time.Duration(perSecond)) {
 		time.Sleep(time.Until(due))
 		if c.underWay.Load() < maxUnderWay {
 			c.underWay.Add(1)
-			spawn(&all, func() { c.errand(giveUp); c.underWay.Add(-1) })
+			spawn(&all, func() { errand(); c.underWay.Add(-1) })
 		}
 	}
 	all.Wait()
@@ -166,7 +170,7 @@ func (c *Clients) breakARule(p *protocol.Payment) {
 			p.Expiry = c.expiry(2000)
 		},
 		func() { // spends what an earlier payment has spent
-			if old, ok := c.anyPast(); ok && old.ledger > 0 {
+			if old, ok := c.anyPast(); ok && old.ledger > 0 && len(old.Inputs) > 0 {
 				p.Inputs, p.Outputs, p.Changes, p.Signers = old.Inputs, old.Outputs, old.Changes, old.Signers
 			}
 		},

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"trellis/outside-check/protocol"
@@ -28,6 +29,8 @@ func (c *Clients) poll(stop context.Context, node *testnet.Node, gap time.Durati
 		var reply record.Reply
 		if old, ok := c.anyPast(); ok && rand.IntN(4) > 0 {
 			reply = c.readAbout(node, old)
+		} else if rand.IntN(4) == 0 {
+			reply = c.Get(node, "/v1/sealed-accounts?firm="+pick(c.network.Firms).Name)
 		} else {
 			reply = c.Get(node, pick([]string{"/v1/ledgers/latest", "/v1/ledgers/latest", "/v1/network", "/v1/node"}))
 		}
@@ -69,7 +72,9 @@ func (c *Clients) readAbout(node *testnet.Node, old settled) record.Reply {
 	case 0, 1, 2:
 		return c.submit(node, old.Bytes())
 	case 3:
-		return c.submit(node, damaged(old.Bytes()))
+		if !old.IsTransfer() { // It has no signature to damage.
+			return c.submit(node, damaged(old.Bytes()))
+		}
 	}
 	payment, ledger := fmt.Sprint("/v1/payments/", old.ID(c.network.Hash)), fmt.Sprint("/v1/ledgers/", max(old.ledger, 1))
 	receipt := payment + "/receipt?firm=" + pick(c.network.Firms).Name
@@ -80,7 +85,8 @@ func (c *Clients) readAbout(node *testnet.Node, old settled) record.Reply {
 	for _, input := range old.Inputs[:min(1, len(old.Inputs))] {
 		paths = append(paths, fmt.Sprint("/v1/outputs/", input))
 	}
-	if address := "/v1/addresses/" + protocol.Address(pick(old.Outputs).Owner); node.Indexed {
+	if outputs := slices.DeleteFunc(slices.Clone(old.Outputs), c.isCredited); node.Indexed && len(outputs) > 0 {
+		address := "/v1/addresses/" + protocol.Address(pick(outputs).Owner)
 		if rand.IntN(10) == 0 {
 			return pick([]func(*testnet.Node, string) record.Reply{c.pageOutputs, c.pageHistory})(node, address)
 		}

@@ -179,7 +179,7 @@ func TestALedgerWithOtherResultsIsRefused(t *testing.T) {
 		t.Run(fmt.Sprint("ledger ", i+1), func(t *testing.T) {
 			t.Parallel()
 			ledger := decodeLedger(t, next.Bytes)
-			applied, events, _ := ledger.appliedAndEvents()
+			applied, events, _ := ledger.AppliedAndEvents()
 			honest := ledger.Results.Applied
 			bits := len(honest) - len(EndToEnd(events))
 			lies := []Bits{append(slices.Clone(honest), Encode(Event{uint32(len(applied)), Happening{Expelled: &Key{}}})...)}

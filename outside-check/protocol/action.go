@@ -103,12 +103,22 @@ func (p *Payment) Action() *Action {
 	return &a
 }
 
-// mandate is nil for an append.
-func (a *Action) mandate() *Mandate {
+// Mandate is nil for an append.
+func (a *Action) Mandate() *Mandate {
 	if a.Act.Open != nil {
 		return &a.Act.Open.Mandate
 	}
 	return a.Act.Rekey
+}
+
+// Transfers lists those that an append initiates, if its payment has this id.
+func (a *Action) Transfers(id Hash) (all []Transfer) {
+	for place, step := range a.Act.Append.Steps {
+		if step.Initiate != nil {
+			all = append(all, Transfer{id, uint16(place), a.Account, *step.Initiate})
+		}
+	}
+	return all
 }
 
 func (a *Append) initiations() (all []Terms) {
@@ -139,7 +149,7 @@ func (p *Payment) flaw(network Hash) string {
 	if a == nil {
 		return "encoding"
 	}
-	switch open, mandate := a.Act.Open, a.mandate(); {
+	switch open, mandate := a.Act.Open, a.Mandate(); {
 	case mandate == nil:
 		return a.Act.Append.flaw(a.Account)
 	case open != nil && !namePattern.MatchString(open.Origin.Sponsor):

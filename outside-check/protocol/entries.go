@@ -1,9 +1,6 @@
 package protocol
 
-import (
-	"maps"
-	"slices"
-)
+import "slices"
 
 // entry is an open initiation or authorization: section 12.
 type entry struct {
@@ -16,15 +13,20 @@ type entry struct {
 
 func (a *account) isLive(id Hash, closeTime uint64) bool {
 	e, has := a.entries[id]
-	return has && e.serial == a.mandate().Serial && closeTime <= e.expiry
+	return has && a.keeps(e, closeTime)
 }
 
-func (a *account) entriesByKey() []entry {
-	return slices.SortedFunc(maps.Values(a.entries), func(x, y entry) int { return compareKeys(x.key, y.key) })
+func (a *account) keeps(e entry, closeTime uint64) bool {
+	return e.serial == a.mandate().Serial && closeTime <= e.expiry
 }
 
-func (a *account) entriesOver(closeTime uint64) []entry {
-	return slices.DeleteFunc(a.entriesByKey(), func(e entry) bool { return a.isLive(e.id, closeTime) })
+func (a *account) entriesOver(closeTime uint64) (over []entry) {
+	for _, e := range a.entries {
+		if !a.keeps(e, closeTime) {
+			over = append(over, e)
+		}
+	}
+	return over
 }
 
 func (all accounts) entriesOfSponsor(origin Origin) (count int) {
@@ -36,12 +38,15 @@ func (all accounts) entriesOfSponsor(origin Origin) (count int) {
 	return count
 }
 
-// hashEntries takes entries by rising keys, which agree in their first `depth` hexadecimal digits.
+func byRisingKeys(x, y entry) int { return compareKeys(x.key, y.key) }
+
+// hashEntries takes entries whose keys agree in their first `depth` hexadecimal digits.
 func hashEntries(entries []entry, depth int) Hash {
 	if len(entries) == 0 {
 		return Hash{}
 	}
 	if len(entries) <= 16 {
+		slices.SortFunc(entries, byRisingKeys)
 		fields := []any{uint32(len(entries))}
 		for _, e := range entries {
 			fields = append(fields, e.id, e.serial, e.expiry, e.transfer != nil)

@@ -53,7 +53,7 @@ type Effect struct {
 
 // Effects lists what the ledger says that it did, in order. It needs no state, and checks no rule.
 func (l *Ledger) Effects() (effects []Effect, err error) {
-	applied, events, err := l.appliedAndEvents()
+	applied, events, err := l.AppliedAndEvents()
 	if err != nil {
 		return nil, err
 	}
@@ -85,7 +85,8 @@ func (l *Ledger) leaf(p *Payment) *Applied {
 	return &Applied{Payment: p, ID: p.ID(l.Value.Network), Ledger: l.Header.Sequence}
 }
 
-func (l *Ledger) appliedAndEvents() (applied []*Payment, events []Event, err error) {
+// AppliedAndEvents reads the results.
+func (l *Ledger) AppliedAndEvents() (applied []*Payment, events []Event, err error) {
 	count := 0
 	for _, batch := range l.Batches {
 		payments, err := ParsePayments(batch.Payments)

@@ -37,7 +37,7 @@ func (all accounts) states() (states []AccountState) {
 		}
 		m := a.mandate()
 		states = append(states, AccountState{a.address, a.origin, m.Name, m.Key, m.Serial, a.urls, a.expelledIn != 0, balances,
-			a.basis(len(a.log)), uint32(len(a.entries)), hashEntries(a.entriesByKey(), 0)})
+			a.basis(len(a.log)), uint32(len(a.entries)), hashEntries(slices.Collect(maps.Values(a.entries)), 0)})
 	}
 	return states
 }

@@ -108,8 +108,8 @@ func (p *Payment) WellSigned(id Hash) bool {
 			return false
 		}
 	}
-	if a := p.Action(); a != nil && a.mandate() != nil {
-		return Verify(a.mandate().Admin, a.mandate().Digest(a.Account), a.mandate().Signature)
+	if a := p.Action(); a != nil && a.Mandate() != nil {
+		return Verify(a.Mandate().Admin, a.Mandate().Digest(a.Account), a.Mandate().Signature)
 	}
 	return true
 }

@@ -17,6 +17,7 @@ func (l *closing) lapse() {
 	due := slices.DeleteFunc(l.accounts.inOrder(), func(a *account) bool { return len(a.entriesOver(l.closeTime)) == 0 })
 	for _, a := range due {
 		over := a.entriesOver(l.closeTime)
+		slices.SortFunc(over, byRisingKeys)
 		for _, e := range over[:min(len(over), max(1, int(l.room()/1024)/len(due)))] {
 			l.end(a, e.id, Lapsed)
 		}
@@ -30,7 +31,7 @@ func (l *closing) act(action *Action, id Hash, changes []SupplyChange) {
 	}
 	a, next := l.accounts[action.Account], action.Act.Append
 	if next == nil {
-		a.mandates = append(a.mandates, dated[Mandate]{*action.mandate(), l.sequence})
+		a.mandates = append(a.mandates, dated[Mandate]{*action.Mandate(), l.sequence})
 		return
 	}
 	a.log = append(a.log, dated[accepted]{accepted{id, next.Names, a.basis(len(a.log)).After(id, next.Names)}, l.sequence})

@@ -124,6 +124,8 @@ type Setup struct {
 	LedgerMs uint64
 	// The run had the second schedule of faults.
 	Mishaps bool `json:",omitempty"`
+	// Its clients had accounts, as in every run under protocol 2.
+	Accounts bool `json:",omitempty"`
 }
 
 type Record struct {

@@ -1,9 +1,13 @@
 package testnet
 
 import (
+	"bytes"
+	"crypto/ed25519"
 	"encoding/json"
 	"os"
 	"path/filepath"
+
+	"trellis/outside-check/protocol"
 )
 
 // Motion is the file of `trellis trust plan --out`.
@@ -40,6 +44,16 @@ func (m Motion) Pass() error {
 
 // Rewrite changes the text of a motion that nobody has signed, to make one that `trust plan` would refuse.
 func (m Motion) Rewrite(old, new string) error { return replaceIn(m.path, old, new) }
+
+// AdminSecret reads the firm's key file, which has the seed in hexadecimal.
+func (n *Network) AdminSecret(firm *Firm) (ed25519.PrivateKey, error) {
+	var seed protocol.Hash
+	text, err := os.ReadFile(filepath.Join(n.dir, firm.Name, "admin.key"))
+	if err == nil {
+		err = seed.UnmarshalText(bytes.TrimSpace(text))
+	}
+	return ed25519.NewKeyFromSeed(seed[:]), err
+}
 
 // AdminKey is the public half, in hexadecimal.
 func (n *Network) AdminKey(firm *Firm) (string, error) {

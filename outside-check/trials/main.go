@@ -38,6 +38,7 @@ var entries = []entry{
 	{"gateway-image-beacon", aRestoredImageWithABeaconPaysNoKeyAgain, false},
 	{"half-restart", aHalfInstalledRestartHaltsNothing, false},
 	{"restart-advice", noAdviceUndoesARestart, false},
+	{"account-bounds", accountsKeepTheirBounds, false},
 	{"proved-restart", aProvedRestartLosesNothing, false},
 	{"chosen-peers", aFirmGoesOnOnlyWithItsChosenPeers, false},
 	{"old-backups", aQuorumOfOldBackupsForksNothing, false},
