@@ -332,6 +332,37 @@ fn appends_in_flight_are_accepted_in_any_order_and_an_authorization_may_come_fir
     });
 }
 
+/// A network at rest closes a ledger only every 8 s, and a payer's money is held until its transfer has a result.
+#[test]
+fn an_idle_network_wakes_for_a_lapse() {
+    for seed in TWO_SEEDS {
+        let plan = Plan {
+            payment_gap_ms: None,
+            ..quiet(four(seed))
+        };
+        play(plan, |world| {
+            let (mut payer, payee) = (open(world, "f0", 0)?, open(world, "f1", 0)?);
+            for life_ms in [2_000, 5_000, 11_000] {
+                let expiry_ms = world.now_ms() + life_ms;
+                let transfer = initiate(world, &mut payer, Payee::Account(payee.address), life_ms)?;
+                let height = world.height();
+                world.wait_for("the lapse", |it| !results(it, transfer, &payer).is_empty())?;
+                assert_eq!(results(world, transfer, &payer), [Outcome::Lapsed]);
+                let (late_ms, ledgers) = (world.now_ms() - expiry_ms, world.height() - height);
+                assert!(
+                    late_ms < 1_000,
+                    "its result came {late_ms} ms after its expiry"
+                );
+                assert!(
+                    ledgers <= 2 * WINDOW,
+                    "waiting for it took {ledgers} ledgers"
+                );
+            }
+            Ok(())
+        });
+    }
+}
+
 #[test]
 fn a_liars_actions_move_no_money_and_hold_no_transfer_up() {
     for seed in 0..3 {
