@@ -12,6 +12,12 @@ pub(crate) struct Clock {
     start: Instant,
 }
 
+impl Default for Clock {
+    fn default() -> Clock {
+        Clock::start()
+    }
+}
+
 impl Clock {
     pub fn start() -> Clock {
         Clock {
@@ -24,9 +30,13 @@ impl Clock {
             .duration_since(SystemTime::UNIX_EPOCH)
             .unwrap_or_default();
         Now {
-            steady_ms: self.start.elapsed().as_millis() as u64,
+            steady_ms: self.steady_ms(),
             wall_ms: wall.as_millis() as u64,
         }
+    }
+
+    pub fn steady_ms(&self) -> u64 {
+        self.start.elapsed().as_millis() as u64
     }
 
     pub fn instant(&self, steady_ms: u64) -> Instant {

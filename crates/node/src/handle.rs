@@ -21,7 +21,7 @@ use trellis_replica::{
 use crate::answer_queue::Subscriber;
 use crate::clock::Clock;
 use crate::command::{AsOf, Command, QueuePlaces, QueuedPayment, Reply, Screened};
-use crate::inbox::{Inbox, Item, Urgency};
+use crate::inbox::{Inbox, Item};
 use crate::metrics::Metrics;
 
 /// Commands that may wait for the replica at once. It also bounds how long clients can hold up a turn.
@@ -198,7 +198,7 @@ impl Handle {
     /// subscribers are dropped.
     pub fn submit(&self, payments: Vec<QueuedPayment>, places: QueuePlaces) {
         let command = Command::Submit { payments, places };
-        self.inbox.push(Item::Command(command), None, Urgency::Soon);
+        self.inbox.push(Item::Command(command), None);
     }
 
     /// If the replica has stopped, the subscriber is dropped.
@@ -302,7 +302,6 @@ impl Handle {
             _ => LOOK_UPS_PER_COMMAND,
         };
         let place = self.commands.clone().acquire_many_owned(weight).await.ok();
-        self.inbox
-            .push(Item::Command(command), place, Urgency::Soon);
+        self.inbox.push(Item::Command(command), place);
     }
 }

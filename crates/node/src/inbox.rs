@@ -1,24 +1,17 @@
-//! Everything that waits for the replica's thread.
-//!
-//! Waking that thread costs more than handling most messages, so wake-ups are coalesced. Urgent items, such as votes,
-//! wake it at once. Others do too after a quiet spell, but while they keep coming they are collected at intervals.
+//! Everything that waits for the replica's thread. [`Intake`] decides when that is woken, and what it gets first.
 //!
 //! The inbox has no bound of its own: whatever a peer or a client sends comes with a place in that sender's budget, and
 //! keeps it until it has been handled.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit};
 use tokio::time::timeout_at;
-use trellis_replica::{Channel, Input};
+use trellis_replica::{Input, Intake, Urgency};
 
+use crate::clock::Clock;
 use crate::command::Command;
-
-/// After items that were not urgent have been collected, further ones wait this long.
-const COALESCING_INTERVAL: Duration = Duration::from_millis(10);
-/// This many items wake the thread, urgent or not.
-const MAX_COALESCED: usize = 64;
 
 pub(crate) struct Entry {
     pub item: Item,
@@ -33,87 +26,52 @@ pub(crate) enum Item {
     Command(Command),
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Urgency {
-    Now,
-    /// It can wait for the end of the [`COALESCING_INTERVAL`].
-    Soon,
-}
-
-impl Urgency {
-    pub fn of(channel: Channel) -> Urgency {
-        if channel == Channel::Lanes {
-            Urgency::Soon
-        } else {
-            Urgency::Now
-        }
-    }
-}
-
 #[derive(Default)]
 pub(crate) struct Inbox {
     state: Mutex<State>,
     woken: Notify,
+    clock: Clock,
 }
 
 #[derive(Default)]
 struct State {
-    urgent: Vec<Entry>,
-    deferred: Vec<Entry>,
-    defer_until: Option<Instant>,
+    intake: Intake<Entry>,
     closed: bool,
 }
 
 impl State {
-    fn is_full(&self) -> bool {
-        self.urgent.len() + self.deferred.len() >= MAX_COALESCED
-    }
-
-    fn is_ready(&self) -> bool {
-        !self.urgent.is_empty()
-            || self.is_full()
-            || (!self.deferred.is_empty() && self.defer_until.is_none())
-    }
-
-    fn move_to(&mut self, entries: &mut Vec<Entry>, now: Instant) {
-        if !self.deferred.is_empty() {
-            self.defer_until = Some(now + COALESCING_INTERVAL);
-        }
-        entries.append(&mut self.urgent);
-        entries.append(&mut self.deferred);
+    fn is_ready(&self, now_ms: u64) -> bool {
+        self.intake.ready_ms().is_some_and(|ms| ms <= now_ms)
     }
 }
 
 impl Inbox {
-    pub fn push(&self, item: Item, place: Option<OwnedSemaphorePermit>, urgency: Urgency) {
-        self.push_without_waking(item, place, urgency);
+    pub fn push(&self, item: Item, place: Option<OwnedSemaphorePermit>) {
+        self.push_without_waking(item, place);
         self.wake_if_ready();
     }
 
     /// For a thread that may have more to add. It must call [`Inbox::wake_if_ready`] before it waits.
-    pub fn push_without_waking(
-        &self,
-        item: Item,
-        place: Option<OwnedSemaphorePermit>,
-        urgency: Urgency,
-    ) {
+    pub fn push_without_waking(&self, item: Item, place: Option<OwnedSemaphorePermit>) {
+        let urgency = match &item {
+            Item::Input(input) => Urgency::of(input),
+            Item::Command(_) => Urgency::Soon,
+        };
         let entry = Entry {
             item,
             _place: place,
         };
         let mut state = self.state.lock();
-        match urgency {
-            _ if state.closed => {}
-            Urgency::Now => state.urgent.push(entry),
-            Urgency::Soon => state.deferred.push(entry),
+        if !state.closed {
+            state.intake.push(entry, urgency);
         }
-        if state.is_full() {
+        if state.intake.is_full() {
             self.woken.notify_one();
         }
     }
 
     pub fn wake_if_ready(&self) {
-        if self.state.lock().is_ready() {
+        if self.state.lock().is_ready(self.clock.steady_ms()) {
             self.woken.notify_one();
         }
     }
@@ -123,13 +81,16 @@ impl Inbox {
     pub async fn take(&self, deadline: Instant, entries: &mut Vec<Entry>) -> bool {
         loop {
             let until = {
-                let (mut state, now) = (self.state.lock(), Instant::now());
-                state.defer_until.take_if(|until| *until <= now);
-                if state.closed || state.is_ready() || now >= deadline {
-                    state.move_to(entries, now);
+                let (mut state, now_ms) = (self.state.lock(), self.clock.steady_ms());
+                if state.closed || state.is_ready(now_ms) || Instant::now() >= deadline {
+                    state.intake.take(now_ms, entries);
                     return !state.closed;
                 }
-                deadline.min(state.defer_until.unwrap_or(deadline))
+                // Whatever is deferred meanwhile wakes nobody.
+                match state.intake.defer_until_ms() {
+                    ms if ms > now_ms => deadline.min(self.clock.instant(ms)),
+                    _ => deadline,
+                }
             };
             let _ = timeout_at(until.into(), self.woken.notified()).await;
         }

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use trellis_ledger::PublicKey;
 use trellis_replica::{History, Input, Recall};
 
-use crate::inbox::{Inbox, Item, Urgency};
+use crate::inbox::{Inbox, Item};
 use crate::threads::{Priority, Thread};
 
 /// The messages of one peer that may wait. Any more are lost. A peer that gathers seals asks for 16 ledgers' at once.
@@ -36,7 +36,7 @@ impl Recaller {
             let next = || queue.lock().pop();
             for recall in woken.iter().flat_map(|()| std::iter::from_fn(next)) {
                 let recalled = Box::new(recall.read(&*history));
-                inbox.push(Item::Input(Input::Recalled(recalled)), None, Urgency::Soon);
+                inbox.push(Item::Input(Input::Recalled(recalled)), None);
             }
         };
         Ok(Recaller {

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use trellis_replica::{Input, SafetyCheck};
 
-use crate::inbox::{Inbox, Item, Urgency};
+use crate::inbox::{Inbox, Item};
 use crate::threads::{Priority, Thread};
 
 pub(crate) struct SafetyChecker {
@@ -52,10 +52,6 @@ fn work(queued: &Receiver<SafetyCheck>, inbox: &Inbox) {
         let finding = check.run(&|| {
             Instant::now() < deadline && matches!(queued.try_recv(), Err(TryRecvError::Empty))
         });
-        inbox.push(
-            Item::Input(Input::SafetyChecked(finding)),
-            None,
-            Urgency::Soon,
-        );
+        inbox.push(Item::Input(Input::SafetyChecked(finding)), None);
     }
 }

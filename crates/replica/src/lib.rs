@@ -85,6 +85,7 @@ mod joining;
 mod map_history;
 mod recall;
 mod safety_check;
+mod scheduling;
 
 #[cfg(test)]
 mod test_node;
@@ -117,6 +118,7 @@ pub use recall::{Recall, Recalled};
 pub use recovery_response::RecoveryResponse;
 pub use replica::Replica;
 pub use safety_check::{CheckTier, SafetyCheck, SafetyResult};
+pub use scheduling::{CheckQueue, Intake, ReadingRate, Urgency, WHOLE_SHARE, share_of_intake};
 pub use status::{
     CatchUpStatus, Counters, SlotStatus, SnapshotProgress, Stage, Status, WrongClock,
 };

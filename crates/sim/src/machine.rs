@@ -6,7 +6,9 @@ use std::sync::Arc;
 use trellis_ledger::trust::{NamedQuorumSet, SignedEdit};
 use trellis_ledger::{Batch, Hash, Payment, PublicKey, SecretKey};
 use trellis_quorum::NodeId;
-use trellis_replica::{History, Input, Joining, Journal, Now, Position, Replica};
+use trellis_replica::{
+    CheckQueue, History, Input, Intake, Joining, Journal, Now, Position, Replica,
+};
 use trellis_store::{Maintenance, Writer};
 
 use super::capacity::Write;
@@ -46,14 +48,12 @@ pub struct Process {
     pub steps_began_ms: [u64; 3],
     pub longest_sync_ms: u64,
     pub maintenance: Maintenance,
-    pub inbox: Vec<Arrival>,
-    pub unchecked: Vec<Batch>,
-    /// This and the next two are used only in a plan with hardware. What it has read for a turn that has yet to begin.
+    pub inbox: Intake<Arrival>,
+    pub checks: CheckQueue,
+    /// This and the next are used only in a plan with hardware. What it has read for a turn that has yet to begin.
     pub read: Option<Vec<Write>>,
-    /// The group that its checker is working on.
-    pub checking: Vec<Batch>,
-    /// When the unchecked batches stop waiting for more.
-    pub checks_due_ms: Option<u64>,
+    /// The groups that its checker is working on.
+    pub checking: Vec<Vec<Batch>>,
     /// Payments that it answered with "pending", and has yet to give its last answer to.
     pub owed: BTreeSet<Hash>,
     /// A steady clock starts anywhere.

@@ -14,7 +14,7 @@ use trellis_replica::{Channel, Input, Message, SLOW_REPLY_MS};
 use super::allowance::Allowance;
 use super::outbox::{Frame, Outbox};
 use crate::hooks::{Hooks, Interceptor};
-use crate::inbox::{Inbox, Item, Urgency};
+use crate::inbox::{Inbox, Item};
 use crate::metrics::Metrics;
 use trellis_net::TokenBucket;
 
@@ -231,8 +231,7 @@ impl LinkTable {
         {
             let channel = message.channel();
             let item = Item::Input(Input::Message { from, message });
-            self.inbox
-                .push_without_waking(item, place, Urgency::of(channel));
+            self.inbox.push_without_waking(item, place);
             // The other channels' threads do this when they run out of work.
             if channel == Channel::Votes {
                 self.inbox.wake_if_ready();
@@ -242,7 +241,7 @@ impl LinkTable {
 
     pub(super) fn report_arriving(&self, from: PublicKey, place: OwnedSemaphorePermit) {
         let item = Item::Input(Input::HistoryArriving(from));
-        self.inbox.push(item, Some(place), Urgency::Now);
+        self.inbox.push(item, Some(place));
     }
 
     /// Slow readers can fill the shared backlog, so a peer with nothing queued always has room for one reply.
@@ -327,7 +326,7 @@ impl LinkTable {
     }
 
     fn notify_replica(&self, input: Input) {
-        self.inbox.push(Item::Input(input), None, Urgency::Now);
+        self.inbox.push(Item::Input(input), None);
     }
 }
 

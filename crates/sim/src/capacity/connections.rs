@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 
-use trellis_replica::Channel;
+use trellis_replica::{Channel, ReadingRate, WHOLE_SHARE, share_of_intake};
 
 use crate::incarnation::Incarnation;
 use crate::parcel::Parcel;
@@ -19,8 +19,6 @@ const SOCKET_BYTES: [u64; 3] = [256 << 10, 4 << 20, 4 << 20];
 const OUTBOX_BYTES: [u64; 3] = [1 << 20, 16 << 20, 8 << 20];
 /// What a socket of lanes or of history takes beyond what it can send at once.
 const UNSENT_BYTES: u64 = 32 << 10;
-/// A turn takes this many messages from one connection, and leaves later writes in the socket.
-const MESSAGES_A_TURN: usize = 128;
 /// Of TCP, IP and TLS.
 const HEADER_BYTES: u64 = 74;
 
@@ -72,6 +70,8 @@ pub struct Connections {
     backlogs: BTreeMap<Route, Backlog>,
     /// The bytes that were written and not yet read, by sender, receiver and channel.
     unread: Vec<[u32; 3]>,
+    /// By receiver, sender and channel.
+    rates: Vec<Vec<[ReadingRate; 3]>>,
     /// Only those that hold something.
     outboxes: BTreeMap<Route, Outbox>,
     /// The writes that the next flush sends off.
@@ -85,6 +85,7 @@ impl Connections {
         Connections {
             backlogs: BTreeMap::new(),
             unread: vec![[0; 3]; machines * machines],
+            rates: vec![vec![Default::default(); machines]; machines],
             outboxes: BTreeMap::new(),
             unflushed: BTreeMap::new(),
             arrived: (0..machines).map(|_| Vec::new()).collect(),
@@ -176,13 +177,19 @@ impl Connections {
         !self.arrived[machine].is_empty()
     }
 
-    /// As much of what has arrived as one turn takes.
-    pub fn read(&mut self, machine: usize) -> Vec<Write> {
-        let mut counts = vec![[0; 3]; self.arrived.len()];
+    /// As much of what has arrived as one turn takes. A write that is begun is read whole.
+    pub fn read(&mut self, machine: usize, now_ms: u64) -> Vec<Write> {
+        let (mut shares, rates) = (vec![[0; 3]; self.arrived.len()], &mut self.rates[machine]);
         let fits = |write: &mut Write| {
-            let count = &mut counts[write.route.from.machine][write.route.channel as usize];
-            *count += write.parcels.len();
-            *count - write.parcels.len() < MESSAGES_A_TURN
+            let (from, channel) = (write.route.from.machine, write.route.channel);
+            let share = &mut shares[from][channel as usize];
+            let rate = &mut rates[from][channel as usize];
+            let fits = *share < WHOLE_SHARE[channel as usize] && rate.paid_ms() <= now_ms;
+            for parcel in write.parcels.iter().filter(|_| fits) {
+                *share += share_of_intake(channel, parcel.wire_bytes as usize);
+                rate.charge(now_ms, channel, parcel.wire_bytes as usize);
+            }
+            fits
         };
         let read = Vec::from_iter(self.arrived[machine].extract_if(.., fits));
         read.iter().for_each(|write| self.release(write));

@@ -4,7 +4,7 @@
 use std::rc::Rc;
 
 use trellis_ledger::Batch;
-use trellis_replica::{Channel, Input, Listened};
+use trellis_replica::{Channel, CheckQueue, Input, Listened};
 
 use super::World;
 use crate::capacity::{Capacity, Direction, Processor, Route, Work, Write, cost};
@@ -14,9 +14,6 @@ use crate::incarnation::Incarnation;
 use crate::machine::Arrival;
 use crate::parcel::Parcel;
 
-/// The checker waits until it has this many payments or the first has waited this long, unless it is hurried.
-const GROUP_PAYMENTS: usize = 1_536;
-const GROUP_WAIT_MS: u64 = 500;
 /// The lanes' thread naps this long, so that many batches share one wake-up.
 const LANES_NAP_MS: u64 = 5;
 
@@ -79,7 +76,6 @@ impl World {
                 process.busy_until_ms = sooner_ms(at, process.busy_until_ms);
                 let free_ms = process.busy_until_ms;
                 self.wake(incarnation, free_ms);
-                self.check_by(incarnation, free_ms);
                 self.events.add(now_ms, Event::Checked(incarnation));
             }
         }
@@ -90,9 +86,9 @@ impl World {
     pub(super) fn read_sockets(&mut self, incarnation: Incarnation) -> bool {
         let at = incarnation.machine;
         if self.running(at).read.is_none() {
-            let writes = self.capacity().connections.read(at);
-            let done_ms = self.pay_for_reading(at, &writes) / 1_000;
             let now_ms = self.now_ms;
+            let writes = self.capacity().connections.read(at, now_ms);
+            let done_ms = self.pay_for_reading(at, &writes) / 1_000;
             let process = self.running(at);
             process.replica.note_listened(Listened {
                 sent_ms: process.busy_until_ms + process.steady_offset_ms,
@@ -310,26 +306,31 @@ impl World {
     }
 
     pub(super) fn queue_check(&mut self, incarnation: Incarnation, batch: Batch) {
+        let now_ms = self.now_ms;
         let process = self.running(incarnation.machine);
-        let ready_ms = process.busy_until_ms;
-        process.unchecked.push(batch);
-        let due_ms = match payments_in(&process.unchecked) >= GROUP_PAYMENTS {
-            true => ready_ms,
-            false => ready_ms + GROUP_WAIT_MS,
-        };
-        self.check_by(incarnation, due_ms);
-    }
-
-    /// Has the checker begin on the waiting batches at `due_ms`, or as soon after as it is free.
-    pub(super) fn check_by(&mut self, incarnation: Incarnation, due_ms: u64) {
-        let process = self.running(incarnation.machine);
-        if !process.unchecked.is_empty() && process.checks_due_ms.is_none_or(|it| due_ms < it) {
-            process.checks_due_ms = Some(due_ms);
-            self.events.add(due_ms, Event::Checked(incarnation));
+        let state = |checks: &CheckQueue| (checks.is_ready(), checks.deadline_ms());
+        let before = state(&process.checks);
+        process
+            .checks
+            .push(now_ms.max(process.busy_until_ms), batch);
+        if state(&process.checks) != before {
+            self.wake_checker(incarnation);
         }
     }
 
-    /// Ends the checker's group if that is paid for, and begins the next if that is due.
+    /// Has the checker look at its queue when that will next be ready, unless it is at work and will look anyway.
+    pub(super) fn wake_checker(&mut self, incarnation: Incarnation) {
+        let now_ms = self.now_ms;
+        let process = self.running(incarnation.machine);
+        let ready_ms = (process.checks.is_ready()).then_some(process.busy_until_ms);
+        if let Some(at_ms) = ready_ms.or(process.checks.deadline_ms())
+            && process.checking.is_empty()
+        {
+            (self.events).add(at_ms.max(now_ms), Event::Checked(incarnation));
+        }
+    }
+
+    /// Ends the checker's groups if those are paid for, and begins the next if the queue is ready.
     pub(super) fn run_checker(&mut self, incarnation: Incarnation) {
         let (at, now_ms) = (incarnation.machine, self.now_ms);
         let done_ms = self.processor(at).checks_until_us() / 1_000;
@@ -339,22 +340,22 @@ impl World {
         if !process.checking.is_empty() && done_ms > now_ms {
             return self.events.add(done_ms, Event::Checked(incarnation));
         }
-        let checked = std::mem::take(&mut process.checking);
-        if process.checks_due_ms.take_if(|it| *it <= now_ms).is_some() {
-            let mut payments = 0;
-            let fits = |batch: &&Batch| {
-                let had_room = payments < GROUP_PAYMENTS;
-                payments += usize::from(had_room) * batch.payment_count();
-                had_room
-            };
-            let count = process.unchecked.iter().take_while(fits).count();
-            process.checking.extend(process.unchecked.drain(..count));
-            process.checks_due_ms = (!process.unchecked.is_empty()).then_some(now_ms);
+        let checked = std::mem::take(&mut process.checking).concat();
+        let was_at_work = !checked.is_empty();
+        self.report_checks(incarnation, checked);
+        let process = self.running(at);
+        if process.checks.deadline_ms().is_some_and(|ms| ms <= now_ms) {
+            process.checks.hurry();
+        }
+        process.checking = process.checks.take_groups(now_ms);
+        let costs_us = (process.checking.iter()).map(|it| cost::checks_us(payments_in(it) as u64));
+        if let Some(cost_us) = costs_us.reduce(|sum, it| sum + it) {
             let processor = self.processor(at);
-            processor.begin_checks(now_ms * 1_000, cost::checks_us(payments as u64));
+            processor.begin_checks(now_ms * 1_000, cost_us);
             let done_ms = processor.checks_until_us() / 1_000;
             self.events.add(done_ms, Event::Checked(incarnation));
+        } else if was_at_work {
+            self.wake_checker(incarnation);
         }
-        self.report_checks(incarnation, checked);
     }
 }

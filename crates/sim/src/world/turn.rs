@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use trellis_ledger::{Batch, Hash, Payment, PublicKey, check_batches};
 use trellis_replica::{
-    Answer, Effect, Halt, HistoryReply, HistoryRequest, Input, Message, Now, StorageError,
+    Answer, Effect, Halt, HistoryReply, HistoryRequest, Input, Message, Now, StorageError, Urgency,
     mark_funded, serve,
 };
 
@@ -38,9 +38,16 @@ impl World {
     }
 
     fn arrive(&mut self, incarnation: Incarnation, arrival: Arrival) {
+        let has_hardware = self.capacity.is_some();
         if let Some(process) = self.process(incarnation) {
-            process.inbox.push(arrival);
-            let at_ms = process.next_tick_ms;
+            let urgency = match &arrival {
+                // Where work takes no time, nothing needs to go first, and drawn delays try every order.
+                _ if !has_hardware => Urgency::Now,
+                Arrival::Input(input) => Urgency::of(input),
+                Arrival::Payment(_) => Urgency::Soon,
+            };
+            process.inbox.push(arrival, urgency);
+            let at_ms = (process.next_tick_ms).max(process.inbox.ready_ms().unwrap_or(0));
             self.wake(incarnation, at_ms.max(self.now_ms));
         }
     }
@@ -122,7 +129,8 @@ impl World {
         trellis_ed25519::take_effort();
         let process = self.running(at);
         process.next_turn_ms = None;
-        let (arrivals, offset_ms) = (std::mem::take(&mut process.inbox), process.steady_offset_ms);
+        let (mut arrivals, offset_ms) = (Vec::new(), process.steady_offset_ms);
+        process.inbox.take(now_ms, &mut arrivals);
         let (now, idle) = (
             self.machines[at].clock(now_ms, offset_ms),
             arrivals.is_empty(),
@@ -247,9 +255,12 @@ impl World {
         match effect {
             Effect::Send { to, message } => self.send(incarnation, to, message),
             Effect::Check(batch) if has_hardware => self.queue_check(incarnation, batch),
-            Effect::HurryChecks if has_hardware => self.check_by(incarnation, done_ms),
+            Effect::HurryChecks if has_hardware => {
+                self.running(at).checks.hurry();
+                self.wake_checker(incarnation);
+            }
             Effect::Check(batch) => {
-                self.running(at).unchecked.push(batch);
+                self.running(at).checks.push(done_ms, batch);
                 // A node waits for more to check together, unless it is hurried.
                 let wait_ms = self.rng.one_of([0, 50, 400]) * u64::from(self.plan.checks_gather);
                 self.events
@@ -384,10 +395,14 @@ impl World {
     }
 
     pub(super) fn check_batches(&mut self, incarnation: Incarnation) {
-        let batches = self
-            .process(incarnation)
-            .map(|process| std::mem::take(&mut process.unchecked));
-        self.report_checks(incarnation, batches.unwrap_or_default());
+        let now_ms = self.now_ms;
+        while let Some(process) = self.process(incarnation) {
+            process.checks.hurry();
+            match process.checks.take_groups(now_ms).concat() {
+                batches if batches.is_empty() => return,
+                batches => self.report_checks(incarnation, batches),
+            }
+        }
     }
 
     pub(super) fn report_checks(&mut self, incarnation: Incarnation, batches: Vec<Batch>) {
@@ -398,7 +413,9 @@ impl World {
                 .entry(hash)
                 .or_insert_with(|| check_batches(network, std::slice::from_ref(&batch)).remove(0))
                 .clone();
+            let now_ms = self.now_ms;
             if let Some(process) = self.process(incarnation) {
+                process.checks.on_checked(now_ms, &batch, &checked);
                 mark_funded(
                     &*process.history,
                     &Vec::from_iter(batch.payments()),

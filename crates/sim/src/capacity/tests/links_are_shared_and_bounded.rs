@@ -39,10 +39,11 @@ fn a_peer_that_does_not_read_loses_only_what_the_queues_cannot_hold() {
     let taken = sends.take(1 << 20).take_while(|fits| *fits).count();
     assert_eq!((taken as u64 * parcel.wire_bytes) >> 10, 256 + 1_024);
 
-    let mut read = 0;
+    let (mut read, mut now_ms) = (0, 0);
     while connections.has_unflushed() {
+        now_ms += 60_000;
         (connections.flush()).for_each(|write| connections.arrive(write));
-        let writes = connections.read(1);
+        let writes = connections.read(1, now_ms);
         read += writes.iter().map(|it| it.parcels.len()).sum::<usize>();
     }
     assert_eq!(read, taken);

@@ -1,0 +1,147 @@
+//! The batches that wait for their payments to be checked.
+//!
+//! A signature costs a quarter as much in a group of a thousand as in one of thirty, so batches are held back to form
+//! large groups, until a ledger needs them. The replica's byte budgets bound how many can wait.
+//!
+//! One bad signature makes its whole group cost about three times as much. So lanes that have carried one are checked apart.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use trellis_ledger::{Batch, Checked, PublicKey};
+
+const GROUP_PAYMENTS: usize = 1_536;
+const MAX_WAIT_MS: u64 = 500;
+/// How long a lane is checked apart after a bad signature. It costs little, so a liar is not let back in soon.
+const SUSPICION_MS: u64 = 3_600_000;
+
+/// Its times are by any one steady clock.
+#[derive(Default)]
+pub struct CheckQueue {
+    batches: VecDeque<Batch>,
+    payments: usize,
+    /// When the first of `batches` will have waited long enough.
+    due_ms: Option<u64>,
+    /// Until the queue is next empty, groups are checked however small they are.
+    is_hurried: bool,
+    /// The lanes that have carried a bad signature, and when they last did.
+    suspects: BTreeMap<PublicKey, u64>,
+}
+
+impl CheckQueue {
+    /// For [`crate::Effect::Check`].
+    pub fn push(&mut self, now_ms: u64, batch: Batch) {
+        self.payments += batch.payment_count();
+        self.batches.push_back(batch);
+        self.due_ms.get_or_insert(now_ms + MAX_WAIT_MS);
+    }
+
+    /// For [`crate::Effect::HurryChecks`], and at the deadline.
+    pub fn hurry(&mut self) {
+        self.is_hurried = !self.batches.is_empty();
+    }
+
+    /// When to call [`CheckQueue::hurry`] if nothing else does.
+    pub fn deadline_ms(&self) -> Option<u64> {
+        self.due_ms.filter(|_| !self.is_hurried)
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.payments >= GROUP_PAYMENTS || self.is_hurried
+    }
+
+    /// What one worker should check next, group by group, if the queue is ready. That is about one group's worth, so that other
+    /// cores get the rest, or everything if less would be left. Suspects come last, since a ledger seldom waits for them.
+    pub fn take_groups(&mut self, now_ms: u64) -> Vec<Vec<Batch>> {
+        let wanted = match self.payments {
+            _ if !self.is_ready() => 0,
+            payments if payments < 2 * GROUP_PAYMENTS => usize::MAX,
+            _ => GROUP_PAYMENTS,
+        };
+        (self.suspects).retain(|_, since_ms| now_ms < *since_ms + SUSPICION_MS);
+        let (mut groups, mut payments) = ([Vec::new(), Vec::new()], 0);
+        while payments < wanted
+            && let Some(batch) = self.batches.pop_front()
+        {
+            payments += batch.payment_count();
+            groups[usize::from(self.suspects.contains_key(&batch.lane()))].push(batch);
+        }
+        self.payments -= payments;
+        if self.batches.is_empty() {
+            (self.due_ms, self.is_hurried) = (None, false);
+        }
+        Vec::from_iter(groups.into_iter().filter(|it| !it.is_empty()))
+    }
+
+    pub fn on_checked(&mut self, now_ms: u64, batch: &Batch, checked: &[Checked]) {
+        if !checked.iter().all(Checked::is_signed) {
+            self.suspects.insert(batch.lane(), now_ms);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use trellis_ledger::{Hash, Output, PaymentBuilder, SecretKey, check_batches};
+
+    use super::*;
+
+    const NETWORK: Hash = Hash([7; 32]);
+
+    fn batch(lane: u8, number: u64, is_well_signed: bool) -> Batch {
+        let key = SecretKey::from_seed([lane; 32]);
+        let payment = PaymentBuilder {
+            inputs: vec![number],
+            outputs: vec![Output {
+                owner: key.public(),
+                asset: 0,
+                amount: 1,
+            }],
+            ..PaymentBuilder::default()
+        };
+        let mut bytes = payment.sign(&NETWORK, &[&key]).unwrap().bytes().to_vec();
+        *bytes.last_mut().unwrap() ^= u8::from(!is_well_signed);
+        Batch::sign(&NETWORK, &key, number, Vec::new(), bytes).unwrap()
+    }
+
+    fn numbers(groups: Vec<Vec<Batch>>) -> Vec<Vec<u64>> {
+        let numbers = |group: Vec<Batch>| group.iter().map(Batch::number).collect();
+        groups.into_iter().map(numbers).collect()
+    }
+
+    #[test]
+    fn a_few_payments_wait_for_more_until_they_are_hurried() {
+        let mut queue = CheckQueue::default();
+        queue.push(100, batch(0, 1, true));
+        queue.push(300, batch(0, 2, true));
+        assert_eq!(queue.deadline_ms(), Some(100 + MAX_WAIT_MS));
+        assert!(queue.take_groups(300).is_empty());
+        queue.hurry();
+        assert_eq!(numbers(queue.take_groups(300)), [[1, 2]]);
+        queue.push(400, batch(0, 3, true));
+        assert!(!queue.is_ready());
+    }
+
+    /// How many good payments shared a group with a bad one, and so were checked again.
+    fn spoiled(queue: &mut CheckQueue, batches: Vec<Batch>) -> usize {
+        let (mut spoiled, mut unchecked) = (0, batches.len());
+        batches.into_iter().for_each(|it| queue.push(0, it));
+        queue.hurry();
+        for group in queue.take_groups(0) {
+            let checked = check_batches(&NETWORK, &group);
+            (group.iter().zip(&checked)).for_each(|(batch, it)| queue.on_checked(0, batch, it));
+            let good = checked.concat().iter().filter(|it| it.is_signed()).count();
+            spoiled += if good < group.len() { good } else { 0 };
+            unchecked -= group.len();
+        }
+        assert_eq!(unchecked, 0);
+        spoiled
+    }
+
+    #[test]
+    fn a_lane_with_bad_signatures_spoils_only_one_group_of_the_others() {
+        let mut queue = CheckQueue::default();
+        let group = |number| Vec::from_iter((0..10).map(|lane| batch(lane, number, lane != 4)));
+        let counts = [1, 2, 3].map(|number| spoiled(&mut queue, group(number)));
+        assert_eq!(counts, [9, 0, 0]);
+    }
+}
