@@ -5,6 +5,10 @@
 **The cause.** The lane window took slow slots for full links. It now [goes by arrivals](window-of-arrivals.md).
 
 **The tests** are in `slow_slots_make_larger_ledgers.rs`. The p99 is 2.8 s at 1,000 and at 6,000 a second, and no payment is sent twice. Without the acknowledgements it is up to 6.3 and 10.4 s.
+One run on real processes, at 1,000 a second on a busy machine, had a p99 of 2.8 s and no refusal.
 
-**Still open.** On real processes, 40% loss into three needed firms gave a p99 of 31 s, and a firm whose large packets vanished kept some of its own clients waiting 26 s. Neither was run again.
+**Still open.** With all clients at a watcher nothing is refused, but the payments of the delay's first three seconds were all confirmed 5.4 s after it began, and the p99 is 5.2 s. Later ones take under 3.7 s.
+That was not traced, and its test is expected to fail.
+
+On real processes, 40% loss into three needed firms gave a p99 of 31 s, and a firm whose large packets vanished kept some of its own clients waiting 26 s. Neither was run again.
 The simulator has no TCP, so it can stage neither. With 600 ms more on every link it shows a p99 of 6 to 10 s.

@@ -78,5 +78,5 @@ With nothing else running, `eb416b00` and `bba411b8` then each failed that scena
 
 ## Still open
 
-Since the window [goes by arrivals](window-of-arrivals.md), four seeds on links that are two thirds full gave 3.0 to 4.1 s, where they gave 9.9 to 15.4 s. But the test's own seed then gave 7.3 s with the bound as it was built,
-so `payments_are_prompt_fifteen_seconds_after_a_shortage_on_links_that_are_two_thirds_full` is still expected to fail. Neither a larger network nor real processes were run again.
+Since the window [goes by arrivals](window-of-arrivals.md), four seeds on links that are two thirds full give 2.9, 5.1, 4.6 and 3.3 s, where they gave 9.9 to 15.4 s. An earlier build gave 7.3 s.
+`payments_are_prompt_fifteen_seconds_after_a_shortage_on_links_that_are_two_thirds_full` runs those four, and is still expected to fail. Neither a larger network nor real processes were run again.
