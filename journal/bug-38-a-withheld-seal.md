@@ -107,7 +107,11 @@ kept a proof. It now fails any run in which an honest node closes a change witho
 
 **The cost.** In the slot of a change, each validator signs one more statement, applies the ledger to a copy of its state once more, and verifies its peers' attestations and seals. Every node keeps about 100 bytes for each voter of every change, for good. None of this was timed.
 
-**What is left.** Where a proof rests on seals beside attestations, those seals follow the ledger in the log, in the same sync. A power cut in the middle of that write can keep the ledger without them. The node then asks its peers, as it did before.
+**A third way in.** Where a proof rests on seals beside attestations, those seals followed the ledger in the log, in the same sync. A power cut in the middle of that write could keep the ledger without them.
+`a_power_cut_in_mid_write_never_keeps_a_change_without_the_seals_that_prove_it` showed it at the second of its 60 cuts. Putting the seals first in the same write would not do, since a disk may keep any part of one.
+So a node that closes a change without the certificate now syncs the seals, and its own, before it appends the ledger. That is one more sync on the replica's thread, in that case alone.
+
+**What is left.** A node that *replays* a change still writes the seals after the ledger. Its peers had them a moment before, and it asks them again after a power cut.
 A node that lacks the certificate can no longer close a change on the acceptance of a peer that was lost before it attested. No honest quorum is left in that case, and closing is what made this bug.
 
 ## An attempt to break the last fix

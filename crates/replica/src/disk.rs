@@ -71,6 +71,10 @@ impl<'a> Disk<'a> {
         self.storage.append_seals(sequence, seals)
     }
 
+    pub fn keep_seals_ahead(&mut self, sequence: u64, seals: &[Seal]) -> Result<(), StorageError> {
+        self.storage.keep_seals_ahead(sequence, seals)
+    }
+
     pub fn keep_commits(&mut self, sequence: u64, commits: &[Commit]) -> Result<(), StorageError> {
         self.storage.keep_commits(sequence, commits)
     }

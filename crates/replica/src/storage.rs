@@ -82,6 +82,10 @@ pub trait Storage: Send {
     /// Adds to the seals of a ledger that was appended earlier. A signer's later seal replaces its earlier one.
     fn append_seals(&mut self, sequence: u64, seals: &[Seal]) -> Result<(), StorageError>;
 
+    /// Keeps seals on the ledger that is about to be appended. It waits until they are synced, so that no power cut can keep
+    /// the ledger without them.
+    fn keep_seals_ahead(&mut self, sequence: u64, seals: &[Seal]) -> Result<(), StorageError>;
+
     /// Keeps for good the commit of ledger `sequence`, which changes the trust map, in place of any earlier ones.
     fn keep_commits(&mut self, sequence: u64, commits: &[Commit]) -> Result<(), StorageError>;
 

@@ -348,9 +348,8 @@ impl Replica {
         } = decided;
         let (ledger, applied) = self.shared.apply_agreed(proposal, batches, &checked)?;
         let cx = &mut self.shared.context();
-        if let Some(proof) = self.consensus.proof_of(cx, &ledger.header) {
-            cx.disk.keep_commits(ledger.header.sequence, &[proof])?;
-        }
+        let commit = self.consensus.proof_of(cx, &ledger.header);
+        self.seals.keep_proof(cx, &ledger.header, commit)?;
         self.consensus.keep_acceptances(cx);
         let body = self.availability.review_slot(cx, &ledger, arrived_ms);
         self.consensus.review_slot(cx, &ledger, body);

@@ -12,7 +12,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use trellis_ledger::trust::Roster;
-use trellis_ledger::{Backed, Commit, PublicKey, Seal};
+use trellis_ledger::{Backed, Commit, Header, PublicKey, Seal};
 use trellis_quorum::NodeSet;
 
 use super::Seals;
@@ -128,6 +128,26 @@ impl MapChanges {
 }
 
 impl Seals {
+    /// Puts the proof of a change of the map on the disk, before its ledger is appended. Unless `commit` is a certificate,
+    /// the seals are part of it, and so is our own. `cx` must still have the membership that the slot ran under.
+    pub fn keep_proof(
+        &mut self,
+        cx: &mut Context,
+        header: &Header,
+        commit: Option<Commit>,
+    ) -> Result<(), Halt> {
+        let has_certificate = commit.as_ref().is_some_and(|it| it.round > 0);
+        if header.trust_map != cx.roster().hash() && !has_certificate {
+            let mut seals = self.book.take_unsaved(header);
+            seals.extend(self.own_seal(cx, header));
+            cx.disk.keep_seals_ahead(header.sequence, &seals)?;
+        }
+        if let Some(commit) = commit {
+            cx.disk.keep_commits(header.sequence, &[commit])?;
+        }
+        Ok(())
+    }
+
     /// The tip has just changed the trust map.
     pub fn on_map_change(&mut self, view: &View) {
         let changes = &mut self.map_changes;

@@ -112,6 +112,10 @@ impl Storage for MemoryStore {
         self.with(|it| it.seals.entry(sequence).or_default().extend(seals))
     }
 
+    fn keep_seals_ahead(&mut self, sequence: u64, seals: &[Seal]) -> Stored<()> {
+        self.append_seals(sequence, seals)
+    }
+
     fn write(&mut self, write: Write) {
         self.contents.lock().unwrap().last_write = write.number;
     }

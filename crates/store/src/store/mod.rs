@@ -254,6 +254,11 @@ impl Storage for Store {
         Ok(())
     }
 
+    fn keep_seals_ahead(&mut self, sequence: u64, seals: &[Seal]) -> Result<(), StorageError> {
+        self.append_seals(sequence, seals)?;
+        self.sync_appended()
+    }
+
     fn write(&mut self, write: Write) {
         self.hand_over(write.number, write.syncs_log, write.entries);
     }

@@ -86,11 +86,16 @@ impl Store {
         Ok(())
     }
 
+    /// Waits until all that was appended is synced, and shows readers none of it.
+    pub(super) fn sync_appended(&mut self) -> Result<(), StorageError> {
+        (self.log.cut().into_iter()).for_each(|it| self.writer.add_piece(it));
+        self.writer.sync_log_now()
+    }
+
     /// Appends ledgers from before the tip, and waits until readers can find them. No vote depends on those.
     pub(super) fn write_earlier(&mut self, ledgers: &[Ledger]) -> Result<(), StorageError> {
         let entries = Vec::from_iter(ledgers.iter().map(|it| self.write_ledger(it, None)));
-        (self.log.cut().into_iter()).for_each(|it| self.writer.add_piece(it));
-        self.writer.sync_log_now()?;
+        self.sync_appended()?;
         let index = &self.shared.index.ledgers;
         (entries.iter()).try_for_each(|entry| index.put(entry.header.sequence, entry))
     }

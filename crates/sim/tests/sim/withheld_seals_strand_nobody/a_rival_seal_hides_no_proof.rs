@@ -1,14 +1,17 @@
 //! The proof of a change of the map may need a liar's seal. That liar can also seal another header, for a newcomer alone.
+//! Nor may a power cut part the ledger from that seal.
 
-use trellis_ledger::trust::{Change, Node, Role};
+use trellis_ledger::trust::{Change, Follower, Node, Role};
 use trellis_ledger::{Hash, Header, Seal};
-use trellis_replica::Message;
+use trellis_replica::{MapHistory, Message};
 use trellis_scp::{Statement, Value};
 use trellis_sim::liars::Lie;
 use trellis_sim::network::test_key;
 use trellis_sim::{Aftermath, Broken, Fault, FaultId, Graph, Plan, Topic, World};
 
-use crate::stage::{Scene, WINDOW, crash, declare, name_of, never_resting, play, with_liars};
+use crate::stage::{
+    Scene, WINDOW, crash, declare, name_of, never_resting, play, slow_disks, with_liars,
+};
 
 const LIARS: [usize; 2] = [0, 1];
 const HOLDER: usize = 2;
@@ -51,9 +54,8 @@ fn liars_seal(world: &mut World, to: &[usize], header: &Header) {
     }
 }
 
-/// Only one honest node gets the certificate, and is then lost. The others close the change with the liars' seals, in the
-/// place of their attestations.
-fn assert_the_newcomer_gets_past_the_change(gets_rival_seals: bool) {
+/// Plays the edit once, to find out which ledger will make the change.
+fn rehearse() -> u64 {
     let mut change = 0;
     play(plan(), |world| {
         replace_a_lost_key(world)?;
@@ -61,25 +63,41 @@ fn assert_the_newcomer_gets_past_the_change(gets_rival_seals: bool) {
         change = world.map_changes()[1];
         Ok(())
     });
+    change
+}
+
+fn have_closed(world: &World, last: u64) -> [bool; 3] {
+    OTHERS.map(|at| world.tip_of(at) >= Some(last))
+}
+
+/// Only one honest node gets the certificate. The others then lack the liars' attestations. Returns what keeps the
+/// certificate from them.
+fn leave_the_others_short(world: &mut World, change: u64) -> Result<[FaultId; 2], Broken> {
+    world.wait_for("the ledger before", |it| {
+        have_closed(it, change - 1).contains(&true)
+    })?;
+    let losses = [Topic::CertificatesUpTo(change), Topic::CommitVotesAlone].map(|to| {
+        let machines = OTHERS.into();
+        world.begin(Fault::Deaf { machines, to })
+    });
+    for liar in LIARS {
+        let useless = Statement::Attest(Value([7; 32]));
+        declare(world, liar, &OTHERS, change, useless);
+    }
+    world.wait_for("the holder", |it| it.tip_of(HOLDER) >= Some(change))?;
+    assert_eq!(world.map_changes()[1], change);
+    world.run_for(300)?;
+    assert_eq!(have_closed(world, change), [false; 3]);
+    Ok(losses)
+}
+
+/// The holder is lost. The others close the change with the liars' seals, in the place of their attestations.
+fn assert_the_newcomer_gets_past_the_change(gets_rival_seals: bool) {
+    let change = rehearse();
     play(plan(), |world| {
         let unused = replace_a_lost_key(world)?;
-        let have_closed = |it: &World, last| OTHERS.map(|at| it.tip_of(at) >= Some(last));
-        world.wait_for("the ledger before", |it| {
-            have_closed(it, change - 1).contains(&true)
-        })?;
-        let losses = [Topic::CertificatesUpTo(change), Topic::CommitVotesAlone].map(|to| {
-            let machines = OTHERS.into();
-            world.begin(Fault::Deaf { machines, to })
-        });
-        for liar in LIARS {
-            let useless = Statement::Attest(Value([7; 32]));
-            declare(world, liar, &OTHERS, change, useless);
-        }
-        world.wait_for("the holder", |it| it.tip_of(HOLDER) >= Some(change))?;
-        assert_eq!(world.map_changes()[1], change);
+        let losses = leave_the_others_short(world, change)?;
         let header = world.header(change).clone();
-        world.run_for(300)?;
-        assert_eq!(have_closed(world, change), [false; 3]);
         liars_seal(world, &OTHERS, &header);
         world.wait_for("the change", |it| have_closed(it, change) == [true; 3])?;
         world.begin(Fault::Depart(HOLDER));
@@ -115,4 +133,42 @@ fn a_newcomer_counts_a_liars_true_seal_though_it_got_a_rival_first() {
 #[test]
 fn it_counts_that_seal_where_there_is_no_rival() {
     assert_the_newcomer_gets_past_the_change(false);
+}
+
+#[test]
+fn a_power_cut_in_mid_write_never_keeps_a_change_without_the_seals_that_prove_it() {
+    let (change, mut kept) = (rehearse(), 0);
+    for delay_ms in (0..60).map(|it| 40 * it) {
+        play(plan(), |world| {
+            replace_a_lost_key(world)?;
+            leave_the_others_short(world, change)?;
+            world.run_for(delay_ms)?;
+            let slow = world.begin(slow_disks(OTHERS, 1_000, 1_000));
+            liars_seal(world, &OTHERS, &world.header(change).clone());
+            world.wait_for("the change, in memory", |it| {
+                (OTHERS.iter()).all(|at| it.replica(*at).unwrap().state().tip().sequence == change)
+            })?;
+            world.run_for(20)?;
+            let machines = Vec::from_iter(0..world.machine_count());
+            let pairs = (OTHERS.iter())
+                .flat_map(|at| machines.iter().map(|from| (*from, *at)))
+                .collect();
+            let noticed = true;
+            world.begin(Fault::Cut { pairs, noticed });
+            let power_cut = world.begin(crash(OTHERS, Aftermath::Torn));
+            [power_cut, slow].into_iter().for_each(|it| world.end(it));
+            world.run_for(2_000)?;
+            for history in OTHERS.map(|at| world.history(at).unwrap()) {
+                if history.tip() == change {
+                    kept += 1;
+                    let mut client = Follower::from_genesis(&history.genesis(), "f4");
+                    let listed = MapHistory::new(history).changes(0, change, 2).unwrap();
+                    listed.iter().for_each(|it| _ = client.follow(it));
+                    assert_eq!(client.sequence, change, "no proof, {delay_ms} ms later");
+                }
+            }
+            Ok(())
+        });
+    }
+    assert!(kept >= 10, "only {kept} disks kept the ledger");
 }
