@@ -18,7 +18,7 @@ const SLOW_DISK_MS: u64 = 1_500;
 /// answered sooner by staying.
 const HUNG_DISK_MS: u64 = 2_250;
 /// No further ledger is applied while this many are not durable, which is four seconds at the usual pace...
-const MAX_LEDGERS: u64 = 64;
+pub(crate) const MAX_LEDGERS: u64 = 64;
 /// ...or while this much of the log is only in memory.
 const MAX_BYTES: usize = 64 << 20;
 /// Peers can still make us keep batches and hold back replies. So once this much of the log is only in memory...

@@ -55,6 +55,8 @@ pub(crate) struct Chain {
     in_flight: VecDeque<Record>,
     /// What was read on another thread for the message that is being handled.
     recalled: Vec<Record>,
+    /// The ledgers whose certificates no peer may have.
+    withheld: Vec<u64>,
     confirmations: RecentConfirmations,
     clock: LedgerClock,
 }
@@ -85,6 +87,7 @@ impl Chain {
             last_ledgers: VecDeque::new(),
             in_flight: VecDeque::new(),
             recalled: Vec::new(),
+            withheld: Vec::new(),
             confirmations: RecentConfirmations::load(&*history, &state, salt)?,
             clock: LedgerClock::new(state.tip().close_time_ms, now),
             history,
@@ -246,7 +249,14 @@ impl Chain {
         recalled.unwrap_or_else(|| self.history.seals_at_hand(sequence))
     }
 
+    pub fn withhold_certificates(&mut self, ledgers: Vec<u64>) {
+        self.withheld = ledgers;
+    }
+
     pub fn certificate(&self, sequence: u64) -> Result<Option<Certificate>, StorageError> {
+        if self.withheld.contains(&sequence) {
+            return Ok(None);
+        }
         let recalled = self.at_hand(sequence).map(|it| Ok(it.certificate.clone()));
         recalled.unwrap_or_else(|| self.history.certificate(sequence))
     }

@@ -12,6 +12,7 @@ use super::limits::{HARD_WON_ROUND, LAST_FREE_ROUND, OUTAGE_FACTOR, OVERTIME_MS}
 use super::open_slot::begin_scp;
 use crate::context::{Cause, Context, Cost, Relayed, View};
 use crate::seal_book::SealBook;
+use crate::writes::MAX_LEDGERS;
 use crate::{Envelope, Evidence, JournalEntry, Message, Position, Vote};
 
 impl Consensus {
@@ -364,6 +365,27 @@ impl Consensus {
                 }
             }
         }
+    }
+
+    /// At a start. The last ledgers whose certificates have a vote of ours that a power cut kept from the journal. That vote
+    /// never left and must not now, since whoever showed it to us would make us take our journal for an old one. No peer
+    /// needs it: those on whose acceptances we closed the ledger did without it.
+    pub fn ledgers_with_unjournaled_votes(&self, view: &View) -> Vec<u64> {
+        let last = self.journal.last_vote().map(Envelope::position);
+        let has_one = |slot: &u64| {
+            let certificate = view.chain.certificate(*slot).ok().flatten();
+            // Under an earlier map we may have had any number.
+            (certificate.iter().flat_map(Certificate::statements))
+                .map(|it| Envelope::rejoin(view.key, *slot, it.statement, it.signature))
+                .any(|it| Some(it.position()) > last && it.is_signed(view.network))
+        };
+        let is_unaccepted = |slot: &u64| {
+            self.journal.is_complete_for(*slot) && self.journal.accepted_commit(*slot).is_none()
+        };
+        let slots = (1..=view.tip()).rev();
+        (slots.take((MAX_LEDGERS + view.window()) as usize))
+            .filter(|it| view.membership.is_validator() && is_unaccepted(it) && has_one(it))
+            .collect()
     }
 
     /// Shows a node that has just started what it last said in each slot, in case it has forgotten.

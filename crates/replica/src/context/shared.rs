@@ -192,6 +192,10 @@ impl Shared {
         self.chain.read_fetched_ledgers()
     }
 
+    pub fn withhold_certificates(&mut self, ledgers: Vec<u64>) {
+        self.chain.withhold_certificates(ledgers);
+    }
+
     pub fn set_recalled(&mut self, records: Vec<Record>) {
         self.chain.set_recalled(records);
     }

@@ -74,10 +74,13 @@ impl Replica {
             return Err(Halt::RestartWithdrawn(restart));
         }
         let mut shared = Shared::new(config, storage, state, now)?;
+        let view = &shared.view();
+        let consensus = Consensus::new(view, VoteJournal::new(journal, view.window()));
+        shared.withhold_certificates(consensus.ledgers_with_unjournaled_votes(view));
         let cx = &mut shared.context();
         cx.emit(Effect::Roster(cx.membership.roster.clone()));
         Ok(Replica {
-            consensus: Consensus::new(cx, VoteJournal::new(journal, cx.window())),
+            consensus,
             seals: Seals::new(cx),
             mempool: Mempool::new(cx, batches.iter().map(|(batch, _)| batch)),
             availability: Availability::new(cx, batches, proposals),

@@ -1,9 +1,12 @@
 //! The replica goes on while its disk syncs. Whatever it lets out meanwhile must outlast a power cut at that very moment.
 
-use trellis_replica::Stage;
+use trellis_quorum::NodeId;
+use trellis_replica::{Envelope, Message, Stage};
+use trellis_scp::{Certificate, Progress};
+use trellis_sim::network::test_key;
 use trellis_sim::{Aftermath, Broken, Graph, HUNG_MS, Plan, Promise, World};
 
-use crate::stage::{Scene, crash, overlapping, play, slow_disks};
+use crate::stage::{Scene, WINDOW, crash, name_of, overlapping, play, slow_disks};
 
 /// Every vote, seal and answer is checked against a power cut.
 fn plan(seed: u64) -> Plan {
@@ -100,4 +103,58 @@ fn a_hung_disk_lets_nothing_out_and_holds_only_so_much() {
         world.end(hung);
         world.heal()
     });
+}
+
+/// The vote of machine 0 in `certificate`, if its journal lacks that.
+fn unjournaled(world: &World, slot: u64, certificate: &Certificate) -> Option<Envelope> {
+    let key = test_key(&name_of(world, 0)).public();
+    let last = world.replica(0)?.last_vote().map(Envelope::position);
+    Envelope::certified(key, NodeId(0), slot, certificate).filter(|it| Some(it.position()) > last)
+}
+
+/// The log is ahead of the journal, so a power cut can keep a ledger's certificate and lose the node's own vote in it. A
+/// node that is shown a vote which it does not remember takes its disk for an old one, and stops voting.
+#[test]
+fn a_liar_cannot_give_a_node_amnesia_with_a_vote_that_only_its_log_has() {
+    const LIAR: usize = 3;
+    let mut staged = 0;
+    for seed in 0..10 {
+        play(overlapping(Plan::calm(seed, Graph::flat(3, 4))), |world| {
+            let slow = world.begin(slow_disks([0], 200, 1_000));
+            world.run_for(2_000 + 37 * seed)?;
+            let cut = world.begin(crash([1, 2], Aftermath::Synced));
+            let power_cut = world.begin(crash([0], Aftermath::Synced));
+            [power_cut, slow].into_iter().for_each(|it| world.end(it));
+            world.wait_for("its start", |it| it.replica(0).is_some())?;
+            let history = world.history(0).unwrap();
+            let first = history.tip() + 1 - WINDOW;
+            staged += u32::from((first..=history.tip()).any(|slot| {
+                let certificate = history.certificate(slot).unwrap();
+                certificate.is_some_and(|it| unjournaled(world, slot, &it).is_some())
+            }));
+
+            world.run_for(2_000)?;
+            world.overhear();
+            let request = Message::WantCertificates {
+                slot: first,
+                progress: vec![Progress::default(); WINDOW as usize],
+                silent: Vec::new(),
+            };
+            world.forge(LIAR, &[0], request);
+            world.run_for(200)?;
+            for message in world.overhear() {
+                if let Message::Certificate { slot, certificate } = message
+                    && let Some(vote) = unjournaled(world, slot, &certificate)
+                {
+                    world.forge(LIAR, &[0], Message::Statement(vote));
+                }
+            }
+            world.run_for(200)?;
+            world.end(cut);
+            world.wait_for("its vote", |it| it.is_at(0, Stage::Voting))?;
+            assert_eq!(world.status(0).unwrap().fence, 0, "seed {seed}");
+            Ok(())
+        });
+    }
+    assert!(staged >= 3, "only {staged} logs had such a vote");
 }
