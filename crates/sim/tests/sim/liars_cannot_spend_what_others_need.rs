@@ -192,7 +192,11 @@ fn list_too_much(gap_ms: u64, payment_gap_ms: Option<u64>) {
         ..plan()
     };
     play(plan, |world| {
-        let leader = until_a_liar_leads(world)?;
+        let mut leader = until_a_liar_leads(world)?;
+        // Nobody fetches for a slot that a client's payment has already got under way.
+        while world.status(0).unwrap().slot.phase != "nominate" {
+            leader = until_a_liar_leads(world)?;
+        }
         let author = LIARS.into_iter().find(|liar| *liar != leader).unwrap();
         let batches: Vec<Batch> = (0..60)
             .map(|number| junk(world, author, number, 20))
