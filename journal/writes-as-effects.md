@@ -55,6 +55,9 @@ The lab's own `workloads/slow-disks.toml`, on eight busy cores, runs the faults 
 | p99, s | Calm | 100 ms | 200 ms | Stalls | One firm 2 s | One firm hung |
 | --- | --- | --- | --- | --- | --- | --- |
 | 1,000 a second, seed 1398 | 0.77 | 2.41 | 4.15 | 3.91 | 1.32 | 1.31 |
+| 6,000 a second, seed 17497 | **1.27** | 2.44 | **5.07**, with 1,206 refusals | **4.27** | 1.34 | 1.36 |
+
+The machine had three times as many runnable threads as cores during the second run. Its calm was 0.83 to 0.91 s at the end, and the old program was not run at that rate.
 
 ## What is left
 
