@@ -40,6 +40,8 @@ So a window of one slot is still possible, but has no code of its own, apart fro
 - A busy network that chose 3 s now closes many more ledgers, and so keeps more headers and seals.
 - The second slot after a start used to come 3 s later, when links had been measured. Back to back it ran with the step of an unmeasured network, 400 ms instead of 320, and two lying leaders
   made it take 2.28 s. Nodes now measure their links as the first slot ends.
+  That shortens the step under slots that are already open. In one of the 400 runs of `two_lying_leaders_leave_overlapping_slots_within_two_seconds`, a node then left an honest leader's round early,
+  and the slot took 2.05 s. That was not mended: the run went another way once writes no longer blocked the replica.
 - Admission took a ledger to close each second at the least, unless `ledger_ms` said otherwise. It now goes by the interval between slots where that is longer.
 
 Scenarios that must act between two slots get them 4 s apart from a tuning (`crawling` in the simulator's tests).

@@ -83,9 +83,13 @@ fn a_liar_that_claims_to_be_ahead_does_not_keep_a_needed_node_from_naming_its_ov
         play(
             with_liars(seed, Graph::flat(6, 7), &[(6, Lie::BadHistory)]),
             |world| {
-                world.run_for(100)?;
+                // Where the stuck slot has a commit certificate, anyone's claim rightly puts the advice later.
+                let (machines, to) = (Vec::from_iter(0..7), Topic::Proposals);
+                let held_up = world.begin(Fault::Deaf { machines, to });
+                world.run_for(1_000)?;
                 world.begin(crash([5], Aftermath::Synced));
                 world.restart([0], Aftermath::Empty);
+                world.end(held_up);
                 world.run_for(5_000)?;
                 let slot = world.height() + 1;
                 world.forge(
