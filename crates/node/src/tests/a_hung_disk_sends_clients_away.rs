@@ -83,7 +83,7 @@ fn it_says_so_everywhere_shows_nothing_new_and_goes_on_when_the_disk_does() {
 
     drop(hang);
     wait_for(node, "/ready", "200 OK");
-    assert!(tip(node) > durable);
+    wait_for(node, &format!("/v1/ledgers/{}", durable + 1), "200 OK");
     disk.1.store(true, Ordering::Relaxed);
     let stopped = running.join().unwrap().unwrap_err().to_string();
     assert!(stopped.starts_with("the disk failed"), "{stopped}");
