@@ -32,6 +32,8 @@ In what was built, the bound is a second more than the least round trip to the m
 - **That only the acknowledgement had to change.** With the old patience, thin links did far worse. A slot's latency includes the queue that its batches stood in, so a patience that goes by it lets the queue feed itself.
 - **That pings show the bare distance.** They have a connection of their own, but share the full link, and a long sample lasts for seconds after a shortage has ended.
 - **That a quorum is enough.** Each lane's quickest quorum is another, and a slot needs one quorum that holds every lane's batches.
+- **That a second covers the checks.** After a blackout on machines with little room, admission keeps checks queueing for 0.65 s, and acknowledgements came near the limit. In one seed of 39 new payments
+  then took 9.2 s. A busy node now allows 0.7 s more, and the worst of the 39 is 2.8 s.
 
 ## The cost
 

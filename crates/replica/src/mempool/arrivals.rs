@@ -10,9 +10,9 @@ use trellis_ledger::{Batch, Checked, Hash, PublicKey};
 use trellis_quorum::{NodeId, NodeSet};
 
 use super::Mempool;
-use super::limits::{ACKNOWLEDGING_MS, CHECKING_MS, MOST_LAG_MS, QUEUE_MS};
+use super::limits::{ACKNOWLEDGING_MS, BUSY_CHECKS_MS, CHECKING_MS, MOST_LAG_MS, QUEUE_MS};
 use super::pending::{Location, Pending};
-use crate::context::View;
+use crate::context::{Context, View};
 use crate::message::{ShortHash, short_hash};
 use crate::progress::Pace;
 
@@ -68,7 +68,8 @@ impl Flights {
 impl Mempool {
     /// How long a payment may take to arrive. Our own queues on the links add to the latency of slots, and would allow
     /// themselves to grow. So that counts only where a ledger or a packer must bring the word.
-    pub(super) fn patience_ms(&self, view: &View, pace: Pace) -> u64 {
+    pub(super) fn patience_ms(&self, cx: &Context, pace: Pace) -> u64 {
+        let view = &**cx;
         let round_trip_ms = (pace.round_trip_ms).min(least_round_trip_ms(view) + MOST_LAG_MS);
         let heard = view.recently_heard() | view.membership.only_me();
         let way_ms = match self.has_lane(view) && view.membership.federation.holds_a_quorum(&heard)
@@ -76,7 +77,7 @@ impl Mempool {
             true => QUEUE_MS.max(round_trip_ms + CHECKING_MS),
             false => QUEUE_MS + round_trip_ms + pace.latency_ms,
         };
-        pace.interval_ms + way_ms
+        pace.interval_ms + way_ms + u64::from(cx.is_busy()) * BUSY_CHECKS_MS
     }
 
     pub fn on_have(&mut self, view: &View, from: &PublicKey, batches: &[ShortHash]) {

@@ -22,6 +22,9 @@ pub(super) const LARGE_CUTS_PER_SLOT: u64 = 6;
 pub(super) const QUEUE_MS: u64 = 1_000;
 /// Where voters are far away, it may take the round trip and this long: for their checks to gather, and their word to find a packet.
 pub(super) const CHECKING_MS: u64 = 600;
+/// A node that is short of processor time allows this much more. Its peers probably are too, and then acknowledge a batch
+/// only after the queue of checks that admission control keeps standing.
+pub(super) const BUSY_CHECKS_MS: u64 = 700;
 /// A round trip that has grown by more than this is taken to stand in a queue. With no bound, full links stayed full.
 pub(super) const MOST_LAG_MS: u64 = 1_000;
 /// A voter that has acknowledged none of our batches for this long is not waited for.
