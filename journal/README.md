@@ -32,6 +32,7 @@ An entry tells of the code as it was then. [The book](../docs/introduction.md) t
 | [relaying-for-liars](relaying-for-liars.md) | A node relays out of one budget, shared equally among those who ask, so that liars cannot multiply its traffic |
 | [a-forged-vote-muted-its-node](a-forged-vote-muted-its-node.md) | Treat a statement for an impossibly distant slot as a forgery, so that one stray signature cannot silence a validator for ever |
 | [cut-off](cut-off.md) | A node finds out that it is cut off by pinging one peer at a time and polling all when one is silent. It then sends its clients elsewhere |
+| [one-pace](one-pace.md) | A network that has work always sets its own pace, and `ledger_ms` is the longest gap between ledgers. Spaced ledgers were a second protocol |
 
 ## Batches and overload
 
@@ -46,6 +47,7 @@ An entry tells of the code as it was then. [The book](../docs/introduction.md) t
 | [late-batches](late-batches.md) | Lengthen timeouts by the batches' measured delay, so that a late batch is not taken for a lost one |
 | [after-a-shortage](after-a-shortage.md) | Ask later for batches while a backlog drains, never send directly to most nodes, and double timeouts by the round, so that full links empty again |
 | [waste-on-thin-links](waste-on-thin-links.md) | Queue no second copy of an answer, and send no live messages to a node that is far behind |
+| [window-of-arrivals](window-of-arrivals.md) | A lane's window bounds only what has been sent and has not arrived, so slow slots mean larger ledgers and not fewer payments |
 
 ## Payments and wallets
 
@@ -56,6 +58,7 @@ An entry tells of the code as it was then. [The book](../docs/introduction.md) t
 | [dust](dust.md) | List an address's outputs from the largest down, with the total of the rest, so that a million tiny outputs cannot hide its money |
 | [busy-wallet](busy-wallet.md) | A busy wallet cuts its change into as many outputs as there is demand for, and sweeps them up when it is quiet |
 | [hedging](hedging.md) | Wallets send a late request to a second node, within a budget of one in ten, and leave a node that alone is silent |
+| [settlement-accounts](settlement-accounts.md) | Protocol 2: an account acts by appends that a stale copy cannot make, which travel as payments, and a settled transfer is a leaf like any other |
 
 ## Trust and governance
 
@@ -72,6 +75,7 @@ An entry tells of the code as it was then. [The book](../docs/introduction.md) t
 | [membership-under-faults](membership-under-faults.md) | Nodes keep asking for the seals on a ledger that changes the map, and keep a retired key's link for five seconds so that its seal gets out |
 | [restarting-a-halted-network](restarting-a-halted-network.md) | Let the survivors act as one more quorum of the running protocol, and do not found a new network from a snapshot |
 | [changes-under-load](changes-under-load.md) | Enact motions about assets at once, without draining the open slots. A restart's plan counts frozen nodes as missing |
+| [rollback-margin](rollback-margin.md) | No protocol can notice a machine that is put back whole, so the trust map must have room for one more firm that votes twice |
 
 ## Storage and recovery
 
@@ -93,7 +97,6 @@ An entry tells of the code as it was then. [The book](../docs/introduction.md) t
 | Entry | The decision |
 | --- | --- |
 | [components](components.md) | Split the replica into components with private state, which only a router connects |
-| [one-turn-one-sync](one-turn-one-sync.md) | The replica syncs once a turn and blocks while it does, so that one place ensures that nothing leaves before it is durable |
 | [signatures](signatures.md) | Write our own vectorized check of many Ed25519 signatures, which takes 3.6 µs each against the library's 14.9 |
 | [reading-inputs-early](reading-inputs-early.md) | Read a payment's inputs when its batch arrives, so that applying a ledger does not wait for the disk |
 | [waking-threads](waking-threads.md) | Let threads nap between small messages, since waking costs more than handling one |
@@ -104,6 +107,7 @@ An entry tells of the code as it was then. [The book](../docs/introduction.md) t
 | [cost-of-a-request](cost-of-a-request.md) | Take many payments in one request, since a request costs several times what a payment in it does |
 | [costly-clients](costly-clients.md) | Charge a client by what its requests cost, and bound the connections and headers of strangers |
 | [tracing-slow-payments](tracing-slow-payments.md) | Keep three times with each pending payment, and log one span if it turns out to be slow |
+| [writes-as-effects](writes-as-effects.md) | The replica hands numbered writes to a writer and goes on. One gate holds each message and answer until its write is durable |
 
 ## The gateway
 
@@ -117,6 +121,7 @@ An entry tells of the code as it was then. [The book](../docs/introduction.md) t
 | [gateway-partners-shares](gateway-partners-shares.md) | Give each partner a bounded share of the gateway, and let the desk sign only for inputs and change that it chose |
 | [gateway-strangers-and-slow-nodes](gateway-strangers-and-slow-nodes.md) | Share the node's hardened HTTP server, and take each ledger from whichever node proves it first |
 | [gateway-measurements](gateway-measurements.md) | No decision: what one gateway carries, and 100,000 remittances under random kills |
+| [books-on-accounts](books-on-accounts.md) | Every decision is an encrypted record in the firm's account, and only posting changes the books. It is built but not yet served, and the entry lists what the switch needs |
 
 ## Testing and documents
 
@@ -134,6 +139,8 @@ An entry tells of the code as it was then. [The book](../docs/introduction.md) t
 | [fault-tests-changed](fault-tests-changed.md) | A fault test may be replaced only by one as strict, and someone else must check that. This is the list |
 | [time-of-the-tests](time-of-the-tests.md) | Run the tests that wait for real processes side by side, and those that compute alone |
 | [the-book](the-book.md) | Make the documents a book whose links, diagrams and tutorial are checked by tests |
+| [oracles-for-accounts](oracles-for-accounts.md) | The simulator and the lab share a plain model of accounts and an audit of their promises, tried on 20 planted bugs |
+| [accounts-second-implementation](accounts-second-implementation.md) | Replay accounts in Go and verify them in the SDK, from the text alone |
 
 ## Bugs
 
@@ -267,6 +274,30 @@ One file for each bug that was found in version 0.1.0 or since: how it showed, i
 | [123](bug-123-a-slow-bare-quorum.md) | A bare quorum with a silent cut made too little progress after an override |
 | [124](bug-124-a-message-that-does-not-decode.md) | A drawn run stopped at a message that does not decode |
 | [125](bug-125-a-move-after-an-import.md) | Books that moved just after an import raised a false alarm |
+| [126 to 129](bug-126-to-129-the-database-goes-back.md) | More ways in which a gateway's database goes back |
+| [130 and 131](bug-130-and-131-an-address-for-each-customer.md) | Each customer has one address, and a pile of outputs |
+| [132 and 133](bug-133-files-of-customers-were-misread.md) | Files of customers were misread in silence |
+| [134](bug-134-a-mistaken-database.md) | A mistaken `database` made other books, and a remote one was not verified |
+| [135 and 137](bug-135-cut-to-fit.md) | Records were cut to fit, and statements shared their references |
+| [136](bug-136-searches-answered-another-question.md) | Searches answered another question |
+| [138](bug-138-webhooks-failed-in-silence.md) | Webhooks failed in silence, and could have an empty secret |
+| [139, in the console](bug-139-the-console-showed-stale-pages.md) | Pages that were stale or misleading |
+| [139](bug-139-the-back-office-said-the-opposite.md) | The back office reported the opposite of what happened |
+| [140](bug-140-a-stale-journal-paid-again.md) | A journal that was restored or cleared paid again, and two journals confirmed two orders with one payment |
+| [141](bug-141-a-signature-for-unnamed-inputs.md) | A signature could be for inputs that its signer had not named |
+| [142](bug-142-a-restored-node-serves-an-earlier-ledger.md) | A restored machine could serve an earlier ledger, and an archive an abandoned chain |
+| [143](bug-143-margins-spent-in-silence.md) | `safety_margin` was 0 if a charter left it out, and an override spent a liar without saying so |
+| [144](bug-144-a-put-erased-and-a-name-did-not-count.md) | A `PUT` erased other fields, and a beneficiary's name did not count |
+| [145, 146 and 149](bug-145-146-149-slow-disks.md) | Slow disks, and no descriptors |
+| [147](bug-147-new-payments-wait-behind-a-backlog.md) | After an overload, new payments wait behind its backlog |
+| [148](bug-148-sudden-delay.md) | Sudden trouble on links takes payments over 5 s |
+| [150](bug-150-bad-proposals-between-spaced-ledgers.md) | With ledgers 3 s apart, bad proposals cost up to 15.5 s |
+| [151](bug-151-a-silent-first-address.md) | A name's silent first address hid its second |
+| [152, 153 and 155 to 157](bug-152-to-157-rough-edges-in-production.md) | Rough edges in production |
+| [154](bug-154-a-founding-time-ahead.md) | A founding time in the future was accepted, and every gateway payment then expired |
+| [158](bug-158-forgotten-history-stopped-wallets.md) | A node that had forgotten old history stopped every new or idle wallet |
+| [159](bug-159-a-rival-seal-hid-a-proof.md) | A liar's seal on a rival header kept a new validator out |
+| [160](bug-160-a-vote-that-only-the-log-had.md) | A vote that only the log had |
 
 ## Superseded
 
@@ -283,6 +314,7 @@ These describe mechanisms that are gone.
 | [dead-and-lying-leaders](dead-and-lying-leaders.md) | Let each node pass over dead and lying leaders by what it had seen itself | [leaders-from-the-ledger](leaders-from-the-ledger.md) |
 | [spreading-batches](spreading-batches.md) | Send one copy of a batch to each firm | [forwarders](forwarders.md) |
 | [overload](overload.md) | Ration each lane by what the last ledger took from it | [one-rule-for-overload](one-rule-for-overload.md) |
+| [one-turn-one-sync](one-turn-one-sync.md) | The replica syncs once a turn, and blocks while it does | [writes-as-effects](writes-as-effects.md) |
 
 Some other entries are superseded in part. The pace, timeouts and choice of leaders in [overlapping-slots](overlapping-slots.md), [cheap-slots](cheap-slots.md) and
 [what-the-window-broke](what-the-window-broke.md) gave way to [congestion-collapse](congestion-collapse.md) and [leaders-from-the-ledger](leaders-from-the-ledger.md). Versions 2 and 3 of the protocol in
