@@ -94,6 +94,9 @@ build() {
   once copy install -D -t "$TRELLIS_BIN" "$release_builds"/{trellis,trellis-lab}
 }
 
+# The packages of the step `core`, as a filter of jq's.
+export CORE_PACKAGES='test("^trellis-(ed25519|quorum|scp|ledger|books|tidy)$")'
+
 # integration_tests FILTER: cargo's options for the integration tests of the packages whose names pass a filter of jq's.
 # `--package` would choose other features than `--workspace` does, and so compile everything again.
 integration_tests() {

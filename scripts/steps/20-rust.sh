@@ -1,8 +1,8 @@
-# Every Rust test but those of the steps `cli` and `lab`, which start real processes.
+# Every Rust test but those of the step `core`, and of `cli` and `lab`, which start real processes.
 need softhsm2-util softhsm2
 need jq jq
 build
-tests=$(integration_tests '. != "trellis-cli" and . != "trellis-lab"')
+tests=$(integration_tests ". != \"trellis-cli\" and . != \"trellis-lab\" and ($CORE_PACKAGES | not)")
 # Everything is compiled here, the examples too, so that the compiler takes no cores from the nodes of a later step.
 cargo_test --no-run
 status=0
