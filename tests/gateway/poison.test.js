@@ -1,4 +1,4 @@
-// A partner that keeps within its share announces remittances for over two minutes, and then pays them all in one ledger.
+// A partner that keeps within its share announces remittances for over two minutes, and then pays them all at once.
 
 import assert from "node:assert/strict";
 import { randomBytes, sign } from "node:crypto";
@@ -27,7 +27,7 @@ const digest = (domain, ...parts) => Buffer.from(blake3(bytes(...parts), { key: 
 async function goesOnAfter(t, details) {
   const site = await Site.open();
   t.after(() => site.close());
-  // Slow ledgers stand in for a partner's own validator, which can let all its batches out at once.
+  // A partner's own validator could put them all in one ledger. This honest one spreads them over a few.
   const network = await startNetwork(site, { charter: { ledger_ms: 3_000, max_lifetime_ms: LIFETIME_MS } });
   const firm = new Firm(site, network, "north", await startPostgres(site, "north-postgres"), { gateways: 2 });
   await firm.setUp([{ name: "west", gateways: [] }]);

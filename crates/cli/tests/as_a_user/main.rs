@@ -3,6 +3,7 @@
 mod a_frozen_node_costs_a_wallet_little;
 mod a_halted_network_restarts_by_the_guide;
 mod a_stalled_node_hides_no_payment;
+mod beat;
 mod devnet_cleans_up_and_continues;
 mod dust_hides_no_money;
 mod founding_follows_the_guide;

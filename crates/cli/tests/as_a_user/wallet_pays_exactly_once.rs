@@ -1,38 +1,41 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::process::Stdio;
+use std::sync::Arc;
 use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process};
-use trellis_client::wallet::{Incoming, Order, Outcome, WalletError};
+use trellis_client::Client;
+use trellis_client::wallet::{Incoming, Nodes, Order, Outcome, Wallet, WalletError};
 
+use crate::beat::Beat;
 use crate::harness::*;
 use crate::wallets::{funded, key, nodes, open, pay_each, to};
 
-/// A hundred ledgers take 3 s at the quickest pace.
+/// No payment of a beat can spend the change of another, so all 600 are under way at once.
 #[tokio::test(flavor = "multi_thread")]
-async fn one_output_makes_600_payments_in_a_hundred_ledgers() {
+async fn one_output_makes_600_payments_at_once_where_each_takes_three_seconds() {
     let (user, ports) = (User::new(), Ports::claim());
     let _devnet = Devnet::start(&user, &ports);
-    let mut in_ledger = BTreeMap::<u64, u32>::new();
-    for paid in pay_each(&funded(&user, &ports, 100).await, 0..2_000, to(2, 1))
-        .join_all()
-        .await
-    {
-        let Outcome::Confirmed { ledger, .. } = paid.outcome else {
-            panic!("{paid:?}")
-        };
-        *in_ledger.entry(ledger).or_default() += 1;
+    drop(funded(&user, &ports, 100).await);
+    let direct = Client::new(&api(&ports, 2)).unwrap();
+    let network = direct.network().await.unwrap().network;
+    let (beat, mut relays) = (Beat::start(), Vec::new());
+    for node in [2, 3, 4] {
+        relays.push(Client::new(&beat.relay(&api(&ports, node)).await).unwrap());
     }
-    let from = |first: &u64| {
-        in_ledger
-            .range(*first..first + 100)
-            .map(|it| it.1)
-            .sum::<u32>()
-    };
-    assert!(
-        in_ledger.keys().any(|first| from(first) >= 600),
-        "{in_ledger:?}"
-    );
+    let (relays, folder) = (Nodes::new(relays).unwrap(), user.path("records"));
+    let wallet = Wallet::open(key(1), network, relays, &folder).await;
+    let mut paying = pay_each(&Arc::new(wallet.unwrap()), 0..2_000, to(2, 1));
+    let mut in_beat = BTreeMap::<u32, u32>::new();
+    while let Some(paid) = paying.join_next().await {
+        let paid = paid.unwrap();
+        assert!(
+            matches!(paid.outcome, Outcome::Confirmed { .. }),
+            "{paid:?}"
+        );
+        *in_beat.entry(beat.count()).or_default() += 1;
+    }
+    assert!(in_beat.values().any(|it| *it >= 600), "{in_beat:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
