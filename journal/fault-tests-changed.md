@@ -348,3 +348,21 @@ Tests that were only added to, or that only follow a changed interface with the 
 | The guide's tests, `the_nearest_acceptable_threshold_…`, the trust workloads and the lab's judge of refusals (bug 5) | Five firms need four. The threshold is 3, the pair of edits needs one more firm, and a refusal may name that many more. | Each follows from one more firm that may vote twice. | A reader who did not write it: as strict, by arithmetic. The workloads were not run. But no test now restarts two firms by the guide, or reaches the warning that the new map has no room. |
 | `rollback_margin = 0` in harnesses, `Network::staged_charter`, and protocol 1 in `Plan::calm` and the ledger's and store's fixtures | They keep the charters that they had. | A charter's hash picks the leaders, so it is part of a seed. | A reader who did not write it: as strict. Scenarios on network files still moved with the default protocol. Two whose staging depends on who leads fail under some other hash, and are fragile. |
 | The tests of an upgrade, in Rust and Go, and `upgrade.toml` | They move from version 2 to 3. The outside check takes a network founded at 1 or 2. | The assertions are the same. | A reader who did not write it: as strict. The refused motion must ask for exactly one more. These no longer move real processes from 1 to 2. |
+| The tests of relays between spaced ledgers, and `a_leader_that_pauses_before_its_slot_…` (one pace) | Deleted. | Nodes no longer seek relays before a slot. | A reader who did not write it, by reading: both tested only that mechanism, and the second demanded that it ran. |
+| `firms_that_may_all_be_lying_cannot_slow_the_ledgers_by_lagging` | Deleted. | It wanted 700 ledgers in 10 s, and slots now begin 30 ms apart. | The same reader: its sibling demands the full pace at the same margin, and has a control. Nothing now checks this with a window of one. |
+| Scenarios with `spaced` or a `ledger_ms` of 3,000, and the marks of bugs 111, 113, 115 and 122 | The text is the same, but slots now run back to back, and four marks went. | No assertion changed. | The same reader: the promise is the same, but a slot may now take almost 5 s of it, where it had 2. `liars_cost_a_round_or_two` keeps the 2 s. In `only_the_guilty_are_passed_over`, only the idle one of three plays is still sure to forge between two slots. |
+| `only_a_rush_is_refused`, two tests of `recovery_is_not_held_up`, and those of padding and of long bad batches | `crawling` puts slots 4 s apart. The ceiling and the wait before the forgery grow to match. | The bounds are the same. | The same reader: as strict, with 39 payments a second as before. The firm that dumps keeps its sizes, so it sends a quarter less in a second, and as much in a ledger. |
+| `World::time_a_slot`, and `Plan::pace_ms` | A slot counts from when half the nodes have begun it. Drawn times no longer grow with `ledger_ms`. | The old start would now always give 0. | The same reader: as strict on rounds. It no longer sees a slot that begins late. Runs that draw a long `ledger_ms` have shorter faults, over ledgers that are as much quicker. |
+| Nine tests that overhear proposals, and the liars' voice | They read outlines too, which liars now always use for half of their proposals. | Leaders send outlines. | The same reader: as strict. The one test that wants no whole proposal is unchanged. |
+| `lock_the_survivors`, `a_liar_that_claims_to_be_ahead_…`, `a_leader_that_nominates_nothing_…` and `list_too_much` | Each makes nodes deaf for a while, or waits, so that the slot is in the state that it needs. | No assertion changed. | The same reader: as strict, and no longer left to chance. The second leaves out a stuck slot with a certificate, where a liar can put the advice later, by design. |
+| `trust_edits_under_load`, the Go trial of overload, the Go checks of rests, and the pace in the mempool's tests | They get their pace or their ceiling without `ledger_ms`. | The bounds are the same or tighter. | The same reader: as strict, by reading. The trial now overruns the firms' shares, and no longer the ceiling of a ledger. |
+| `one_output_fills_a_three_second_ledger_with_600_payments` | It came to count a hundred ledgers. | Those take 3 s. | The same reader: weaker, since a wallet could spend its change many times in those. `one_output_makes_600_payments_at_once_…` restores it, with a relay that passes submissions every 3 s. The reader wrote that, so it has yet to be checked. |
+| `poison.test.js` (bug 60) | Unchanged, but its 34,000 remittances now fill several ledgers, of up to 12,000. | It is not. | The same reader: **weaker, and not restored.** That many would not have reached PostgreSQL's limit. The cause is still tested on SQLite, by the pages that 100 remittances write. It would take a lying validator to fill one ledger. |
+| The watcher's test of bug 148, and the marked test of bug 80 | The first passed when it was written, and is now marked, at 5.2 s. The second runs four seeds. | The bounds are the same. | The same reader: the first records a loss of speed, and still fails on a refusal. The second demands more, and its mark stays only because of the new seeds. |
+| The oracles of statements, acceptances, reads and answers, and `tip_of`, `said`, `ledger_of` and `has_restarted` (bugs 145, 146, 149) | They judge what is durable or published. A read's ledger may be below the last one closed. | Nothing else leaves a node. | The same reader: as strict for what leaves, and the power cuts are new. The bound on a read from below is now only that it never goes backward. The simulator holds reads back by itself, so the node's own `HeldReads` is tested only with real threads. |
+| `slow_slots_that_overlap_…`, `a_lane_whose_bad_batches_…`, `a_latecomer_slows_nobody` and `a_hung_disk_sends_clients_away` | They wait for an answer or a ledger, where they took it for granted. | The assertions are the same. | The same reader: as strict, but that the first no longer wants its answer in 20 ms, which nothing promises. The third measures more of the catch-up. |
+| `components_stay_apart`, `a_full_disk_stops_the_node`, the test of spoiled groups, and `a_peer_that_does_not_read_…` | New names and shared helpers. The mark's writes count toward the 100. | The assertions are the same. | The same reader: as strict. |
+| Drawn plans, and the recorded seeds | 35% draw accounts and 40% slow disks. Recorded seeds draw no accounts. | They add faults. | The same reader: as strict as a campaign. But recorded seeds do draw slow disks, and all their runs have moved, so they no longer show that their bugs stay mended. |
+| The simulator's model of the chain, and the lab's `sound_run` | They allow format 4 from protocol 2, and never let a transfer's bytes be called rejected. | The rest is added. | The same reader: as strict under protocol 1, and stricter on supplies. A refusal for a conflict no longer counts as the rare path of a rejection. |
+| The outside check's run, `spans.go`, and its test helpers | Accounts run beside the payments. Errands skip what has no input or signature, and actions no longer count as joint payments. | No limit or timing changed. | The same reader: as strict. Account errands share the cap on errands under way, and the draw of past payments, so plain payments are asked about a little less often. |
+| The gateway's `Fixture::new`, the pinned types, the API tests' network, and the lab's pollers | Helpers were split, one more crate is pinned, and the pollers name no ledger. | No assertion changed. | The same reader: as strict, and the last is stricter. |
