@@ -140,6 +140,7 @@ An entry tells of the code as it was then. [The book](../docs/introduction.md) t
 | [time-of-the-tests](time-of-the-tests.md) | Run the tests that wait for real processes side by side, and those that compute alone |
 | [the-book](the-book.md) | Make the documents a book whose links, diagrams and tutorial are checked by tests |
 | [oracles-for-accounts](oracles-for-accounts.md) | The simulator and the lab share a plain model of accounts and an audit of their promises, tried on 20 planted bugs |
+| [reading-the-gate](reading-the-gate.md) | No decision: what an independent reading of the gate tried, what held, and what the simulator's disk leaves out |
 | [accounts-second-implementation](accounts-second-implementation.md) | Replay accounts in Go and verify them in the SDK, from the text alone |
 
 ## Bugs
