@@ -5,6 +5,97 @@ and a checker in Go, written from the documents, `--help` and `/openapi.json`. T
 `trellis-lab node` that takes faults on standard input, which `docs/lab.md` now describes.
 [PROMISES.md](../outside-check/PROMISES.md) lists the promises, and those that it cannot see.
 
+## A verdict for every promise, 8 January 2027
+
+This checks protocol 2, the rollback margin, attestations, one pace, the lane window and writes that do not block the replica. It was done by a model that wrote none of the programs' code.
+**On `1973b566`, L2, L4, L6 and L19 are broken.** L2, L4 and L19 broke at `5c0b2fb9` too, as did L13 and L16, which now hold. **L6 is new, as bug 161.**
+Within the margins, no run forked, lost a confirmed payment, spent an output twice or gave a wrong final answer.
+Nothing here checks a later commit, and `731e6eed` has since changed the lane window of a busy node.
+
+| Check | Early, with seed 317289 | `1973b566`, with seed 389102 |
+| --- | --- | --- |
+| An outsider's harness, on 8 or 10 nodes | 89 runs: 78 held, 9 did not, and 2 go beyond the margins | 67 runs: 61 held, 5 did not, and 1 goes beyond the margins. 1.16 million payments, 3.8 million answers |
+| The outside check on `small` | All 33 held, with 160,781 payments | All 35 held, with 143,203 payments, accounts among them |
+| `-mishaps` | All 30 held | All 32 held |
+| Through the gateway | All 16 held | All 16 held, with 13,033 payments |
+| The trials, with `-sdk` | All 36 held | All 37 held |
+| The trials that need `-timed`, upgrading from `5c0b2fb9` | Not run | 10 held, and `upgrade` did not (L17 below) |
+| Gray failures on `small`, at 1,000 payments a second | One, which held | Seven, in the second table below |
+| Inputs that showed bugs 132 to 138 and 154 | All passed, on `b4c0baa2` | All passed |
+
+"Early" is a draft of `728b7313`, with the new writes and one pace, but without accounts in the mempool or the mend of bug 160. Each of the harness's 107 scenarios ran on one of the two.
+The 42 that ran only early are mostly of rot, clocks, restarts, lost disks, rest and thin links. Ten more runs, on `b4c0baa2`, tried the adapted harness, and held.
+The runs had 4 or 8 cores of a shared machine, whose load was 60 to 180 early on, and 14 to 80 later. All data was in memory, with slow syncs injected, and a power cut is the lab's.
+
+| Ids | What they promise | Verdict |
+| --- | --- | --- |
+| S1, S2, S3 | No fork, and a confirmed payment lasts and reaches every node | Held, also for power cuts on slow disks. Each of 92 dead folders had every ledger that its node had named. A hung disk confirmed nothing, and a liar beside a restored machine forked nothing |
+| S4, S5 | An output is spent once, and the second spend is refused | Held, also for 720 pairs of rivals across cuts |
+| S6, S7, S8 | Ledgers are a chain, no node goes backward, and reads are true | Held, also with `Trellis-Min-Ledger`. A snapshot with the machine's memory was not tried |
+| S9, S10, S11, S12, S13, S14, S15 | No confirmation without a quorum, final answers stand, only owners spend, money is conserved, and the bytes are the protocol's | Held |
+| S16, S27 | An honest node never contradicts itself, and notices lost votes | Held for rotten journals and old folders, and for power cuts beside a witness with syncs under way. A machine that is restored with its vote mark now counts against the rollback margin, and was not held to these |
+| S17, S18, S19 | Receipts, and trust edits | Held. With a rollback margin of 1, no map came in that two firms could split. No run aimed at a change that only attestations prove |
+| S20, S22, S23, S24, S25, S26 | Damage, restarts, archives, spending anywhere, submissions and clocks | Held, with pruning. S3 buckets were not tried |
+| S21 | A node stops at a fork, and refuses another's folder | Held. A whole quorum that was restored with its marks forked, and nodes of both chains stopped |
+| L1 | Five seconds, at 6,000 a second on 130 validators | In part: held at that rate on ten nodes. 130 validators were not tried |
+| L2 | The same while nodes crash, lag or lie | **Broken: bug 148, and what is left of 146.** It held for crashes, relays and all four lies (slowest 2.2 s), and for two lies at 6,000 a second (1.0 s) |
+| L3 | The same after a stall or a blackout | Held, also at 6,000 a second (slowest 1.4 s). An overload is no stall, and is bug 147 below |
+| L4 | An honest quorum always goes on | **Broken: bug 46,** whenever a validator with amnesia is needed |
+| L5 | Every payment gets a final answer | Held |
+| L6 | No payment is lost from its lane | **Broken in one run of two: bug 161** |
+| L7 | A node resyncs fast | In part: held at 400 kbit/s, and for 1,200 ledgers with 2 million payments (2.2 s). The hour's 20 million were not tried |
+| L8, L9, L10 | It verifies what it fetches, slows nobody, and recovers from a lost disk | Held. L9 broke twice early on, on starved cores |
+| L11, L12, L21 | A cut-off or overloaded node says so in time, and keeps its payments | Held. No client was held over 1.5 s at a cut, or over 2.0 s in an overload |
+| L13 | Nothing crashes a node | Held, also with no file descriptors left at any node |
+| L14, L15, L18, L20, L22 | Edits take effect, an idle network rests, tokens and bounds, each firm's own quorum set, and only members link | Held |
+| L16 | Reads go on in a stall, and `/ready` is true | Held. `/ready` failed about 2 s after a disk hung |
+| L17 | Upgrades | In part: all nodes together go on from the folders of `5c0b2fb9`, and an old program stops rather than fork. One by one fails, as wire 13 says that it will |
+| L19 | Closes do not stall | **Broken: bugs 146 and 148,** by gaps of 9.5 and 5.03 s |
+| W1, W2, W3, W4 | Wallets pay once for a key, and accept and sign only what they should | Held. A stale journal was not tried from outside |
+| G1, G2, G3, G4, G5, G6, G7, G9, G10, G11, G12, G13, G14, G15 | The gateway's promises | Held. G1 to G5 still assume a database that keeps its commits, and bugs 126 to 131 were not aimed at |
+| G8 | Restored books stop paying | Held for a restored dump and a restored image. A failover (bug 126) was not tried |
+| G16 | Floods hold up no customer | Held. The p99 went from 234 to 235 ms beside a partner's flood |
+| A2 | A transfer settles whole, once, and only if authorized | Held, for 1,059 settled transfers, with cloned and restored writers |
+| A1, A3, A4, A5, A6 | What gateways gain from accounts | Not tried, since they are not built |
+
+| Fault, in seconds | p99 at `5c0b2fb9` | p99 now | Slowest | Longest gap |
+| --- | --- | --- | --- | --- |
+| Every sync takes 100 ms | 32.0 | 2.4 | 2.7 | 0.7 |
+| One sync in 200 takes 2 s | 24.6 | 4.0 | **5.2** | 2.1 |
+| One firm's syncs take 2 s | 5.7 | 1.3 | 4.3 | 0.5 |
+| All links lag 300 ms | 8.3, 11.7 | 2.8 | 3.1 | 1.1 |
+| One firm's large packets vanish | 5.4 | 4.8 | **17.7** | 0.7 |
+| 40% loss into three needed firms | 31.0 | **29.0** | **34.6** | **5.03** |
+| The 8 s after an overload of 45,000 a second, for nodes that carry about 22,000 (bug 147) | | **5.3** | **11.1** | 0.9 |
+| Every sync takes 200 ms, at 50 payments a second on eight nodes | 21.6 | 3.8 | 4.1 | 3.5 |
+| The same with 500 ms | | **10.6** | **11.8** | **9.5** |
+
+In the 45 s after those 8, the overload's p99 was 1.1 s. Each is one run. The figures of `5c0b2fb9` are from an earlier check with other seeds.
+
+**Bug 161: a watcher's payments expired though it was back in time.** It said `pending` of four payments, and 1.3 s later was not heard for 5.7 s. It was back 11 s before they expired, and ledgers closed meanwhile.
+Two reached a ledger 2 s too late, and two none. Nobody sent them again, and no answer was wrong. The cores were so starved that the harness itself paused for about 20 s, and ledgers came over a second apart.
+The scenario held early, in one repeat with the same seed, and in one run of `5c0b2fb9` beside that repeat. Those passes mend nothing, and the cause is not traced.
+
+**Every other run that did not hold:**
+
+| Scenario | What happened | Afterwards |
+| --- | --- | --- |
+| `needed_node_has_amnesia` (both), `two_empty_then_two_down_at_once` (early) | Bug 46 | A stated limit |
+| `all_disks_500_ms` (both) | Bug 146. Its two late payments of the calm window (L1) fell due within 0.02 s before the fault | Open |
+| `backups_beside_a_survivor` (early) | It expects a fork, but the restored nodes wait for an override, as at `5c0b2fb9` | A twin that restores the marks too now tests S21 |
+| `thin_watcher_light`, `thin_validator_busier` (early) | L9: the slowest payments took 8.0 and 6.8 s, at a load of about 100 | Both held on `1973b566`, and the first in an early repeat |
+| `thin_watcher_busier`, `validator_idle_at_2_mbit` (early) | No verdict. One measured too much traffic for its link. In the other no node linked through the harness's proxy in 12 s, which was not traced | Both held in a repeat |
+| `archives` (early) | No verdict: the harness's 600 s ran out while it read the ledgers back | Held on `1973b566`, in 367 s |
+| `names_fail` | A node never linked again. `names_move` ran beside it, and had rewritten the hosts file that they shared | Held alone |
+| `names_move` | Three payments took over 5 s. They fell due within 0.05 s before the scenario stopped every node | Not run again, and not counted against L2 |
+
+**What a harness must change.** No check was loosened. All 27 doctored records are still caught, and so are those of the outside check's own tests.
+
+- A charter needs `rollback_margin = 0` where a scenario loosens the map to three of five, or shrinks it below five firms. All other scenarios run with the default, and S18 is then judged for two firms that vote twice.
+- Under protocol 2 the window is `max_open_slots`, whatever `ledger_ms` says. Scenarios of 3 s ledgers now set it to 1, and their slots follow each other at once.
+- Without accounts, the bytes of ledgers and the state hash need no change.
+- Syncs in memory are instant, so a plain power cut hardly ever finds a write under way. Nine new scenarios slow or hang the syncs first, restore the vote mark too, or name a ledger. One of them is a control, in which a folder that is a second old is noticed.
+
 ## A short check of `5e851aa2`, 3 January 2027
 
 After the whole check of `d0215fa3` in the next section, the gateway changed (bugs 24, 26 and 121), and the node changed a little (bugs 47, 115 and 120).
