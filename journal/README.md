@@ -14,6 +14,8 @@ An entry tells of the code as it was then. [The book](../docs/introduction.md) t
 | [baseline](baseline.md) | Measure later work against the first commit that ran, which held 3,000 payments a second with a p99 of 4.8 s |
 | [earlier-results](earlier-results.md) | No decision: the figures from before the certified ballots |
 | [results-along-the-way](results-along-the-way.md) | No decision: the results from several commits, while the certified ballots were built |
+| [what-the-fixes-cost](what-the-fixes-cost.md) | No decision: the figures of the builds between 0.1.0 and `5c0b2fb9`, run in turn |
+| [protocol-2-and-the-first-step-of-the-node](protocol-2-and-the-first-step-of-the-node.md) | No decision: what accounts and the node's redesign are to reach, beside what they have reached, and what is left out |
 | [earlier-scaling](earlier-scaling.md) | No decision: what a validator paid in networks of 14 to 1,000, before the certified ballots |
 
 ## Agreement
@@ -299,6 +301,7 @@ One file for each bug that was found in version 0.1.0 or since: how it showed, i
 | [158](bug-158-forgotten-history-stopped-wallets.md) | A node that had forgotten old history stopped every new or idle wallet |
 | [159](bug-159-a-rival-seal-hid-a-proof.md) | A liar's seal on a rival header kept a new validator out |
 | [160](bug-160-a-vote-that-only-the-log-had.md) | A vote that only the log had |
+| [161](bug-161-a-watchers-payments-expired.md) | Payments that a watcher had taken on expired, though it was back in time |
 
 ## Superseded
 
