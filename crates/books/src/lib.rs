@@ -16,12 +16,13 @@
 //! | [`rows`] | What the books hold |
 //! | `keys`, `envelope`, `receipt` | The keys from a seed, the encryption of an append's records, and the proof of one record |
 //! | `books`, `table` | The books in memory: all of them, or the rows that a database has given so far |
-//! | `reader` | The part of a ledger that concerns one firm |
+//! | `reader`, `dump` | The part of a ledger that concerns one firm, and the same for checkers |
 //! | `posting` | What each record and each effect of a ledger does to the books |
 //! | `deciding` | What a request may become, beside the appends that are in flight |
 
 mod books;
 mod deciding;
+mod dump;
 mod envelope;
 mod keys;
 mod posting;
@@ -36,10 +37,11 @@ pub use books::{Books, RowsNeeded, Tables};
 pub use deciding::{
     AUTHORIZATION_MS, Change, Decision, Flight, OPEN_PER_PARTNER, Request, Writer, Written,
 };
+pub use dump::{Line, Logged};
 pub use envelope::{Unreadable, sign_append};
 pub use keys::{AccountKeys, ViewKey};
 pub use posting::{Posted, Stop, post};
-pub use reader::{Extract, Reader, RecordLine};
+pub use reader::{Extract, Reader};
 pub use receipt::{RecordReceipt, RecordReceiptError};
 pub use table::{Row, RowChange, Table};
 pub use values::{BadText, DAY_MS, Id, MAX_TEXT_BYTES, Money, Text};

@@ -4,7 +4,6 @@
 //! keeps a Bloom filter of the customers' addresses. What passes it by chance is looked up and ignored.
 
 use fastbloom::BloomFilter;
-use serde::Serialize;
 use trellis_ledger::accounts::{Act, Append, Effect, Outcome, Terms};
 use trellis_ledger::{Hash, Header, Ledger, PaymentView, PublicKey};
 
@@ -66,18 +65,6 @@ pub(crate) struct Appended {
     pub initiated: Vec<Option<Hash>>,
     /// With the signing key whose seed opened them.
     pub records: Option<(PublicKey, Vec<Record>)>,
-}
-
-/// One line of a dump of an account's log, for checkers and auditors.
-#[derive(Serialize)]
-pub struct RecordLine<'a> {
-    pub ledger: u64,
-    pub append: Hash,
-    pub index: u32,
-    /// That of a deal which has one.
-    pub transfer: Option<Hash>,
-    /// `None` stands for all records of an append that no key opened.
-    pub record: Option<&'a Record>,
 }
 
 impl Reader {
@@ -236,31 +223,5 @@ impl Appended {
             Route::Initiation { step } => *self.initiated.get(usize::from(step))?,
             Route::Authorization { transfer } => Some(transfer),
         }
-    }
-}
-
-impl Extract<'_> {
-    pub fn records<'e>(&'e self) -> Vec<RecordLine<'e>> {
-        let mut lines = Vec::new();
-        for fact in &self.facts {
-            let Fact::Appended(it) = fact else { continue };
-            let line = |index, record: Option<&'e Record>| RecordLine {
-                ledger: self.header.sequence,
-                append: it.id,
-                index,
-                transfer: match record {
-                    Some(Record::Deal(deal)) => it.transfer_of(deal.route),
-                    _ => None,
-                },
-                record,
-            };
-            match &it.records {
-                Some((_, records)) => {
-                    lines.extend((0..).zip(records).map(|(index, it)| line(index, Some(it))))
-                }
-                None => lines.push(line(0, None)),
-            }
-        }
-        lines
     }
 }

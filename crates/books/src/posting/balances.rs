@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use trellis_ledger::AssetId;
 
 use super::Posting;
-use crate::rows::{Balance, Entry, EntryKind, Event, Trouble};
-use crate::values::Text;
+use crate::rows::{Balance, Entry, EntryKind, Event, Holdings, Trouble};
+use crate::values::{DAY_MS, Text};
 
 impl Posting<'_> {
     pub(super) fn balance(&mut self, customer: &Text, asset: AssetId) -> &mut Balance {
@@ -35,6 +35,7 @@ impl Posting<'_> {
             counterparty: None,
             reference: Vec::new(),
             review: None,
+            details: None,
         }
     }
 
@@ -64,6 +65,21 @@ impl Posting<'_> {
         let balance = self.balance(customer, asset);
         balance.amount += amount;
         balance.amount - amount
+    }
+
+    /// After a ledger's last entry.
+    pub(super) fn note_holdings(&mut self) {
+        let mut changes = BTreeMap::<AssetId, i128>::new();
+        for entry in &self.entries {
+            *changes.entry(entry.asset).or_default() += entry.amount;
+        }
+        for (asset, change) in changes {
+            let in_account = self.account().balances.get(&asset).copied();
+            let closing = in_account.unwrap_or(0) + self.head.totals[&asset].unswept;
+            let opening = closing - change;
+            let day = self.posted.days.entry((self.now_ms / DAY_MS, asset));
+            day.or_insert(Holdings { opening, closing }).closing = closing;
+        }
     }
 
     /// Money that has reached or left the firm, and is no customer's.

@@ -94,7 +94,8 @@ impl Posting<'_> {
                 seed,
             } => _ = self.add_address(&customer, address, seed),
             Carried::Balance { customer, money } => {
-                _ = self.add_to_balance(&customer, money.asset, money.amount.into())
+                self.add_to_balance(&customer, money.asset, money.amount.into());
+                self.balance(&customer, money.asset).carried = money.amount;
             }
             Carried::Deposit(deposit) => self.add_deposit(deposit),
             Carried::Frozen {
@@ -124,6 +125,7 @@ impl Posting<'_> {
     /// After the base's ledger. What the account held by then beyond the base's balances has reached it with no record.
     pub(super) fn go_live(&mut self, ledger: Link) {
         (self.head.stage, self.cause) = (Stage::Live, ledger.hash);
+        self.head.carried_ms = (!self.head.totals.is_empty()).then_some(self.now_ms);
         self.suspend(self.head.surplus());
     }
 }

@@ -283,6 +283,7 @@ impl Posting<'_> {
         };
         self.enter(Entry {
             payment: Some(order.key.id),
+            details: order.details,
             counterparty: Some(counterparty),
             reference: match kind {
                 EntryKind::Payment => order.reference.clone(),

@@ -18,7 +18,7 @@ use trellis_ledger::{AssetId, Hash, PublicKey};
 use crate::books::{Books, RowsNeeded, Tables};
 use crate::reader::{Appended, Extract, Fact};
 use crate::records::{Record, net_of_moves};
-use crate::rows::{Account, Alarm, Entry, Event, Events, Head, Link, Stage, Trouble};
+use crate::rows::{Account, Alarm, Entry, Event, Events, Head, Holdings, Link, Stage, Trouble};
 use crate::table::AnyTable;
 use crate::values::Text;
 
@@ -28,6 +28,8 @@ pub struct Posted {
     pub entries: Vec<Entry>,
     pub events: Vec<Events>,
     pub alarms: Vec<Alarm>,
+    /// For each day since 1970 and each asset that has entries.
+    pub days: BTreeMap<(u64, AssetId), Holdings>,
     /// Customers whose personal details must be deleted, if they were written before that ledger.
     pub erased: Vec<(Text, u64)>,
     /// The account's appends that these ledgers accepted.
@@ -305,6 +307,7 @@ impl Posting<'_> {
             });
         }
         (self.head.last, self.head.close_time_ms) = (ledger, self.now_ms);
+        self.note_holdings();
         self.posted.entries.extend(self.entries);
         self.posted.alarms.extend(self.alarms);
         if !self.events.is_empty() {

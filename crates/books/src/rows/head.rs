@@ -24,6 +24,8 @@ pub struct Head {
     pub open: BTreeMap<Option<Text>, u32>,
     /// How many addresses customers have.
     pub addresses: u64,
+    /// The close time of the base's ledger, if the base had any balances. The log has no history before that.
+    pub carried_ms: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -91,6 +93,7 @@ impl Head {
             totals: BTreeMap::new(),
             open: BTreeMap::new(),
             addresses: 0,
+            carried_ms: None,
         }
     }
 

@@ -27,6 +27,15 @@ pub struct Entry {
     pub counterparty: Option<Counterparty>,
     pub reference: Vec<u8>,
     pub review: Option<Text>,
+    /// Those of its order.
+    pub details: Option<Hash>,
+}
+
+/// What the account and the unswept deposits held of one asset, before the first of some ledgers and after the last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Holdings {
+    pub opening: i128,
+    pub closing: i128,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -123,12 +132,22 @@ impl Entry {
 
 impl Events {
     /// Each with its cursor and its `webhook-id`, which are the same in every copy of the books. The id names the ledger by
-    /// its hash, so if a restart of the network gives that ledger up, no other event gets it.
+    /// its hash, so if a restart of the network gives that ledger up, no other event gets it. Ids sort as their events happened.
     pub fn numbered(&self, account: &PublicKey) -> impl Iterator<Item = (Cursor, String, &Event)> {
+        let chain = hex::encode(&EVENT.hash_of(&(account, self.ledger.hash)).0[..8]);
+        let ledger = self.ledger.sequence;
         (0..).zip(&self.events).map(move |(index, event)| {
-            let id = Id::of(EVENT.hash_of(&(account, self.ledger.hash, index)));
-            let ledger = self.ledger.sequence;
-            (Cursor { ledger, index }, format!("evt_{id}"), event)
+            let id = format!("evt_{ledger:010x}{index:06x}{chain}");
+            (Cursor { ledger, index }, id, event)
+        })
+    }
+
+    /// Where the event with this `webhook-id` is.
+    pub fn cursor_of(id: &str) -> Option<Cursor> {
+        let digits = id.strip_prefix("evt_")?;
+        Some(Cursor {
+            ledger: u64::from_str_radix(digits.get(..10)?, 16).ok()?,
+            index: u32::from_str_radix(digits.get(10..16)?, 16).ok()?,
         })
     }
 }

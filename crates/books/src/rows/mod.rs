@@ -7,7 +7,7 @@ mod history;
 mod tables;
 
 pub use self::head::{Account, Head, Link, Stage, Totals};
-pub use self::history::{Alarm, Counterparty, Entry, EntryKind, Event, Events, Trouble};
+pub use self::history::{Alarm, Counterparty, Entry, EntryKind, Event, Events, Holdings, Trouble};
 pub use self::tables::{
     Address, Answered, Balance, BaseSeen, ChunkSeen, Claimed, Customer, InForce, OpenDeal, Spent,
     TokenSpending, Transfer,

@@ -34,6 +34,8 @@ pub struct Balance {
     pub asset: AssetId,
     /// It is negative only after an alarm.
     pub amount: i128,
+    /// What the base gave it. Entries since then make up the rest.
+    pub carried: u64,
     /// The part that open transfers would pay.
     pub held: i128,
     /// The part that is still in outputs.
@@ -114,6 +116,7 @@ impl Balance {
             customer: customer.clone(),
             asset,
             amount: 0,
+            carried: 0,
             held: 0,
             unswept: 0,
             under_review: 0,

@@ -119,11 +119,11 @@ fn the_dump_gives_each_record_with_its_transfer() {
     });
     let deal = json!({ "route": { "initiation": { "step": 0 } }, "decided_ms": decided_ms, "order": order, "trade": null, "credit": null });
     let line = json!({
-        "ledger": ledger.header.sequence, "append": transfer.append, "index": 0,
+        "ledger": ledger.header.sequence, "close_time_ms": ledger.header.close_time_ms, "append": transfer.append, "index": 0,
         "transfer": transfer.id(&it.net.hash), "record": { "deal": deal },
     });
     assert_eq!(
-        json!(it.at(NORTH).reader.read(&ledger).records()),
+        json!(it.at(NORTH).reader.read(&ledger).lines()),
         json!([line])
     );
 }
