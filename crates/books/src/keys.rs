@@ -1,6 +1,7 @@
 //! The keys of an account, all of which follow from a gateway's seed.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
 use trellis_ledger::{Domain, Hash, PublicKey, SecretKey};
 
 /// The version of the records' encoding and of the rules that post them.
@@ -20,7 +21,7 @@ pub struct AccountKeys {
 }
 
 /// It reads the records that one signing key signed, and can sign nothing.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct ViewKey {
     pub signer: PublicKey,
     secret: Hash,

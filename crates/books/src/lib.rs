@@ -32,6 +32,7 @@ pub mod records;
 pub mod rows;
 mod table;
 mod values;
+mod view;
 
 pub use books::{Books, RowsNeeded, Tables};
 pub use deciding::{
@@ -45,3 +46,4 @@ pub use reader::{Extract, Reader};
 pub use receipt::{RecordReceipt, RecordReceiptError};
 pub use table::{Row, RowChange, Table};
 pub use values::{BadText, DAY_MS, Id, MAX_TEXT_BYTES, Money, Text};
+pub use view::AccountView;

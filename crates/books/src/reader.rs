@@ -10,7 +10,7 @@ use trellis_ledger::{Hash, Header, Ledger, PaymentView, PublicKey};
 use crate::envelope::Envelope;
 use crate::keys::ViewKey;
 use crate::records::{Carried, Record, Route};
-use crate::rows::Address;
+use crate::rows::{Address, Head};
 
 /// That takes 11 bits for each address that the filter has room for.
 const FALSE_POSITIVES: f64 = 0.005;
@@ -88,6 +88,11 @@ impl Reader {
     pub fn learn(&mut self, row: &Address) {
         self.watch(&row.address);
         self.known += u64::from(row.serial == self.known);
+    }
+
+    /// For a reader that has itself read every ledger up to `head`, and so has met every address in its record.
+    pub fn has_read_all(&mut self, head: &Head) {
+        self.known = head.addresses;
     }
 
     fn watch(&mut self, address: &PublicKey) {

@@ -123,6 +123,16 @@ pub enum Trouble {
     Overdrawn(Text),
 }
 
+impl std::fmt::Display for Alarm {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(
+            f,
+            "Ledger {}, payment {}: {}.",
+            self.ledger, self.ledger_payment, self.trouble
+        )
+    }
+}
+
 impl Entry {
     /// As the API gives it.
     pub fn cursor(&self) -> String {

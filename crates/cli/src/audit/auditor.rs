@@ -110,6 +110,9 @@ pub struct Tally {
     /// Nodes keep seals as their signers sent them, so these are a signer's fault and not the history's.
     pub bad_seals: u64,
     pub supplies: BTreeMap<String, u64>,
+    /// Each one's code and decimals.
+    #[serde(skip)]
+    pub assets: Vec<(String, u8)>,
 }
 
 pub struct Auditor<'a> {
@@ -279,6 +282,13 @@ impl<'a> Auditor<'a> {
         }
         (self.tally.ledgers, self.tally.header, self.tally.supplies) =
             (tip.sequence, tip.hash(), assets().collect());
+        let added = self
+            .state
+            .rulebook()
+            .assets
+            .iter()
+            .skip(self.tally.assets.len());
+        (self.tally.assets).extend(added.map(|it| (it.code.clone(), it.decimals)));
         Ok(())
     }
 }

@@ -1,6 +1,7 @@
 //! `trellis audit`: replays a node's history from the genesis, trusting nothing but the network's hash.
 
 mod auditor;
+mod books;
 mod outputs;
 mod source;
 
@@ -8,9 +9,10 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::mpsc::sync_channel;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde::Serialize;
+use trellis_books::AccountView;
 use trellis_client::restarts;
 use trellis_ledger::Hash;
 use trellis_ledger::trust::Restarts;
@@ -39,6 +41,9 @@ pub struct Args {
     /// A folder in which the restarts of the network that you accept are installed
     #[arg(long, value_name = "FOLDER", default_value = ".")]
     restarts_in: PathBuf,
+    /// Also rebuild a firm's books, with the file from its `trellis gateway view-key`
+    #[arg(long, value_name = "FILE")]
+    view_key: Option<PathBuf>,
     #[arg(long)]
     json: bool,
     #[command(flatten)]
@@ -54,6 +59,8 @@ struct Report {
     /// What was found sound, up to the flaw.
     #[serde(flatten)]
     tally: Tally,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    books: Option<books::Replayed>,
 }
 
 pub fn run(args: &Args) -> Result<ExitCode> {
@@ -62,6 +69,15 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     let outputs = Outputs::in_folder(&scratch)
         .with_context(|| format!("cannot write in {}", scratch.display()))?;
     let (network, mut tally) = (source.genesis.hash(), Tally::default());
+    let view: Option<AccountView> = args
+        .view_key
+        .as_deref()
+        .map(|file| crate::files::read_json(file, "a view key"))
+        .transpose()?;
+    ensure!(
+        view.as_ref().is_none_or(|it| it.network == network),
+        "the view key is for another network than {network}"
+    );
     let outcome = match args.network.filter(|wanted| *wanted != network) {
         Some(wanted) => Err(Flaw::OtherNetwork(wanted).into()),
         None => audit(
@@ -78,7 +94,15 @@ pub fn run(args: &Args) -> Result<ExitCode> {
             return Err(error.context(format!("stopped after ledger {}", tally.ledgers)));
         }
     };
+    let books = view
+        .filter(|_| flaw.is_none())
+        .map(|view| books::replay(&source, &view, &tally))
+        .transpose()?;
+    let alarms = books.as_ref().map_or(0, |it| it.alarms.len());
+    let flaw = flaw
+        .or((alarms > 0).then(|| "the ledgers are sound, but the firm's books have alarms".into()));
     let report = Report {
+        books,
         sound: flaw.is_none(),
         network,
         flaw,
@@ -143,6 +167,7 @@ impl Report {
             sealed_through,
             bad_seals,
             supplies,
+            assets: _,
         } = &self.tally;
         let supplies: Vec<String> = supplies
             .iter()
@@ -152,15 +177,24 @@ impl Report {
             .flaw
             .as_ref()
             .map_or("sound".into(), |flaw| format!("NOT SOUND: {flaw}"));
-        [
+        let mut lines = vec![
             format!("network    {}", self.network),
             format!("checked    {ledgers} ledgers, up to the header {header}"),
-            format!("payments   {payments_applied} applied, {payments_passed_over} rightly passed over"),
+            format!(
+                "payments   {payments_applied} applied, {payments_passed_over} rightly passed over"
+            ),
             format!("transfers  {transfers_settled} settled between accounts or out of them"),
-            format!("seals      a quorum's up to ledger {sealed_through}; {bad_seals} that are not valid"),
+            format!(
+                "seals      a quorum's up to ledger {sealed_through}; {bad_seals} that are not valid"
+            ),
             format!("supplies   {}, in smallest units", supplies.join(", ")),
-            verdict,
-        ]
-        .join("\n")
+        ];
+        lines.extend(
+            self.books
+                .iter()
+                .map(books::Replayed::text)
+                .chain([verdict]),
+        );
+        lines.join("\n")
     }
 }
