@@ -4,7 +4,7 @@ use trellis_ledger::AssetId;
 
 use crate::records::{Deposit, Grant, Received, Review, Rules, Setting, SettingName};
 use crate::rows::{
-    Address, Answered, Balance, BaseSeen, ChunkSeen, Claimed, Customer, Head, InForce,
+    Address, Answered, Balance, BaseSeen, ChunkSeen, Claimed, Customer, Head, InForce, Phone,
     TokenSpending, Transfer,
 };
 use crate::table::{AnyTable, Table};
@@ -43,6 +43,7 @@ macro_rules! tables {
 
 tables! {
     customers: Customer,
+    phones: Phone,
     addresses: Address,
     balances: Balance,
     deposits: Deposit,
@@ -88,6 +89,17 @@ impl Tables {
     pub fn balance(&mut self, customer: &Text, asset: AssetId) -> Balance {
         let found = self.balances.get(&(customer.clone(), asset)).cloned();
         found.unwrap_or_else(|| Balance::empty(customer, asset))
+    }
+
+    /// The customer who has that phone number, as far as the details at hand show.
+    pub fn holder_of(&mut self, phone: &Text) -> Option<Text> {
+        let mut claims = self.phones.get(phone)?.claims.iter();
+        let found = claims.find(|(id, hash)| {
+            self.customers
+                .get(id)
+                .is_some_and(|it| it.profile.details == Some(*hash))
+        });
+        found.map(|(id, _)| id.clone())
     }
 
     /// `None` for a firm that has no `[compliance]` section.

@@ -6,7 +6,7 @@
 use aes_gcm_siv::aead::{Aead, Payload};
 use aes_gcm_siv::{Aes256GcmSiv, KeyInit, Nonce};
 use trellis_ledger::accounts::{Act, Action, Append};
-use trellis_ledger::{Domain, Hash, Malformed, Payment, PublicKey, encode, merkle};
+use trellis_ledger::{Domain, Hash, Malformed, Payment, PaymentBuilder, PublicKey, encode, merkle};
 
 use crate::keys::{AccountKeys, ViewKey};
 use crate::records::Record;
@@ -75,21 +75,29 @@ impl Envelope {
     }
 }
 
-/// The payment that carries `append`, with `records` encrypted in it. A [`Writer`](crate::Writer) calls this for what it has
-/// decided.
-pub fn sign_append(
-    keys: &AccountKeys,
-    network: &Hash,
+/// The payment that carries `append`, with `records` encrypted in it.
+pub(crate) fn draft_append(
+    key: &ViewKey,
     account: PublicKey,
     mut append: Append,
     records: &[Record],
     expiry_ms: u64,
-) -> Result<Payment, Malformed> {
-    Envelope::of(&keys.view, &account, &append, expiry_ms).fill(&mut append, records);
+) -> PaymentBuilder {
+    Envelope::of(key, &account, &append, expiry_ms).fill(&mut append, records);
     let act = Act::Append(append);
-    Action { account, act }
-        .draft(expiry_ms)
-        .sign(network, &[&keys.signing])
+    Action { account, act }.draft(expiry_ms)
+}
+
+/// The same, signed by the account alone. It passes by every rule of a [`Writer`](crate::Writer).
+pub fn sign_append(
+    keys: &AccountKeys,
+    network: &Hash,
+    account: PublicKey,
+    append: Append,
+    records: &[Record],
+    expiry_ms: u64,
+) -> Result<Payment, Malformed> {
+    draft_append(&keys.view, account, append, records, expiry_ms).sign(network, &[&keys.signing])
 }
 
 pub(crate) fn leaf(salt: &Hash, record: &[u8]) -> Hash {

@@ -77,6 +77,13 @@ impl<R: Row> Table<R> {
         self.changed.insert(key.clone(), None);
     }
 
+    /// Has the database asked again for every row.
+    pub(crate) fn forget(&mut self) {
+        if !self.is_whole {
+            self.loaded.clear();
+        }
+    }
+
     /// The keys that were read, and have not been loaded.
     pub fn wanted(&self) -> impl Iterator<Item = &R::Key> {
         sorted(self.wanted.iter().map(|key| (key, ()))).map(|(key, ())| key)

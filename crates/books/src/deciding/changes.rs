@@ -1,9 +1,10 @@
 //! Requests that move no money.
 
-use super::draft::{Decided, Draft, Item};
+use super::draft::{Decided, Draft, Item, stop_if};
+use super::gate;
 use super::request::{Change, Decision};
 use super::reserved::Subject;
-use crate::records::{Chunk, Hold, Reason, Record, Review, Verdict};
+use crate::records::{Chunk, Hold, Reason, Record, Review, ReviewState, SettingName, Verdict};
 use crate::rows::Stage;
 
 pub fn base(draft: &mut Draft, chunk: &Chunk) -> Decided {
@@ -32,45 +33,86 @@ pub fn hold(draft: &mut Draft, hold: &Hold) -> Decided {
 
 pub fn verdict(draft: &mut Draft, verdict: &Verdict) -> Decided {
     let review = draft.books.tables.reviews.get(&verdict.review);
-    let review = review.ok_or(Decision::Declined(Reason::NotFound))?;
+    let review = review
+        .cloned()
+        .ok_or(Decision::Declined(Reason::NotFound))?;
     if review
         .verdict
         .as_ref()
         .is_some_and(|(last, _)| last == verdict)
     {
         return Err(Decision::Done);
-    } else if !review.may_become(verdict.state) {
+    } else if !review.admits(verdict) {
         return Err(Decision::Overtaken);
+    }
+    (verdict.by.iter()).try_for_each(|token| gate::check_token(draft, token))?;
+    if let (Some(key), ReviewState::Allowed) = (review.key(), verdict.state) {
+        draft.await_changes(&Subject::Setting(SettingName::Rules))?;
+        match &verdict.by {
+            Some(token) => stop_if(*token == key.token, Decision::OwnOrder)?,
+            None => gate::check_approval(draft, review.money)?,
+        }
     }
     let subject = Subject::Review(verdict.review.clone());
     draft.push(Item::new(Record::Verdict(verdict.clone()), subject))
 }
 
-/// It is recorded even if the row already says so, since these books may be behind.
+/// It is recorded even if the row already says so, since these books may be behind. It cannot undo anything then, so it does
+/// not matter when the row was changed.
 pub fn change(draft: &mut Draft, change: &Change, since: u64) -> Decided {
-    let (record, subject) = match change.clone() {
-        Change::Customer(it) => (Record::Customer(it.clone()), Subject::Customer(it.id)),
-        Change::Controls(it) => (Record::Controls(it.clone()), Subject::Customer(it.customer)),
-        Change::Erasure(id) => (
-            Record::Erasure {
-                customer: id.clone(),
-            },
-            Subject::Customer(id),
-        ),
-        Change::Setting(it) => (Record::Setting(it.clone()), Subject::Setting(it.name())),
-    };
     let tables = &mut draft.books.tables;
-    let changed = match &subject {
-        Subject::Customer(id) => tables.customers.get(id).map(|it| it.changed),
-        Subject::Setting(name) => tables.settings.get(name).map(|it| it.changed),
-        _ => None,
+    // When its row was last changed, and whether the row says the same.
+    let (mut item, present) = match change {
+        Change::Customer { profile, .. } => (
+            Item::new(
+                Record::Customer(profile.clone()),
+                Subject::Customer(profile.id.clone()),
+            ),
+            (tables.customers.get(&profile.id)).map(|it| (it.changed, it.profile == *profile)),
+        ),
+        Change::Controls(new) => (
+            Item::new(
+                Record::Controls(new.clone()),
+                Subject::Customer(new.customer.clone()),
+            ),
+            (tables.customers.get(&new.customer))
+                .map(|it| (it.controls_changed, it.controls == *new)),
+        ),
+        Change::Erasure(id) => (
+            Item::new(
+                Record::Erasure {
+                    customer: id.clone(),
+                },
+                Subject::Customer(id.clone()),
+            ),
+            tables.customers.get(id).map(|it| (it.changed, false)),
+        ),
+        Change::Setting(new) => (
+            Item::new(Record::Setting(new.clone()), Subject::Setting(new.name())),
+            (tables.settings.get(&new.name())).map(|it| (it.changed, it.setting == *new)),
+        ),
     };
-    draft.await_changes(&subject)?;
-    match (changed, change) {
-        (Some(changed), _) if changed > since => Err(Decision::Overtaken),
+    (item.subjects.iter()).try_for_each(|it| draft.await_changes(it))?;
+    match (present, change) {
+        (Some((changed, false)), _) if changed > since => return Err(Decision::Overtaken),
         (None, Change::Controls(_) | Change::Erasure(_)) => {
-            Err(Decision::Declined(Reason::UnknownCustomer))
+            return Err(Decision::Declined(Reason::UnknownCustomer));
         }
-        _ => draft.push(Item::new(record, subject)),
+        (
+            _,
+            Change::Customer {
+                profile,
+                phone: Some(phone),
+            },
+        ) => {
+            let holder = draft.books.tables.holder_of(phone);
+            if let Some(other) = holder.filter(|it| *it != profile.id) {
+                draft.await_changes(&Subject::Customer(other))?;
+                return Err(Decision::PhoneTaken);
+            }
+            item.subjects.push(Subject::Phone(phone.clone()));
+        }
+        _ => {}
     }
+    draft.push(item)
 }

@@ -1,103 +1,135 @@
 //! Requests that move money. Only the posted books can refuse one.
 
-use trellis_ledger::accounts::{Step, Terms, Transfer};
-use trellis_ledger::{AssetId, Freeze};
+use trellis_ledger::Freeze;
+use trellis_ledger::accounts::{MAX_APPEND_FREEZES, Step, Terms, Transfer};
 
-use super::draft::{Decided, Draft, Item, wait_unless};
-use super::request::Decision;
-use super::reserved::{Budget, Subject};
+use super::draft::{Decided, Draft, Item, decline_if, stop_if, wait_unless};
+use super::gate::{self, Clearance, Passed};
+use super::request::{Decision, Placement};
+use super::reserved::Subject;
 use crate::records::{
-    Cancellation, Claim, Credit, Deal, Destination, Leg, Order, Reason, Record, Refusal, Review,
-    ReviewState, Route, SettingName, Source, Trade, net_of_moves,
+    Cancellation, Credit, Deal, Destination, Key, Order, Reason, Record, Refusal, Review,
+    ReviewState, Route, Trade, net_of_moves,
 };
-use crate::values::{Money, Text};
+use crate::values::Text;
 
 /// How long a partner that never initiates can tie up a desk's money.
 pub const AUTHORIZATION_MS: u64 = 5_000;
-/// Of the 65,536 open entries that the ledger allows an account. The firm's own orders may take half, so it takes four
-/// partners to fill the rest.
-pub const OPEN_PER_PARTNER: u32 = 8_192;
-const OPEN_FOR_ORDERS: u32 = 32_768;
 
-pub fn order(
-    draft: &mut Draft,
-    order: &Order,
-    trade: &Option<Trade>,
-    credit: &Option<Credit>,
-    terms: &Option<Terms>,
-) -> Decided {
-    let key = &order.key;
-    if draft.books.tables.answers.get(&key.id).is_some() {
-        return Err(Decision::Done);
-    }
-    let terms = terms.clone().map(|terms| Terms {
-        expiry_ms: terms.expiry_ms.min(draft.expiry_ms),
-        ..terms
-    });
-    let deal = Deal {
-        route: match terms {
-            Some(_) => Route::Initiation {
-                step: draft.next_step(),
-            },
-            None => Route::WithinFirm,
-        },
-        decided_ms: draft.now_ms(),
-        order: Some(order.clone()),
-        trade: trade.clone(),
-        credit: credit.clone(),
-    };
-    match initiate(draft, order, deal, terms) {
-        Err(Decision::Declined(reason)) => refuse(
-            draft,
-            Refusal {
-                key: key.clone(),
-                reason,
-                details: None,
-            },
-        ),
-        decided => decided,
-    }
+pub fn order(draft: &mut Draft, placement: &Placement) -> Decided {
+    let decided = place(draft, placement);
+    refuse_if_declined(draft, &placement.order, decided)
 }
 
-fn initiate(draft: &mut Draft, order: &Order, deal: Deal, terms: Option<Terms>) -> Decided {
+pub fn clear(draft: &mut Draft, placement: &Placement) -> Decided {
+    let passed =
+        admit(draft, placement).and_then(|(deal, clearance)| gate::pass(draft, deal, clearance));
+    refuse_if_declined(draft, &placement.order, passed.and(Err(Decision::Cleared)))
+}
+
+fn refuse_if_declined(draft: &mut Draft, order: &Order, decided: Decided) -> Decided {
+    let Err(Decision::Declined(reason)) = decided else {
+        return decided;
+    };
+    let refusal = Refusal {
+        key: order.key.clone(),
+        reason,
+        details: None,
+    };
+    refuse(draft, &refusal, &order.payer)
+}
+
+/// Checks that the order still means what it did when it came, and when it was reviewed.
+fn admit(draft: &mut Draft, placement: &Placement) -> Result<(Deal, Clearance), Decision> {
+    let mut order = placement.order.clone();
+    let review = undecided(draft, &order.key)?;
+    for (phone, customer) in &placement.named {
+        draft.await_changes(&Subject::Phone(phone.clone()))?;
+        stop_if(
+            draft.books.tables.holder_of(phone) != *customer,
+            Decision::Overtaken,
+        )?;
+    }
+    let clearance = match review {
+        Some(review) => {
+            let is_allowed = review.state == ReviewState::Allowed && review.is_of(&order);
+            decline_if(!is_allowed, Reason::Declined)?;
+            // It counts toward the limit of the token that first asked.
+            order.key = review.key().cloned().unwrap_or(order.key);
+            Clearance::Reviewed
+        }
+        None => {
+            gate::check_token(draft, &order.key.token)?;
+            Clearance::of(placement.is_screened)
+        }
+    };
+    let deal = Deal {
+        route: Route::WithinFirm,
+        decided_ms: draft.now_ms(),
+        order: Some(order),
+        trade: placement.trade.clone(),
+        credit: placement.credit.clone(),
+    };
+    Ok((deal, clearance))
+}
+
+fn place(draft: &mut Draft, placement: &Placement) -> Decided {
+    let (mut deal, clearance) = admit(draft, placement)?;
     let me = draft.books.head.address;
-    let moved = terms.as_ref().map(|it| net_of_moves(it, &me));
-    if deal.net() != moved.unwrap_or_default()
-        || terms.as_ref().is_some_and(|it| !it.is_well_formed(&me))
-    {
-        return Err(Decision::Malformed);
+    let moved = placement.terms.as_ref().map(|it| net_of_moves(it, &me));
+    stop_if(deal.net() != moved.unwrap_or_default(), Decision::Malformed)?;
+    let step = placement
+        .terms
+        .as_ref()
+        .map(|it| initiation(draft, it))
+        .transpose()?;
+    if step.is_some() {
+        deal.route = Route::Initiation {
+            step: draft.next_step(),
+        };
     }
-    decline_if(
-        terms
-            .as_ref()
-            .is_some_and(|it| it.expiry_ms <= draft.now_ms()),
-        Reason::QuoteExpired,
+    let passed = gate::pass(draft, deal, clearance)?;
+    let Order { key, to, paid, .. } = &placement.order;
+    let &Destination::Freeze { frozen, .. } = to else {
+        return record(draft, passed, Subject::Key(key.id), step);
+    };
+    let freezing = placement
+        .freeze
+        .as_ref()
+        .filter(|it| it.owners.len() <= MAX_APPEND_FREEZES);
+    let freezing = freezing.ok_or(Decision::Malformed)?;
+    wait_unless(draft.is_empty())?;
+    record(draft, passed, Subject::Key(key.id), step)?;
+    let asset = paid.asset;
+    let orders = freezing.owners.iter().map(|&owner| Freeze {
+        asset,
+        owner,
+        frozen,
+    });
+    draft.close_with(orders.collect(), freezing.issuer.clone());
+    Ok(())
+}
+
+fn initiation(draft: &Draft, terms: &Terms) -> Result<Step, Decision> {
+    let terms = Terms {
+        expiry_ms: terms.expiry_ms.min(draft.expiry_ms),
+        ..terms.clone()
+    };
+    stop_if(
+        !terms.is_well_formed(&draft.books.head.address),
+        Decision::Malformed,
     )?;
-    let review = draft
-        .books
-        .tables
-        .reviews
-        .get(&Review::id_of_order(order.key.id));
-    match review.map(|it| it.state) {
-        Some(ReviewState::Screening | ReviewState::Held) => return Err(Decision::Held),
-        state => decline_if(state == Some(ReviewState::Refused), Reason::Declined)?,
-    }
-    let (asset, mut freeze) = (order.paid.asset, None);
-    if let Destination::Freeze { owner, frozen } = order.to {
-        decline_if(!draft.issues.contains(&asset), Reason::NotIssuer)?;
-        freeze = Some(Freeze {
-            asset,
-            owner,
-            frozen,
-        });
-    }
-    record(
-        draft,
-        deal,
-        Subject::Key(order.key.id),
-        terms.map(Step::Initiate),
-        freeze,
-    )
+    decline_if(terms.expiry_ms <= draft.now_ms(), Reason::QuoteExpired)?;
+    let least = |asset| {
+        draft
+            .least_amounts
+            .get(usize::from(asset))
+            .copied()
+            .unwrap_or(0)
+    };
+    let is_junk = terms.outputs().any(|it| it.amount < least(it.asset));
+    decline_if(is_junk, Reason::BelowLeastAmount)?;
+    Ok(Step::Initiate(terms))
 }
 
 /// It computes the id itself, so the ledger lets only these terms settle. And the deal gives each of their moves to a customer.
@@ -106,6 +138,7 @@ pub fn authorize(
     transfer: &Transfer,
     trade: &Option<Trade>,
     credit: &Option<Credit>,
+    is_screened: bool,
 ) -> Decided {
     let id = transfer.id(&draft.network).ok_or(Decision::Malformed)?;
     if draft.books.tables.transfers.get(&id).is_some() {
@@ -133,7 +166,9 @@ pub fn authorize(
         initiator: *initiator,
         expiry_ms: terms.expiry_ms.min(draft.now_ms() + AUTHORIZATION_MS),
     };
-    record(draft, deal, Subject::Transfer(id), Some(step), None)
+    draft.await_changes(&Subject::Transfer(id))?;
+    let passed = gate::pass(draft, deal, Clearance::of(is_screened))?;
+    record(draft, passed, Subject::Transfer(id), Some(step))
 }
 
 /// Safe at any time, also beside the transfer's own initiation.
@@ -155,188 +190,47 @@ pub fn cancel(draft: &mut Draft, cancellation: &Cancellation) -> Decided {
     })
 }
 
-pub fn refuse(draft: &mut Draft, refusal: Refusal) -> Decided {
-    let id = refusal.key.id;
-    if draft.books.tables.answers.get(&id).is_some() {
-        return Err(Decision::Done);
-    }
-    draft.push(Item::new(Record::Refusal(refusal), Subject::Key(id)))
+pub fn refuse(draft: &mut Draft, refusal: &Refusal, payer: &Text) -> Decided {
+    undecided(draft, &refusal.key)?;
+    stop_if(
+        !draft.refusals.has_room_for(payer),
+        Decision::TooManyRefusals,
+    )?;
+    draft.push(Item::new(
+        Record::Refusal(refusal.clone()),
+        Subject::Key(refusal.key.id),
+    ))?;
+    draft.refusals.count(payer);
+    Ok(())
 }
 
-/// The one gate that every deal passes.
+/// Whether the key can be decided now. Returns its review, if it has had one.
+fn undecided(draft: &mut Draft, key: &Key) -> Result<Option<Review>, Decision> {
+    let tables = &mut draft.books.tables;
+    stop_if(tables.answers.get(&key.id).is_some(), Decision::Done)?;
+    let review = tables.reviews.get(&Review::id_of_order(key.id)).cloned();
+    if let Some(review) = &review {
+        let is_another = review.key().is_none_or(|it| it.request != key.request);
+        stop_if(is_another, Decision::KeyReused)?;
+        stop_if(review.is_open(), Decision::Held)?;
+    }
+    draft.await_changes(&Subject::Key(key.id))?;
+    Ok(review)
+}
+
 fn record(
     draft: &mut Draft,
-    deal: Deal,
+    Passed { deal, subjects }: Passed,
     subject: Subject,
     step: Option<Step>,
-    freeze: Option<Freeze>,
 ) -> Decided {
-    draft.await_changes(&subject)?;
-    draft.await_changes(&Subject::Setting(SettingName::Rules))?;
-    let mut subjects = Vec::from_iter(deal.claims().map(Subject::Claim).chain([subject]));
-    // Every check is made, so that a refusal comes before a wait, and all rows are asked for at once.
-    let mut checks = Vec::from_iter(
-        deal.debits()
-            .chain(deal.credits())
-            .map(|(id, _)| check_customer(draft, id)),
-    );
-    checks.extend(deal.credit.iter().map(|it| check_payee(draft, it)));
-    checks.extend(deal.claims().map(|it| check_claim(draft, it)));
-    let returned = returned_review(draft, &deal)?;
-    for leg in deal.debits() {
-        let unlocked = returned
-            .as_ref()
-            .filter(|it| (&it.customer, it.money) == leg);
-        checks.push(check_funds(draft, leg, unlocked.map_or(0, Review::locked)));
-        checks.push(check_customers_limit(draft, leg, deal.day()));
-    }
-    checks.extend(
-        deal.order
-            .iter()
-            .map(|it| check_tokens_limit(draft, it, deal.day())),
-    );
-    checks.extend(step.iter().map(|_| check_share(draft, deal.partner())));
-    let failures = checks.into_iter().filter_map(Result::err);
-    failures
-        .min_by_key(|it| *it == Decision::Wait)
-        .map_or(Ok(()), Err)?;
-
-    subjects.extend(returned.map(|review| Subject::Review(review.id)));
     let (has_transfer, record) = (step.is_some(), Record::Deal(deal.clone().into()));
+    let subjects = subjects.into_iter().chain([subject]).collect();
     draft.push(Item {
         record,
         step,
-        freeze,
         subjects,
     })?;
     draft.reserved.add_deal(&deal, has_transfer);
     Ok(())
-}
-
-/// The suspense customer has no row. The firm pays from it to give money to its owner.
-fn check_customer(draft: &mut Draft, id: &Text) -> Decided {
-    draft.await_changes(&Subject::Customer(id.clone()))?;
-    match draft.books.tables.customers.get(id) {
-        Some(customer) => decline_if(customer.controls.blocked, Reason::Blocked),
-        None => decline_if(*id != Text::suspense(), Reason::UnknownCustomer),
-    }
-}
-
-fn check_payee(draft: &mut Draft, credit: &Credit) -> Decided {
-    draft.await_changes(&Subject::Customer(credit.customer.clone()))?;
-    let customer = draft.books.tables.customers.get(&credit.customer);
-    let is_closed = customer.is_some_and(|it| !it.profile.accepts_remittances);
-    decline_if(
-        is_closed && matches!(credit.source, Source::Remittance { .. }),
-        Reason::Declined,
-    )
-}
-
-fn check_claim(draft: &mut Draft, claim: Claim) -> Decided {
-    let Some(row) = draft.books.tables.claims.get(&claim) else {
-        return Ok(());
-    };
-    wait_unless(row.is_final)?;
-    Err(Decision::Declined(match claim {
-        Claim::Quote(_) => Reason::QuoteUsed,
-        Claim::RefundSent(_) | Claim::RefundReceived(_) => Reason::AlreadyRefunded,
-    }))
-}
-
-/// The review of the remittance that the deal refunds, if there is one. A refund returns exactly what its payee got.
-fn returned_review(draft: &mut Draft, deal: &Deal) -> Result<Option<Review>, Decision> {
-    let (Some(reference), Some(order)) = (deal.refunded(), &deal.order) else {
-        return Ok(None);
-    };
-    let tables = &mut draft.books.tables;
-    let received = tables.received.get(&reference);
-    let received = received.filter(|it| matches!(it.credit.source, Source::Remittance { .. }));
-    let received = received.ok_or(Decision::Declined(Reason::NotFound))?;
-    if (&received.credit.customer, received.credit.money) != (&order.payer, order.paid) {
-        return Err(Decision::Malformed);
-    }
-    match received
-        .review
-        .as_ref()
-        .and_then(|id| tables.reviews.get(id))
-    {
-        Some(it) if matches!(it.state, ReviewState::Screening | ReviewState::Held) => {
-            Err(Decision::Held)
-        }
-        review => Ok(review.cloned()),
-    }
-}
-
-/// Money that is held, unswept or being screened may yet be free, so an order that needs it waits.
-fn check_funds(
-    draft: &mut Draft,
-    (customer, Money { asset, amount }): Leg,
-    unlocked: u64,
-) -> Decided {
-    if amount == 0 {
-        return Ok(());
-    }
-    let balance = draft.books.tables.balance(customer, asset);
-    let account = draft.books.head.account.as_ref();
-    let is_frozen =
-        !balance.frozen.is_empty() || account.is_some_and(|it| it.frozen.contains(&asset));
-    decline_if(is_frozen, Reason::Frozen)?;
-    let own = balance.amount - balance.under_review + i128::from(unlocked);
-    decline_if(
-        own + balance.screening < amount.into(),
-        Reason::InsufficientFunds,
-    )?;
-    let free = own - balance.held - balance.unswept;
-    draft.await_room(&Budget::Balance(customer.clone(), asset), free, amount)
-}
-
-fn check_customers_limit(draft: &mut Draft, (customer, money): Leg, day: u64) -> Decided {
-    draft.await_changes(&Subject::Customer(customer.clone()))?;
-    let tables = &mut draft.books.tables;
-    let own = (tables.customers.get(customer))
-        .and_then(|it| limit_in(&it.controls.daily_limits, money.asset));
-    let limit = own.or_else(|| limit_in(&tables.rules()?.customer_daily_limits, money.asset));
-    let spent = tables.balance(customer, money.asset).spent.on(day);
-    let budget = Budget::CustomerLimit(customer.clone(), money.asset, day);
-    check_limit(draft, &budget, limit.map(|it| it - spent), money.amount)
-}
-
-fn check_tokens_limit(draft: &mut Draft, Order { key, paid, .. }: &Order, day: u64) -> Decided {
-    draft.await_changes(&Subject::Setting(SettingName::Token(key.token.clone())))?;
-    let tables = &mut draft.books.tables;
-    let limit = tables
-        .grant(&key.token)
-        .and_then(|it| limit_in(&it.daily_limits, paid.asset));
-    let spending = tables.token_spending.get(&(key.token.clone(), paid.asset));
-    let spent = spending.map_or(0, |it| it.spent.on(day));
-    let budget = Budget::TokenLimit(key.token.clone(), paid.asset, day);
-    check_limit(draft, &budget, limit.map(|it| it - spent), paid.amount)
-}
-
-fn check_limit(draft: &Draft, budget: &Budget, left: Option<i128>, amount: u64) -> Decided {
-    let Some(left) = left else { return Ok(()) };
-    decline_if(left < amount.into(), Reason::OverLimit)?;
-    draft.await_room(budget, left, amount)
-}
-
-fn check_share(draft: &Draft, partner: Option<&Text>) -> Decided {
-    let open = &draft.books.head.open;
-    let (share, partner) = (
-        partner.map_or(OPEN_FOR_ORDERS, |_| OPEN_PER_PARTNER),
-        partner.cloned(),
-    );
-    let left = i128::from(share) - i128::from(open.get(&partner).copied().unwrap_or(0));
-    draft.await_room(&Budget::OpenTransfers(partner), left, 1)
-}
-
-fn limit_in(limits: &[Money], asset: AssetId) -> Option<i128> {
-    Some(limits.iter().find(|it| it.asset == asset)?.amount.into())
-}
-
-fn decline_if(holds: bool, reason: Reason) -> Decided {
-    if holds {
-        Err(Decision::Declined(reason))
-    } else {
-        Ok(())
-    }
 }

@@ -3,16 +3,17 @@
 use std::collections::BTreeSet;
 
 use trellis_ledger::accounts::{
-    Append, MAX_ACTION_BYTES, MAX_APPEND_FREEZES, MAX_NAMES, MAX_PAYOUTS, MAX_STEPS, ShortId, Step,
+    Append, MAX_ACTION_BYTES, MAX_NAMES, MAX_PAYOUTS, MAX_STEPS, ShortId, Step,
 };
-use trellis_ledger::{AssetId, Freeze, Hash, Payment};
+use trellis_ledger::{Freeze, Hash, Payment, SecretKey};
 
+use super::refusals::Refusals;
 use super::request::Decision;
 use super::reserved::{Budget, Reserved, Subject};
 use crate::books::{Books, RowsNeeded};
-use crate::envelope::sign_append;
+use crate::envelope::draft_append;
 use crate::keys::AccountKeys;
-use crate::records::Record;
+use crate::records::{Reason, Record};
 use crate::rows::Stage;
 
 /// What is left beside the names, and 256 bytes for the basis, the root, the lengths and the cipher's tag.
@@ -25,20 +26,22 @@ pub struct Draft<'a> {
     pub books: &'a mut Books,
     pub network: Hash,
     pub expiry_ms: u64,
-    pub issues: &'a BTreeSet<AssetId>,
+    pub least_amounts: &'a [u64],
+    pub refusals: &'a mut Refusals,
     ahead: Vec<&'a Reserved>,
     pub reserved: Reserved,
     append: Append,
     records: Vec<Record>,
     bytes: usize,
     payouts: usize,
+    /// Of its freezes.
+    issuer: Option<SecretKey>,
 }
 
 /// One decision's part of an append.
 pub struct Item {
     pub record: Record,
     pub step: Option<Step>,
-    pub freeze: Option<Freeze>,
     pub subjects: Vec<Subject>,
 }
 
@@ -47,7 +50,6 @@ impl Item {
         Item {
             record,
             step: None,
-            freeze: None,
             subjects: vec![subject],
         }
     }
@@ -58,20 +60,23 @@ impl<'a> Draft<'a> {
         books: &'a mut Books,
         network: Hash,
         expiry_ms: u64,
-        issues: &'a BTreeSet<AssetId>,
+        least_amounts: &'a [u64],
+        refusals: &'a mut Refusals,
         ahead: Vec<&'a Reserved>,
     ) -> Draft<'a> {
         Draft {
             books,
             network,
             expiry_ms,
-            issues,
+            least_amounts,
+            refusals,
             ahead,
             reserved: Reserved::default(),
             append: Append::default(),
             records: Vec::new(),
             bytes: 0,
             payouts: 0,
+            issuer: None,
         }
     }
 
@@ -111,12 +116,11 @@ impl<'a> Draft<'a> {
         Item {
             record,
             step,
-            freeze,
             subjects,
         }: Item,
     ) -> Decided {
         subjects.iter().try_for_each(|it| self.await_changes(it))?;
-        let bytes = borsh::object_length(&(&record, &step, &freeze));
+        let bytes = borsh::object_length(&(&record, &step));
         let bytes = bytes
             .ok()
             .filter(|it| *it <= ROOM_BYTES)
@@ -129,14 +133,22 @@ impl<'a> Draft<'a> {
             self.bytes + bytes <= ROOM_BYTES
                 && self.payouts + payouts <= MAX_PAYOUTS
                 && self.append.steps.len() < MAX_STEPS
-                && self.append.freezes.len() < MAX_APPEND_FREEZES,
+                && self.issuer.is_none(),
         )?;
         (self.bytes, self.payouts) = (self.bytes + bytes, self.payouts + payouts);
         self.records.push(record);
         self.append.steps.extend(step);
-        self.append.freezes.extend(freeze);
         self.reserved.subjects.extend(subjects);
         Ok(())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.records.is_empty()
+    }
+
+    /// The ledger refuses a whole append for one freeze that it cannot make, so an issuer's order shares its append with nothing.
+    pub fn close_with(&mut self, freezes: Vec<Freeze>, issuer: SecretKey) {
+        (self.append.freezes, self.issuer) = (freezes, Some(issuer));
     }
 
     /// `None` if nothing was recorded.
@@ -151,14 +163,15 @@ impl<'a> Draft<'a> {
             return Ok(None);
         };
         (append.basis, append.names) = (account.basis, names.into_iter().collect());
-        let payment = sign_append(
-            keys,
-            &self.network,
+        let signers = Vec::from_iter([&keys.signing].into_iter().chain(&self.issuer));
+        let unsigned = draft_append(
+            &keys.view,
             head.address,
             append.clone(),
             &self.records,
             self.expiry_ms,
         );
+        let payment = unsigned.sign(&self.network, &signers);
         let payment = payment.expect("each item was let in only if it fitted");
         let initiated = append.transfers(head.address, payment.view().id(&self.network));
         let ids = initiated.filter_map(|transfer| transfer.id(&self.network));
@@ -167,6 +180,14 @@ impl<'a> Draft<'a> {
     }
 }
 
+pub fn stop_if(holds: bool, decision: Decision) -> Decided {
+    if holds { Err(decision) } else { Ok(()) }
+}
+
 pub fn wait_unless(holds: bool) -> Decided {
-    holds.then_some(()).ok_or(Decision::Wait)
+    stop_if(!holds, Decision::Wait)
+}
+
+pub fn decline_if(holds: bool, reason: Reason) -> Decided {
+    stop_if(holds, Decision::Declined(reason))
 }

@@ -7,20 +7,26 @@
 mod changes;
 mod deals;
 mod draft;
+mod gate;
+mod refusals;
 mod request;
 mod reserved;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use trellis_ledger::accounts::ShortId;
-use trellis_ledger::{AssetId, Hash, Payment};
+use trellis_ledger::{Hash, Payment};
 
-pub use self::deals::{AUTHORIZATION_MS, OPEN_PER_PARTNER};
+pub use self::deals::AUTHORIZATION_MS;
 use self::draft::Draft;
-pub use self::request::{Change, Decision, Request};
+pub use self::gate::OPEN_PER_PARTNER;
+use self::refusals::Refusals;
+pub use self::refusals::{REFUSAL_WINDOW_MS, REFUSALS_PER_FIRM, REFUSALS_PER_PAYER};
+pub use self::request::{Change, Decision, Freezing, Placement, Request};
 use self::reserved::Reserved;
 use crate::books::{Books, RowsNeeded};
 use crate::keys::AccountKeys;
+use crate::values::Text;
 
 /// Each append names all that are in flight, and each decision looks at all of them.
 const MAX_FLIGHTS: usize = 64;
@@ -33,9 +39,13 @@ pub struct Writer {
     pub keys: Vec<AccountKeys>,
     /// How long after the last posted ledger an append or a transfer may take effect. At most the charter's `max_lifetime_ms`.
     pub lifetime_ms: u64,
-    /// The assets in which the account's signing key can freeze by itself. Any other order would void its whole append.
-    pub issues: BTreeSet<AssetId>,
+    /// The network's least amount of an output, by asset.
+    pub least_amounts: Vec<u64>,
     flights: Vec<Flight>,
+    refusals: Refusals,
+    /// Blocks that have been asked for and not posted, by customer, each with its `since`. They go ahead of all else in every
+    /// append until then, so a block acts at once, also if no ledger closes before whoever asked for it gives up.
+    blocks: BTreeMap<Text, (Request, u64)>,
 }
 
 /// An append that the ledger has not been seen to accept.
@@ -59,18 +69,21 @@ impl Writer {
             network,
             keys,
             lifetime_ms,
-            issues: BTreeSet::new(),
+            least_amounts: Vec::new(),
+            refusals: Refusals::default(),
+            blocks: BTreeMap::new(),
             flights: Vec::new(),
         }
     }
 
-    /// Decides `requests` in order, from one read of the books. That read is the append's basis, and it names just the appends
+    /// Decides `requests` from one read of the books. That read is the append's basis, and it names just the appends
     /// whose reservations these decisions saw.
     pub fn decide(
         &mut self,
         books: &mut Books,
         requests: &[Request],
     ) -> Result<Written, RowsNeeded> {
+        self.remember_blocks(books, requests);
         let key = books.head.account.as_ref().map(|it| it.key);
         let keys = self.keys.iter().find(|it| Some(it.view.signer) == key);
         let Some(keys) = keys.filter(|_| self.flights.len() < MAX_FLIGHTS) else {
@@ -82,8 +95,17 @@ impl Writer {
         };
         let expiry_ms = books.head.close_time_ms + self.lifetime_ms;
         let ahead = self.flights.iter().map(|it| &it.reserved).collect();
-        let mut draft = Draft::new(books, self.network, expiry_ms, &self.issues, ahead);
-        let decisions = Vec::from_iter(requests.iter().map(|request| decide(&mut draft, request)));
+        let mut refusals = self.refusals.at(books.head.close_time_ms);
+        let mut draft = Draft::new(
+            books,
+            self.network,
+            expiry_ms,
+            &self.least_amounts,
+            &mut refusals,
+            ahead,
+        );
+        let owed = self.blocks.values().map(|(request, _)| request);
+        let decisions = decide_all(&mut draft, requests, owed);
         let names = BTreeSet::from_iter(self.flights.iter().map(|it| ShortId::of(&it.id)));
         let flight = draft.sign(keys, names)?.map(|(payment, reserved)| Flight {
             id: payment.view().id(&self.network),
@@ -91,7 +113,30 @@ impl Writer {
             reserved,
         });
         self.flights.extend(flight.clone());
+        self.refusals = refusals;
         Ok(Written { decisions, flight })
+    }
+
+    /// Whether [`Writer::decide`] may have something to record even without a request.
+    pub fn owes_blocks(&self) -> bool {
+        !self.blocks.is_empty()
+    }
+
+    fn remember_blocks(&mut self, books: &mut Books, requests: &[Request]) {
+        for request in requests {
+            if let Some((customer, since)) = blocked_by(request)
+                && books.tables.customers.get(customer).is_some()
+            {
+                self.blocks
+                    .insert(customer.clone(), (request.clone(), since));
+            }
+        }
+        let customers = &mut books.tables.customers;
+        self.blocks.retain(|id, (_, since)| {
+            customers
+                .get(id)
+                .is_none_or(|it| it.controls_changed <= *since)
+        });
     }
 
     /// Gives up the appends that `is_over` picks. That is safe at any time, and needed once one is posted or has expired, or
@@ -105,23 +150,52 @@ impl Writer {
     }
 }
 
+fn blocked_by(request: &Request) -> Option<(&Text, u64)> {
+    match request {
+        Request::Change {
+            change: Change::Controls(it),
+            since,
+        } if it.blocked => Some((&it.customer, *since)),
+        _ => None,
+    }
+}
+
+/// Blocks go first. Then comes an issuer's order, which needs an empty append, and then the rest in their order.
+fn decide_all<'a>(
+    draft: &mut Draft,
+    requests: &[Request],
+    owed: impl Iterator<Item = &'a Request>,
+) -> Vec<Decision> {
+    let mut decisions = Vec::from_iter(
+        requests
+            .iter()
+            .map(|it| blocked_by(it).map(|_| decide(draft, it))),
+    );
+    owed.for_each(|block| _ = decide(draft, block));
+    for (request, decision) in requests.iter().zip(&mut decisions) {
+        if matches!(request, Request::Order(it) if it.freeze.is_some()) {
+            *decision = Some(decide(draft, request));
+        }
+    }
+    let rest = requests.iter().zip(decisions);
+    rest.map(|(request, early)| early.unwrap_or_else(|| decide(draft, request)))
+        .collect()
+}
+
 fn decide(draft: &mut Draft, request: &Request) -> Decision {
     let decided = match request {
         Request::Base(chunk) => changes::base(draft, chunk),
         _ if !draft.is_live() => Err(Decision::Wait),
-        Request::Order {
-            order,
-            trade,
-            credit,
-            terms,
-        } => deals::order(draft, order, trade, credit, terms),
+        Request::Order(placement) => deals::order(draft, placement),
+        Request::Clear(placement) => deals::clear(draft, placement),
         Request::Authorize {
             transfer,
             trade,
             credit,
-        } => deals::authorize(draft, transfer, trade, credit),
+            is_screened,
+        } => deals::authorize(draft, transfer, trade, credit, *is_screened),
         Request::Cancel(cancellation) => deals::cancel(draft, cancellation),
-        Request::Refuse(refusal) => deals::refuse(draft, refusal.clone()),
+        Request::Refuse { refusal, payer } => deals::refuse(draft, refusal, payer),
         Request::Hold(hold) => changes::hold(draft, hold),
         Request::Verdict(verdict) => changes::verdict(draft, verdict),
         Request::Change { change, since } => changes::change(draft, change, *since),

@@ -1,33 +1,34 @@
-//! What a gateway asks its writer for, once it has checked the request's form, screened it, and found its price.
+//! What a gateway asks its writer for, once it has checked the request's form.
 
 use trellis_ledger::accounts::{Terms, Transfer};
+use trellis_ledger::{PublicKey, SecretKey};
 
 use crate::records::{
     Cancellation, Chunk, Controls, Credit, Hold, Order, Profile, Reason, Refusal, Setting, Trade,
     Verdict,
 };
-use crate::values::Text;
+use crate::values::{Id, Text};
 
 #[derive(Clone, Debug)]
 pub enum Request {
     Base(Chunk),
-    /// With the firm's own parts as the desk and as the payee's firm. There are `terms` unless all money stays in the account.
-    /// Their expiry is cut to the writer's lifetime, so give one only for a quote.
-    Order {
-        order: Box<Order>,
-        trade: Option<Trade>,
-        credit: Option<Credit>,
-        terms: Option<Terms>,
-    },
+    Order(Box<Placement>),
+    /// The same, but an order that passes the gate is only [`Decision::Cleared`]. It needs no terms, so it can be asked before
+    /// any partner hears of a remittance.
+    Clear(Box<Placement>),
     /// A partner's transfer, as that partner describes it, with this firm's parts in it.
     Authorize {
         transfer: Transfer,
         trade: Option<Trade>,
         credit: Option<Credit>,
+        is_screened: bool,
     },
     Cancel(Cancellation),
-    /// For a reason that the books cannot see, such as a desk's price.
-    Refuse(Refusal),
+    /// For a reason that the books cannot see, such as a desk's price. It counts against the budget of `payer`.
+    Refuse {
+        refusal: Refusal,
+        payer: Text,
+    },
     Hold(Hold),
     Verdict(Verdict),
     /// `since` is the books' last ledger when the request came. It is never `Done`: answer it once its append is posted.
@@ -37,15 +38,45 @@ pub enum Request {
     },
 }
 
+/// An order, with all that goes with it.
+#[derive(Clone, Debug)]
+pub struct Placement {
+    pub order: Order,
+    /// The firm's own parts as the desk and as the payee's firm.
+    pub trade: Option<Trade>,
+    pub credit: Option<Credit>,
+    /// Unless all money stays in the account. Their expiry is cut to the writer's lifetime, so give one only for a quote.
+    pub terms: Option<Terms>,
+    /// The screening service has allowed it.
+    pub is_screened: bool,
+    /// The phone numbers in its request, each with the customer that it was taken for.
+    pub named: Vec<(Text, Option<Text>)>,
+    pub freeze: Option<Freezing>,
+}
+
+/// What an issuer's order needs beside its record.
+#[derive(Clone, Debug)]
+pub struct Freezing {
+    /// It signs the append too.
+    pub issuer: SecretKey,
+    /// All the addresses of the order's owner.
+    pub owners: Vec<PublicKey>,
+}
+
 /// What has no idempotency key, and replaces what was there.
 #[derive(Clone, Debug)]
 pub enum Change {
-    Customer(Profile),
+    /// `phone` is a number that the profile's details newly give it.
+    Customer {
+        profile: Profile,
+        phone: Option<Text>,
+    },
     Controls(Controls),
     Erasure(Text),
     Setting(Setting),
 }
 
+/// Only the first two are asked again, and only the first records anything.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Decision {
     /// It is in this append. Ask again once that is posted or given up.
@@ -54,12 +85,64 @@ pub enum Decision {
     Wait,
     /// The posted books have its answer.
     Done,
+    /// As things stand, it would pass the gate.
+    Cleared,
+    /// The firm screens, and the screening service has not been asked.
+    Unscreened,
+    /// It is above this many units, so it must be held for a second approver.
+    NeedsApproval {
+        above: u64,
+    },
     /// It waits for a review.
     Held,
-    /// Its row has changed since it came, so it might undo a change that was answered. Nothing is recorded.
+    /// Its key belongs to another request, which has a review.
+    KeyReused,
+    /// The token that would allow an order is the one that asked for it.
+    OwnOrder,
+    /// Its token has been revoked, though the books that let it in may not have known.
+    Revoked,
+    /// It would be refused, and the budget for recording that is used up.
+    TooManyRefusals,
+    PhoneTaken,
+    /// What it goes by has changed since it came, so it might undo a change that was answered.
     Overtaken,
-    /// It has no idempotency key, so nothing is recorded.
+    /// It has no idempotency key to record that under.
     Declined(Reason),
     /// Its parts do not add up to its transfer's moves, or no ledger could take it.
     Malformed,
+}
+
+impl Request {
+    /// The id of the payment whose idempotency key it is about.
+    pub fn payment(&self) -> Option<Id> {
+        match self {
+            Request::Order(it) | Request::Clear(it) => Some(it.order.key.id),
+            Request::Refuse { refusal, .. } => Some(refusal.key.id),
+            Request::Hold(hold) => Some(hold.key.id),
+            _ => None,
+        }
+    }
+}
+
+impl Placement {
+    pub fn new(order: Order) -> Placement {
+        Placement {
+            order,
+            trade: None,
+            credit: None,
+            terms: None,
+            is_screened: false,
+            named: Vec::new(),
+            freeze: None,
+        }
+    }
+}
+
+impl From<Profile> for Change {
+    fn from(profile: Profile) -> Change {
+        Change::Customer {
+            profile,
+            phone: None,
+        }
+    }
 }

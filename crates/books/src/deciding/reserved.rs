@@ -13,6 +13,7 @@ use crate::values::{Id, Text};
 pub enum Subject {
     Chunk(BaseName, u32),
     Customer(Text),
+    Phone(Text),
     Key(Id),
     Claim(Claim),
     Transfer(Hash),
@@ -42,12 +43,14 @@ impl Reserved {
     pub fn add_deal(&mut self, deal: &Deal, has_transfer: bool) {
         for (customer, money) in deal.debits() {
             self.take(Budget::Balance(customer.clone(), money.asset), money.amount);
+        }
+        for (customer, money) in deal.spends() {
             self.take(
                 Budget::CustomerLimit(customer.clone(), money.asset, deal.day()),
                 money.amount,
             );
         }
-        if let Some(order) = &deal.order {
+        if let Some(order) = deal.spending_order() {
             let limit = Budget::TokenLimit(order.key.token.clone(), order.paid.asset, deal.day());
             self.take(limit, order.paid.amount);
         }

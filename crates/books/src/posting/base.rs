@@ -85,6 +85,7 @@ impl Posting<'_> {
                         profile,
                         controls,
                         changed: 0,
+                        controls_changed: 0,
                     });
                 }
             }

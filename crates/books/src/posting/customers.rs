@@ -18,6 +18,7 @@ impl Posting<'_> {
                 daily_limits: Vec::new(),
             },
             changed: 0,
+            controls_changed: 0,
         });
         (customer.profile, customer.changed) = (profile.clone(), self.ledger);
         Ok(())
@@ -47,8 +48,10 @@ impl Posting<'_> {
     pub(super) fn put_controls(&mut self, controls: &Controls) -> Result<(), Contradiction> {
         let customer = self.tables.customers.get_mut(&controls.customer);
         let customer = customer.ok_or(Contradiction)?;
-        (customer.controls, customer.changed) = (controls.clone(), self.ledger);
-        self.events.push(Event::Controls(controls.clone()));
+        if customer.controls != *controls {
+            self.events.push(Event::Controls(controls.clone()));
+        }
+        (customer.controls, customer.controls_changed) = (controls.clone(), self.ledger);
         Ok(())
     }
 

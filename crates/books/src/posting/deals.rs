@@ -199,11 +199,11 @@ impl Posting<'_> {
     }
 
     fn count_toward_limits(&mut self, deal: &Deal, sign: i128) {
-        for (customer, money) in deal.debits() {
+        for (customer, money) in deal.spends() {
             let spent = &mut self.balance(customer, money.asset).spent;
             spent.add(deal.day(), sign * i128::from(money.amount));
         }
-        if let Some(Order { key, paid, .. }) = &deal.order {
+        if let Some(Order { key, paid, .. }) = deal.spending_order() {
             let spent = self.token_spent(&key.token, paid.asset);
             spent.add(deal.day(), sign * i128::from(paid.amount));
         }

@@ -74,6 +74,8 @@ pub enum Stop {
 /// changes are there for a database to write, until [`Books::commit`] or the next posting.
 pub fn post(books: &mut Books, run: &[Extract]) -> Result<Result<Posted, Stop>, RowsNeeded> {
     books.commit();
+    // These ledgers may give a number to a customer whose row was written after the last look.
+    books.tables.phones.forget();
     if run.iter().any(|it| it.known < books.head.addresses) {
         return Ok(Err(Stop::AddressesUnknown));
     }

@@ -39,6 +39,7 @@ impl Posting<'_> {
             },
             state,
             opened_ms: self.now_ms,
+            reason: None,
             verdict: None,
         };
         if is_blocked {
@@ -57,11 +58,13 @@ impl Posting<'_> {
             money: hold.money,
             of: Reviewed::Order {
                 key: hold.key.clone(),
+                payee: hold.payee.clone(),
                 details: hold.details,
             },
-            state: match hold.needs_a_person {
-                true => ReviewState::Held,
-                false => ReviewState::Screening,
+            reason: hold.reason,
+            state: match hold.reason {
+                Some(_) => ReviewState::Held,
+                None => ReviewState::Screening,
             },
             opened_ms: self.now_ms,
             verdict: None,
@@ -74,9 +77,12 @@ impl Posting<'_> {
     pub(super) fn give_verdict(&mut self, verdict: &Verdict) -> Result<(), Contradiction> {
         let review = self.tables.reviews.get(&verdict.review).cloned();
         let mut review = review
-            .filter(|it| it.may_become(verdict.state))
+            .filter(|it| it.admits(verdict))
             .ok_or(Contradiction)?;
         self.lock(&review, -1);
+        if verdict.state == ReviewState::Held {
+            review.reason = verdict.details;
+        }
         (review.state, review.verdict) = (verdict.state, Some((verdict.clone(), self.now_ms)));
         self.events.push(Event::Review(review.clone().into()));
         self.add_review(review);

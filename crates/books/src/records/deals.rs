@@ -140,6 +140,21 @@ pub enum Claim {
 /// A customer, and some money that it pays or gets.
 pub type Leg<'a> = (&'a Text, Money);
 
+impl Order {
+    /// The customer whom it pays within the firm.
+    pub fn payee(&self) -> Option<&Text> {
+        match &self.to {
+            Destination::Customer(payee) => Some(payee),
+            _ => None,
+        }
+    }
+
+    /// Such an order is not screened, and counts toward no limit.
+    pub fn spends_nothing(&self) -> bool {
+        self.payee() == Some(&self.payer) || matches!(self.to, Destination::Freeze { .. })
+    }
+}
+
 impl Deal {
     pub fn day(&self) -> u64 {
         self.decided_ms / DAY_MS
@@ -148,6 +163,17 @@ impl Deal {
     pub fn debits(&self) -> impl Iterator<Item = Leg<'_>> {
         let paid = self.order.iter().map(|it| (&it.payer, it.paid));
         paid.chain(self.trade.iter().map(|it| (&it.customer, it.gives)))
+    }
+
+    pub(crate) fn spending_order(&self) -> Option<&Order> {
+        self.order.as_ref().filter(|it| !it.spends_nothing())
+    }
+
+    /// The debits that count toward customers' daily limits.
+    pub(crate) fn spends(&self) -> impl Iterator<Item = Leg<'_>> {
+        let paid = self.spending_order().map(|it| (&it.payer, it.paid));
+        paid.into_iter()
+            .chain(self.trade.iter().map(|it| (&it.customer, it.gives)))
     }
 
     pub fn credits(&self) -> impl Iterator<Item = Leg<'_>> {

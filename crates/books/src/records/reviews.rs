@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 use trellis_ledger::Hash;
 
-use super::deals::Key;
+use super::deals::{Key, Order};
 use crate::values::{Id, Money, Text};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
@@ -22,9 +22,11 @@ pub struct Hold {
     pub key: Key,
     pub customer: Text,
     pub money: Money,
-    /// If not, it waits for the screening service.
-    pub needs_a_person: bool,
-    /// The request, and why it waits.
+    /// The customer whom it would pay within the firm.
+    pub payee: Option<Text>,
+    /// Why it waits for a person. Without one, it waits for the screening service.
+    pub reason: Option<Hash>,
+    /// The request.
     pub details: Hash,
 }
 
@@ -46,6 +48,8 @@ pub struct Review {
     pub of: Reviewed,
     pub state: ReviewState,
     pub opened_ms: u64,
+    /// The details that say why it was held.
+    pub reason: Option<Hash>,
     /// The last one, and the close time of its ledger.
     pub verdict: Option<(Verdict, u64)>,
 }
@@ -55,6 +59,7 @@ pub struct Review {
 pub enum Reviewed {
     Order {
         key: Key,
+        payee: Option<Text>,
         details: Hash,
     },
     /// That of the customer's entry at this place in this ledger.
@@ -72,6 +77,24 @@ impl Review {
         Text::new(format!("pay_{payment}")).expect("it is short and plain")
     }
 
+    pub fn is_open(&self) -> bool {
+        matches!(self.state, ReviewState::Screening | ReviewState::Held)
+    }
+
+    /// Unless it is a credit's.
+    pub fn key(&self) -> Option<&Key> {
+        match &self.of {
+            Reviewed::Order { key, .. } => Some(key),
+            Reviewed::Credit { .. } => None,
+        }
+    }
+
+    /// The same request can come to mean other customers, since a phone number can change hands.
+    pub(crate) fn is_of(&self, order: &Order) -> bool {
+        (&self.customer, self.money) == (&order.payer, order.paid)
+            && matches!(&self.of, Reviewed::Order { payee, .. } if payee.as_ref() == order.payee())
+    }
+
     /// How much of its customer's balance it keeps from being spent.
     pub fn locked(&self) -> u64 {
         let is_there = matches!(
@@ -87,10 +110,12 @@ impl Review {
         }
     }
 
-    /// A refused credit can still be allowed, unless it is on its way back. Every other decision is final.
-    pub fn may_become(&self, next: ReviewState) -> bool {
+    /// A refused credit can still be allowed, unless it is on its way back. Every other decision is final. The screening
+    /// service answers only once, so a late answer of its cannot end a hold.
+    pub fn admits(&self, verdict: &Verdict) -> bool {
         use ReviewState::{Allowed, Held, Refused, Screening};
-        match (self.state, next, &self.of) {
+        match (self.state, verdict.state, &self.of) {
+            (Held | Refused, ..) if verdict.by.is_none() => false,
             (_, Allowed, Reviewed::Credit { .. }) => self.locked() > 0,
             (Screening, Held | Allowed | Refused, _) | (Held, Allowed | Refused, _) => true,
             _ => false,

@@ -16,7 +16,18 @@ use crate::values::{Id, Text};
 pub struct Customer {
     pub profile: Profile,
     pub controls: Controls,
+    /// Of its profile.
     pub changed: u64,
+    pub controls_changed: u64,
+}
+
+/// The personal details that have a phone number. No record has the number, so posting never writes this row: a database finds
+/// it among the details that it keeps.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Phone {
+    pub number: Text,
+    /// A customer, and the hash of such details. They count only while its profile has that hash.
+    pub claims: Vec<(Text, Hash)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -155,6 +166,7 @@ macro_rules! keyed {
 
 keyed! {
     Customer: Text = |it| it.profile.id.clone();
+    Phone: Text = |it| it.number.clone();
     Address: PublicKey = |it| it.address;
     Balance: (Text, AssetId) = |it| (it.customer.clone(), it.asset);
     Deposit: u64 = |it| it.number;

@@ -127,6 +127,7 @@ fn keys_frozen_deposits_reviews_and_what_was_spent_today_carry_over() {
         is_returned: false,
     };
     let review = Review {
+        reason: None,
         id: text("in_1"),
         customer: text("ann"),
         money: usd(4),

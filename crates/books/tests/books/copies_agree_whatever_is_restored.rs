@@ -170,8 +170,8 @@ impl Run {
             }
             _ => return,
         };
-        if let Request::Order { order, .. } = &request {
-            self.asked.insert((firm, order.key.id), request.clone());
+        if let Request::Order(it) = &request {
+            self.asked.insert((firm, it.order.key.id), request.clone());
         }
         it.requests.push(request);
     }

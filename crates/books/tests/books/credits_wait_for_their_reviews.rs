@@ -158,7 +158,8 @@ fn an_order_that_is_held_pays_only_if_it_is_allowed() {
             key: order.key.clone(),
             customer: text("ann"),
             money: usd(9),
-            needs_a_person: true,
+            payee: Some(text("bob")),
+            reason: Some(Hash::default()),
             details: Hash::default(),
         };
         it.record(NORTH, Request::Hold(hold));

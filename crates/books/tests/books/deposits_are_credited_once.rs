@@ -43,9 +43,7 @@ fn what_a_partners_transfer_pays_to_a_customers_address_is_a_deposit() {
 #[test]
 fn a_deposit_in_the_same_ledger_as_its_customers_record_is_found() {
     let mut it = Scene::new();
-    let request = it
-        .at(NORTH)
-        .changing(Change::Customer(NORTH.profile("cal")));
+    let request = it.at(NORTH).changing(Change::from(NORTH.profile("cal")));
     let append = it.at(NORTH).write(&[request]);
     it.accept(&[
         append,
@@ -58,7 +56,7 @@ fn a_deposit_in_the_same_ledger_as_its_customers_record_is_found() {
 fn an_output_from_before_its_customers_record_is_credited_when_it_is_swept() {
     let mut it = Scene::new();
     it.accept(&[it.net.deposit(&[NORTH.customer("cal").public()], usd(5))]);
-    it.change(NORTH, Change::Customer(NORTH.profile("cal")));
+    it.change(NORTH, Change::from(NORTH.profile("cal")));
     it.accept(&it.net.sweeps(NORTH, "cal"));
     assert_eq!(it.at(NORTH).balance("cal", USD).amount, 5);
 }
@@ -69,7 +67,7 @@ fn an_address_under_an_earlier_seed_is_still_credited() {
     let address = key("bob's second").public();
     it.change(
         NORTH,
-        Change::Customer(Profile {
+        Change::from(Profile {
             address,
             seed: 1,
             ..NORTH.profile("bob")

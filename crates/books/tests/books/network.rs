@@ -456,12 +456,11 @@ pub fn order(key: &str, payer: &str, to: Destination, paid: Money) -> Order {
 }
 
 pub fn ordering(order: Order, terms: Option<Terms>) -> Request {
-    Request::Order {
-        order: order.into(),
-        trade: None,
-        credit: None,
+    Request::Order(Box::new(Placement {
         terms,
-    }
+        is_screened: true,
+        ..Placement::new(order)
+    }))
 }
 
 /// Between two customers of one firm.
@@ -488,6 +487,7 @@ pub fn acceptance(transfer: &Transfer, sender: Firm, payee: &str) -> Request {
         transfer: transfer.clone(),
         trade: None,
         credit: Some(credit),
+        is_screened: true,
     }
 }
 
@@ -505,6 +505,7 @@ pub fn trading(transfer: &Transfer, sender: Firm, quote: &str) -> Request {
         transfer: transfer.clone(),
         trade: Some(trade),
         credit: None,
+        is_screened: true,
     }
 }
 

@@ -88,7 +88,7 @@ fn an_exchange_settles_in_one_ledger_in_any_order() {
 fn one_firm_can_be_the_sender_the_desk_and_the_payee() {
     let mut it = Scene::new();
     it.record(DESK, payment("funds", "ann", "bob", usd(10)));
-    let Request::Order { order, .. } = it.net.exchange(DESK, "k", "bob", DESK, 10, "quote") else {
+    let Request::Order(mut placement) = it.net.exchange(DESK, "k", "bob", DESK, 10, "quote") else {
         unreachable!()
     };
     let (customer, firm) = (text("ann"), text(DESK.0));
@@ -109,12 +109,9 @@ fn one_firm_can_be_the_sender_the_desk_and_the_payee() {
         source,
         details: None,
     };
-    let request = Request::Order {
-        order,
-        trade: Some(trade),
-        credit: Some(credit),
-        terms: None,
-    };
+    (placement.trade, placement.credit) = (Some(trade), Some(credit));
+    placement.terms = None;
+    let request = Request::Order(placement);
     assert_eq!(it.outcome(DESK, request), Is::Confirmed);
     assert_eq!(
         [it.amounts(DESK, USD), it.amounts(DESK, KES)],

@@ -63,8 +63,7 @@ impl Scene {
         let appends = FIRMS.map(|firm| it.at(firm).write(&base));
         it.accept(&appends);
         let appends = FIRMS.map(|firm| {
-            let requests =
-                CUSTOMERS.map(|id| it.at(firm).changing(Change::Customer(firm.profile(id))));
+            let requests = CUSTOMERS.map(|id| it.at(firm).changing(Change::from(firm.profile(id))));
             it.at(firm).write(&requests)
         });
         it.accept(&appends);
@@ -129,10 +128,10 @@ impl Scene {
     /// What an order comes to by itself.
     #[track_caller]
     pub fn outcome(&mut self, firm: Firm, request: Request) -> Is {
-        let Request::Order { order, .. } = &request else {
+        let Request::Order(placement) = &request else {
             panic!("it is no order")
         };
-        let key = order.key.text.clone();
+        let key = placement.order.key.text.clone();
         self.record(firm, request);
         self.is(firm, key.as_str())
     }

@@ -51,7 +51,7 @@ macro_rules! on_each_table {
         on_each_table!($action, $session, $tables, customers, addresses, balances, deposits, answers, transfers, received, claims, reviews, token_spending, settings, bases, chunks)
     };
     ($action:path, $session:expr, $tables:expr, $($name:ident),+) => {{
-        let Tables { $($name),+ } = $tables;
+        let Tables { phones: _, $($name),+ } = $tables;
         $($action($session, $name).await?;)+
     }};
 }

@@ -84,6 +84,7 @@ impl Stage {
         };
         let (id, state) = (text("in_old"), ReviewState::Allowed);
         let review = Review {
+            reason: None,
             id,
             customer: text("ann"),
             money: usd(1),
@@ -196,7 +197,7 @@ impl Stage {
 
 async fn every_table_is_as_in_memory_also_when_rebuilt(mut it: Stage) {
     let odd = "o'neil \"; \\ é --";
-    it.change(Change::Customer(NORTH.profile(odd))).await;
+    it.change(Change::from(NORTH.profile(odd))).await;
     it.change(Change::Setting(Setting::Rules(Rules {
         screens: true,
         ..Rules::default()
@@ -283,9 +284,7 @@ async fn every_table_is_as_in_memory_also_when_rebuilt(mut it: Stage) {
 async fn twins_post_each_ledger_once_and_know_each_others_customers(mut it: Stage) {
     let twin = open(&it.net, &it.location, NORTH).await.unwrap();
     let append = it
-        .write(vec![
-            it.model.changing(Change::Customer(NORTH.profile("bob"))),
-        ])
+        .write(vec![it.model.changing(Change::from(NORTH.profile("bob")))])
         .await;
     it.net.accept(&[append]);
     catch_up(&twin, &it.net).await;
@@ -310,7 +309,7 @@ async fn an_erasure_also_erases_from_a_restored_backup_and_spares_later_details(
         keep(&it, "ann", "Ann Okoye").await,
         keep(&it, "bob", "Bob").await,
     );
-    it.change(Change::Customer(Profile {
+    it.change(Change::from(Profile {
         details: Some(anns),
         ..NORTH.profile("ann")
     }))

@@ -1,0 +1,229 @@
+//! The gate that every deal passes: payments, remittances, refunds and the desk's trades. Only the posted books can refuse one.
+
+use trellis_ledger::AssetId;
+
+use super::draft::{Decided, Draft, decline_if, stop_if, wait_unless};
+use super::request::Decision;
+use super::reserved::{Budget, Subject};
+use crate::records::{Claim, Credit, Deal, Leg, Order, Reason, Review, Route, SettingName, Source};
+use crate::values::{Money, Text};
+
+/// Of the 65,536 open entries that the ledger allows an account. The firm's own orders may take half, so it takes four
+/// partners to fill the rest.
+pub const OPEN_PER_PARTNER: u32 = 8_192;
+const OPEN_FOR_ORDERS: u32 = 32_768;
+
+/// Who has allowed a deal.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Clearance {
+    Nobody,
+    Screened,
+    /// Its review, which stands for the screening service and for the second approver.
+    Reviewed,
+}
+
+impl Clearance {
+    pub fn of(is_screened: bool) -> Clearance {
+        match is_screened {
+            true => Clearance::Screened,
+            false => Clearance::Nobody,
+        }
+    }
+}
+
+/// A deal that may be recorded, and the rows that it would change.
+pub struct Passed {
+    pub deal: Deal,
+    pub subjects: Vec<Subject>,
+}
+
+pub fn pass(draft: &mut Draft, deal: Deal, clearance: Clearance) -> Result<Passed, Decision> {
+    draft.await_changes(&Subject::Setting(SettingName::Rules))?;
+    // Every check is made, so that a refusal comes before a wait, and all rows are asked for at once.
+    let customers = deal.debits().chain(deal.credits());
+    let mut checks = Vec::from_iter(customers.map(|(id, _)| check_customer(draft, id)));
+    checks.extend(deal.credit.iter().map(|it| check_payee(draft, it)));
+    checks.extend(deal.claims().map(|it| check_claim(draft, it)));
+    let returned = returned_review(draft, &deal)?;
+    checks.extend(
+        deal.spends()
+            .map(|leg| check_customers_limit(draft, leg, deal.day())),
+    );
+    checks.extend(
+        deal.spending_order()
+            .map(|it| check_tokens_limit(draft, it, deal.day())),
+    );
+    checks.push(check_clearance(draft, &deal, clearance));
+    for leg in deal.debits() {
+        let unlocked = returned
+            .as_ref()
+            .filter(|it| (&it.customer, it.money) == leg);
+        checks.push(check_funds(draft, leg, unlocked.map_or(0, Review::locked)));
+    }
+    if deal.route != Route::WithinFirm {
+        checks.push(check_share(draft, deal.partner()));
+    }
+    let failures = checks.into_iter().filter_map(Result::err);
+    failures
+        .min_by_key(|it| *it == Decision::Wait)
+        .map_or(Ok(()), Err)?;
+
+    let review = returned.map(|review| Subject::Review(review.id));
+    let subjects = deal.claims().map(Subject::Claim).chain(review).collect();
+    Ok(Passed { deal, subjects })
+}
+
+/// A request may have been let in by books that were behind.
+pub fn check_token(draft: &mut Draft, token: &Text) -> Decided {
+    let name = SettingName::Token(token.clone());
+    draft.await_changes(&Subject::Setting(name.clone()))?;
+    let tables = &mut draft.books.tables;
+    let is_revoked = tables.settings.get(&name).is_some() && tables.grant(token).is_none();
+    stop_if(is_revoked, Decision::Revoked)
+}
+
+pub fn check_approval(draft: &mut Draft, Money { asset, amount }: Money) -> Decided {
+    let mut thresholds = draft
+        .books
+        .tables
+        .rules()
+        .into_iter()
+        .flat_map(|it| &it.approval_above);
+    match thresholds.find(|it| it.asset == asset && amount > it.amount) {
+        Some(it) => Err(Decision::NeedsApproval { above: it.amount }),
+        None => Ok(()),
+    }
+}
+
+fn check_clearance(draft: &mut Draft, deal: &Deal, clearance: Clearance) -> Decided {
+    // A trade cannot wait for a person, since its quote would expire.
+    let is_large = (deal.trade.iter()).any(|it| check_approval(draft, it.gives).is_err());
+    decline_if(is_large, Reason::NoQuote)?;
+    if clearance == Clearance::Reviewed || deal.order.as_ref().is_some_and(Order::spends_nothing) {
+        return Ok(());
+    }
+    let screens = draft.books.tables.rules().is_some_and(|it| it.screens);
+    stop_if(
+        screens && clearance == Clearance::Nobody,
+        Decision::Unscreened,
+    )?;
+    (deal.order.iter()).try_for_each(|it| check_approval(draft, it.paid))
+}
+
+/// The suspense customer has no row. The firm pays from it to give money to its owner.
+fn check_customer(draft: &mut Draft, id: &Text) -> Decided {
+    draft.await_changes(&Subject::Customer(id.clone()))?;
+    match draft.books.tables.customers.get(id) {
+        Some(customer) => decline_if(customer.controls.blocked, Reason::Blocked),
+        None => decline_if(*id != Text::suspense(), Reason::UnknownCustomer),
+    }
+}
+
+fn check_payee(draft: &mut Draft, credit: &Credit) -> Decided {
+    draft.await_changes(&Subject::Customer(credit.customer.clone()))?;
+    let customer = draft.books.tables.customers.get(&credit.customer);
+    let is_closed = customer.is_some_and(|it| !it.profile.accepts_remittances);
+    decline_if(
+        is_closed && matches!(credit.source, Source::Remittance { .. }),
+        Reason::Declined,
+    )
+}
+
+fn check_claim(draft: &mut Draft, claim: Claim) -> Decided {
+    let Some(row) = draft.books.tables.claims.get(&claim) else {
+        return Ok(());
+    };
+    wait_unless(row.is_final)?;
+    Err(Decision::Declined(match claim {
+        Claim::Quote(_) => Reason::QuoteUsed,
+        Claim::RefundSent(_) | Claim::RefundReceived(_) => Reason::AlreadyRefunded,
+    }))
+}
+
+/// The review of the remittance that the deal refunds, if there is one. A refund returns exactly what its payee got.
+fn returned_review(draft: &mut Draft, deal: &Deal) -> Result<Option<Review>, Decision> {
+    let (Some(reference), Some(order)) = (deal.refunded(), &deal.order) else {
+        return Ok(None);
+    };
+    let tables = &mut draft.books.tables;
+    let received = tables.received.get(&reference);
+    let received = received.filter(|it| matches!(it.credit.source, Source::Remittance { .. }));
+    let received = received.ok_or(Decision::Declined(Reason::NotFound))?;
+    if (&received.credit.customer, received.credit.money) != (&order.payer, order.paid) {
+        return Err(Decision::Malformed);
+    }
+    match received
+        .review
+        .as_ref()
+        .and_then(|id| tables.reviews.get(id))
+    {
+        Some(it) if it.is_open() => Err(Decision::Held),
+        review => Ok(review.cloned()),
+    }
+}
+
+/// Money that is held, unswept or being screened may yet be free, so an order that needs it waits.
+fn check_funds(
+    draft: &mut Draft,
+    (customer, Money { asset, amount }): Leg,
+    unlocked: u64,
+) -> Decided {
+    if amount == 0 {
+        return Ok(());
+    }
+    let balance = draft.books.tables.balance(customer, asset);
+    let account = draft.books.head.account.as_ref();
+    let is_frozen =
+        !balance.frozen.is_empty() || account.is_some_and(|it| it.frozen.contains(&asset));
+    decline_if(is_frozen, Reason::Frozen)?;
+    let own = balance.amount - balance.under_review + i128::from(unlocked);
+    decline_if(
+        own + balance.screening < amount.into(),
+        Reason::InsufficientFunds,
+    )?;
+    let free = own - balance.held - balance.unswept;
+    draft.await_room(&Budget::Balance(customer.clone(), asset), free, amount)
+}
+
+fn check_customers_limit(draft: &mut Draft, (customer, money): Leg, day: u64) -> Decided {
+    draft.await_changes(&Subject::Customer(customer.clone()))?;
+    let tables = &mut draft.books.tables;
+    let own = (tables.customers.get(customer))
+        .and_then(|it| limit_in(&it.controls.daily_limits, money.asset));
+    let limit = own.or_else(|| limit_in(&tables.rules()?.customer_daily_limits, money.asset));
+    let spent = tables.balance(customer, money.asset).spent.on(day);
+    let budget = Budget::CustomerLimit(customer.clone(), money.asset, day);
+    check_limit(draft, &budget, limit.map(|it| it - spent), money.amount)
+}
+
+fn check_tokens_limit(draft: &mut Draft, Order { key, paid, .. }: &Order, day: u64) -> Decided {
+    draft.await_changes(&Subject::Setting(SettingName::Token(key.token.clone())))?;
+    let tables = &mut draft.books.tables;
+    let limit = tables
+        .grant(&key.token)
+        .and_then(|it| limit_in(&it.daily_limits, paid.asset));
+    let spending = tables.token_spending.get(&(key.token.clone(), paid.asset));
+    let spent = spending.map_or(0, |it| it.spent.on(day));
+    let budget = Budget::TokenLimit(key.token.clone(), paid.asset, day);
+    check_limit(draft, &budget, limit.map(|it| it - spent), paid.amount)
+}
+
+fn check_limit(draft: &Draft, budget: &Budget, left: Option<i128>, amount: u64) -> Decided {
+    let Some(left) = left else { return Ok(()) };
+    decline_if(left < amount.into(), Reason::OverLimit)?;
+    draft.await_room(budget, left, amount)
+}
+
+fn check_share(draft: &Draft, partner: Option<&Text>) -> Decided {
+    let open = &draft.books.head.open;
+    let (share, partner) = (
+        partner.map_or(OPEN_FOR_ORDERS, |_| OPEN_PER_PARTNER),
+        partner.cloned(),
+    );
+    let left = i128::from(share) - i128::from(open.get(&partner).copied().unwrap_or(0));
+    draft.await_room(&Budget::OpenTransfers(partner), left, 1)
+}
+
+fn limit_in(limits: &[Money], asset: AssetId) -> Option<i128> {
+    Some(limits.iter().find(|it| it.asset == asset)?.amount.into())
+}

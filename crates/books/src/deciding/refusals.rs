@@ -1,0 +1,43 @@
+//! The budget for recorded refusals.
+//!
+//! A refusal costs its payer nothing, and every member of the network stores its record for good. Without a bound, one customer
+//! with no money could fill their disks.
+
+use std::collections::BTreeMap;
+
+use crate::values::Text;
+
+pub const REFUSAL_WINDOW_MS: u64 = 10_000;
+pub const REFUSALS_PER_PAYER: u32 = 256;
+pub const REFUSALS_PER_FIRM: u32 = 8_192;
+
+/// Those of one window, by the ledgers' close times.
+#[derive(Clone, Default)]
+pub struct Refusals {
+    window: u64,
+    all: u32,
+    by_payer: BTreeMap<Text, u32>,
+}
+
+impl Refusals {
+    /// Those that still count at that time.
+    pub fn at(&self, now_ms: u64) -> Refusals {
+        match now_ms / REFUSAL_WINDOW_MS {
+            window if window > self.window => Refusals {
+                window,
+                ..Refusals::default()
+            },
+            _ => self.clone(),
+        }
+    }
+
+    pub fn has_room_for(&self, payer: &Text) -> bool {
+        let its = self.by_payer.get(payer).copied().unwrap_or(0);
+        self.all < REFUSALS_PER_FIRM && its < REFUSALS_PER_PAYER
+    }
+
+    pub fn count(&mut self, payer: &Text) {
+        self.all += 1;
+        *self.by_payer.entry(payer.clone()).or_default() += 1;
+    }
+}
