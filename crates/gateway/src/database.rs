@@ -10,12 +10,11 @@ pub mod location;
 
 use std::collections::BTreeMap;
 use std::fs::{self, OpenOptions, Permissions};
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
-use std::time::{Duration, UNIX_EPOCH};
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::time::Duration;
 
 use serde::Serialize;
 use serde::de::IgnoredAny;
-use sqlx::migrate::Migrator;
 use sqlx::postgres::PgRow;
 use sqlx::sqlite::{SqliteConnectOptions, SqliteRow};
 use sqlx::{AssertSqlSafe, FromRow, Postgres, Sqlite};
@@ -24,10 +23,6 @@ pub(crate) use self::cell::read_as;
 pub use self::cell::{Cell, WrongCell};
 pub use self::error::{DatabaseError, Result};
 use self::link::{Link, in_time, pool};
-
-/// Never change a file that has been released: sqlx refuses books that were made with another text.
-static POSTGRES_MIGRATIONS: Migrator = sqlx::migrate!("migrations/postgres");
-static SQLITE_MIGRATIONS: Migrator = sqlx::migrate!("migrations/sqlite");
 
 /// How long a statement may take, unless it is part of a report.
 const STATEMENT_TIME: Duration = Duration::from_secs(30);
@@ -51,6 +46,7 @@ const SQLITE_SETTINGS: &str = "PRAGMA journal_mode = WAL; PRAGMA synchronous = F
 pub trait Row: for<'r> FromRow<'r, PgRow> + for<'r> FromRow<'r, SqliteRow> + Send + Unpin {}
 impl<T: for<'r> FromRow<'r, PgRow> + for<'r> FromRow<'r, SqliteRow> + Send + Unpin> Row for T {}
 
+#[derive(Clone)]
 enum Either<P, S> {
     Postgres(P),
     Sqlite(S),
@@ -68,6 +64,7 @@ macro_rules! on_either {
 
 type Pool = Either<sqlx::Pool<Postgres>, sqlx::Pool<Sqlite>>;
 
+#[derive(Clone)]
 pub struct Database {
     /// For transactions on money, so that they never queue for a connection behind reads.
     writers: Pool,
@@ -107,44 +104,6 @@ impl Database {
 
     pub fn is_postgres(&self) -> bool {
         matches!(self.general, Either::Postgres(_))
-    }
-
-    /// Differs for a copy of an SQLite file, and for a `table` that has been restored from a dump. It stays the same
-    /// for a replica, and so also for a backup of a server's own files.
-    pub async fn identity(&self, session: &mut Session, table: &str) -> Result<String> {
-        let Either::Sqlite(pool) = &self.general else {
-            let sql = format!(
-                "SELECT system_identifier || ' ' || '{table}'::regclass::oid FROM pg_control_system()"
-            );
-            return Ok(session.one::<(String,)>(&sql, vec![]).await?.0);
-        };
-        let file =
-            std::fs::metadata(pool.connect_options().get_filename()).map_err(sqlx::Error::Io)?;
-        let born = file
-            .created()
-            .ok()
-            .and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-        Ok(format!(
-            "{} {}",
-            file.ino(),
-            born.unwrap_or_default().as_nanos()
-        ))
-    }
-
-    /// Counts the steps that SQLite takes in transactions from now on, which is their work on any machine.
-    #[cfg(test)]
-    pub async fn count_writers_steps(&self) -> std::sync::Arc<std::sync::atomic::AtomicU64> {
-        let Either::Sqlite(pool) = &self.writers else {
-            panic!("only SQLite counts its steps")
-        };
-        let steps = std::sync::Arc::new(std::sync::atomic::AtomicU64::new(0));
-        let (mut connection, counter) = (pool.acquire().await.unwrap(), steps.clone());
-        let mut handle = connection.lock_handle().await.unwrap();
-        handle.set_progress_handler(1, move || {
-            counter.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
-            true
-        });
-        steps
     }
 
     /// For single statements that only read.
@@ -256,7 +215,12 @@ impl Session {
                 "its encoding is {encoding}; create it with ENCODING 'UTF8'"
             )));
         }
-        let migrations = self.either(&POSTGRES_MIGRATIONS, &SQLITE_MIGRATIONS);
+        // Never change a file that has been released: sqlx refuses books that were made with another text.
+        let mut migrations = self.either(
+            sqlx::migrate!("migrations/postgres"),
+            sqlx::migrate!("migrations/sqlite"),
+        );
+        migrations.set_ignore_missing(true).set_locking(false);
         on_either!(&mut self.link, link => in_time(REPORT_TIME, migrations.run(link.connection())).await)
     }
 

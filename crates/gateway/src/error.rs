@@ -120,8 +120,10 @@ impl ErrorCode {
 
 impl From<DatabaseError> for ApiError {
     fn from(error: DatabaseError) -> ApiError {
-        if matches!(error, DatabaseError::Moved | DatabaseError::OtherRules) {
+        if matches!(error, DatabaseError::Moved) {
             return ErrorCode::Paused.because(error);
+        } else if matches!(error, DatabaseError::Behind) {
+            return ErrorCode::TryLater.because(error);
         } else if error.is_outside_encoding() {
             return ErrorCode::BadRequest.because(
                 "the database's encoding lacks a character of that text; move the books to a database in UTF8",

@@ -25,18 +25,8 @@ pub enum DatabaseError {
     TooLarge(u64),
     #[error("the books have moved to PostgreSQL; set `database` to its URL")]
     Moved,
-    #[error(
-        "another gateway has started with other [compliance] rules; give this one the same, and restart it"
-    )]
-    OtherRules,
-    #[error(
-        "deposits in ledger {0} wait to be credited, and none of `nodes` gives that ledger; list one that holds it"
-    )]
-    LedgerNeeded(u64),
-    #[error(
-        "another rescan has ended since this one began, so this one has changed nothing; run it again"
-    )]
-    OtherRescan,
+    #[error("the books are catching up with the ledger")]
+    Behind,
 }
 
 fn hint(error: &sqlx::Error) -> &'static str {

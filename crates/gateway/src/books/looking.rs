@@ -1,0 +1,112 @@
+//! Reading rows by their keys. All who ask while one read runs share the next, so a thousand take as few round trips as one.
+
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, timeout_at};
+use trellis_books::records::{Answer, Status};
+use trellis_books::rows::Answered;
+use trellis_books::{Books as Rows, Id, RowsNeeded};
+
+use super::progress::read_head;
+use super::{Books, tables};
+use crate::database::{self, Database, Session};
+use crate::error::ApiError;
+
+const MOST_AT_ONCE: usize = 8_192;
+
+trait Lookup: Send {
+    fn run(&mut self, rows: &mut Rows);
+    /// With what the last run found, unless the read has failed.
+    fn answer(self: Box<Self>, read: Result<(), ApiError>);
+}
+
+struct Asked<F, T> {
+    find: F,
+    found: Option<T>,
+    reply: oneshot::Sender<Result<T, ApiError>>,
+}
+
+impl<F: FnMut(&mut Rows) -> T + Send, T: Send> Lookup for Asked<F, T> {
+    fn run(&mut self, rows: &mut Rows) {
+        self.found = Some((self.find)(rows));
+    }
+
+    fn answer(self: Box<Self>, read: Result<(), ApiError>) {
+        let Asked { found, reply, .. } = *self;
+        let found = read.map(|()| found.expect("a read runs each lookup"));
+        let _ = reply.send(found);
+    }
+}
+
+/// Each in the queue has a caller that waits, which bounds it.
+pub struct Lookups(mpsc::UnboundedSender<Box<dyn Lookup>>);
+
+impl Lookups {
+    /// Its task ends when it is dropped.
+    pub fn new(database: Database) -> Lookups {
+        let (sender, mut queue) = mpsc::unbounded_channel::<Box<dyn Lookup>>();
+        tokio::spawn(async move {
+            let mut group = Vec::new();
+            while queue.recv_many(&mut group, MOST_AT_ONCE).await > 0 {
+                let read = run_all(&database, &mut group).await.map_err(ApiError::from);
+                group.drain(..).for_each(|it| it.answer(read.clone()));
+            }
+        });
+        Lookups(sender)
+    }
+}
+
+async fn run_all(database: &Database, group: &mut [Box<dyn Lookup>]) -> database::Result<()> {
+    let mut session = database.snapshot().await?;
+    let mut rows = Rows::partial(read_head(&mut session).await?);
+    let run = |rows: &mut Rows| {
+        group.iter_mut().for_each(|it| it.run(rows));
+        Ok(())
+    };
+    with_rows(&mut session, &mut rows, run).await
+}
+
+/// Runs `rules` again until they have all their rows.
+pub async fn with_rows<T>(
+    session: &mut Session,
+    rows: &mut Rows,
+    mut rules: impl FnMut(&mut Rows) -> Result<T, RowsNeeded>,
+) -> database::Result<T> {
+    loop {
+        if let Ok(found) = rules(rows)
+            && rows.check_loaded().is_ok()
+        {
+            return Ok(found);
+        }
+        tables::load(session, &mut rows.tables).await?;
+    }
+}
+
+impl Books {
+    /// Runs `find` on one consistent read. A row reads as absent until it is loaded, and only the last run counts.
+    pub async fn look<T: Send + 'static>(
+        &self,
+        find: impl FnMut(&mut Rows) -> T + Send + 'static,
+    ) -> Result<T, ApiError> {
+        let (reply, answer) = oneshot::channel();
+        let found = None;
+        let _ = self.lookups.0.send(Box::new(Asked { find, found, reply }));
+        answer.await.expect("no lookup panics")
+    }
+
+    /// The answer under `id` once it is not pending, or as it is at the `deadline`.
+    pub async fn settled(&self, id: Id, deadline: Instant) -> Result<Option<Answered>, ApiError> {
+        loop {
+            let mut postings = self.postings();
+            let found = self
+                .look(move |rows| rows.tables.answers.get(&id).cloned())
+                .await?;
+            let is_pending = matches!(
+                found.as_ref().map(|it| &it.answer),
+                Some(Answer::Order(_, progress) | Answer::Trade(_, progress)) if progress.status == Status::Pending
+            );
+            if !is_pending || timeout_at(deadline, postings.changed()).await.is_err() {
+                return Ok(found);
+            }
+        }
+    }
+}

@@ -1,0 +1,107 @@
+//! Opening books, and founding them if the database is empty.
+
+use serde_json::json;
+use trellis_books::rows::Head;
+use trellis_ledger::{Genesis, Hash};
+
+use super::Books;
+use super::looking::Lookups;
+use super::network::{Proven, Trust, read_proven, save_assets};
+use super::progress::{Progress, read_head};
+use super::tables::{decode, encode};
+use crate::SetupError;
+use crate::database::{self, Database, Session};
+use crate::seeds::Seeds;
+
+/// Whose books a gateway expects to find.
+pub struct Owner {
+    pub network: Hash,
+    pub firm: String,
+    pub seeds: Seeds,
+}
+
+/// Where new books begin.
+pub struct Opening {
+    pub genesis: Genesis,
+    pub head: Head,
+    pub trust: Trust,
+}
+
+impl Books {
+    /// `opening` is called only if the database is new, so existing books open while no node is up.
+    pub async fn open(
+        database: Database,
+        owner: Owner,
+        opening: impl AsyncFnOnce(&Seeds) -> Result<Opening, SetupError>,
+    ) -> Result<Books, SetupError> {
+        let mut session = setup_transaction(&database).await?;
+        session.migrate().await?;
+        let is_founded = is_founded(&mut session).await?;
+        session.commit().await?;
+        if !is_founded {
+            found(&database, &owner, &opening(&owner.seeds).await?).await?;
+        }
+        let mut session = database.read().await?;
+        let sql = "SELECT firm, gateway_key, genesis FROM network";
+        let (firm, key, genesis): (String, String, String) = session.one(sql, vec![]).await?;
+        let (genesis, keys) = (decode::<Genesis>(&genesis)?, owner.seeds.all()[0].clone());
+        for (is_same, what) in [
+            (genesis.hash() == owner.network, "network"),
+            (firm == owner.firm, "firm"),
+            (key == keys.identity().public().address(), "seed"),
+        ] {
+            if !is_same {
+                return Err(SetupError::OtherBooks(what));
+            }
+        }
+        let head = read_head(&mut session).await?;
+        let (trust, rulebook) = read_proven(&mut session).await?;
+        Ok(Books {
+            firm,
+            address: head.address,
+            keys,
+            seeds: owner.seeds,
+            genesis,
+            network: owner.network,
+            proven: Proven::new(trust, rulebook),
+            progress: Progress::new(head),
+            lookups: Lookups::new(database.clone()),
+            database,
+        })
+    }
+}
+
+/// A transaction that excludes other gateways that are starting, before there is a row to lock.
+async fn setup_transaction(database: &Database) -> database::Result<Session> {
+    let mut session = database.transaction().await?;
+    let lock = session.either("SELECT 1 FROM pg_advisory_xact_lock(5526092)", "SELECT 1");
+    session.execute(lock, vec![]).await?;
+    Ok(session)
+}
+
+async fn is_founded(session: &mut Session) -> database::Result<bool> {
+    let row: Option<()> = session.first("SELECT 1 FROM posted_head", vec![]).await?;
+    Ok(row.is_some())
+}
+
+async fn found(database: &Database, owner: &Owner, opening: &Opening) -> database::Result<()> {
+    let mut session = setup_transaction(database).await?;
+    if is_founded(&mut session).await? {
+        return Ok(());
+    }
+    let Opening {
+        genesis,
+        head,
+        trust,
+    } = opening;
+    let rulebook = genesis.rulebook();
+    let network = json!({
+        "id": 0, "firm": owner.firm, "gateway_key": owner.seeds.all()[0].identity().public().address(),
+        "genesis": encode(genesis), "trust": encode(trust), "rulebook": encode(&rulebook), "rulebook_ledger": 0,
+    });
+    session.insert("network", &[network]).await?;
+    save_assets(&mut session, &rulebook).await?;
+    let head = json!({ "id": 0, "ledger": head.last.sequence, "body": encode(head) });
+    session.insert("posted_head", &[head]).await?;
+    session.commit().await
+}

@@ -1,0 +1,271 @@
+//! The tables whose rows are read by their keys. Each has an `id`, a `body`, and whatever SQL must search or add up.
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::Serialize;
+use trellis_books::records::{Answer, Deposit, Received, Review, ReviewState, Status};
+use trellis_books::rows::{
+    Address, Answered, Balance, BaseSeen, ChunkSeen, Claimed, Customer, InForce, TokenSpending,
+    Transfer,
+};
+use trellis_books::{Row, Table, Tables, Text};
+use trellis_ledger::AssetId;
+
+use crate::database::{DatabaseError, Key, Result, Session};
+
+/// So that no statement is huge, and none is long in coming.
+pub const ROWS_IN_A_STATEMENT: usize = 8_192;
+
+pub fn encode(row: &impl BorshSerialize) -> String {
+    BASE64_STANDARD.encode(trellis_ledger::encode(row))
+}
+
+pub fn decode<T: BorshDeserialize>(body: &str) -> Result<T> {
+    let bytes = BASE64_STANDARD.decode(body).ok();
+    let row = bytes.and_then(|bytes| borsh::from_slice(&bytes).ok());
+    row.ok_or_else(|| {
+        DatabaseError::Unexpected(format!("a damaged {}", std::any::type_name::<T>()))
+    })
+}
+
+/// A record can hold any number, and none may stop posting.
+fn within_bigint(number: u64) -> u64 {
+    number.min(i64::MAX as u64)
+}
+
+pub trait Stored: Row<Key: BorshSerialize> {
+    const TABLE: &str;
+    /// The fields of `columns` that can change.
+    const CHANGING: &[&str] = &[];
+
+    fn id(key: &Self::Key) -> String {
+        hex::encode(trellis_ledger::encode(key))
+    }
+
+    fn columns(&self) -> impl Serialize {}
+}
+
+/// Runs `$action(session, table)` on each. The pattern has no `..`, so a new table cannot be left out.
+macro_rules! on_each_table {
+    ($action:path, $session:expr, $tables:expr) => {
+        on_each_table!($action, $session, $tables, customers, addresses, balances, deposits, answers, transfers, received, claims, reviews, token_spending, settings, bases, chunks)
+    };
+    ($action:path, $session:expr, $tables:expr, $($name:ident),+) => {{
+        let Tables { phones: _, $($name),+ } = $tables;
+        $($action($session, $name).await?;)+
+    }};
+}
+#[cfg(test)]
+pub(super) use on_each_table;
+
+pub async fn load(session: &mut Session, tables: &mut Tables) -> Result<()> {
+    on_each_table!(load_table, session, tables);
+    Ok(())
+}
+
+pub async fn write(session: &mut Session, tables: &mut Tables) -> Result<()> {
+    on_each_table!(write_table, session, tables);
+    Ok(())
+}
+
+pub fn by_id<R: Stored>() -> Key {
+    Key {
+        table: R::TABLE,
+        column: "id",
+    }
+}
+
+async fn load_table<R: Stored>(session: &mut Session, table: &mut Table<R>) -> Result<()> {
+    let wanted = Vec::from_iter(table.wanted().cloned());
+    table.load(find(session, &wanted).await?);
+    Ok(())
+}
+
+/// The rows that exist for `keys`, in no order.
+pub async fn find<R: Stored>(session: &mut Session, keys: &[R::Key]) -> Result<Vec<R>> {
+    let (ids, mut found) = (Vec::from_iter(keys.iter().map(R::id)), Vec::new());
+    for part in ids.chunks(ROWS_IN_A_STATEMENT) {
+        let bodies: Vec<(String,)> = session
+            .query_by("SELECT body", by_id::<R>(), part.iter().collect(), "")
+            .await?;
+        for (body,) in bodies {
+            found.push(decode(&body)?);
+        }
+    }
+    Ok(found)
+}
+
+#[derive(Serialize)]
+struct Written<C> {
+    id: String,
+    body: String,
+    #[serde(flatten)]
+    columns: C,
+}
+
+async fn write_table<R: Stored>(session: &mut Session, table: &mut Table<R>) -> Result<()> {
+    let (mut new, mut changed, mut deleted) = (Vec::new(), Vec::new(), Vec::new());
+    for change in table.changes() {
+        let id = R::id(change.key);
+        let Some(row) = change.row else {
+            deleted.push(id);
+            continue;
+        };
+        let written = Written {
+            id,
+            body: encode(row),
+            columns: row.columns(),
+        };
+        if change.is_new {
+            &mut new
+        } else {
+            &mut changed
+        }
+        .push(written);
+    }
+    let columns = ["body"].iter().chain(R::CHANGING);
+    let sets = Vec::from_iter(columns.map(|name| format!("{name} = excluded.{name}"))).join(", ");
+    for (rows, conflict) in [
+        (new, String::new()),
+        (changed, format!("ON CONFLICT (id) DO UPDATE SET {sets}")),
+    ] {
+        for part in rows.chunks(ROWS_IN_A_STATEMENT) {
+            session.upsert(R::TABLE, part, &conflict).await?;
+        }
+    }
+    for part in deleted.chunks(ROWS_IN_A_STATEMENT) {
+        session.delete(by_id::<R>(), part.iter().collect()).await?;
+    }
+    Ok(())
+}
+
+impl Stored for Customer {
+    const TABLE: &str = "posted_customers";
+
+    fn id(customer: &Text) -> String {
+        customer.to_string()
+    }
+}
+
+impl Stored for Address {
+    const TABLE: &str = "posted_addresses";
+
+    fn id(address: &trellis_ledger::PublicKey) -> String {
+        address.address()
+    }
+
+    fn columns(&self) -> impl Serialize {
+        serde_json::json!({ "serial": self.serial, "customer": self.customer, "seed": self.seed })
+    }
+}
+
+impl Stored for Balance {
+    const TABLE: &str = "posted_balances";
+    const CHANGING: &[&str] = &["amount", "held"];
+
+    fn id((customer, asset): &(Text, AssetId)) -> String {
+        format!("{customer} {asset}")
+    }
+
+    fn columns(&self) -> impl Serialize {
+        #[derive(Serialize)]
+        struct Columns<'a> {
+            customer: &'a Text,
+            asset: AssetId,
+            amount: i128,
+            held: i128,
+        }
+        let &Balance {
+            ref customer,
+            asset,
+            amount,
+            held,
+            ..
+        } = self;
+        Columns {
+            customer,
+            asset,
+            amount,
+            held,
+        }
+    }
+}
+
+impl Stored for Deposit {
+    const TABLE: &str = "posted_deposits";
+
+    /// The oldest sorts first.
+    fn id(number: &u64) -> String {
+        format!("{number:020}")
+    }
+}
+
+impl Stored for Answered {
+    const TABLE: &str = "posted_answers";
+    const CHANGING: &[&str] = &["changed", "customer", "created_ms", "status"];
+
+    fn columns(&self) -> impl Serialize {
+        #[derive(Serialize)]
+        struct Columns<'a> {
+            changed: u64,
+            customer: Option<&'a Text>,
+            created_ms: Option<u64>,
+            status: Option<&'static str>,
+        }
+        let (customer, progress) = match &self.answer {
+            Answer::Refused(_) => None,
+            Answer::Order(order, progress) => Some((&order.payer, progress)),
+            Answer::Trade(trade, progress) => Some((&trade.customer, progress)),
+        }
+        .unzip();
+        Columns {
+            changed: self.changed,
+            customer,
+            created_ms: progress.map(|it| within_bigint(it.created_ms)),
+            status: progress.map(|it| match it.status {
+                Status::Pending => "pending",
+                Status::Confirmed { .. } => "confirmed",
+                Status::Expired => "expired",
+            }),
+        }
+    }
+}
+
+impl Stored for Review {
+    const TABLE: &str = "posted_reviews";
+    const CHANGING: &[&str] = &["state", "opened_ms"];
+
+    fn id(id: &Text) -> String {
+        id.to_string()
+    }
+
+    fn columns(&self) -> impl Serialize {
+        #[derive(Serialize)]
+        struct Columns {
+            state: ReviewState,
+            opened_ms: u64,
+        }
+        Columns {
+            state: self.state,
+            opened_ms: within_bigint(self.opened_ms),
+        }
+    }
+}
+
+macro_rules! stored_plainly {
+    ($($row:ty: $table:literal,)+) => {$(
+        impl Stored for $row {
+            const TABLE: &str = $table;
+        }
+    )+};
+}
+
+stored_plainly! {
+    Transfer: "posted_transfers",
+    Received: "posted_received",
+    Claimed: "posted_claims",
+    TokenSpending: "posted_token_spending",
+    InForce: "posted_settings",
+    BaseSeen: "posted_bases",
+    ChunkSeen: "posted_chunks",
+}
