@@ -2,14 +2,13 @@
 
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import { readFile, rename, rm, writeFile } from "node:fs/promises";
+import { readFile, writeFile } from "node:fs/promises";
 import { createServer, request } from "node:http";
-import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
 
 import { knownBug } from "../known_bugs.js";
 import { Firm, http } from "./firms.js";
-import { Site, clearOfMidnight, eventually, run, sqliteFile, startNetwork, startPostgres, trellis } from "./processes.js";
+import { Site, eventually, sqliteFile, startNetwork, startPostgres, trellis } from "./processes.js";
 
 describe("a gateway's open bugs", { concurrency: true }, () => {
   let site, network;
@@ -28,80 +27,6 @@ describe("a gateway's open bugs", { concurrency: true }, () => {
     return [north, east];
   }
   const remit = (firm, from = "ann", to = "+254700000001") => firm.settle("/v1/remittances", { from, firm: "east", to, amount: "1", asset: "USD", payee_asset: "USD" });
-
-  // A copy of the stopped primary stands for a synchronous replica that has all that was acknowledged, and then goes away.
-  knownBug(126, test, { racy: true })("a key pays once across a failover to a synchronous replica", async () => {
-    const [database, data] = [await startPostgres(site, "failover"), join(site.folder, "failover")];
-    const firm = create("north", "failover-firm", { database });
-    await firm.setUp([]);
-    const [ann, bob] = [await firm.addCustomer("ann", {}, { USD: "100" }), await firm.addCustomer("bob")];
-    for (let more = 0; more < 3; more++) await firm.deposit(ann, "100", "USD");
-    await eventually("all is credited", async () => (await firm.balances("ann")).USD === "400.00");
-    const payments = async () => (await http(`${network.nodes[0].api}/v1/addresses/${bob}/outputs`)).body.outputs.length;
-    const send = (key, to) => firm.send("POST", "/v1/payments?wait_ms=3000", { from: "ann", to, amount: "7", asset: "USD" }, { key }).then(({ body }) => body);
-
-    await database.execute("ALTER SYSTEM SET synchronous_standby_names = '*'");
-    await database.kill();
-    await run("cp", ["-a", data, `${data}-replica`]);
-    await rm(join(`${data}-replica`, "postgresql.auto.conf"));
-    await database.start();
-    const first = send("once", "bob");
-    await eventually("a commit waits", async () => (await database.query("SELECT 1 FROM pg_stat_activity WHERE wait_event = 'SyncRep'")).length);
-    await database.kill();
-    await database.start();
-    await first;
-    // If another commit waited first, the payment was never signed, and the bug does not show.
-    await eventually("the payment is in a ledger", payments, 10_000).catch(() => {});
-    await database.kill();
-    await rename(data, `${data}-lost`);
-    await rename(`${data}-replica`, data);
-    await database.start();
-
-    await send("another", "ann");
-    const last = await eventually("it answers or pauses", () => send("once", "bob").then((it) => (it.status === "confirmed" || it.status === "expired" || it.code === "paused") && it));
-    assert.ok((await payments()) <= 1, "the key paid twice");
-    assert.equal(last.status ?? last.code, "confirmed");
-  });
-
-  knownBug(127, test)("a commit waits for a synchronous replica, whatever the server's default", async () => {
-    const database = await startPostgres(site, "local-commits", ["synchronous_commit=local"]);
-    const firm = create("north", "local-commits-firm", { database });
-    await firm.setUp([]);
-    await firm.addCustomer("ann", {}, { USD: "10" });
-    await database.execute(`CREATE TABLE seen (setting text);
-      CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN INSERT INTO seen VALUES (current_setting('synchronous_commit')); RETURN NULL; END$$;
-      CREATE TRIGGER note AFTER INSERT ON payments FOR EACH ROW EXECUTE FUNCTION note()`);
-    await firm.settle("/v1/payments", { from: "ann", to: "ann", amount: "1", asset: "USD" });
-    assert.deepEqual(await database.query("SELECT DISTINCT setting FROM seen"), [{ setting: "on" }]);
-  });
-
-  knownBug(128, test)("net positions have the remittances that a backup lacks", async () => {
-    await clearOfMidnight();
-    const [north] = await partners("positions");
-    const putBack = await north.database.dump();
-    const { ledger } = await remit(north);
-    await north.gateways[0].kill();
-    await putBack();
-    north.gateways[0].start();
-    await eventually("it has caught up", async () => (await north.call("GET", "/v1/status")).ledger >= ledger);
-    const { positions } = await north.call("GET", `/v1/days/${new Date().toISOString().slice(0, 10)}/positions`);
-    assert.deepEqual(positions.map(({ firm, sent }) => [firm, sent]), [["east", "1.00"]]);
-  });
-
-  // The lost books' decision is on the ledger, so no index and no operator should be needed to find it.
-  knownBug(129, test)("empty books give a key the answer that the lost ones gave, also with a beacon", async () => {
-    const firm = create("north", "lost");
-    await firm.setUp([]);
-    await Promise.all([firm.addCustomer("trellis.beacon", {}, { USD: "0.01" }), firm.addCustomer("ann", {}, { USD: "10" })]);
-    const order = { from: "ann", to: "ann", amount: "4", asset: "USD" };
-    const { ledger_payment: paid } = await firm.settle("/v1/payments", order, { key: "once" });
-    await firm.gateways[0].kill();
-    const next = create("north", "empty", { seedOf: firm });
-    await next.configure([]);
-    next.gateways[0].start();
-    const send = () => next.send("POST", "/v1/payments", order, { key: "once" }).then(({ body }) => body.code !== "try_later" && body);
-    assert.equal((await eventually("it has made up its mind", send)).ledger_payment, paid);
-  });
 
   knownBug(130, test)("a customer spends 128 receipts in one payment", async () => {
     const firm = create("north", "shop");

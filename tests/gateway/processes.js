@@ -189,16 +189,21 @@ export class Process {
   }
 }
 
-/** A PostgreSQL server of its own, with its default durability. */
-export async function startPostgres(site, name, settings = []) {
+/** For programs that will not run as root. */
+export function asPostgres(site) {
+  const id = (flag) => Number(execFileSync("id", [flag, "postgres"]));
+  return { cwd: site.folder, ...(process.getuid() === 0 && { uid: id("-u"), gid: id("-g") }) };
+}
+
+/** A PostgreSQL server of its own, with its default durability. With `standbyOf`, it is a copy of that server, and follows it. */
+export async function startPostgres(site, name, settings = [], { standbyOf, port = site.ports(1) } = {}) {
   const versions = "/usr/lib/postgresql";
   const bin = process.env.POSTGRES_BIN ?? join(versions, String(Math.max(...readdirSync(versions).map(Number))), "bin");
-  const [data, port] = [join(site.folder, name), site.ports(1)];
-  const id = (flag) => Number(execFileSync("id", [flag, "postgres"]));
-  const user = { cwd: site.folder, ...(process.getuid() === 0 && { uid: id("-u"), gid: id("-g") }) };
+  const [data, user] = [join(site.folder, name), asPostgres(site)];
   await mkdir(data, { mode: 0o700 });
   if (user.uid) await chown(data, user.uid, user.gid);
-  await run(join(bin, "initdb"), ["-D", data, "-U", "trellis", "-A", "trust", "-E", "UTF8", "--no-locale", "--no-sync"], user);
+  if (standbyOf) await run(join(bin, "pg_basebackup"), ["-D", data, "-d", standbyOf.location, "-R", "-c", "fast", "--no-sync"], user);
+  else await run(join(bin, "initdb"), ["-D", data, "-U", "trellis", "-A", "trust", "-E", "UTF8", "--no-locale", "--no-sync"], user);
   const options = ["listen_addresses=127.0.0.1", "unix_socket_directories=", ...settings].flatMap((setting) => ["-c", setting]);
   const server = new Process(site, name, join(bin, "postgres"), ["-D", data, "-p", port, ...options], user);
   const location = `postgres://trellis@127.0.0.1:${port}/postgres`;
@@ -224,7 +229,8 @@ export async function startPostgres(site, name, settings = []) {
       });
     return () => restore(5);
   };
-  return { name, location, execute, query, dump, start, kill: () => server.kill(), server };
+  const empty = () => execute("SET client_min_messages = warning; DROP SCHEMA public CASCADE; CREATE SCHEMA public");
+  return { name, location, port, execute, query, dump, empty, start, kill: () => server.kill(), server };
 }
 
 export function sqliteFile(site, name) {
@@ -238,5 +244,6 @@ export function sqliteFile(site, name) {
       await rename(`${location}.dump`, location);
     };
   };
-  return { name, location, execute, dump, query: async (sql) => JSON.parse((await execute(sql)) || "[]") };
+  const empty = () => Promise.all(["", "-wal", "-shm"].map((suffix) => rm(location + suffix, { force: true })));
+  return { name, location, execute, dump, empty, query: async (sql) => JSON.parse((await execute(sql)) || "[]") };
 }

@@ -1,0 +1,61 @@
+// The ways in which a firm's books go back in time. None of them tells the gateway.
+
+import { cp, mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
+import { isDeepStrictEqual } from "node:util";
+
+import { Firm } from "./firms.js";
+import { sqliteFile } from "./processes.js";
+
+/** What is personal is in no record, so a restore may lose it. A refusal's `message` can name a person too. */
+const PERSONAL = new Set(["details", "ivms101", "to", "counterparty", "message"]);
+
+export const withoutDetails = (body) => JSON.parse(JSON.stringify(body, (field, value) => (PERSONAL.has(field) ? undefined : value)));
+export const differsOnlyInDetails = (first, again) => isDeepStrictEqual(withoutDetails(first), withoutDetails(again));
+
+export async function whileStopped({ gateways }, work) {
+  await Promise.all(gateways.map((gateway) => gateway.kill()));
+  await work();
+  for (const gateway of gateways) gateway.start();
+}
+
+/** Copies a folder, and returns the function that puts the copy in its place. */
+export async function imageOf(folder) {
+  const image = await mkdtemp(`${folder}-image-`);
+  await cp(folder, image, { recursive: true });
+  return async () => {
+    await rm(folder, { recursive: true });
+    await cp(image, folder, { recursive: true });
+  };
+}
+
+/** Each notes the present, and returns the function that goes back to it, or further. */
+export const SETBACKS = {
+  async "a backup"(firm) {
+    const putBack = await firm.database.dump();
+    return () => whileStopped(firm, putBack);
+  },
+  "a backup under running gateways": (firm) => firm.database.dump(),
+  "an empty database": (firm) => () => whileStopped(firm, firm.database.empty),
+  async "an image of the machine"(firm) {
+    const parts = [await firm.database.dump(), await imageOf(firm.dir)];
+    return () => whileStopped(firm, () => Promise.all(parts.map((putBack) => putBack())));
+  },
+  async "a standby that lags"(firm) {
+    const standby = await firm.database.addStandby();
+    await standby.cut();
+    return standby.promote;
+  },
+  "a crash of the database": ({ database }) => () => database.kill().then(database.start),
+};
+
+/** A second gateway, not yet started, with a copy of the firm's folder and of its SQLite file. Neither knows of the other. */
+export async function cloneOf(firm, folder, nodes) {
+  const { site, network, name, database, gateways: [original] } = firm;
+  const clone = Object.assign(new Firm(site, network, name, sqliteFile(site, folder), { folder }), { token: firm.token, receiver: firm.receiver });
+  await database.execute(`.backup '${clone.database.location}'`);
+  await cp(firm.dir, clone.dir, { recursive: true });
+  let settings = (await readFile(clone.config, "utf8")).replace(database.location, clone.database.location);
+  for (const offset of [0, 1]) settings = settings.replace(`listen = "127.0.0.1:${original.port + offset}"`, `listen = "127.0.0.1:${clone.gateways[0].port + offset}"`);
+  await writeFile(clone.config, nodes ? settings.replace(/^nodes = .*/m, `nodes = ${JSON.stringify(nodes)}`) : settings);
+  return clone;
+}
