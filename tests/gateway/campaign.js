@@ -1,5 +1,5 @@
-// Remittances among three firms while gateways, nodes and databases are killed at random, a node and a partner lie, and
-// databases are restored from backups. It records all that clients send and hear, and check.js holds that record against the ledger.
+// Payments and remittances among three firms while gateways, nodes and databases are killed at random, a node and a partner lie,
+// and books go back in time. It records all that clients send and hear, and check.js holds that record against the ledger.
 //
 //   node gateway/campaign.js --remittances 100000 --per-second 300 --customers 3000 --seed 1 --restores 3
 //
@@ -10,14 +10,17 @@ import assert from "node:assert/strict";
 import { setTimeout as sleep } from "node:timers/promises";
 import { parseArgs } from "node:util";
 
-import { RATES, check, gatherEvidence, summarize } from "./check.js";
+import { check, summarize } from "./check.js";
+import { RATES, gatherEvidence, isFinal } from "./evidence.js";
+import { startPair } from "./failover.js";
 import { Firm } from "./firms.js";
 import { injectFreezes, injectSeeds, prepareFreezes } from "./freezes.js";
 import { drawHolds, startStaff } from "./holds.js";
 import { LIES, LyingNode } from "./lying_node.js";
 import { CHEATS, LyingPartner } from "./lying_partner.js";
-import { restore } from "./restore.js";
-import { Site, eventually, sqliteFile, startNetwork, startPostgres } from "./processes.js";
+import { pay, send } from "./orders.js";
+import { Site, eventually, sqliteFile, startNetwork } from "./processes.js";
+import { SETBACKS, differsOnlyInDetails } from "./setbacks.js";
 
 const DESK = "south";
 /** Far more than all remittances together, so that only those meant to are refused for lack of funds. */
@@ -43,7 +46,7 @@ export async function setUp(site, { customers, sqlite, holds, freezes, ledgerMs,
   const partner = new LyingPartner();
   await partner.setUp(site, network);
   const firm = async (name) => {
-    const database = sqlite && name === "east" ? sqliteFile(site, name) : await startPostgres(site, `${name}-postgres`);
+    const database = sqlite && name === "east" ? sqliteFile(site, name) : await startPair(site, `${name}-postgres`);
     const remittances = `default_desk = "${DESK}"\n${name === DESK ? 'desk_customer = "desk"' : ""}`;
     const ownFirst = network.nodes.toSorted((left, right) => (right.firm === name) - (left.firm === name));
     const liar = await LyingNode.before(site, ownFirst[0]);
@@ -51,22 +54,24 @@ export async function setUp(site, { customers, sqlite, holds, freezes, ledgerMs,
     return Object.assign(new Firm(site, network, name, database, { gateways: 2, remittances, nodes, screens: holds && name !== DESK }), { liar });
   };
   const firms = await Promise.all(["north", "east", DESK].map(firm));
-  await Promise.all(firms.map((firm) => firm.setUp([...firms, partner]).then(() => openAccounts(firm, customers))));
+  const world = { network, firms, partner, payments: [] };
+  await Promise.all(firms.map((firm) => firm.setUp([...firms, partner]).then(() => addCustomers(world, firm, customers))));
   const desk = firms.at(-1);
   await desk.addCustomer("desk", {}, { USD: "1000000000", KES: "100000000000" });
   for (const [pair, rate] of Object.entries(RATES)) await desk.call("PUT", `/v1/rates/${pair}`, { rate });
   if (freezes) await prepareFreezes(firms);
-  return { network, firms, partner };
+  return world;
 }
 
-async function openAccounts(firm, count) {
+async function addCustomers(world, firm, count) {
   const numbers = Array.from({ length: count }, (_, number) => number);
-  await firm.importCustomers(numbers.map((number) => `c${number},${phoneOf(firm, number)},Customer ${number} of ${firm.name}`));
+  firm.people = numbers.map((number) => [`c${number}`, { phone: phoneOf(firm, number), name: `Customer ${number} of ${firm.name}` }]);
+  await firm.importCustomers(firm.people.map(([id, { phone, name }]) => `${id},${phone},${name}`));
   await firm.addCustomer("closed", { accepts_remittances: false });
   await firm.addCustomer("treasury", {}, { USD: String(FUNDS.USD * count), KES: String(FUNDS.KES * count) });
   const orders = numbers.flatMap((number) => Object.entries(FUNDS).map(([asset, amount]) => ({ from: "treasury", to: `c${number}`, amount: String(amount), asset })));
   const work = async () => {
-    for (let order; (order = orders.pop()); ) assert.equal((await firm.settle("/v1/payments", order)).status, "confirmed");
+    for (let order; (order = orders.pop()); ) assert.equal((await pay(world, firm, order)).status, "confirmed");
   };
   await Promise.all(Array.from({ length: 200 }, work));
 }
@@ -91,24 +96,7 @@ function plan(number, firms, customers, random) {
   else if (flaw < 0.02) [request.to, mustFail] = ["nobody", "unknown_payee"];
   else if (flaw < 0.03) [request.amount, mustFail] = [(FUNDS[asset] * 9 + units / 100).toFixed(2), "insufficient_funds"];
   const copies = random() < 0.1 ? 2 : 1;
-  return { key: `r${number}`, sender: sender.name, payee: `c${payee}`, request, mustFail, copies, gateway: random.pick([0, 1]), heard: [] };
-}
-
-/** Some are sent to both gateways at once, as by a client that timed out and did not know that its request lives on. */
-function remit(firms, remittance) {
-  const { key, request, copies, gateway, heard } = remittance;
-  const firm = firms.find(({ name }) => name === remittance.sender);
-  // One that was begun after the lost books had stopped has met nothing but paused ones, so it can take a new key.
-  const isRenewed = (body) => body.code === "stale_key" && !remittance.isDoubtful;
-  const options = { heard: (body) => isRenewed(body) || heard.push(body), isGivenUp: () => remittance.isGivenUp };
-  const copy = async (_, place) => {
-    while (isRenewed(await firm.settle("/v1/remittances", request, { ...options, key: remittance.key, gateway: gateway + place }))) {
-      const { key_prefix } = await eventually(`${firm.name} gives its key prefix`, () => firm.call("GET", "/v1/status"));
-      remittance.key = key_prefix + key;
-    }
-  };
-  // One that never gets a final answer is for the check to report.
-  return Promise.allSettled(Array.from({ length: copies }, copy));
+  return { key: `r${number}`, sender: sender.name, payee: `c${payee}`, request, mustFail, mayFail: "quote_expired", copies, gateway: random.pick([0, 1]), heard: [] };
 }
 
 /** Each kind of fault comes once in a round, in a random order, at a random victim that is not down already. */
@@ -181,14 +169,38 @@ async function injectLies({ firms, partner }, customers, random, isOver, start, 
   await Promise.all(all);
 }
 
-/** The firms take turns in a random order, each once the one before pays again. */
-async function injectRestores(world, count, random, campaign) {
-  const [restores, round] = [[], []];
-  while (restores.length < count) {
-    if (round.length === 0) round.push(...world.firms);
-    restores.push(await restore(round.splice(Math.floor(random() * round.length), 1)[0], random, campaign));
+/** The firms take turns, each once the one before pays again. Their back ends then send every order again that the books may
+ * have lost, and their customers' details. `down` keeps other faults off a firm's machines meanwhile. */
+async function injectSetbacks({ firms, payments }, count, random, { remittances, start, down, onBackup }) {
+  const claim = (machine) => eventually(`${machine.name} is up`, () => !down.has(machine) && down.add(machine));
+  const setbacks = [];
+  for (let turn = 0; turn < count; turn++) {
+    const firm = firms[turn % firms.length];
+    const { name, database, gateways } = firm;
+    const kinds = database.addStandby ? ["a standby that lags", "a backup under running gateways", "an empty database"] : ["an image of the machine", "an empty database"];
+    const kind = kinds[(Math.floor(turn / firms.length) + (turn % firms.length)) % kinds.length];
+    await sleep(1_000 * random());
+    await claim(database);
+    const answered = new Set([...remittances, ...payments].filter(({ heard }) => heard.some(isFinal) && kind !== "an empty database"));
+    const goBack = await SETBACKS[kind](firm);
+    onBackup();
+    for (const gateway of gateways) await claim(gateway);
+    await firm.ready();
+    await firm.addCustomer(`newcomer-${turn}`, {}, { KES: "1000" });
+    // Seeds are kept apart from the machine, so only an image would lose one.
+    await Promise.all([kind.includes("image") || firm.changeSeed(), sleep(1_000 + 2_000 * random())]);
+
+    firm.receiver.mayDiffer = differsOnlyInDetails;
+    await goBack();
+    const lost = [...remittances, ...payments].filter((order) => !answered.has(order));
+    for (const order of lost) order.mayLoseDetails ||= order.request.firm === name;
+    const resent = lost.filter(({ sender }) => sender === name).map(start);
+    await firm.ready();
+    if (kind === "an empty database") await Promise.all(firm.people.map(([id, details]) => eventually(`${id} is known again`, () => firm.addCustomer(id, details))));
+    for (const machine of [database, ...gateways]) down.delete(machine);
+    setbacks.push({ firm: name, kind, keys: resent.length });
   }
-  return restores;
+  return setbacks;
 }
 
 /** Faults go on for as long as remittances are being started. */
@@ -199,18 +211,19 @@ export async function runCampaign(world, { remittances: count, perSecond, custom
   const staffIsDone = holds && startStaff(world, planned);
   let [isOver, began] = [false, Date.now()];
   const remittances = [];
-  const send = (remittance) => {
-    const done = remit(world.firms, remittance).then(() => underWay.delete(done));
+  const track = (work) => {
+    const done = work.then(() => underWay.delete(done));
     underWay.add(done);
-    return done;
   };
-  const start = (remittance) => (remittances.push(remittance), send(remittance));
+  const senderOf = (order) => world.firms.find(({ name }) => name === order.sender);
+  const resend = (order) => track(send(senderOf(order), order));
+  const start = (remittance) => (remittances.push(remittance), resend(remittance));
   const chaos = injectFaults(world, seeded(seed + 1), () => isOver, faults, down);
   const lying = injectLies(world, customers, seeded(seed + 2), () => isOver, start, lies);
   let backupsToCome = restoreCount;
-  const restoring = injectRestores(world, restoreCount, seeded(seed + 3), { remittances, send, down, onBackup: () => backupsToCome-- });
+  const restoring = injectSetbacks(world, restoreCount, seeded(seed + 3), { remittances, start: resend, down, onBackup: () => backupsToCome-- });
   restoring.catch(() => (backupsToCome = 0));
-  const freezing = freezes ? injectFreezes(world.firms, seeded(seed + 5), () => isOver) : [];
+  const freezing = freezes ? injectFreezes(world, seeded(seed + 5), () => isOver) : [];
   const reseeding = freezes && injectSeeds(world.firms, seeded(seed + 6), (1_000 * count) / perSecond);
   for (const [number, remittance] of planned.entries()) {
     // Each restore must have keys to forget, however long those before it take. So two seconds' worth are kept back for each.
@@ -218,14 +231,14 @@ export async function runCampaign(world, { remittances: count, perSecond, custom
     // A back end has only so many workers.
     while (Date.now() < began + (1_000 * number) / perSecond || underWay.size >= 10 * perSecond) await sleep(5);
     start(remittance);
+    const { request: { from, asset }, payee: to, copies, gateway } = remittance;
+    if (number % 2) track(pay(world, senderOf(remittance), { from, to, amount: (number / 100).toFixed(2), asset, reference: `invoice ${number}` }, { copies, gateway }));
   }
   isOver = true;
-  const [restores, tries] = await Promise.all([restoring, freezing, reseeding, chaos, lying]);
+  const [setbacks, tries] = await Promise.all([restoring, freezing, reseeding, chaos, lying]);
   await Promise.all(underWay);
   if (holds) await staffIsDone();
   const seconds = (Date.now() - began) / 1_000;
-  const unswept = "SELECT number FROM outputs WHERE seed < (SELECT MAX(seed) FROM seeds) AND review IS NULL";
-  for (const { name, database } of world.firms) await eventually(`${name} has swept its old addresses`, async () => (await database.query(unswept)).length === 0);
   const latest = async () => (await (await fetch(`${world.network.nodes[0].api}/v1/ledgers/latest`)).json()).header;
   const header = await eventually("the first node is in sync", latest);
   for (const firm of world.firms) {
@@ -234,7 +247,7 @@ export async function runCampaign(world, { remittances: count, perSecond, custom
     await eventually(`${firm.name} has nothing pending`, async () => isDone(await firm.call("GET", "/v1/status")), 300_000);
   }
   for (const { kind } of world.partner.thefts) lies[`partner: ${kind}`] = (lies[`partner: ${kind}`] ?? 0) + 1;
-  return { remittances, tries, faults, lies, restores, seconds };
+  return { remittances, tries, faults, lies, setbacks, seconds };
 }
 
 if (process.argv[1] === new URL(import.meta.url).pathname) {

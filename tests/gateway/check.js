@@ -1,233 +1,186 @@
-// Holds a campaign's record against the ledger. It reads the ledger from a node, and the books through their documented
-// views and their table of outputs. It shares no code with the gateway.
+// Holds a campaign's record against the ledger and the books. It shares no code with the gateway, and a restore excuses nothing
+// but the loss of personal details.
+//
+// The ledger shows what moved between firms, and the answers say whose money that was. From those two it works out every entry of
+// every customer's history, which the books must then have, and no other.
 
 import { isDeepStrictEqual } from "node:util";
 
-import { SUSPECT, checkFreezesAndSeeds } from "./freezes.js";
-import { checkHoldsAndRefunds, isRefund, summarizeHolds } from "./holds.js";
+import { ASSETS, add, effectOf, isFinal, receivedFor, unitsOf } from "./evidence.js";
+import { checkFreezes } from "./freezes.js";
+import { checkHoldsAndRefunds, summarizeHolds } from "./holds.js";
+import { differsOnlyInDetails } from "./setbacks.js";
 
-export const RATES = { "USD/KES": "129.25", "KES/USD": "0.0077" };
-/** In the order of the devnet's genesis. Both have two decimals. */
-const ASSETS = ["USD", "KES"];
 /** Faults may make remittances expire. A run in which most do would show little. */
 const LEAST_CONFIRMED = 0.9;
 
-const unitsOf = (amount) => Number(amount.replace(".", ""));
-const add = (totals, key, units) => totals.set(key, (totals.get(key) ?? 0) + units);
 const append = (lists, key, item) => lists.get(key)?.push(item) ?? lists.set(key, [item]);
-export const isFinal = (body) => !body.retry && body.status !== "pending";
-
-/** Every applied payment, with what it did to each address's balance of each asset, and the outputs that they left unspent.
- * `renamed` gives the present address for each old one of a customer. */
-async function readLedger(url, renamed, issuer) {
-  const present = (address) => renamed.get(address) ?? address;
-  const get = async (path) => (await fetch(url + path)).json();
-  const [outputs, payments, tip] = [new Map(), [], (await get("/v1/ledgers/latest")).header.sequence];
-  for (let ledger = 1; ledger <= tip; ledger++) {
-    for (let from = 0, page; from !== null; from = page.next) {
-      page = await get(`/v1/ledgers/${ledger}/payments?from=${from}&limit=1000`);
-      for (const { id, inputs, outputs: made, signers, reference, freezes = [] } of page.payments) {
-        const created = made.map(({ owner, ...rest }) => ({ ...rest, owner: present(owner), real: owner, isAtOldAddress: renamed.has(owner) }));
-        const nets = new Map();
-        for (const output of created) outputs.set(output.number, output);
-        // An input from the genesis is no customer's.
-        const spent = inputs.map((number) => outputs.get(number)).filter(Boolean);
-        for (const number of inputs) outputs.delete(number);
-        for (const [list, sign] of [[created, 1], [spent, -1]]) {
-          for (const { owner, asset, amount } of list) add(nets, `${owner} ${ASSETS[asset]}`, sign * Number(amount));
-        }
-        const spenders = spent.map(({ real, asset }) => `${real} ${asset}`);
-        // A sweep from a customer's old address to its new one, or an issuer's order, whose balances all stay as they were.
-        const isSweep = signers.length === 2 && renamed.get(signers[0]) === signers[1] && !reference && made.every(({ owner }) => owner === signers[1]);
-        const isOrder = freezes.length > 0 && signers.every((signer) => present(signer) === issuer);
-        const isKept = (isSweep || isOrder) && [...nets.values()].every((units) => units === 0);
-        payments.push({ id, ledger, signer: present(signers[0]), spenders, freezes, isKept, reference, nets, inputs, outputs: created });
-      }
-    }
-  }
-  return { ledger: payments, unspent: [...outputs.values()] };
-}
-
-export async function readBooks(firm) {
-  const { query } = firm.database;
-  return {
-    balances: await query("SELECT customer, asset, amount, held FROM balances"),
-    history: await query("SELECT customer, asset, amount, ledger, ledger_payment, firm FROM history"),
-    outputs: await query("SELECT number, customer, asset, amount, review FROM outputs"),
-    positions: await query("SELECT firm, asset, SUM(net) AS net FROM net_positions GROUP BY firm, asset"),
-    reconciliation: await firm.reconcile(),
-  };
-}
-
-export async function gatherEvidence({ network, firms, partner }, { remittances, tries, restores }) {
-  const renamed = new Map();
-  for (const { database, customers } of firms) {
-    for (const { id, address } of await database.query("SELECT id, address FROM addresses")) if (address !== customers.get(id)) renamed.set(address, customers.get(id));
-  }
-  const ofFirm = async (firm) => {
-    const { events, faults } = firm.receiver;
-    return [firm.name, { customers: firm.customers, events: [...events.values()], faults, books: await readBooks(firm) }];
-  };
-  const liar = { address: partner.address, thefts: partner.thefts };
-  return { remittances, tries, restores, liar, ...(await readLedger(network.nodes[0].api, renamed, firms[0].customers.get("issuer"))), firms: Object.fromEntries(await Promise.all(firms.map(ofFirm))) };
-}
+const wentBack = ({ setbacks }, name) => setbacks.some(({ firm }) => firm === name);
+const exchanges = ({ asset, payee_asset }) => asset !== payee_asset;
 
 /** Returns a line for each broken promise. */
 export function check(evidence) {
   const violations = [];
   const require = (holds, rule, about) => void (holds || violations.push(`${rule}: ${about}`));
+  const unexplained = new Map(evidence.ledger.filter(({ effect }) => effect).map((transfer) => [transfer.id, transfer]));
   checkThefts(evidence, require);
-  checkFreezesAndSeeds(evidence, require);
-  const paid = checkRemittances(evidence, require);
-  const refunded = checkHoldsAndRefunds(evidence, paid, require);
+  checkAnswers(evidence, require);
+  checkFreezes(evidence, require);
+  const paid = checkRemittances(evidence, unexplained, require);
+  const refunded = checkHoldsAndRefunds(evidence, paid, unexplained, require);
+  const asked = new Map(evidence.remittances.map((remittance) => [agreed(evidence, remittance), remittance]));
+  for (const { id, effect } of unexplained.values()) {
+    const remittance = asked.get(effect);
+    require(false, !remittance ? "paid but never asked for" : paid.has(remittance) ? "paid more than once" : "paid but not confirmed", `${id} ${remittance?.key}`);
+  }
+  for (const sequence of evidence.leaks) require(false, "details on the ledger", sequence);
   for (const name of Object.keys(evidence.firms)) {
-    checkWebhooks(evidence, name, paid, require);
-    checkBooks(evidence, name, paid, refunded, require);
+    const entries = entriesOf(evidence, name, paid, refunded);
+    checkWebhooks(evidence, name, paid, entries, require);
+    checkBooks(evidence, name, entries, require);
   }
   return violations;
 }
 
-/** Restored books know what such a ledger paid, but may have forgotten why. Nothing else is excused by a restore. */
-const mayBeForgotten = (restores, name, ledger) => restores.some(({ firm, after, until }) => firm === name && after < ledger && ledger <= until);
-
 /** The lying partner never makes a fair trade, so the cent that it began with is all that it may ever have. */
-function checkThefts({ liar, ledger, unspent }, require) {
+function checkThefts({ liar, ledger, unspent, accounts }, require) {
   const applied = new Set(ledger.map(({ id }) => id));
   for (const { kind, id } of liar.thefts) require(!applied.has(id), "robbed", `${kind} ${id}`);
-  const holdings = unspent.filter(({ owner }) => owner === liar.address).map(({ asset, amount }) => [asset, amount]);
+  const account = accounts.find(({ sponsor }) => sponsor === liar.name);
+  const outputs = unspent.filter(({ owner }) => owner === liar.address && owner !== account.address);
+  const holdings = [...account.balances, ...outputs].filter(({ amount }) => amount !== "0").map(({ asset, amount }) => [asset, amount]);
   require(isDeepStrictEqual(holdings, [[0, "1"]]), "robbed", `the liar holds ${holdings}`);
 }
 
-function receivedFor({ amount, asset, payee_asset }) {
-  const [whole, fraction = ""] = (RATES[`${asset}/${payee_asset}`] ?? "1").split(".");
-  return Number((BigInt(unitsOf(amount)) * BigInt(whole + fraction)) / 10n ** BigInt(fraction.length));
+function checkAnswers(evidence, require) {
+  const { remittances, payments, ledger, firms } = evidence;
+  const applied = new Map(ledger.map((payment) => [payment.id, payment]));
+  for (const { key, sender, request, heard, mustFail, mayFail } of [...remittances, ...payments]) {
+    const [answer, ...others] = heard.filter(isFinal);
+    const isSame = wentBack(evidence, sender) ? differsOnlyInDetails : isDeepStrictEqual;
+    require(answer !== undefined, "no final answer", key);
+    if (!answer) continue;
+    require(others.every((other) => isSame(other, answer)), "final answers differ", key);
+    require(heard.every((other) => other.status !== "pending" || other.ledger_payment === answer.ledger_payment), "decided twice", key);
+    require(answer.code === mustFail || (answer.code === mayFail && !mustFail), "refused wrongly, or not refused", `${key} ${answer.code}`);
+    if (answer.status !== "confirmed") continue;
+    const found = applied.get(answer.ledger_payment);
+    require(found?.ledger === answer.ledger && (request.firm ? found.effect : found.author === firms[sender].account.address), "confirmed but not paid", key);
+  }
 }
 
-/** Returns the ledger's payment for each remittance that has one. */
-function checkRemittances({ remittances, ledger, firms }, require) {
-  const desk = Object.values(firms).map(({ customers }) => customers.get("desk")).find(Boolean);
-  const senders = new Set(Object.values(firms).flatMap(({ customers }) => [...customers].filter(([id]) => id !== "treasury" && id !== SUSPECT).map(([, address]) => address)));
-  const [byDebit, paid] = [new Map(), new Map()];
-  for (const payment of ledger.filter((payment) => senders.has(payment.signer) && !payment.isKept && !isRefund(payment))) {
-    const debits = ASSETS.map((asset) => `${payment.signer} ${asset}`).filter((account) => payment.nets.get(account) < 0);
-    append(byDebit, debits.map((account) => `${account} ${-payment.nets.get(account)}`).join(), payment);
+/** What a remittance must do to the firms' accounts. */
+function agreed({ firms }, { sender, request }) {
+  const [from, to] = [sender, request.firm].map((name) => firms[name].account.address);
+  const through = exchanges(request) ? Object.values(firms).find(({ customers }) => customers.has("desk")).account.address : to;
+  return effectOf([[from, through, request.asset, unitsOf(request.amount)], [through, to, request.payee_asset, receivedFor(request)]]);
+}
+
+/** Returns the settled transfer of each confirmed remittance, and takes it out of `unexplained`. */
+function checkRemittances(evidence, unexplained, require) {
+  const paid = new Map();
+  for (const remittance of evidence.remittances) {
+    const { key, request, heard } = remittance;
+    const answer = heard.find(isFinal);
+    if (answer?.status !== "confirmed") continue;
+    const transfer = unexplained.get(answer.ledger_payment);
+    require(unexplained.delete(answer.ledger_payment), "confirmed but not paid", key);
+    if (!transfer) continue;
+    paid.set(remittance, transfer);
+    require(transfer.effect === agreed(evidence, remittance), "moved other amounts than agreed", key);
+    require(unitsOf(answer.received_amount) === receivedFor(request), "told another amount", key);
   }
-  for (const remittance of remittances) {
-    const { key, sender, request, heard, mustFail } = remittance;
-    const account = `${firms[sender].customers.get(request.from)} ${request.asset}`;
-    const [debit, finals] = [`${account} ${unitsOf(request.amount)}`, heard.filter(isFinal)];
-    const [payment, ...others] = byDebit.get(debit) ?? [];
-    byDebit.delete(debit);
-    const [answer] = finals;
-    require(others.length === 0, "paid more than once", key);
-    require(answer !== undefined || remittance.isGivenUp, "no final answer", key);
-    require(finals.every((other) => isDeepStrictEqual(other, answer)), "final answers differ", key);
-    require(heard.every((other) => other.status !== "pending" || other.ledger_payment === (answer ?? heard.find(({ status }) => status)).ledger_payment), "signed twice", key);
-    require(!answer || answer.code === mustFail || (answer.code === "quote_expired" && !mustFail), "refused wrongly, or not refused", `${key} ${answer?.code}`);
-    if (answer?.status === "confirmed") require(payment?.id === answer.ledger_payment && payment.ledger === answer.ledger, "confirmed but not paid", key);
-    else if (answer || mustFail) require(payment === undefined, "paid but not confirmed", key);
-    if (!payment) continue;
-    paid.set(remittance, payment);
-    const [price, received] = [unitsOf(request.amount), receivedFor(request)];
-    const expected = new Map([[account, -price], [`${firms[request.firm].customers.get(remittance.payee)} ${request.payee_asset}`, received]]);
-    if (request.asset !== request.payee_asset) expected.set(`${desk} ${request.asset}`, price).set(`${desk} ${request.payee_asset}`, -received);
-    require(isDeepStrictEqual(payment.nets, expected), "moved other amounts than agreed", key);
-    require(answer?.status !== "confirmed" || unitsOf(answer.received_amount) === received, "told another amount", key);
-    require(payment.reference.length === 32 && !/remit|Custom/.test(Buffer.from(payment.reference, "hex").toString("latin1")), "details on the ledger", key);
-  }
-  for (const [{ id }] of byDebit.values()) require(false, "paid but never asked for", id);
-  const valid = remittances.filter(({ mustFail, isTrap, isGivenUp }) => !mustFail && !isTrap && !isGivenUp);
+  const valid = evidence.remittances.filter(({ mustFail, isTrap }) => !mustFail && !isTrap);
   const through = valid.filter((remittance) => paid.has(remittance)).length;
   require(through >= LEAST_CONFIRMED * valid.length, "too few went through", `${through} of ${valid.length}`);
   return paid;
 }
 
-function checkWebhooks({ remittances, restores, ledger, firms }, name, paid, require) {
+/** Every entry that the firm's books must have. One with an `event` is a credit, which a webhook must report. */
+function entriesOf({ ledger, payments, firms }, name, paid, refunded) {
+  const [{ owners, customers }, entries] = [firms[name], []];
+  const enter = ({ id, ledger }, customer, asset, units, firm, event) => entries.push({ id, ledger, customer, asset, units, firm, event });
+  for (const payment of ledger) {
+    for (const { owner, asset, amount } of payment.outputs) if (owners.has(owner)) enter(payment, owners.get(owner), ASSETS[asset], Number(amount), undefined, "deposit.received");
+  }
+  for (const { request: { from, to, asset, amount }, heard } of payments.filter(({ sender }) => sender === name)) {
+    const { status, ledger, ledger_payment: id } = heard.find(isFinal) ?? {};
+    if (status !== "confirmed") continue;
+    enter({ id, ledger }, from, asset, -unitsOf(amount));
+    enter({ id, ledger }, to, asset, unitsOf(amount), undefined, "transfer.received");
+  }
+  for (const [remittance, transfer] of paid) {
+    const { sender, request, payee } = remittance;
+    const [price, received, refund] = [unitsOf(request.amount), receivedFor(request), refunded.get(remittance)];
+    if (sender === name) enter(transfer, request.from, request.asset, -price, request.firm);
+    if (request.firm === name) enter(transfer, payee, request.payee_asset, received, sender, "remittance.received");
+    if (customers.has("desk") && exchanges(request)) {
+      enter(transfer, "desk", request.asset, price, sender);
+      enter(transfer, "desk", request.payee_asset, -received, sender);
+    }
+    if (refund && request.firm === name) enter(refund, payee, request.payee_asset, -received, sender);
+    if (refund && sender === name) enter(refund, request.from, request.payee_asset, received, request.firm, "refund.received");
+  }
+  return entries;
+}
+
+const total = (rows, keyOf, unitsIn) => rows.reduce((totals, row) => add(totals, keyOf(row), unitsIn(row)), new Map());
+const differences = (found, expected) => [...new Set([...found.keys(), ...expected.keys()])].map((key) => [key, found.get(key) ?? 0, expected.get(key) ?? 0]).filter(([, is, should]) => is !== should);
+
+function checkWebhooks(evidence, name, paid, entries, require) {
+  const { remittances, payments, ledger, firms } = evidence;
   const { events, faults, customers } = firms[name];
+  const MISSING = "webhook missing, wrong or under two ids";
   for (const fault of faults) require(false, "bad webhook", fault);
-  const [arrived, applied] = [new Map(), new Map(ledger.map(({ id, nets }) => [id, nets]))];
+
+  const told = total(events.filter(({ type }) => type.endsWith(".received")), ({ type, data }) => `${type} ${data.customer} ${data.asset} ${unitsOf(data.amount)} ${data.ledger_payment}`, () => 1);
+  const due = total(entries.filter(({ event }) => event), ({ event, customer, asset, units, id }) => `${event} ${customer} ${asset} ${units} ${id}`, () => 1);
+  for (const [credit, is, should] of differences(told, due)) require(false, is > should ? "false credit" : MISSING, `${name} ${credit}`);
+
+  const [arrived, applied] = [new Map(), new Set(ledger.map(({ id }) => id))];
   for (const { type, data } of events.filter(({ type }) => !type.startsWith("review."))) {
-    append(arrived, `${type} ${data.kind} ${data.ledger_payment}`, data);
-    if (type.endsWith(".received")) {
-      append(arrived, `credit ${data.customer} ${data.ledger_payment}`, data);
-      // A customer's change, or the price that a desk got, is no credit.
-      const nets = ASSETS.map((asset) => applied.get(data.ledger_payment)?.get(`${customers.get(data.customer)} ${asset}`) ?? 0);
-      require(nets.every((units) => units >= 0) && nets[ASSETS.indexOf(data.asset)] === unitsOf(data.amount), "false credit", `${type} ${data.ledger_payment}`);
-    }
-    const isPossible = type !== "spend.unknown" || mayBeForgotten(restores, name, data.ledger);
-    require(applied.has(data.ledger_payment) === (type !== "payment.expired") && isPossible, "false webhook", `${type} ${data.ledger_payment}`);
+    append(arrived, `${type.split(".")[0]} ${data.kind} ${data.idempotency_key ?? data.ledger_payment}`, { type, data });
+    require(applied.has(data.ledger_payment) === (type !== "payment.expired") && type !== "spend.unknown", "false webhook", `${type} ${data.ledger_payment}`);
   }
-  // A restore may lose an event, but never excuses a second one.
-  for (const [what, found] of arrived) require(!what.startsWith("payment.") || found.length === 1, "webhook missing, wrong or under two ids", `${name} ${what}`);
-  const expect = (what, test = () => true) => {
-    const found = arrived.get(what) ?? [];
-    require(found.length === 1 && test(found[0]), "webhook missing, wrong or under two ids", `${name} ${what}`);
-  };
-  for (const remittance of remittances) {
-    const { key, sender, request, payee, heard } = remittance;
-    const [answer, payment] = [heard.find(isFinal), paid.get(remittance)];
-    const isHazy = payment && mayBeForgotten(restores, name, payment.ledger);
-    const isLost = remittance.isGivenUp && (isHazy || !payment);
-    if (sender === name && answer?.status && !isLost) expect(`payment.${answer.status} remittance ${answer.ledger_payment}`, (data) => data.idempotency_key === key);
-    if (payment && !isHazy && customers.has("desk") && request.asset !== request.payee_asset) expect(`payment.confirmed exchange ${payment.id}`);
-    if (payment && request.firm === name) expect(`credit ${payee} ${payment.id}`, ({ amount }) => unitsOf(amount) === receivedFor(request));
-    if (payment && !isHazy && request.firm === name) {
-      const isRight = ({ customer, firm, amount, details }) =>
-        customer === payee && firm === sender && unitsOf(amount) === receivedFor(request) && details.purpose === request.details.purpose;
-      expect(`remittance.received remittance_received ${payment.id}`, isRight);
-    }
+  const expect = (what, count, test = () => true) => require((arrived.get(what) ?? []).length === count && (count === 0 || test(arrived.get(what)[0])), MISSING, `${name} ${what}`);
+  for (const { key, request, heard } of [...remittances, ...payments].filter(({ sender }) => sender === name)) {
+    const { status, ledger_payment } = heard.find(isFinal) ?? {};
+    expect(`payment ${request.firm ? "remittance" : "payment"} ${key}`, status ? 1 : 0, ({ type, data }) => type === `payment.${status}` && data.ledger_payment === ledger_payment);
+  }
+  for (const [{ sender, request, mayLoseDetails }, { id }] of paid) {
+    if (customers.has("desk") && exchanges(request)) expect(`payment exchange ${id}`, 1);
+    const isRight = ({ data: { firm, details } }) => firm === sender && (details.purpose === request.details.purpose || (mayLoseDetails && !details.purpose));
+    if (request.firm === name) expect(`remittance remittance_received ${id}`, 1, isRight);
   }
 }
 
-function checkBooks({ ledger, unspent, restores, firms }, name, paid, refunded, require) {
-  const { customers, books } = firms[name];
+function checkBooks({ unspent, firms }, name, entries, require) {
+  const { account, customers, owners, books } = firms[name];
   const compare = (rule, found, expected) => {
-    for (const key of new Set([...found.keys(), ...expected.keys()])) {
-      require((found.get(key) ?? 0) === (expected.get(key) ?? 0), rule, `${name} ${key}: ${found.get(key)} for ${expected.get(key)}`);
-    }
+    for (const [key, is, should] of differences(found, expected)) require(false, rule, `${name} ${key}: ${is} for ${should}`);
   };
-  const [ours, balances, entries] = [new Set(customers.values()), new Map(), new Map()];
-  for (const { id, ledger: sequence, nets } of ledger) {
-    for (const [account, units] of [...nets].filter(([account]) => ours.has(account.split(" ")[0]))) {
-      add(balances, account, units);
-      add(entries, `${account} ${sequence} ${id}`, units);
-    }
-  }
-  const total = (rows, keyOf, field) => rows.reduce((totals, row) => add(totals, keyOf(row), row[field]), new Map());
-  const accountOf = ({ customer, asset }) => `${customers.get(customer)} ${asset}`;
-  compare("balance differs", total(books.balances, accountOf, "amount"), balances);
-  compare("history differs", total(books.history, (row) => `${accountOf(row)} ${row.ledger} ${row.ledger_payment}`, "amount"), entries);
-  compare("money still held", total(books.balances, accountOf, "held"), new Map());
+  const [amountIn, unitsIn, whose] = [({ amount }) => Number(amount), ({ units }) => units, ({ customer, asset }) => `${customer} ${asset}`];
+  compare("balance differs", total(books.balances, whose, amountIn), total(entries, whose, unitsIn));
+  compare("history differs", total(books.history, (row) => `${whose(row)} ${row.ledger} ${row.ledger_payment}`, amountIn), total(entries, (entry) => `${whose(entry)} ${entry.ledger} ${entry.id}`, unitsIn));
+  compare("money still held", total(books.balances, whose, ({ held }) => held), new Map());
+  const withWhom = ({ firm, asset }) => `${firm} ${asset}`;
+  compare("position differs", total(books.positions, withWhom, ({ net }) => net), total(entries.filter(({ firm }) => firm), withWhom, unitsIn));
 
-  const inBooks = books.outputs.map(({ number, customer, asset, amount }) => [`${number} ${customers.get(customer)} ${asset}`, String(amount)]);
-  const onLedger = unspent.filter(({ owner }) => ours.has(owner)).map(({ number, owner, asset, amount }) => [`${number} ${owner} ${asset}`, amount]);
-  compare("outputs differ", new Map(inBooks), new Map(onLedger));
-
-  // Restored books may have forgotten the other firm, but may not name a wrong one.
-  const nameless = new Set(books.history.filter(({ firm }) => !firm).map(({ customer, ledger_payment }) => `${customer} ${ledger_payment}`));
-  const positions = new Map();
-  for (const [{ sender, request, payee }, payment] of paid) {
-    const counts = (customer) => !(mayBeForgotten(restores, name, payment.ledger) && nameless.has(`${customer} ${payment.id}`));
-    const [price, received] = [unitsOf(request.amount), receivedFor(request)];
-    if (sender === name && counts(request.from)) add(positions, `${request.firm} ${request.asset}`, -price);
-    if (request.firm === name && counts(payee)) add(positions, `${sender} ${request.payee_asset}`, received);
-    if (customers.has("desk") && counts("desk") && request.asset !== request.payee_asset) add(add(positions, `${sender} ${request.asset}`, price), `${sender} ${request.payee_asset}`, -received);
-  }
-  for (const { sender, request } of refunded.keys()) {
-    if (sender === name) add(positions, `${request.firm} ${request.payee_asset}`, receivedFor(request));
-    if (request.firm === name) add(positions, `${sender} ${request.payee_asset}`, -receivedFor(request));
-  }
-  compare("position differs", total(books.positions, ({ firm, asset }) => `${firm} ${asset}`, "net"), positions);
-  const { exitCode, customers_checked, differences } = books.reconciliation;
-  require(exitCode === 0 && customers_checked === customers.size, "reconciliation fails", `${name} ${JSON.stringify(differences[0])}`);
+  const unswept = unspent.filter(({ owner }) => owners.has(owner));
+  compare("the account differs", total([...account.balances, ...unswept], ({ asset }) => ASSETS[asset], amountIn), total(entries, ({ asset }) => asset, unitsIn));
+  for (const { number } of unswept) require(false, "not swept", number);
+  for (const row of books.balances) require(row.amount >= 0, "overdrawn", `${name} ${whose(row)}`);
+  const { exitCode, customers_checked, differences: found } = books.reconciliation;
+  require(exitCode === 0 && customers_checked === customers.size, "reconciliation fails", `${name} ${customers_checked} ${JSON.stringify(found[0])}`);
 }
 
-export function summarize({ remittances, tries, faults, lies, restores, seconds }) {
+export function summarize({ remittances, tries, faults, lies, setbacks, seconds }) {
   const [outcomes, retries] = [new Map(), new Map()];
   for (const { heard } of remittances) {
     const answer = heard.find(isFinal);
     add(outcomes, answer?.status ?? answer?.code ?? "none", 1);
     for (const body of heard.filter((body) => !isFinal(body))) add(retries, body.status ?? body.code, 1);
   }
-  return { remittances: remittances.length, seconds, faults, lies, restores, suspects: tries.map(({ answer }) => answer.status ?? answer.code).join(" "), holds: summarizeHolds(remittances), outcomes: Object.fromEntries(outcomes), retries: Object.fromEntries(retries) };
+  const suspects = tries.map(({ answer }) => answer.status ?? answer.code).join(" ");
+  return { remittances: remittances.length, seconds, faults, lies, setbacks, suspects, holds: summarizeHolds(remittances), outcomes: Object.fromEntries(outcomes), retries: Object.fromEntries(retries) };
 }

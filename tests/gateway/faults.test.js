@@ -4,8 +4,8 @@ import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 
 import { runCampaign, setUp } from "./campaign.js";
-import { check, gatherEvidence, readBooks, summarize } from "./check.js";
-import { isRefund } from "./holds.js";
+import { check, summarize } from "./check.js";
+import { gatherEvidence, readBooks } from "./evidence.js";
 import { Site } from "./processes.js";
 
 const SIZES = { remittances: 1_200, perSecond: 40, customers: 100, seed: 1, sqlite: true, holds: true, freezes: true };
@@ -27,18 +27,16 @@ test("under random kills and lies each remittance is paid once or not at all, ea
   assert.equal(Object.keys(record.faults).length, 5, "each kind of fault happened");
   assert.equal(Object.keys(record.lies).length, 9, "each kind of lie was told");
   assert.ok(Object.values(summarize(record).holds).every((count) => count > 0), "each kind of hold and refund happened");
-  assert.ok(record.tries.some(({ isFrozen }) => isFrozen) && evidence.ledger.filter(({ isKept }) => isKept).length > 300, "freezes and sweeps happened");
+  assert.ok(record.tries.some(({ isFrozen }) => isFrozen) && Object.values(evidence.firms).every(({ account }) => account.serial === 1), "freezes and changes of seed happened");
   assert.deepEqual(check(evidence).slice(0, 20), []);
 });
 
 test("the check fails on a doctored record", () => {
-  const confirmed = ({ remittances }) => remittances.find(({ heard }) => heard.at(-1).status === "confirmed");
+  const confirmed = ({ remittances }) => remittances.find(({ request, heard }) => request.asset === "USD" && heard.at(-1).status === "confirmed");
   const paymentOf = (copy) => copy.ledger.find(({ id }) => id === confirmed(copy).heard.at(-1).ledger_payment);
   const holdOf = ({ remittances }, direction, allow) => remittances.find(({ holds, heard }) => holds?.[direction]?.allow === allow && heard.at(-1).status === "confirmed");
-  const spendCredit = (copy, allow) => {
-    const [{ outputs }] = copy.ledger.filter(({ id }) => id === holdOf(copy, "in", allow).heard.at(-1).ledger_payment);
-    copy.ledger.push({ ...paymentOf(copy), ledger: allow ? 1 : Infinity, inputs: [outputs[0].number] });
-  };
+  const refunded = ({ remittances }) => remittances.find(({ refunds }) => refunds?.some(({ status }) => status === "confirmed"));
+  const refundOf = (copy) => copy.ledger.find(({ id }) => refunded(copy).refunds.some(({ ledger_payment }) => ledger_payment === id));
   const drop = (items, test) => items.splice(items.findIndex(test), 1);
   const doctors = {
     "paid more than once": (copy) => copy.ledger.push({ ...paymentOf(copy), id: "another" }),
@@ -46,30 +44,20 @@ test("the check fails on a doctored record", () => {
     "paid but not confirmed": (copy) => confirmed(copy).heard.forEach((body) => (body.status = "expired")),
     "paid but never asked for": (copy) => copy.remittances.splice(copy.remittances.indexOf(confirmed(copy)), 1),
     "final answers differ": (copy) => confirmed(copy).heard.push({ code: "insufficient_funds", retry: false }),
-    "signed twice": (copy) => confirmed(copy).heard.push({ status: "pending", ledger_payment: "another" }),
-    "moved other amounts than agreed": (copy) => paymentOf(copy).nets.set("thief USD", 1),
+    "decided twice": (copy) => confirmed(copy).heard.push({ status: "pending", ledger_payment: "another" }),
+    "moved other amounts than agreed": (copy) => (paymentOf(copy).effect += ",thief USD 1"),
     robbed: (copy) => copy.ledger.push({ ...paymentOf(copy), id: copy.liar.thefts[0].id }),
-    "outputs differ": (copy) => copy.firms.north.books.outputs[0].number++,
-    "details on the ledger": (copy) => (paymentOf(copy).reference = Buffer.from("Customer 1 of ea").toString("hex")),
+    "the account differs": (copy) => (copy.firms.north.account.balances[0].amount += "0"),
+    "history differs": (copy) => drop(copy.payments, ({ heard }) => heard.at(-1).status === "confirmed"),
+    overdrawn: (copy) => (copy.firms.north.books.balances[0].amount = -1),
+    "details on the ledger": (copy) => copy.leaks.push(1),
     "webhook missing, wrong or under two ids": (copy) => drop(copy.firms.north.events, ({ type }) => type === "remittance.received"),
-    "spent while frozen": (copy) => {
-      const place = copy.ledger.findIndex(({ freezes }) => freezes[0]?.frozen);
-      const [{ owner, asset }] = copy.ledger[place].freezes;
-      copy.ledger[place + 1].spenders.push(`${owner} ${asset}`);
-    },
     "refused as frozen wrongly, or not refused": (copy) => (copy.tries.find(({ isFrozen }) => isFrozen).answer = { status: "expired" }),
-    "a suspect's answer is not the ledger's": (copy) => (copy.tries.find(({ answer }) => answer.status === "confirmed").answer.status = "expired"),
-    "a suspect paid unasked": (copy) => drop(copy.tries, ({ answer }) => answer.status === "confirmed"),
-    "a suspect paid someone else": (copy) => {
-      const { firm, answer } = copy.tries.find(({ answer }) => answer.status === "confirmed");
-      copy.ledger.find(({ id }) => id === answer.ledger_payment).nets.delete(`${copy.firms[firm].customers.get("treasury")} KES`);
-    },
-    "not swept": (copy) => copy.unspent.forEach((output) => (output.isAtOldAddress = true)),
+    "not swept": (copy) => copy.unspent.push({ owner: copy.firms.north.customers.get("c1"), asset: 0, amount: "0" }),
     "paid while held": (copy) => (holdOf(copy, "out", true).holds.out.after = Infinity),
-    "spent while held": (copy) => spendCredit(copy, true),
-    "spent though refused": (copy) => spendCredit(copy, false),
-    "refunded more than once": (copy) => copy.ledger.push({ ...copy.ledger.find(isRefund), id: "another" }),
-    "refunded but never asked for": (copy) => copy.remittances.forEach((remittance) => (remittance.wantsRefund = false)),
+    "refused wrongly, or not refused": (copy) => (copy.payments.find(({ mustFail }) => mustFail).heard = [{ status: "expired" }]),
+    "refunded more than once": (copy) => refunded(copy).refunds.forEach((answer) => (answer.status = "confirmed")),
+    "refunded another amount": (copy) => (refundOf(copy).effect += "0"),
     "refund not linked at both firms": (copy) => (copy.firms.north.events.find(({ type }) => type === "refund.received").data.refund_of = null),
     "false credit": (copy) => (copy.firms.north.events.find(({ type }) => type === "deposit.received").data.amount = "0.01"),
     "false webhook": (copy) => (copy.firms.east.events.find(({ type }) => type === "payment.confirmed").type = "payment.expired"),

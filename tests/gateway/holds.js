@@ -3,6 +3,8 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { isDeepStrictEqual } from "node:util";
 
+import { effectOf, receivedFor, unitsOf } from "./evidence.js";
+import { pay } from "./orders.js";
 import { eventually } from "./processes.js";
 
 /** Long enough for a payment that ignored its hold to reach the ledger first. */
@@ -20,7 +22,8 @@ export function drawHolds(planned, firms, random) {
 }
 
 /** Returns a function that waits until no review or refund is left, once all remittances have their answers. */
-export function startStaff({ network, firms }, planned) {
+export function startStaff(world, planned) {
+  const { network, firms } = world;
   const byPurpose = new Map(planned.map((remittance) => [remittance.request.details.purpose, remittance]));
   const holdOf = ({ direction, subject }) => byPurpose.get(subject?.details?.purpose)?.holds?.[direction];
   const newest = async ({ api }) => (await (await fetch(`${api}/v1/ledgers/latest`)).json()).header.sequence;
@@ -36,6 +39,7 @@ export function startStaff({ network, firms }, planned) {
   /** Two clerks at once, each with a key of its own. */
   const refund = async (firm, remittance, { reference }) => {
     const ask = (gateway) => firm.settle(`/v1/remittances/${reference}/refund`, {}, { gateway });
+    remittance.reference = reference;
     remittance.refunds = await Promise.all([0, 1].map(ask));
   };
   const readEvents = () => {
@@ -65,42 +69,38 @@ export function startStaff({ network, firms }, planned) {
       readEvents();
     }
     clearInterval(timer);
+    // Whoever keeps a refused credit tries to spend a cent of it.
+    const spend = async ({ request, payee }) => {
+      const [firm, asset] = [firms.find(({ name }) => name === request.firm), request.payee_asset];
+      const units = unitsOf((await firm.balances(payee))[asset]) - receivedFor(request) + 1;
+      await pay(world, firm, { from: payee, to: "treasury", amount: (units / 100).toFixed(2), asset }, { mustFail: "insufficient_funds" });
+    };
+    const isKept = ({ holds, refunds }) => holds?.in?.after && !holds.in.allow && !refunds?.some(({ status }) => status === "confirmed");
+    await Promise.all(planned.filter(isKept).map(spend));
   };
 }
 
-/** A refund's reference is 16 bytes of its own, and then the remittance's. */
-export const isRefund = ({ reference }) => reference.length === 64;
-
-/** `paid` has the ledger's payment for each remittance. Returns the same for the refunds. */
-export function checkHoldsAndRefunds({ ledger, firms }, paid, require) {
-  const [refunded, refunds] = [new Map(), new Set(ledger.filter(isRefund))];
-  const spenders = new Map(ledger.flatMap((payment) => payment.inputs.map((number) => [number, payment])));
-  for (const [remittance, payment] of paid) {
-    const { key, sender, request, payee, holds, wantsRefund, refunds: answers = [] } = remittance;
-    const [from, to] = [firms[sender].customers.get(request.from), firms[request.firm].customers.get(payee)];
-    const [refund, ...others] = [...refunds].filter(({ reference }) => reference.endsWith(payment.reference));
-    if (holds?.out) require(payment.ledger > holds.out.after, "paid while held", key);
-    if (holds?.in) {
-      const spender = spenders.get(payment.outputs.find(({ owner }) => owner === to).number);
-      require(holds.in.after !== undefined, "never held", key);
-      require(!spender || spender.ledger > holds.in.after, "spent while held", key);
-      require(holds.in.allow || spender === refund, "spent though refused", key);
-    }
+/** `paid` has each remittance's transfer. Returns the same for the refunds, which it takes out of `unexplained`. */
+export function checkHoldsAndRefunds({ firms }, paid, unexplained, require) {
+  const refunded = new Map();
+  for (const [remittance, transfer] of paid) {
+    const { key, sender, request, holds, wantsRefund, reference, refunds: answers = [] } = remittance;
+    if (holds?.out) require(transfer.ledger > holds.out.after, "paid while held", key);
+    if (holds?.in) require(holds.in.after !== undefined, "never held", key);
     if (!wantsRefund) continue;
-    for (const found of [refund, ...others]) refunds.delete(found);
-    require(others.length === 0, "refunded more than once", key);
     require(answers.length === 2 && answers.some(({ status }) => status) && answers.every(({ status, code }) => status || code === "already_refunded"), "refund refused wrongly", `${key} ${answers.map(({ status, code }) => status ?? code)}`);
-    const confirmed = answers.filter(({ status }) => status === "confirmed").map(({ ledger_payment }) => ledger_payment);
-    require(isDeepStrictEqual(confirmed, refund ? [refund.id] : []), "refund told wrongly", key);
+    const [id, ...others] = answers.filter(({ status }) => status === "confirmed").map(({ ledger_payment }) => ledger_payment);
+    const refund = unexplained.get(id);
+    require(others.length === 0, "refunded more than once", key);
+    require(!id || unexplained.delete(id), "refund told wrongly", key);
     if (!refund) continue;
     refunded.set(remittance, refund);
-    const units = payment.nets.get(`${to} ${request.payee_asset}`);
-    require(isDeepStrictEqual(refund.nets, new Map([[`${from} ${request.payee_asset}`, units], [`${to} ${request.payee_asset}`, -units]])), "refunded another amount", key);
+    const back = [firms[request.firm].account.address, firms[sender].account.address, request.payee_asset, receivedFor(request)];
+    require(refund.effect === effectOf([back]), "refunded another amount", key);
     const told = (name, type) => firms[name].events.filter((event) => event.type === type && event.data.ledger_payment === refund.id).map(({ data }) => data.refund_of);
     const links = [told(sender, "refund.received"), told(request.firm, "payment.confirmed")];
-    require(isDeepStrictEqual(links, [[remittance.heard.find(({ status }) => status).id], [payment.reference]]), "refund not linked at both firms", key);
+    require(isDeepStrictEqual(links, [[remittance.heard.find(({ status }) => status).id], [reference]]), "refund not linked at both firms", key);
   }
-  for (const { id } of refunds) require(false, "refunded but never asked for", id);
   return refunded;
 }
 
