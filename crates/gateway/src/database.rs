@@ -200,7 +200,10 @@ impl Session {
     /// SQL for the exact sum of `amount` over the rows that meet `condition`, however large. It is read as an `i128`.
     pub fn sum(&self, condition: &str) -> String {
         let sum = |column| format!("COALESCE(SUM({column}) FILTER (WHERE {condition}), 0)");
-        let in_parts = format!("{} || ' billion and ' || {}", sum("billions"), sum("rest"));
+        // SQLite has an amount as text, and its integers end at 2^63.
+        let billions = sum("CAST(substr(amount, 1, max(length(amount) - 9, 0)) AS INTEGER)");
+        let rest = sum("abs(CAST(substr(amount, -9) AS INTEGER)) * iif(amount GLOB '-*', -1, 1)");
+        let in_parts = format!("{billions} || ' billion and ' || {rest}");
         self.either(sum("amount"), in_parts)
     }
 

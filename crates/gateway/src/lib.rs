@@ -28,9 +28,9 @@
 //! | `service` | Starts all of the above |
 
 mod announcement;
-// mod api;
+mod api;
 mod books;
-// mod camt053;
+mod camt053;
 mod clock;
 pub mod config;
 mod database;
@@ -43,7 +43,7 @@ mod keys;
 mod metrics;
 mod model;
 mod money;
-// mod office;
+mod office;
 // mod partner_api;
 // mod partners;
 // mod payments;
@@ -56,13 +56,13 @@ mod service;
 #[path = "../../books/tests/books/network.rs"]
 mod test_network;
 pub mod typed;
-// mod webhooks;
+mod webhooks;
 
-// pub use api::openapi;
+pub use api::openapi;
 pub use books::{Books, Opening, Owner, Trust};
 pub use error::{ApiError, SetupError};
 pub use keys::Keys;
 pub use model::{AuditCheck, Balance, CustomerDetails, Day, Entry, Rate, Reconciliation, check_id};
-// pub use office::{Coverage, Office};
+pub use office::{Coverage, Office};
 // pub use partners::Certificate;
-pub use service::{Engine, serve};
+pub use service::{Engine, open_office, serve};

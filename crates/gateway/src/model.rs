@@ -92,6 +92,8 @@ pub enum EntryKind {
     /// The customer's key signed a payment that these books do not know: someone else has the seed, or the books are from
     /// a backup. The amount is positive for what the customer got back, such as a trade's price.
     UnknownSpend,
+    /// Money reached or left the firm's account, and no record says whose it is. Its customer is `_suspense`.
+    Suspense,
 }
 
 /// What one payment in the ledger did to one customer's balance of one asset.

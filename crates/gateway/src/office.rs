@@ -1,58 +1,52 @@
-//! The back office: work on the books that needs no running gateway, and above all checking them against the ledger.
+//! Reconciliation: checking the books against themselves and against a node, while payments go on.
 //!
-//! Three records must agree to the unit: the entries, the outputs that the follower saw ledgers create and spend, and
-//! what a node's own index says that each customer holds.
+//! | These must agree to the unit | Or else |
+//! | --- | --- |
+//! | A day's entries, and what that day did to the account and the unswept deposits | An entry is lost or changed |
+//! | All balances, and the account with the unswept deposits (the law) | A balance is |
+//! | Each customer's balance, and its entries | One of the two is |
+//! | The account in the books, and on a node | The books are not of this chain |
+//! | Each customer's unswept deposits, and what a node has at its addresses | The books have missed some money |
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use trellis_client::wallet::{Nodes, parse_amount};
+use trellis_books::records::net_of_moves;
+use trellis_books::rows::{Alarm, Head};
+use trellis_client::wallet::Nodes;
 use trellis_client::{Client, ClientError};
-use trellis_ledger::trust::{Change, SignedEdit};
-use trellis_ledger::{Amendment, AssetId, PublicKey};
+use trellis_ledger::accounts::Effect;
+use trellis_ledger::{AssetId, Hash, Ledger, PublicKey};
 
-use crate::books::{Alarms, AppliedLedger, Books, Holder, RateRow, Rescan};
-use crate::database::Database;
-use crate::error::{ApiError, ErrorCode, SetupError};
-use crate::model::{
-    AuditCheck, Balance, CustomerDetails, Day, Difference, Entry, Positions, Rate, Reconciliation,
-};
-use crate::money::{Assets, RATE_DECIMALS};
-use crate::watch::secure_from_outside;
+use crate::books::{Books, ByAsset};
+use crate::error::{ApiError, ErrorCode};
+use crate::model::{AuditCheck, Balance, Day, Difference, Positions, Reconciliation};
 
 const CUSTOMERS_IN_A_PAGE: usize = 2_000;
 const CHECKS_AT_ONCE: usize = 8;
 const MAX_DIFFERENCES: usize = 1_000;
-const RESUME_POLL: Duration = Duration::from_millis(200);
 
-/// Whose balances are compared with a node's.
+type Reply<T> = Result<T, ApiError>;
+
+/// Whose balances are checked one by one.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Coverage<'a> {
     /// The first 2,000 customers with an entry that day, which is quick enough for a page.
     Active,
-    /// All in the books, and these ids from the firm's own records. A key follows from an id and cannot be recognised
-    /// without it, so only this finds the money of a customer whom the books have lost.
+    /// All in the books, and these ids from the firm's own records. An address follows from an id and cannot be recognised
+    /// without it, so only this finds the money of a customer whom the books never had.
     EveryoneAnd(&'a [String]),
 }
 
 pub struct Office {
     books: Arc<Books>,
     nodes: Nodes,
-    accepts_changes: AtomicBool,
-    nothing_lost: AtomicBool,
 }
 
 impl Office {
     pub(crate) fn new(books: Arc<Books>, nodes: Nodes) -> Office {
-        Office {
-            books,
-            nodes,
-            accepts_changes: AtomicBool::new(false),
-            nothing_lost: AtomicBool::new(false),
-        }
+        Office { books, nodes }
     }
 
     /// Puts what an operator is about to do in the audit log, if there is one.
@@ -61,379 +55,171 @@ impl Office {
         user: &str,
         action: &str,
         detail: &serde_json::Value,
-    ) -> Result<(), ApiError> {
-        Ok(self
-            .books
-            .audit(&format!("operator {user}"), action, detail)
-            .await?)
+    ) -> Reply<()> {
+        let actor = format!("operator {user}");
+        Ok(self.books.audit(&actor, action, detail).await?)
     }
 
-    pub async fn check_audit(&self) -> Result<AuditCheck, ApiError> {
+    pub async fn check_audit(&self) -> Reply<AuditCheck> {
         self.books.check_audit().await
     }
 
-    /// Creates or changes many customers at once, and returns their addresses once a restore that lost them would be noticed.
-    pub async fn import(
-        &self,
-        customers: Vec<(String, CustomerDetails)>,
-    ) -> Result<Vec<PublicKey>, ApiError> {
-        let rows = self.books.put_customers(customers).await?;
-        secure_from_outside(&self.books).await?;
-        Ok(rows.iter().map(|row| row.address.0).collect())
-    }
-
-    /// The ids of the customers who have any of `phones`, by phone number.
-    pub async fn phone_owners(
-        &self,
-        phones: Vec<&String>,
-    ) -> Result<HashMap<String, String>, ApiError> {
-        Ok(self.books.phone_owners(phones).await?)
-    }
-
     /// Only the assets that the customer holds.
-    pub async fn balances(&self, customer_id: &str) -> Result<Vec<Balance>, ApiError> {
+    pub async fn balances(&self, customer_id: &str) -> Reply<Vec<Balance>> {
         self.books.balances(customer_id).await
     }
 
-    /// The desk will give `rate` of the asset that it `sells` for each whole unit of the one that it `buys`. Without
-    /// a `fee`, that stays as it is.
-    pub async fn set_rate(
-        &self,
-        buys: &str,
-        sells: &str,
-        rate: &str,
-        fee: Option<&str>,
-    ) -> Result<Rate, ApiError> {
-        let assets = self.books.assets();
-        let rate = parse_amount(rate, RATE_DECIMALS)
-            .map_err(|error| ErrorCode::BadRequest.because(error))?;
-        let read = |assets: &Assets| Ok((assets.id(buys)?, assets.id(sells)?));
-        let (buys, sells) = self.books.with_assets(read).await?;
-        let (keeps_fee, fee) = (fee.is_none(), assets.parse_fee(fee.unwrap_or("0"), buys)?);
-        let row = RateRow {
-            buys,
-            sells,
-            rate,
-            fee,
-        };
-        if row.buys == row.sells || i64::try_from(rate.max(fee)).is_err() {
-            return Err(ErrorCode::BadRequest
-                .because("a rate is between two different assets, and below nine billion; a fee is below 2^63 units"));
-        }
-        Ok(self.books.set_rate(row, keeps_fee).await?.show(assets))
+    /// The oldest 1,000 that no operator has seen.
+    pub async fn alarms(&self) -> Reply<Vec<Alarm>> {
+        Ok(self.books.unseen_alarms().await?)
     }
 
-    pub async fn reconcile(
-        &self,
-        day: Day,
-        coverage: Coverage<'_>,
-    ) -> Result<Reconciliation, ApiError> {
-        self.credited_ledger().await?;
+    pub(crate) async fn positions(&self, day: Day) -> Reply<Positions> {
+        let positions = self.books.positions(day).await?;
+        Ok(Positions { day, positions })
+    }
+
+    pub async fn reconcile(&self, day: Day, coverage: Coverage<'_>) -> Reply<Reconciliation> {
         let totals = self.books.day_totals(day).await?;
-        let (mut differences, mut checked, mut after) = (totals.differences, 0, String::new());
-        let active_on = (coverage == Coverage::Active).then_some(day);
+        let mut differences = totals.differences;
+        differences.extend(self.check_account(&self.books.head().await?).await?);
+        let (active_on, mut others) = match coverage {
+            Coverage::Active => (Some(day), BTreeSet::new()),
+            Coverage::EveryoneAnd(ids) => (None, BTreeSet::from_iter(ids.iter().cloned())),
+        };
+        let (mut checked, mut after) = (0, String::new());
         let complete = loop {
-            let mut holders = self
+            let mut ids = self
                 .books
-                .holders(active_on, &after, CUSTOMERS_IN_A_PAGE + 1)
+                .customer_ids(active_on, &after, CUSTOMERS_IN_A_PAGE + 1)
                 .await?;
-            let is_last = holders.len() <= CUSTOMERS_IN_A_PAGE;
-            holders.truncate(CUSTOMERS_IN_A_PAGE);
-            after = holders
-                .last()
-                .map(|holder| holder.id.clone())
-                .unwrap_or_default();
-            checked += holders.len() as u64;
-            self.compare_all(holders, &mut differences).await?;
+            let is_last = ids.len() <= CUSTOMERS_IN_A_PAGE;
+            ids.truncate(CUSTOMERS_IN_A_PAGE);
+            self.check_customers(&ids, &mut differences).await?;
+            ids.iter().for_each(|id| _ = others.remove(id));
+            (checked, after) = (checked + ids.len(), ids.pop().unwrap_or_default());
             if is_last || coverage == Coverage::Active {
                 break is_last;
             }
         };
-        if let Coverage::EveryoneAnd(ids) = coverage {
-            for ids in ids.chunks(CUSTOMERS_IN_A_PAGE) {
-                let strangers = self.books.strangers(ids).await?;
-                checked += strangers.len() as u64;
-                self.compare_all(strangers, &mut differences).await?;
-            }
+        for ids in Vec::from_iter(others).chunks(CUSTOMERS_IN_A_PAGE) {
+            self.check_customers(ids, &mut differences).await?;
+            checked += ids.len();
         }
-        let Alarms(mut alarms) = self.books.alarms().await?;
-        alarms.truncate(MAX_DIFFERENCES);
+        let alarms = Vec::from_iter(self.alarms().await?.iter().map(Alarm::to_string));
         Ok(Reconciliation {
             day,
-            ledger: totals.progress.ledger,
-            day_is_over: totals.is_over,
+            ledger: totals.head.last.sequence,
+            day_is_over: Day::of(totals.head.close_time_ms) > day,
             balanced: differences.is_empty() && alarms.is_empty(),
             assets: totals.assets,
-            customers_checked: checked,
+            customers_checked: checked as u64,
             complete,
             differences,
             alarms,
         })
     }
 
-    pub async fn alarms(&self) -> Result<Alarms, SetupError> {
-        Ok(self.books.alarms().await?)
+    async fn check_account(&self, head: &Head) -> Reply<Vec<Difference>> {
+        let network = self.books.network();
+        let found = self
+            .nodes
+            .ask(|node| account_on_ledger(node, network, head.address, head.last.sequence));
+        let found = found.await.map_err(no_balance)?;
+        let kept = head.account.as_ref().map(|it| it.balances.clone());
+        Ok(self.compare("the account", None, &kept.unwrap_or_default(), &found))
     }
 
-    /// Raises an alarm, for a restore that a gateway might not notice, or only after it has paid and freed credits.
-    pub async fn declare_restore(&self) -> Result<(), SetupError> {
-        Ok(self.books.declare_restore().await?)
-    }
-
-    /// Lets the books pay again, and says so, if `code` stands for all the alarms that there are. A firm that has
-    /// compliance rules must also say that it has set again the blocks and limits which the books may have lost.
-    ///
-    /// It first waits until the books have seen what became of every payment that lost books may have signed.
-    pub async fn resume(&self, code: &str, controls_set: bool) -> Result<bool, SetupError> {
-        let (books, doubted_ms) = (&self.books, self.books.doubts().await?.doubted_ms);
-        // Only while an alarm stands are credits held for a person, and forgotten refunds recognised.
-        if (books.has_compliance() || doubted_ms.is_some()) && !books.have_caught_up().await? {
-            books.take_back_move(code).await?;
-            return Err(SetupError::NotCaughtUp);
-        } else if books.has_compliance() && !controls_set {
-            return Err(SetupError::ControlsNotSet);
-        }
-        while books.alarms().await?.code() == code && !self.has_made_good().await? {
-            if !books.have_caught_up().await? {
-                books.take_back_move(code).await?;
-                return Err(SetupError::NotCaughtUp);
-            }
-            tokio::time::sleep(RESUME_POLL).await;
-        }
-        if books.has_compliance() {
-            books
-                .credit_deferred(books.progress().await?.ledger)
-                .await?;
-        }
-        let nothing_lost = self.nothing_lost.load(Ordering::Relaxed);
-        Ok(books.clear_alarms_on(code, nothing_lost).await?)
-    }
-
-    /// What a new idempotency key must begin with, if the books have ever resumed after a restore.
-    pub async fn key_prefix(&self) -> Result<Option<String>, SetupError> {
-        Ok(self.books.key_prefix().await?)
-    }
-
-    /// Says that the books were not restored, so that they need no new key prefix.
-    pub fn declare_nothing_lost(&self) {
-        self.nothing_lost.store(true, Ordering::Relaxed);
-    }
-
-    /// False while only time is lacking.
-    async fn has_made_good(&self) -> Result<bool, SetupError> {
-        let close_time_ms = self.books.progress().await?.close_time_ms;
-        let doubts = self.books.doubts().await?;
-        if doubts.has_lost != 0 && self.nothing_lost.load(Ordering::Relaxed) {
-            return Err(SetupError::SomethingLost);
-        } else if let Some(address) = doubts.unknown_target {
-            return Err(SetupError::SeedMissing(address));
-        } else if let Some(ledger) = doubts.rescan_after() {
-            return Err(SetupError::RescanOwed(ledger));
-        }
-        let is_settled = |signed_ms| close_time_ms > signed_ms + self.books.settling_ms();
-        if !doubts.doubted_ms.is_none_or(is_settled) {
-            return Ok(false);
-        }
-        // Only now have the books seen the last payment of the lost ones' beacon.
-        let unrestored = self.books.unrestored().await?;
-        if self.accepts_changes.load(Ordering::Relaxed) {
-            Ok(true)
-        } else if unrestored.settings {
-            Err(SetupError::OtherSettings)
-        } else if unrestored.controls {
-            Err(SetupError::OtherControls)
-        } else {
-            Ok(true)
-        }
-    }
-
-    /// Says that the blocks, limits or settings are meant to differ from those that the lost books had.
-    pub fn accept_changes(&self) {
-        self.accepts_changes.store(true, Ordering::Relaxed);
-    }
-
-    /// Says that the sweeps to unknown addresses, among the alarms that `code` stands for, were a thief's.
-    pub async fn declare_theft(&self, code: &str) -> Result<(), SetupError> {
-        if self.books.alarms().await?.code() == code {
-            self.books.declare_theft().await?;
-        }
-        Ok(())
-    }
-
-    /// Reads the ledgers after `ledger` again, posts what the books missed in them, and returns the new entries. It
-    /// begins earlier if the books owe that, and ends once it has caught up with them.
-    pub async fn rescan(&self, ledger: u64) -> Result<Vec<Entry>, SetupError> {
-        let owed = self.books.doubts().await?.rescan_after();
-        let ledger = owed.map_or(ledger, |owed| owed.min(ledger));
-        let mut rescan = Rescan::after(ledger);
-        let progress = self.books.progress().await?;
-        if progress.hash.is_none() || ledger >= progress.ledger {
-            return Err(SetupError::Config(format!(
-                "the books have posted no ledger after {ledger}; let a gateway run first"
-            )));
-        }
-        if ledger == 0 {
-            self.read_genesis(&mut rescan).await?;
-        }
-        loop {
-            let behind = self
-                .books
-                .progress()
-                .await?
-                .ledger
-                .saturating_sub(rescan.ledger());
-            if behind > 0 {
-                self.read_again(&mut rescan, behind).await?;
-            } else if let Some(entries) = self.books.finish_rescan(&rescan).await? {
-                return Ok(entries);
-            }
-        }
-    }
-
-    /// Has the customer's present key approve a motion that makes it one of an asset's issuer's keys.
-    ///
-    /// The signature also counts as the consent of an issuer whom the motion replaces, and others have drafted the file.
-    /// So the motion must be what the operator has `asked` for. Which issuer it replaces can only make it void, and its
-    /// sponsor, serial and expiry only say when it can pass.
-    pub async fn accept_as_issuer(
+    async fn check_customers(
         &self,
-        customer: &str,
-        motion: SignedEdit,
-        asked: &Amendment,
-    ) -> Result<SignedEdit, ApiError> {
-        let unknown =
-            || ErrorCode::UnknownCustomer.because(format!("there is no customer {customer}"));
-        let row = self.books.customer(customer).await?.ok_or_else(unknown)?;
-        let refuse = |why: String| Err(ErrorCode::BadRequest.because(why));
-        let found = match motion.edit.change.clone() {
-            Change::Amend(Amendment::SetIssuer { code, issuer, .. }) => Amendment::SetIssuer {
-                code,
-                issuer,
-                replaces: None,
-            },
-            Change::Amend(amendment @ Amendment::AddAsset(_)) => amendment,
-            _ => return refuse("the motion names no issuer".into()),
-        };
-        if found != *asked {
-            return refuse(format!(
-                "the motion is not what you asked for; it would {found}"
-            ));
-        }
-        let is_named = motion.edit.change.incoming_keys().contains(&row.address.0);
-        match self.books.seeds().key(row.seed, &row.id) {
-            Some(key) if is_named && motion.edit.network == self.books.network() => {
-                Ok(motion.signed_by(&key))
-            }
-            _ => refuse(format!(
-                "the motion does not make {} an issuer in this network",
-                row.address
-            )),
-        }
-    }
-
-    /// Moves all customers to the newest seed that has a file. Returns its number, and the gateway key that it gives.
-    pub async fn rotate(&self) -> Result<(u32, PublicKey), SetupError> {
-        self.books.adopt_seeds().await?;
-        self.books.count_decision().await?;
-        let (seeds, newest) = (self.books.seeds().all(), self.books.seeds().newest());
-        if newest == 0 {
-            let next = self.books.seeds().file(1);
-            return Err(SetupError::file(
-                &next,
-                "there is no such file; put the new seed there",
-            ));
-        }
-        Ok((newest, seeds[newest as usize].identity().public()))
-    }
-
-    /// From an SQLite file to the PostgreSQL database at `url`.
-    pub async fn move_books(&self, url: &str) -> Result<(), SetupError> {
-        self.books.move_to(&Database::postgres(url)?).await
-    }
-
-    async fn read_genesis(&self, rescan: &mut Rescan) -> Result<(), SetupError> {
-        for index in 0..self.books.genesis_chunks() {
-            let download = move |node: Client| async move { node.genesis_chunk(index).await };
-            let bytes = self.nodes.ask(download).await?;
-            self.books.rescan_genesis(rescan, index, &bytes).await?;
-        }
-        Ok(())
-    }
-
-    async fn read_again(&self, rescan: &mut Rescan, count: u64) -> Result<(), SetupError> {
-        let (first, network) = (rescan.ledger() + 1, self.books.network());
-        let download = |sequence| {
-            self.nodes
-                .ask(move |node| async move { node.ledger(sequence).await })
-        };
-        let mut ledgers = stream::iter(first..first + count)
-            .map(download)
-            .buffered(CHECKS_AT_ONCE);
-        while let Some(ledger) = ledgers.try_next().await? {
-            self.books
-                .rescan(rescan, AppliedLedger::of(ledger, &network))
-                .await?;
-        }
-        Ok(())
-    }
-
-    /// The books' last ledger, once none of the deposits up to it is waiting.
-    async fn credited_ledger(&self) -> Result<u64, ApiError> {
-        let ledger = self.books.progress().await?.ledger;
-        self.books.credit_deferred(ledger).await?;
-        Ok(ledger)
-    }
-
-    async fn compare_all(
-        &self,
-        holders: Vec<Holder>,
+        ids: &[String],
         differences: &mut Vec<Difference>,
-    ) -> Result<(), ApiError> {
-        let ledger = self.credited_ledger().await?;
-        let checks = stream::iter(holders).map(|holder| self.compare(holder, ledger));
+    ) -> Reply<()> {
+        let holders = self.books.holders(ids).await?;
+        let checks = stream::iter(holders.unswept)
+            .map(|(id, unswept)| self.check_addresses(id, unswept, holders.ledger));
+        differences.extend(holders.differences);
         differences.extend(checks.buffered(CHECKS_AT_ONCE).try_concat().await?);
         differences.truncate(MAX_DIFFERENCES);
         Ok(())
     }
 
-    pub(crate) async fn positions(&self, day: Day) -> Result<Positions, ApiError> {
-        Ok(Positions {
-            day,
-            positions: self.books.positions(day).await?,
-        })
+    async fn check_addresses(
+        &self,
+        id: String,
+        unswept: ByAsset,
+        ledger: u64,
+    ) -> Reply<Vec<Difference>> {
+        let seeds = self.books.seeds().all();
+        let owners = BTreeSet::from_iter(seeds.iter().map(|keys| keys.customer(&id).public()));
+        let found = self.nodes.ask(|node| all_on_ledger(node, &owners, ledger));
+        let found = found.await.map_err(no_balance)?;
+        Ok(self.compare("unswept deposits", Some(&id), &unswept, &found))
     }
 
-    async fn compare(&self, holder: Holder, ledger: u64) -> Result<Vec<Difference>, ApiError> {
-        let mut owners = BTreeSet::from_iter(self.books.seeds().addresses(&holder.id));
-        owners.insert(holder.address.0);
-        let found = self
-            .nodes
-            .ask(|node| all_on_ledger(node, &owners, ledger))
-            .await;
-        let found = found.map_err(|error| {
-            ErrorCode::TryLater.because(format!("no node gave a balance: {error}"))
-        })?;
-        let mut differences = Vec::new();
-        for holding in self.books.holdings(&holder.id, ledger).await? {
-            let expected = found.get(&holding.asset).copied().unwrap_or(0);
-            for (what, books) in [
-                ("balance by entries", holding.by_entries),
-                ("balance by outputs", holding.by_outputs()),
-            ] {
-                differences.extend(self.books.difference(
-                    what,
-                    Some(&holder.id),
-                    holding.asset,
-                    books,
-                    expected,
-                ));
-            }
-        }
-        Ok(differences)
+    fn compare(
+        &self,
+        what: &str,
+        customer: Option<&str>,
+        books: &ByAsset,
+        ledger: &ByAsset,
+    ) -> Vec<Difference> {
+        let assets = BTreeSet::from_iter(books.keys().chain(ledger.keys()));
+        Vec::from_iter(assets.into_iter().filter_map(|asset| {
+            let [books, ledger] = [books, ledger].map(|it| it.get(asset).copied().unwrap_or(0));
+            self.books.difference(what, customer, *asset, books, ledger)
+        }))
     }
 }
 
-/// The same for all of a customer's addresses together. A node that lacks `ledger` says to try later.
+fn no_balance(error: impl std::fmt::Display) -> ApiError {
+    ErrorCode::TryLater.because(format!("no node gave a balance: {error}"))
+}
+
+/// An account's balances after `ledger`, by a node's word. Nodes keep no history by account, so one that is further on has its
+/// later ledgers read and taken off again.
+async fn account_on_ledger(
+    node: Client,
+    network: Hash,
+    address: PublicKey,
+    ledger: u64,
+) -> Result<ByAsset, ClientError> {
+    let now = node.not_before(ledger).account(&address).await?;
+    let balances = now.account.balances.iter();
+    let mut balances = ByAsset::from_iter(balances.map(|it| (it.asset, i128::from(it.amount.0))));
+    let later = stream::iter(ledger + 1..=now.as_of).map(|sequence| node.ledger(sequence));
+    let mut later = later.buffered(CHECKS_AT_ONCE);
+    while let Some(ledger) = later.try_next().await? {
+        for (asset, amount) in account_change(&ledger, &network, &address) {
+            *balances.entry(asset).or_default() -= amount;
+        }
+    }
+    Ok(balances)
+}
+
+fn account_change(ledger: &Ledger, network: &Hash, address: &PublicKey) -> Vec<(AssetId, i128)> {
+    let mut changes = Vec::new();
+    for effect in ledger.effects(network) {
+        match effect {
+            Effect::Credited { output, .. } if output.owner == *address => {
+                changes.push((output.asset, output.amount.into()))
+            }
+            Effect::Settled { transfer, .. } => {
+                changes.extend(net_of_moves(&transfer.terms, address))
+            }
+            Effect::Applied { payment, .. } if payment.account() == Some(*address) => {
+                let supplies = payment.supply_changes();
+                changes.extend(
+                    supplies.map(|it| (it.asset, i128::from(it.issued) - i128::from(it.redeemed))),
+                );
+            }
+            _ => {}
+        }
+    }
+    changes
+}
+
+/// What all of a customer's addresses hold together. A node that lacks `ledger` says to try later.
 async fn all_on_ledger(
     node: Client,
     owners: &BTreeSet<PublicKey>,

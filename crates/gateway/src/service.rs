@@ -7,15 +7,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::task::JoinSet;
+use trellis_client::wallet::Nodes;
 use trellis_client::{Client, ClientOptions};
 
 use crate::SetupError;
+use crate::api::{Api, Probe};
 use crate::books::{Books, Owner};
 use crate::config::{Config, read_file};
 use crate::database::Database;
+use crate::http::Port;
 use crate::intake::Intake;
 use crate::metrics::Metrics;
+use crate::office::Office;
 use crate::seeds::{Seeds, read_seed};
+use crate::webhooks::{Webhooks, pass_over_events, record_deliveries};
 
 /// Books that follow the ledger, and a writer for them. It has no ports, and stops when it is dropped.
 pub struct Engine {
@@ -39,6 +44,12 @@ impl Engine {
             tasks,
         })
     }
+}
+
+/// For reading the books beside a gateway, running or not.
+pub async fn open_office(config: &Config) -> Result<Office, SetupError> {
+    let (books, nodes) = open(config).await?;
+    Ok(Office::new(books, Nodes::new(nodes)?))
 }
 
 /// Runs until it is dropped. It waits for a database that is down, and for a node if the books are new.
@@ -79,7 +90,29 @@ async fn add_services(config: &Config, engine: &mut Engine) -> Result<(), SetupE
         tasks,
     } = engine;
     let http = crate::http::client(read_roots(config)?.as_deref())?;
+    let screening_url = config
+        .compliance
+        .as_ref()
+        .and_then(|it| it.screening_url.clone());
+    let webhooks =
+        (config.webhook.as_ref()).map(|hook| Webhooks::new(hook, screening_url, http.clone()));
+    let webhooks = webhooks.transpose()?.map(Arc::new);
+    if let Some(webhooks) = webhooks.clone() {
+        tasks.spawn(webhooks.deliver(books.clone(), metrics.clone()));
+        tasks.spawn(record_deliveries(books.clone(), intake.clone()));
+    } else {
+        tasks.spawn(pass_over_events(books.clone()));
+    }
 
+    let api = Api {
+        firm: config.firm.clone(),
+        tokens: config.tokens.clone(),
+        books: books.clone(),
+        office: Office::new(books.clone(), Nodes::new(nodes.clone())?),
+        probe: Probe::default(),
+        metrics: metrics.clone(),
+    };
+    tasks.spawn(api.serve(Port::for_back_end(config.listen, config.tls.as_ref())?));
     Ok(())
 }
 

@@ -47,12 +47,13 @@ CREATE TABLE posted_chunks (id TEXT COLLATE "C" PRIMARY KEY, body TEXT NOT NULL)
 CREATE TABLE posted_entries (
     customer TEXT COLLATE "C" NOT NULL, ledger BIGINT NOT NULL, place BIGINT NOT NULL, close_time_ms BIGINT NOT NULL,
     asset BIGINT NOT NULL, amount NUMERIC NOT NULL, kind TEXT NOT NULL, ledger_payment TEXT NOT NULL,
-    payment TEXT, counterparty TEXT, firm TEXT, reference TEXT NOT NULL, review TEXT,
-    PRIMARY KEY (customer, ledger, place)
+    payment TEXT, counterparty TEXT, firm TEXT, reference TEXT NOT NULL, review TEXT, details TEXT COLLATE "C",
+    -- In history from before the upgrade to accounts, the two entries of a trade share a place.
+    PRIMARY KEY (customer, ledger, place, asset)
 );
 CREATE INDEX posted_entries_by_time ON posted_entries (close_time_ms);
 -- All of a ledger's webhooks are in one row.
-CREATE TABLE posted_events (ledger BIGINT PRIMARY KEY, body TEXT NOT NULL);
+CREATE TABLE posted_events (ledger BIGINT PRIMARY KEY, events BIGINT NOT NULL, body TEXT NOT NULL);
 CREATE TABLE posted_alarms (ledger BIGINT NOT NULL, place BIGINT NOT NULL, body TEXT NOT NULL, PRIMARY KEY (ledger, place));
 
 -- Names, phone numbers and the like, by the hash that records have of them. A restore can lose these. `ledger` is how far

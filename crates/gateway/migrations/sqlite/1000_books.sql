@@ -41,11 +41,12 @@ CREATE TABLE posted_chunks (id TEXT PRIMARY KEY, body TEXT NOT NULL) STRICT;
 CREATE TABLE posted_entries (
     customer TEXT NOT NULL, ledger INTEGER NOT NULL, place INTEGER NOT NULL, close_time_ms INTEGER NOT NULL,
     asset INTEGER NOT NULL, amount TEXT NOT NULL, kind TEXT NOT NULL, ledger_payment TEXT NOT NULL,
-    payment TEXT, counterparty TEXT, firm TEXT, reference TEXT NOT NULL, review TEXT,
-    PRIMARY KEY (customer, ledger, place)
+    payment TEXT, counterparty TEXT, firm TEXT, reference TEXT NOT NULL, review TEXT, details TEXT,
+    -- In history from before the upgrade to accounts, the two entries of a trade share a place.
+    PRIMARY KEY (customer, ledger, place, asset)
 ) STRICT;
 CREATE INDEX posted_entries_by_time ON posted_entries (close_time_ms);
-CREATE TABLE posted_events (ledger INTEGER PRIMARY KEY, body TEXT NOT NULL) STRICT;
+CREATE TABLE posted_events (ledger INTEGER PRIMARY KEY, events INTEGER NOT NULL, body TEXT NOT NULL) STRICT;
 CREATE TABLE posted_alarms (ledger INTEGER NOT NULL, place INTEGER NOT NULL, body TEXT NOT NULL, PRIMARY KEY (ledger, place)) STRICT;
 
 CREATE TABLE personal_details (

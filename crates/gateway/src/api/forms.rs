@@ -72,22 +72,11 @@ pub struct Form<'a> {
 }
 
 impl Form<'_> {
-    /// For a change that the ledger cannot show. It redirects once a restore that lost the change would be noticed.
     pub async fn saved(&self, outcome: Result<(), ApiError>) -> Response {
-        if let Err(error) = outcome {
-            return self.not_done(error).await;
+        match outcome {
+            Ok(()) => self.done(),
+            Err(error) => self.not_done(error).await,
         }
-        let Err(late) = self.api.watch.secure().await else {
-            return self.done();
-        };
-        let body = html! {
-            p.verdict role="status" {
-                strong { "It is saved, and in force." }
-                " But the ledger has not marked it yet, so books that are restored now could lose it unnoticed. Send it again to make sure."
-            }
-            (self.posted.again())
-        };
-        self.say(body, Some(late)).await
     }
 
     /// It redirects, so that reloading does nothing twice.

@@ -1,9 +1,9 @@
 //! The firm's own API, and the OpenAPI document that is generated from it. Handlers only check the caller's scope and
 //! pass the request on.
 
-mod compliance;
-mod compliance_pages;
-mod customers;
+// mod compliance;
+// mod compliance_pages;
+// mod customers;
 mod extract;
 mod forms;
 mod layout;
@@ -11,7 +11,7 @@ mod office;
 mod operations;
 mod pages;
 mod parameters;
-mod payments;
+// mod payments;
 mod probe;
 mod record_pages;
 mod records;
@@ -21,20 +21,15 @@ use std::convert::Infallible;
 use std::sync::{Arc, LazyLock};
 
 use axum::Router;
-use axum::extract::Request;
-use axum::http::Method;
 use axum::http::header::CONTENT_TYPE;
-use axum::middleware::Next;
 use axum::response::Response;
 use axum::routing::get;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, OpenApi, Ref, ResponseBuilder};
-use utoipa_axum::router::OpenApiRouter;
-use utoipa_axum::routes;
 
 pub use self::probe::Probe;
 pub use self::state::Api;
-use self::state::Shared;
+use self::state::{Routes, Shared};
 use crate::error::{ApiError, ErrorCode};
 use crate::http::Port;
 use crate::model::Day;
@@ -58,36 +53,15 @@ static DOCUMENT: LazyLock<String> = LazyLock::new(|| {
 )]
 struct Frame;
 
-fn documented() -> OpenApiRouter<Arc<Api>> {
-    OpenApiRouter::with_openapi(<Frame as utoipa::OpenApi>::openapi())
-        .routes(routes!(customers::put_customer, customers::get_customer))
-        .routes(routes!(customers::get_balances))
-        .routes(routes!(customers::get_history))
-        .routes(routes!(payments::create_payment, records::list_payments))
-        .routes(routes!(payments::get_payment))
-        .routes(routes!(payments::look_up_payee))
-        .routes(routes!(payments::create_quote))
-        .routes(routes!(payments::create_remittance))
-        .routes(routes!(records::get_statement))
-        .routes(routes!(records::list_webhooks))
-        .routes(routes!(records::replay_webhooks))
-        .routes(routes!(payments::create_freeze))
-        .routes(routes!(operations::get_rates))
-        .routes(routes!(operations::put_rate))
-        .routes(routes!(office::get_reconciliation))
-        .routes(routes!(office::get_reconciliation_csv))
-        .routes(routes!(office::get_positions))
-        .routes(routes!(office::get_positions_csv))
-        .routes(routes!(compliance::create_refund))
-        .routes(routes!(compliance::list_reviews))
-        .routes(routes!(compliance::get_review))
-        .routes(routes!(compliance::decide_review))
-        .routes(routes!(compliance::get_controls, compliance::put_controls))
-        .routes(routes!(compliance::get_audit))
-        .routes(routes!(compliance::check_audit))
-        .routes(routes!(operations::get_status))
-        .routes(routes!(operations::get_ready))
-        .routes(routes!(operations::get_metrics))
+fn documented() -> Routes {
+    Routes::with_openapi(<Frame as utoipa::OpenApi>::openapi())
+        // .merge(customers::routes())
+        // .merge(payments::routes())
+        // .merge(compliance::routes())
+        .merge(records::routes())
+        .merge(office::routes())
+        // .merge(remittances::routes())
+        .merge(operations::routes())
 }
 
 impl Api {
@@ -109,7 +83,7 @@ impl Api {
                 ),
             )
             .merge(pages::routes())
-            .merge(compliance_pages::routes())
+            // .merge(compliance_pages::routes())
             .merge(record_pages::routes())
             .fallback(async || {
                 ErrorCode::NotFound.because("there is no such route; /openapi.json lists them")
@@ -117,15 +91,7 @@ impl Api {
             .method_not_allowed_fallback(async || {
                 ErrorCode::MethodNotAllowed.because("this route does not take that method")
             })
-            .layer(axum::middleware::from_fn_with_state(
-                api.clone(),
-                compliance::audit_changes,
-            ))
-            // Outside the audit, since a change that is in force has not failed, however late its mark is.
-            .layer(axum::middleware::from_fn_with_state(
-                api.clone(),
-                secure_changes,
-            ))
+            // .layer(axum::middleware::from_fn_with_state(api.clone(), compliance::audit_changes))
             .layer(axum::middleware::from_fn(forms::finish))
             .layer(axum::middleware::from_fn_with_state(
                 api.clone(),
@@ -141,17 +107,6 @@ impl Api {
         })
         .await
     }
-}
-
-/// Stands behind every route, so that no change is answered which a restore could lose unnoticed. A change is a `PUT`
-/// that succeeds. The pages' forms see to the same in [`forms::Form::saved`].
-async fn secure_changes(api: Shared, request: Request, next: Next) -> Result<Response, ApiError> {
-    let method = request.method().clone();
-    let response = next.run(request).await;
-    if method == Method::PUT && response.status().is_success() {
-        api.watch.secure().await?;
-    }
-    Ok(response)
 }
 
 /// What every gateway serves at `/openapi.json`.

@@ -3,18 +3,27 @@
 use axum::Json;
 use axum::http::header::{CONTENT_DISPOSITION, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
+use utoipa_axum::routes;
 
 use super::extract::{Caller, InPath};
-use super::state::{Reply, Shared};
+use super::state::{Reply, Routes, Shared};
 use crate::config::Scope;
 use crate::error::ApiError;
 use crate::model::{AssetTotals, Day, Positions, Reconciliation};
 use crate::office::Coverage;
 
+pub fn routes() -> Routes {
+    Routes::new()
+        .routes(routes!(get_reconciliation))
+        .routes(routes!(get_reconciliation_csv))
+        .routes(routes!(get_positions))
+        .routes(routes!(get_positions_csv))
+}
+
 /// A day's books, checked against the ledger
 ///
-/// It checks the day's totals, and compares up to 2,000 of the day's customers with a node.
-/// `trellis gateway reconcile` compares every customer. Scope: `office`.
+/// It checks the day's totals, the firm's account, and up to 2,000 of the day's customers.
+/// `trellis gateway reconcile` checks every customer. Scope: `office`.
 #[utoipa::path(get, path = "/v1/days/{day}/reconciliation", tag = "office", params(("day" = Day, Path)),
     responses((status = 200, description = "The report", body = Reconciliation)))]
 pub async fn get_reconciliation(

@@ -1,53 +1,22 @@
-//! The desk's rates, and how the gateway itself is doing.
+//! How the gateway itself is doing.
 
 use axum::Json;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
+use utoipa_axum::routes;
 
-use super::extract::{Caller, InPath};
-use super::state::{Api, Reply, Shared};
-use crate::books::Standing;
+use super::extract::Caller;
+use super::state::{Api, Reply, Routes, Shared};
 use crate::clock::now_ms;
 use crate::config::Scope;
 use crate::error::ApiError;
-use crate::http::InBody;
-use crate::model::{Rate, RateRequest, Rates, Status};
+use crate::model::Status;
 
-/// The rates at which this firm's desk trades
-///
-/// Scope: `read`.
-#[utoipa::path(get, path = "/v1/rates", tag = "desk", responses((status = 200, description = "All of them", body = Rates)))]
-pub async fn get_rates(api: Shared, caller: Caller) -> Reply<Rates> {
-    caller.needs(Scope::Read)?;
-    Ok(Json(Rates {
-        rates: api
-            .books
-            .rates()
-            .await?
-            .into_iter()
-            .map(|row| row.show(api.books.assets()))
-            .collect(),
-    }))
-}
-
-/// Set a rate
-///
-/// Quotes that have been given stand until they expire. Scope: `desk`.
-#[utoipa::path(put, path = "/v1/rates/{buys}/{sells}", tag = "desk", request_body = RateRequest,
-    params(("buys" = String, Path, description = "The asset that the desk gets"),
-           ("sells" = String, Path, description = "The asset that it gives")),
-    responses((status = 200, description = "The rate", body = Rate)))]
-pub async fn put_rate(
-    api: Shared,
-    caller: Caller,
-    InPath((buys, sells)): InPath<(String, String)>,
-    InBody(request): InBody<RateRequest>,
-) -> Reply<Rate> {
-    caller.needs(Scope::Desk)?;
-    api.office
-        .set_rate(&buys, &sells, &request.rate, request.fee.as_deref())
-        .await
-        .map(Json)
+pub fn routes() -> Routes {
+    Routes::new()
+        .routes(routes!(get_status))
+        .routes(routes!(get_ready))
+        .routes(routes!(get_metrics))
 }
 
 /// How far the books have come, and what is waiting
@@ -60,26 +29,20 @@ pub async fn get_status(api: Shared, caller: Caller) -> Reply<Status> {
 }
 
 pub async fn status(api: &Api) -> Result<Status, ApiError> {
-    let Standing {
-        progress,
-        readiness,
-        key_prefix,
-        ..
-    } = api.books.standing(now_ms()).await?;
-    let backlog = api.books.backlog().await?;
+    let (books, head) = (&api.books, api.books.head().await?);
     Ok(Status {
         firm: api.firm.clone(),
-        network: api.books.network(),
-        ledger: progress.ledger,
-        close_time_ms: progress.close_time_ms,
-        in_sync: readiness.is_ok(),
-        alarms: backlog.alarms,
-        key_prefix: key_prefix.unwrap_or_default(),
-        pending_payments: backlog.payments,
-        pending_deposits: backlog.deposits,
-        pending_webhooks: backlog.webhooks,
-        seed: api.books.seeds().newest(),
-        outputs_under_old_seeds: backlog.unswept,
+        network: books.network(),
+        ledger: head.last.sequence,
+        close_time_ms: head.close_time_ms,
+        in_sync: api.probe.check_ready(books).await.is_ok(),
+        alarms: books.unseen_alarms().await?.len() as u64,
+        key_prefix: String::new(),
+        pending_payments: head.open.values().map(|count| u64::from(*count)).sum(),
+        pending_deposits: 0,
+        pending_webhooks: books.pending_webhooks().await?,
+        seed: books.seeds().newest(),
+        outputs_under_old_seeds: books.deposits_under_old_seeds().await?,
     })
 }
 

@@ -104,7 +104,7 @@ fn reconciliation_body(report: &Reconciliation) -> Markup {
         @if !report.differences.is_empty() { (differences(&report.differences)) }
         @if !report.alarms.is_empty() {
             h2 { "Alarms" }
-            p { "Nothing is paid until an operator has run " code { "trellis gateway resume" } "." }
+            p { "Someone else may have the seed. An operator marks these as seen with " code { "trellis gateway alarms" } "." }
             ul { @for alarm in &report.alarms { li { (alarm) } } }
         }
     }

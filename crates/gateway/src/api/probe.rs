@@ -9,7 +9,6 @@ use futures_util::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
 
 use crate::books::Books;
-use crate::clock::now_ms;
 use crate::error::ApiError;
 
 const SHARED_FOR: Duration = Duration::from_millis(20);
@@ -26,7 +25,7 @@ impl Probe {
         last.take_if(|(began, _)| began.elapsed() > SHARED_FOR);
         let (_, query) = last.get_or_insert_with(|| {
             let books = books.clone();
-            let query = async move { books.check_ready(now_ms()).await };
+            let query = async move { books.check_ready().await };
             (Instant::now(), query.boxed().shared())
         });
         query.clone()

@@ -9,12 +9,11 @@ use axum::routing::{get, post};
 use maud::{Markup, html};
 use serde::Deserialize;
 
-use super::customers::{Page, seek};
-use super::extract::{Caller, InQuery};
+use super::extract::{Caller, InQuery, Page};
 use super::layout::{count, filled, grouped, older, problem, show, table, time};
 use super::parameters::taking;
 use super::records::statement_file;
-use super::state::{Api, Shared};
+use super::state::{Api, Shared, seek};
 use crate::books::{PaymentFilter, ReplayRequest};
 use crate::clock::now_ms;
 use crate::config::Scope;

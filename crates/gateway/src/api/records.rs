@@ -1,20 +1,67 @@
-//! Looking things up afterwards: payments, statements, and the webhooks that were delivered.
+//! Looking things up: balances, histories, payments, statements, and the webhooks that were delivered.
 
 use axum::Json;
 use axum::http::header::{CACHE_CONTROL, CONTENT_DISPOSITION, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
+use utoipa_axum::routes;
 
-use super::customers::{Page, find};
-use super::extract::{Caller, InPath, InQuery};
-use super::state::{Api, Reply, Shared};
-use crate::books::{
-    CustomerRow, PaymentFilter, PaymentPage, Period, ReplayRequest, Replayed, WebhookPage,
-};
+use super::extract::{Caller, InPath, InQuery, Page};
+use super::state::{Api, Reply, Routes, Shared, find};
+use crate::books::{PaymentFilter, PaymentPage, Period, ReplayRequest, Replayed, WebhookPage};
 use crate::camt053;
 use crate::clock::now_ms;
 use crate::config::Scope;
 use crate::error::ApiError;
 use crate::http::InBody;
+use crate::model::{Balances, Customer, HistoryPage};
+
+pub fn routes() -> Routes {
+    Routes::new()
+        .routes(routes!(get_balances))
+        .routes(routes!(get_history))
+        .routes(routes!(list_payments))
+        .routes(routes!(get_statement))
+        .routes(routes!(list_webhooks))
+        .routes(routes!(replay_webhooks))
+}
+
+/// What a customer holds
+///
+/// Scope: `read`.
+#[utoipa::path(get, path = "/v1/customers/{customer}/balances", tag = "customers",
+    params(("customer" = String, Path, description = "An id or a phone number")),
+    responses((status = 200, description = "Only the assets that it holds", body = Balances)))]
+pub async fn get_balances(
+    api: Shared,
+    caller: Caller,
+    InPath(name): InPath<String>,
+) -> Reply<Balances> {
+    caller.needs(Scope::Read)?;
+    Ok(Json(Balances {
+        balances: api.books.balances(&find(&api, &name).await?.id).await?,
+    }))
+}
+
+/// What has changed a customer's balances
+///
+/// Scope: `read`.
+#[utoipa::path(get, path = "/v1/customers/{customer}/history", tag = "customers",
+    params(("customer" = String, Path, description = "An id or a phone number"), Page),
+    responses((status = 200, description = "Newest first", body = HistoryPage)))]
+pub async fn get_history(
+    api: Shared,
+    caller: Caller,
+    InPath(name): InPath<String>,
+    InQuery(page): InQuery<Page>,
+) -> Reply<HistoryPage> {
+    caller.needs(Scope::Read)?;
+    let limit = page.limit();
+    Ok(Json(
+        api.books
+            .history(&find(&api, &name).await?.id, page.cursor.as_deref(), limit)
+            .await?,
+    ))
+}
 
 /// List or search the payments and remittances that this firm has made
 ///
@@ -53,7 +100,7 @@ pub async fn get_statement(
 
 pub async fn statement_file(
     api: &Api,
-    customer: CustomerRow,
+    customer: Customer,
     period: Period,
 ) -> Result<Response, ApiError> {
     let statement = api.books.statement(customer, period).await?;

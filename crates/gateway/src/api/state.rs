@@ -4,22 +4,20 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
+use utoipa_axum::router::OpenApiRouter;
 
 use super::probe::Probe;
 use crate::books::Books;
 use crate::config::Token;
-use crate::error::ApiError;
+use crate::error::{ApiError, ErrorCode};
 use crate::metrics::Metrics;
+use crate::model::Customer;
 use crate::office::Office;
-use crate::payments::Payments;
-use crate::watch::Watch;
 
 pub struct Api {
     pub firm: String,
     pub tokens: Vec<Token>,
     pub books: Arc<Books>,
-    pub payments: Arc<Payments>,
-    pub watch: Arc<Watch>,
     pub office: Office,
     pub probe: Probe,
     pub metrics: Arc<Metrics>,
@@ -27,3 +25,17 @@ pub struct Api {
 
 pub type Shared = State<Arc<Api>>;
 pub type Reply<T> = Result<Json<T>, ApiError>;
+pub type Routes = OpenApiRouter<Arc<Api>>;
+
+pub async fn find(api: &Api, name: &str) -> Result<Customer, ApiError> {
+    (api.books.customer(name).await?).ok_or_else(|| no_customer(name))
+}
+
+/// The same for what a person has typed into a page.
+pub async fn seek(api: &Api, search: &str) -> Result<Customer, ApiError> {
+    (api.books.seek_customer(search).await?).ok_or_else(|| no_customer(search))
+}
+
+fn no_customer(name: &str) -> ApiError {
+    ErrorCode::NotFound.because(format!("there is no customer {name}"))
+}

@@ -1,4 +1,4 @@
-//! Entries, events and alarms, which are written once.
+//! Writes what posting never reads again: entries, events, alarms and each day's holdings.
 
 use serde::Serialize;
 use serde_json::json;
@@ -24,6 +24,7 @@ struct EntryRow<'a> {
     firm: Option<&'a Text>,
     reference: String,
     review: &'a Option<Text>,
+    details: Option<Hash>,
 }
 
 fn entry_row(entry: &Entry) -> EntryRow<'_> {
@@ -47,6 +48,7 @@ fn entry_row(entry: &Entry) -> EntryRow<'_> {
         firm,
         reference: hex::encode(&entry.reference),
         review: &entry.review,
+        details: entry.details,
     }
 }
 
@@ -59,10 +61,18 @@ pub async fn write(session: &mut Session, posted: &Posted) -> Result<()> {
             )
             .await?;
     }
-    let events = (posted.events.iter())
-        .map(|it| json!({ "ledger": it.ledger.sequence, "body": encode(it) }));
+    let events = (posted.events.iter()).map(
+        |it| json!({ "ledger": it.ledger.sequence, "events": it.events.len(), "body": encode(it) }),
+    );
     session
         .insert("posted_events", &Vec::from_iter(events))
+        .await?;
+    let days = posted.days.iter().map(|((day, asset), it)| {
+        json!({ "day": day, "asset": asset, "opening": it.opening.to_string(), "closing": it.closing.to_string() })
+    });
+    let later = "ON CONFLICT (day, asset) DO UPDATE SET closing = excluded.closing";
+    session
+        .upsert("posted_days", &Vec::from_iter(days), later)
         .await?;
     let alarms = (posted.alarms.iter())
         .map(|it| json!({ "ledger": it.ledger, "place": it.place, "body": encode(it) }));

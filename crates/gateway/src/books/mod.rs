@@ -3,14 +3,23 @@
 //! [`trellis_books`] has every rule, and this only loads the rows that those ask for and writes what they change. A posting
 //! takes a few statements for each table, however many payments it has.
 
+mod alarms;
+mod awaited;
+mod backlog;
 mod details;
+mod entries;
 mod history;
 mod looking;
 mod network;
 mod opening;
+mod paging;
 mod posting;
 mod progress;
+mod reports;
+mod search;
+mod statement;
 pub mod tables;
+mod webhooks;
 // #[cfg(test)]
 // mod tests;
 
@@ -24,6 +33,10 @@ pub use self::network::Trust;
 pub use self::opening::{Opening, Owner};
 use self::progress::Progress;
 pub use self::progress::read_head;
+pub use self::reports::ByAsset;
+pub use self::search::{PaymentFilter, PaymentPage};
+pub use self::statement::{Line, Period, Statement};
+pub use self::webhooks::{ReplayRequest, Replayed, Webhook, WebhookPage};
 use crate::database::Database;
 use crate::keys::Keys;
 use crate::seeds::Seeds;

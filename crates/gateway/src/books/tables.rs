@@ -3,7 +3,9 @@
 use base64::prelude::{BASE64_STANDARD, Engine};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
-use trellis_books::records::{Answer, Deposit, Received, Review, ReviewState, Status};
+use trellis_books::records::{
+    Answer, Deposit, Received, Review, ReviewState, Setting, SettingName, Status,
+};
 use trellis_books::rows::{
     Address, Answered, Balance, BaseSeen, ChunkSeen, Claimed, Customer, InForce, TokenSpending,
     Transfer,
@@ -93,6 +95,11 @@ pub async fn find<R: Stored>(session: &mut Session, keys: &[R::Key]) -> Result<V
         }
     }
     Ok(found)
+}
+
+pub async fn setting(session: &mut Session, name: SettingName) -> Result<Option<Setting>> {
+    let found = find::<InForce>(session, &[name]).await?.pop();
+    Ok(found.map(|it| it.setting))
 }
 
 #[derive(Serialize)]

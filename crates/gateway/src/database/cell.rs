@@ -59,14 +59,14 @@ macro_rules! read_as {
     ($method:ident: $($type:ty),+) => {$(
         impl TryFrom<$crate::database::Cell> for $type {
             type Error = $crate::database::WrongCell;
-            fn try_from(cell: $crate::database::Cell) -> Result<Self, Self::Error> {
+            fn try_from(cell: $crate::database::Cell) -> std::result::Result<Self, Self::Error> {
                 cell.$method()
             }
         }
 
         impl TryFrom<$crate::database::Cell> for Option<$type> {
             type Error = $crate::database::WrongCell;
-            fn try_from(cell: $crate::database::Cell) -> Result<Self, Self::Error> {
+            fn try_from(cell: $crate::database::Cell) -> std::result::Result<Self, Self::Error> {
                 match cell {
                     $crate::database::Cell::Null => Ok(None),
                     cell => cell.$method().map(Some),

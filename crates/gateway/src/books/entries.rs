@@ -1,0 +1,242 @@
+//! Customers' balances and histories, as the API shows them.
+
+use std::collections::HashMap;
+
+use serde_json::json;
+use trellis_books::records::{Received, Source};
+use trellis_books::rows::{self, Answered};
+use trellis_books::{Id, Text};
+use trellis_ledger::{AssetId, Hash};
+
+use super::Books;
+use super::awaited::Particulars;
+use super::paging::bad_cursor;
+use super::tables::{decode, find};
+use crate::database::{Cell, Param, Result, Session, read_as};
+use crate::error::ApiError;
+use crate::model::{Balance, Entry, EntryKind, HistoryPage};
+
+type Reply<T> = std::result::Result<T, ApiError>;
+
+read_as!(text: EntryKind);
+
+#[derive(sqlx::FromRow)]
+pub(super) struct EntryRow {
+    customer: String,
+    #[sqlx(try_from = "Cell")]
+    ledger: u64,
+    #[sqlx(try_from = "Cell")]
+    place: u32,
+    #[sqlx(try_from = "Cell")]
+    asset: AssetId,
+    #[sqlx(try_from = "Cell")]
+    pub amount: i128,
+    #[sqlx(try_from = "Cell")]
+    kind: EntryKind,
+    #[sqlx(try_from = "Cell")]
+    close_time_ms: u64,
+    #[sqlx(try_from = "Cell")]
+    ledger_payment: Hash,
+    payment: Option<String>,
+    review: Option<String>,
+    counterparty: Option<String>,
+    firm: Option<String>,
+    reference: String,
+}
+
+/// Which remittances come with their details and their parties.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Described {
+    Received,
+    SentToo,
+}
+
+impl EntryRow {
+    fn cursor(&self) -> String {
+        format!("{}-{}-{}", self.ledger, self.place, self.asset)
+    }
+
+    fn is_from_a_partner(&self) -> bool {
+        matches!(
+            self.kind,
+            EntryKind::RemittanceReceived | EntryKind::RefundReceived
+        )
+    }
+}
+
+/// All that `customers` have ever had.
+pub(super) async fn balances_of(
+    session: &mut Session,
+    customers: &[&str],
+) -> Result<Vec<rows::Balance>> {
+    let given = Vec::from_iter(customers.iter().map(|it| json!({ "customer": it })));
+    // An id is the customer's, a space and the asset, so the primary key serves as an index of customers.
+    let sql = "SELECT kept.body FROM given CROSS JOIN posted_balances AS kept
+        WHERE kept.id > given.customer || ' ' AND kept.id < given.customer || '!'";
+    let bodies: Vec<(String,)> = session
+        .query_given("posted_balances", &given, sql, vec![])
+        .await?;
+    bodies.iter().map(|(body,)| decode(body)).collect()
+}
+
+impl Books {
+    /// Only the assets that the customer holds, by their codes.
+    pub async fn balances(&self, customer: &str) -> Reply<Vec<Balance>> {
+        let mut session = self.database.read().await?;
+        let mut rows = balances_of(&mut session, &[customer]).await?;
+        rows.retain(|row| row.amount != 0);
+        self.load_names(&mut session, rows.iter().map(|row| row.asset).collect())
+            .await?;
+        let assets = self.assets();
+        rows.sort_by_key(|row| assets.code(row.asset));
+        let show = |row: rows::Balance| Balance {
+            frozen: !row.frozen.is_empty(),
+            asset: assets.code(row.asset),
+            amount: assets.format(row.asset, row.amount),
+            held: assets.format(row.asset, row.held),
+            under_review: assets.format(row.asset, row.under_review),
+        };
+        Ok(rows.into_iter().map(show).collect())
+    }
+
+    /// Newest first, from the entry before `cursor`.
+    pub async fn history(
+        &self,
+        customer: &str,
+        cursor: Option<&str>,
+        limit: usize,
+    ) -> Reply<HistoryPage> {
+        let before = cursor.map_or(Some([i64::MAX as u64; 3]), parse_cursor);
+        let mut params = vec![customer.into(), (limit as u64 + 1).into()];
+        params.extend(before.ok_or_else(bad_cursor)?.map(Param::from));
+        let sql = "SELECT * FROM posted_entries WHERE customer = $1 AND (ledger, place, asset) < ($3, $4, $5)
+            ORDER BY ledger DESC, place DESC, asset DESC LIMIT $2";
+        let mut session = self.database.read().await?;
+        let mut rows: Vec<EntryRow> = session.query(sql, params).await?;
+        let next = (rows.len() > limit).then(|| rows[limit - 1].cursor());
+        rows.truncate(limit);
+        let entries = self
+            .show_entries(&mut session, &rows, Described::Received)
+            .await?;
+        Ok(HistoryPage { entries, next })
+    }
+
+    /// Entries by their customers, ledgers and places. In migrated history a trade's two entries share a place, and this
+    /// gives the credit.
+    pub async fn entries_at(
+        &self,
+        session: &mut Session,
+        places: &[(Text, u64, u32)],
+    ) -> Result<Vec<Option<Entry>>> {
+        let given = places
+            .iter()
+            .map(|it| json!({ "customer": it.0, "ledger": it.1, "place": it.2 }));
+        let sql = "SELECT kept.* FROM given CROSS JOIN posted_entries AS kept
+            WHERE (kept.customer, kept.ledger, kept.place) = (given.customer, given.ledger, given.place)";
+        let mut rows: Vec<EntryRow> = session
+            .query_given("posted_entries", &Vec::from_iter(given), sql, vec![])
+            .await?;
+        rows.sort_by_key(|row| row.amount);
+        let entries = self
+            .show_entries(session, &rows, Described::Received)
+            .await?;
+        let keys = rows
+            .iter()
+            .map(|it| (it.customer.as_str(), it.ledger, it.place));
+        let found = HashMap::<_, _>::from_iter(keys.zip(entries));
+        let find = |it: &(Text, u64, u32)| found.get(&(it.0.as_str(), it.1, it.2)).cloned();
+        Ok(places.iter().map(find).collect())
+    }
+
+    /// An entry's row has no personal detail, so those come from its payment or its remittance.
+    pub(super) async fn show_entries(
+        &self,
+        session: &mut Session,
+        rows: &[EntryRow],
+        described: Described,
+    ) -> Result<Vec<Entry>> {
+        self.load_names(session, rows.iter().map(|row| row.asset).collect())
+            .await?;
+        let ids = Vec::from_iter(
+            rows.iter()
+                .filter_map(|row| parse_id(row.payment.as_ref()?)),
+        );
+        let answers: Vec<Answered> = find(session, &ids).await?;
+        let payments = self.show_payments(session, &answers).await?;
+        let payments = HashMap::<_, _>::from_iter(payments.iter().map(|it| (&it.id, it)));
+        let received = self.remittances_in(session, rows).await?;
+        let show = |row: &EntryRow| {
+            let id = row.payment.as_ref().map(|id| format!("pay_{id}"));
+            let payment = id.as_ref().and_then(|id| payments.get(id));
+            let remittance = received
+                .get(&row.reference)
+                .filter(|_| row.is_from_a_partner());
+            let (refund_of, told) = remittance.cloned().unwrap_or_default();
+            let (details, ivms101) = match payment.filter(|_| described == Described::SentToo) {
+                Some(sent) => (sent.details.clone(), sent.ivms101.clone()),
+                None => (told.details, told.ivms101),
+            };
+            Entry {
+                cursor: row.cursor(),
+                customer: row.customer.clone(),
+                kind: row.kind,
+                asset: self.assets().code(row.asset),
+                amount: self.assets().format(row.asset, row.amount),
+                ledger: row.ledger,
+                close_time_ms: row.close_time_ms,
+                ledger_payment: row.ledger_payment,
+                counterparty: (payment.map(|it| &it.to).filter(|to| !to.is_empty()))
+                    .or(row.counterparty.as_ref())
+                    .cloned(),
+                payment: id.clone(),
+                firm: row.firm.clone(),
+                reference: row.reference.clone(),
+                refund_of,
+                review: row.review.clone(),
+                part: None,
+                may_be_remittance: None,
+                details,
+                ivms101,
+            }
+        };
+        Ok(rows.iter().map(show).collect())
+    }
+
+    /// By each one's reference: the payment that it returns, if it is a refund, and what its sender's firm said.
+    async fn remittances_in(
+        &self,
+        session: &mut Session,
+        rows: &[EntryRow],
+    ) -> Result<HashMap<String, (Option<String>, Particulars)>> {
+        let references = Vec::from_iter(
+            rows.iter()
+                .filter(|row| row.is_from_a_partner())
+                .filter_map(|row| parse_id(&row.reference)),
+        );
+        let received: Vec<Received> = find(session, &references).await?;
+        let hashes = Vec::from_iter(received.iter().filter_map(|it| it.credit.details));
+        let details = self.details_of(session, hashes).await?;
+        let read = |Received {
+                        reference, credit, ..
+                    }: &Received| {
+            let refund_of = match credit.source {
+                Source::Refund { of } => Some(format!("pay_{of}")),
+                Source::Remittance { .. } => None,
+            };
+            let text = credit.details.and_then(|hash| details.get(&hash));
+            let told = text.and_then(|text| serde_json::from_str(text).ok());
+            (reference.to_string(), (refund_of, told.unwrap_or_default()))
+        };
+        Ok(received.iter().map(read).collect())
+    }
+}
+
+fn parse_id(digits: &str) -> Option<Id> {
+    hex::FromHex::from_hex(digits).ok().map(Id)
+}
+
+fn parse_cursor(cursor: &str) -> Option<[u64; 3]> {
+    let number = |part: &str| part.parse::<i64>().ok()?.try_into().ok();
+    let numbers: Option<Vec<u64>> = cursor.split('-').map(number).collect();
+    numbers?.try_into().ok()
+}

@@ -1,0 +1,205 @@
+//! Listing and searching the payments that the firm has made.
+//!
+//! Each index or column adds to the cost of every payment, so only the customer, the time and the status have any. A search
+//! by anything else decodes the rows that those leave. It runs on the reports' connections, for which no payment waits.
+
+use std::collections::HashSet;
+
+use serde::{Deserialize, Serialize};
+use trellis_books::records::{Answer, Destination};
+use trellis_books::rows::Answered;
+use trellis_client::api::Address;
+use trellis_ledger::{Hash, PublicKey};
+use utoipa::{IntoParams, ToSchema};
+
+use super::Books;
+use super::awaited::Particulars;
+use super::paging::{Conditions, end_page};
+use super::tables::decode;
+use crate::database::{self, Cell, Session};
+use crate::error::{ApiError, ErrorCode};
+use crate::model::{Day, Payment, PaymentStatus, check_text};
+use crate::typed::{readings, trimmed};
+
+/// A payment must meet all that is given.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct PaymentFilter {
+    /// The id or phone number of the customer who pays.
+    pub customer: Option<String>,
+    /// The whole of a payment's `id`, `idempotency_key`, `ledger_payment` or `to`.
+    pub search: Option<String>,
+    /// The other firm of a remittance or an exchange.
+    pub firm: Option<String>,
+    pub status: Option<PaymentStatus>,
+    /// The first day, in UTC, on which it may have been made.
+    pub first_day: Option<Day>,
+    /// The last such day.
+    pub last_day: Option<Day>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct PaymentPage {
+    /// Newest first.
+    pub payments: Vec<Payment>,
+    /// The `cursor` of the next page, if there is one.
+    pub next: Option<String>,
+}
+
+/// A search decodes this many at a time.
+const ROWS_AT_ONCE: usize = 10_000;
+
+#[derive(sqlx::FromRow)]
+struct AnswerRow {
+    id: String,
+    body: String,
+    #[sqlx(try_from = "Cell")]
+    created_ms: u64,
+}
+
+/// What a search may mean, in the forms that a record has.
+struct Sought {
+    texts: Vec<String>,
+    hashes: Vec<Hash>,
+    addresses: Vec<PublicKey>,
+    /// The personal details that have one of `texts` as their payee.
+    details: HashSet<Hash>,
+}
+
+impl Books {
+    pub async fn search_payments(
+        &self,
+        filter: &PaymentFilter,
+        cursor: Option<&str>,
+        limit: usize,
+    ) -> Result<PaymentPage, ApiError> {
+        let mut customer = filter.customer.clone();
+        if let Some(name) = &customer
+            && let Some(found) = self.seek_customer(name).await?
+        {
+            customer = Some(found.id);
+        }
+        let read = |text: &str| check_text("a search", trimmed(text)).map(|()| readings(text));
+        let firms = filter.firm.as_deref().map(read).transpose()?;
+        let mut session = self.database.snapshot().await?;
+        let sought = match &filter.search {
+            Some(text) => Some(Sought::new(&mut session, read(text)?).await?),
+            None => None,
+        };
+        let is_wanted = |it: &Answered| {
+            sought.as_ref().is_none_or(|sought| sought.is_in(it))
+                && (firms.as_ref())
+                    .is_none_or(|firms| firms.iter().any(|firm| other_firm(it) == Some(firm)))
+        };
+        let step = if sought.is_some() || firms.is_some() {
+            ROWS_AT_ONCE
+        } else {
+            limit + 1
+        };
+        let (mut found, mut cursor) = (Vec::new(), cursor.map(String::from));
+        loop {
+            let conditions = filter.conditions(customer.as_deref())?;
+            let (sql, params) =
+                conditions.page(("posted_answers", "created_ms"), cursor.as_deref(), step)?;
+            let mut rows: Vec<AnswerRow> = session.query(&sql, params).await?;
+            cursor = end_page(&mut rows, step, |row| (row.created_ms, &row.id));
+            for row in rows {
+                let answered = decode(&row.body)?;
+                found.extend(is_wanted(&answered).then_some((row, answered)));
+            }
+            if cursor.is_none() || found.len() > limit {
+                break;
+            }
+        }
+        let next = end_page(&mut found, limit, |(row, _)| (row.created_ms, &row.id));
+        let answers = Vec::from_iter(found.into_iter().map(|(_, answered)| answered));
+        let payments = self.show_payments(&mut session, &answers).await?;
+        Ok(PaymentPage { payments, next })
+    }
+}
+
+impl PaymentFilter {
+    fn conditions(&self, customer: Option<&str>) -> Result<Conditions, ApiError> {
+        let mut conditions = Conditions::default();
+        if let Some(id) = customer {
+            conditions.add("customer = ?", id);
+        }
+        if let Some(status) = serde_json::json!(self.status).as_str() {
+            conditions.add("status = ?", status);
+        }
+        if (self.first_day.zip(self.last_day)).is_some_and(|(first, last)| first > last) {
+            return Err(ErrorCode::BadRequest.because("the first day is after the last"));
+        }
+        if let Some(day) = self.first_day {
+            conditions.add("created_ms >= ?", day.span_ms().start);
+        }
+        if let Some(day) = self.last_day {
+            conditions.add("created_ms < ?", day.span_ms().end);
+        }
+        Ok(conditions)
+    }
+}
+
+impl Sought {
+    async fn new(session: &mut Session, mut texts: Vec<String>) -> database::Result<Sought> {
+        texts.sort();
+        texts.dedup();
+        let has = session.either("strpos", "instr");
+        let sql = format!("SELECT id, details FROM personal_details WHERE {has}(details, $1) > 0");
+        let mut details = HashSet::new();
+        for text in &texts {
+            let field = format!("\"to\":{}", serde_json::json!(text));
+            for (id, told) in session
+                .query::<(String, String)>(&sql, vec![field.as_str().into()])
+                .await?
+            {
+                let is_payee = serde_json::from_str(&told)
+                    .is_ok_and(|it: Particulars| it.to.as_ref() == Some(text));
+                details.extend(id.parse::<Hash>().ok().filter(|_| is_payee));
+            }
+        }
+        let addresses = texts.iter().filter_map(|it| it.parse::<Address>().ok());
+        Ok(Sought {
+            hashes: texts.iter().filter_map(|it| it.parse().ok()).collect(),
+            addresses: addresses.map(|it| it.0).collect(),
+            texts,
+            details,
+        })
+    }
+
+    fn is_in(&self, Answered { id, answer, .. }: &Answered) -> bool {
+        let is = |text: &str| self.texts.iter().any(|it| it == text);
+        let (progress, is_named) = match answer {
+            Answer::Refused(_) => return false,
+            Answer::Trade(trade, progress) => (progress, is(trade.firm.as_str())),
+            Answer::Order(order, progress) => {
+                let is_payee = match &order.to {
+                    Destination::Customer(payee) => is(payee.as_str()),
+                    Destination::Address(owner) | Destination::Freeze { owner, .. } => {
+                        self.addresses.contains(owner)
+                    }
+                    _ => false,
+                };
+                let is_told = order.details.is_some_and(|it| self.details.contains(&it));
+                (progress, is_payee || is_told || is(order.key.text.as_str()))
+            }
+        };
+        let mut ids = self.texts.iter().filter_map(|it| it.strip_prefix("pay_"));
+        is_named
+            || self.hashes.contains(&progress.ledger_payment)
+            || ids.any(|it| it == id.to_string())
+    }
+}
+
+fn other_firm(answered: &Answered) -> Option<&str> {
+    match &answered.answer {
+        Answer::Trade(trade, _) => Some(trade.firm.as_str()),
+        Answer::Order(order, _) => match &order.to {
+            Destination::Remittance { firm, .. } | Destination::Refund { firm, .. } => {
+                Some(firm.as_str())
+            }
+            _ => None,
+        },
+        Answer::Refused(_) => None,
+    }
+}
