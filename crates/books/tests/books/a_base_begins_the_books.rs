@@ -153,7 +153,7 @@ fn keys_frozen_deposits_reviews_and_what_was_spent_today_carry_over() {
         Carried::CustomerSpent {
             customer: text("ann"),
             day,
-            money: usd(95),
+            money: usd(93),
         },
         Carried::Setting(Setting::Rules(Rules {
             customer_daily_limits: vec![usd(100)],
@@ -167,13 +167,13 @@ fn keys_frozen_deposits_reviews_and_what_was_spent_today_carry_over() {
         it.would(NORTH, payment("old", "ann", "bob", usd(1))),
         Decision::Done
     );
-    for (key, payer, amount, reason) in [
-        ("a", "bob", 1, Reason::Frozen),
-        ("b", "ann", 7, Reason::InsufficientFunds),
-        ("c", "ann", 6, Reason::OverLimit),
+    for (key, payer, payee, amount, reason) in [
+        ("a", "bob", "ann", 1, Reason::Frozen),
+        ("b", "ann", "bob", 7, Reason::InsufficientFunds),
+        ("c", "ann", "bob", 8, Reason::OverLimit),
     ] {
         assert_eq!(
-            it.outcome(NORTH, payment(key, payer, "ann", usd(amount))),
+            it.outcome(NORTH, payment(key, payer, payee, usd(amount))),
             Is::Refused(reason)
         );
     }

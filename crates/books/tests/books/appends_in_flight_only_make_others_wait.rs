@@ -224,19 +224,6 @@ fn a_copy_from_which_a_freeze_is_hidden_can_pay_only_for_a_lifetime() {
 }
 
 #[test]
-fn an_order_to_freeze_that_would_void_its_append_is_refused() {
-    let mut it = Scene::new();
-    let freeze = Destination::Freeze {
-        owner: key("suspect").public(),
-        frozen: true,
-    };
-    assert_eq!(
-        it.outcome(NORTH, ordering(order("k", "ann", freeze, kes(0)), None)),
-        Is::Refused(Reason::NotIssuer)
-    );
-}
-
-#[test]
 fn a_mark_never_goes_back() {
     let mut it = Scene::new();
     for change in [7, 3] {

@@ -6,6 +6,7 @@ mod copies_agree_whatever_is_restored;
 mod credits_wait_for_their_reviews;
 mod deposits_are_credited_once;
 mod network;
+mod nothing_gets_around_the_gate;
 mod only_a_result_ends_a_transfer;
 mod records_are_secret_and_provable;
 mod scene;
