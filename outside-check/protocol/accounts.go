@@ -10,6 +10,7 @@ type account struct {
 	address Key
 	origin  Origin
 	urls    []string
+	after   LedgerName
 	// The first mandate opened it.
 	mandates []dated[Mandate]
 	log      []dated[accepted]

@@ -11,6 +11,7 @@ import (
 type AccountState struct {
 	Address     Key
 	Origin      Origin
+	OpenedAfter LedgerName
 	Name        string
 	Key         Key
 	Serial      uint32
@@ -20,6 +21,11 @@ type AccountState struct {
 	Basis       Basis
 	OpenEntries uint32
 	EntriesHash Hash
+}
+
+type LedgerName struct {
+	Sequence uint64
+	Hash     Hash
 }
 
 type Balance struct {
@@ -36,7 +42,7 @@ func (all accounts) states() (states []AccountState) {
 			}
 		}
 		m := a.mandate()
-		states = append(states, AccountState{a.address, a.origin, m.Name, m.Key, m.Serial, a.urls, a.expelledIn != 0, balances,
+		states = append(states, AccountState{a.address, a.origin, a.after, m.Name, m.Key, m.Serial, a.urls, a.expelledIn != 0, balances,
 			a.basis(len(a.log)), uint32(len(a.entries)), hashEntries(slices.Collect(maps.Values(a.entries)), 0)})
 	}
 	return states

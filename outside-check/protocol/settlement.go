@@ -27,7 +27,7 @@ func (l *closing) lapse() {
 func (l *closing) act(action *Action, id Hash, changes []SupplyChange) {
 	if open := action.Act.Open; open != nil {
 		l.accounts[action.Account] = &account{address: action.Account, origin: open.Origin, urls: open.URLs,
-			balances: map[uint16]uint64{}, entries: map[Hash]entry{}}
+			balances: map[uint16]uint64{}, entries: map[Hash]entry{}, after: LedgerName{l.sequence - 1, l.Headers[l.sequence-1].Hash()}}
 	}
 	a, next := l.accounts[action.Account], action.Act.Append
 	if next == nil {

@@ -134,6 +134,7 @@ impl State {
     ) -> Option<Progress> {
         let mut progress = Progress {
             network: self.network,
+            parent: (self.tip.sequence, self.tip.hash()),
             close_time_ms,
             rulebook: self.rulebook().clone(),
             next_output: self.tip.output_count,

@@ -33,6 +33,8 @@ pub struct AccountState {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Profile {
     pub origin: AccountOrigin,
+    /// The number and the hash of the ledger before the one that opened it. Whoever replays its log goes on from there.
+    pub opened_after: (u64, Hash),
     pub name: String,
     pub key: PublicKey,
     /// How often the key has been replaced.
@@ -188,9 +190,10 @@ impl Accounts {
         Some(account)
     }
 
-    pub(super) fn open(&mut self, address: PublicKey, opening: Opening) {
+    pub(super) fn open(&mut self, address: PublicKey, opening: Opening, opened_after: (u64, Hash)) {
         let profile = Profile {
             origin: opening.origin,
+            opened_after,
             name: opening.mandate.name,
             key: opening.mandate.key,
             serial: 0,

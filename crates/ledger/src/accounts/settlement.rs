@@ -17,6 +17,8 @@ use crate::{Applied, Confirmation, Frozen, Hash, Output, PaymentView, PublicKey,
 /// A ledger as far as it has come.
 pub(crate) struct Progress {
     pub network: Hash,
+    /// The number and the hash of the ledger before.
+    pub parent: (u64, Hash),
     pub close_time_ms: u64,
     pub rulebook: Arc<Rulebook>,
     /// The number of the next output.
@@ -52,7 +54,7 @@ impl Settlement<'_> {
         }
         let Action { account, act } = payment.action()?;
         match act {
-            Act::Open(opening) => self.accounts.open(account, opening),
+            Act::Open(opening) => self.accounts.open(account, opening, self.ledger.parent),
             Act::Rekey(rekeying) => {
                 let profile = &mut self.accounts.get_mut(&account)?.profile;
                 (profile.key, profile.serial) = (rekeying.mandate.key, rekeying.mandate.serial);

@@ -127,7 +127,7 @@ impl ChainModel {
             batch.payments().map(move |_| (firm.unwrap_or(0), name))
         });
         let rules = (&self.charter, &self.junk);
-        (self.accounts).begin(close_time_ms, existing as u64, rules, roster.map());
+        (self.accounts).begin(&ledger.header, existing as u64, rules, roster.map());
         for ((payment, applied), (firm, name)) in ledger.payments().zip(firms) {
             let id = payment.id(&self.network);
             let level = self.level_after(name, payment);

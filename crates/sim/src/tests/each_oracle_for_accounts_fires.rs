@@ -67,8 +67,8 @@ impl Case {
     fn model_after(&self, ledger: &Ledger) -> AccountModel {
         let (state, mut model) = (&self.bench.state, self.bench.chain.accounts.clone());
         let rules = (&state.rulebook().charter, &state.rulebook().junk);
-        let (close_time_ms, outputs) = (ledger.header.close_time_ms, state.tip().output_count);
-        model.begin(close_time_ms, outputs, rules, state.roster().map());
+        let outputs = state.tip().output_count;
+        model.begin(&ledger.header, outputs, rules, state.roster().map());
         for (payment, _) in ledger.payments().filter(|(_, applied)| *applied) {
             model.take(0, payment.id(&state.network()), payment);
         }

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use trellis_ledger::accounts::{Act, Action, Basis, Profile, ShortId, Terms};
 use trellis_ledger::trust::TrustMap;
 use trellis_ledger::{
-    ACCOUNT_FORMAT, AssetId, Charter, Genesis, Hash, JunkRules, Output, PaymentView, PublicKey,
-    State,
+    ACCOUNT_FORMAT, AssetId, Charter, Genesis, Hash, Header, JunkRules, Output, PaymentView,
+    PublicKey, State,
 };
 
 use super::audit::Audit;
@@ -55,6 +55,7 @@ pub(super) struct Entry {
 /// The ledger that was begun last.
 #[derive(Clone, Default)]
 pub(super) struct InHand {
+    pub parent: (u64, Hash),
     pub close_time_ms: u64,
     pub lifetime_ms: u64,
     pub junk: JunkRules,
@@ -123,13 +124,14 @@ impl AccountModel {
     /// The rules and the map are those that the ledger before left, and `next_output` is its count of outputs.
     pub fn begin(
         &mut self,
-        close_time_ms: u64,
+        header: &Header,
         next_output: u64,
         (charter, junk): (&Charter, &JunkRules),
         map: &TrustMap,
     ) {
         self.ledger = InHand {
-            close_time_ms,
+            parent: (header.sequence.saturating_sub(1), header.parent),
+            close_time_ms: header.close_time_ms,
             lifetime_ms: charter.max_lifetime_ms,
             junk: junk.clone(),
             admins: (map.firms.iter().map(|it| (it.name.clone(), it.admin))).collect(),
@@ -230,6 +232,7 @@ impl AccountModel {
                 let opened = PlainAccount {
                     profile: Profile {
                         origin: opening.origin,
+                        opened_after: self.ledger.parent,
                         name: opening.mandate.name,
                         key: opening.mandate.key,
                         serial: 0,
