@@ -2,7 +2,7 @@
 
 use trellis_ledger::AssetId;
 
-use crate::records::{Deposit, Grant, Received, Review, Rules, Setting, SettingName};
+use crate::records::{Deposit, Grant, Policy, Received, Review, Rules, Setting, SettingName};
 use crate::rows::{
     Address, Answered, Balance, BaseSeen, ChunkSeen, Claimed, Customer, Head, InForce, Phone,
     TokenSpending, Transfer,
@@ -102,22 +102,19 @@ impl Tables {
         found.map(|(id, _)| id.clone())
     }
 
-    /// `None` for a firm that has no `[compliance]` section.
-    pub fn rules(&mut self) -> Option<&Rules> {
-        match &self.settings.get(&SettingName::Rules)?.setting {
-            Setting::Rules(rules) => Some(rules),
+    pub fn policy(&mut self) -> Option<&Policy> {
+        match &self.settings.get(&SettingName::Policy)?.setting {
+            Setting::Policy(policy) => Some(policy),
             _ => None,
         }
     }
 
+    /// `None` for a firm that has no `[compliance]` section.
+    pub fn rules(&mut self) -> Option<&Rules> {
+        self.policy()?.rules.as_ref()
+    }
+
     pub fn grant(&mut self, token: &Text) -> Option<&Grant> {
-        match &self
-            .settings
-            .get(&SettingName::Token(token.clone()))?
-            .setting
-        {
-            Setting::Token { grant, .. } => grant.as_ref(),
-            _ => None,
-        }
+        self.policy()?.tokens.get(token)
     }
 }

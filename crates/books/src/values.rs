@@ -61,6 +61,7 @@ impl BorshDeserialize for Text {
     Clone,
     Copy,
     Debug,
+    Default,
     PartialEq,
     Eq,
     PartialOrd,

@@ -1,10 +1,11 @@
 //! `gateway.toml`. Relative paths in it start from its own folder. Gateways that share a database must differ in
 //! nothing but where they listen and which nodes they ask.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::{Deserialize, Serialize};
@@ -18,12 +19,21 @@ use crate::database::location;
 use crate::ivms101::Person;
 use crate::model::Amounts;
 
+pub const CERTIFICATE: &str = "certificate.json";
 /// Standard Webhooks asks for this much. Whoever guesses a secret can tell the back end of money that never came.
 const LEAST_SECRET_BYTES: usize = 24;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
+    /// The gateway raises it whenever it records an edit of the tokens, rules or partners, and so knows an older file.
+    #[serde(default)]
+    pub revision: u64,
+    /// The file itself, and when it was last written.
+    #[serde(skip)]
+    pub path: PathBuf,
+    #[serde(skip)]
+    pub modified_ms: u64,
     /// The hash of the genesis.
     pub network: Hash,
     /// The gateway believes a ledger once it is sealed by a quorum that this firm relies on.
@@ -39,10 +49,9 @@ pub struct Config {
     pub seed_file: PathBuf,
     /// A `postgres://` URL, or the path of an SQLite file.
     pub database: String,
-    /// Where the gateway notes how far the books have come, so that it notices older or empty ones in their place.
-    pub last_ledger_file: PathBuf,
-    /// New books begin after this ledger, instead of at the newest. Only for rebuilding lost books.
-    pub start_after_ledger: Option<u64>,
+    /// Where the gateway keeps the audit log's newest hash, so that it notices a log whose end has been cut off.
+    #[serde(default = "default_audit_mark_file")]
+    pub audit_mark_file: PathBuf,
     pub listen: SocketAddr,
     pub tls: Option<Tls>,
     /// Allows plain HTTP beyond this machine, as behind a proxy that adds TLS.
@@ -89,16 +98,6 @@ pub struct Compliance {
     pub customer_daily_limits: Amounts,
     /// By the token's name.
     pub token_daily_limits: BTreeMap<String, Amounts>,
-}
-
-impl Compliance {
-    /// What twins must have in common. They may reach one screening service by different URLs.
-    pub(crate) fn common(&self) -> Compliance {
-        Compliance {
-            screening_url: self.screening_url.as_ref().map(|_| String::new()),
-            ..self.clone()
-        }
-    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -184,6 +183,12 @@ impl Scope {
     ];
 }
 
+impl std::fmt::Display for Scope {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.serialize(f)
+    }
+}
+
 impl std::str::FromStr for Scope {
     type Err = serde::de::value::Error;
     fn from_str(text: &str) -> Result<Scope, Self::Err> {
@@ -200,7 +205,7 @@ impl Token {
         }
     }
 
-    /// Stands for it in the audit log and among the books' grants.
+    /// Stands for it in the audit log.
     pub(crate) fn summary(&self) -> serde_json::Value {
         serde_json::json!([self.name, hex::encode(&self.sha256.0[..4]), self.scopes])
     }
@@ -214,6 +219,9 @@ impl Config {
     /// With an SQLite file, no tokens, no webhook and no remittances.
     pub fn new(network: Hash, firm: &str, nodes: Vec<String>, listen: SocketAddr) -> Config {
         Config {
+            revision: 0,
+            path: PathBuf::new(),
+            modified_ms: 0,
             restarts: Restarts::default(),
             network,
             firm: firm.into(),
@@ -222,8 +230,7 @@ impl Config {
             ca_file: None,
             seed_file: "seed.key".into(),
             database: "books.sqlite".into(),
-            last_ledger_file: "last-ledger".into(),
-            start_after_ledger: None,
+            audit_mark_file: default_audit_mark_file(),
             listen,
             tls: None,
             allow_plain_http: false,
@@ -235,14 +242,35 @@ impl Config {
     }
 
     pub fn load(path: &Path) -> Result<Config, SetupError> {
+        // In this order, so that an edit in between counts as one since the start.
+        let modified_ms = modified_ms(path).map_err(|error| SetupError::file(path, error))?;
+        let text = read_file(path)?;
+        refuse_former_settings(&text).map_err(|step| SetupError::file(path, step))?;
         let mut config: Config =
-            toml::from_slice(&read_file(path)?).map_err(|error| SetupError::file(path, error))?;
+            toml::from_slice(&text).map_err(|error| SetupError::file(path, error))?;
+        (config.path, config.modified_ms) = (path.into(), modified_ms);
         let folder = path.parent().unwrap_or(Path::new(""));
         config.resolve_paths(folder);
         config.restarts = restarts::installed(folder, &config.network)
             .map_err(|error| SetupError::Config(error.to_string()))?;
         config.check()?;
         Ok(config)
+    }
+
+    /// It has the mandate for the account, so a gateway needs it even without partners.
+    pub fn certificate_file(&self) -> PathBuf {
+        match &self.remittances {
+            Some(part) => part.certificate_file.clone(),
+            None => self.path.with_file_name(CERTIFICATE),
+        }
+    }
+
+    pub(crate) fn partners(&self) -> impl Iterator<Item = &str> {
+        let listed = self
+            .remittances
+            .iter()
+            .flat_map(|part| part.partners.keys());
+        listed.map(String::as_str)
     }
 
     /// For a configuration that is about to be written into `folder`.
@@ -264,7 +292,7 @@ impl Config {
         for path in tls
             .chain(certificate)
             .chain(&mut self.ca_file)
-            .chain([&mut self.seed_file, &mut self.last_ledger_file])
+            .chain([&mut self.seed_file, &mut self.audit_mark_file])
         {
             *path = folder.join(&*path);
         }
@@ -280,6 +308,10 @@ impl Config {
             return refuse("`nodes` needs the URL of at least one node".into());
         }
         location::check(&self.database)?;
+        let mut names = BTreeSet::new();
+        if let Some(Token { name, .. }) = self.tokens.iter().find(|it| !names.insert(&it.name)) {
+            return refuse(format!("two tokens are called {name}; rename one"));
+        }
         if self.webhook.iter().any(|hook| !hook.has_strong_secret()) {
             return refuse(format!(
                 "the webhook's secret must be whsec_ and the base64 of {LEAST_SECRET_BYTES} or more random bytes"
@@ -339,6 +371,35 @@ impl Config {
         }
         Ok(())
     }
+}
+
+fn default_audit_mark_file() -> PathBuf {
+    "last-ledger.audit".into()
+}
+
+/// Says what to do about a setting from before gateways had accounts.
+fn refuse_former_settings(text: &[u8]) -> Result<(), String> {
+    let table: toml::Table = toml::from_slice(text).unwrap_or_default();
+    let step = match table.get("last_ledger_file").and_then(toml::Value::as_str) {
+        Some(path) => format!(
+            "replace the line `last_ledger_file` with `audit_mark_file = {:?}`",
+            format!("{path}.audit")
+        ),
+        None if table.contains_key("start_after_ledger") => {
+            "delete the line `start_after_ledger`".into()
+        }
+        None => return Ok(()),
+    };
+    Err(format!(
+        "it is from before gateways had accounts. Once the network has version 2 of the protocol, {step}. See docs/gateway/upgrade.md"
+    ))
+}
+
+pub(crate) fn modified_ms(path: &Path) -> std::io::Result<u64> {
+    let age = std::fs::metadata(path)?
+        .modified()?
+        .duration_since(UNIX_EPOCH);
+    Ok(age.unwrap_or_default().as_millis() as u64)
 }
 
 pub(crate) fn read_file(path: &Path) -> Result<Vec<u8>, SetupError> {

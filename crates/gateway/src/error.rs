@@ -145,33 +145,13 @@ pub enum SetupError {
     #[error("the books have not caught up with the ledger; let a gateway run first")]
     NotCaughtUp,
     #[error(
-        "these books may have lost blocks and limits; set again each that `controls.changed` has reported since the \
-         backup, and then add --controls-set"
+        "a gateway needs version 2 of the protocol, to which the firms move with `trellis trust plan --charter protocol=2`; nothing was changed"
     )]
-    ControlsNotSet,
+    NoAccounts,
     #[error(
-        "the blocks and limits are not those that the lost books had; set again each that `controls.changed` has reported \
-         since the backup, in the same words, or add --changed-on-purpose if you mean them to differ"
+        "the gateway's certificate does not let this seed sign for its account. The holder of the firm's admin key must make a new one:\n\n  {0}"
     )]
-    OtherControls,
-    #[error(
-        "the tokens, rules or partners are not those that the lost books had; start a gateway with the newest \
-         gateway.toml, or add --changed-on-purpose if you mean them to differ"
-    )]
-    OtherSettings,
-    #[error(
-        "a customer's money was swept to {0}, or a remittance refunded from there, and no seed of these books gives that \
-         address; put back every seed's file, and run `trellis gateway rotate`, or add --stolen if you have them all, and so a \
-         thief or a stranger made that payment"
-    )]
-    SeedMissing(String),
-    #[error(
-        "the books learned of customers or a seed after they had passed ledgers that may have paid them; run \
-         `trellis gateway rescan --after {0}`"
-    )]
-    RescanOwed(u64),
-    #[error("an alarm shows that these books have lost something; leave out --nothing-lost")]
-    SomethingLost,
+    NotCertified(String),
     #[error(transparent)]
     Database(#[from] DatabaseError),
     #[error(transparent)]

@@ -5,7 +5,7 @@
 
 use hmac::{Hmac, KeyInit, Mac};
 use sha2::{Digest, Sha256, Sha512};
-use trellis_keys::key_file;
+use trellis_books::AccountKeys;
 use trellis_ledger::{Domain, Hash, SecretKey};
 
 /// "TRL" in ASCII: the first step of every path.
@@ -49,7 +49,8 @@ pub struct Keys {
     customers: ExtendedKey,
     identity: SecretKey,
     tag_secret: [u8; 32],
-    is_stamped: bool,
+    account: AccountKeys,
+    account_tag: Hash,
 }
 
 impl Keys {
@@ -59,13 +60,18 @@ impl Keys {
             customers: root.derive(&[CUSTOMERS]),
             identity: SecretKey::from_seed(root.derive(&[IDENTITY]).secret),
             tag_secret: root.derive(&[TAGS]).secret,
-            is_stamped: key_file::is_stamped(seed),
+            account: AccountKeys::from_seed(seed),
+            account_tag: AccountKeys::tag(seed),
         }
     }
 
-    /// Whether the seed was made by a later version than 0.1.0.
-    pub fn is_stamped(&self) -> bool {
-        self.is_stamped
+    pub fn account(&self) -> &AccountKeys {
+        &self.account
+    }
+
+    /// Only the first seed's counts.
+    pub(crate) fn account_tag(&self) -> Hash {
+        self.account_tag
     }
 
     /// Four more steps, each 31 bits of the SHA-256 of the id.

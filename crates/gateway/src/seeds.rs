@@ -1,37 +1,85 @@
 //! The seeds that a firm's customers have been under, and where they are kept.
 //!
 //! The first is in `seed_file`, and seed n beside it, with `.n` added to the name. None is ever dropped, since anyone may
-//! still pay an old address.
+//! still pay an old address, and each opens the records of its time.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use parking_lot::RwLock;
-use trellis_keys::key_file;
+use parking_lot::{Mutex, RwLock};
+use trellis_books::AccountKeys;
+use trellis_keys::key_file::{self, KeyFileError};
 use trellis_ledger::{PublicKey, SecretKey};
 
+use crate::config::modified_ms;
 use crate::error::SetupError;
 use crate::keys::Keys;
 
-/// Those that the books have adopted, as far as this process has read them.
+/// Those whose files this process has read. The account may not have moved to the last of them yet.
 pub struct Seeds {
     first_file: PathBuf,
     known: RwLock<Vec<Arc<Keys>>>,
+    /// When the next file was written, if its token has refused it. Wrong PINs lock a token, so it is not asked again.
+    refused_ms: Mutex<Option<u64>>,
 }
 
 /// A wrapped file needs its token, which may be slow, so this has a thread of its own.
-pub async fn read_seed(path: &Path) -> Result<Arc<Keys>, SetupError> {
+async fn read_seed(path: &Path) -> Result<[u8; 32], KeyFileError> {
     let path = path.to_owned();
     let read = tokio::task::spawn_blocking(move || key_file::read(&path)).await;
-    let key = read.expect("reading a key does not panic")?;
-    Ok(Keys::from_seed(&key.seed()).into())
+    Ok(read.expect("reading a key does not panic")?.seed())
 }
 
 impl Seeds {
-    pub fn new(first_file: PathBuf, first: Arc<Keys>) -> Seeds {
+    /// One seed that has no file.
+    pub fn of(seed: &[u8; 32]) -> Seeds {
         Seeds {
-            first_file,
-            known: RwLock::new(vec![first]),
+            first_file: PathBuf::new(),
+            known: RwLock::new(vec![Keys::from_seed(seed).into()]),
+            refused_ms: Mutex::default(),
+        }
+    }
+
+    pub async fn read(first_file: &Path) -> Result<Seeds, SetupError> {
+        let seeds = Seeds {
+            first_file: first_file.into(),
+            ..Seeds::of(&read_seed(first_file).await?)
+        };
+        seeds.read_more().await?;
+        Ok(seeds)
+    }
+
+    /// Reads the files that have appeared since.
+    pub async fn read_more(&self) -> Result<(), SetupError> {
+        loop {
+            let next = self.newest() + 1;
+            let path = self.file(next);
+            let Ok(written_ms) = modified_ms(&path) else {
+                return Ok(());
+            };
+            if *self.refused_ms.lock() == Some(written_ms) {
+                return Err(SetupError::file(
+                    &path,
+                    "its token has refused it; touch the file to try again",
+                ));
+            }
+            let seed = read_seed(&path).await;
+            if let Err(KeyFileError::Token(..)) = seed {
+                *self.refused_ms.lock() = Some(written_ms);
+            }
+            let (keys, mut known) = (Keys::from_seed(&seed?), self.known.write());
+            if known.len() != next as usize {
+                continue;
+            } else if known
+                .iter()
+                .any(|it| it.identity().public() == keys.identity().public())
+            {
+                return Err(SetupError::file(
+                    &path,
+                    "it holds an earlier seed; make a new one",
+                ));
+            }
+            known.push(keys.into());
         }
     }
 
@@ -40,21 +88,38 @@ impl Seeds {
         self.first_file.with_added_extension(seed.to_string())
     }
 
+    pub fn next_file(&self) -> PathBuf {
+        self.file(self.newest() + 1)
+    }
+
+    /// For a firm that has moved to a seed which is not among these.
+    pub fn missing(&self) -> SetupError {
+        SetupError::file(
+            &self.next_file(),
+            "the firm has moved to a later seed; put its file there",
+        )
+    }
+
     pub fn newest(&self) -> u32 {
         self.known.read().len() as u32 - 1
     }
 
-    /// It changes nothing unless `seed` is the next.
-    pub fn add(&self, seed: u32, keys: Arc<Keys>) {
-        let mut known = self.known.write();
-        if known.len() == seed as usize {
-            known.push(keys);
-        }
+    pub fn first(&self) -> Arc<Keys> {
+        self.known.read()[0].clone()
+    }
+
+    pub fn last(&self) -> Arc<Keys> {
+        let known = self.known.read();
+        known[known.len() - 1].clone()
     }
 
     /// Oldest first.
     pub fn all(&self) -> Vec<Arc<Keys>> {
         self.known.read().clone()
+    }
+
+    pub fn account_keys(&self) -> Vec<AccountKeys> {
+        Vec::from_iter(self.known.read().iter().map(|it| it.account().clone()))
     }
 
     /// `None` if this process has not read that seed yet.

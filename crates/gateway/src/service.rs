@@ -19,7 +19,8 @@ use crate::http::Port;
 use crate::intake::Intake;
 use crate::metrics::Metrics;
 use crate::office::Office;
-use crate::seeds::{Seeds, read_seed};
+use crate::policy::InForce;
+use crate::seeds::Seeds;
 use crate::webhooks::{Webhooks, pass_over_events, record_deliveries};
 
 /// Books that follow the ledger, and a writer for them. It has no ports, and stops when it is dropped.
@@ -27,6 +28,7 @@ pub struct Engine {
     pub books: Arc<Books>,
     pub intake: Intake,
     pub nodes: Vec<Client>,
+    pub(crate) policy: InForce,
     pub metrics: Arc<Metrics>,
     pub tasks: JoinSet<Infallible>,
 }
@@ -37,6 +39,7 @@ impl Engine {
         let (metrics, tasks) = (Arc::new(Metrics::new()), JoinSet::new());
         let intake = Intake {};
         Ok(Engine {
+            policy: InForce::new(books.clone(), config),
             books,
             intake,
             nodes,
@@ -59,7 +62,11 @@ pub async fn serve(config: Config) -> Result<Infallible, SetupError> {
     tracing::info!(firm = config.firm, listen = %config.listen, "the gateway is running");
 
     // A task ends only by a bug. Going on without it would be worse than being restarted.
-    let Some(Err(failure)) = engine.tasks.join_next().await else {
+    let ended = tokio::select! {
+        Err(error) = engine.policy.record_file(&engine.intake) => return Err(error),
+        ended = engine.tasks.join_next() => ended,
+    };
+    let Some(Err(failure)) = ended else {
         unreachable!("tasks never return")
     };
     std::panic::resume_unwind(failure.into_panic())
@@ -87,6 +94,7 @@ async fn add_services(config: &Config, engine: &mut Engine) -> Result<(), SetupE
         intake,
         nodes,
         metrics,
+        policy,
         tasks,
     } = engine;
     let http = crate::http::client(read_roots(config)?.as_deref())?;
@@ -106,7 +114,7 @@ async fn add_services(config: &Config, engine: &mut Engine) -> Result<(), SetupE
 
     let api = Api {
         firm: config.firm.clone(),
-        tokens: config.tokens.clone(),
+        policy: policy.clone(),
         books: books.clone(),
         office: Office::new(books.clone(), Nodes::new(nodes.clone())?),
         probe: Probe::default(),
@@ -122,10 +130,7 @@ fn read_roots(config: &Config) -> Result<Option<Vec<u8>>, SetupError> {
 
 /// The books as they are, which nothing moves on.
 pub(crate) async fn open(config: &Config) -> Result<(Arc<Books>, Vec<Client>), SetupError> {
-    let seeds = Seeds::new(
-        config.seed_file.clone(),
-        read_seed(&config.seed_file).await?,
-    );
+    let seeds = Seeds::read(&config.seed_file).await?;
     let options = ClientOptions {
         token: config.node_token.clone(),
         roots_pem: read_roots(config)?,

@@ -47,7 +47,7 @@ pub fn verdict(draft: &mut Draft, verdict: &Verdict) -> Decided {
     }
     (verdict.by.iter()).try_for_each(|token| gate::check_token(draft, token))?;
     if let (Some(key), ReviewState::Allowed) = (review.key(), verdict.state) {
-        draft.await_changes(&Subject::Setting(SettingName::Rules))?;
+        draft.await_changes(&Subject::Setting(SettingName::Policy))?;
         match &verdict.by {
             Some(token) => stop_if(*token == key.token, Decision::OwnOrder)?,
             None => gate::check_approval(draft, review.money)?,

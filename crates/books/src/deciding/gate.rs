@@ -38,7 +38,7 @@ pub struct Passed {
 }
 
 pub fn pass(draft: &mut Draft, deal: Deal, clearance: Clearance) -> Result<Passed, Decision> {
-    draft.await_changes(&Subject::Setting(SettingName::Rules))?;
+    draft.await_changes(&Subject::Setting(SettingName::Policy))?;
     // Every check is made, so that a refusal comes before a wait, and all rows are asked for at once.
     let customers = deal.debits().chain(deal.credits());
     let mut checks = Vec::from_iter(customers.map(|(id, _)| check_customer(draft, id)));
@@ -75,10 +75,8 @@ pub fn pass(draft: &mut Draft, deal: Deal, clearance: Clearance) -> Result<Passe
 
 /// A request may have been let in by books that were behind.
 pub fn check_token(draft: &mut Draft, token: &Text) -> Decided {
-    let name = SettingName::Token(token.clone());
-    draft.await_changes(&Subject::Setting(name.clone()))?;
-    let tables = &mut draft.books.tables;
-    let is_revoked = tables.settings.get(&name).is_some() && tables.grant(token).is_none();
+    draft.await_changes(&Subject::Setting(SettingName::Policy))?;
+    let is_revoked = (draft.books.tables.policy()).is_some_and(|it| !it.tokens.contains_key(token));
     stop_if(is_revoked, Decision::Revoked)
 }
 
@@ -197,7 +195,6 @@ fn check_customers_limit(draft: &mut Draft, (customer, money): Leg, day: u64) ->
 }
 
 fn check_tokens_limit(draft: &mut Draft, Order { key, paid, .. }: &Order, day: u64) -> Decided {
-    draft.await_changes(&Subject::Setting(SettingName::Token(key.token.clone())))?;
     let tables = &mut draft.books.tables;
     let limit = tables
         .grant(&key.token)

@@ -20,7 +20,7 @@ pub use self::deals::{
 };
 pub use self::outcomes::{Answer, Cancellation, Progress, Reason, Received, Refusal, Status};
 pub use self::reviews::{Hold, Review, ReviewState, Reviewed, Verdict};
-pub use self::settings::{Cursor, Grant, Rules, Setting, SettingName};
+pub use self::settings::{Cursor, Grant, Policy, Rules, Setting, SettingName};
 use crate::values::Text;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]

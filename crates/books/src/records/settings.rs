@@ -1,26 +1,18 @@
 //! What holds for the whole firm. The log says which are in force, so no older file or backup can bring one back.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 use trellis_ledger::{AssetId, Hash};
 
-use crate::values::{Money, Text, as_digits};
+use crate::values::{Id, Money, Text, as_digits};
 
 /// Each replaces the last of its [`SettingName`].
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Setting {
-    /// Without a grant, the token is revoked.
-    Token {
-        name: Text,
-        grant: Option<Grant>,
-    },
-    Rules(Rules),
-    /// Whether the firm deals with that one.
-    Partner {
-        firm: Text,
-        is_listed: bool,
-    },
+    Policy(Box<Policy>),
     Rate {
         buys: AssetId,
         sells: AssetId,
@@ -30,8 +22,6 @@ pub enum Setting {
         #[serde(serialize_with = "as_digits")]
         fee: u64,
     },
-    /// The number of the last change of `gateway.toml` that was recorded. An older file changes nothing.
-    FileChange(u64),
     /// Every webhook before this one has been taken.
     Delivered(Cursor),
     /// An operator has seen the alarms up to this ledger.
@@ -40,13 +30,27 @@ pub enum Setting {
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize)]
 pub enum SettingName {
-    Token(Text),
-    Rules,
-    Partner(Text),
+    Policy,
     Rate(AssetId, AssetId),
-    FileChange,
     Delivered,
     AlarmsSeen,
+}
+
+/// Who may do what, as `gateway.toml` had it. It is one record, so that an edit takes effect whole or not at all.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct Policy {
+    /// By their names.
+    pub tokens: BTreeMap<Text, Grant>,
+    pub rules: Option<Rules>,
+    /// The firms that this one deals with.
+    pub partners: BTreeSet<Text>,
+    /// A keyed hash of those three, as the file gives them.
+    pub digest: Id,
+    /// The file's setting of that name, and when the file was written.
+    pub revision: u64,
+    pub modified_ms: u64,
+    /// Fingerprints of this file and of earlier ones, by which a gateway knows an older file.
+    pub files: Vec<[u8; 8]>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
@@ -84,14 +88,20 @@ pub struct Cursor {
     pub index: u32,
 }
 
+impl Policy {
+    /// Whether it differs from `other` only by lacking tokens or partners.
+    pub fn is_within(&self, other: &Policy) -> bool {
+        self.rules == other.rules
+            && self.partners.is_subset(&other.partners)
+            && (self.tokens.iter()).all(|(name, grant)| other.tokens.get(name) == Some(grant))
+    }
+}
+
 impl Setting {
     pub fn name(&self) -> SettingName {
         match self {
-            Setting::Token { name, .. } => SettingName::Token(name.clone()),
-            Setting::Rules(_) => SettingName::Rules,
-            Setting::Partner { firm, .. } => SettingName::Partner(firm.clone()),
+            Setting::Policy(_) => SettingName::Policy,
             Setting::Rate { buys, sells, .. } => SettingName::Rate(*buys, *sells),
-            Setting::FileChange(_) => SettingName::FileChange,
             Setting::Delivered(_) => SettingName::Delivered,
             Setting::AlarmsSeen(_) => SettingName::AlarmsSeen,
         }
@@ -100,8 +110,8 @@ impl Setting {
     /// Whether it is a mark that would go back from `present`.
     pub fn is_behind(&self, present: &Setting) -> bool {
         match (self, present) {
-            (Setting::FileChange(new), Setting::FileChange(old))
-            | (Setting::AlarmsSeen(new), Setting::AlarmsSeen(old)) => new < old,
+            (Setting::Policy(new), Setting::Policy(old)) => new.revision < old.revision,
+            (Setting::AlarmsSeen(new), Setting::AlarmsSeen(old)) => new < old,
             (Setting::Delivered(new), Setting::Delivered(old)) => new < old,
             _ => false,
         }

@@ -17,6 +17,8 @@ pub struct Head {
     pub last: Link,
     pub close_time_ms: u64,
     pub stage: Stage,
+    /// The last ledger that changed the [`Policy`](crate::records::Policy), so that a gateway can keep that in memory.
+    pub policy_changed: u64,
     /// `None` until the ledger that opens it.
     pub account: Option<Account>,
     pub totals: BTreeMap<AssetId, Totals>,
@@ -89,6 +91,7 @@ impl Head {
             last,
             close_time_ms: 0,
             stage: Stage::Seeking,
+            policy_changed: 0,
             account: None,
             totals: BTreeMap::new(),
             open: BTreeMap::new(),

@@ -155,7 +155,7 @@ fn keys_frozen_deposits_reviews_and_what_was_spent_today_carry_over() {
             day,
             money: usd(93),
         },
-        Carried::Setting(Setting::Rules(Rules {
+        Carried::Setting(policy(Rules {
             customer_daily_limits: vec![usd(100)],
             ..Rules::default()
         })),

@@ -51,18 +51,10 @@ fn its_shares_of_daily_limits_are_reserved_and_a_day_is_the_ledgers() {
         customer_daily_limits: daily_limits.clone(),
         ..Rules::default()
     };
-    let grant = Some(Grant {
-        hash: Hash::default(),
-        scopes: Vec::new(),
-        daily_limits,
-    });
     for limit in [
         Change::Controls(controls("ann", false, &[usd(10)])),
-        Change::Setting(Setting::Rules(rules)),
-        Change::Setting(Setting::Token {
-            name: text("back-end"),
-            grant,
-        }),
+        Change::Setting(policy(rules)),
+        Change::Setting(policy_with(Rules::default(), daily_limits)),
     ] {
         let it = &mut Scene::new();
         let setting = it.at(NORTH).changing(limit.clone());
@@ -227,13 +219,13 @@ fn a_copy_from_which_a_freeze_is_hidden_can_pay_only_for_a_lifetime() {
 fn a_mark_never_goes_back() {
     let mut it = Scene::new();
     for change in [7, 3] {
-        it.set(NORTH, Setting::FileChange(change));
+        it.set(NORTH, Setting::AlarmsSeen(change));
     }
     let row = it
         .at(NORTH)
         .books
         .tables
         .settings
-        .get(&SettingName::FileChange);
-    assert_eq!(row.unwrap().setting, Setting::FileChange(7));
+        .get(&SettingName::AlarmsSeen);
+    assert_eq!(row.unwrap().setting, Setting::AlarmsSeen(7));
 }

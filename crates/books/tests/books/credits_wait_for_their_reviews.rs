@@ -24,7 +24,7 @@ fn received() -> (Scene, Text, Id) {
     let mut it = Scene::new();
     it.set(
         EAST,
-        Setting::Rules(Rules {
+        policy(Rules {
             screens: true,
             ..Rules::default()
         }),

@@ -628,3 +628,23 @@ impl Gateway {
         ]
     }
 }
+
+pub fn policy(rules: Rules) -> Setting {
+    policy_with(rules, Vec::new())
+}
+
+/// Each token has those `daily_limits`.
+pub fn policy_with(rules: Rules, daily_limits: Vec<Money>) -> Setting {
+    let grant = Grant {
+        hash: Hash::default(),
+        scopes: Vec::new(),
+        daily_limits,
+    };
+    Setting::Policy(Box::new(Policy {
+        tokens: ["back-end", "officer"]
+            .map(|name| (text(name), grant.clone()))
+            .into(),
+        rules: Some(rules),
+        ..Policy::default()
+    }))
+}

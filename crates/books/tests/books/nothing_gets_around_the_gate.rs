@@ -22,7 +22,7 @@ fn placing(placement: Placement) -> Request {
 }
 
 fn rules() -> Setting {
-    Setting::Rules(Rules {
+    policy(Rules {
         screens: true,
         approval_above: vec![usd(10), kes(10)],
         ..Rules::default()

@@ -43,18 +43,20 @@ impl FromRequestParts<Arc<Api>> for Caller {
             ErrorCode::Unauthorized
                 .because("send `Authorization: Bearer TOKEN` with one of this gateway's tokens")
         };
-        let token = token_of(parts, api).ok_or_else(unknown)?;
-        Ok(Caller {
-            name: token.name.clone(),
-            scopes: token.scopes.clone(),
-        })
+        match parts.uri.path() {
+            // An operator needs these two most while the books are behind, and they name no customer.
+            "/metrics" | "/v1/status" => drop(api.policy.refresh().await),
+            _ if presented_token(parts).is_some() => api.policy.settled().await?,
+            _ => {}
+        }
+        let Token { name, scopes, .. } = token_of(parts, api).ok_or_else(unknown)?;
+        Ok(Caller { name, scopes })
     }
 }
 
 /// The token that came with a request, if it is one of this gateway's.
-pub fn token_of<'a>(parts: &Parts, api: &'a Api) -> Option<&'a Token> {
-    let digest = Token::digest(&presented_token(parts)?);
-    api.tokens.iter().find(|token| token.sha256 == digest)
+pub fn token_of(parts: &Parts, api: &Api) -> Option<Token> {
+    api.policy.token(&presented_token(parts)?)
 }
 
 /// A browser sends a password along with requests that other sites cause, so for those it counts only for opening a page.

@@ -53,6 +53,7 @@ pub async fn status(api: &Api) -> Result<Status, ApiError> {
     responses((status = 200, description = "The database answers, and the books are in sync", body = String)))]
 pub async fn get_ready(api: Shared) -> Result<&'static str, ApiError> {
     api.probe.check_ready(&api.books).await?;
+    api.policy.check_recorded()?;
     Ok("ready\n")
 }
 

@@ -8,15 +8,15 @@ use utoipa_axum::router::OpenApiRouter;
 
 use super::probe::Probe;
 use crate::books::Books;
-use crate::config::Token;
 use crate::error::{ApiError, ErrorCode};
 use crate::metrics::Metrics;
 use crate::model::Customer;
 use crate::office::Office;
+use crate::policy::InForce;
 
 pub struct Api {
     pub firm: String,
-    pub tokens: Vec<Token>,
+    pub policy: InForce,
     pub books: Arc<Books>,
     pub office: Office,
     pub probe: Probe,

@@ -198,7 +198,7 @@ impl Stage {
 async fn every_table_is_as_in_memory_also_when_rebuilt(mut it: Stage) {
     let odd = "o'neil \"; \\ é --";
     it.change(Change::from(NORTH.profile(odd))).await;
-    it.change(Change::Setting(Setting::Rules(Rules {
+    it.change(Change::Setting(policy(Rules {
         screens: true,
         ..Rules::default()
     })))

@@ -123,7 +123,7 @@ impl Replay {
         let (mut first_outputs, mut surplus) = (first_outputs.into_iter(), Surplus::new());
         let (mut count, mut payment_bytes) = (0, 0);
         self.drain_buckets(ledger.header.close_time_ms);
-        let next_output = self.output_count();
+        let (close_time_ms, next_output) = (ledger.header.close_time_ms, self.output_count());
         let rules = (&self.rulebook.charter, &self.rulebook.junk);
         (self.accounts).begin(&ledger.header, next_output, rules, self.roster.map());
         let firms = Vec::from_iter(ledger.batches.iter().flat_map(|batch| {

@@ -1,0 +1,175 @@
+//! Telling an edit of `gateway.toml` from an older copy of it.
+//!
+//! Deleting the newest token gives the very text that the file had before, so the text alone cannot tell. The gateway
+//! therefore raises the file's `revision` with each edit that it records, and the log remembers the files that it has had.
+
+use std::collections::BTreeMap;
+use std::fs::{self, OpenOptions};
+use std::io::{self, Write};
+
+use serde::Deserialize;
+use serde_json::json;
+use trellis_books::records::{Grant, Policy, Rules};
+use trellis_books::{Id, Money, Text};
+use trellis_ledger::{Hash, encode};
+
+use crate::config::{Config, Token, modified_ms};
+use crate::error::SetupError;
+use crate::keys::Keys;
+use crate::model::Amounts;
+use crate::money::Assets;
+
+/// They take 8 KiB of an append. The first day's is always among them.
+const MOST_REMEMBERED: usize = 1_024;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    InForce,
+    Edited,
+    /// It changes nothing.
+    Older,
+    /// It may be an older file or an edit, so the operator must say.
+    Unclear,
+}
+
+/// The tokens, rules and partners of one `gateway.toml`.
+pub struct File<'a> {
+    pub config: &'a Config,
+    pub keys: &'a Keys,
+}
+
+impl File<'_> {
+    pub fn standing(&self, recorded: Option<&Policy>, assets: &Assets) -> Standing {
+        let Some(recorded) = recorded else {
+            return Standing::Edited;
+        };
+        let revision = self.config.revision;
+        let is_known = recorded.files.contains(&self.fingerprint(revision));
+        let is_newer = self.config.modified_ms > recorded.modified_ms;
+        let only_removes = || {
+            let asked = self.policy(revision, Some(recorded), assets);
+            asked.is_ok_and(|it| it.is_within(recorded))
+        };
+        use std::cmp::Ordering::{Equal, Greater, Less};
+        match (revision.cmp(&recorded.revision), is_known) {
+            _ if recorded.digest == self.digest() => Standing::InForce,
+            (Greater, _) | (Equal, false) => Standing::Edited,
+            (Less, false) => Standing::Unclear,
+            // These three are for a file that the gateway cannot write to.
+            (Equal, true) if !is_newer => Standing::Older,
+            (Equal, true) if only_removes() => Standing::Edited,
+            (Equal, true) => Standing::Unclear,
+            (Less, true) => Standing::Older,
+        }
+    }
+
+    /// New or restored books may yet have to learn of it.
+    pub fn unknown_asset(&self, assets: &Assets) -> Option<&String> {
+        let rules = self.config.compliance.as_ref()?;
+        let lists = [&rules.approval_above, &rules.customer_daily_limits].into_iter();
+        let mut codes = lists
+            .chain(rules.token_daily_limits.values())
+            .flat_map(Amounts::keys);
+        codes.find(|code| assets.id(code).is_err())
+    }
+
+    /// What to record in the place of `recorded`, once the file has that `revision`.
+    pub fn policy(
+        &self,
+        revision: u64,
+        recorded: Option<&Policy>,
+        assets: &Assets,
+    ) -> Result<Policy, SetupError> {
+        let section = self.config.compliance.as_ref();
+        let grant = |token: &Token| {
+            let limits = section.and_then(|it| it.token_daily_limits.get(&token.name));
+            let grant = Grant {
+                hash: hash_of_token(self.keys, token.sha256),
+                scopes: Result::from_iter(token.scopes.iter().map(|it| name(&it.to_string())))?,
+                daily_limits: amounts(limits.unwrap_or(&Amounts::new()), assets)?,
+            };
+            Ok::<_, SetupError>((name(&token.name)?, grant))
+        };
+        let rules = section.map(|it| {
+            Ok::<_, SetupError>(Rules {
+                screens: it.screening_url.is_some(),
+                approval_above: amounts(&it.approval_above, assets)?,
+                customer_daily_limits: amounts(&it.customer_daily_limits, assets)?,
+            })
+        });
+        let mut files = recorded.map(|it| it.files.clone()).unwrap_or_default();
+        files.extend([self.config.revision, revision].map(|it| self.fingerprint(it)));
+        files.drain(2..2 + files.len().saturating_sub(MOST_REMEMBERED));
+        Ok(Policy {
+            tokens: Result::from_iter(self.config.tokens.iter().map(grant))?,
+            rules: rules.transpose()?,
+            partners: Result::from_iter(self.config.partners().map(name))?,
+            revision,
+            digest: self.digest(),
+            modified_ms: self.config.modified_ms,
+            files,
+        })
+    }
+
+    /// In place, so that the file keeps its owner and its mode. The text never gets shorter.
+    pub fn write_revision(&self, revision: u64) -> io::Result<()> {
+        #[derive(Deserialize)]
+        struct Numbered {
+            revision: Option<toml::Spanned<u64>>,
+        }
+        let path = &self.config.path;
+        let mut text = fs::read_to_string(path)?;
+        if fs::metadata(path)?.permissions().readonly() {
+            return Err(io::ErrorKind::PermissionDenied.into());
+        } else if modified_ms(path)? != self.config.modified_ms {
+            return Err(io::Error::other("it has changed since the start"));
+        }
+        let start = text.len() - text.trim_start_matches('\u{feff}').len();
+        let found: Numbered = toml::from_str(&text[start..]).map_err(io::Error::other)?;
+        match found.revision.map(|it| it.span()) {
+            Some(at) => {
+                let number = format!("{revision:<0$}", at.len());
+                text.replace_range(start + at.start..start + at.end, &number);
+            }
+            None => text.insert_str(start, &format!("revision = {revision}\n")),
+        }
+        let mut file = OpenOptions::new().write(true).open(path)?;
+        file.write_all(text.as_bytes())?;
+        file.sync_all()
+    }
+
+    /// Twins may differ in the rest, in the order of their tokens, and in their URL for the screening service.
+    fn digest(&self) -> Id {
+        let config = self.config;
+        let tokens = BTreeMap::from_iter(config.tokens.iter().map(|it| (&it.name, it)));
+        let rules = config.compliance.as_ref().map(|it| {
+            let limits = (&it.customer_daily_limits, &it.token_daily_limits);
+            (it.screening_url.is_some(), &it.approval_above, limits)
+        });
+        let terms = json!([tokens, rules, Vec::from_iter(config.partners())]);
+        Id::of(self.keys.tag("policy", terms.to_string().as_bytes()))
+    }
+
+    fn fingerprint(&self, revision: u64) -> [u8; 8] {
+        let tag = self.keys.tag("file", &encode(&(self.digest(), revision)));
+        tag.0.as_chunks().0[0]
+    }
+}
+
+pub fn hash_of_token(keys: &Keys, sha256: Hash) -> Hash {
+    keys.tag("token", &sha256.0)
+}
+
+fn name(text: &str) -> Result<Text, SetupError> {
+    Text::new(text).map_err(|error| SetupError::Config(format!("{text:?}: {error}")))
+}
+
+fn amounts(amounts: &Amounts, assets: &Assets) -> Result<Vec<Money>, SetupError> {
+    let read = amounts.iter().map(|(code, amount)| {
+        assets.parse_or_zero(amount, code).map(|it| Money {
+            asset: it.asset,
+            amount: it.units,
+        })
+    });
+    Result::from_iter(read).map_err(|error| SetupError::Config(format!("in [compliance]: {error}")))
+}

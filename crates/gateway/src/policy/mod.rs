@@ -1,0 +1,234 @@
+//! The tokens, rules and partners that are in force. The log says which those are, so no older file or backup can bring
+//! one back. A start records what has been edited in `gateway.toml`.
+
+mod file;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::RwLock;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
+use trellis_books::records::{Policy, Setting};
+use trellis_books::{Change, Decision, Request};
+
+use self::file::{File, Standing, hash_of_token};
+use crate::books::Books;
+use crate::config::{Config, Token};
+use crate::error::{ApiError, ErrorCode, SetupError};
+use crate::intake::Intake;
+
+/// How long a request waits for a start to record its file.
+const START_TIME: Duration = Duration::from_secs(3);
+const RECORDING_TIME: Duration = Duration::from_secs(30);
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(200);
+
+#[derive(Clone)]
+pub struct InForce(Arc<Shared>);
+
+struct Shared {
+    books: Arc<Books>,
+    config: Config,
+    /// The newest that has been read, and the ledger that recorded it.
+    known: RwLock<Option<(u64, Policy)>>,
+    /// Whether the log has all that this gateway's file has to say.
+    has_file: watch::Sender<bool>,
+}
+
+impl InForce {
+    pub fn new(books: Arc<Books>, config: &Config) -> InForce {
+        InForce(Arc::new(Shared {
+            books,
+            config: config.clone(),
+            known: RwLock::default(),
+            has_file: watch::Sender::new(false),
+        }))
+    }
+
+    /// After this, `token` and `lists_partner` answer as of the books' last ledger, and that is not behind.
+    pub async fn settled(&self) -> Result<(), ApiError> {
+        let Shared {
+            books, has_file, ..
+        } = &*self.0;
+        if !*has_file.borrow() {
+            let _ = timeout(START_TIME, has_file.subscribe().wait_for(|it| *it)).await;
+        }
+        self.check_recorded()?;
+        self.refresh().await
+    }
+
+    /// It reads the database only after a change.
+    pub async fn refresh(&self) -> Result<(), ApiError> {
+        let changed = self.0.books.postings().borrow().policy_changed;
+        if self.0.known.read().as_ref().map_or(0, |(at, _)| *at) < changed
+            && self.check_recorded().is_ok()
+        {
+            self.read().await?;
+        }
+        Ok(())
+    }
+
+    /// A limit that cannot be read may be a slip for one that was meant, so nothing is done until this passes.
+    pub fn check_recorded(&self) -> Result<(), ApiError> {
+        if *self.0.has_file.borrow() {
+            return Ok(());
+        }
+        Err(
+            ErrorCode::TryLater.because(match self.file().unknown_asset(self.0.books.assets()) {
+                Some(code) => format!(
+                    "the gateway's [compliance] names the asset {code}, which its books do not have"
+                ),
+                None => {
+                    "the gateway has not caught up with the ledger; send the same request again"
+                        .into()
+                }
+            }),
+        )
+    }
+
+    /// Until the books have caught up, it goes by the file.
+    pub fn token(&self, secret: &str) -> Option<Token> {
+        let (known, sha256) = (self.0.known.read(), Token::digest(secret));
+        let Some((_, policy)) = known.as_ref().filter(|_| *self.0.has_file.borrow()) else {
+            return self
+                .0
+                .config
+                .tokens
+                .iter()
+                .find(|it| it.sha256 == sha256)
+                .cloned();
+        };
+        let hash = hash_of_token(self.0.books.keys(), sha256);
+        let (name, grant) = policy.tokens.iter().find(|(_, it)| it.hash == hash)?;
+        Some(Token {
+            name: name.to_string(),
+            sha256,
+            scopes: Vec::from_iter(
+                grant
+                    .scopes
+                    .iter()
+                    .filter_map(|it| it.as_str().parse().ok()),
+            ),
+        })
+    }
+
+    pub fn lists_partner(&self, firm: &str) -> bool {
+        let known = self.0.known.read();
+        known
+            .iter()
+            .flat_map(|(_, it)| &it.partners)
+            .any(|it| it.as_str() == firm)
+    }
+
+    /// Records the file's edits, once the books have caught up. It fails only if an operator must mend the file.
+    pub async fn record_file(&self, intake: &Intake) -> Result<(), SetupError> {
+        let mut has_numbered = false;
+        while !self.try_to_record(intake, &mut has_numbered).await? {}
+        self.0.has_file.send_replace(true);
+        Ok(())
+    }
+
+    /// Returns whether nothing was left to do.
+    async fn try_to_record(
+        &self,
+        intake: &Intake,
+        has_numbered: &mut bool,
+    ) -> Result<bool, SetupError> {
+        let (file, config, assets) = (self.file(), &self.0.config, self.0.books.assets());
+        let Ok((since, recorded)) = self.read().await else {
+            sleep(PAUSE_AFTER_FAILURE).await;
+            return Ok(false);
+        };
+        let last = recorded.as_ref().map_or(0, |it| it.revision);
+        let refuse = |why: String| Err(SetupError::file(&config.path, why));
+        match file.standing(recorded.as_ref(), assets) {
+            Standing::Edited => {}
+            Standing::InForce => {
+                if config.revision < last && !*has_numbered {
+                    self.number_file(last);
+                }
+                return Ok(true);
+            }
+            Standing::Older => {
+                tracing::warn!(
+                    "gateway.toml is an older file, so its tokens, rules and partners do not count; if you mean them to, set `revision = {}`",
+                    last + 1
+                );
+                return Ok(true);
+            }
+            Standing::Unclear => {
+                return refuse(format!(
+                    "it may be an older file than the one whose tokens, rules and partners are in force. Use the newest, or set \
+                     `revision = {}` if this one is meant to replace it",
+                    last + 1
+                ));
+            }
+        }
+        if config.compliance.is_none() && recorded.as_ref().is_some_and(|it| it.rules.is_some()) {
+            return refuse(
+                "these books have an audit log, so it must keep its [compliance] section".into(),
+            );
+        } else if let Some(code) = file.unknown_asset(assets) {
+            tracing::warn!(
+                code,
+                "[compliance] names an asset that the books lack, and nothing is done until they have it"
+            );
+            sleep(5 * PAUSE_AFTER_FAILURE).await;
+            return Ok(false);
+        }
+        // The file comes first. If the gateway dies in between, the next start finds it newer than the log.
+        *has_numbered = *has_numbered || (config.revision == last && self.number_file(last + 1));
+        let revision = config.revision + u64::from(*has_numbered);
+        let policy = file.policy(revision, recorded.as_ref(), assets)?;
+        let change = Change::Setting(Setting::Policy(policy.into()));
+        let asked = intake.ask(
+            Request::Change { change, since },
+            Instant::now() + RECORDING_TIME,
+        );
+        match asked.await.map(|it| it.decision) {
+            Ok(Decision::Malformed) => {
+                return refuse(
+                    "its tokens, rules and partners take over 60 KiB; delete some tokens".into(),
+                );
+            }
+            Ok(_) => {}
+            Err(_) => sleep(PAUSE_AFTER_FAILURE).await,
+        }
+        Ok(false)
+    }
+
+    fn number_file(&self, revision: u64) -> bool {
+        let written = self.file().write_revision(revision);
+        if let Err(error) = &written {
+            tracing::info!(%error, "cannot raise `revision` in gateway.toml, so an older file is told by its time");
+        }
+        written.is_ok()
+    }
+
+    /// With the books' last ledger.
+    async fn read(&self) -> Result<(u64, Option<Policy>), ApiError> {
+        let found = self.0.books.look(|rows| {
+            let head = &rows.head;
+            (
+                head.last.sequence,
+                head.policy_changed,
+                rows.tables.policy().cloned(),
+            )
+        });
+        let (ledger, changed, policy) = found.await?;
+        let mut known = self.0.known.write();
+        if known.as_ref().is_none_or(|(at, _)| *at < changed) {
+            *known = policy.clone().map(|it| (changed, it));
+        }
+        Ok((ledger, policy))
+    }
+
+    fn file(&self) -> File<'_> {
+        File {
+            config: &self.0.config,
+            keys: self.0.books.keys(),
+        }
+    }
+}
