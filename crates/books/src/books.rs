@@ -91,6 +91,11 @@ impl Tables {
         found.unwrap_or_else(|| Balance::empty(customer, asset))
     }
 
+    /// Whether the number may be a customer's, though the details at hand give it to nobody.
+    pub fn may_have_lost(&mut self, phone: &Text) -> bool {
+        self.holder_of(phone).is_none() && self.phones.get(phone).is_some_and(|it| it.some_are_lost)
+    }
+
     /// The customer who has that phone number, as far as the details at hand show.
     pub fn holder_of(&mut self, phone: &Text) -> Option<Text> {
         let mut claims = self.phones.get(phone)?.claims.iter();

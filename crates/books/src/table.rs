@@ -25,6 +25,8 @@ pub struct Table<R: Row> {
 
 pub struct RowChange<'a, R: Row> {
     pub key: &'a R::Key,
+    /// As far as it was read.
+    pub before: Option<&'a R>,
     /// `None` deletes.
     pub row: Option<&'a R>,
     /// The database was asked for this key, and had no row.
@@ -102,6 +104,7 @@ impl<R: Row> Table<R> {
     pub fn changes(&self) -> impl Iterator<Item = RowChange<'_, R>> {
         sorted(self.changed.iter()).map(|(key, row)| RowChange {
             key,
+            before: self.loaded.get(key).and_then(Option::as_ref),
             row: row.as_ref(),
             is_new: matches!(self.loaded.get(key), Some(None)),
         })

@@ -3,11 +3,14 @@
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
+use trellis_books::records::Reason;
 use utoipa::ToSchema;
 
 use crate::database::DatabaseError;
 
 const MAX_MESSAGE_CHARS: usize = 400;
+
+pub type Reply<T> = Result<T, ApiError>;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
 #[error("{message}")]
@@ -40,9 +43,9 @@ pub enum ErrorCode {
     UnknownFirm,
     UnknownPayee,
     InsufficientFunds,
-    /// The amount needs more outputs than one payment can spend.
+    /// Only for a key that was refused before the firm had an account: the amount needed too many outputs.
     TooFragmented,
-    /// The amount, or the change that it would leave, is below the network's least amount for the asset.
+    /// A payment to a wallet is below the network's least amount for the asset.
     BelowLeastAmount,
     /// The payee's firm, the screening service or a reviewer has refused it.
     Declined,
@@ -115,6 +118,70 @@ impl ErrorCode {
             unpaid: false,
             message,
         }
+    }
+}
+
+/// Each reason that a record can give for a refusal, with its message. Those after the semicolon have the code `declined`.
+/// A message that needs no row of details is the same after any restore.
+macro_rules! reasons {
+    ($($same:ident: $message:literal,)+ ; $($declined:ident: $why:literal,)+) => {
+        impl ErrorCode {
+            /// `None` unless it can be an idempotency key's final answer.
+            pub fn reason(self) -> Option<Reason> {
+                match self {
+                    $(ErrorCode::$same => Some(Reason::$same),)+
+                    _ => None,
+                }
+            }
+        }
+
+        impl From<Reason> for ApiError {
+            fn from(reason: Reason) -> ApiError {
+                match reason {
+                    $(Reason::$same => ErrorCode::$same.because($message),)+
+                    $(Reason::$declined => ErrorCode::Declined.because($why),)+
+                }
+            }
+        }
+    };
+}
+
+reasons! {
+    UnknownCustomer: "there is no customer with an id or a phone number that the request names",
+    UnknownFirm: "that firm is not among this gateway's partners",
+    UnknownPayee: "the payee's firm has no such customer",
+    NotFound: "no customer has received a remittance with that reference",
+    InsufficientFunds: "the payer has less than that amount to spend",
+    TooFragmented: "the amount needed more outputs than one payment could spend",
+    BelowLeastAmount: "the amount is below the network's least amount for the asset",
+    Declined: "the payee's firm declined it",
+    Blocked: "the payer or the payee is blocked",
+    OverLimit: "it would pass the daily limit of the payer or of the token",
+    Frozen: "the asset's issuer has frozen the payer",
+    NotIssuer: "the asset is not freezable, or no customer's key is enough to freeze it",
+    AlreadyRefunded: "that remittance has been refunded",
+    NoQuote: "the desk does not make this exchange",
+    RateTooLow: "the payee would get less than min_received",
+    QuoteExpired: "the quote has expired; get another",
+    QuoteUsed: "that quote has been used; get another",
+    ;
+    RefusedByScreening: "the screening service refused it",
+    RefusedInReview: "it was refused in review",
+    NotAsReviewed: "a phone number in it has changed hands since it was held",
+}
+
+impl ApiError {
+    pub(crate) fn phone_in_doubt() -> ApiError {
+        ErrorCode::TryLater.because(
+            "that phone number may be among the customers' details that a restore has lost; name the customer by id, or wait \
+             until the firm has sent those again",
+        )
+    }
+
+    /// The key's transfer was cancelled with no reason, so it is undecided again.
+    pub(crate) fn withdrawn() -> ApiError {
+        ErrorCode::PartnerUnavailable
+            .because("a partner did not answer in time; send the same request again")
     }
 }
 

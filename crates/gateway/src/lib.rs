@@ -10,7 +10,7 @@
 //! | module | does |
 //! | --- | --- |
 //! | `api` | The firm's REST API, and the back office's pages |
-//! | `payments` | Turns a request for a payment or a remittance into an order, and waits for the outcome |
+//! | `orders` | Takes each decision of the API to the writer, past the screening service, and gives its answer |
 //! | `intake` | Decides requests in groups, and answers each once its append is posted |
 //! | `submitter` | Sends appends and sweeps to nodes |
 //! | `follower` | Reads ledgers, checks their seals, and posts them to the books |
@@ -46,9 +46,9 @@ mod money;
 mod office;
 // mod partner_api;
 // mod partners;
-// mod payments;
-// mod reviewer;
+mod orders;
 mod policy;
+mod reviewer;
 mod seeds;
 mod service;
 // mod submitter;
@@ -65,6 +65,7 @@ pub use error::{ApiError, SetupError};
 pub use keys::Keys;
 pub use model::{AuditCheck, Balance, CustomerDetails, Day, Entry, Rate, Reconciliation, check_id};
 pub use office::{Coverage, Office};
+pub use orders::Orders;
 // pub use partners::Certificate;
 pub use seeds::Seeds;
 pub use service::{Engine, open_office, serve};

@@ -10,6 +10,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
+use trellis_books::Text;
 use trellis_client::api::Address;
 use trellis_ledger::Hash;
 use utoipa::ToSchema;
@@ -54,6 +55,10 @@ pub struct Customer {
     pub phone: Option<String>,
     pub name: Option<String>,
     pub accepts_remittances: bool,
+    /// Present only if a restore has lost the phone number and the name. Send them again.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    #[schema(required = false)]
+    pub details_lost: bool,
 }
 
 #[derive(Debug, Serialize, ToSchema)]
@@ -66,7 +71,7 @@ pub struct Balance {
     pub asset: String,
     /// What the ledger shows, as far as seals have proved it.
     pub amount: String,
-    /// The part that pending payments spend. Their change comes back when they are settled.
+    /// The part that pending payments spend.
     pub held: String,
     /// The part that cannot be spent, because the credits that brought it wait for a review or were refused.
     pub under_review: String,
@@ -155,7 +160,7 @@ pub struct PaymentRequest {
     pub amount: String,
     #[schema(example = "USD")]
     pub asset: String,
-    /// Up to 64 bytes that go on the ledger, for anyone to read.
+    /// Up to 64 bytes for the payee. Those of a payment to a wallet go on the ledger, for anyone to read.
     pub reference: Option<String>,
 }
 
@@ -198,9 +203,9 @@ pub enum PaymentKind {
     Refund,
     /// The desk's side of another firm's remittance.
     Exchange,
-    /// Moves a customer's money from an old seed's address to its present one.
+    /// No longer given.
     Sweep,
-    /// An issuer's order about the owner in `to`. Its amount goes back to the issuer.
+    /// An issuer's order about the owner in `to`. It moves no money.
     Freeze,
     Thaw,
 }
@@ -266,6 +271,30 @@ pub struct Payment {
     #[schema(value_type = BTreeMap<String, String>, required = false)]
     pub details: Details,
     /// A remittance's sender and payee. The payee's firm keeps the same record.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub ivms101: Option<Ivms101>,
+    /// Present only if a restore has lost `details`, `ivms101` and `to` as the request named it.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    #[schema(required = false)]
+    pub details_lost: bool,
+}
+
+/// The personal details of an order's review.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HeldRequest {
+    pub kind: PaymentKind,
+    pub request: serde_json::Value,
+}
+
+/// The personal details of an order, or of a remittance that was received.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Particulars {
+    /// The payee as the request named it, if the record does not say that.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub to: Option<String>,
+    #[serde(skip_serializing_if = "Details::is_empty")]
+    pub details: Details,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub ivms101: Option<Ivms101>,
 }
@@ -511,6 +540,25 @@ pub fn check_id_or_phone(text: &str) -> Result<(), ApiError> {
     } else {
         check_id(text)
     }
+}
+
+/// The same, for a record or a look-up.
+pub fn id_or_phone(text: &str) -> Result<Text, ApiError> {
+    check_id_or_phone(text)?;
+    to_text("an id", text)
+}
+
+pub fn to_text(what: &str, text: &str) -> Result<Text, ApiError> {
+    check_text(what, text)?;
+    Text::new(text).map_err(|error| ErrorCode::BadRequest.because(format!("{what}: {error}")))
+}
+
+/// That of a variant in JSON.
+pub fn name_of(variant: impl Serialize) -> String {
+    serde_json::json!(variant)
+        .as_str()
+        .unwrap_or_default()
+        .into()
 }
 
 /// PostgreSQL refuses a NUL in text, and would fail the whole batch that held one.

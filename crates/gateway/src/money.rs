@@ -16,6 +16,15 @@ pub struct Money {
     pub units: u64,
 }
 
+impl From<Money> for trellis_books::Money {
+    fn from(Money { asset, units }: Money) -> Self {
+        Self {
+            asset,
+            amount: units,
+        }
+    }
+}
+
 /// What an asset's number means. It never changes.
 #[derive(Clone, serde::Serialize, sqlx::FromRow)]
 pub struct AssetName {

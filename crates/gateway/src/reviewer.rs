@@ -1,56 +1,73 @@
-//! Moves reviews along: asks the screening service about credits, and sends payments to the gate again once they have been
-//! decided or can be screened. Any gateway may do either, and doing one twice is harmless.
+//! Moves reviews along: asks the screening service until it answers, and makes the payments that have been allowed. Any
+//! gateway may do either, and doing one twice is harmless.
 
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use serde::de::DeserializeOwned;
+use serde_json::Value;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use crate::books::Books;
+use crate::books::{Books, LONGEST_PAUSE_MS, ReviewWork};
 use crate::clock::{millis, now_ms};
 use crate::database;
-use crate::follower::Feed;
+use crate::error::{ErrorCode, Reply};
 use crate::http::REPLY_TIME;
-use crate::model::{Direction, Review, Screening};
-use crate::payments::Payments;
-use crate::webhooks::Webhooks;
+use crate::model::{Payment, PaymentKind, PaymentStatus, Review, ReviewState, Screening};
+use crate::orders::Orders;
 
-const REVIEWS_AT_ONCE: usize = 128;
+const QUESTIONS_AT_ONCE: usize = 256;
+/// Those that wait for a ledger.
+const REVIEWS_AT_ONCE: usize = 8_192;
 const LEASE_TIME: Duration = REPLY_TIME.saturating_add(Duration::from_secs(5));
-/// A person's decision comes with no ledger, and may be made at another gateway.
+/// Leases and pauses end with no ledger.
 const RECHECK: Duration = Duration::from_secs(1);
-/// Reviews that end within this time of each other are recorded in one transaction.
+/// Reviews that end within this time of each other share a statement.
 const GATHERING_TIME: Duration = Duration::from_millis(5);
-
-/// Each gives a review's id, and what the screening service said of it.
-type Working = JoinSet<(String, Option<Screening>)>;
+const LOST_SENDER: &str =
+    "What the sender's firm said of it was lost in a restore, so it cannot be screened.";
 
 #[derive(Clone)]
 pub struct Reviewer {
     pub books: Arc<Books>,
-    pub payments: Arc<Payments>,
-    pub webhooks: Option<Arc<Webhooks>>,
-    pub feed: Feed,
+    pub orders: Arc<Orders>,
+}
+
+#[derive(Default)]
+struct Working {
+    asking: JoinSet<(ReviewWork, Review, Option<Screening>)>,
+    /// Each says whether its work is done.
+    recording: JoinSet<(ReviewWork, bool)>,
 }
 
 impl Reviewer {
-    /// Each direction needs a loop of its own, since a payment may be waiting for a credit.
-    pub async fn run(self, direction: Direction) -> Infallible {
-        let mut working = Working::new();
+    pub async fn run(self) -> Infallible {
+        let (mut working, mut postings) = (Working::default(), self.books.postings());
         loop {
-            let mut postings = self.feed.subscribe();
-            let mut outcome = self.start_due(direction, &mut working).await;
+            let mut outcome = self.start_due(&mut working).await;
+            let (mut asked, mut ended) = (None, None);
             tokio::select! {
-                Some(first) = working.join_next() => {
-                    // The others are not waited for, since one may get no answer.
-                    sleep(GATHERING_TIME).await;
-                    let ended = std::iter::from_fn(|| working.try_join_next()).chain([first]);
-                    let done = Vec::from_iter(ended.map(|done| done.expect("a review never panics")));
-                    outcome = outcome.and(self.books.finish_reviews(&done, now_ms()).await);
-                }
-                _ = timeout(RECHECK, postings.recv()) => {}
+                Some(first) = working.asking.join_next() => asked = Some(first),
+                Some(first) = working.recording.join_next() => ended = Some(first),
+                _ = timeout(RECHECK, postings.changed()) => {}
+            }
+            // The others are not waited for, since one may get no answer.
+            sleep(GATHERING_TIME).await;
+            while let Some(next) = asked.take().or_else(|| working.asking.try_join_next()) {
+                let (work, review, answer) = next.expect("no question panics");
+                working
+                    .recording
+                    .spawn(self.clone().record(work, review, answer));
+            }
+            let (mut done, mut postponed) = (Vec::new(), Vec::new());
+            while let Some(next) = ended.take().or_else(|| working.recording.try_join_next()) {
+                let (work, is_done) = next.expect("no review panics");
+                if is_done { &mut done } else { &mut postponed }.push(work);
+            }
+            if done.len() + postponed.len() > 0 {
+                outcome = outcome.and(self.books.end_review_leases(&done, &postponed).await);
             }
             if let Err(error) = outcome {
                 tracing::warn!(%error, "cannot work on the queue of reviews");
@@ -58,35 +75,74 @@ impl Reviewer {
         }
     }
 
-    async fn start_due(&self, direction: Direction, working: &mut Working) -> database::Result<()> {
-        let (until_ms, room) = (
-            now_ms() + millis(LEASE_TIME),
-            REVIEWS_AT_ONCE - working.len(),
-        );
+    /// Books that are catching up pass through reviews that have long been decided.
+    async fn start_due(&self, working: &mut Working) -> database::Result<()> {
+        let room = (QUESTIONS_AT_ONCE - working.asking.len())
+            .min(REVIEWS_AT_ONCE.saturating_sub(working.recording.len()));
+        if room == 0 || !self.books.has_compliance() || self.books.check_ready().await.is_err() {
+            return Ok(());
+        }
         let due = self
             .books
-            .lease_reviews(direction, now_ms(), until_ms, room);
-        for review in due.await? {
-            let reviewer = self.clone();
-            working.spawn(async move { reviewer.work_on(review).await });
+            .lease_reviews(now_ms(), now_ms() + millis(LEASE_TIME), room);
+        for (work, review) in due.await? {
+            let orders = self.orders.clone();
+            working.asking.spawn(async move {
+                let answer = match review.state == ReviewState::Screening && is_whole(&review) {
+                    true => orders.question(&review.id, &review.proposal).await,
+                    false => None,
+                };
+                (work, review, answer)
+            });
         }
         Ok(())
     }
 
-    async fn work_on(&self, review: Review) -> (String, Option<Screening>) {
-        let answer = match (review.proposal.direction, &self.webhooks) {
-            (Direction::In, Some(webhooks)) => {
-                webhooks
-                    .screen("credit.proposed", &review.id, &review.proposal)
-                    .await
-            }
-            (Direction::In, None) => None,
-            (Direction::Out, _) => {
-                // The books have the outcome.
-                let _ = self.payments.send_again(&review).await;
-                None
-            }
+    /// Work that is not done falls due again after a quarter of the review's age.
+    async fn record(
+        self,
+        mut work: ReviewWork,
+        review: Review,
+        answer: Option<Screening>,
+    ) -> (ReviewWork, bool) {
+        let is_done = match (review.state, answer) {
+            (state, _) if state != work.state => true,
+            (_, Some(answer)) => self.orders.note_screening(&review.id, answer).await.is_ok(),
+            (ReviewState::Allowed, _) => match self.send_again(&review).await {
+                Ok(payment) => payment.status != PaymentStatus::Pending,
+                Err(error) => !error.retry,
+            },
+            _ if is_whole(&review) || review.proposal.subject.is_null() => false,
+            _ => self
+                .orders
+                .hold_for_a_person(&review.id, LOST_SENDER.into())
+                .await
+                .is_ok(),
         };
-        (review.id, answer)
+        let age_ms = now_ms().saturating_sub(review.decided_ms.unwrap_or(review.opened_ms));
+        work.due_ms = now_ms() + (age_ms / 4).clamp(millis(RECHECK), LONGEST_PAUSE_MS);
+        (work, is_done)
     }
+
+    /// Sends the request of a payment that was held, just as its back end could. If a restore has lost the request, this ends
+    /// in `bad_request`, and the payment waits for the back end.
+    async fn send_again(&self, review: &Review) -> Reply<Payment> {
+        fn read<T: DeserializeOwned>(value: &Value) -> Reply<T> {
+            T::deserialize(value).map_err(|error| ErrorCode::BadRequest.because(error))
+        }
+        let token = review.token.as_deref().unwrap_or_default();
+        let key = review.idempotency_key.as_deref().unwrap_or_default();
+        let (subject, wait) = (&review.proposal.subject, Duration::ZERO);
+        match read(&review.proposal.kind.as_str().into())? {
+            PaymentKind::Remittance | PaymentKind::Refund => todo!(),
+            _ => self.orders.pay(token, key, &read(subject)?, wait).await,
+        }
+    }
+}
+
+/// The screening service must never allow what it has seen only a part of.
+fn is_whole(Review { proposal, .. }: &Review) -> bool {
+    let lacks_sender =
+        proposal.kind == "remittance_received" && proposal.subject["ivms101"].is_null();
+    !proposal.subject.is_null() && !lacks_sender
 }

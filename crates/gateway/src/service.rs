@@ -19,7 +19,9 @@ use crate::http::Port;
 use crate::intake::Intake;
 use crate::metrics::Metrics;
 use crate::office::Office;
+use crate::orders::Orders;
 use crate::policy::InForce;
+use crate::reviewer::Reviewer;
 use crate::seeds::Seeds;
 use crate::webhooks::{Webhooks, pass_over_events, record_deliveries};
 
@@ -112,7 +114,15 @@ async fn add_services(config: &Config, engine: &mut Engine) -> Result<(), SetupE
         tasks.spawn(pass_over_events(books.clone()));
     }
 
+    let orders = Arc::new(Orders::new(books.clone(), intake.clone(), webhooks.clone()));
+    let reviewer = Reviewer {
+        books: books.clone(),
+        orders: orders.clone(),
+    };
+    tasks.spawn(reviewer.run());
+
     let api = Api {
+        orders,
         firm: config.firm.clone(),
         policy: policy.clone(),
         books: books.clone(),
@@ -147,6 +157,8 @@ pub(crate) async fn open(config: &Config) -> Result<(Arc<Books>, Vec<Client>), S
         network: config.network,
         firm: config.firm.clone(),
         seeds,
+        audit_mark_file: config.audit_mark_file.clone(),
+        has_compliance: config.compliance.is_some(),
     };
     let books = Books::open(database, owner, async |_seeds| todo!()).await?;
     Ok((books.into(), nodes))

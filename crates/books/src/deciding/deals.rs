@@ -46,14 +46,21 @@ fn admit(draft: &mut Draft, placement: &Placement) -> Result<(Deal, Clearance), 
     for (phone, customer) in &placement.named {
         draft.await_changes(&Subject::Phone(phone.clone()))?;
         stop_if(
+            draft.books.tables.may_have_lost(phone),
+            Decision::PhoneInDoubt,
+        )?;
+        stop_if(
             draft.books.tables.holder_of(phone) != *customer,
             Decision::Overtaken,
         )?;
     }
     let clearance = match review {
         Some(review) => {
-            let is_allowed = review.state == ReviewState::Allowed && review.is_of(&order);
-            decline_if(!is_allowed, Reason::Declined)?;
+            decline_if(
+                review.state != ReviewState::Allowed,
+                Reason::RefusedInReview,
+            )?;
+            decline_if(!review.is_of(&order), Reason::NotAsReviewed)?;
             // It counts toward the limit of the token that first asked.
             order.key = review.key().cloned().unwrap_or(order.key);
             Clearance::Reviewed

@@ -104,6 +104,8 @@ pub enum Decision {
     /// It would be refused, and the budget for recording that is used up.
     TooManyRefusals,
     PhoneTaken,
+    /// It names a phone number that may be among details which were lost.
+    PhoneInDoubt,
     /// What it goes by has changed since it came, so it might undo a change that was answered.
     Overtaken,
     /// It has no idempotency key to record that under.

@@ -16,6 +16,7 @@ impl Posting<'_> {
                 customer: profile.id.clone(),
                 blocked: false,
                 daily_limits: Vec::new(),
+                written: Vec::new(),
             },
             changed: 0,
             controls_changed: 0,

@@ -27,6 +27,8 @@ pub struct Controls {
     pub blocked: bool,
     /// For the assets named, these replace the firm's.
     pub daily_limits: Vec<Money>,
+    /// Their amounts as the request wrote them, such as `300` for `300.00`. The API gives those back.
+    pub written: Vec<Text>,
 }
 
 /// An unspent output at a customer's address. It is in that customer's balance, but backs no payment until it is swept.

@@ -38,6 +38,10 @@ pub enum Reason {
     RateTooLow,
     QuoteExpired,
     QuoteUsed,
+    /// The API calls these three `declined`.
+    RefusedByScreening,
+    RefusedInReview,
+    NotAsReviewed,
 }
 
 /// What becomes of a transfer's key if the same append's cancellation ends it. It may have settled first, so this record
@@ -56,6 +60,28 @@ pub enum Answer {
     Refused(Refusal),
     Order(Order, Progress),
     Trade(Trade, Progress),
+}
+
+impl Answer {
+    pub fn key(&self) -> Option<&Key> {
+        match self {
+            Answer::Refused(Refusal { key, .. }) | Answer::Order(Order { key, .. }, _) => Some(key),
+            Answer::Trade(..) => None,
+        }
+    }
+
+    pub fn details(&self) -> Option<Hash> {
+        match self {
+            Answer::Refused(Refusal { details, .. }) | Answer::Order(Order { details, .. }, _) => {
+                *details
+            }
+            Answer::Trade(..) => None,
+        }
+    }
+
+    pub fn is_pending(&self) -> bool {
+        matches!(self, Answer::Order(_, it) | Answer::Trade(_, it) if it.status == Status::Pending)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]

@@ -28,6 +28,8 @@ pub struct Phone {
     pub number: Text,
     /// A customer, and the hash of such details. They count only while its profile has that hash.
     pub claims: Vec<(Text, Hash)>,
+    /// The database lacks the details of some profiles, as after a restore.
+    pub some_are_lost: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -150,7 +150,7 @@ fn a_refund_that_expires_leaves_the_money_locked_and_can_be_made_again() {
 fn an_order_that_is_held_pays_only_if_it_is_allowed() {
     for (state, outcome) in [
         (Allowed, Is::Confirmed),
-        (Refused, Is::Refused(Reason::Declined)),
+        (Refused, Is::Refused(Reason::RefusedInReview)),
     ] {
         let mut it = Scene::new();
         let order = order("k", "ann", Destination::Customer(text("bob")), usd(9));

@@ -433,6 +433,7 @@ pub fn controls(customer: &str, blocked: bool, daily_limits: &[Money]) -> Contro
         customer: text(customer),
         blocked,
         daily_limits: daily_limits.into(),
+        written: Vec::new(),
     }
 }
 

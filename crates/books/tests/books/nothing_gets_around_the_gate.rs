@@ -64,6 +64,7 @@ fn with_details() -> Scene {
     let claims = CUSTOMERS.map(|id| (text(id), details(id))).into();
     it.at(NORTH).books.tables.phones.load([Phone {
         number: text(NUMBER),
+        some_are_lost: false,
         claims,
     }]);
     it
@@ -146,7 +147,7 @@ fn an_approval_serves_only_its_own_request_and_payee() {
     redirected.order.to = Destination::Customer(text("cal"));
     assert_eq!(
         it.outcome(NORTH, placing(redirected)),
-        Is::Refused(Reason::Declined)
+        Is::Refused(Reason::NotAsReviewed)
     );
 }
 

@@ -1,4 +1,4 @@
-//! Reviews, blocks and limits, refunds, and the audit log.
+//! Reviews, blocks and limits, and the audit log.
 
 use axum::Json;
 use axum::body::{Body, to_bytes};
@@ -8,19 +8,27 @@ use axum::response::Response;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use utoipa::IntoParams;
+use utoipa_axum::routes;
 
-use super::customers::{Page, find};
-use super::extract::{Caller, IdempotencyKey, InPath, InQuery, token_of};
-use super::payments::Wait;
-use super::state::{Reply, Shared};
-use crate::clock::now_ms;
+use super::extract::{Caller, InPath, InQuery, Page, token_of};
+use super::state::{Reply, Routes, Shared, find};
 use crate::config::Scope;
 use crate::error::{ApiError, ErrorCode};
 use crate::http::{InBody, MAX_BODY_BYTES, REPLY_TIME};
 use crate::model::{
-    AuditCheck, AuditPage, Controls, ControlsChange, Payment, RefundRequest, Review,
-    ReviewDecision, ReviewPage, ReviewState,
+    AuditCheck, AuditPage, Controls, ControlsChange, Review, ReviewDecision, ReviewPage,
+    ReviewState,
 };
+
+pub fn routes() -> Routes {
+    Routes::new()
+        .routes(routes!(list_reviews))
+        .routes(routes!(get_review))
+        .routes(routes!(decide_review))
+        .routes(routes!(get_controls, put_controls))
+        .routes(routes!(get_audit))
+        .routes(routes!(check_audit))
+}
 
 /// Stands before every route, so that none can change anything unrecorded. A request is logged before it is carried
 /// out, and once more if it fails or is left undecided.
@@ -30,6 +38,9 @@ pub async fn audit_changes(
     next: Next,
 ) -> Result<Response, ApiError> {
     let (parts, body) = request.into_parts();
+    if !parts.method.is_safe() {
+        api.policy.settled().await?;
+    }
     let may_change = api.books.has_compliance() && !parts.method.is_safe();
     let Some(token) = may_change.then(|| token_of(&parts, &api)).flatten() else {
         return Ok(next.run(Request::from_parts(parts, body)).await);
@@ -131,8 +142,8 @@ pub async fn decide_review(
     InBody(decision): InBody<ReviewDecision>,
 ) -> Reply<Review> {
     caller.needs(Scope::Review)?;
-    api.books
-        .decide_review(&id, &caller.name, decision, now_ms())
+    api.orders
+        .decide_review(&id, &caller.name, decision)
         .await
         .map(Json)
 }
@@ -156,7 +167,7 @@ pub async fn get_controls(
 
 /// Block a customer, end a block, or set a customer's limits
 ///
-/// Once a block has been answered, no gateway signs anything more for the customer. Without `daily_limits`, those stay as
+/// Once a block has been answered, no gateway pays anything more for the customer. Without `daily_limits`, those stay as
 /// they are, and `{}` removes them. Scope: `review`.
 #[utoipa::path(put, path = "/v1/customers/{customer}/controls", tag = "compliance", request_body = Controls,
     params(("customer" = String, Path, description = "An id or a phone number")),
@@ -168,38 +179,7 @@ pub async fn put_controls(
     InBody(change): InBody<ControlsChange>,
 ) -> Reply<Controls> {
     caller.needs(Scope::Review)?;
-    let id = find(&api, &name).await?.id;
-    loop {
-        let before = api.books.controls(&id).await?;
-        let after = change.applied_to(&before);
-        match (api.books.set_controls(&id, &after, Some(&before), now_ms())).await {
-            // Another change came between, and this one goes on top of it.
-            Err(error) if error.code == ErrorCode::AlreadyDecided => {}
-            outcome => return outcome.map(|()| Json(after)),
-        }
-    }
-}
-
-/// Return a remittance that a customer has received
-///
-/// Each can be returned once, whichever keys are used. Scope: `pay`.
-#[utoipa::path(post, path = "/v1/remittances/{reference}/refund", tag = "remittances", request_body = RefundRequest,
-    params(("reference" = String, Path, description = "The `reference` of the entry that credited it"),
-           ("Idempotency-Key" = String, Header, description = "New for each payment, and kept for ever"), Wait),
-    responses((status = 200, description = "The payment, as it stands", body = Payment)))]
-pub async fn create_refund(
-    api: Shared,
-    caller: Caller,
-    InPath(reference): InPath<String>,
-    IdempotencyKey(key): IdempotencyKey,
-    InQuery(wait): InQuery<Wait>,
-    InBody(request): InBody<RefundRequest>,
-) -> Reply<Payment> {
-    caller.needs(Scope::Pay)?;
-    api.payments
-        .refund(&caller.name, &key, &reference, &request, wait.duration())
-        .await
-        .map(Json)
+    api.orders.change_controls(&name, &change).await.map(Json)
 }
 
 /// The audit log

@@ -1,9 +1,9 @@
 //! The firm's own API, and the OpenAPI document that is generated from it. Handlers only check the caller's scope and
 //! pass the request on.
 
-// mod compliance;
+mod compliance;
 // mod compliance_pages;
-// mod customers;
+mod customers;
 mod extract;
 mod forms;
 mod layout;
@@ -11,7 +11,7 @@ mod office;
 mod operations;
 mod pages;
 mod parameters;
-// mod payments;
+mod payments;
 mod probe;
 mod record_pages;
 mod records;
@@ -55,9 +55,9 @@ struct Frame;
 
 fn documented() -> Routes {
     Routes::with_openapi(<Frame as utoipa::OpenApi>::openapi())
-        // .merge(customers::routes())
-        // .merge(payments::routes())
-        // .merge(compliance::routes())
+        .merge(customers::routes())
+        .merge(payments::routes())
+        .merge(compliance::routes())
         .merge(records::routes())
         .merge(office::routes())
         // .merge(remittances::routes())
@@ -91,7 +91,10 @@ impl Api {
             .method_not_allowed_fallback(async || {
                 ErrorCode::MethodNotAllowed.because("this route does not take that method")
             })
-            // .layer(axum::middleware::from_fn_with_state(api.clone(), compliance::audit_changes))
+            .layer(axum::middleware::from_fn_with_state(
+                api.clone(),
+                compliance::audit_changes,
+            ))
             .layer(axum::middleware::from_fn(forms::finish))
             .layer(axum::middleware::from_fn_with_state(
                 api.clone(),

@@ -1,18 +1,17 @@
-//! Payments, and remittances to other firms.
+//! Payments, and an issuer's orders.
 
 use std::time::Duration;
 
 use axum::Json;
 use serde::Deserialize;
 use utoipa::IntoParams;
+use utoipa_axum::routes;
 
 use super::extract::{Caller, IdempotencyKey, InPath, InQuery};
-use super::state::{Reply, Shared};
+use super::state::{Reply, Routes, Shared};
 use crate::config::Scope;
 use crate::http::InBody;
-use crate::model::{
-    FreezeRequest, Payee, Payment, PaymentRequest, Quote, QuoteRequest, RemittanceRequest,
-};
+use crate::model::{FreezeRequest, Payment, PaymentRequest};
 
 const DEFAULT_WAIT_MS: u64 = 10_000;
 const MAX_WAIT_MS: u64 = 60_000;
@@ -30,6 +29,13 @@ impl Wait {
     }
 }
 
+pub fn routes() -> Routes {
+    Routes::new()
+        .routes(routes!(create_payment))
+        .routes(routes!(get_payment))
+        .routes(routes!(create_freeze))
+}
+
 /// Pay from a customer to another, or to any address
 ///
 /// However often it is sent with the same key, to whichever gateway of the firm, it pays at most once. Scope: `pay`.
@@ -44,7 +50,7 @@ pub async fn create_payment(
     InBody(request): InBody<PaymentRequest>,
 ) -> Reply<Payment> {
     caller.needs(Scope::Pay)?;
-    api.payments
+    api.orders
         .pay(&caller.name, &key, &request, wait.duration())
         .await
         .map(Json)
@@ -62,57 +68,7 @@ pub async fn get_payment(
     InQuery(wait): InQuery<Wait>,
 ) -> Reply<Payment> {
     caller.needs(Scope::Read)?;
-    api.payments.find(&id, wait.duration()).await.map(Json)
-}
-
-/// Ask another firm who a payee is
-///
-/// Scope: `pay`.
-#[utoipa::path(get, path = "/v1/firms/{firm}/payees/{payee}", tag = "remittances",
-    params(("firm" = String, Path), ("payee" = String, Path, description = "An id or a phone number at that firm")),
-    responses((status = 200, description = "What the firm says", body = Payee)))]
-pub async fn look_up_payee(
-    api: Shared,
-    caller: Caller,
-    InPath((firm, payee)): InPath<(String, String)>,
-) -> Reply<Payee> {
-    caller.needs(Scope::Pay)?;
-    api.payments.look_up(&firm, &payee).await.map(Json)
-}
-
-/// Get a desk's price for an exchange
-///
-/// Scope: `pay`.
-#[utoipa::path(post, path = "/v1/quotes", tag = "remittances", request_body = QuoteRequest,
-    responses((status = 200, description = "The quote", body = Quote)))]
-pub async fn create_quote(
-    api: Shared,
-    caller: Caller,
-    InBody(request): InBody<QuoteRequest>,
-) -> Reply<Quote> {
-    caller.needs(Scope::Pay)?;
-    api.payments.quote(&request).await.map(Json)
-}
-
-/// Pay a customer of another firm, in any asset that a desk sells
-///
-/// One payment on the ledger does it all, or nothing. However often it is sent with the same key, it pays at most
-/// once. Scope: `pay`.
-#[utoipa::path(post, path = "/v1/remittances", tag = "remittances", request_body = RemittanceRequest,
-    params(("Idempotency-Key" = String, Header, description = "New for each payment, and kept for ever"), Wait),
-    responses((status = 200, description = "The payment, as it stands", body = Payment)))]
-pub async fn create_remittance(
-    api: Shared,
-    caller: Caller,
-    IdempotencyKey(key): IdempotencyKey,
-    InQuery(wait): InQuery<Wait>,
-    InBody(request): InBody<RemittanceRequest>,
-) -> Reply<Payment> {
-    caller.needs(Scope::Pay)?;
-    api.payments
-        .remit(&caller.name, &key, &request, wait.duration())
-        .await
-        .map(Json)
+    api.orders.find(&id, wait.duration()).await.map(Json)
 }
 
 /// As an asset's issuer, freeze an owner's outputs of it, or thaw them
@@ -129,7 +85,7 @@ pub async fn create_freeze(
     InBody(request): InBody<FreezeRequest>,
 ) -> Reply<Payment> {
     caller.needs(Scope::Issuer)?;
-    api.payments
+    api.orders
         .freeze(&caller.name, &key, &request, wait.duration())
         .await
         .map(Json)

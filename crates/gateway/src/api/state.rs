@@ -12,12 +12,14 @@ use crate::error::{ApiError, ErrorCode};
 use crate::metrics::Metrics;
 use crate::model::Customer;
 use crate::office::Office;
+use crate::orders::Orders;
 use crate::policy::InForce;
 
 pub struct Api {
     pub firm: String,
     pub policy: InForce,
     pub books: Arc<Books>,
+    pub orders: Arc<Orders>,
     pub office: Office,
     pub probe: Probe,
     pub metrics: Arc<Metrics>,

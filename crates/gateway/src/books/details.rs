@@ -1,43 +1,163 @@
-//! Personal details. They are written before the record that has their hash is sent, and decide nothing.
+//! Personal details. They are written before the record that has their hash is sent, and decide nothing. A restore can lose
+//! them, and an erasure deletes them.
 
+use std::collections::HashMap;
+
+use serde::{Deserialize, Serialize};
 use serde_json::json;
-use trellis_books::Text;
 use trellis_books::records::details_hash;
+use trellis_books::rows::{Customer, Phone};
+use trellis_books::{Table, Text};
 use trellis_ledger::Hash;
 
-use crate::database::{Key, Result, Session};
+use super::batcher::Batcher;
+use crate::database::{Cell, Database, Key, Result, Session};
+use crate::error::Reply;
 
 const DETAILS_ID: Key = Key {
     table: "personal_details",
     column: "id",
 };
+const DETAILS_PHONE: Key = Key {
+    column: "phone",
+    ..DETAILS_ID
+};
+const LOST_CUSTOMER: Key = Key {
+    table: "lost_details",
+    column: "customer",
+};
+const COLUMNS: &str = "SELECT id, customer, ledger, salt, details, phone";
 
-/// `ledger` is the books' last.
-pub async fn keep(
-    session: &mut Session,
-    details: &[(Text, String)],
-    ledger: u64,
-) -> Result<Vec<Hash>> {
-    let (mut rows, mut hashes) = (Vec::new(), Vec::new());
-    for (customer, details) in details {
-        let salt = Hash(rand::random());
-        let id = details_hash(&salt, details);
-        rows.push(json!({ "id": id, "customer": customer, "ledger": ledger, "salt": salt, "details": details }));
-        hashes.push(id);
-    }
-    session.insert(DETAILS_ID.table, &rows).await?;
-    Ok(hashes)
+/// The details of a customer's profile.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Contact {
+    pub phone: Option<String>,
+    pub name: Option<String>,
 }
 
-pub async fn find(session: &mut Session, hash: Hash) -> Result<Option<String>> {
-    let rows: Vec<(String, String)> = session
-        .query_by("SELECT salt, details", DETAILS_ID, vec![hash], "")
+#[derive(Serialize, sqlx::FromRow)]
+pub struct DetailsRow {
+    #[sqlx(try_from = "Cell")]
+    id: Hash,
+    /// Whom an erasure must name.
+    customer: String,
+    /// How far the books had come.
+    #[sqlx(try_from = "Cell")]
+    ledger: u64,
+    #[sqlx(try_from = "Cell")]
+    salt: Hash,
+    details: String,
+    /// That of a [`Contact`].
+    pub phone: Option<String>,
+}
+
+impl DetailsRow {
+    pub fn new(customer: &Text, salt: Hash, details: String, ledger: u64) -> DetailsRow {
+        DetailsRow {
+            id: details_hash(&salt, &details),
+            customer: customer.to_string(),
+            ledger,
+            salt,
+            details,
+            phone: None,
+        }
+    }
+
+    /// Whoever can write to the database can make details go missing, but cannot change them.
+    fn is_true(&self) -> bool {
+        details_hash(&self.salt, &self.details) == self.id
+    }
+}
+
+pub struct Details {
+    writes: Batcher<DetailsRow, Hash>,
+    reads: Batcher<Hash, Option<String>>,
+}
+
+impl Details {
+    pub fn new(database: &Database) -> Details {
+        let write = async |database: Database, mut rows: Vec<DetailsRow>| {
+            let hashes = Vec::from_iter(rows.iter().map(|row| row.id));
+            // Twins that write the same rows in two orders would wait for each other.
+            rows.sort_by_key(|row| row.id);
+            (database.write().await?)
+                .upsert(DETAILS_ID.table, &rows, "ON CONFLICT DO NOTHING")
+                .await?;
+            Ok(hashes)
+        };
+        let read = async |database: Database, hashes: Vec<Hash>| {
+            let found = find(&mut database.read().await?, hashes.clone()).await?;
+            Ok(hashes.iter().map(|hash| found.get(hash).cloned()).collect())
+        };
+        let (writer, reader) = (database.clone(), database.clone());
+        Details {
+            writes: Batcher::new(move |rows| write(writer.clone(), rows)),
+            reads: Batcher::new(move |hashes| read(reader.clone(), hashes)),
+        }
+    }
+
+    pub async fn keep(&self, row: DetailsRow) -> Reply<Hash> {
+        self.writes.ask(row).await
+    }
+
+    pub async fn get(&self, hash: Hash) -> Reply<Option<String>> {
+        self.reads.ask(hash).await
+    }
+}
+
+pub async fn find(session: &mut Session, hashes: Vec<Hash>) -> Result<HashMap<Hash, String>> {
+    let rows: Vec<DetailsRow> = session.query_by(COLUMNS, DETAILS_ID, hashes, "").await?;
+    Ok(rows
+        .into_iter()
+        .filter(DetailsRow::is_true)
+        .map(|row| (row.id, row.details))
+        .collect())
+}
+
+pub async fn load_phones(session: &mut Session, phones: &mut Table<Phone>) -> Result<()> {
+    let wanted = Vec::from_iter(phones.wanted().cloned());
+    if wanted.is_empty() {
+        return Ok(());
+    }
+    let mut claims = HashMap::<String, Vec<_>>::new();
+    let rows: Vec<DetailsRow> = session
+        .query_by(COLUMNS, DETAILS_PHONE, wanted.clone(), "")
         .await?;
-    let is_true = |(salt, details): &(String, String)| {
-        salt.parse()
-            .is_ok_and(|salt| details_hash(&salt, details) == hash)
-    };
-    Ok(rows.into_iter().find(is_true).map(|(_, details)| details))
+    for row in rows.into_iter().filter(DetailsRow::is_true) {
+        if let Ok(Contact {
+            phone: Some(phone), ..
+        }) = serde_json::from_str(&row.details)
+            && let Ok(customer) = Text::new(row.customer)
+        {
+            claims.entry(phone).or_default().push((customer, row.id));
+        }
+    }
+    let sql = "SELECT 1 FROM lost_details AS lost WHERE NOT EXISTS (SELECT 1 FROM personal_details WHERE id = lost.id) LIMIT 1";
+    let some_are_lost = session.first::<()>(sql, vec![]).await?.is_some();
+    phones.load(wanted.into_iter().map(|number| Phone {
+        claims: claims.remove(number.as_str()).unwrap_or_default(),
+        number,
+        some_are_lost,
+    }));
+    Ok(())
+}
+
+/// Deletes the details that a posting has replaced in `customers`, and notes those of the new ones that are missing.
+pub async fn follow_profiles(session: &mut Session, customers: &Table<Customer>) -> Result<()> {
+    let (mut changed, mut replaced, mut new) = (Vec::new(), Vec::new(), Vec::new());
+    for change in customers.changes() {
+        let [before, after] = [change.before, change.row].map(|it| it?.profile.details);
+        if before != after {
+            changed.extend(before.map(|_| change.key));
+            replaced.extend(before);
+            new.extend(after.map(|id| json!({ "customer": change.key, "id": id })));
+        }
+    }
+    session.delete(LOST_CUSTOMER, changed).await?;
+    session.delete(DETAILS_ID, replaced).await?;
+    let sql = "INSERT INTO lost_details (customer, id) SELECT customer, id FROM given
+        WHERE NOT EXISTS (SELECT 1 FROM personal_details WHERE id = given.id) ON CONFLICT (customer) DO UPDATE SET id = excluded.id";
+    session.execute_given(LOST_CUSTOMER.table, &new, sql).await
 }
 
 /// What was written since an erasure stays, also if that ledger is posted again.

@@ -9,12 +9,11 @@ use trellis_books::{Id, Text};
 use trellis_ledger::{AssetId, Hash};
 
 use super::Books;
-use super::awaited::Particulars;
 use super::paging::bad_cursor;
 use super::tables::{decode, find};
 use crate::database::{Cell, Param, Result, Session, read_as};
 use crate::error::ApiError;
-use crate::model::{Balance, Entry, EntryKind, HistoryPage};
+use crate::model::{Balance, Entry, EntryKind, HistoryPage, Particulars};
 
 type Reply<T> = std::result::Result<T, ApiError>;
 

@@ -4,8 +4,10 @@
 //! takes a few statements for each table, however many payments it has.
 
 mod alarms;
-mod awaited;
+mod audit;
 mod backlog;
+mod batcher;
+mod customers;
 mod details;
 mod entries;
 mod history;
@@ -13,9 +15,12 @@ mod looking;
 mod network;
 mod opening;
 mod paging;
+mod payments;
 mod posting;
 mod progress;
 mod reports;
+mod review_queue;
+mod reviews;
 mod search;
 mod statement;
 pub mod tables;
@@ -27,13 +32,19 @@ use std::sync::Arc;
 
 use trellis_ledger::{Genesis, Hash, PublicKey};
 
+use self::audit::AuditLog;
+pub use self::customers::{Known, show_customer};
+pub use self::details::Contact;
+use self::details::Details;
 use self::looking::Lookups;
 use self::network::Proven;
 pub use self::network::Trust;
 pub use self::opening::{Opening, Owner};
+pub use self::payments::payee_in;
 use self::progress::Progress;
 pub use self::progress::read_head;
 pub use self::reports::ByAsset;
+pub use self::review_queue::{LONGEST_PAUSE_MS, ReviewWork};
 pub use self::search::{PaymentFilter, PaymentPage};
 pub use self::statement::{Line, Period, Statement};
 pub use self::webhooks::{ReplayRequest, Replayed, Webhook, WebhookPage};
@@ -52,6 +63,8 @@ pub struct Books {
     proven: Proven,
     progress: Progress,
     lookups: Lookups,
+    details: Details,
+    audit_log: AuditLog,
 }
 
 impl Books {

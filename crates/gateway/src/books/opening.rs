@@ -5,6 +5,8 @@ use trellis_books::rows::Head;
 use trellis_ledger::{Genesis, Hash};
 
 use super::Books;
+use super::audit::AuditLog;
+use super::details::Details;
 use super::looking::Lookups;
 use super::network::{Proven, Trust, read_proven, save_assets};
 use super::progress::{Progress, read_head};
@@ -18,6 +20,8 @@ pub struct Owner {
     pub network: Hash,
     pub firm: String,
     pub seeds: Seeds,
+    pub audit_mark_file: std::path::PathBuf,
+    pub has_compliance: bool,
 }
 
 /// Where new books begin.
@@ -59,6 +63,13 @@ impl Books {
         Ok(Books {
             firm,
             address: head.address,
+            audit_log: AuditLog::new(
+                &database,
+                &keys,
+                owner.audit_mark_file,
+                owner.has_compliance,
+            ),
+            details: Details::new(&database),
             keys,
             seeds: owner.seeds,
             genesis,

@@ -13,12 +13,11 @@ use trellis_ledger::{Hash, PublicKey};
 use utoipa::{IntoParams, ToSchema};
 
 use super::Books;
-use super::awaited::Particulars;
 use super::paging::{Conditions, end_page};
 use super::tables::decode;
 use crate::database::{self, Cell, Session};
 use crate::error::{ApiError, ErrorCode};
-use crate::model::{Day, Payment, PaymentStatus, check_text};
+use crate::model::{Day, Particulars, Payment, PaymentStatus, check_text};
 use crate::typed::{readings, trimmed};
 
 /// A payment must meet all that is given.

@@ -13,6 +13,7 @@ use trellis_books::rows::{
 use trellis_books::{Row, Table, Tables, Text};
 use trellis_ledger::AssetId;
 
+use super::details;
 use crate::database::{DatabaseError, Key, Result, Session};
 
 /// So that no statement is huge, and none is long in coming.
@@ -62,12 +63,28 @@ pub(super) use on_each_table;
 
 pub async fn load(session: &mut Session, tables: &mut Tables) -> Result<()> {
     on_each_table!(load_table, session, tables);
-    Ok(())
+    details::load_phones(session, &mut tables.phones).await
 }
 
 pub async fn write(session: &mut Session, tables: &mut Tables) -> Result<()> {
     on_each_table!(write_table, session, tables);
-    Ok(())
+    details::follow_profiles(session, &tables.customers).await?;
+    queue_reviews(session, &tables.reviews).await
+}
+
+/// Gives the reviewer those that wait for the screening service, and the payments that have been allowed.
+async fn queue_reviews(session: &mut Session, reviews: &Table<Review>) -> Result<()> {
+    let mut work = Vec::new();
+    for review in reviews.changes().filter_map(|it| it.row) {
+        if let (ReviewState::Screening, _) | (ReviewState::Allowed, Some(_)) =
+            (review.state, review.key())
+        {
+            work.push(serde_json::json!({ "id": review.id, "state": review.state, "due_ms": 0 }));
+        }
+    }
+    session
+        .upsert("review_work", &work, "ON CONFLICT DO NOTHING")
+        .await
 }
 
 pub fn by_id<R: Stored>() -> Key {

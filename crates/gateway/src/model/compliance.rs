@@ -3,10 +3,12 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use trellis_books::records;
 use trellis_ledger::Hash;
 use utoipa::ToSchema;
 
 use super::fields;
+use crate::error::ErrorCode;
 
 /// Amounts by their asset's code.
 pub type Amounts = BTreeMap<String, String>;
@@ -33,7 +35,7 @@ pub struct Proposal {
     /// The other side: a customer's id, a payee at `firm`, or an address.
     pub counterparty: Option<String>,
     pub firm: Option<String>,
-    /// The whole request of a payment, or the whole `Entry` of a credit.
+    /// The whole request of a payment, or the whole `Entry` of a credit. Null if a restore has lost the request.
     #[schema(value_type = Object)]
     pub subject: serde_json::Value,
 }
@@ -53,6 +55,24 @@ pub struct Screening {
     pub reason: Option<String>,
 }
 
+impl Screening {
+    /// Cut short and cleaned, so that it can be stored.
+    pub fn explain(&self) -> String {
+        let verb = match self.verdict {
+            Verdict::Allow => "allowed",
+            Verdict::Hold => "held",
+            Verdict::Refuse => "refused",
+        };
+        let reason = self
+            .reason
+            .as_ref()
+            .map_or(".".into(), |reason| format!(": {reason}"));
+        ErrorCode::Held
+            .because(format!("The screening service {verb} it{reason}"))
+            .message
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum ReviewState {
@@ -64,7 +84,18 @@ pub enum ReviewState {
     Refused,
 }
 
-/// A payment that is not signed, or a credit that cannot be spent, unless this is allowed.
+impl From<records::ReviewState> for ReviewState {
+    fn from(state: records::ReviewState) -> ReviewState {
+        match state {
+            records::ReviewState::Screening => ReviewState::Screening,
+            records::ReviewState::Held => ReviewState::Held,
+            records::ReviewState::Allowed => ReviewState::Allowed,
+            records::ReviewState::Refused => ReviewState::Refused,
+        }
+    }
+}
+
+/// A payment that is not made, or a credit that cannot be spent, unless this is allowed.
 #[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct Review {
     /// For a payment, this is also the id that it will have.
@@ -72,8 +103,7 @@ pub struct Review {
     pub state: ReviewState,
     /// Why it had to wait.
     pub reason: String,
-    /// It is a credit that restored books have held, and cash may have been paid out for it before. Look it up in your own
-    /// records, by its entry's `customer`, `cursor` and `part`.
+    /// Always false, since a restore loses no verdict.
     pub found_again: bool,
     pub proposal: Proposal,
     /// The name of the token that asked for the payment. That token cannot allow it.

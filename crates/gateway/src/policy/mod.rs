@@ -218,6 +218,9 @@ impl InForce {
             )
         });
         let (ledger, changed, policy) = found.await?;
+        if policy.as_ref().is_some_and(|it| it.rules.is_some()) {
+            self.0.books.note_compliance();
+        }
         let mut known = self.0.known.write();
         if known.as_ref().is_none_or(|(at, _)| *at < changed) {
             *known = policy.clone().map(|it| (changed, it));

@@ -1,0 +1,42 @@
+//! Group commit, and the same for reads: all who ask while one statement runs share the next.
+
+use tokio::sync::{mpsc, oneshot};
+
+use crate::database;
+use crate::error::{ApiError, Reply};
+
+const MOST_AT_ONCE: usize = 4_096;
+
+/// Each in the queue has a caller that waits, which bounds it.
+pub struct Batcher<T, R>(mpsc::UnboundedSender<(T, oneshot::Sender<Reply<R>>)>);
+
+impl<T: Send + 'static, R: Send + 'static> Batcher<T, R> {
+    /// `work` gives one result for each item. Its task ends when this is dropped.
+    pub fn new<F>(work: impl Fn(Vec<T>) -> F + Send + 'static) -> Batcher<T, R>
+    where
+        F: Future<Output = database::Result<Vec<R>>> + Send,
+    {
+        let (sender, mut queue) = mpsc::unbounded_channel::<(T, oneshot::Sender<Reply<R>>)>();
+        tokio::spawn(async move {
+            let mut group = Vec::new();
+            while queue.recv_many(&mut group, MOST_AT_ONCE).await > 0 {
+                let waiting = group.drain(..).filter(|(_, reply)| !reply.is_closed());
+                let (items, replies): (Vec<_>, Vec<_>) = waiting.unzip();
+                let replies = replies.into_iter();
+                match work(items).await.map_err(ApiError::from) {
+                    Ok(results) => replies
+                        .zip(results)
+                        .for_each(|(to, it)| _ = to.send(Ok(it))),
+                    Err(error) => replies.for_each(|to| _ = to.send(Err(error.clone()))),
+                }
+            }
+        });
+        Batcher(sender)
+    }
+
+    pub async fn ask(&self, item: T) -> Reply<R> {
+        let (reply, answer) = oneshot::channel();
+        let _ = self.0.send((item, reply));
+        answer.await.expect("no batch panics")
+    }
+}

@@ -1,0 +1,178 @@
+//! Customers, their controls, and the personal details that records only name.
+
+use std::collections::HashMap;
+
+use trellis_books::records::{self, Profile};
+use trellis_books::{Text, rows};
+use trellis_client::api::Address;
+use trellis_ledger::Hash;
+
+use super::Books;
+use super::details::{self, Contact, DetailsRow};
+use crate::database::{Result, Session};
+use crate::error::{ApiError, Reply};
+use crate::model::{Controls, Customer, check_id, check_id_or_phone, id_or_phone, is_phone};
+use crate::typed::readings;
+
+/// What one read of the books has under an id or a phone number.
+pub struct Known {
+    /// The books' last.
+    pub ledger: u64,
+    pub row: Option<rows::Customer>,
+    /// `None` if a restore has lost it.
+    pub contact: Option<Contact>,
+}
+
+pub fn show_customer(profile: &Profile, contact: Option<Contact>) -> Customer {
+    let details_lost = contact.is_none();
+    let Contact { phone, name } = contact.unwrap_or_default();
+    Customer {
+        id: profile.id.to_string(),
+        address: Address(profile.address),
+        phone,
+        name,
+        accepts_remittances: profile.accepts_remittances,
+        details_lost,
+    }
+}
+
+impl Books {
+    /// Commits personal details, with the customer whom an erasure must name. Returns their hash, for a record.
+    pub async fn keep_details(&self, customer: &Text, details: String) -> Reply<Hash> {
+        self.keep_salted(customer, Hash(rand::random()), details)
+            .await
+    }
+
+    /// The same salt and details give the same row, so this can put back one that was lost.
+    pub async fn keep_salted(&self, customer: &Text, salt: Hash, details: String) -> Reply<Hash> {
+        self.details
+            .keep(self.details_row(customer, salt, details))
+            .await
+    }
+
+    pub async fn keep_contact(&self, customer: &Text, contact: &Contact) -> Reply<Hash> {
+        let mut row = self.details_row(
+            customer,
+            Hash(rand::random()),
+            serde_json::json!(contact).to_string(),
+        );
+        row.phone.clone_from(&contact.phone);
+        self.details.keep(row).await
+    }
+
+    fn details_row(&self, customer: &Text, salt: Hash, details: String) -> DetailsRow {
+        DetailsRow::new(
+            customer,
+            salt,
+            details,
+            self.postings().borrow().last.sequence,
+        )
+    }
+
+    /// `None` if they were erased, lost in a restore, or changed in the database.
+    pub async fn details(&self, hash: Hash) -> Reply<Option<String>> {
+        self.details.get(hash).await
+    }
+
+    /// The same for many.
+    pub async fn details_of(
+        &self,
+        session: &mut Session,
+        hashes: Vec<Hash>,
+    ) -> Result<HashMap<Hash, String>> {
+        details::find(session, hashes).await
+    }
+
+    /// A number that matches nobody gets `try_later` while it could be among details that were lost.
+    pub async fn customer(&self, name: &str) -> Reply<Option<Customer>> {
+        let Known { row, contact, .. } = self.known(&id_or_phone(name)?).await?;
+        Ok(row.map(|row| show_customer(&row.profile, contact)))
+    }
+
+    pub async fn known(&self, name: &Text) -> Reply<Known> {
+        let mut missed = None;
+        loop {
+            let (ledger, row) = self.customer_row(name.clone()).await?;
+            let hash = row.as_ref().and_then(|it| it.profile.details);
+            let contact = match hash {
+                Some(hash) => self
+                    .details(hash)
+                    .await?
+                    .and_then(|it| serde_json::from_str(&it).ok()),
+                None => Some(Contact::default()),
+            };
+            // A posting may have replaced the details between the two reads.
+            if contact.is_some() || std::mem::replace(&mut missed, hash) == hash {
+                return Ok(Known {
+                    ledger,
+                    row,
+                    contact,
+                });
+            }
+        }
+    }
+
+    /// With the books' last ledger.
+    pub async fn customer_row(&self, name: Text) -> Reply<(u64, Option<rows::Customer>)> {
+        let found = self.look(move |rows| {
+            let tables = &mut rows.tables;
+            let id = match is_phone(name.as_str()) {
+                true if tables.may_have_lost(&name) => return Err(ApiError::phone_in_doubt()),
+                true => tables.holder_of(&name),
+                false => Some(name.clone()),
+            };
+            Ok((
+                rows.head.last.sequence,
+                id.and_then(|id| tables.customers.get(&id).cloned()),
+            ))
+        });
+        found.await?
+    }
+
+    /// The customer whom a person means by an id or a phone number that they have typed into a search.
+    pub async fn seek_customer(&self, search: &str) -> Reply<Option<Customer>> {
+        let mut names = readings(search);
+        names.retain(|name| check_id_or_phone(name).is_ok());
+        if names.is_empty() {
+            check_id(search)?;
+        }
+        for name in names {
+            if let Some(customer) = self.customer(&name).await? {
+                return Ok(Some(customer));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The ids of the customers who have any of `phones`, by phone number.
+    pub async fn phone_owners(&self, phones: Vec<&String>) -> Reply<HashMap<String, String>> {
+        let phones = Vec::from_iter(phones.iter().filter_map(|it| Text::new(it.as_str()).ok()));
+        let owners = self.look(move |rows| {
+            let owner =
+                |phone: &Text| Some((phone.to_string(), rows.tables.holder_of(phone)?.to_string()));
+            phones.iter().filter_map(owner).collect()
+        });
+        owners.await
+    }
+
+    pub async fn controls(&self, name: &str) -> Reply<Controls> {
+        let (_, row) = self.customer_row(id_or_phone(name)?).await?;
+        Ok(row
+            .map(|row| self.show_controls(&row.controls))
+            .unwrap_or_default())
+    }
+
+    pub fn show_controls(&self, controls: &records::Controls) -> Controls {
+        let (assets, mut written) = (self.assets(), controls.written.iter());
+        let limits = controls.daily_limits.iter().map(|it| {
+            let amount = written
+                .next()
+                .map_or_else(|| assets.format(it.asset, it.amount), Text::to_string);
+            (assets.code(it.asset), amount)
+        });
+        Controls {
+            blocked: controls.blocked,
+            daily_limits: limits.collect(),
+        }
+    }
+}

@@ -1,0 +1,141 @@
+//! The firm's orders and trades, as the API shows them.
+
+use trellis_books::records::{Answer, Destination, Order, Progress, Status};
+use trellis_books::rows::Answered;
+use trellis_books::{Id, Money, Text};
+
+use super::Books;
+use crate::database::{Result, Session};
+use crate::model::{Particulars, Payment, PaymentKind, PaymentStatus};
+use crate::money::Assets;
+
+/// The payee, if the record has it in the clear.
+pub fn payee_in(to: &Destination) -> Option<String> {
+    match to {
+        Destination::Customer(id) => Some(id.to_string()),
+        Destination::Address(owner) | Destination::Freeze { owner, .. } => Some(owner.address()),
+        Destination::Remittance { .. } | Destination::Refund { .. } => None,
+    }
+}
+
+impl Books {
+    /// Refusals are left out.
+    pub async fn show_payments(
+        &self,
+        session: &mut Session,
+        answers: &[Answered],
+    ) -> Result<Vec<Payment>> {
+        let assets = answers.iter().flat_map(|it| match &it.answer {
+            Answer::Refused(_) => vec![],
+            Answer::Order(it, _) => vec![it.paid.asset, it.received.asset],
+            Answer::Trade(it, _) => vec![it.gives.asset, it.gets.asset],
+        });
+        self.load_names(session, assets.collect()).await?;
+        let hashes = answers.iter().filter_map(|it| it.answer.details());
+        let details = self.details_of(session, hashes.collect()).await?;
+        let show = |it: &Answered| {
+            let told = it.answer.details().and_then(|hash| details.get(&hash));
+            self.show_payment(it, told.and_then(|text| serde_json::from_str(text).ok()))
+        };
+        Ok(answers.iter().filter_map(show).collect())
+    }
+
+    /// `told` is what the order's details say, if those are at hand.
+    pub fn show_payment(
+        &self,
+        Answered { id, answer, .. }: &Answered,
+        told: Option<Particulars>,
+    ) -> Option<Payment> {
+        match answer {
+            Answer::Refused(_) => None,
+            Answer::Order(order, progress) => {
+                Some(show_order(self.assets(), order, progress, told))
+            }
+            Answer::Trade(trade, progress) => Some(Payment {
+                kind: PaymentKind::Exchange,
+                to: trade.firm.to_string(),
+                firm: Some(trade.firm.to_string()),
+                ..outline(
+                    self.assets(),
+                    *id,
+                    &trade.customer,
+                    [trade.gives, trade.gets],
+                    progress,
+                )
+            }),
+        }
+    }
+}
+
+fn show_order(
+    assets: &Assets,
+    order: &Order,
+    progress: &Progress,
+    told: Option<Particulars>,
+) -> Payment {
+    let (kind, firm, refund_of) = match &order.to {
+        Destination::Customer(_) | Destination::Address(_) => (PaymentKind::Payment, None, None),
+        Destination::Remittance { firm } => (PaymentKind::Remittance, Some(firm), None),
+        Destination::Refund { firm, of } => (PaymentKind::Refund, Some(firm), Some(of)),
+        Destination::Freeze { frozen: true, .. } => (PaymentKind::Freeze, None, None),
+        Destination::Freeze { frozen: false, .. } => (PaymentKind::Thaw, None, None),
+    };
+    let details_lost = order.details.is_some() && told.is_none();
+    let told = told.unwrap_or_default();
+    Payment {
+        idempotency_key: Some(order.key.text.to_string()),
+        kind,
+        to: told.to.or_else(|| payee_in(&order.to)).unwrap_or_default(),
+        firm: firm.map(Text::to_string),
+        refund_of: refund_of.map(Id::to_string),
+        fee: (order.paid.asset != order.received.asset)
+            .then(|| assets.format(order.paid.asset, order.fee)),
+        details: told.details,
+        ivms101: told.ivms101,
+        details_lost,
+        ..outline(
+            assets,
+            order.key.id,
+            &order.payer,
+            [order.paid, order.received],
+            progress,
+        )
+    }
+}
+
+/// What orders and trades have in common.
+fn outline(
+    assets: &Assets,
+    id: Id,
+    payer: &Text,
+    [paid, received]: [Money; 2],
+    progress: &Progress,
+) -> Payment {
+    let (status, ledger) = match progress.status {
+        Status::Pending => (PaymentStatus::Pending, None),
+        Status::Confirmed { ledger } => (PaymentStatus::Confirmed, Some(ledger)),
+        Status::Expired => (PaymentStatus::Expired, None),
+    };
+    Payment {
+        id: format!("pay_{id}"),
+        idempotency_key: None,
+        kind: PaymentKind::Payment,
+        status,
+        from: payer.to_string(),
+        to: String::new(),
+        firm: None,
+        amount: assets.format(paid.asset, paid.amount),
+        asset: assets.code(paid.asset),
+        received_amount: assets.format(received.asset, received.amount),
+        received_asset: assets.code(received.asset),
+        refund_of: None,
+        ledger_payment: progress.ledger_payment,
+        ledger,
+        created_ms: progress.created_ms,
+        expires_ms: progress.expires_ms,
+        fee: None,
+        details: Default::default(),
+        ivms101: None,
+        details_lost: false,
+    }
+}

@@ -1,0 +1,89 @@
+//! What the posted books say of a key.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+use trellis_books::records::Answer;
+use trellis_books::rows::Answered;
+use trellis_books::{Decision, Id};
+
+use super::ordering::Ordering;
+use super::{Orders, unrecorded};
+use crate::error::{ApiError, ErrorCode, Reply};
+use crate::model::{Particulars, Payment, PaymentKind, check_text};
+
+impl Orders {
+    /// The reply to a request whose key has `answered`. It waits while that is pending, until the request's deadline.
+    pub async fn answer(&self, it: &Ordering, mut answered: Answered) -> Reply<Payment> {
+        check_same_request(it, &answered)?;
+        if answered.answer.is_pending() {
+            let settled = self.books.settled(answered.id, it.deadline).await?;
+            answered = settled.ok_or_else(ApiError::withdrawn)?;
+            check_same_request(it, &answered)?;
+        }
+        let request = &it.asked.request;
+        let to = request["to"]
+            .as_str()
+            .or(request["owner"].as_str())
+            .map(String::from);
+        // The request says all that the details of these would, so they need no read, and a restore changes no answer.
+        let is_told = !matches!(it.asked.kind, PaymentKind::Remittance | PaymentKind::Refund);
+        let told = is_told.then(|| Particulars {
+            to: to.clone(),
+            ..Particulars::default()
+        });
+        let mut payment = self.show(&answered, told).await?;
+        if payment.details_lost {
+            payment.to = to.unwrap_or_default();
+        }
+        Ok(payment)
+    }
+
+    pub async fn find(&self, id: &str, wait: Duration) -> Reply<Payment> {
+        check_text("an id", id)?;
+        let unknown = || ErrorCode::NotFound.because("there is no payment with that id");
+        let bytes = id
+            .strip_prefix("pay_")
+            .and_then(|it| hex::FromHex::from_hex(it).ok());
+        let found = self
+            .books
+            .settled(Id(bytes.ok_or_else(unknown)?), Instant::now() + wait)
+            .await?;
+        let paid = found.filter(|it| !matches!(it.answer, Answer::Refused(_)));
+        self.show(&paid.ok_or_else(unknown)?, None).await
+    }
+
+    async fn show(&self, answered: &Answered, told: Option<Particulars>) -> Reply<Payment> {
+        let text = async || match answered.answer.details() {
+            Some(hash) => self.books.details(hash).await,
+            None => Ok(None),
+        };
+        let told = match (&answered.answer, told) {
+            (Answer::Refused(refusal), _) => {
+                let error = ApiError::from(refusal.reason);
+                let message = text().await?.unwrap_or(error.message);
+                return Err(ApiError {
+                    unpaid: true,
+                    message,
+                    ..error
+                });
+            }
+            (_, None) => text().await?.and_then(|it| serde_json::from_str(&it).ok()),
+            (_, told) => told,
+        };
+        Ok(self
+            .books
+            .show_payment(answered, told)
+            .expect("it is no refusal"))
+    }
+}
+
+fn check_same_request(it: &Ordering, answered: &Answered) -> Reply<()> {
+    let is_same = answered
+        .answer
+        .key()
+        .is_some_and(|key| key.request == it.key.request);
+    is_same
+        .then_some(())
+        .ok_or_else(|| unrecorded(Decision::KeyReused))
+}

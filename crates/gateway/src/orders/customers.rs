@@ -1,0 +1,208 @@
+//! Creating and changing customers, and their blocks and limits.
+//!
+//! A record replaces the whole row, so a change is worked out from the row as it was read. If that has changed meanwhile, the
+//! request gets `try_later`, unless the row now says the same, as it does after the first half of a double click.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use trellis_books::records::{self, Profile};
+use trellis_books::{Change, Decision, Money, Request, Text};
+
+use super::{Orders, unrecorded};
+use crate::books::{Contact, Known, show_customer};
+use crate::error::{ErrorCode, Reply};
+use crate::model::{
+    Controls, ControlsChange, Customer, CustomerDetails, check_id, id_or_phone, to_text,
+};
+use crate::money::Assets;
+
+const CUSTOMERS_AT_ONCE: usize = 4_000;
+
+impl Orders {
+    /// Creates the customer, or changes the details that are given. Taking a number from a customer lets the next one to
+    /// have it receive that customer's remittances, so only a caller that `may_take_phone` can.
+    pub async fn put_customer(
+        &self,
+        id: &str,
+        details: &CustomerDetails,
+        may_take_phone: bool,
+    ) -> Reply<Customer> {
+        check_id(id)?;
+        details.check()?;
+        let (id, mut first_read) = (id_or_phone(id)?, None);
+        for _ in 0..2 {
+            let known = self.books.known(&id).await?;
+            let since = *first_read.get_or_insert(known.ledger);
+            let contact = merge(known.contact.clone(), details);
+            let [before, after] =
+                [&known.contact, &contact].map(|it| it.as_ref()?.phone.as_deref());
+            if before.is_some() && before != after && !may_take_phone {
+                return Err(ErrorCode::Forbidden.because("changing or removing a phone number redirects money, so it also needs the scope \"pay\""));
+            }
+            let phone = after
+                .filter(|_| before != after)
+                .map(id_or_phone)
+                .transpose()?;
+            self.check_free(&id, phone.clone()).await?;
+            let mut profile = self.profile(&id, known, &contact).await?;
+            profile.accepts_remittances = details
+                .accepts_remittances
+                .unwrap_or(profile.accepts_remittances);
+            let (shown, change) = (
+                show_customer(&profile, contact),
+                Change::Customer { profile, phone },
+            );
+            match self.ask(Request::Change { change, since }).await? {
+                Decision::Done => return Ok(shown),
+                Decision::Overtaken => {}
+                decision => return Err(unrecorded(decision)),
+            }
+        }
+        Err(unrecorded(Decision::Overtaken))
+    }
+
+    /// The same for many, which it returns in their order.
+    pub async fn put_customers(
+        self: &Arc<Self>,
+        customers: Vec<(String, CustomerDetails)>,
+    ) -> Reply<Vec<Customer>> {
+        let mut started = customers.into_iter().map(|(id, details)| {
+            let orders = self.clone();
+            tokio::spawn(async move { orders.put_customer(&id, &details, true).await })
+        });
+        let (mut running, mut done) = (
+            VecDeque::from_iter(started.by_ref().take(CUSTOMERS_AT_ONCE)),
+            Vec::new(),
+        );
+        while let Some(oldest) = running.pop_front() {
+            done.push(oldest.await.expect("no change of a customer panics")?);
+            running.extend(started.next());
+        }
+        Ok(done)
+    }
+
+    /// The writer has the last word. This only keeps the details of a request that will fail out of the database.
+    async fn check_free(&self, id: &Text, phone: Option<Text>) -> Reply<()> {
+        let Some(phone) = phone else { return Ok(()) };
+        match self
+            .books
+            .look(move |rows| rows.tables.holder_of(&phone))
+            .await?
+        {
+            Some(holder) if holder != *id => Err(unrecorded(Decision::PhoneTaken)),
+            _ => Ok(()),
+        }
+    }
+
+    /// The customer's profile with that contact, which is kept first.
+    async fn profile(&self, id: &Text, known: Known, contact: &Option<Contact>) -> Reply<Profile> {
+        let mut profile = known
+            .row
+            .map_or_else(|| self.new_profile(id), |row| row.profile);
+        if let Some(new) = contact.as_ref().filter(|_| *contact != known.contact) {
+            profile.details = match *new == Contact::default() {
+                true => None,
+                false => Some(self.books.keep_contact(id, new).await?),
+            };
+        }
+        Ok(profile)
+    }
+
+    /// Its address is under the seed that signs for the account.
+    fn new_profile(&self, id: &Text) -> Profile {
+        let seeds = self.books.seeds().all();
+        let seed = seeds.len() - 1;
+        Profile {
+            id: id.clone(),
+            address: seeds[seed].customer(id.as_str()).public(),
+            seed: seed as u32,
+            accepts_remittances: true,
+            details: None,
+        }
+    }
+
+    pub async fn change_controls(&self, id: &str, change: &ControlsChange) -> Reply<Controls> {
+        self.put_controls(id, |present| Ok(change.applied_to(present)))
+            .await
+    }
+
+    /// If the change was made from a page that had `shown` some controls, those must still be the customer's, unless it has
+    /// the new ones.
+    pub async fn set_controls(
+        &self,
+        id: &str,
+        controls: &Controls,
+        shown: Option<&Controls>,
+    ) -> Reply<()> {
+        let wanted = |present: &Controls| {
+            match present == controls || shown.is_none_or(|it| it == present) {
+            true => Ok(controls.clone()),
+            false => Err(ErrorCode::AlreadyDecided.because(
+                "someone has changed this customer's controls since the page was opened, so nothing was saved; open it again",
+            )),
+        }
+        };
+        self.put_controls(id, wanted).await.map(drop)
+    }
+
+    async fn put_controls(
+        &self,
+        id: &str,
+        wanted: impl Fn(&Controls) -> Reply<Controls>,
+    ) -> Reply<Controls> {
+        self.books.needs_compliance()?;
+        let mut first_read = None;
+        for _ in 0..2 {
+            let (ledger, row) = self.books.customer_row(id_or_phone(id)?).await?;
+            let row = row
+                .ok_or_else(|| ErrorCode::NotFound.because(format!("there is no customer {id}")))?;
+            let controls = wanted(&self.books.show_controls(&row.controls))?;
+            let record = self
+                .books
+                .with_assets(|assets| record_of(&row.profile.id, &controls, assets));
+            let (change, since) = (
+                Change::Controls(record.await?),
+                *first_read.get_or_insert(ledger),
+            );
+            match self.ask(Request::Change { change, since }).await? {
+                Decision::Done => return Ok(controls),
+                Decision::Overtaken => {}
+                decision => return Err(unrecorded(decision)),
+            }
+        }
+        Err(unrecorded(Decision::Overtaken))
+    }
+}
+
+/// A contact that was lost stays so, until a request gives a part of it.
+fn merge(present: Option<Contact>, given: &CustomerDetails) -> Option<Contact> {
+    if given.phone.is_none() && given.name.is_none() {
+        return present;
+    }
+    let present = present.unwrap_or_default();
+    Some(Contact {
+        phone: given.phone.clone().unwrap_or(present.phone),
+        name: given.name.clone().unwrap_or(present.name),
+    })
+}
+
+fn record_of(customer: &Text, controls: &Controls, assets: &Assets) -> Reply<records::Controls> {
+    let read = |(code, amount): (&String, &String)| {
+        Ok((
+            Money::from(assets.parse_or_zero(amount, code)?),
+            to_text("a limit", amount)?,
+        ))
+    };
+    let (daily_limits, written) = controls
+        .daily_limits
+        .iter()
+        .map(read)
+        .collect::<Reply<_>>()?;
+    Ok(records::Controls {
+        customer: customer.clone(),
+        blocked: controls.blocked,
+        daily_limits,
+        written,
+    })
+}

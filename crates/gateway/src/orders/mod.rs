@@ -1,0 +1,71 @@
+//! The decisions of the back end's API: from a request to the writer, and from the posted books to its answer.
+//!
+//! No rule is checked here that the writer does not check again, since what is read here may be out of date by the time that
+//! an append is accepted. A request that is malformed is refused before its idempotency key is looked at, and changes
+//! nothing. Any other final answer, a refusal too, is recorded under the key, and every copy of the request gets the same.
+
+mod answers;
+mod customers;
+mod ordering;
+mod payments;
+mod reviews;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::Instant;
+use trellis_books::{Decision, Request};
+
+pub use self::ordering::{Cleared, Ordering};
+use crate::books::Books;
+use crate::error::{ApiError, ErrorCode, Reply};
+use crate::intake::Intake;
+use crate::webhooks::Webhooks;
+
+/// How long a request waits for its record to be posted, however little its `wait_ms` is. Before that there is nothing to tell.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+pub struct Orders {
+    books: Arc<Books>,
+    intake: Intake,
+    /// Without it, whatever must be screened waits in a review.
+    webhooks: Option<Arc<Webhooks>>,
+}
+
+impl Orders {
+    pub fn new(books: Arc<Books>, intake: Intake, webhooks: Option<Arc<Webhooks>>) -> Orders {
+        Orders {
+            books,
+            intake,
+            webhooks,
+        }
+    }
+
+    /// For a request that has no idempotency key.
+    async fn ask(&self, request: Request) -> Reply<Decision> {
+        Ok(self
+            .intake
+            .ask(request, Instant::now() + PATIENCE)
+            .await?
+            .decision)
+    }
+}
+
+/// The answer to a request for which the writer has recorded nothing.
+fn unrecorded(decision: Decision) -> ApiError {
+    match decision {
+        Decision::KeyReused => ErrorCode::KeyReused.because(
+            "that idempotency key was used for a different request, which may have paid; send that one to find out",
+        ),
+        Decision::OwnOrder => ErrorCode::Forbidden.because("a payment must be allowed by another token than the one that asked for it"),
+        Decision::Revoked => ErrorCode::Unauthorized.because("that token has been revoked"),
+        Decision::TooManyRefusals => ErrorCode::TryLater.because(
+            "it would be refused, and too many refusals have been recorded just now; send the same request again in 10 s",
+        ),
+        Decision::PhoneTaken => ErrorCode::PhoneTaken.because("another customer has that phone number; take it from that one first"),
+        Decision::PhoneInDoubt => ApiError::phone_in_doubt(),
+        Decision::Declined(reason) => reason.into(),
+        Decision::Malformed => ErrorCode::BadRequest.because("no ledger could take that request"),
+        _ => ErrorCode::TryLater.because("another change came between; send the same request again"),
+    }
+}

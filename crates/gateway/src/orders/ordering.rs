@@ -1,0 +1,309 @@
+//! The one path of every request that has an idempotency key.
+
+use std::time::Duration;
+
+use serde::Serialize;
+use serde_json::json;
+use tokio::sync::mpsc;
+use tokio::time::Instant;
+use trellis_books::records::{Destination, Hold, Key, Order, Reason, Refusal};
+use trellis_books::rows::Answered;
+use trellis_books::{Decision, Id, Money, Placement, Request, Text};
+use trellis_ledger::Hash;
+use trellis_ledger::accounts::Transfer;
+
+use super::{Orders, PATIENCE, unrecorded};
+use crate::error::{ApiError, ErrorCode, Reply};
+use crate::intake::Outcome;
+use crate::model::{
+    Customer, HeldRequest, Payment, PaymentKind, Verdict, id_or_phone, is_phone, to_text,
+};
+
+/// A request with an idempotency key.
+pub struct Ordering {
+    pub key: Key,
+    /// Until when its reply waits for a payment that is pending.
+    pub deadline: Instant,
+    pub(super) asked: HeldRequest,
+    /// Once it is known.
+    pub(super) payer: Option<Text>,
+}
+
+pub enum Cleared {
+    /// The key had an answer, or has now been refused.
+    Answered(Box<Answered>),
+    /// With the sender.
+    Go(Box<Placement>, Customer),
+}
+
+impl Ordering {
+    pub fn id(&self) -> String {
+        format!("pay_{}", self.key.id)
+    }
+
+    /// An order whose payee gets what is paid.
+    pub(super) fn placement(&mut self, payer: Text, paid: Money, to: Destination) -> Placement {
+        self.payer = Some(payer.clone());
+        Placement::new(Order {
+            key: self.key.clone(),
+            payer,
+            paid,
+            to,
+            received: paid,
+            fee: 0,
+            quote: None,
+            reference: Vec::new(),
+            details: None,
+        })
+    }
+
+    fn patience(&self) -> Instant {
+        self.deadline.max(Instant::now() + PATIENCE)
+    }
+}
+
+/// Customers, as a request names them.
+pub(super) struct Named<const N: usize> {
+    /// A number that nobody has stands for itself, and is no customer's id.
+    pub ids: [Text; N],
+    pub phones: Vec<(Text, Option<Text>)>,
+}
+
+impl Orders {
+    pub fn begin(
+        &self,
+        token: &str,
+        key: &str,
+        kind: PaymentKind,
+        request: &impl Serialize,
+        wait: Duration,
+    ) -> Reply<Ordering> {
+        // Without its absent fields, so that adding an optional one to the API changes no old request's hash.
+        let mut request = json!(request);
+        if let Some(fields) = request.as_object_mut() {
+            fields.retain(|_, value| !value.is_null());
+        }
+        let keys = self.books.keys();
+        Ok(Ordering {
+            key: Key {
+                id: Id::of(keys.tag("idempotency key", key.as_bytes())),
+                text: to_text("the header Idempotency-Key", key)?,
+                request: keys.tag("request", request.to_string().as_bytes()),
+                token: to_text("a token's name", token)?,
+            },
+            deadline: Instant::now() + wait,
+            asked: HeldRequest { kind, request },
+            payer: None,
+        })
+    }
+
+    /// Takes an order through the gate before any partner hears of it. `from` is an id or a phone number. It sets nothing
+    /// aside, and the order passes the gate again when it is placed.
+    pub async fn clear(
+        &self,
+        it: &mut Ordering,
+        from: &str,
+        paid: Money,
+        to: Destination,
+    ) -> Reply<Cleared> {
+        let Named {
+            ids: [payer],
+            phones,
+        } = self.resolve([id_or_phone(from)?]).await?;
+        let mut placement = Placement {
+            named: phones,
+            ..it.placement(payer.clone(), paid, to)
+        };
+        if let Some(answered) = self.pass(it, &mut placement, Request::Clear, None).await? {
+            return Ok(Cleared::Answered(answered.into()));
+        }
+        let sender = self.books.customer(payer.as_str()).await?;
+        Ok(Cleared::Go(
+            placement.into(),
+            sender.ok_or_else(|| unrecorded(Decision::Overtaken))?,
+        ))
+    }
+
+    /// Returns once the books have an answer under the key. `transfers` gets each that is sent for it meanwhile.
+    pub async fn place(
+        &self,
+        it: &Ordering,
+        mut placement: Placement,
+        transfers: Option<mpsc::UnboundedSender<Transfer>>,
+    ) -> Reply<Answered> {
+        let answered = self
+            .pass(it, &mut placement, Request::Order, transfers)
+            .await?;
+        Ok(answered.expect("an order is never just cleared"))
+    }
+
+    /// Records a final error under the key, so that a delayed copy of the request cannot pay after the client was told so.
+    /// Another copy may have paid first.
+    pub async fn refuse(&self, it: &Ordering, error: ApiError) -> Reply<Payment> {
+        // A key that has waited in a review is bound to its request, which therefore needs a final answer.
+        let is_bound =
+            error.code == ErrorCode::BadRequest && self.books.review_row(&it.id()).await.is_ok();
+        let Some(reason) = error.code.reason().or(is_bound.then_some(Reason::Declined)) else {
+            return Err(error);
+        };
+        let payer = it.payer.clone().unwrap_or_else(Text::suspense);
+        let details = Some(self.books.keep_details(&payer, error.message).await?);
+        let refusal = Refusal {
+            key: it.key.clone(),
+            reason,
+            details,
+        };
+        match self
+            .intake
+            .ask(Request::Refuse { refusal, payer }, it.patience())
+            .await?
+        {
+            Outcome {
+                answer: Some(answered),
+                ..
+            } => self.answer(it, answered).await,
+            Outcome { decision, .. } => Err(unrecorded(decision)),
+        }
+    }
+
+    /// Asks the writer, and does what that says must come first. `None` means that the order is cleared.
+    async fn pass(
+        &self,
+        it: &Ordering,
+        placement: &mut Placement,
+        request: fn(Box<Placement>) -> Request,
+        transfers: Option<mpsc::UnboundedSender<Transfer>>,
+    ) -> Reply<Option<Answered>> {
+        loop {
+            let request = request(placement.clone().into());
+            let Outcome { decision, answer } = match transfers.clone() {
+                Some(transfers) => {
+                    self.intake
+                        .ask_telling(request, it.patience(), transfers)
+                        .await?
+                }
+                None => self.intake.ask(request, it.patience()).await?,
+            };
+            let order = &placement.order;
+            let first = match decision {
+                Decision::Done => return answer.map(Some).ok_or_else(ApiError::withdrawn),
+                Decision::Cleared => return Ok(None),
+                Decision::Held => return Err(self.held(it, order).await?),
+                Decision::Unscreened => self.screen(it, order).await?,
+                Decision::NeedsApproval { above } => {
+                    let reason = self.approval_reason(Money {
+                        amount: above,
+                        ..order.paid
+                    });
+                    Some(self.hold(it, order, Some(reason)).await?)
+                }
+                decision => return Err(unrecorded(decision)),
+            };
+            let Some(first) = first else {
+                placement.is_screened = true;
+                continue;
+            };
+            match self.intake.ask(first, it.patience()).await?.decision {
+                Decision::Done | Decision::Held => {}
+                decision => return Err(unrecorded(decision)),
+            }
+        }
+    }
+
+    /// What must be recorded in place of the order, unless the screening service allows it.
+    async fn screen(&self, it: &Ordering, order: &Order) -> Reply<Option<Request>> {
+        let proposal = (self.books).propose_order(
+            &order.payer,
+            order.paid,
+            order.payee(),
+            Some(it.asked.clone()),
+        );
+        let answer = self.question(&it.id(), &proposal).await;
+        Ok(match answer.as_ref().map(|it| it.verdict) {
+            Some(Verdict::Allow) => None,
+            Some(Verdict::Refuse) => Some(Request::Refuse {
+                refusal: Refusal {
+                    key: it.key.clone(),
+                    reason: Reason::RefusedByScreening,
+                    details: None,
+                },
+                payer: order.payer.clone(),
+            }),
+            Some(Verdict::Hold) | None => {
+                Some(self.hold(it, order, answer.map(|it| it.explain())).await?)
+            }
+        })
+    }
+
+    /// The order waits for a person if there is a `reason`, and otherwise for the screening service.
+    async fn hold(&self, it: &Ordering, order: &Order, reason: Option<String>) -> Reply<Request> {
+        Ok(Request::Hold(Hold {
+            key: it.key.clone(),
+            customer: order.payer.clone(),
+            money: order.paid,
+            payee: order.payee().cloned(),
+            reason: self.keep_any(&order.payer, reason).await?,
+            details: self.keep_of_request(it, &order.payer, &it.asked).await?,
+        }))
+    }
+
+    async fn held(&self, it: &Ordering, order: &Order) -> Reply<ApiError> {
+        // A restore may have lost it.
+        self.keep_of_request(it, &order.payer, &it.asked).await?;
+        let review = match order.to {
+            Destination::Refund { .. } => "its review, or for that of its remittance".into(),
+            _ => format!("the review {}", it.id()),
+        };
+        Ok(ErrorCode::Held.because(format!(
+            "it waits for {review}; send the same request again once that is decided"
+        )))
+    }
+
+    /// Keeps details that say nothing but what the request does. Their salt follows from it, so each copy of the request puts
+    /// back the same row. That gives away no more than the key's own hash of the request.
+    pub(super) async fn keep_of_request(
+        &self,
+        it: &Ordering,
+        customer: &Text,
+        details: &impl Serialize,
+    ) -> Reply<Hash> {
+        let salt = self
+            .books
+            .keys()
+            .tag("salt", &[&it.key.id.0[..], &it.key.request.0].concat());
+        self.books
+            .keep_salted(customer, salt, json!(details).to_string())
+            .await
+    }
+
+    pub(super) async fn keep_any(
+        &self,
+        customer: &Text,
+        text: Option<String>,
+    ) -> Reply<Option<Hash>> {
+        match text {
+            Some(text) => self.books.keep_details(customer, text).await.map(Some),
+            None => Ok(None),
+        }
+    }
+
+    /// Ids need no read.
+    pub(super) async fn resolve<const N: usize>(&self, names: [Text; N]) -> Reply<Named<N>> {
+        if !names.iter().any(|it| is_phone(it.as_str())) {
+            return Ok(Named {
+                ids: names,
+                phones: Vec::new(),
+            });
+        }
+        let named = self.books.look(move |rows| {
+            let (mut ids, mut phones) = (names.clone(), Vec::new());
+            for name in ids.iter_mut().filter(|it| is_phone(it.as_str())) {
+                let holder = rows.tables.holder_of(name);
+                phones.push((name.clone(), holder.clone()));
+                *name = holder.unwrap_or_else(|| name.clone());
+            }
+            Named { ids, phones }
+        });
+        named.await
+    }
+}

@@ -1,0 +1,104 @@
+//! Verdicts on reviews, by people and by the screening service.
+
+use trellis_books::records::ReviewState::{self, Allowed, Held, Refused};
+use trellis_books::records::{self, Verdict};
+use trellis_books::{Decision, Money, Request};
+
+use super::{Orders, unrecorded};
+use crate::error::{ErrorCode, Reply};
+use crate::model::{
+    self, Direction, Proposal, Review, ReviewDecision, Screening, check_text, to_text,
+};
+
+impl Orders {
+    /// A person's decision. It is final, except that a credit which was refused can be allowed until it is refunded.
+    pub async fn decide_review(
+        &self,
+        id: &str,
+        token: &str,
+        ReviewDecision { allow, note }: ReviewDecision,
+    ) -> Reply<Review> {
+        note.iter()
+            .try_for_each(|note| check_text("a note", note))?;
+        let state = if allow { Allowed } else { Refused };
+        let row = self.books.review_row(id).await?;
+        let decision = self.give_verdict(&row, state, Some(token), note).await?;
+        if !matches!(decision, Decision::Done | Decision::Overtaken) {
+            return Err(unrecorded(decision));
+        }
+        let review = self.books.review(id).await?;
+        if decision == Decision::Done || review.state == state.into() {
+            Ok(review)
+        } else if allow && row.key().is_none() {
+            Err(ErrorCode::AlreadyRefunded
+                .because("that money has gone back to its sender, or is on its way"))
+        } else {
+            Err(ErrorCode::AlreadyDecided.because("that review has been decided the other way"))
+        }
+    }
+
+    /// `None` unless the screening service gives a verdict.
+    pub async fn question(&self, id: &str, proposal: &Proposal) -> Option<Screening> {
+        let kind = match proposal.direction {
+            Direction::In => "credit.proposed",
+            Direction::Out => "payment.proposed",
+        };
+        self.webhooks.as_ref()?.screen(kind, id, proposal).await
+    }
+
+    /// Records what the screening service has said of a review, unless that has been decided meanwhile.
+    pub async fn note_screening(&self, id: &str, answer: Screening) -> Reply<()> {
+        let state = match answer.verdict {
+            model::Verdict::Allow => Allowed,
+            model::Verdict::Hold => Held,
+            model::Verdict::Refuse => Refused,
+        };
+        let note = (state == Held || answer.reason.is_some()).then(|| answer.explain());
+        let row = self.books.review_row(id).await?;
+        if let Decision::NeedsApproval { above } =
+            self.give_verdict(&row, state, None, note).await?
+        {
+            self.hold_for_a_person(
+                id,
+                self.approval_reason(Money {
+                    amount: above,
+                    ..row.money
+                }),
+            )
+            .await?;
+        }
+        Ok(())
+    }
+
+    pub async fn hold_for_a_person(&self, id: &str, reason: String) -> Reply<()> {
+        let row = self.books.review_row(id).await?;
+        self.give_verdict(&row, Held, None, Some(reason))
+            .await
+            .map(drop)
+    }
+
+    async fn give_verdict(
+        &self,
+        review: &records::Review,
+        state: ReviewState,
+        token: Option<&str>,
+        note: Option<String>,
+    ) -> Reply<Decision> {
+        let verdict = Verdict {
+            review: review.id.clone(),
+            state,
+            by: token.map(|it| to_text("a token's name", it)).transpose()?,
+            details: self.keep_any(&review.customer, note).await?,
+        };
+        self.ask(Request::Verdict(verdict)).await
+    }
+
+    pub(super) fn approval_reason(&self, Money { asset, amount }: Money) -> String {
+        let assets = self.books.assets();
+        format!(
+            "It is above {} {}, so it needs a second approver.",
+            assets.format(asset, amount),
+            assets.code(asset)
+        )
+    }
+}
