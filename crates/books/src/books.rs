@@ -2,10 +2,10 @@
 
 use trellis_ledger::AssetId;
 
-use crate::records::{Deposit, Grant, Policy, Received, Review, Rules, Setting, SettingName};
+use crate::records::{Grant, Policy, Received, Review, Rules, Setting, SettingName};
 use crate::rows::{
-    Address, Answered, Balance, BaseSeen, ChunkSeen, Claimed, Customer, Head, InForce, Phone,
-    TokenSpending, Transfer,
+    Address, Answered, Balance, BaseSeen, ChunkSeen, Claimed, Customer, Deposits, Head, InForce,
+    Phone, TokenSpending, Transfer,
 };
 use crate::table::{AnyTable, Table};
 use crate::values::Text;
@@ -46,7 +46,7 @@ tables! {
     phones: Phone,
     addresses: Address,
     balances: Balance,
-    deposits: Deposit,
+    deposits: Deposits,
     answers: Answered,
     transfers: Transfer,
     received: Received,

@@ -5,42 +5,57 @@
 
 mod cell;
 mod error;
+mod freshness;
 mod link;
 pub mod location;
 
 use std::collections::BTreeMap;
 use std::fs::{self, OpenOptions, Permissions};
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::Serialize;
 use serde::de::IgnoredAny;
 use sqlx::postgres::PgRow;
 use sqlx::sqlite::{SqliteConnectOptions, SqliteRow};
-use sqlx::{AssertSqlSafe, FromRow, Postgres, Sqlite};
+use sqlx::{AssertSqlSafe, Connection, FromRow, PgConnection, SqliteConnection};
 
 pub(crate) use self::cell::read_as;
 pub use self::cell::{Cell, WrongCell};
 pub use self::error::{DatabaseError, Result};
-use self::link::{Link, in_time, pool};
+pub use self::freshness::{Freshness, Needed};
+use self::link::{Hosts, Link, in_time};
 
 /// How long a statement may take, unless it is part of a report.
 const STATEMENT_TIME: Duration = Duration::from_secs(30);
 const REPORT_TIME: Duration = Duration::from_secs(3_600);
-const GENERAL_CONNECTIONS: u32 = 16;
-const REPORT_CONNECTIONS: u32 = 2;
+/// How long a read waits for books that are behind.
+const CATCH_UP_TIME: Duration = Duration::from_secs(3);
+const CATCH_UP_POLL: Duration = Duration::from_millis(20);
+const GENERAL_CONNECTIONS: usize = 16;
+const REPORT_CONNECTIONS: usize = 2;
+/// One each for the writer, the follower, and those who look rows up.
+const ROW_CONNECTIONS: usize = 3;
 
-/// A commit must be on disk before a payment is sent. A gateway that freezes or vanishes while it holds a lock must
-/// not stop the others. And every statement has an index made for it, which the planner must use even when its
-/// statistics date from when a table was small.
-const POSTGRES_SETTINGS: &str = "
-    SELECT set_config('synchronous_commit', 'on', false) WHERE current_setting('synchronous_commit') = 'off';
-    SET default_transaction_isolation = 'read committed';
-    SET idle_in_transaction_session_timeout = '5s'; SET tcp_user_timeout = '10s';
-    SET enable_seqscan = off; SET enable_hashjoin = off; SET enable_mergejoin = off; SET enable_bitmapscan = off;
-    SET plan_cache_mode = force_custom_plan; SET jit = off; SET client_min_messages = warning";
-const POSTGRES_REPORT_SETTINGS: &str = "SET default_transaction_isolation = 'repeatable read'";
-const SQLITE_SETTINGS: &str = "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA foreign_keys = ON; PRAGMA cache_size = -65536";
+/// A pooler may give each transaction another connection, so all settings are local to one.
+///
+/// Every statement has an index made for it, which the planner must use even when its statistics date from when a table was small.
+const BY_INDEX: &str = "SET LOCAL enable_seqscan = off; SET LOCAL enable_hashjoin = off; SET LOCAL enable_mergejoin = off;
+    SET LOCAL enable_bitmapscan = off; SET LOCAL jit = off";
+/// Personal details must be on disk before a record names them. And a gateway that freezes or vanishes while it holds a lock
+/// must not stop the others.
+const FOR_WRITING: &str = "SELECT set_config('synchronous_commit', 'on', true) WHERE current_setting('synchronous_commit') = 'off';
+    SET LOCAL idle_in_transaction_session_timeout = '5s'; SET LOCAL tcp_user_timeout = '10s'; SET LOCAL client_min_messages = warning";
+const BEGIN_SNAPSHOT: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
+const POSTGRES_GREETING: &str = "SELECT extract(epoch FROM pg_postmaster_start_time())::text WHERE current_setting('transaction_read_only') = 'off'";
+const SQLITE_GREETING: &str = "PRAGMA synchronous = FULL; PRAGMA foreign_keys = ON; PRAGMA cache_size = -65536; PRAGMA journal_mode = WAL";
+/// SQLite has one writer for a file, and deciding must not wait for posting. So appends in flight have a file of their own,
+/// which may be deleted.
+const SQLITE_FLIGHTS_GREETING: &str =
+    "PRAGMA synchronous = NORMAL; PRAGMA journal_mode = WAL; PRAGMA temp_store = MEMORY;
+    CREATE TABLE IF NOT EXISTS flights (id TEXT PRIMARY KEY, body TEXT NOT NULL);
+    CREATE TABLE IF NOT EXISTS turn (id INTEGER PRIMARY KEY, seen INTEGER NOT NULL)";
 
 /// A record that can be read from both databases, as `#[derive(sqlx::FromRow)]` makes it.
 pub trait Row: for<'r> FromRow<'r, PgRow> + for<'r> FromRow<'r, SqliteRow> + Send + Unpin {}
@@ -62,14 +77,17 @@ macro_rules! on_either {
     };
 }
 
-type Pool = Either<sqlx::Pool<Postgres>, sqlx::Pool<Sqlite>>;
+type Pool = Either<Arc<link::Pool<PgConnection>>, Arc<link::Pool<SqliteConnection>>>;
 
+/// Each kind of work has its own connections, so that payments never queue for one behind reports.
 #[derive(Clone)]
 pub struct Database {
-    /// For transactions on money, so that they never queue for a connection behind reads.
     writers: Pool,
+    turns: Pool,
+    rows: Pool,
     general: Pool,
     reports: Pool,
+    freshness: Arc<Freshness>,
 }
 
 impl Database {
@@ -78,27 +96,39 @@ impl Database {
         if location::is_url(location) {
             return Database::postgres(location);
         }
-        keep_private(location).map_err(|error| match error.kind() {
-            std::io::ErrorKind::StorageFull => sqlx::Error::Io(error),
-            _ => sqlx::Error::Configuration(error.into()),
-        })?;
-        let file = SqliteConnectOptions::new().filename(location);
-        let open = |size| Either::Sqlite(pool(file.clone(), size, SQLITE_SETTINGS));
+        let file = |path: &str, greeting| {
+            keep_private(path).map_err(|error| match error.kind() {
+                std::io::ErrorKind::StorageFull => sqlx::Error::Io(error),
+                _ => sqlx::Error::Configuration(error.into()),
+            })?;
+            Ok::<_, DatabaseError>(Hosts::new(
+                vec![SqliteConnectOptions::new().filename(path)],
+                greeting,
+            ))
+        };
+        let books = file(location, SQLITE_GREETING)?;
+        let flights = file(&format!("{location}-flights"), SQLITE_FLIGHTS_GREETING)?;
+        let open = |hosts, size| Either::Sqlite(link::Pool::new(hosts, size));
         Ok(Database {
-            writers: open(1),
-            general: open(GENERAL_CONNECTIONS),
-            reports: open(REPORT_CONNECTIONS),
+            writers: open(&books, 1),
+            turns: open(&flights, 1),
+            rows: open(&books, ROW_CONNECTIONS),
+            general: open(&books, GENERAL_CONNECTIONS),
+            reports: open(&books, REPORT_CONNECTIONS),
+            freshness: Arc::default(),
         })
     }
 
     pub fn postgres(url: &str) -> Result<Database> {
-        let server = location::server(url)?;
-        let open = |size, settings| Either::Postgres(pool(server.clone(), size, settings));
+        let hosts = Hosts::new(location::servers(url)?, POSTGRES_GREETING);
+        let open = |size| Either::Postgres(link::Pool::new(&hosts, size));
         Ok(Database {
-            // One each for the intake, the follower, deferred deposits, the audit log and reviews.
-            writers: open(5, POSTGRES_SETTINGS),
-            general: open(GENERAL_CONNECTIONS, POSTGRES_SETTINGS),
-            reports: open(REPORT_CONNECTIONS, POSTGRES_REPORT_SETTINGS),
+            writers: open(4),
+            turns: open(1),
+            rows: open(ROW_CONNECTIONS),
+            general: open(GENERAL_CONNECTIONS),
+            reports: open(REPORT_CONNECTIONS),
+            freshness: Arc::default(),
         })
     }
 
@@ -106,33 +136,109 @@ impl Database {
         matches!(self.general, Either::Postgres(_))
     }
 
-    /// For single statements that only read.
+    pub fn freshness(&self) -> &Freshness {
+        &self.freshness
+    }
+
+    /// The same database, whose reads never wait or fail with [`DatabaseError::Behind`]. Tell no customer what they find.
+    pub fn even_if_behind(&self) -> Database {
+        Database {
+            freshness: Arc::default(),
+            ..self.clone()
+        }
+    }
+
+    /// For short reads, all of which see the database as it was at the first.
     pub async fn read(&self) -> Result<Session> {
-        Session::open(&self.general, None, STATEMENT_TIME).await
+        patiently(|| self.begin_fresh(&self.general, BY_INDEX, STATEMENT_TIME)).await
+    }
+
+    /// The same, for the rows that payments wait for.
+    pub async fn rows(&self) -> Result<Session> {
+        patiently(|| self.rows_at_once()).await
+    }
+
+    /// It does not wait for books that are behind.
+    pub async fn rows_at_once(&self) -> Result<Session> {
+        self.begin_fresh(&self.rows, BY_INDEX, STATEMENT_TIME).await
+    }
+
+    /// For long reads.
+    pub async fn snapshot(&self) -> Result<Session> {
+        patiently(|| self.begin_fresh(&self.reports, "", REPORT_TIME)).await
     }
 
     /// For single statements that write, each of which commits by itself.
     pub async fn write(&self) -> Result<Session> {
-        let pool = match self.writers {
-            Either::Postgres(_) => &self.general,
-            // SQLite has one writer at a time, and a queue here is fairer than its own polling.
-            Either::Sqlite(_) => &self.writers,
+        // SQLite has one writer at a time, and a queue here is fairer than its own polling.
+        let pool = if self.is_postgres() {
+            &self.general
+        } else {
+            &self.writers
         };
-        Session::open(pool, None, STATEMENT_TIME).await
+        let mut session = self.begin_writing(pool).await?;
+        session.begin_again = Some(self.writers_begin());
+        Ok(session)
     }
 
     /// Rolls back unless it is committed.
     pub async fn transaction(&self) -> Result<Session> {
-        let begin = match self.writers {
-            Either::Postgres(_) => "BEGIN",
-            Either::Sqlite(_) => "BEGIN IMMEDIATE",
-        };
-        Session::open(&self.writers, Some(begin), STATEMENT_TIME).await
+        self.begin_writing(&self.writers).await
     }
 
-    /// For long reads, all of which see the database as it was at the first.
-    pub async fn snapshot(&self) -> Result<Session> {
-        Session::open(&self.reports, Some("BEGIN"), REPORT_TIME).await
+    /// A transaction on the tables `turn` and `flights`.
+    pub async fn turn(&self) -> Result<Session> {
+        self.begin_writing(&self.turns).await
+    }
+
+    fn writers_begin(&self) -> String {
+        match self.is_postgres() {
+            true => format!("BEGIN ISOLATION LEVEL READ COMMITTED; {BY_INDEX}; {FOR_WRITING}"),
+            false => "BEGIN IMMEDIATE".into(),
+        }
+    }
+
+    async fn begin_writing(&self, pool: &Pool) -> Result<Session> {
+        Ok(Session::open(pool, &self.writers_begin(), STATEMENT_TIME)
+            .await?
+            .0)
+    }
+
+    /// The snapshot itself says how far it has come, so no failover can come between that check and a read.
+    async fn begin_fresh(
+        &self,
+        pool: &Pool,
+        settings: &str,
+        time_limit: Duration,
+    ) -> Result<Session> {
+        let begin = match self.is_postgres() {
+            true => format!("{BEGIN_SNAPSHOT}; {settings}"),
+            false => "BEGIN".into(),
+        };
+        let needed = match self.freshness.needed() {
+            Needed::Nothing => return Ok(Session::open(pool, &begin, time_limit).await?.0),
+            Needed::Unknown => return Err(DatabaseError::Behind),
+            Needed::Ledger(needed) => needed,
+        };
+        let begin = begin + "; SELECT CAST(ledger AS TEXT) FROM posted_head";
+        let (session, ledger) = Session::open(pool, &begin, time_limit).await?;
+        let ledger = ledger
+            .and_then(|it| it.parse().ok())
+            .filter(|it| *it >= needed);
+        self.freshness
+            .note_ledger(ledger.ok_or(DatabaseError::Behind)?);
+        Ok(session)
+    }
+}
+
+async fn patiently<F: Future<Output = Result<Session>>>(begin: impl Fn() -> F) -> Result<Session> {
+    let began = tokio::time::Instant::now();
+    loop {
+        match begin().await {
+            Err(DatabaseError::Behind) if began.elapsed() < CATCH_UP_TIME => {}
+            begun => return begun,
+        }
+        tokio::time::sleep(CATCH_UP_POLL + began.elapsed() / 8).await;
     }
 }
 
@@ -172,21 +278,50 @@ impl From<&str> for Param {
 }
 
 pub struct Session {
-    link: Either<Link<Postgres>, Link<Sqlite>>,
+    link: Either<Link<PgConnection>, Link<SqliteConnection>>,
     time_limit: Duration,
+    /// If each statement commits by itself, what begins the next one's transaction.
+    begin_again: Option<String>,
+}
+
+/// Awaits `$step` on `$link` for as long as its server may still answer.
+macro_rules! guarded {
+    ($link:ident, $limit:expr, $step:expr) => {{
+        let patience = $link.patience($limit);
+        let done = tokio::select! {
+            biased;
+            done = $step => done.map_err(DatabaseError::from),
+            () = patience => Err(DatabaseError::Silent),
+        };
+        done.inspect_err(|error| $link.note_failure(error))
+    }};
 }
 
 impl Session {
+    /// Also returns what the script `begin` gave.
     async fn open(
         pool: &Pool,
-        begin: Option<&'static str>,
+        begin: &str,
         time_limit: Duration,
-    ) -> Result<Session> {
-        let link = match pool {
-            Either::Postgres(pool) => Either::Postgres(Link::open(pool, begin).await?),
-            Either::Sqlite(pool) => Either::Sqlite(Link::open(pool, begin).await?),
+    ) -> Result<(Session, Option<String>)> {
+        let (link, given) = match pool {
+            Either::Postgres(pool) => pool
+                .begin(begin)
+                .await
+                .map(|(link, given)| (Either::Postgres(link), given))?,
+            Either::Sqlite(pool) => pool
+                .begin(begin)
+                .await
+                .map(|(link, given)| (Either::Sqlite(link), given))?,
         };
-        Ok(Session { link, time_limit })
+        Ok((
+            Session {
+                link,
+                time_limit,
+                begin_again: None,
+            },
+            given,
+        ))
     }
 
     /// Picks the text for this database.
@@ -224,20 +359,34 @@ impl Session {
             sqlx::migrate!("migrations/sqlite"),
         );
         migrations.set_ignore_missing(true).set_locking(false);
-        on_either!(&mut self.link, link => in_time(REPORT_TIME, migrations.run(link.connection())).await)
+        // sqlx names the statements that it prepares for this, and behind a pooler those names outlast a gateway.
+        if let Either::Postgres(link) = &mut self.link {
+            in_time(STATEMENT_TIME, link.connection().clear_cached_statements()).await?;
+            self.execute("DEALLOCATE ALL", vec![]).await?;
+        }
+        on_either!(&mut self.link, link => in_time(REPORT_TIME, migrations.run_direct(None, link.connection(), false)).await)
     }
 
     /// `sql` must be made of this program's own text. Whatever comes from outside goes in `params`.
     pub async fn query<T: Row>(&mut self, sql: &str, params: Vec<Param>) -> Result<Vec<T>> {
+        // A pooler would not keep a prepared statement from one transaction to the next.
+        let is_kept = self.either(false, true);
         on_either!(&mut self.link, link => {
-            let mut query = sqlx::query_as(AssertSqlSafe(sql));
+            let mut query = sqlx::query_as(AssertSqlSafe(sql)).persistent(is_kept);
             for param in params {
                 query = match param {
                     Param::Integer(number) => query.bind(signed(number)?),
                     Param::Text(text) => query.bind(text),
                 };
             }
-            in_time(self.time_limit, query.fetch_all(link.connection())).await
+            if let Some(begin) = &self.begin_again {
+                link.resume(begin).await?;
+            }
+            let rows = guarded!(link, self.time_limit, query.fetch_all(link.connection()))?;
+            if self.begin_again.is_some() {
+                guarded!(link, self.time_limit, link.commit())?;
+            }
+            Ok(rows)
         })
     }
 
@@ -359,12 +508,7 @@ impl Session {
 
     /// After an error here, the transaction may or may not have been committed.
     pub async fn commit(mut self) -> Result<()> {
-        // The commit checks the foreign keys, row by row. Under our other settings each check would be planned anew.
-        if matches!(&self.link, Either::Postgres(link) if link.is_in_transaction()) {
-            self.execute("SET LOCAL plan_cache_mode = force_generic_plan", vec![])
-                .await?;
-        }
-        on_either!(&mut self.link, link => in_time(self.time_limit, link.commit()).await)
+        on_either!(&mut self.link, link => guarded!(link, self.time_limit, link.commit()))
     }
 }
 

@@ -35,7 +35,7 @@ mod clock;
 pub mod config;
 mod database;
 mod error;
-// mod follower;
+mod follower;
 mod http;
 mod intake;
 mod ivms101;
@@ -51,8 +51,8 @@ mod policy;
 mod reviewer;
 mod seeds;
 mod service;
-// mod submitter;
-// mod sweeper;
+mod submitter;
+mod sweeper;
 #[cfg(test)]
 #[path = "../../books/tests/books/network.rs"]
 mod test_network;

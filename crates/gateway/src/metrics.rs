@@ -12,6 +12,7 @@ pub struct Metrics {
     pub replies: Family<[(&'static str, u16); 1], Counter>,
     pub payments_signed: Counter,
     pub payments_resent: Counter,
+    pub appends_given_up: Counter,
     pub order_batch_seconds: Histogram,
     pub posting_seconds: Histogram,
     pub follower_failures: Counter,
@@ -45,21 +46,22 @@ impl Metrics {
             payments_signed: add(
                 all,
                 "payments_signed",
-                "Payments that this gateway signed",
+                "Orders that this gateway put in appends",
                 Counter::default(),
             ),
             payments_resent: add(
                 all,
                 "payments_resent",
-                "Late or overdue payments sent again",
+                "Appends that were sent again",
                 Counter::default(),
             ),
-            order_batch_seconds: add(
+            appends_given_up: add(
                 all,
-                "order_batch_seconds",
-                "Transactions that sign payments",
-                seconds(),
+                "appends_given_up",
+                "Appends whose requests were decided again",
+                Counter::default(),
             ),
+            order_batch_seconds: add(all, "order_batch_seconds", "The writer's turns", seconds()),
             posting_seconds: add(
                 all,
                 "posting_seconds",
@@ -93,7 +95,7 @@ impl Metrics {
             alarms: add(
                 all,
                 "alarms",
-                "While there are any, nothing is paid",
+                "Signs that someone else has a seed",
                 Gauge::default(),
             ),
             ledger: add(
@@ -117,7 +119,7 @@ impl Metrics {
             pending_deposits: add(
                 all,
                 "pending_deposits",
-                "Bulk deposits not yet credited",
+                "Deposits not yet swept",
                 Gauge::default(),
             ),
             pending_webhooks: add(

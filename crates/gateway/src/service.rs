@@ -15,6 +15,7 @@ use crate::api::{Api, Probe};
 use crate::books::{Books, Owner};
 use crate::config::{Config, read_file};
 use crate::database::Database;
+use crate::follower::Follower;
 use crate::http::Port;
 use crate::intake::Intake;
 use crate::metrics::Metrics;
@@ -23,6 +24,8 @@ use crate::orders::Orders;
 use crate::policy::InForce;
 use crate::reviewer::Reviewer;
 use crate::seeds::Seeds;
+use crate::submitter::Submitter;
+use crate::sweeper::Sweeper;
 use crate::webhooks::{Webhooks, pass_over_events, record_deliveries};
 
 /// Books that follow the ledger, and a writer for them. It has no ports, and stops when it is dropped.
@@ -38,8 +41,18 @@ pub struct Engine {
 impl Engine {
     pub async fn start(config: &Config) -> Result<Engine, SetupError> {
         let (books, nodes) = open(config).await?;
-        let (metrics, tasks) = (Arc::new(Metrics::new()), JoinSet::new());
-        let intake = Intake {};
+        let (metrics, mut tasks) = (Arc::new(Metrics::new()), JoinSet::new());
+        let submitter = Submitter::new(&nodes);
+        let (intake, writing) = Intake::new(books.clone(), submitter.clone(), metrics.clone());
+        let follower = Follower::new(books.clone(), config.restarts.clone(), metrics.clone());
+        let sweeper = Sweeper {
+            books: books.clone(),
+            submitter,
+        };
+        tasks.spawn(writing);
+        tasks.spawn(follower.run(nodes.clone()));
+        tasks.spawn(sweeper.clone().run_for_genesis(nodes.clone()));
+        tasks.spawn(sweeper.run());
         Ok(Engine {
             policy: InForce::new(books.clone(), config),
             books,

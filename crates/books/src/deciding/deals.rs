@@ -168,10 +168,16 @@ pub fn authorize(
         return Err(Decision::Malformed);
     }
     decline_if(terms.expiry_ms <= draft.now_ms(), Reason::QuoteExpired)?;
+    let rested_ms = draft
+        .clock_ms
+        .saturating_sub(draft.now_ms())
+        .min(draft.expiry_ms - draft.now_ms());
     let step = Step::Authorize {
         transfer: id,
         initiator: *initiator,
-        expiry_ms: terms.expiry_ms.min(draft.now_ms() + AUTHORIZATION_MS),
+        expiry_ms: terms
+            .expiry_ms
+            .min(draft.now_ms() + rested_ms + AUTHORIZATION_MS),
     };
     draft.await_changes(&Subject::Transfer(id))?;
     let passed = gate::pass(draft, deal, Clearance::of(is_screened))?;

@@ -5,15 +5,16 @@ use std::collections::BTreeSet;
 use trellis_ledger::accounts::{
     Append, MAX_ACTION_BYTES, MAX_NAMES, MAX_PAYOUTS, MAX_STEPS, ShortId, Step,
 };
-use trellis_ledger::{Freeze, Hash, Payment, SecretKey};
+use trellis_ledger::{Freeze, Hash, SecretKey};
 
+use super::flights::Flight;
 use super::refusals::Refusals;
 use super::request::Decision;
-use super::reserved::{Budget, Reserved, Subject};
+use super::reserved::{Ahead, Budget, Reserved, Subject};
 use crate::books::{Books, RowsNeeded};
 use crate::envelope::draft_append;
 use crate::keys::AccountKeys;
-use crate::records::{Reason, Record};
+use crate::records::{Reason, Record, Route};
 use crate::rows::Stage;
 
 /// What is left beside the names, and 256 bytes for the basis, the root, the lengths and the cipher's tag.
@@ -26,9 +27,10 @@ pub struct Draft<'a> {
     pub books: &'a mut Books,
     pub network: Hash,
     pub expiry_ms: u64,
+    pub clock_ms: u64,
     pub least_amounts: &'a [u64],
     pub refusals: &'a mut Refusals,
-    ahead: Vec<&'a Reserved>,
+    ahead: &'a Ahead,
     pub reserved: Reserved,
     append: Append,
     records: Vec<Record>,
@@ -62,12 +64,13 @@ impl<'a> Draft<'a> {
         expiry_ms: u64,
         least_amounts: &'a [u64],
         refusals: &'a mut Refusals,
-        ahead: Vec<&'a Reserved>,
+        ahead: &'a Ahead,
     ) -> Draft<'a> {
         Draft {
             books,
             network,
             expiry_ms,
+            clock_ms: 0,
             least_amounts,
             refusals,
             ahead,
@@ -93,21 +96,20 @@ impl<'a> Draft<'a> {
         self.append.steps.len() as u16
     }
 
-    fn all_reserved(&self) -> impl Iterator<Item = &Reserved> {
-        self.ahead.iter().copied().chain([&self.reserved])
-    }
-
     /// A request waits while a row that it reads or writes has a change in flight.
     pub fn await_changes(&self, subject: &Subject) -> Decided {
-        wait_unless(!self.all_reserved().any(|it| it.subjects.contains(subject)))
+        wait_unless(
+            !self.ahead.subjects.contains_key(subject) && !self.reserved.subjects.contains(subject),
+        )
     }
 
     /// Waits unless `amount` fits in what the posted books have `left`, beside all that is in flight.
     pub fn await_room(&self, budget: &Budget, left: i128, amount: u64) -> Decided {
-        let taken: i128 = self
-            .all_reserved()
-            .filter_map(|it| it.budgets.get(budget))
-            .sum();
+        let taken = [
+            self.ahead.budgets.get(budget),
+            self.reserved.budgets.get(budget),
+        ];
+        let taken: i128 = taken.into_iter().flatten().sum();
         wait_unless(taken + i128::from(amount) <= left)
     }
 
@@ -156,7 +158,7 @@ impl<'a> Draft<'a> {
         mut self,
         keys: &AccountKeys,
         names: BTreeSet<ShortId>,
-    ) -> Result<Option<(Payment, Reserved)>, RowsNeeded> {
+    ) -> Result<Option<Flight>, RowsNeeded> {
         self.books.check_loaded()?;
         let (head, mut append) = (&self.books.head, self.append);
         let Some(account) = head.account.as_ref().filter(|_| !self.records.is_empty()) else {
@@ -173,10 +175,27 @@ impl<'a> Draft<'a> {
         );
         let payment = unsigned.sign(&self.network, &signers);
         let payment = payment.expect("each item was let in only if it fitted");
-        let initiated = append.transfers(head.address, payment.view().id(&self.network));
+        let id = payment.view().id(&self.network);
+        let initiated = append.transfers(head.address, id);
         let ids = initiated.filter_map(|transfer| transfer.id(&self.network));
         self.reserved.subjects.extend(ids.map(Subject::Transfer));
-        Ok(Some((payment, self.reserved)))
+        let steps = self.records.iter().filter_map(|record| {
+            let Record::Deal(deal) = record else {
+                return None;
+            };
+            let Route::Initiation { step } = deal.route else {
+                return None;
+            };
+            Some((deal.order.as_ref()?.key.id, step))
+        });
+        Ok(Some(Flight {
+            id,
+            payment,
+            basis: account.basis.count,
+            decided_ms: head.close_time_ms,
+            steps: steps.collect(),
+            reserved: self.reserved,
+        }))
     }
 }
 

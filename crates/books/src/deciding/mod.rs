@@ -7,6 +7,7 @@
 mod changes;
 mod deals;
 mod draft;
+mod flights;
 mod gate;
 mod refusals;
 mod request;
@@ -14,22 +15,23 @@ mod reserved;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use trellis_ledger::Hash;
 use trellis_ledger::accounts::ShortId;
-use trellis_ledger::{Hash, Payment};
 
 pub use self::deals::AUTHORIZATION_MS;
 use self::draft::Draft;
+pub use self::flights::Flight;
 pub use self::gate::OPEN_PER_PARTNER;
 use self::refusals::Refusals;
 pub use self::refusals::{REFUSAL_WINDOW_MS, REFUSALS_PER_FIRM, REFUSALS_PER_PAYER};
 pub use self::request::{Change, Decision, Freezing, Placement, Request};
-use self::reserved::Reserved;
+use self::reserved::Ahead;
 use crate::books::{Books, RowsNeeded};
 use crate::keys::AccountKeys;
 use crate::values::Text;
 
-/// Each append names all that are in flight, and each decision looks at all of them.
-const MAX_FLIGHTS: usize = 64;
+/// Each append names all that are in flight.
+const MAX_FLIGHTS: usize = 128;
 
 /// One process that writes an account. All of it may be lost, copied or put back at any time.
 #[derive(Clone)]
@@ -41,19 +43,14 @@ pub struct Writer {
     pub lifetime_ms: u64,
     /// The network's least amount of an output, by asset.
     pub least_amounts: Vec<u64>,
+    /// The machine's time, which only says how long the network has rested since the last posted ledger.
+    pub clock_ms: u64,
     flights: Vec<Flight>,
+    ahead: Ahead,
     refusals: Refusals,
     /// Blocks that have been asked for and not posted, by customer, each with its `since`. They go ahead of all else in every
     /// append until then, so a block acts at once, also if no ledger closes before whoever asked for it gives up.
     blocks: BTreeMap<Text, (Request, u64)>,
-}
-
-/// An append that the ledger has not been seen to accept.
-#[derive(Clone)]
-pub struct Flight {
-    pub id: Hash,
-    pub payment: Payment,
-    reserved: Reserved,
 }
 
 pub struct Written {
@@ -72,7 +69,9 @@ impl Writer {
             least_amounts: Vec::new(),
             refusals: Refusals::default(),
             blocks: BTreeMap::new(),
+            clock_ms: 0,
             flights: Vec::new(),
+            ahead: Ahead::default(),
         }
     }
 
@@ -94,7 +93,6 @@ impl Writer {
             });
         };
         let expiry_ms = books.head.close_time_ms + self.lifetime_ms;
-        let ahead = self.flights.iter().map(|it| &it.reserved).collect();
         let mut refusals = self.refusals.at(books.head.close_time_ms);
         let mut draft = Draft::new(
             books,
@@ -102,17 +100,16 @@ impl Writer {
             expiry_ms,
             &self.least_amounts,
             &mut refusals,
-            ahead,
+            &self.ahead,
         );
+        draft.clock_ms = self.clock_ms;
         let owed = self.blocks.values().map(|(request, _)| request);
         let decisions = decide_all(&mut draft, requests, owed);
         let names = BTreeSet::from_iter(self.flights.iter().map(|it| ShortId::of(&it.id)));
-        let flight = draft.sign(keys, names)?.map(|(payment, reserved)| Flight {
-            id: payment.view().id(&self.network),
-            payment,
-            reserved,
-        });
-        self.flights.extend(flight.clone());
+        let flight = draft.sign(keys, names)?;
+        if let Some(flight) = &flight {
+            self.adopt(flight.clone());
+        }
         self.refusals = refusals;
         Ok(Written { decisions, flight })
     }
@@ -137,16 +134,6 @@ impl Writer {
                 .get(id)
                 .is_none_or(|it| it.controls_changed <= *since)
         });
-    }
-
-    /// Gives up the appends that `is_over` picks. That is safe at any time, and needed once one is posted or has expired, or
-    /// once another copy's has been posted.
-    pub fn release(&mut self, mut is_over: impl FnMut(&Flight) -> bool) {
-        self.flights.retain(|flight| !is_over(flight));
-    }
-
-    pub fn flights(&self) -> &[Flight] {
-        &self.flights
     }
 }
 

@@ -3,13 +3,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use borsh::{BorshDeserialize, BorshSerialize};
+use hashbrown::HashMap;
 use trellis_ledger::{AssetId, Hash};
 
 use crate::records::{BaseName, Claim, Deal, SettingName};
 use crate::values::{Id, Text};
 
 /// A row that an append changes.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Subject {
     Chunk(BaseName, u32),
     Customer(Text),
@@ -23,7 +25,7 @@ pub enum Subject {
 }
 
 /// Something that is bounded, and of which an append takes a part.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Budget {
     Balance(Text, AssetId),
     /// On that day.
@@ -33,7 +35,7 @@ pub enum Budget {
     OpenTransfers(Option<Text>),
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Reserved {
     pub subjects: BTreeSet<Subject>,
     pub budgets: BTreeMap<Budget, i128>,
@@ -61,5 +63,40 @@ impl Reserved {
 
     fn take(&mut self, budget: Budget, amount: u64) {
         *self.budgets.entry(budget).or_default() += i128::from(amount);
+    }
+}
+
+/// The sum of what all flights set aside, so that a decision costs the same however many there are.
+#[derive(Clone, Default)]
+pub struct Ahead {
+    pub subjects: HashMap<Subject, i128>,
+    pub budgets: HashMap<Budget, i128>,
+}
+
+impl Ahead {
+    pub fn add(&mut self, reserved: &Reserved) {
+        self.count(reserved, 1);
+    }
+
+    pub fn remove(&mut self, reserved: &Reserved) {
+        self.count(reserved, -1);
+    }
+
+    fn count(&mut self, reserved: &Reserved, sign: i128) {
+        for subject in &reserved.subjects {
+            add_to(&mut self.subjects, subject, sign);
+        }
+        for (budget, amount) in &reserved.budgets {
+            add_to(&mut self.budgets, budget, sign * amount);
+        }
+    }
+}
+
+/// A sum of zero has no entry.
+fn add_to<K: Clone + Eq + std::hash::Hash>(sums: &mut HashMap<K, i128>, key: &K, amount: i128) {
+    let sum = sums.entry(key.clone()).or_default();
+    *sum += amount;
+    if *sum == 0 {
+        sums.remove(key);
     }
 }

@@ -6,7 +6,7 @@ use trellis_ledger::{AssetId, Freeze, PaymentView, PublicKey};
 
 use super::Posting;
 use crate::records::Deposit;
-use crate::rows::{Counterparty, Entry, EntryKind, Event, Stage, Trouble};
+use crate::rows::{Counterparty, Deposits, Entry, EntryKind, Event, Stage, Trouble};
 use crate::values::{Money, Text};
 
 type Amounts = BTreeMap<AssetId, i128>;
@@ -47,9 +47,7 @@ impl Posting<'_> {
         let signers = Vec::from_iter(payment.signers().filter_map(|key| self.holder_of(&key)));
         let mut spent = BTreeMap::<AssetId, Vec<Deposit>>::new();
         for number in payment.inputs().filter(|_| !signers.is_empty()) {
-            if let Some(deposit) = self.tables.deposits.get(&number).cloned() {
-                self.tables.deposits.remove(&number);
-                self.count_unswept(&deposit, -1);
+            if let Some(deposit) = self.remove_deposit(number) {
                 spent.entry(deposit.money.asset).or_default().push(deposit);
             }
         }
@@ -114,7 +112,27 @@ impl Posting<'_> {
 
     pub(super) fn add_deposit(&mut self, deposit: Deposit) {
         self.count_unswept(&deposit, 1);
-        self.tables.deposits.put(deposit);
+        let block = Deposits::block_of(deposit.number);
+        let empty = || Deposits {
+            block,
+            unswept: Vec::new(),
+        };
+        self.tables
+            .deposits
+            .get_or_put(&block, empty)
+            .unswept
+            .push(deposit);
+    }
+
+    fn remove_deposit(&mut self, number: u64) -> Option<Deposit> {
+        let block = Deposits::block_of(number);
+        let unswept = &mut self.tables.deposits.get_mut(&block)?.unswept;
+        let deposit = unswept.remove(unswept.iter().position(|it| it.number == number)?);
+        if unswept.is_empty() {
+            self.tables.deposits.remove(&block);
+        }
+        self.count_unswept(&deposit, -1);
+        Some(deposit)
     }
 
     fn count_unswept(

@@ -10,7 +10,7 @@ mod deals;
 mod deposits;
 mod reviews;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use trellis_ledger::accounts::{Basis, Outcome, Terms};
 use trellis_ledger::{AssetId, Hash, PublicKey};
@@ -225,6 +225,7 @@ impl Posting<'_> {
             before: self.head.last,
             key,
             basis: Basis::default(),
+            recent: VecDeque::new(),
             balances: BTreeMap::new(),
             frozen: BTreeSet::new(),
             is_expelled: false,
@@ -235,7 +236,7 @@ impl Posting<'_> {
         self.cause = appended.id;
         self.posted.appends.push(appended.id);
         let account = self.account();
-        account.basis = account.basis.after(&appended.id, &appended.append.names);
+        account.accept(&appended.id, &appended.append.names);
         let records = appended
             .records
             .as_ref()

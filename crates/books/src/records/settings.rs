@@ -28,7 +28,7 @@ pub enum Setting {
     AlarmsSeen(u64),
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub enum SettingName {
     Policy,
     Rate(AssetId, AssetId),

@@ -1,9 +1,9 @@
 //! How far the books have come, and what they know of the account as a whole.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use trellis_ledger::accounts::Basis;
+use trellis_ledger::accounts::{Basis, ShortId};
 use trellis_ledger::{AssetId, Hash, Header, PublicKey};
 
 use crate::records::BaseName;
@@ -61,6 +61,8 @@ pub struct Account {
     pub before: Link,
     pub key: PublicKey,
     pub basis: Basis,
+    /// The last appends of its log, the newest last. By them a writer learns what became of its own, whoever posted them.
+    pub recent: VecDeque<ShortId>,
     pub balances: BTreeMap<AssetId, i128>,
     /// The assets in which it has been frozen since then.
     pub frozen: BTreeSet<AssetId>,
@@ -72,6 +74,24 @@ pub struct Account {
 pub struct Totals {
     pub balances: i128,
     pub unswept: i128,
+}
+
+impl Account {
+    /// Twice as many as a writer has in flight. One that misses its append here decides the requests again.
+    const RECENT_APPENDS: usize = 256;
+
+    pub(crate) fn accept(&mut self, append: &Hash, names: &[ShortId]) {
+        self.basis = self.basis.after(append, names);
+        if self.recent.len() == Account::RECENT_APPENDS {
+            self.recent.pop_front();
+        }
+        self.recent.push_back(ShortId::of(append));
+    }
+
+    /// Whether the append is among the recent ones.
+    pub fn has_accepted(&self, append: &Hash) -> bool {
+        self.recent.contains(&ShortId::of(append))
+    }
 }
 
 impl Link {

@@ -9,6 +9,6 @@ mod tables;
 pub use self::head::{Account, Head, Link, Stage, Totals};
 pub use self::history::{Alarm, Counterparty, Entry, EntryKind, Event, Events, Holdings, Trouble};
 pub use self::tables::{
-    Address, Answered, Balance, BaseSeen, ChunkSeen, Claimed, Customer, InForce, OpenDeal, Phone,
-    Spent, TokenSpending, Transfer,
+    Address, Answered, Balance, BaseSeen, ChunkSeen, Claimed, Customer, Deposits, InForce,
+    OpenDeal, Phone, Spent, TokenSpending, Transfer,
 };

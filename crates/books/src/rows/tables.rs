@@ -61,6 +61,19 @@ pub struct Balance {
     pub spent: Spent,
 }
 
+/// The unswept deposits among 128 consecutive outputs. They share a row, so that a flood of dust makes few.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Deposits {
+    pub block: u64,
+    pub unswept: Vec<Deposit>,
+}
+
+impl Deposits {
+    pub fn block_of(output: u64) -> u64 {
+        output / 128
+    }
+}
+
 /// What was ordered on the last day on which anything was.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Spent {
@@ -171,7 +184,7 @@ keyed! {
     Phone: Text = |it| it.number.clone();
     Address: PublicKey = |it| it.address;
     Balance: (Text, AssetId) = |it| (it.customer.clone(), it.asset);
-    Deposit: u64 = |it| it.number;
+    Deposits: u64 = |it| it.block;
     Answered: Id = |it| it.id;
     Transfer: Hash = |it| it.id;
     Received: Id = |it| it.reference;

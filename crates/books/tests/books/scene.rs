@@ -159,11 +159,15 @@ pub fn check_against_the_ledger(gateway: &Gateway, net: &Network) {
     if head.stage != Stage::Live {
         return;
     }
-    for deposit in tables.deposits.rows() {
+    for deposit in tables.deposits.rows().flat_map(|it| &it.unswept) {
         assert!(net.unspent().any(|(number, _)| number == deposit.number));
     }
     for asset in [USD, KES] {
-        let deposits = tables.deposits.rows().filter(|it| it.money.asset == asset);
+        let deposits = tables
+            .deposits
+            .rows()
+            .flat_map(|it| &it.unswept)
+            .filter(|it| it.money.asset == asset);
         let unswept: i128 = deposits.map(|it| i128::from(it.money.amount)).sum();
         let balances = || tables.balances.rows().filter(|it| it.asset == asset);
         assert_eq!(balances().map(|it| it.unswept).sum::<i128>(), unswept);

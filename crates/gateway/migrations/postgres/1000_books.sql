@@ -22,7 +22,7 @@ CREATE TABLE posted_balances (
     id TEXT COLLATE "C" PRIMARY KEY, body TEXT NOT NULL,
     customer TEXT COLLATE "C" NOT NULL, asset BIGINT NOT NULL, amount NUMERIC NOT NULL, held NUMERIC NOT NULL
 ) WITH (fillfactor = 85);
-CREATE TABLE posted_deposits (id TEXT COLLATE "C" PRIMARY KEY, body TEXT NOT NULL);
+CREATE TABLE posted_deposits (id TEXT COLLATE "C" PRIMARY KEY, body TEXT NOT NULL, outputs BIGINT NOT NULL);
 
 -- A refusal has nothing but its id, its body and the ledger.
 CREATE TABLE posted_answers (
@@ -62,3 +62,8 @@ CREATE TABLE personal_details (
     id TEXT COLLATE "C" PRIMARY KEY, customer TEXT COLLATE "C" NOT NULL, ledger BIGINT NOT NULL, salt TEXT NOT NULL, details TEXT NOT NULL
 );
 CREATE INDEX personal_details_by_customer ON personal_details (customer);
+
+-- Appends in flight, and the row that a gateway locks while it decides. A crash or a failover may empty both.
+CREATE UNLOGGED TABLE flights (id TEXT COLLATE "C" PRIMARY KEY, body TEXT NOT NULL) WITH (vacuum_truncate = false);
+ALTER TABLE flights ALTER body SET STORAGE EXTERNAL;
+CREATE UNLOGGED TABLE turn (id BIGINT PRIMARY KEY, seen BIGINT NOT NULL);

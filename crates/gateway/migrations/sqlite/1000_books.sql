@@ -17,7 +17,7 @@ CREATE TABLE posted_balances (
     id TEXT PRIMARY KEY, body TEXT NOT NULL,
     customer TEXT NOT NULL, asset INTEGER NOT NULL, amount TEXT NOT NULL, held TEXT NOT NULL
 ) STRICT;
-CREATE TABLE posted_deposits (id TEXT PRIMARY KEY, body TEXT NOT NULL) STRICT;
+CREATE TABLE posted_deposits (id TEXT PRIMARY KEY, body TEXT NOT NULL, outputs INTEGER NOT NULL) STRICT;
 
 CREATE TABLE posted_answers (
     id TEXT PRIMARY KEY, body TEXT NOT NULL,

@@ -8,8 +8,10 @@ mod audit;
 mod backlog;
 mod batcher;
 mod customers;
+mod deposits;
 mod details;
 mod entries;
+mod flights;
 mod history;
 mod looking;
 mod network;
@@ -37,10 +39,12 @@ pub use self::customers::{Known, show_customer};
 pub use self::details::Contact;
 use self::details::Details;
 use self::looking::Lookups;
+pub use self::looking::with_rows;
 use self::network::Proven;
 pub use self::network::Trust;
 pub use self::opening::{Opening, Owner};
 pub use self::payments::payee_in;
+use self::posting::Sieve;
 use self::progress::Progress;
 pub use self::progress::read_head;
 pub use self::reports::ByAsset;
@@ -65,6 +69,8 @@ pub struct Books {
     lookups: Lookups,
     details: Details,
     audit_log: AuditLog,
+    /// One posting at a time uses it.
+    sieve: tokio::sync::Mutex<Option<Sieve>>,
 }
 
 impl Books {

@@ -76,6 +76,7 @@ impl Books {
             network: owner.network,
             proven: Proven::new(trust, rulebook),
             progress: Progress::new(head),
+            sieve: Default::default(),
             lookups: Lookups::new(database.clone()),
             database,
         })

@@ -1,24 +1,31 @@
-//! How far the books have come, and whether that is far enough to answer from.
+//! How far the books have come, and whether that is far enough to pay from.
 
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use tokio::sync::watch;
 use trellis_books::rows::{Head, Stage};
 
-use super::Books;
 use super::tables::decode;
+use super::{Books, Trust};
 use crate::clock::now_ms;
-use crate::database::{Result, Session};
+use crate::database::{DatabaseError, Needed, Result, Session};
 use crate::error::{ApiError, ErrorCode};
+
+/// Once its next ledger is overdue by this much, a gateway takes on nothing new.
+const MAX_LAG_MS: u64 = 30_000;
 
 pub struct Progress {
     postings: watch::Sender<Arc<Head>>,
+    /// The last ledger of books that cannot post the next, and why not.
+    stop: Mutex<Option<(u64, String)>>,
 }
 
 impl Progress {
     pub fn new(head: Head) -> Progress {
         Progress {
             postings: watch::Sender::new(head.into()),
+            stop: Mutex::default(),
         }
     }
 }
@@ -26,7 +33,7 @@ impl Progress {
 impl Books {
     /// As the database has it now, even if that is behind.
     pub async fn head(&self) -> Result<Head> {
-        read_head(&mut self.database.read().await?).await
+        read_head(&mut self.database.even_if_behind().read().await?).await
     }
 
     /// The head after each posting, once that has been committed.
@@ -36,15 +43,68 @@ impl Books {
 
     /// Whether its ledger closed lately, by this machine's clock.
     pub fn is_recent(&self, head: &Head) -> bool {
-        head.stage == Stage::Live && head.close_time_ms + self.lifetime_ms() / 2 >= now_ms()
+        let allowed_ms = self.rulebook().charter.ledger_ms.saturating_add(MAX_LAG_MS);
+        head.stage == Stage::Live && now_ms().saturating_sub(head.close_time_ms) <= allowed_ms
     }
 
     /// Whether a payment that came now could be made.
     pub async fn check_ready(&self) -> std::result::Result<(), ApiError> {
-        let is_recent = self.is_recent(&self.head().await?);
-        is_recent
-            .then_some(())
-            .ok_or_else(|| ErrorCode::TryLater.because("the books are behind"))
+        let needed = self.database.freshness().needed();
+        let head = self.head().await?;
+        self.check_recent(&head)?;
+        match needed {
+            Needed::Nothing => Ok(()),
+            Needed::Ledger(ledger) if ledger <= head.last.sequence => Ok(()),
+            _ => Err(DatabaseError::Behind.into()),
+        }
+    }
+
+    /// The same without I/O, for a head that a guarded read gave.
+    pub fn check_recent(&self, head: &Head) -> std::result::Result<(), ApiError> {
+        if let Some(why) = self.why_stopped() {
+            return Err(ErrorCode::Paused.because(why));
+        } else if !self.is_recent(head) {
+            return Err(ErrorCode::TryLater.because(
+                "the gateway has not caught up with the ledger; send the same request again",
+            ));
+        }
+        Ok(())
+    }
+
+    /// What an operator must mend before the next ledger can be posted.
+    pub fn why_stopped(&self) -> Option<String> {
+        self.progress.stop.lock().clone().map(|(_, why)| why)
+    }
+
+    pub(crate) fn note_stop(&self, last: u64, why: String) {
+        self.database.freshness().note_stop();
+        let stop = (last, why);
+        if self.progress.stop.lock().replace(stop.clone()).as_ref() != Some(&stop) {
+            tracing::error!(why = stop.1, "the books have stopped");
+        }
+    }
+
+    /// Where to follow from, and the newest trust map that the books have.
+    pub(crate) async fn bookmark(&self) -> Result<(Head, Trust)> {
+        let mut session = self.database.even_if_behind().rows().await?;
+        let head = read_head(&mut session).await?;
+        let trust = self.reload_rulebook(&mut session).await?;
+        self.announce(&head);
+        Ok((head, trust))
+    }
+
+    /// `head` must have been committed.
+    pub(super) fn announce(&self, head: &Head) {
+        let mut stop = self.progress.stop.lock();
+        stop.take_if(|(last, _)| *last != head.last.sequence);
+        if head.stage == Stage::Live && stop.is_none() {
+            self.database
+                .freshness()
+                .note_posting(head.last.sequence, head.close_time_ms);
+        }
+        if **self.progress.postings.borrow() != *head {
+            self.progress.postings.send_replace(head.clone().into());
+        }
     }
 }
 

@@ -3,12 +3,10 @@
 use base64::prelude::{BASE64_STANDARD, Engine};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
-use trellis_books::records::{
-    Answer, Deposit, Received, Review, ReviewState, Setting, SettingName, Status,
-};
+use trellis_books::records::{Answer, Received, Review, ReviewState, Setting, SettingName, Status};
 use trellis_books::rows::{
-    Address, Answered, Balance, BaseSeen, ChunkSeen, Claimed, Customer, InForce, TokenSpending,
-    Transfer,
+    Address, Answered, Balance, BaseSeen, ChunkSeen, Claimed, Customer, Deposits, InForce,
+    TokenSpending, Transfer,
 };
 use trellis_books::{Row, Table, Tables, Text};
 use trellis_ledger::AssetId;
@@ -215,8 +213,13 @@ impl Stored for Balance {
     }
 }
 
-impl Stored for Deposit {
+impl Stored for Deposits {
     const TABLE: &str = "posted_deposits";
+    const CHANGING: &[&str] = &["outputs"];
+
+    fn columns(&self) -> impl Serialize {
+        serde_json::json!({ "outputs": self.unswept.len() })
+    }
 
     /// The oldest sorts first.
     fn id(number: &u64) -> String {

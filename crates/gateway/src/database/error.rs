@@ -17,6 +17,8 @@ pub enum DatabaseError {
     Driver(#[from] sqlx::Error),
     #[error("cannot use `database`: {0}")]
     Unfit(String),
+    #[error("the database is read-only, as a standby is")]
+    ReadOnly,
     #[error("the database did not answer in time")]
     Silent,
     #[error("the database holds what this version does not expect: {0}")]
@@ -80,7 +82,9 @@ impl DatabaseError {
             Self::Driver(
                 sqlx::Error::Io(_) | sqlx::Error::PoolTimedOut | sqlx::Error::Protocol(_),
             )
-            | Self::Silent => true,
+            | Self::Silent
+            | Self::ReadOnly
+            | Self::Behind => true,
             _ => false,
         }
     }

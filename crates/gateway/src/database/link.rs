@@ -1,24 +1,23 @@
-//! Connections, and an end to every wait on one.
+//! A pool of connections, and an end to every wait on one.
 //!
-//! After a failover, or when a balancer forgets them, old connections may stay open and get no answer. sqlx by itself
-//! waits on those for ever, both to begin a transaction and to take a connection back into its pool. So this module does
-//! both under a limit, and drops a connection that misses it.
+//! After a failover, old connections may stay open and get no answer, or lead to what is now a standby. The pool of sqlx knows
+//! one host, and waits on such connections for ever. This one tries all hosts, and drops a connection that misses a limit.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use sqlx::pool::{PoolConnection, PoolOptions};
-use sqlx::{Connection, Executor, SqlSafeStr};
-use sqlx_core::transaction::TransactionManager;
-use tokio::time::timeout;
+use futures_util::future::select_ok;
+use parking_lot::Mutex;
+use sqlx::{AssertSqlSafe, Connection, PgConnection, Row, SqliteConnection};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
+use tokio::time::{sleep, timeout};
 
 use super::error::{DatabaseError, Result};
 
-/// How long a request waits for a connection, and a pool for one that is given back.
-const CONNECT_TIME: Duration = Duration::from_secs(5);
-/// It is longer than the five seconds for which SQLite waits for another process's lock.
-const BEGIN_TIME: Duration = Duration::from_secs(6);
-/// A connection that has been idle for this long is tested before it is used, and has this long to answer.
-const TEST_TIME: Duration = Duration::from_secs(1);
+/// How long a request waits for a connection. It is longer than the five seconds for which SQLite waits for a lock.
+const WAIT_TIME: Duration = Duration::from_secs(6);
+/// The host that was the primary last has this long before the others are tried too.
+const HEAD_START: Duration = Duration::from_millis(250);
 
 pub async fn in_time<T, E>(
     limit: Duration,
@@ -33,76 +32,181 @@ where
     }
 }
 
-pub fn pool<D: sqlx::Database>(
-    location: <D::Connection as Connection>::Options,
-    connections: u32,
-    settings: &'static str,
-) -> sqlx::Pool<D>
-where
-    for<'c> &'c mut D::Connection: Executor<'c, Database = D>,
-{
-    PoolOptions::new()
-        .max_connections(connections)
-        .acquire_timeout(CONNECT_TIME)
-        .test_before_acquire(false)
-        .before_acquire(|connection: &mut D::Connection, state| {
-            Box::pin(async move {
-                if state.idle_for > TEST_TIME {
-                    let answer = timeout(TEST_TIME, connection.ping()).await;
-                    answer.map_err(|late| sqlx::Error::Io(late.into()))??;
-                }
-                Ok(true)
-            })
+pub trait Driver: Connection + 'static {
+    /// How long a connection that was idle has to begin a transaction, before a new one is made.
+    const BEGIN_TIME: Duration;
+
+    /// Runs several statements in one round trip. Returns the text in the last row that any gave.
+    fn script(&mut self, sql: &str) -> impl Future<Output = sqlx::Result<Option<String>>> + Send;
+}
+
+macro_rules! driver {
+    ($connection:ty, $begin_time:expr) => {
+        impl Driver for $connection {
+            const BEGIN_TIME: Duration = $begin_time;
+
+            async fn script(&mut self, sql: &str) -> sqlx::Result<Option<String>> {
+                let rows =
+                    sqlx::Executor::fetch_all(self, sqlx::raw_sql(AssertSqlSafe(sql))).await?;
+                rows.last().map(|row| row.try_get(0)).transpose()
+            }
+        }
+    };
+}
+driver!(PgConnection, Duration::from_secs(2));
+driver!(SqliteConnection, WAIT_TIME);
+
+/// The hosts of one database, which all of its pools share.
+pub struct Hosts<C: Driver> {
+    options: Vec<C::Options>,
+    /// Sets up a new connection. It gives a name for this run of the server, or no row if the server cannot be written to.
+    greeting: String,
+    /// The place and the name of the one that took the last connection.
+    primary: watch::Sender<(usize, String)>,
+}
+
+impl<C: Driver> Hosts<C> {
+    pub fn new(options: Vec<C::Options>, greeting: &str) -> Arc<Hosts<C>> {
+        let (greeting, primary) = (greeting.into(), watch::Sender::default());
+        Arc::new(Hosts {
+            options,
+            greeting,
+            primary,
         })
-        .after_connect(move |connection: &mut D::Connection, _| {
-            let done = connection.execute(sqlx::raw_sql(settings));
-            Box::pin(async move { done.await.map(drop) })
+    }
+
+    async fn connect(&self) -> Result<(C, String)> {
+        let last = self.primary.borrow().0;
+        let attempt = |place: usize| async move {
+            if place != last {
+                sleep(HEAD_START).await;
+            }
+            let mut connection = C::connect_with(&self.options[place]).await?;
+            let name = connection.script(&self.greeting).await?;
+            Ok::<_, DatabaseError>((connection, (place, name.ok_or(DatabaseError::ReadOnly)?)))
+        };
+        let attempts =
+            (0..self.options.len()).map(|place| Box::pin(in_time(C::BEGIN_TIME, attempt(place))));
+        let ((connection, found), _) = select_ok(Vec::from_iter(attempts)).await?;
+        self.primary.send_replace(found.clone());
+        Ok((connection, found.1))
+    }
+}
+
+pub struct Pool<C: Driver> {
+    hosts: Arc<Hosts<C>>,
+    places: Arc<Semaphore>,
+    /// Each with its server's name.
+    idle: Mutex<Vec<(C, String)>>,
+}
+
+impl<C: Driver> Pool<C> {
+    pub fn new(hosts: &Arc<Hosts<C>>, connections: usize) -> Arc<Pool<C>> {
+        Arc::new(Pool {
+            hosts: hosts.clone(),
+            places: Semaphore::new(connections).into(),
+            idle: Mutex::default(),
         })
-        .connect_lazy_with(location)
+    }
+
+    /// `begin` is a script that begins a transaction. This also returns what it gave.
+    pub async fn begin(self: &Arc<Self>, begin: &str) -> Result<(Link<C>, Option<String>)> {
+        let place = timeout(WAIT_TIME, self.places.clone().acquire_owned()).await;
+        let place = place
+            .map_err(|_| DatabaseError::Silent)?
+            .expect("it is never closed");
+        let link = |(connection, server)| Link {
+            pool: self.clone(),
+            held: Some((connection, place)),
+            server,
+            state: State::InTransaction,
+        };
+        if let Some(mut idle) = self.take_idle() {
+            match in_time(C::BEGIN_TIME, idle.0.script(begin)).await {
+                Ok(given) => return Ok((link(idle), given)),
+                // Whatever has broken it has probably broken the rest.
+                Err(_) => self.idle.lock().clear(),
+            }
+        }
+        let mut new = self.hosts.connect().await?;
+        let given = in_time(WAIT_TIME, new.0.script(begin)).await?;
+        Ok((link(new), given))
+    }
+
+    fn take_idle(&self) -> Option<(C, String)> {
+        let (mut idle, primary) = (self.idle.lock(), self.hosts.primary.borrow());
+        idle.retain(|(_, server)| *server == primary.1);
+        idle.pop()
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    Idle,
+    InTransaction,
+    Unusable,
 }
 
 /// A connection from a pool. A transaction that is open when it is dropped is rolled back.
-pub struct Link<D: sqlx::Database> {
-    connection: PoolConnection<D>,
-    is_in_transaction: bool,
+pub struct Link<C: Driver> {
+    pool: Arc<Pool<C>>,
+    held: Option<(C, OwnedSemaphorePermit)>,
+    server: String,
+    state: State,
 }
 
-impl<D: sqlx::Database> Link<D> {
-    pub async fn open(pool: &sqlx::Pool<D>, begin: Option<&'static str>) -> Result<Link<D>> {
-        let mut link = Link {
-            connection: pool.acquire().await?,
-            is_in_transaction: begin.is_some(),
-        };
-        if let Some(begin) = begin {
-            let begun = D::TransactionManager::begin(link.connection(), Some(begin.into_sql_str()));
-            in_time(BEGIN_TIME, begun).await?;
+impl<C: Driver> Link<C> {
+    pub fn connection(&mut self) -> &mut C {
+        &mut self.held.as_mut().expect("only dropping takes it").0
+    }
+
+    /// Ends at the `limit`, or once another server has become the primary.
+    pub fn patience(&self, limit: Duration) -> impl Future<Output = ()> + use<C> {
+        let (mut primary, server) = (self.pool.hosts.primary.subscribe(), self.server.clone());
+        async move { _ = timeout(limit, primary.wait_for(|it| it.1 != server)).await }
+    }
+
+    /// Keeps the connection from being used again, if the fault may be its server's.
+    pub fn note_failure(&mut self, error: &DatabaseError) {
+        if error.may_pass() {
+            self.state = State::Unusable;
         }
-        Ok(link)
     }
 
-    pub fn connection(&mut self) -> &mut D::Connection {
-        &mut self.connection
-    }
-
-    pub fn is_in_transaction(&self) -> bool {
-        self.is_in_transaction
+    /// Begins another transaction, unless one is open.
+    pub async fn resume(&mut self, begin: &str) -> Result<()> {
+        if self.state == State::Idle {
+            self.state = State::InTransaction;
+            in_time(WAIT_TIME, self.connection().script(begin)).await?;
+        }
+        Ok(())
     }
 
     pub async fn commit(&mut self) -> sqlx::Result<()> {
-        if self.is_in_transaction {
-            D::TransactionManager::commit(self.connection()).await?;
-            self.is_in_transaction = false;
+        if self.state != State::Idle {
+            self.connection().script("COMMIT").await?;
+            self.state = State::Idle;
         }
         Ok(())
     }
 }
 
-impl<D: sqlx::Database> Drop for Link<D> {
+impl<C: Driver> Drop for Link<C> {
     fn drop(&mut self) {
-        if self.is_in_transaction {
-            D::TransactionManager::start_rollback(self.connection());
+        let (mut connection, place) = self.held.take().expect("only dropping takes it");
+        let (pool, server) = (self.pool.clone(), std::mem::take(&mut self.server));
+        match self.state {
+            State::Unusable => {}
+            State::Idle => pool.idle.lock().push((connection, server)),
+            State::InTransaction => drop(tokio::spawn(async move {
+                if in_time(C::BEGIN_TIME, connection.script("ROLLBACK"))
+                    .await
+                    .is_ok()
+                {
+                    pool.idle.lock().push((connection, server));
+                }
+                drop(place);
+            })),
         }
-        // The pool takes it once it has answered. Giving that up closes it, and frees its place.
-        tokio::spawn(timeout(CONNECT_TIME, self.connection.return_to_pool()));
     }
 }

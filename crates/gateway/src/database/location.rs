@@ -21,7 +21,7 @@ pub fn is_url(location: &str) -> bool {
 /// The errors do not repeat `location`, which may hold a password.
 pub fn check(location: &str) -> Result<()> {
     if is_url(location) {
-        return server(location).map(drop);
+        return servers(location).map(drop);
     }
     let path = Path::new(location);
     let name = path.file_name().unwrap_or_default().to_string_lossy();
@@ -36,17 +36,42 @@ pub fn check(location: &str) -> Result<()> {
     ))
 }
 
+/// One for each host in the URL, as in `postgres://user@db-1,db-2:5433/name`.
+pub fn servers(location: &str) -> Result<Vec<PgConnectOptions>> {
+    let start = location.find("://").map_or(0, |place| place + 3);
+    let end = location[start..]
+        .find(['/', '?'])
+        .map_or(location.len(), |place| start + place);
+    let start = location[..end]
+        .rfind('@')
+        .map_or(start, |place| start.max(place + 1));
+    let (before, hosts, after) = (&location[..start], &location[start..end], &location[end..]);
+    if hosts.contains(',') && hosts.split(',').any(str::is_empty) {
+        return Err(unfit("one of the URL's hosts is empty"));
+    }
+    hosts
+        .split(',')
+        .map(|host| server(&format!("{before}{host}{after}")))
+        .collect()
+}
+
 /// Beyond this machine it insists on TLS with a certificate for the host's name, unless the URL has an `sslmode`.
-pub fn server(location: &str) -> Result<PgConnectOptions> {
+fn server(location: &str) -> Result<PgConnectOptions> {
     if !location.starts_with("postgres://") && !location.starts_with("postgresql://") {
         return Err(unfit("a URL must begin with postgres://"));
     }
     let malformed = |error| {
         unfit(format!(
-            "{error}; give one host and one port, and escape the password"
+            "{error}; give each host at most one port, and escape the password"
         ))
     };
-    let url = Url::parse(location).map_err(malformed)?;
+    let mut url = Url::parse(location).map_err(malformed)?;
+    // A gateway always looks for the host that it can write to.
+    let mut pairs = Vec::from_iter(url.query_pairs().into_owned());
+    pairs.retain(|(name, value)| {
+        name != "target_session_attrs" || !["read-write", "primary"].contains(&value.as_str())
+    });
+    url.query_pairs_mut().clear().extend_pairs(pairs);
     let is_known =
         |name: &str| PARAMETERS.split(' ').any(|it| it == name) || name.starts_with("options[");
     if let Some((name, _)) = url.query_pairs().find(|(name, _)| !is_known(name)) {
@@ -57,7 +82,7 @@ pub fn server(location: &str) -> Result<PgConnectOptions> {
     let server = PgConnectOptions::from_url(&url)?;
     if server.get_host().contains(',') {
         return Err(unfit(
-            "give one host, such as a name that follows the primary",
+            "list several hosts before the path, as in postgres://user@db-1,db-2/name",
         ));
     }
     let parameter = |name| Some(url.query_pairs().find(|it| it.0 == name)?.1.into_owned());

@@ -14,7 +14,7 @@ use trellis_ledger::trust::{self, Restarts, Roster, SealedMap};
 use trellis_ledger::{Commit, Hash, Header, Rulebook, Seal};
 
 use super::error::FollowError;
-use crate::books::{Progress, Trust};
+use crate::books::Trust;
 
 /// They take 2 MiB. Of a longer run only the newest is kept besides, and the rest is read again when its turn comes.
 const MAX_HASHES: usize = 65_536;
@@ -28,7 +28,8 @@ pub struct Link {
 
 pub struct Chain {
     reader: trust::Follower,
-    /// The last ledger that has been taken out, and its hash. New books know none.
+    /// The last ledger that has been taken out, and its hash. Whether the first follows from the books' last is for
+    /// posting to say, once seals have proved it.
     taken: (u64, Option<Hash>),
     /// Those of the headers after it.
     hashes: VecDeque<Hash>,
@@ -43,13 +44,8 @@ pub struct Chain {
 }
 
 impl Chain {
-    pub fn new(
-        network: Hash,
-        firm: &str,
-        progress: Progress,
-        trust: Trust,
-        restarts: Restarts,
-    ) -> Chain {
+    /// It goes on after ledger `last`, which left `trust` in force.
+    pub fn new(network: Hash, firm: &str, last: u64, trust: Trust, restarts: Restarts) -> Chain {
         let roster = Roster::new(trust.map).into();
         let reader = trust::Follower {
             network,
@@ -60,11 +56,11 @@ impl Chain {
         };
         Chain {
             reader,
-            taken: (progress.ledger, progress.hash),
+            taken: (last, None),
             hashes: VecDeque::new(),
             beyond: None,
             changes_map: false,
-            proven: progress.ledger,
+            proven: last,
             new_trust: None,
         }
     }

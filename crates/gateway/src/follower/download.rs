@@ -14,10 +14,9 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 use trellis_client::{Client, LedgerStream, MAX_REPLY_BYTES};
-use trellis_ledger::{Hash, Header, Ledger};
+use trellis_ledger::{Header, Ledger};
 
 use super::error::FollowError;
-use crate::books::AppliedLedger;
 
 /// A node that shows no new ledger, or no seals, for this long may have hung, so reading from it starts again.
 pub const QUIET_TIME: Duration = Duration::from_secs(4);
@@ -28,7 +27,7 @@ const BUDGET_BYTES: usize = 3 * MAX_REPLY_BYTES;
 
 pub struct Download {
     pub header: Header,
-    /// Unchecked. A ledger that applied no payment needs none.
+    /// Unchecked. Even a ledger that applied no payment may have ended transfers.
     body: Vec<u8>,
     /// The ledger's share of the budget, in bytes.
     share: OwnedSemaphorePermit,
@@ -36,16 +35,10 @@ pub struct Download {
 
 impl Download {
     /// `None` if the body is not the one in the header. It blocks.
-    pub fn open(&self, network: &Hash) -> Option<AppliedLedger> {
-        if self.header.confirmed_count == 0 {
-            return Some(AppliedLedger {
-                header: self.header.clone(),
-                payments: Vec::new(),
-            });
-        }
+    pub fn open(&self) -> Option<Ledger> {
         let ledger: Ledger = borsh::from_slice(&self.body).ok()?;
         let is_true = ledger.header == self.header && ledger.check_body().is_ok();
-        is_true.then(|| AppliedLedger::of(ledger, network))
+        is_true.then_some(ledger)
     }
 }
 
@@ -114,11 +107,8 @@ async fn with_body(
     header: Header,
     mut share: OwnedSemaphorePermit,
 ) -> Result<Download, FollowError> {
-    let mut body = Vec::new();
-    if header.confirmed_count > 0 {
-        let read = node.ledger_bytes_within(header.sequence, share.num_permits());
-        body = read.await?.ok_or(FollowError::TooLarge(header.sequence))?;
-    }
+    let read = node.ledger_bytes_within(header.sequence, share.num_permits());
+    let body = read.await?.ok_or(FollowError::TooLarge(header.sequence))?;
     drop(share.split(share.num_permits() - body.len()));
     Ok(Download {
         header,

@@ -14,6 +14,10 @@ pub enum FollowError {
     Quiet,
     #[error("another node gave the same ledgers first")]
     Overtaken,
+    #[error("the books are not where those ledgers would leave them")]
+    Elsewhere,
+    #[error("the books have stopped")]
+    Stopped,
     #[error("it has too few seals on the ledgers after {0}")]
     Unsealed(u64),
     #[error(

@@ -11,7 +11,6 @@
 mod chain;
 mod download;
 mod error;
-mod opening;
 mod search;
 #[cfg(test)]
 mod tests;
@@ -19,28 +18,26 @@ mod waiting;
 #[cfg(test)]
 mod withheld_seals_stop_no_gateway;
 
-use std::collections::HashMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use futures_util::future::BoxFuture;
-use tokio::sync::{Mutex, broadcast, mpsc, watch};
+use tokio::sync::{Mutex, mpsc};
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{Instant, sleep, timeout};
+use trellis_books::Stop;
 use trellis_client::Client;
-use trellis_ledger::trust::{Restarts, Roster};
-use trellis_ledger::{Hash, Header};
+use trellis_ledger::Ledger;
+use trellis_ledger::trust::{self, Restarts};
 
 use self::chain::Chain;
 use self::download::{QUIET_TIME, download};
 use self::error::FollowError;
-pub use self::opening::opening;
 use self::search::{Found, Search};
 use self::waiting::Waiting;
-use crate::books::{AppliedLedger, Books, Trust};
-use crate::database;
+use crate::books::{Books, Trust};
+use crate::clock::Pulse;
 use crate::metrics::Metrics;
 
 /// Seals reach a node a little after it has closed a ledger.
@@ -49,87 +46,33 @@ const SEALS_POLL: Duration = Duration::from_millis(10);
 const HEAD_START: Duration = Duration::from_millis(200);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 const READ_AHEAD_LEDGERS: usize = 32;
-/// A transaction takes no more ledgers once they make this many outputs, so that it stays short and small while catching up.
-const POSTING_OUTPUTS: usize = 4_000;
-const FEED_LENGTH: usize = 256;
-
-/// Gives the books what they may lack to post those ledgers.
-pub type BeforePosting =
-    Box<dyn Fn(&[AppliedLedger]) -> BoxFuture<'_, database::Result<()>> + Send + Sync>;
-
-/// Says that the books have moved on.
-pub enum Posting {
-    Ledgers {
-        /// The ledger of each payment that they applied.
-        applied: HashMap<Hash, u64>,
-        close_time_ms: u64,
-    },
-    /// By ledgers that another gateway posted, and this one did not see.
-    Unseen,
-}
-
-/// How other parts hear from the follower.
-#[derive(Clone)]
-pub struct Feed {
-    postings: broadcast::Sender<Arc<Posting>>,
-    roster: watch::Sender<Arc<Roster>>,
-}
-
-impl Feed {
-    pub fn new(roster: Roster) -> Feed {
-        Feed {
-            postings: broadcast::Sender::new(FEED_LENGTH),
-            roster: watch::Sender::new(roster.into()),
-        }
-    }
-
-    /// Each comes after its transaction has been committed.
-    pub fn subscribe(&self) -> broadcast::Receiver<Arc<Posting>> {
-        self.postings.subscribe()
-    }
-
-    /// The newest trust map that seals have proved.
-    pub fn roster(&self) -> Arc<Roster> {
-        self.roster.borrow().clone()
-    }
-}
+/// A transaction takes no more ledgers once they have this many bytes of payments, so that it stays short while catching up.
+const POSTING_BYTES: usize = 1 << 20;
 
 /// Consecutive ledgers that seals have proved.
 struct Run {
-    ledgers: Vec<AppliedLedger>,
+    ledgers: Vec<Ledger>,
     /// The map that the last one leaves, if it changed it.
     new_trust: Option<Trust>,
 }
 
 pub struct Follower {
     books: Arc<Books>,
-    firm: String,
     restarts: Restarts,
-    feed: Feed,
     metrics: Arc<Metrics>,
-    /// If the firm has partners.
-    recall: Option<BeforePosting>,
-    /// The last ledger that the feed has told of. Whoever posts holds the lock, and waits for no node meanwhile.
+    /// The books' last ledger, as far as is known. Whoever posts holds the lock, and waits for no node meanwhile.
     announced: Mutex<u64>,
     /// The place of the node whose ledgers were posted last.
     leader: AtomicUsize,
 }
 
 impl Follower {
-    pub fn new(
-        books: Arc<Books>,
-        firm: &str,
-        restarts: Restarts,
-        feed: Feed,
-        metrics: Arc<Metrics>,
-        recall: Option<BeforePosting>,
-    ) -> Follower {
+    /// From now on nobody is answered from books that are behind, so it must be run.
+    pub fn new(books: Arc<Books>, restarts: Restarts, metrics: Arc<Metrics>) -> Follower {
+        books.database.freshness().beat();
         Follower {
-            recall,
             books,
-            firm: firm.into(),
             restarts,
-            feed,
             metrics,
             announced: Mutex::new(0),
             leader: AtomicUsize::new(0),
@@ -143,21 +86,17 @@ impl Follower {
             let follower = follower.clone();
             tasks.spawn(async move { follower.read(place, &node).await });
         }
-        tasks.spawn(async move { follower.credit_deferred().await });
+        tasks.spawn(async move { follower.keep_pulse().await });
         let Some(Err(failure)) = tasks.join_next().await else {
             unreachable!("tasks never return")
         };
         std::panic::resume_unwind(failure.into_panic())
     }
 
-    /// After each posting, which may have set bulk deposits aside.
-    async fn credit_deferred(&self) -> Infallible {
+    async fn keep_pulse(&self) -> Infallible {
         loop {
-            let mut postings = self.feed.subscribe();
-            if let Err(error) = self.books.credit_deferred(u64::MAX).await {
-                tracing::warn!(%error, "cannot credit the deposits that wait");
-            }
-            let _ = timeout(QUIET_TIME, postings.recv()).await;
+            self.books.database.freshness().beat();
+            sleep(Pulse::GAP / 10).await;
         }
     }
 
@@ -165,10 +104,14 @@ impl Follower {
         loop {
             while !self.is_leader(place) && !self.is_ahead(node).await {}
             let Err(error) = self.follow(place, node).await;
-            if !matches!(error, FollowError::Quiet | FollowError::Overtaken) {
-                tracing::warn!(node = node.url(), %error, "stopped following a node");
-                self.metrics.follower_failures.inc();
-                sleep(PAUSE_AFTER_FAILURE).await;
+            match error {
+                FollowError::Quiet | FollowError::Overtaken | FollowError::Elsewhere => {}
+                FollowError::Stopped => sleep(10 * PAUSE_AFTER_FAILURE).await,
+                error => {
+                    tracing::warn!(node = node.url(), %error, "stopped following a node");
+                    self.metrics.follower_failures.inc();
+                    sleep(PAUSE_AFTER_FAILURE).await;
+                }
             }
         }
     }
@@ -190,31 +133,52 @@ impl Follower {
 
     async fn follow(&self, place: usize, node: &Client) -> Result<Infallible, FollowError> {
         let mut announced = self.announced.lock().await;
-        let (progress, trust) = self.books.bookmark().await?;
-        let mut chain = Chain::new(
-            self.books.network(),
-            &self.firm,
-            progress,
-            trust,
-            self.restarts.clone(),
-        );
-        self.feed.roster.send_replace(chain.roster());
-        if std::mem::replace(&mut *announced, progress.ledger) != progress.ledger {
-            let _ = self.feed.postings.send(Posting::Unseen.into());
-        }
+        let (head, trust) = self.books.bookmark().await?;
+        let last = head.last.sequence;
+        *announced = last;
         drop(announced);
+        let mut chain = self.chain_after(last, trust, node).await?;
+        self.books.set_roster(chain.roster());
         let (sender, downloaded) = mpsc::channel(READ_AHEAD_LEDGERS);
         let download = async {
-            let Err(error) = download(node, progress.ledger + 1, &sender).await;
+            let Err(error) = download(node, last + 1, &sender).await;
             // In the queue, so that what came before it is posted first.
             let _ = sender.send(Err(error)).await;
             std::future::pending().await
         };
-        let waiting = Waiting::new(progress.ledger + 1, downloaded);
+        let waiting = Waiting::new(last + 1, downloaded);
         tokio::select! {
             never = download => never,
-            failed = self.prove_and_post(place, node, &mut chain, progress.rulebook, waiting) => failed,
+            failed = self.prove_and_post(place, node, &mut chain, waiting) => failed,
         }
+    }
+
+    /// While books load their base they go back, perhaps to before the `trust` that they have.
+    async fn chain_after(
+        &self,
+        last: u64,
+        mut trust: Trust,
+        node: &Client,
+    ) -> Result<Chain, FollowError> {
+        let (firm, restarts) = (self.books.firm(), self.restarts.clone());
+        if trust.ledger > last {
+            let mut reader = trust::Follower {
+                restarts: restarts.clone(),
+                ..trust::Follower::from_genesis(self.books.genesis(), firm)
+            };
+            node.follow_trust_map(&mut reader, last).await?;
+            trust = Trust {
+                ledger: reader.sequence,
+                map: reader.roster.map().clone(),
+            };
+        }
+        Ok(Chain::new(
+            self.books.network(),
+            firm,
+            last,
+            trust,
+            restarts,
+        ))
     }
 
     async fn prove_and_post(
@@ -222,25 +186,31 @@ impl Follower {
         place: usize,
         node: &Client,
         chain: &mut Chain,
-        mut rulebook: Hash,
         mut waiting: Waiting,
     ) -> Result<Infallible, FollowError> {
+        let mut rulebook = self.books.rulebook().hash();
         loop {
             if waiting.first().await? > chain.proven() {
                 self.prove(node, chain, &mut waiting).await?;
             }
-            let (downloads, network) = (waiting.take_proven(chain)?, self.books.network());
+            let downloads = waiting.take_proven(chain)?;
             let open = move || {
-                let opened = downloads.iter().map_while(|it| it.open(&network));
+                let opened = downloads.iter().map_while(|it| it.open());
                 (Vec::from_iter(opened), downloads)
             };
             let (ledgers, downloads) = spawn_blocking(open).await.expect("decoding never panics");
             let forged = downloads.get(ledgers.len()).map(|it| it.header.sequence);
             if let Some(last) = ledgers.last() {
                 let new_trust = chain.take(last.header.sequence);
-                let run = Run { ledgers, new_trust };
-                self.learn_assets(node, chain, &run, &mut rulebook).await?;
-                self.post(place, chain, run).await?;
+                // First, so that the books can name every asset that these ledgers may have paid in.
+                if last.header.rulebook != rulebook {
+                    let proven = chain.rulebook_since(node, &last.header).await?;
+                    self.books
+                        .learn_rulebook(&proven, last.header.sequence)
+                        .await?;
+                    rulebook = last.header.rulebook;
+                }
+                self.post(place, chain, Run { ledgers, new_trust }).await?;
             }
             if let Some(sequence) = forged {
                 return Err(FollowError::Forged(sequence));
@@ -273,28 +243,10 @@ impl Follower {
         }
     }
 
-    /// Makes sure that the books can name every asset that `run` may have paid in. They have those of the rulebook `known`.
-    async fn learn_assets(
-        &self,
-        node: &Client,
-        chain: &Chain,
-        run: &Run,
-        known: &mut Hash,
-    ) -> Result<(), FollowError> {
-        let last = run.ledgers.last().map(|ledger| &ledger.header);
-        if let Some(last) = last.filter(|last| last.rulebook != *known) {
-            self.books
-                .learn_rulebook(&chain.rulebook_since(node, last).await?, last.sequence)
-                .await?;
-            *known = last.rulebook;
-        }
-        Ok(())
-    }
-
     /// Posts what no other node has given already.
     async fn post(&self, place: usize, chain: &Chain, run: Run) -> Result<(), FollowError> {
         let mut announced = self.announced.lock().await;
-        let is_old = |ledger: &AppliedLedger| ledger.header.sequence <= *announced;
+        let is_old = |ledger: &Ledger| ledger.header.sequence <= *announced;
         let mut rest = &run.ledgers[run.ledgers.partition_point(is_old)..];
         if rest.is_empty() {
             return self
@@ -303,12 +255,14 @@ impl Follower {
                 .ok_or(FollowError::Overtaken);
         }
         while !rest.is_empty() {
-            let mut outputs = 0;
-            let is_full = |ledger: &AppliedLedger| {
-                for applied in &ledger.payments {
-                    outputs += applied.payment.view().outputs().len().max(1);
-                }
-                outputs >= POSTING_OUTPUTS
+            let mut bytes = 0;
+            let is_full = |ledger: &Ledger| {
+                bytes += ledger
+                    .batches
+                    .iter()
+                    .map(|it| borsh::object_length(it).unwrap_or(0))
+                    .sum::<usize>();
+                bytes >= POSTING_BYTES
             };
             let length = rest
                 .iter()
@@ -316,36 +270,36 @@ impl Follower {
                 .map_or(rest.len(), |last| last + 1);
             let part;
             (part, rest) = rest.split_at(length);
-            if let Some(recall) = &self.recall {
-                recall(part).await?;
-            }
             let began = Instant::now();
-            self.books
-                .post(part, run.new_trust.as_ref().filter(|_| rest.is_empty()))
-                .await?;
+            let posted = self.books.post(part, run.new_trust.as_ref()).await?;
             self.metrics
                 .posting_seconds
                 .observe(began.elapsed().as_secs_f64());
-            let last = &part[length - 1].header;
-            self.announce(part, last);
-            *announced = last.sequence;
+            *announced = match posted {
+                Ok(head) => head.last.sequence,
+                Err(stop) => return Err(self.stop(*announced, stop).await),
+            };
+            if *announced < part[length - 1].header.sequence {
+                return Err(FollowError::Elsewhere);
+            }
         }
         self.leader.store(place, Ordering::Relaxed);
-        self.feed.roster.send_replace(chain.roster());
+        self.books.set_roster(chain.roster());
         Ok(())
     }
 
-    fn announce(&self, ledgers: &[AppliedLedger], last: &Header) {
-        let applied = ledgers.iter().flat_map(|ledger| {
-            ledger
-                .payments
-                .iter()
-                .map(|applied| (applied.id, ledger.header.sequence))
-        });
-        let posting = Posting::Ledgers {
-            applied: applied.collect(),
-            close_time_ms: last.close_time_ms,
-        };
-        let _ = self.feed.postings.send(posting.into());
+    /// The next ledger is tried again and again, so the books go on once the cause is mended.
+    async fn stop(&self, last: u64, stop: Stop) -> FollowError {
+        let (seeds, mut why) = (self.books.seeds(), stop.to_string());
+        if let Stop::MissingSeed { .. } = stop {
+            let newest = seeds.newest();
+            why += &match seeds.read_more().await {
+                Ok(_) if seeds.newest() > newest => return FollowError::Elsewhere,
+                Ok(_) => format!(": {}", seeds.next_file().display()),
+                Err(error) => format!(": {error}"),
+            };
+        }
+        self.books.note_stop(last, why);
+        FollowError::Stopped
     }
 }

@@ -11,8 +11,9 @@ use trellis_ledger::trust::{Firm, Member, NamedQuorumSet, Node, Role, TrustMap};
 use trellis_ledger::{Seal, SecretKey, Signature};
 
 use super::download::Download;
+use trellis_ledger::{Hash, Header};
+
 use super::*;
-use crate::books::Progress;
 
 #[derive(serde::Deserialize)]
 struct Page {
@@ -69,7 +70,7 @@ impl Fixture {
             axum::serve::ListenerExt::tap_io(listener, |it| it.set_nodelay(true).unwrap());
         tokio::spawn(axum::serve(listener, router).into_future());
 
-        let (progress, trust) = (Progress::at(&headers[0]), Trust { ledger: 0, map });
+        let (progress, trust) = (headers[0].sequence, Trust { ledger: 0, map });
         let mut chain = Chain::new(network, "north", progress, trust, Restarts::default());
         chain.push(&headers[1]).unwrap();
         Fixture {

@@ -10,7 +10,7 @@ use trellis_ledger::trust::{
 use trellis_ledger::{Charter, Commit, Genesis, Header, Seal, SecretKey, State, encode};
 
 use super::chain::Chain;
-use crate::books::{Progress, Trust};
+use crate::books::Trust;
 
 const FIRMS: [&str; 4] = ["a", "b", "c", "d"];
 
@@ -90,7 +90,7 @@ async fn is_followed(voters: &[SecretKey]) -> bool {
     let node = Client::new(&listener.local_addr().unwrap().to_string()).unwrap();
     tokio::spawn(axum::serve(listener, router).into_future());
 
-    let (progress, map) = (Progress::at(&first), genesis.map);
+    let (progress, map) = (first.sequence, genesis.map);
     let mut chain = Chain::new(
         network,
         "d",

@@ -1,12 +1,28 @@
-//! The writer's loop.
+//! Where every request that decides anything goes. Those that arrive together share an append.
 
-use tokio::sync::mpsc;
-use tokio::time::Instant;
+mod writing;
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::time::{Instant, timeout_at};
 use trellis_books::rows::Answered;
 use trellis_books::{Decision, Request};
 use trellis_ledger::accounts::Transfer;
 
-use crate::error::ApiError;
+use self::writing::Writing;
+use crate::books::Books;
+use crate::error::{ApiError, ErrorCode};
+use crate::metrics::Metrics;
+use crate::submitter::Submitter;
+
+/// Beyond this many requests that wait, new ones are told to try later (load shedding).
+const MAX_REQUESTS: usize = 65_536;
+/// How long a copy whose appends keep losing asks balancers to stay away.
+const STARVED_TIME: Duration = Duration::from_secs(10);
 
 pub struct Outcome {
     /// Never `Recorded` or `Wait`. A request whose append has been posted is `Done`.
@@ -15,20 +31,88 @@ pub struct Outcome {
     pub answer: Option<Answered>,
 }
 
+/// Whoever waits for a request's outcome.
+struct Asker {
+    reply: oneshot::Sender<Result<Outcome, ApiError>>,
+    transfers: Option<mpsc::UnboundedSender<Transfer>>,
+    _place: OwnedSemaphorePermit,
+}
+
+type Job = (Request, Asker);
+
 #[derive(Clone)]
-pub struct Intake {}
+pub struct Intake {
+    jobs: mpsc::UnboundedSender<Job>,
+    places: Arc<Semaphore>,
+    starved_at: Arc<Mutex<Option<Instant>>>,
+}
 
 impl Intake {
-    pub async fn ask(&self, _request: Request, _deadline: Instant) -> Result<Outcome, ApiError> {
-        todo!()
+    /// The future does the work, and must be run.
+    pub fn new(
+        books: Arc<Books>,
+        submitter: Submitter,
+        metrics: Arc<Metrics>,
+    ) -> (Intake, impl Future<Output = Infallible>) {
+        let (jobs, queue) = mpsc::unbounded_channel();
+        let intake = Intake {
+            jobs,
+            places: Semaphore::new(MAX_REQUESTS).into(),
+            starved_at: Arc::default(),
+        };
+        let writing = Writing::new(books, submitter, metrics, intake.starved_at.clone());
+        (intake, writing.run(queue))
     }
 
+    /// Decides `request` again and again, until the posted books have its outcome. At the `deadline`, or when this is dropped,
+    /// the request is withdrawn, but an append that has it may still be accepted.
+    pub async fn ask(&self, request: Request, deadline: Instant) -> Result<Outcome, ApiError> {
+        self.enqueue(request, deadline, None).await
+    }
+
+    /// The same, and `transfers` gets the transfer that it initiates or authorizes as soon as its append has left. If
+    /// that append is given up, the request is decided again, and another follows.
     pub async fn ask_telling(
         &self,
-        _request: Request,
-        _deadline: Instant,
-        _transfers: mpsc::UnboundedSender<Transfer>,
+        request: Request,
+        deadline: Instant,
+        transfers: mpsc::UnboundedSender<Transfer>,
     ) -> Result<Outcome, ApiError> {
-        todo!()
+        self.enqueue(request, deadline, Some(transfers)).await
+    }
+
+    /// Fails while a busier copy of the gateway, on another database, keeps this one's appends out of the ledger.
+    pub fn check_heard(&self) -> Result<(), ApiError> {
+        match *self.starved_at.lock() {
+            Some(time) if time.elapsed() < STARVED_TIME => Err(ErrorCode::TryLater.because(
+                "a copy of this gateway writes to the account from another database; stop one, or give both the same database",
+            )),
+            _ => Ok(()),
+        }
+    }
+
+    async fn enqueue(
+        &self,
+        request: Request,
+        deadline: Instant,
+        transfers: Option<mpsc::UnboundedSender<Transfer>>,
+    ) -> Result<Outcome, ApiError> {
+        let try_later =
+            |why| ErrorCode::TryLater.because(format!("{why}; send the same request again"));
+        let place = self.places.clone().try_acquire_owned();
+        let _place = place.map_err(|_| try_later("the gateway is overloaded"))?;
+        let (reply, outcome) = oneshot::channel();
+        let _ = self.jobs.send((
+            request,
+            Asker {
+                reply,
+                transfers,
+                _place,
+            },
+        ));
+        match timeout_at(deadline, outcome).await {
+            Ok(Ok(outcome)) => outcome,
+            _ => Err(try_later("no ledger has decided it yet")),
+        }
     }
 }

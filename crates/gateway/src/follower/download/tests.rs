@@ -9,6 +9,8 @@ use trellis_ledger::{
     Batch, BatchRef, Ledger, Output, PaymentBuilder, Proposal, Results, SecretKey, SlotId,
 };
 
+use trellis_ledger::Hash;
+
 use super::*;
 
 const MIB: usize = 1 << 20;
@@ -159,9 +161,9 @@ async fn large_ledgers_among_small_ones_all_arrive_in_order() {
     let (mut downloaded, _) = follow(&sizes).await;
     for (sequence, mebibytes) in (0..8).zip(sizes.into_iter().cycle()) {
         let download = downloaded.recv().await.unwrap().unwrap();
-        let AppliedLedger { header, payments } = download.open(&Hash::default()).unwrap();
+        let ledger = download.open().unwrap();
         assert_eq!(
-            (header.sequence, payments.len()),
+            (ledger.header.sequence, ledger.applied().count()),
             (sequence, 100 * mebibytes)
         );
     }

@@ -1,0 +1,78 @@
+//! Appends in flight, and what ends them.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use trellis_ledger::accounts::ShortId;
+use trellis_ledger::{Hash, Payment};
+
+use super::Writer;
+use super::reserved::Reserved;
+use crate::rows::Head;
+use crate::values::Id;
+
+/// A flight is given up once ledgers have gone on for this long without it, as they do if no node will take it.
+const PATIENCE_MS: u64 = 20_000;
+
+/// An append that the ledger has not been seen to accept.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Flight {
+    pub id: Hash,
+    pub payment: Payment,
+    /// How many appends its basis has, and the close time of the ledger that it was decided on.
+    pub(super) basis: u64,
+    pub(super) decided_ms: u64,
+    pub(super) steps: BTreeMap<Id, u16>,
+    pub(super) reserved: Reserved,
+}
+
+impl Flight {
+    /// The step that initiates the transfer of the order with this id.
+    pub fn step_of(&self, order: Id) -> Option<u16> {
+        self.steps.get(&order).copied()
+    }
+}
+
+impl Writer {
+    /// Gives up the appends that `is_over` picks. That is safe at any time.
+    pub fn release(&mut self, mut is_over: impl FnMut(&Flight) -> bool) {
+        for flight in self.flights.extract_if(.., |flight| is_over(flight)) {
+            self.ahead.remove(&flight.reserved);
+        }
+    }
+
+    /// Takes on an append of another process, so that its own respect that one's reservations, and name it.
+    pub fn adopt(&mut self, flight: Flight) {
+        self.ahead.add(&flight.reserved);
+        self.flights.push(flight);
+    }
+
+    pub fn flights(&self) -> &[Flight] {
+        &self.flights
+    }
+
+    /// Releases those that `head` has posted, and those that have no chance left. The log had `seen` appends at the last call.
+    /// Returns whether any lost to an append of a copy that knew nothing of them.
+    pub fn release_ended(&mut self, head: &Head, seen: u64) -> bool {
+        let Some(account) = &head.account else {
+            return false;
+        };
+        let is_known = |id: &ShortId| self.flights.iter().any(|it| ShortId::of(&it.id) == *id);
+        let mut accepted = (seen..account.basis.count)
+            .rev()
+            .zip(account.recent.iter().rev());
+        let rival = accepted
+            .find(|(_, id)| !is_known(id))
+            .map(|(place, _)| place);
+        self.release(|flight| account.has_accepted(&flight.id));
+        let is_beaten = |flight: &Flight| rival >= Some(flight.basis);
+        let has_lost = self.flights.iter().any(is_beaten);
+        self.release(|flight| {
+            let payment = flight.payment.view();
+            is_beaten(flight)
+                || !payment.lists_signer(&account.key)
+                || head.close_time_ms > payment.expiry_ms().min(flight.decided_ms + PATIENCE_MS)
+        });
+        has_lost
+    }
+}

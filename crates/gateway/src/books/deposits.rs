@@ -1,0 +1,59 @@
+//! The deposits that are not yet swept.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use trellis_books::records::Deposit;
+use trellis_books::rows::{Address, Balance, Deposits};
+use trellis_ledger::PublicKey;
+
+use super::Books;
+use super::tables::{Stored, decode, find};
+use crate::database::Result;
+
+const ROWS_IN_A_PAGE: u64 = 64;
+
+pub struct Unswept {
+    /// Those of a customer who is frozen in their asset stay where the ledger enforces that.
+    pub spendable: Vec<Deposit>,
+    pub holders: BTreeMap<PublicKey, Address>,
+    /// Where the next page begins.
+    pub end: u64,
+}
+
+impl Books {
+    /// The first page of those whose outputs have these numbers, unless there are none.
+    pub(crate) async fn unswept(&self, numbers: Range<u64>) -> Result<Option<Unswept>> {
+        let mut session = self.database.even_if_behind().read().await?;
+        let sql = "SELECT body FROM posted_deposits WHERE id >= $1 ORDER BY id LIMIT $2";
+        let first = Deposits::id(&Deposits::block_of(numbers.start));
+        let bodies: Vec<(String,)> = session
+            .query(sql, vec![first.as_str().into(), ROWS_IN_A_PAGE.into()])
+            .await?;
+        let mut deposits = Vec::new();
+        for (body,) in bodies {
+            deposits.extend(
+                decode::<Deposits>(&body)?
+                    .unswept
+                    .into_iter()
+                    .filter(|it| numbers.contains(&it.number)),
+            );
+        }
+        let Some(last) = deposits.iter().map(|it| it.number).max() else {
+            return Ok(None);
+        };
+        let addresses = BTreeSet::from_iter(deposits.iter().map(|it| it.address));
+        let holders: Vec<Address> = find(&mut session, &Vec::from_iter(addresses)).await?;
+        let balance_of = |it: &Deposit| (it.customer.clone(), it.money.asset);
+        let balances = BTreeSet::from_iter(deposits.iter().map(balance_of));
+        let balances: Vec<Balance> = find(&mut session, &Vec::from_iter(balances)).await?;
+        let frozen = balances.into_iter().filter(|it| !it.frozen.is_empty());
+        let frozen = BTreeSet::from_iter(frozen.map(|it| (it.customer, it.asset)));
+        deposits.retain(|it| !frozen.contains(&balance_of(it)));
+        Ok(Some(Unswept {
+            spendable: deposits,
+            holders: holders.into_iter().map(|it| (it.address, it)).collect(),
+            end: last + 1,
+        }))
+    }
+}
