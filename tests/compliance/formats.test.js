@@ -163,7 +163,7 @@ for (const [kind, own, other] of [["PostgreSQL", "north", "east"], ["SQLite", "e
       assert.deepEqual(await replay({ since_ms: 0 }), all);
       assert.equal((await firm.send("POST", "/v1/webhooks/replay", { id: "evt_0" })).status, 404);
 
-      await firm.database.execute(`UPDATE taken_events SET taken_ms = taken_ms - ${31 * 86_400_000} WHERE id <> '${webhooks[0].id}'`);
+      await firm.database.execute(`UPDATE webhooks SET taken_ms = taken_ms - ${31 * 86_400_000} WHERE id <> '${webhooks[0].id}'`);
       await replay({ id: webhooks[1].id });
       assert.deepEqual((await firm.call("GET", "/v1/webhooks")).webhooks.map(({ id }) => id), [webhooks[1].id, webhooks[0].id]);
     });

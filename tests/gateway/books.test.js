@@ -1,8 +1,10 @@
-// What the database refuses by itself, bulk deposits, and amounts at the ledger's limits, on both kinds of database.
+// The SQL views, reconciliation, bulk deposits, and amounts at the ledger's limits, on both kinds of database.
 
 import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
+import { once } from "node:events";
 import { readFileSync, writeFileSync } from "node:fs";
+import { createServer } from "node:http";
 import { after, before, describe, test } from "node:test";
 
 import { bech32m } from "@scure/base";
@@ -15,25 +17,12 @@ const COLUMNS = {
   SQLite: `SELECT m.name || '.' || c.name AS name FROM sqlite_schema AS m, pragma_table_info(m.name) AS c`,
   PostgreSQL: `SELECT table_name || '.' || column_name AS name FROM information_schema.columns WHERE table_schema = 'public'`,
 };
+/** A change to the database, the one that undoes it, and the differences that reconciliation must then report. */
 const WRONG_BOOKS = [
-  "UPDATE outputs SET amount = 0",
-  "UPDATE outputs SET amount = -1",
-  "UPDATE outputs SET amount = '18446744073709551616'",
-  "UPDATE outputs SET customer = 'nobody'",
-  "UPDATE outputs SET asset = 99",
-  "UPDATE outputs SET held_by = 'no payment', held_until_ms = 9223372036854775807",
-  "UPDATE outputs SET held_until_ms = 9223372036854775807",
-  "UPDATE payments SET ledger = NULL",
-  "UPDATE payments SET status = 'lost', ledger = NULL",
-  "UPDATE entries SET amount = -1 WHERE kind = 'deposit'",
-  "UPDATE entries SET amount = 0 WHERE kind = 'deposit'",
-  "UPDATE entries SET amount = 0 WHERE kind = 'payment'",
-  "UPDATE entries SET payment = NULL WHERE kind = 'payment'",
-  "DELETE FROM payments",
-  "DELETE FROM customers",
-  "INSERT INTO outbox (id, signed, created_ms, expires_ms) VALUES ('no payment', '', 0, 0)",
-  "INSERT INTO progress SELECT * FROM progress",
-  "INSERT INTO rates VALUES (0, 0, 1, 0)",
+  [(amount) => `UPDATE posted_entries SET amount = '${amount}' WHERE customer = 'bea'`, [101, 100], ["closing balance", "balance by entries of bea"]],
+  [(customer) => `UPDATE posted_entries SET customer = '${customer}' WHERE kind = 'transfer_received'`, ["ann", "bea"], ["balance by entries of ann", "balance by entries of bea"]],
+  [(amount) => `UPDATE posted_balances SET amount = '${amount}' WHERE customer = 'bea'`, [99, 100], ["balances now"]],
+  [(change) => `UPDATE posted_days SET closing = closing + ${change}`, [1, -1], ["closing balance"]],
 ];
 
 let site, network;
@@ -44,7 +33,7 @@ before(async () => {
   network = await startNetwork(site, { charter: { ledger_ms: 0 } });
   firms.SQLite = new Firm(site, network, "north", sqliteFile(site, "north"));
   firms.PostgreSQL = new Firm(site, network, "east", await startPostgres(site, "east-postgres"));
-  await Promise.all(Object.values(firms).map((firm) => firm.setUp([])));
+  await Promise.all(Object.values(firms).map((firm) => firm.setUp(Object.values(firms))));
 });
 after(() => site?.close());
 
@@ -55,26 +44,50 @@ test("both databases have the same tables, views and columns", async () => {
 
 for (const kind of Object.keys(COLUMNS)) {
   describe(`on ${kind}`, () => {
-    test("the database refuses wrong books", async () => {
+    test("reconciliation finds each wrong row", async () => {
+      await clearOfMidnight();
       const firm = firms[kind];
       await firm.addCustomer("ann", {}, { USD: "10" });
-      await firm.addCustomer("bea");
-      await firm.settle("/v1/payments", { from: "ann", to: "bea", amount: "1", asset: "USD" });
-      const strictly = kind === "SQLite" ? "PRAGMA foreign_keys = ON;" : "";
-      for (const sql of WRONG_BOOKS) await assert.rejects(firm.database.execute(strictly + sql), ({ stderr }) => /constraint/.test(stderr), sql);
+      await firm.addCustomer("bea", { phone: "+12025550102" });
+      await firm.settle("/v1/payments", { from: "ann", to: "+12025550102", amount: "1", asset: "USD", reference: "rent" });
+      const found = async () => {
+        const { exitCode, differences } = await firm.reconcile();
+        return [exitCode, differences.map(({ what, customer }) => (customer ? `${what} of ${customer}` : what))];
+      };
+      for (const [sql, [wrong, right], expected] of WRONG_BOOKS) {
+        await firm.database.execute(sql(wrong));
+        assert.deepEqual(await found(), [1, expected], sql(wrong));
+        await firm.database.execute(sql(right));
+      }
+      assert.deepEqual(await found(), [0, []]);
     });
 
-    test("announcements that have lapsed are deleted, and no others", async () => {
-      const firm = firms[kind];
-      const payer = await firm.addCustomer("awaiting");
-      const rows = Array.from({ length: 300 }, (_, place) => `('${place}', 'west', '${payer}', 'awaiting', 0, '1', ${place ? 1 : Date.now() + 86_400_000})`);
-      await firm.database.execute(`INSERT INTO announcements (reference, firm, payer, customer, asset, amount, expires_ms) VALUES ${rows.join()}`);
-      const left = () => firm.database.query("SELECT reference FROM announcements");
-      await eventually("they are gone", async () => (await left()).length < 2);
-      assert.deepEqual(await left(), [{ reference: "0" }]);
+    test("the views say what the API says", async () => {
+      const [firm, partner] = [firms[kind], Object.values(firms).find((it) => it !== firms[kind])];
+      await partner.addCustomer("abroad", { phone: "+254700000001" });
+      await firm.settle("/v1/remittances", { from: "ann", firm: partner.name, to: "+254700000001", amount: "2.50", asset: "USD" });
+      const cents = (amount) => Math.round(amount * 100);
+      const pick = (row, names) => Object.fromEntries(names.split(", ").map((name) => [name, row[name]]));
+      const same = "close_time_ms, ledger, customer, kind, asset, firm, counterparty, payment, ledger_payment, reference";
+      const { entries } = await firm.call("GET", "/v1/customers/ann/history");
+      const day = new Date(entries[0].close_time_ms).toISOString().slice(0, 10);
+      assert.deepEqual(entries.slice(0, 2).map(({ counterparty }) => counterparty), ["+254700000001", "+12025550102"]);
+      const totals = (await firm.call("GET", `/v1/days/${day}/reconciliation`)).assets.find(({ asset }) => asset === "USD");
+      const [position] = (await firm.call("GET", `/v1/days/${day}/positions`)).positions;
+      assert.equal(position.sent, "2.50");
+      for (const [view, expected] of [
+        ["history WHERE customer = 'ann' ORDER BY ledger DESC", entries.map((it) => ({ ...pick(it, same), day, place: Number(it.cursor.split("-")[1]), amount: cents(it.amount) }))],
+        ["balances WHERE customer = 'ann'", [{ customer: "ann", asset: "USD", amount: 650, held: 0 }]],
+        ["addresses WHERE id = 'ann'", [{ id: "ann", address: firm.customers.get("ann"), seed: 0 }]],
+        ["daily_totals", [{ day, asset: "USD", entries: totals.entries, credits: cents(totals.credits), debits: cents(totals.debits) }]],
+        ["ledger_totals", [{ day, asset: "USD", net: cents(totals.closing), closing: cents(totals.closing) }]],
+        ["net_positions", [{ day, ...pick(position, "firm, asset, entries"), received: cents(position.received), sent: 250, net: cents(position.net) }]],
+      ]) {
+        assert.deepEqual(await firm.database.query(`SELECT * FROM ${view}`), expected, view);
+      }
     });
 
-    test("bulk deposits that wait are each credited once, while payments go on and the gateway is killed", async () => {
+    test("bulk deposits are each credited once, while payments go on and the gateway is killed", async () => {
       const [firm, count] = [firms[kind], 100];
       const [gateway] = firm.gateways;
       const owner = bech32m.decodeToBytes(await firm.addCustomer("eve")).bytes;
@@ -87,18 +100,16 @@ for (const kind of Object.keys(COLUMNS)) {
       await gateway.kill();
       await Promise.all(coins.map((coin) => payer.pay(coin, Array(250).fill([owner, 1]))));
       gateway.start();
-      await eventually("some wait", async () => (await firm.call("GET", "/v1/status")).pending_deposits > 0);
+      await eventually("some are entered", async () => (await firm.database.query("SELECT 1 FROM history WHERE customer = 'eve'")).length);
       await gateway.kill();
       gateway.start();
       assert.equal((await firm.settle("/v1/payments", { from: "fay", to: "eve", amount: "1", asset: "USD" })).status, "confirmed");
-      await eventually("all are credited", async () => (await firm.call("GET", "/v1/status")).pending_deposits === 0);
       assert.deepEqual(await firm.balances("eve"), { USD: "251.00" });
       const credits = (kind) => [...firm.receiver.events.values()].filter(({ type, data }) => type === `${kind}.received` && data.customer === "eve");
       await eventually("each is reported", () => credits("deposit").length === count && credits("transfer").length === 1);
       assert.equal((await firm.reconcile()).exitCode, 0);
-      // Her outputs are too many to be added up while other orders wait.
-      const refusal = async (amount) => (await firm.settle("/v1/payments", { from: "eve", to: "fay", amount, asset: "USD" })).code;
-      assert.deepEqual([await refusal("251"), await refusal("251.01")], ["too_fragmented", "insufficient_funds"]);
+      const answer = (amount) => firm.settle("/v1/payments", { from: "eve", to: "fay", amount, asset: "USD" });
+      assert.deepEqual([(await answer("251.01")).code, (await answer("251")).status], ["insufficient_funds", "confirmed"]);
     });
 
     test("an asset with 18 decimals is exact up to the largest supply, and so are totals beyond it", async () => {
@@ -118,6 +129,39 @@ for (const kind of Object.keys(COLUMNS)) {
   });
 }
 
+test("reconciliation allows for the ledgers that stopped books have missed, and for money that is nobody's", async () => {
+  const [firm, [gateway]] = [firms.SQLite, firms.SQLite.gateways];
+  const [{ address }] = (await http(`${network.nodes[0].api}/v1/accounts?sponsor=north`)).body.accounts;
+  await gateway.kill();
+  await firm.deposit(address, "3", "USD");
+  await firm.deposit(firm.customers.get("ann"), "4", "USD");
+  assert.deepEqual((await firm.reconcile()).differences, []);
+  gateway.start();
+  assert.equal((await firm.receiver.expect("suspense.changed", () => true)).amount, "3.00");
+  await firm.ready();
+  assert.deepEqual([await firm.balances("_suspense"), (await firm.reconcile()).exitCode], [{ USD: "3.00" }, 0]);
+});
+
+test("reconciliation reports a node that has other balances, and takes no word from one that lacks the books' ledger", async () => {
+  const [firm, port, config] = [firms.SQLite, site.ports(1), `${firms.SQLite.config}.other`];
+  let alter;
+  const server = createServer(async ({ url }, reply) => {
+    const found = await fetch(network.nodes[0].api + url);
+    const body = url.match(/\/accounts\/|\/balances/) && found.ok ? JSON.stringify(alter(await found.json())) : Buffer.from(await found.arrayBuffer());
+    reply.writeHead(found.status, { "content-type": found.headers.get("content-type") }).end(body);
+  });
+  await once(server.listen(port, "127.0.0.1"), "listening");
+  site.onClose(() => server.close().closeAllConnections());
+  writeFileSync(config, readFileSync(firm.config, "utf8").replace(/^nodes = .*/m, `nodes = ["http://127.0.0.1:${port}"]`));
+  const reconcile = () => trellis("gateway", "reconcile", config).then(assert.fail, ({ stdout, stderr }) => stdout + stderr);
+
+  const balances = [{ asset: 0, amount: "1", outputs: 1, frozen: false }];
+  alter = (body) => (body.account ? { ...body, account: { ...body.account, balances } } : { ...body, balances });
+  assert.match(await reconcile(), /all customers, the account: .* 0.01 on the ledger[^]*ann, unswept deposits: 0.00 .* 0.01 on the ledger/);
+  alter = (body) => ({ ...body, as_of: 1 });
+  assert.match(await reconcile(), /no node gave a balance/);
+});
+
 test("a gateway that starts while another process has locked its file waits for it", async () => {
   const [firm, [gateway]] = [firms.SQLite, firms.SQLite.gateways];
   await gateway.kill();
@@ -131,7 +175,7 @@ test("a gateway that starts while another process has locked its file waits for 
   await eventually("it is ready", () => firm.call("GET", "/ready"), 30_000);
 });
 
-test("bulk deposits that wait move with the books, and two gateways credit each of them once", async () => {
+test("webhooks that wait move with the books, and two gateways report each deposit once", async () => {
   const [firm, count] = [new Firm(site, network, "south", sqliteFile(site, "south"), { gateways: 2 }), 40];
   const target = await startPostgres(site, "south-postgres");
   await firm.setUp([]);
@@ -142,12 +186,12 @@ test("bulk deposits that wait move with the books, and two gateways credit each 
   const coins = await payer.share(funds.number, Array(count).fill(payer.owner), 250n);
   const killAll = () => Promise.all(firm.gateways.map((gateway) => gateway.kill()));
   await killAll();
-  // The file can credit none that it has set aside, so they are sure to be waiting at the move.
-  await firm.database.execute("CREATE TRIGGER stuck BEFORE DELETE ON deferred BEGIN SELECT RAISE(ABORT, 'stuck'); END");
+  firm.receiver.answer = () => 500;
   await Promise.all(coins.map((coin) => payer.pay(coin, Array(250).fill([owner, 1]))));
   firm.gateways[0].start();
-  await eventually("some wait", async () => (await firm.call("GET", "/v1/status", undefined, { gateway: 0 })).pending_deposits > 0);
+  await eventually("some wait", async () => (await firm.call("GET", "/v1/status", undefined, { gateway: 0 })).pending_webhooks > 0);
   await killAll();
+  firm.receiver.answer = () => 204;
 
   await trellis("gateway", "move", firm.config, target.location);
   for (const gateway of firm.gateways) {

@@ -1,0 +1,126 @@
+// Every event reaches the back end under one id, whatever becomes of the books, and however badly that back end answers.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { readFile, writeFile } from "node:fs/promises";
+import { createServer } from "node:http";
+import { after, before, describe, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { Firm } from "./firms.js";
+import { Site, eventually, sqliteFile, startNetwork, startPostgres, trellis } from "./processes.js";
+import { cloneOf, whileStopped } from "./setbacks.js";
+
+let site, network;
+
+before(async () => {
+  site = await Site.open();
+  network = await startNetwork(site, { charter: { ledger_ms: 0 } });
+});
+after(() => site?.close());
+
+async function open(name, folder, { database = sqliteFile(site, folder), ...options } = {}) {
+  const firm = new Firm(site, network, name, database, { folder, ...options });
+  await firm.setUp([]);
+  await Promise.all([firm.addCustomer("ann", {}, { USD: "1000" }), firm.addCustomer("bea")]);
+  return firm;
+}
+
+const pay = (firm, amount, options) => firm.settle("/v1/payments", { from: "ann", to: "bea", amount: String(amount), asset: "USD" }, options);
+const pending = async (firm) => (await firm.call("GET", "/v1/status")).pending_webhooks;
+const allTaken = (firm) => eventually("all are taken", async () => (await pending(firm)) === 0);
+const summary = ({ type, data }) => `${type} ${data.amount}`;
+
+async function marks(firm) {
+  const lines = (await trellis("gateway", "records", firm.config)).trim().split("\n").map((line) => JSON.parse(line));
+  return lines.flatMap(({ record }) => record?.setting?.delivered ?? []);
+}
+
+describe("webhooks", { concurrency: true }, () => {
+  test("have the same ids and bodies from a copy with books of its own, and their ids sort as they happened", async () => {
+    const firm = await open("north", "original");
+    await allTaken(firm);
+    const [clone, { events, faults }] = [await cloneOf(firm, "copy"), firm.receiver];
+    const refused = new Set();
+    firm.receiver.answer = (event) => (refused.add(summary(event)), 500);
+    for (const amount of [1, 2, 3]) await pay(firm, amount);
+    await eventually("the original has tried all", () => refused.size === 6);
+    await firm.gateways[0].kill();
+    const takenFrom = async (sender) => {
+      events.clear();
+      sender.gateways[0].start();
+      await eventually("it has sent all", () => events.size === 6);
+      await sender.gateways[0].kill();
+      return new Map(events);
+    };
+    firm.receiver.answer = () => 204;
+    assert.deepEqual([await takenFrom(clone), faults], [await takenFrom(firm), []]);
+    const inOrder = [...events.keys()].sort().map((id) => summary(events.get(id)));
+    assert.deepEqual(inOrder, [1, 2, 3].flatMap((amount) => [`payment.confirmed ${amount}.00`, `transfer.received ${amount}.00`]));
+  });
+
+  for (const kind of ["SQLite", "PostgreSQL"]) {
+    test(`that were taken are not sent again by rebuilt books, but can be replayed, and one that was not taken is sent, on ${kind}`, async () => {
+      const firm = await open("east", `rebuilt-${kind}`, kind === "SQLite" ? {} : { database: await startPostgres(site, "rebuilt-postgres") });
+      const { receiver } = firm;
+      await pay(firm, 1);
+      receiver.answer = (event) => (summary(event) === "transfer.received 2.00" ? 500 : 204);
+      const { ledger } = await pay(firm, 2);
+      await eventually("the log says so", async () => (await marks(firm)).some((mark) => mark.ledger >= ledger && mark.index > 0));
+      const taken = new Map(receiver.events);
+      await whileStopped(firm, async () => {
+        await firm.database.empty();
+        receiver.events.clear();
+        receiver.answer = () => 204;
+      });
+      await firm.ready();
+      await allTaken(firm);
+      assert.deepEqual([...receiver.events.values()].map(summary), ["transfer.received 2.00"]);
+
+      const all = new Map([...taken, ...receiver.events]);
+      const replay = async (request) => {
+        receiver.events.clear();
+        await firm.call("POST", "/v1/webhooks/replay", request);
+        await allTaken(firm);
+        return receiver.events;
+      };
+      assert.deepEqual(await replay({ since_ms: 0 }), all);
+      const ids = [...all.keys()].sort();
+      assert.deepEqual([...(await replay({ since_id: ids[2] })).keys()].sort(), ids.slice(2));
+      assert.equal((await firm.send("POST", "/v1/webhooks/replay", { since_id: ids[0], since_ms: 0 })).status, 400);
+      assert.equal((await firm.send("POST", "/v1/webhooks/replay", { since_id: "evt_0" })).status, 404);
+    });
+  }
+
+  test("that a back end takes slowly each come once from two gateways, and hold up no payment", async () => {
+    const [port, calls] = [site.ports(1), []];
+    const server = createServer((call, reply) => (calls.push(call.headers["webhook-id"]), call.resume(), sleep(6_000).then(() => reply.end())));
+    await once(server.listen(port, "127.0.0.1"), "listening");
+    site.onClose(() => server.close().closeAllConnections());
+    const webhook = { url: `http://127.0.0.1:${port}`, secret: `whsec_${btoa("the secret of a slow back end")}` };
+    const firm = await open("south", "slow", { webhook, gateways: 2, database: await startPostgres(site, "slow-postgres") });
+    const answers = await Promise.all(Array.from({ length: 150 }, (_, gateway) => pay(firm, 1, { gateway })));
+    assert.deepEqual([new Set(answers.map(({ status }) => status)), (await pending(firm)) > 0], [new Set(["confirmed"]), true]);
+    await allTaken(firm);
+    assert.deepEqual([calls.length, new Set(calls).size], [301, 301]);
+  });
+
+  test("tell nothing of the time in which none was configured, and lose nothing from before it", async () => {
+    const firm = await open("south", "unconfigured");
+    await allTaken(firm);
+    firm.receiver.answer = () => 500;
+    await pay(firm, 1);
+    const settings = await readFile(firm.config, "utf8");
+    await whileStopped(firm, () => writeFile(firm.config, settings.replace(/^\[webhook\]\n.*\n.*\n/m, "")));
+    await firm.ready();
+    const hasPassed = (ledger) => eventually("it is passed over", async () => (await firm.database.query(`SELECT 1 FROM webhook_cursor WHERE is_passing = 1 AND ledger > ${ledger}`)).length);
+    await hasPassed(0);
+    await hasPassed((await pay(firm, 2)).ledger);
+    firm.receiver.events.clear();
+    firm.receiver.answer = () => 204;
+    await whileStopped(firm, () => writeFile(firm.config, settings));
+    await pay(firm, 3);
+    await allTaken(firm);
+    assert.deepEqual([...firm.receiver.events.values()].map(({ data }) => data.amount).sort(), ["1.00", "1.00", "3.00", "3.00"]);
+  });
+});
