@@ -144,8 +144,11 @@ test("reconciliation allows for the ledgers that stopped books have missed, and 
 
 test("reconciliation reports a node that has other balances, and takes no word from one that lacks the books' ledger", async () => {
   const [firm, port, config] = [firms.SQLite, site.ports(1), `${firms.SQLite.config}.other`];
-  let alter;
-  const server = createServer(async ({ url }, reply) => {
+  const balances = [{ asset: 0, amount: "1", outputs: 1, frozen: false }];
+  const alter = (body) => (body.account ? { ...body, account: { ...body.account, balances } } : { ...body, balances });
+  let isBehind = false;
+  const server = createServer(async ({ url, headers }, reply) => {
+    if (isBehind && headers["trellis-min-ledger"]) return reply.writeHead(503).end(JSON.stringify({ code: "try_later", retry: true, message: "it is behind" }));
     const found = await fetch(network.nodes[0].api + url);
     const body = url.match(/\/accounts\/|\/balances/) && found.ok ? JSON.stringify(alter(await found.json())) : Buffer.from(await found.arrayBuffer());
     reply.writeHead(found.status, { "content-type": found.headers.get("content-type") }).end(body);
@@ -155,10 +158,8 @@ test("reconciliation reports a node that has other balances, and takes no word f
   writeFileSync(config, readFileSync(firm.config, "utf8").replace(/^nodes = .*/m, `nodes = ["http://127.0.0.1:${port}"]`));
   const reconcile = () => trellis("gateway", "reconcile", config).then(assert.fail, ({ stdout, stderr }) => stdout + stderr);
 
-  const balances = [{ asset: 0, amount: "1", outputs: 1, frozen: false }];
-  alter = (body) => (body.account ? { ...body, account: { ...body.account, balances } } : { ...body, balances });
   assert.match(await reconcile(), /all customers, the account: .* 0.01 on the ledger[^]*ann, unswept deposits: 0.00 .* 0.01 on the ledger/);
-  alter = (body) => ({ ...body, as_of: 1 });
+  isBehind = true;
   assert.match(await reconcile(), /no node gave a balance/);
 });
 
