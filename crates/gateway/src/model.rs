@@ -127,10 +127,10 @@ pub struct Entry {
     pub refund_of: Option<String>,
     /// If this is not null, the credit cannot be spent unless that review has been allowed.
     pub review: Option<String>,
-    /// Only in a webhook about a later part of a payment to several addresses of the customer: the number of that address's seed.
+    /// Only in a webhook from before the upgrade to accounts, about a later part of a payment to several of the customer's addresses.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub part: Option<u32>,
-    /// Only on a deposit that restored books cannot tell from a remittance or a refund, since no partner has owned to it.
+    /// Only in a webhook from before that upgrade, about a deposit that restored books could not tell from a remittance.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub may_be_remittance: Option<bool>,
     /// What the sender's firm said, for a remittance received.
@@ -139,6 +139,10 @@ pub struct Entry {
     /// The sender and the payee of a remittance received.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub ivms101: Option<Ivms101>,
+    /// Present only if a restore has lost `details`, `ivms101`, or `counterparty` as the request named it.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    #[schema(required = false)]
+    pub details_lost: bool,
 }
 
 #[derive(Debug, Serialize, ToSchema)]
@@ -368,19 +372,19 @@ pub struct Status {
     /// The last ledger in the books.
     pub ledger: u64,
     pub close_time_ms: u64,
-    /// Whether the gateway takes payments: that ledger is recent enough, and there is no alarm.
+    /// Whether the gateway takes payments: that ledger is recent enough.
     pub in_sync: bool,
-    /// Signs that the books are out of date. `trellis gateway resume` shows them.
+    /// Signs that someone else has a seed. `trellis gateway alarms` shows them.
     pub alarms: u64,
-    /// What every new idempotency key must begin with. It is empty until the books have resumed after a restore.
+    /// No key needs a prefix. This is empty, unless the books drew one before their upgrade to accounts.
     pub key_prefix: String,
     pub pending_payments: u64,
-    /// Bulk deposits in those ledgers that are yet to be credited.
+    /// Outputs that were credited as deposits, and are yet to be swept into the firm's account.
     pub pending_deposits: u64,
     pub pending_webhooks: u64,
     /// The newest seed that this gateway has read. The first is 0.
     pub seed: u32,
-    /// Those that are yet to be swept. Any that are frozen or under review stay where they are.
+    /// Those that are yet to be swept. Any that are frozen stay where they are.
     pub outputs_under_old_seeds: u64,
 }
 
@@ -462,13 +466,13 @@ pub struct Reconciliation {
     /// Whether nothing was found wrong.
     pub balanced: bool,
     pub assets: Vec<AssetTotals>,
-    /// How many customers' balances were compared with a node's.
+    /// How many customers were checked one by one.
     pub customers_checked: u64,
     /// Whether those were all that should have been.
     pub complete: bool,
     /// At most 1,000.
     pub differences: Vec<Difference>,
-    /// Signs that the books are out of date, which no operator has cleared yet. At most 1,000.
+    /// Signs that someone else has a seed, which no operator has marked as seen. At most 1,000.
     pub alarms: Vec<String>,
 }
 
@@ -481,7 +485,7 @@ pub struct AssetTotals {
     pub debits: String,
     /// The opening balance, with the day's entries.
     pub closing: String,
-    /// The same by the outputs that ledgers created and spent.
+    /// What the firm's account and its unswept deposits held then.
     pub ledger_closing: String,
     pub entries: u64,
 }

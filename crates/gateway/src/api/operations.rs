@@ -29,20 +29,21 @@ pub async fn get_status(api: Shared, caller: Caller) -> Reply<Status> {
 }
 
 pub async fn status(api: &Api) -> Result<Status, ApiError> {
-    let (books, head) = (&api.books, api.books.head().await?);
+    let (books, backlog) = (&api.books, api.books.backlog().await?);
+    let head = backlog.head;
     Ok(Status {
         firm: api.firm.clone(),
         network: books.network(),
         ledger: head.last.sequence,
         close_time_ms: head.close_time_ms,
         in_sync: api.probe.check_ready(books).await.is_ok(),
-        alarms: books.unseen_alarms().await?.len() as u64,
+        alarms: backlog.alarms,
         key_prefix: String::new(),
         pending_payments: head.open.values().map(|count| u64::from(*count)).sum(),
-        pending_deposits: 0,
-        pending_webhooks: books.pending_webhooks().await?,
+        pending_deposits: backlog.unswept,
+        pending_webhooks: backlog.webhooks,
         seed: books.seeds().newest(),
-        outputs_under_old_seeds: books.deposits_under_old_seeds().await?,
+        outputs_under_old_seeds: backlog.under_old_seeds,
     })
 }
 

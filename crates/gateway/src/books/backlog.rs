@@ -1,36 +1,67 @@
 //! What is waiting, for `/v1/status` and the metrics.
 
-use trellis_books::records::Deposit;
-use trellis_books::rows::Address;
+use std::collections::BTreeMap;
 
-use super::Books;
+use trellis_books::rows::{Address, Deposits, Head};
+use trellis_ledger::PublicKey;
+
 use super::tables::{decode, find};
-use crate::database::Result;
+use super::{Books, alarms, read_head, webhooks};
+use crate::database::{Cell, Result, Session};
 
-/// So that a flood of deposits cannot make the status slow.
-const MAX_COUNTED: u64 = 10_000;
+/// So that a flood of deposits cannot make the status slow. Each has up to 128.
+const MAX_ROWS_COUNTED: u64 = 1_000;
+
+pub struct Backlog {
+    pub head: Head,
+    pub alarms: u64,
+    pub webhooks: u64,
+    pub unswept: u64,
+    pub under_old_seeds: u64,
+}
+
+#[derive(sqlx::FromRow)]
+struct Counts {
+    #[sqlx(try_from = "Cell")]
+    alarms: u64,
+    #[sqlx(try_from = "Cell")]
+    unswept: u64,
+}
 
 impl Books {
-    /// How many of the oldest 10,000 unswept deposits are at addresses of earlier seeds.
-    pub async fn deposits_under_old_seeds(&self) -> Result<u64> {
-        let newest = self.seeds().newest();
-        if newest == 0 {
-            return Ok(0);
-        }
-        let mut session = self.database.read().await?;
-        let sql = "SELECT body FROM posted_deposits ORDER BY id LIMIT $1";
-        let rows: Vec<(String,)> = session.query(sql, vec![MAX_COUNTED.into()]).await?;
-        let owners = rows
-            .iter()
-            .map(|(body,)| Ok(decode::<Deposit>(body)?.address));
-        let owners = owners.collect::<Result<Vec<_>>>()?;
-        let addresses: Vec<Address> = find(&mut session, &owners).await?;
-        let old = std::collections::HashSet::<_>::from_iter(
-            addresses
-                .iter()
-                .filter(|it| it.seed < newest)
-                .map(|it| it.address),
-        );
-        Ok(owners.iter().filter(|it| old.contains(it)).count() as u64)
+    /// Books that are behind answer too, since this is how an operator sees that they are.
+    pub async fn backlog(&self) -> Result<Backlog> {
+        let mut session = self.database.even_if_behind().read().await?;
+        let sql = "SELECT (SELECT COUNT(*) FROM posted_alarms WHERE ledger > $1) AS alarms,
+            (SELECT COALESCE(SUM(outputs), 0) FROM posted_deposits) AS unswept";
+        let seen = alarms::seen_until(&mut session).await?;
+        let Counts { alarms, unswept } = session.one(sql, vec![seen.into()]).await?;
+        Ok(Backlog {
+            head: read_head(&mut session).await?,
+            webhooks: webhooks::pending(&mut session).await?,
+            under_old_seeds: match self.seeds().newest() {
+                0 => 0,
+                newest => deposits_before(&mut session, newest).await?,
+            },
+            alarms,
+            unswept,
+        })
     }
+}
+
+/// How many of the oldest unswept deposits are at addresses of a seed before `seed`.
+async fn deposits_before(session: &mut Session, seed: u32) -> Result<u64> {
+    let sql = "SELECT body FROM posted_deposits ORDER BY id LIMIT $1";
+    let mut counts = BTreeMap::<PublicKey, u64>::new();
+    for (body,) in session
+        .query::<(String,)>(sql, vec![MAX_ROWS_COUNTED.into()])
+        .await?
+    {
+        for deposit in decode::<Deposits>(&body)?.unswept {
+            *counts.entry(deposit.address).or_default() += 1;
+        }
+    }
+    let addresses: Vec<Address> = find(session, &Vec::from_iter(counts.keys().copied())).await?;
+    let old = addresses.iter().filter(|it| it.seed < seed);
+    Ok(old.filter_map(|it| counts.get(&it.address)).sum())
 }

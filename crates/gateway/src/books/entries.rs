@@ -50,6 +50,14 @@ pub(super) enum Described {
     SentToo,
 }
 
+/// One that was received.
+#[derive(Clone, Default)]
+struct Remittance {
+    refund_of: Option<String>,
+    told: Particulars,
+    details_lost: bool,
+}
+
 impl EntryRow {
     fn cursor(&self) -> String {
         format!("{}-{}-{}", self.ledger, self.place, self.asset)
@@ -170,7 +178,11 @@ impl Books {
             let remittance = received
                 .get(&row.reference)
                 .filter(|_| row.is_from_a_partner());
-            let (refund_of, told) = remittance.cloned().unwrap_or_default();
+            let Remittance {
+                refund_of,
+                told,
+                details_lost,
+            } = remittance.cloned().unwrap_or_default();
             let (details, ivms101) = match payment.filter(|_| described == Described::SentToo) {
                 Some(sent) => (sent.details.clone(), sent.ivms101.clone()),
                 None => (told.details, told.ivms101),
@@ -196,17 +208,18 @@ impl Books {
                 may_be_remittance: None,
                 details,
                 ivms101,
+                details_lost: details_lost || payment.is_some_and(|it| it.details_lost),
             }
         };
         Ok(rows.iter().map(show).collect())
     }
 
-    /// By each one's reference: the payment that it returns, if it is a refund, and what its sender's firm said.
+    /// By their references.
     async fn remittances_in(
         &self,
         session: &mut Session,
         rows: &[EntryRow],
-    ) -> Result<HashMap<String, (Option<String>, Particulars)>> {
+    ) -> Result<HashMap<String, Remittance>> {
         let references = Vec::from_iter(
             rows.iter()
                 .filter(|row| row.is_from_a_partner())
@@ -224,7 +237,16 @@ impl Books {
             };
             let text = credit.details.and_then(|hash| details.get(&hash));
             let told = text.and_then(|text| serde_json::from_str(text).ok());
-            (reference.to_string(), (refund_of, told.unwrap_or_default()))
+            let details_lost = credit.details.is_some() && text.is_none();
+            let told = told.unwrap_or_default();
+            (
+                reference.to_string(),
+                Remittance {
+                    refund_of,
+                    told,
+                    details_lost,
+                },
+            )
         };
         Ok(received.iter().map(read).collect())
     }

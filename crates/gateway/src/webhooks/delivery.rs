@@ -10,9 +10,9 @@ use trellis_books::records::Setting;
 use trellis_books::{Change, Request};
 
 use super::Webhooks;
-use crate::books::{Books, Webhook};
+use crate::books::{Books, Webhook, read_head};
 use crate::clock::{millis, now_ms};
-use crate::database;
+use crate::database::{self, DatabaseError};
 use crate::http::REPLY_TIME;
 use crate::intake::Intake;
 use crate::metrics::Metrics;
@@ -55,8 +55,12 @@ impl Webhooks {
     }
 
     /// Says whether more could be done at once.
-    pub async fn deliver_round(&self, books: &Books, metrics: &Metrics) -> database::Result<bool> {
-        let have_caught_up = books.is_recent(&books.head().await?);
+    async fn deliver_round(&self, books: &Books, metrics: &Metrics) -> database::Result<bool> {
+        let have_caught_up = match books.database.read().await {
+            // Such books may still have details that were erased.
+            Err(DatabaseError::Behind) => return Ok(false),
+            session => books.is_recent(&read_head(&mut session?).await?),
+        };
         let until_ms = now_ms() + millis(LEASE_TIME);
         let leased = books
             .lease_webhooks(now_ms(), until_ms, EVENTS_IN_A_ROUND, have_caught_up)

@@ -1,6 +1,6 @@
 //! From a posted event to the body of its webhook, which is the same in every copy of the books that has its personal details.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use serde::Serialize;
 use serde_json::json;
@@ -172,12 +172,8 @@ impl Books {
     }
 
     fn change(&self, controls: &Controls) -> serde_json::Value {
-        let assets = self.assets();
-        let limits = controls
-            .daily_limits
-            .iter()
-            .map(|it| (assets.code(it.asset), assets.format(it.asset, it.amount)));
-        json!({ "customer": controls.customer, "blocked": controls.blocked, "daily_limits": BTreeMap::from_iter(limits) })
+        let limits = self.show_controls(controls).daily_limits;
+        json!({ "customer": controls.customer, "blocked": controls.blocked, "daily_limits": limits })
     }
 }
 

@@ -11,6 +11,7 @@ mod replay;
 
 use serde::Serialize;
 
+pub(super) use self::queue::pending;
 pub use self::replay::{ReplayRequest, Replayed, WebhookPage};
 use crate::database::Cell;
 

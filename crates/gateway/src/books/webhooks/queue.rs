@@ -163,19 +163,13 @@ impl Books {
     /// Whether some events have no row yet.
     pub async fn has_new_events(&self) -> Result<bool> {
         let sql = "SELECT 1 FROM posted_events WHERE ledger >= (SELECT ledger FROM webhook_cursor) LIMIT 1";
-        Ok(self
-            .database
-            .read()
-            .await?
-            .first::<()>(sql, vec![])
-            .await?
-            .is_some())
+        let mut session = self.database.even_if_behind().read().await?;
+        Ok(session.first::<()>(sql, vec![]).await?.is_some())
     }
 
     /// A delivery mark that is true, if that is beyond the log's.
     pub async fn next_delivery_mark(&self) -> Result<Option<Cursor>> {
         let mut session = self.database.read().await?;
-        // In this order, since an event gets its row before the cursor passes it.
         let cursor = read_cursor(&mut session, "").await?;
         // Without the concatenation, the planner would go through the taken ones by their ids.
         let sql = "SELECT MIN(id || '') FROM webhooks WHERE due_ms IS NOT NULL AND taken_ms IS NULL AND body IS NULL";
@@ -185,17 +179,16 @@ impl Books {
             .map_or(cursor, |it| it.min(cursor));
         Ok((mark > read_mark(&mut session).await?).then_some(mark))
     }
+}
 
-    pub async fn pending_webhooks(&self) -> Result<u64> {
-        let mut session = self.database.read().await?;
-        let from = read_cursor(&mut session, "")
-            .await?
-            .max(read_mark(&mut session).await?);
-        let sql = "SELECT (SELECT COUNT(*) FROM webhooks WHERE due_ms IS NOT NULL) AS queued,
+pub async fn pending(session: &mut Session) -> Result<u64> {
+    let from = read_cursor(session, "")
+        .await?
+        .max(read_mark(session).await?);
+    let sql = "SELECT (SELECT COUNT(*) FROM webhooks WHERE due_ms IS NOT NULL) AS queued,
             (SELECT COALESCE(SUM(events), 0) FROM posted_events, webhook_cursor WHERE posted_events.ledger >= $1 AND is_passing = 0) AS unqueued";
-        let Pending { queued, unqueued } = session.one(sql, vec![from.ledger.into()]).await?;
-        Ok(queued + unqueued.saturating_sub(from.index.into()))
-    }
+    let Pending { queued, unqueued } = session.one(sql, vec![from.ledger.into()]).await?;
+    Ok(queued + unqueued.saturating_sub(from.index.into()))
 }
 
 /// The first ledgers from `cursor` on that have `wanted` events together.
