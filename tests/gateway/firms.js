@@ -2,7 +2,6 @@
 
 import { randomBytes } from "node:crypto";
 import { once } from "node:events";
-import { mkdirSync } from "node:fs";
 import { appendFile, readFile, rename, writeFile } from "node:fs/promises";
 import { Agent, createServer, request } from "node:http";
 import { join } from "node:path";
@@ -82,8 +81,6 @@ export class Firm {
   receiver = new Receiver();
   /** Addresses by customer id. */
   customers = new Map();
-  /** What a new idempotency key begins with. */
-  keyPrefix = "";
   #seed = 0;
 
   /** Options: `gateways` (how many share the database), `nodes` (URLs), `remittances` and `compliance` (more lines of TOML), `screens`,
@@ -91,13 +88,9 @@ export class Firm {
   constructor(site, network, name, database, options = {}) {
     const folder = options.folder ?? name;
     Object.assign(this, { site, network, name, database, options, dir: join(site.folder, folder) });
-    // It stands for the memory of the firm's machines, where a gateway keeps its witness.
-    this.memory = join(site.folder, `${folder}-memory`);
-    mkdirSync(this.memory, { recursive: true });
-    const env = { ...process.env, RUNTIME_DIRECTORY: this.memory };
     this.gateways = Array.from({ length: options.gateways ?? 1 }, (_, place) => {
       const [port, config] = [site.ports(2), join(this.dir, place ? `gateway-${place}.toml` : "gateway.toml")];
-      const gateway = new Process(site, `${folder}-gateway-${place}`, TRELLIS, ["gateway", "--stop-with-stdin", config], { detached: true, env });
+      const gateway = new Process(site, `${folder}-gateway-${place}`, TRELLIS, ["gateway", "--stop-with-stdin", config], { detached: true });
       return Object.assign(gateway, { config, port, url: `http://127.0.0.1:${port}`, partnerUrl: `http://127.0.0.1:${port + 1}` });
     });
     this.config = this.gateways[0].config;
@@ -116,10 +109,11 @@ export class Firm {
     const nodes = (options.nodes ?? ownFirst.map(({ api }) => api)).flatMap((url) => ["--node", url]);
     const whose = ["--network", network.hash, "--firm", name];
     const printed = await trellis("gateway", "init", this.dir, ...whose, ...nodes, "--database", this.database.location, "--listen", `127.0.0.1:${first.port}`);
-    const key = (this.gatewayKey = options.seedOf?.gatewayKey ?? printed.match(/--gateway-key (\w+)/)[1]);
+    this.gatewayKey = options.seedOf?.gatewayKey ?? printed.match(/--gateway-key (\w+)/)[1];
     if (options.seedOf) await writeFile(join(this.dir, "seed.key"), await readFile(join(options.seedOf.dir, "seed.key")));
-    const admin = join(network.dir, `admin/${options.certifiedBy ?? name}.key`);
-    await trellis("gateway", "certify", ...whose, "--gateway-key", key, "--key", admin, "--out", join(this.dir, "certificate.json"));
+    const { account } = await this.certify(this.gatewayKey);
+    // Such a firm has an account like any other, but shows its partners a false certificate.
+    if (options.certifiedBy) await writeFile(join(this.dir, "certificate.json"), JSON.stringify({ ...(await this.certify(this.gatewayKey, options.certifiedBy)), account }));
     if (!options.webhook) await receiver.listen(this.site);
     const webhook = options.webhook ?? receiver;
     await appendFile(this.config, `
@@ -147,6 +141,20 @@ ${partners.map((firm) => `${firm.name} = ${JSON.stringify(firm.gateways.map(({ p
     }
   }
 
+  /** Writes the gateways' certificate, and returns it. */
+  async certify(gatewayKey, by = this.name) {
+    const [admin, file] = [join(this.network.dir, `admin/${by}.key`), join(this.dir, "certificate.json")];
+    await trellis("gateway", "certify", "--network", this.network.hash, "--firm", this.name, "--gateway-key", gatewayKey, "--key", admin, "--out", file);
+    return JSON.parse(await readFile(file));
+  }
+
+  /** The firm's account, as the network's first node shows it. */
+  async account() {
+    const { tag } = JSON.parse(await readFile(join(this.dir, "certificate.json"))).account.origin;
+    const { accounts } = (await http(`${this.network.nodes[0].api}/v1/accounts?sponsor=${this.name}`)).body;
+    return accounts.find((account) => account.tag === tag);
+  }
+
   async ready() {
     for (const { url, name } of this.gateways) await eventually(`${name} is ready`, async () => (await http(`${url}/ready`)).status === 200);
   }
@@ -165,7 +173,7 @@ ${partners.map((firm) => `${firm.name} = ${JSON.stringify(firm.gateways.map(({ p
   }
 
   /** As a careful back end does: the same request and key, to one gateway after another, until the answer is final. */
-  async settle(path, body, { key = this.keyPrefix + randomBytes(12).toString("hex"), gateway = 0, heard = () => {}, isGivenUp = () => false } = {}) {
+  async settle(path, body, { key = randomBytes(12).toString("hex"), gateway = 0, heard = () => {}, isGivenUp = () => false } = {}) {
     for (const deadline = Date.now() + 300_000; Date.now() < deadline && !isGivenUp(); gateway++) {
       const options = { key, gateway: gateway % this.gateways.length, timeoutMs: 30_000 };
       const reply = await this.send("POST", path, body, options).catch(() => undefined);
@@ -177,9 +185,7 @@ ${partners.map((firm) => `${firm.name} = ${JSON.stringify(firm.gateways.map(({ p
   }
 
   async addCustomer(id, details = {}, funds = {}) {
-    const put = () => this.call("PUT", `/v1/customers/${id}`, details);
-    // On a machine that stalls, the beacon's mark may be late.
-    const { address } = await put().catch((error) => (/has not marked it/.test(error.message) ? eventually(`${id} is marked`, put) : Promise.reject(error)));
+    const { address } = await this.call("PUT", `/v1/customers/${id}`, details);
     this.customers.set(id, address);
     for (const [asset, amount] of Object.entries(funds)) {
       await this.deposit(address, amount, asset);
@@ -209,7 +215,12 @@ ${partners.map((firm) => `${firm.name} = ${JSON.stringify(firm.gateways.map(({ p
     const [made, file] = [join(this.dir, "next.key"), join(this.dir, `seed.key.${++this.#seed}`)];
     await trellis("key", "new", made, ...options);
     await rename(made, file);
-    const printed = await eventually(`${this.name} has changed its seed`, () => trellis("gateway", "rotate", this.config));
+    const certify = async (error) => {
+      const asked = error.stderr.match(/--gateway-key (\w+)/);
+      if (asked) await this.certify(asked[1]);
+      throw error;
+    };
+    const printed = await eventually(`${this.name} has changed its seed`, () => trellis("gateway", "rotate", this.config).catch(certify));
     const rows = await eventually(`${this.name} shows its addresses`, () => this.database.query(`SELECT id, address FROM addresses WHERE seed = ${this.#seed}`));
     for (const { id, address } of rows) this.customers.set(id, address);
     return printed;
@@ -224,14 +235,8 @@ ${partners.map((firm) => `${firm.name} = ${JSON.stringify(firm.gateways.map(({ p
     await trellis("gateway", "sign-motion", this.config, customer, motion, ...asked);
     for (const key of ["admin/north.key", "wallet/keys/mint.json"]) await trellis("trust", "sign", motion, "--key", join(dir, key));
     await trellis("trust", "propose", "--node", nodes[0].api, "--edit", motion);
-    await eventually(`${this.name} knows the issuer`, async () => (await this.database.query(`SELECT freezers FROM assets WHERE code = '${code}'`))[0].freezers.includes(" "));
-  }
-
-  /** Looks at the alarms, of which there must be some, and clears them. */
-  async resume(...options) {
-    const { stdout } = await trellis("gateway", "resume", this.config).catch((error) => error);
-    const printed = await trellis("gateway", "resume", this.config, "--seen", stdout.match(/--seen (\w+)/)[1], ...options);
-    this.keyPrefix = printed.match(/must begin with (\S+)/)?.[1] ?? "";
+    const { as_of } = (await http(`${nodes[0].api}/v1/network`)).body;
+    await eventually(`${this.name} knows the issuer`, async () => (await this.call("GET", "/v1/status")).ledger >= as_of);
   }
 
   /** What `trellis gateway reconcile` reports, with its exit code. */

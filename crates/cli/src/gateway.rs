@@ -1,5 +1,6 @@
 //! `trellis gateway`: setting up a firm's gateway, running it, and working on its books.
 
+pub mod certificate;
 mod customers;
 mod motion;
 mod office;
@@ -11,7 +12,6 @@ use std::net::SocketAddr;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -20,12 +20,11 @@ use serde_json::json;
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 use trellis_gateway::config::{Config, Scope, Token};
-use trellis_gateway::{Certificate, Day, Office};
-use trellis_ledger::{Hash, PublicKey};
+use trellis_gateway::{Applicant, Day, Office, Operator};
+use trellis_ledger::Hash;
 use trellis_node::key_file;
 
 use crate::files;
-use crate::signer::Signer;
 
 pub const CONFIG: &str = "gateway.toml";
 
@@ -46,8 +45,8 @@ pub struct Args {
 enum Command {
     /// Make a folder with a new seed and a configuration
     Init(InitArgs),
-    /// With a firm's admin key, vouch for its gateway to other firms
-    Certify(CertifyArgs),
+    /// With a firm's admin key, let a gateway hold an account, and vouch for it to other firms
+    Certify(certificate::Args),
     /// Add a token to a configuration, and print it. It counts from the gateway's next start
     Token {
         config: PathBuf,
@@ -71,39 +70,11 @@ enum Command {
         #[arg(long, value_name = "FILE")]
         customers: Option<PathBuf>,
     },
-    /// Say that the books have been restored, before any gateway starts on them. They pay nothing until `resume`
-    Restored { config: PathBuf },
-    /// Read old ledgers again, and credit what was paid to customers while the books lacked them
-    Rescan {
-        config: PathBuf,
-        /// A ledger from before the first payment that was missed. A node must still hold all later ones
-        #[arg(long, value_name = "LEDGER", default_value_t = 0)]
-        after: u64,
-    },
-    /// Show why the books have stopped paying, and then let them go on
-    Resume {
-        config: PathBuf,
-        /// The code that this command printed with the alarms
-        #[arg(long, value_name = "CODE")]
-        seen: Option<String>,
-        /// Say that every block and limit since the backup has been set again. A firm with compliance rules must
-        #[arg(long, requires = "seen")]
-        controls_set: bool,
-        /// Say that the payments which look like sweeps or refunds under a missing seed were a thief's or a stranger's
-        #[arg(long, requires = "seen")]
-        stolen: bool,
-        /// Say that the blocks, limits, tokens, rules or partners are meant to differ from those that the lost books had
-        #[arg(long, requires = "seen")]
-        changed_on_purpose: bool,
-        /// Say that the books were not restored, and that no other gateway has used them unseen. They then keep their key prefix
-        #[arg(long, requires = "seen")]
-        nothing_lost: bool,
-    },
     /// Check that nothing in the audit log has been changed or removed. Exits with 1 if it has
     Audit { config: PathBuf },
     /// Add a customer's signature to a motion that makes its address an asset's issuer
     SignMotion(motion::Args),
-    /// Move all customers to the next seed, which must be beside `seed_file` at every gateway. No gateway need stop
+    /// Move the account and all customers to the next seed, which must be beside `seed_file` at every gateway. No gateway need stop
     Rotate { config: PathBuf },
     /// Move SQLite books into an empty PostgreSQL database. Stop the gateway first
     Move {
@@ -132,41 +103,11 @@ struct InitArgs {
     listen: SocketAddr,
 }
 
-#[derive(clap::Args)]
-struct CertifyArgs {
-    #[arg(long)]
-    network: Hash,
-    #[arg(long)]
-    firm: String,
-    /// As `trellis gateway init` printed it
-    #[arg(long)]
-    gateway_key: PublicKey,
-    /// The firm's admin key
-    #[arg(long, value_name = "FILE")]
-    key: String,
-    #[arg(long, default_value_t = 365)]
-    days: u32,
-    #[arg(long, value_name = "FILE", default_value = "certificate.json")]
-    out: PathBuf,
-}
-
 pub fn run(args: Args) -> Result<ExitCode> {
     match args.command {
         None => serve(&args.config, args.stop_with_stdin)?,
         Some(Command::Init(args)) => init(args)?,
-        Some(Command::Certify(args)) => {
-            let admin = Signer::open(&args.key)?;
-            files::write_json(
-                &args.out,
-                &certify(
-                    &args.network,
-                    &args.firm,
-                    args.gateway_key,
-                    args.days,
-                    &admin,
-                )?,
-            )?;
-        }
+        Some(Command::Certify(args)) => certificate::write(&args)?,
         Some(Command::Token {
             config,
             name,
@@ -188,54 +129,18 @@ pub fn run(args: Args) -> Result<ExitCode> {
                 office::reconcile(office, day, json, customers.as_deref()).await
             });
         }
-        Some(Command::Restored { config }) => {
-            in_office(&config, async |office| Ok(office.declare_restore().await?))?;
-            println!(
-                "The books pay nothing now. Go on with \"After a restore\" in docs/gateway.md."
-            );
-        }
-        Some(Command::Rescan { config, after }) => {
-            in_office(&config, async |office| office::rescan(office, after).await)?
-        }
-        Some(Command::Resume {
-            config,
-            seen,
-            controls_set,
-            stolen,
-            changed_on_purpose,
-            nothing_lost,
-        }) => {
-            return in_office(&config, async |office| {
-                if let Some(code) = seen.as_ref().filter(|_| stolen) {
-                    office.declare_theft(code).await?;
-                }
-                if changed_on_purpose {
-                    office.accept_changes();
-                }
-                if nothing_lost {
-                    office.declare_nothing_lost();
-                }
-                office::resume(office, seen, controls_set).await
-            });
-        }
         Some(Command::Audit { config }) => return in_office(&config, office::check_audit),
-        Some(Command::SignMotion(args)) => in_office(&args.config, async |office| {
-            motion::sign(office, &args).await
-        })?,
+        Some(Command::SignMotion(args)) => {
+            as_operator(&args.config, async |it| motion::sign(it, &args).await)?
+        }
         Some(Command::Rotate { config }) => {
-            let (seed, key) = in_office(&config, async |office| Ok(office.rotate().await?))?;
+            let seed = as_operator(&config, async |it| Ok(it.rotate().await?))?;
             println!(
-                "Every customer has its address under seed {seed}, and running gateways sweep the money there.
-To deal with partners under that seed too, run `trellis gateway certify` with --gateway-key {key}"
+                "The account has the key of seed {seed}, and every customer has its address under that seed.
+Restart each gateway with the new certificate, so that it deals with partners under that seed too."
             );
         }
-        Some(Command::Move { config, to }) => {
-            in_office(&config, async |office| Ok(office.move_books(&to).await?))?;
-            println!(
-                "The books have moved. Set `database` in {} to that URL, and start the gateway.",
-                config.display()
-            );
-        }
+        Some(Command::Move { .. }) => todo!(),
     }
     Ok(ExitCode::SUCCESS)
 }
@@ -248,20 +153,32 @@ fn in_office<T>(config: &Path, work: impl AsyncFnOnce(&Office) -> Result<T>) -> 
     let config = Config::load(config)?;
     block_on(async {
         let office = trellis_gateway::open_office(&config).await?;
-        // A database's URL may hold a password.
-        let shown = |word: String| {
-            if word.contains("://") {
-                "URL".into()
-            } else {
-                word
-            }
-        };
-        let command = Vec::from_iter(std::env::args().skip(1).map(shown)).join(" ");
-        office
-            .announce(&operator(), "ran a command", &json!({ "command": command }))
-            .await?;
+        announce_command(&office).await?;
         work(&office).await
     })
+}
+
+/// For a command that needs books which have caught up.
+fn as_operator<T>(config: &Path, work: impl AsyncFnOnce(&Operator) -> Result<T>) -> Result<T> {
+    let config = Config::load(config)?;
+    block_on(async {
+        let operator = Operator::start(&config).await?;
+        announce_command(&operator.office).await?;
+        work(&operator).await
+    })
+}
+
+async fn announce_command(office: &Office) -> Result<()> {
+    // A database's URL may hold a password.
+    let shown = |word: String| match word.contains("://") {
+        true => "URL".into(),
+        false => word,
+    };
+    let command = Vec::from_iter(std::env::args().skip(1).map(shown)).join(" ");
+    let detail = json!({ "command": command });
+    Ok(office
+        .announce(&operator(), "ran a command", &detail)
+        .await?)
 }
 
 /// Who the audit log says is at work. It is the operator's own word, since whoever can run a command has the seed.
@@ -306,25 +223,27 @@ fn init(args: InitArgs) -> Result<()> {
     let mut config = Config::new(args.network, &args.firm, args.nodes, args.listen);
     config.database = args.database.unwrap_or(config.database);
     config.check_database(&args.dir)?;
-    let gateway_key = create(&args.dir, &config)?;
-    let (path, seed) = (args.dir.join(CONFIG), args.dir.join(&config.seed_file));
-    let (path, seed) = (path.display(), seed.display());
+    let applicant = create(&args.dir, &config)?;
+    config.path = args.dir.join(CONFIG);
+    let (certify, seed) = (applicant.command(&config), args.dir.join(&config.seed_file));
+    let (path, seed) = (config.path.display(), seed.display());
     println!(
         "Wrote {path}. Back up {seed} now: whoever has it has the customers' money, and without it nobody has.
 
+Have the holder of the firm's admin key run this, which lets the gateway open its account:
+
+  {certify}
+
+Then:
+
   trellis gateway token {path} back-end read customers pay
-  trellis gateway {path}
-
-For remittances, have the holder of the firm's admin key run this, and see docs/gateway.md:
-
-  trellis gateway certify --network {} --firm {} --gateway-key {gateway_key} --key admin.key",
-        args.network, args.firm
+  trellis gateway {path}"
     );
     Ok(())
 }
 
-/// Writes a new seed and `config` into `dir`, and returns the key that the gateway will show to partners.
-pub fn create(dir: &Path, config: &Config) -> Result<PublicKey> {
+/// Writes a new seed and `config` into `dir`, and returns what the firm's admin must certify.
+pub fn create(dir: &Path, config: &Config) -> Result<Applicant> {
     files::make_folder(dir)?;
     let (path, seed) = (dir.join(CONFIG), key_file::generate_stamped());
     ensure!(
@@ -340,26 +259,7 @@ pub fn create(dir: &Path, config: &Config) -> Result<PublicKey> {
         .mode(0o600)
         .open(&path)?;
     file.write_all(toml::to_string(config)?.as_bytes())?;
-    Ok(trellis_gateway::Keys::from_seed(&seed.seed())
-        .identity()
-        .public())
-}
-
-pub fn certify(
-    network: &Hash,
-    firm: &str,
-    gateway_key: PublicKey,
-    days: u32,
-    admin: &Signer,
-) -> Result<Certificate> {
-    let expiry = SystemTime::now().duration_since(UNIX_EPOCH)? + Duration::from_secs(86_400) * days;
-    let expires_ms = expiry.as_millis() as u64;
-    Ok(Certificate {
-        signature: admin.sign(&Certificate::digest(network, firm, gateway_key, expires_ms))?,
-        firm: firm.into(),
-        gateway_key,
-        expires_ms,
-    })
+    Ok(Applicant::for_new_gateway(&seed.seed()))
 }
 
 fn add_token(path: &Path, name: &str, scopes: &[Scope]) -> Result<()> {

@@ -9,10 +9,7 @@ mod clock;
 mod devnet;
 mod files;
 mod founding;
-// mod gateway;
-mod gateway {
-    pub const CONFIG: &str = "gateway.toml";
-}
+mod gateway;
 mod key;
 mod key_set;
 mod keyring;
@@ -56,7 +53,7 @@ enum Command {
     /// Run a validator or a watcher
     Node(node::Args),
     /// Run a firm's gateway: customers, payments and remittances behind a REST API
-    Gateway, // (gateway::Args),
+    Gateway(gateway::Args),
     /// Show whether a node is in sync, whom it hears, and whom it is waiting for
     Status(status::Args),
     /// Replay a node's history from the genesis, check everything, and name the first thing wrong
@@ -89,7 +86,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Wallet(args) => wallet::run(args),
         Command::Account(command) => account::run(command),
         Command::Node(args) => node::run(&args),
-        Command::Gateway => todo!(), // (args) => gateway::run(args),
+        Command::Gateway(args) => gateway::run(args),
         Command::Status(args) => status::run(&args),
         Command::Audit(args) => audit::run(&args),
         Command::Archive(command) => archive::run(command),

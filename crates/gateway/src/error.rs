@@ -209,7 +209,7 @@ pub enum SetupError {
     Config(String),
     #[error("this database holds the books of another {0}; check the configuration")]
     OtherBooks(&'static str),
-    #[error("the books have not caught up with the ledger; let a gateway run first")]
+    #[error("the books have not caught up with the ledger; check that `nodes` are up")]
     NotCaughtUp,
     #[error(
         "a gateway needs version 2 of the protocol, to which the firms move with `trellis trust plan --charter protocol=2`; nothing was changed"

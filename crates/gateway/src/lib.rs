@@ -23,10 +23,15 @@
 //! | `webhooks` | Delivers events, and asks the screening service |
 //! | `reviewer` | Moves along the payments and credits that are held |
 //! | `office` | Reconciles the books with the ledger |
+//! | `account` | Finds the account from the seeds, opens it, and writes its base |
+//! | `policy` | Records the tokens, rules and partners of `gateway.toml`, and says which are in force |
+//! | `rotation` | Moves the account and its customers to a new seed |
+//! | `operator` | What commands change in the books |
 //! | `books` | Every transaction and query |
 //! | `database` | What differs between PostgreSQL and SQLite |
 //! | `service` | Starts all of the above |
 
+mod account;
 mod announcement;
 mod api;
 mod books;
@@ -45,10 +50,15 @@ mod model;
 mod money;
 mod office;
 // mod partner_api;
-// mod partners;
+mod partners {
+    mod identity;
+    pub use self::identity::Certificate;
+}
+mod operator;
 mod orders;
 mod policy;
 mod reviewer;
+mod rotation;
 mod seeds;
 mod service;
 mod submitter;
@@ -59,13 +69,15 @@ mod test_network;
 pub mod typed;
 mod webhooks;
 
+pub use account::{Applicant, Authority};
 pub use api::openapi;
 pub use books::{Books, Opening, Owner, Trust};
 pub use error::{ApiError, SetupError};
 pub use keys::Keys;
 pub use model::{AuditCheck, Balance, CustomerDetails, Day, Entry, Rate, Reconciliation, check_id};
 pub use office::{Coverage, Office};
+pub use operator::Operator;
 pub use orders::Orders;
-// pub use partners::Certificate;
+pub use partners::Certificate;
 pub use seeds::Seeds;
 pub use service::{Engine, open_office, serve};

@@ -11,6 +11,7 @@ use trellis_client::wallet::Nodes;
 use trellis_client::{Client, ClientOptions};
 
 use crate::SetupError;
+use crate::account;
 use crate::api::{Api, Probe};
 use crate::books::{Books, Owner};
 use crate::config::{Config, read_file};
@@ -23,6 +24,7 @@ use crate::office::Office;
 use crate::orders::Orders;
 use crate::policy::InForce;
 use crate::reviewer::Reviewer;
+use crate::rotation::Rotation;
 use crate::seeds::Seeds;
 use crate::submitter::Submitter;
 use crate::sweeper::Sweeper;
@@ -133,6 +135,7 @@ async fn add_services(config: &Config, engine: &mut Engine) -> Result<(), SetupE
         orders: orders.clone(),
     };
     tasks.spawn(reviewer.run());
+    tasks.spawn(Rotation::new(config, books, intake, nodes).run());
 
     let api = Api {
         orders,
@@ -173,6 +176,7 @@ pub(crate) async fn open(config: &Config) -> Result<(Arc<Books>, Vec<Client>), S
         audit_mark_file: config.audit_mark_file.clone(),
         has_compliance: config.compliance.is_some(),
     };
-    let books = Books::open(database, owner, async |_seeds| todo!()).await?;
+    let begin = async |seeds: &Seeds| account::begin(config, seeds, &nodes).await;
+    let books = Books::open(database, owner, begin).await?;
     Ok((books.into(), nodes))
 }

@@ -5,9 +5,10 @@ use std::net::SocketAddr;
 
 use anyhow::{Result, ensure};
 use clap::Parser;
-use trellis_gateway::config::{Config, Remittances, Scope, Token};
-use trellis_gateway::{BEACON, CustomerDetails, Office, open_office};
-use trellis_node::key_file;
+use tokio::sync::Mutex;
+use trellis_client::{Client, ClientOptions};
+use trellis_gateway::config::{CERTIFICATE, Config, Remittances, Scope, Token};
+use trellis_gateway::{CustomerDetails, Operator};
 
 use super::layout::{DevNode, Devnet, POLL, Program};
 use crate::wallet::{self, PayArgs};
@@ -17,7 +18,6 @@ use crate::{files, gateway};
 pub const PORTS: usize = 2 * CUSTOMERS.len();
 /// No secret: the gateways listen on loopback, and the money is play money.
 const TOKEN: &str = "devnet";
-const CERTIFICATE: &str = "certificate.json";
 const CERTIFICATE_DAYS: u32 = 3_650;
 
 struct Customer {
@@ -50,7 +50,8 @@ const CUSTOMERS: [Customer; 3] = [
     },
 ];
 const DESK: usize = 2;
-const BEACONS_FUNDS: [&str; 2] = ["1", "KES"];
+/// 129.25, in billionths.
+const SHILLINGS_A_DOLLAR: u64 = 129_250_000_000;
 
 /// Makes the gateways' folders.
 pub fn found(devnet: &Devnet, ports: &[SocketAddr]) -> Result<Vec<DevNode>> {
@@ -97,11 +98,15 @@ pub fn found(devnet: &Devnet, ports: &[SocketAddr]) -> Result<Vec<DevNode>> {
                 *api,
             )
         };
-        let key = gateway::create(&devnet.file(&process, ""), &config)?;
-        let admin = key_file::read(&devnet.dir.join(format!("admin/{firm}.key")))?;
-        let certificate =
-            gateway::certify(&devnet.network, firm, key, CERTIFICATE_DAYS, &admin.into())?;
-        files::write_json(&devnet.file(&process, CERTIFICATE), &certificate)?;
+        gateway::certificate::write(&gateway::certificate::Args {
+            network: devnet.network,
+            firm: firm.clone(),
+            gateway_key: gateway::create(&devnet.file(&process, ""), &config)?,
+            key: format!("{}/admin/{firm}.key", devnet.dir.display()),
+            days: CERTIFICATE_DAYS,
+            admission: 0,
+            out: devnet.file(&process, CERTIFICATE),
+        })?;
         gateways.push(process);
     }
     Ok(gateways)
@@ -109,54 +114,63 @@ pub fn found(devnet: &Devnet, ports: &[SocketAddr]) -> Result<Vec<DevNode>> {
 
 /// Gives each gateway its customer and that customer's money, once, and waits until it can be spent.
 pub async fn open_accounts(devnet: &Devnet) -> Result<()> {
-    for (place, (process, customer)) in devnet.gateways.iter().zip(&CUSTOMERS).enumerate() {
-        let done = devnet.file(process, "opened");
-        if done.exists() {
-            continue;
-        }
-        let office = open_office(&Config::load(&devnet.file(process, gateway::CONFIG))?).await?;
-        let details = CustomerDetails {
-            name: Some(Some(customer.name.into())),
-            phone: Some(customer.phone.map(Into::into)),
-            accepts_remittances: None,
-        };
-        let address = office.import(vec![(customer.id.into(), details)]).await?[0].address();
-        if place == DESK {
-            office.set_rate("USD", "KES", "129.25", None).await?;
-        }
-        if let Some(funds) = customer.funds {
-            fund(devnet, &office, customer.id, &address, funds).await?;
-        }
-        // So that the gateway goes on by itself when the devnet is started again after the machine has been.
-        let beacon = office.import(vec![(BEACON.into(), CustomerDetails::default())]);
-        fund(
-            devnet,
-            &office,
-            BEACON,
-            &beacon.await?[0].address(),
-            BEACONS_FUNDS,
-        )
-        .await?;
-        files::write_text(&done, "")?;
+    let mint = Mutex::new(());
+    let all = devnet
+        .gateways
+        .iter()
+        .zip(&CUSTOMERS)
+        .map(async |(process, customer)| {
+            await_gateway(process).await?;
+            let done = devnet.file(process, "opened");
+            if !done.exists() {
+                let config = Config::load(&devnet.file(process, gateway::CONFIG))?;
+                add_customer(devnet, &Operator::start(&config).await?, customer, &mint).await?;
+            }
+            files::write_text(&done, "")
+        });
+    futures_util::future::try_join_all(all).await.map(drop)
+}
+
+async fn await_gateway(process: &DevNode) -> Result<()> {
+    let options = ClientOptions {
+        token: Some(TOKEN.into()),
+        ..Default::default()
+    };
+    let gateway = Client::with_options(&process.api, options)?;
+    let is_ready = |status: serde_json::Value| status["in_sync"] == true;
+    while !gateway.get("/v1/status").await.is_ok_and(is_ready) {
+        tokio::time::sleep(POLL).await;
     }
     Ok(())
 }
 
-async fn fund(
+/// Only one program at a time may pay from the `mint`.
+async fn add_customer(
     devnet: &Devnet,
-    office: &Office,
-    id: &str,
-    address: &str,
-    [amount, asset]: [&str; 2],
+    operator: &Operator,
+    customer: &Customer,
+    mint: &Mutex<()>,
 ) -> Result<()> {
-    let key = format!("--idempotency-key=open-{address}");
-    let issue = PayArgs::parse_from(["", "mint", address, amount, asset, &key]);
-    let reply = wallet::issue(&devnet.wallet(), &issue).await?;
-    ensure!(reply.holds, "cannot fund {id}: {}", reply.text);
-    while office.balances(id).await?.is_empty() {
-        tokio::time::sleep(POLL).await;
+    let details = CustomerDetails {
+        name: Some(Some(customer.name.into())),
+        phone: Some(customer.phone.map(Into::into)),
+        accepts_remittances: None,
+    };
+    let id = customer.id;
+    let address = operator.import(vec![(id.into(), details)]).await?[0].address();
+    if id == CUSTOMERS[DESK].id {
+        operator.set_rate("USD", "KES", SHILLINGS_A_DOLLAR).await?;
     }
-    Ok(())
+    let Some([amount, asset]) = customer.funds else {
+        return Ok(());
+    };
+    let key = format!("--idempotency-key=open-{address}");
+    let issue = PayArgs::parse_from(["", "mint", &address, amount, asset, &key]);
+    let turn = mint.lock().await;
+    let reply = wallet::issue(&devnet.wallet(), &issue).await?;
+    drop(turn);
+    ensure!(reply.holds, "cannot fund {id}: {}", reply.text);
+    Ok(operator.await_funds(id).await?)
 }
 
 pub fn suggest(devnet: &Devnet) {

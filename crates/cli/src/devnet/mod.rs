@@ -13,18 +13,7 @@
 
 mod control;
 mod founding;
-// mod gateways;
-mod gateways {
-    use super::layout::{DevNode, Devnet};
-    pub const PORTS: usize = 6;
-    pub fn found(_: &Devnet, _: &[std::net::SocketAddr]) -> anyhow::Result<Vec<DevNode>> {
-        todo!()
-    }
-    pub async fn open_accounts(_: &Devnet) -> anyhow::Result<()> {
-        Ok(())
-    }
-    pub fn suggest(_: &Devnet) {}
-}
+mod gateways;
 mod layout;
 mod supervisor;
 

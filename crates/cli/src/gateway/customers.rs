@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde_json::{Value, json};
 use trellis_gateway::config::Config;
 use trellis_gateway::typed::phone_number;
-use trellis_gateway::{CustomerDetails, Office, check_id};
+use trellis_gateway::{CustomerDetails, Operator, check_id};
 
 use super::sheet::{Row, Sheet};
 
@@ -20,23 +20,24 @@ struct Listed {
     details: CustomerDetails,
 }
 
-pub async fn import(config: &Config, file: &Path, operator: &str) -> Result<()> {
+pub async fn import(config: &Config, file: &Path, user: &str) -> Result<()> {
     let refused = || format!("nothing was imported from {}", file.display());
     let customers = read_customers(file).with_context(refused)?;
-    let office = trellis_gateway::open_office(config).await?;
+    let operator = Operator::start(config).await?;
     for part in customers.chunks(CUSTOMERS_IN_A_TRANSACTION) {
-        check_phones_are_free(&office, part)
+        check_phones_are_free(&operator, part)
             .await
             .with_context(refused)?;
     }
     println!("id,address");
     for part in customers.chunks(CUSTOMERS_IN_A_TRANSACTION) {
         let detail = json!({ "customers": Value::from_iter(part.iter().map(Listed::logged)) });
-        office
-            .announce(operator, "imported customers", &detail)
+        operator
+            .office
+            .announce(user, "imported customers", &detail)
             .await?;
         let given = part.iter().map(|it| (it.id.clone(), it.details.clone()));
-        let addresses = office.import(given.collect()).await.with_context(|| {
+        let addresses = operator.import(given.collect()).await.with_context(|| {
             let line = part[0].line;
             format!("the import stopped at line {line}, and it is safe to run it again")
         })?;
@@ -87,9 +88,9 @@ fn read_customers(file: &Path) -> Result<Vec<Listed>> {
     Ok(customers)
 }
 
-async fn check_phones_are_free(office: &Office, customers: &[Listed]) -> Result<()> {
+async fn check_phones_are_free(operator: &Operator, customers: &[Listed]) -> Result<()> {
     let phones = customers.iter().filter_map(Listed::phone);
-    let owners = office.phone_owners(phones.collect()).await?;
+    let owners = operator.phone_owners(phones.collect()).await?;
     for listed in customers {
         let found = listed.phone().and_then(|it| owners.get_key_value(it));
         if let Some((phone, owner)) = found.filter(|(_, owner)| **owner != listed.id) {

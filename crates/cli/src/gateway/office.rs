@@ -1,4 +1,4 @@
-//! The commands that check a gateway's books against the ledger, and mend them.
+//! The commands that check a gateway's books against the ledger.
 
 use std::path::Path;
 use std::process::ExitCode;
@@ -7,49 +7,6 @@ use anyhow::Result;
 use trellis_gateway::{Coverage, Day, Office, Reconciliation};
 
 use super::customers::read_ids;
-
-pub async fn rescan(office: &Office, after: u64) -> Result<()> {
-    let entries = office.rescan(after).await?;
-    for entry in &entries {
-        println!(
-            "{}: {} {} in ledger {}",
-            entry.customer, entry.amount, entry.asset, entry.ledger
-        );
-    }
-    println!("Entries that the books had missed: {}", entries.len());
-    Ok(())
-}
-
-pub async fn resume(office: &Office, seen: Option<String>, controls_set: bool) -> Result<ExitCode> {
-    if let Some(code) = seen {
-        println!(
-            "This waits until any payment that lost books signed is confirmed or has expired."
-        );
-        if office.resume(&code, controls_set).await? {
-            println!("The alarms are cleared, and the books pay again.");
-            if let Some(prefix) = office.key_prefix().await? {
-                println!("Every new idempotency key must begin with {prefix}");
-            }
-            return Ok(ExitCode::SUCCESS);
-        }
-        println!("That code does not stand for the alarms that there are now.");
-    }
-    let alarms = office.alarms().await?;
-    if alarms.0.is_empty() {
-        println!("There are no alarms.");
-        return Ok(ExitCode::SUCCESS);
-    }
-    println!(
-        "{}
-
-These books may have forgotten idempotency keys. Once they resume, they take only new keys with a prefix that they draw
-then, unless you can add --nothing-lost. Follow \"After a restore\" in docs/gateway.md, and then run this command again
-with --seen {}",
-        alarms.0.join("\n"),
-        alarms.code()
-    );
-    Ok(ExitCode::FAILURE)
-}
 
 pub async fn check_audit(office: &Office) -> Result<ExitCode> {
     let check = office.check_audit().await?;

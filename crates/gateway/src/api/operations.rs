@@ -36,13 +36,13 @@ pub async fn status(api: &Api) -> Result<Status, ApiError> {
         network: books.network(),
         ledger: head.last.sequence,
         close_time_ms: head.close_time_ms,
-        in_sync: api.probe.check_ready(books).await.is_ok(),
+        in_sync: api.probe.check_ready(books).await.is_ok() && api.policy.check_recorded().is_ok(),
         alarms: backlog.alarms,
         key_prefix: String::new(),
         pending_payments: head.open.values().map(|count| u64::from(*count)).sum(),
         pending_deposits: backlog.unswept,
         pending_webhooks: backlog.webhooks,
-        seed: books.seeds().newest(),
+        seed: books.seed_in_force(),
         outputs_under_old_seeds: backlog.under_old_seeds,
     })
 }

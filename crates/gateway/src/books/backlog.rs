@@ -39,7 +39,7 @@ impl Books {
         Ok(Backlog {
             head: read_head(&mut session).await?,
             webhooks: webhooks::pending(&mut session).await?,
-            under_old_seeds: match self.seeds().newest() {
+            under_old_seeds: match self.seed_in_force() {
                 0 => 0,
                 newest => deposits_before(&mut session, newest).await?,
             },

@@ -11,6 +11,7 @@
 mod chain;
 mod download;
 mod error;
+mod ledgers;
 mod search;
 #[cfg(test)]
 mod tests;
@@ -34,6 +35,7 @@ use trellis_ledger::trust::{self, Restarts};
 use self::chain::Chain;
 use self::download::{QUIET_TIME, download};
 use self::error::FollowError;
+pub use self::ledgers::Ledgers;
 use self::search::{Found, Search};
 use self::waiting::Waiting;
 use crate::books::{Books, Trust};

@@ -112,7 +112,7 @@ impl Orders {
     /// Its address is under the seed that signs for the account.
     fn new_profile(&self, id: &Text) -> Profile {
         let seeds = self.books.seeds().all();
-        let seed = seeds.len() - 1;
+        let seed = self.books.seed_in_force() as usize;
         Profile {
             id: id.clone(),
             address: seeds[seed].customer(id.as_str()).public(),

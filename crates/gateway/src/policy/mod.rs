@@ -17,6 +17,7 @@ use trellis_books::{Change, Decision, Request};
 use self::file::{File, Standing, hash_of_token};
 use crate::books::Books;
 use crate::config::{Config, Token};
+use crate::database::Needed;
 use crate::error::{ApiError, ErrorCode, SetupError};
 use crate::intake::Intake;
 
@@ -56,7 +57,10 @@ impl InForce {
             let _ = timeout(START_TIME, has_file.subscribe().wait_for(|it| *it)).await;
         }
         self.check_recorded()?;
-        self.refresh().await
+        match books.database.freshness().needed() {
+            Needed::Unknown => self.read().await.map(drop),
+            _ => self.refresh().await,
+        }
     }
 
     /// It reads the database only after a change.
@@ -218,6 +222,9 @@ impl InForce {
             )
         });
         let (ledger, changed, policy) = found.await?;
+        if policy.as_ref().is_some_and(|it| it.rules.is_some()) {
+            self.0.books.note_compliance();
+        }
         if policy.as_ref().is_some_and(|it| it.rules.is_some()) {
             self.0.books.note_compliance();
         }

@@ -1,0 +1,149 @@
+//! What an operator's commands change in the books. A command is a twin without ports, so no gateway need run or stop.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep, timeout};
+use trellis_books::records::Setting;
+use trellis_books::{Change, Request};
+use trellis_client::wallet::Nodes;
+use trellis_ledger::trust::{self, SignedEdit};
+use trellis_ledger::{Amendment, PublicKey};
+
+use crate::config::Config;
+use crate::error::{ErrorCode, Reply, SetupError};
+use crate::model::CustomerDetails;
+use crate::office::Office;
+use crate::orders::Orders;
+use crate::rotation::Rotation;
+use crate::service::Engine;
+
+/// A command gives up if the books get no ledger for this long, beyond the network's own gap between ledgers.
+const PATIENCE: Duration = Duration::from_secs(30);
+const POLL: Duration = Duration::from_millis(20);
+
+pub struct Operator {
+    config: Config,
+    engine: Engine,
+    pub office: Office,
+}
+
+impl Operator {
+    /// Returns once the books have caught up.
+    pub async fn start(config: &Config) -> Result<Operator, SetupError> {
+        let engine = Engine::start(config).await?;
+        let (books, mut postings) = (&engine.books, engine.books.postings());
+        while books.check_ready().await.is_err() {
+            let patience = PATIENCE + Duration::from_millis(books.rulebook().charter.ledger_ms);
+            if timeout(patience, postings.changed()).await.is_err() {
+                return Err(books
+                    .why_stopped()
+                    .map_or(SetupError::NotCaughtUp, SetupError::Config));
+            }
+        }
+        Ok(Operator {
+            config: config.clone(),
+            office: Office::new(books.clone(), Nodes::new(engine.nodes.clone())?),
+            engine,
+        })
+    }
+
+    /// Returns their addresses.
+    pub async fn import(&self, customers: Vec<(String, CustomerDetails)>) -> Reply<Vec<PublicKey>> {
+        let Engine { books, intake, .. } = &self.engine;
+        let orders = Arc::new(Orders::new(books.clone(), intake.clone(), None));
+        let saved = orders.put_customers(customers).await?;
+        Ok(Vec::from_iter(saved.iter().map(|it| it.address.0)))
+    }
+
+    pub async fn phone_owners(&self, phones: Vec<&String>) -> Reply<HashMap<String, String>> {
+        self.engine.books.phone_owners(phones).await
+    }
+
+    /// With no fee. `rate` is in billionths.
+    pub async fn set_rate(&self, buys: &str, sells: &str, rate: u64) -> Reply<()> {
+        let Engine { books, intake, .. } = &self.engine;
+        let (buys, sells) = (books.assets().id(buys)?, books.assets().id(sells)?);
+        let change = Change::Setting(Setting::Rate {
+            buys,
+            sells,
+            rate,
+            fee: 0,
+        });
+        let since = books.head().await?.last.sequence;
+        intake
+            .ask(Request::Change { change, since }, Instant::now() + PATIENCE)
+            .await?;
+        Ok(())
+    }
+
+    /// Until that customer has money, and every deposit is in the account.
+    pub async fn await_funds(&self, customer: &str) -> Reply<()> {
+        while self.office.balances(customer).await?.is_empty() {
+            sleep(POLL).await;
+        }
+        let mut postings = self.engine.books.postings();
+        let _ = postings
+            .wait_for(|head| head.totals.values().all(|it| it.unswept == 0))
+            .await;
+        Ok(())
+    }
+
+    /// Moves the account and all customers to the last seed that has a file, and returns its number.
+    pub async fn rotate(&self) -> Result<u32, SetupError> {
+        Rotation::new(
+            &self.config,
+            &self.engine.books,
+            &self.engine.intake,
+            &self.engine.nodes,
+        )
+        .rotate()
+        .await
+    }
+
+    /// Adds a customer's signature to a motion that names its address as an issuer, if the motion does just what was `asked`.
+    pub async fn accept_as_issuer(
+        &self,
+        customer: &str,
+        motion: SignedEdit,
+        asked: &Amendment,
+    ) -> Reply<SignedEdit> {
+        let books = &self.engine.books;
+        let unknown =
+            || ErrorCode::UnknownCustomer.because(format!("there is no customer {customer}"));
+        let customer = books.customer(customer).await?.ok_or_else(unknown)?;
+        let refuse = |why: String| Err(ErrorCode::BadRequest.because(why));
+        let found = match motion.edit.change.clone() {
+            trust::Change::Amend(Amendment::SetIssuer { code, issuer, .. }) => {
+                Amendment::SetIssuer {
+                    code,
+                    issuer,
+                    replaces: None,
+                }
+            }
+            trust::Change::Amend(amendment @ Amendment::AddAsset(_)) => amendment,
+            _ => return refuse("the motion names no issuer".into()),
+        };
+        if found != *asked {
+            return refuse(format!(
+                "the motion is not what you asked for; it would {found}"
+            ));
+        }
+        let address = customer.address;
+        let is_named = motion.edit.change.incoming_keys().contains(&address.0);
+        let mut keys = books
+            .seeds()
+            .all()
+            .into_iter()
+            .map(|it| it.customer(&customer.id));
+        match keys.find(|key| key.public() == address.0) {
+            Some(key) if is_named && motion.edit.network == books.network() => {
+                Ok(motion.signed_by(&key))
+            }
+            _ => refuse(format!(
+                "the motion does not make {address} an issuer in this network"
+            )),
+        }
+    }
+}

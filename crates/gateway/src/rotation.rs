@@ -1,0 +1,153 @@
+//! A change of seed. The account's key is replaced first, which announces the seed to every copy of the books. Then each
+//! customer gets its address under that seed.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::try_join_all;
+use tokio::time::{Instant, sleep};
+use trellis_books::records::Profile;
+use trellis_books::{Decision, Request, Text};
+use trellis_client::Client;
+
+use crate::account::{Network, replace_key};
+use crate::books::Books;
+use crate::config::Config;
+use crate::error::{ApiError, ErrorCode, SetupError};
+use crate::intake::Intake;
+
+const ADDRESSES_AT_ONCE: u64 = 2_000;
+const RECORDING_TIME: Duration = Duration::from_secs(30);
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(1);
+
+pub struct Rotation {
+    config: Config,
+    books: Arc<Books>,
+    intake: Intake,
+    nodes: Vec<Client>,
+}
+
+impl Rotation {
+    pub fn new(config: &Config, books: &Arc<Books>, intake: &Intake, nodes: &[Client]) -> Rotation {
+        Rotation {
+            config: config.clone(),
+            books: books.clone(),
+            intake: intake.clone(),
+            nodes: nodes.into(),
+        }
+    }
+
+    /// Moves to a seed that the gateway has started with, and finishes any change that another process has begun.
+    pub async fn run(self) -> Infallible {
+        let (mut postings, mut moved) = (self.books.postings(), (0, 0));
+        let _ = postings.wait_for(|head| self.books.is_recent(head)).await;
+        while self.books.seed_in_force() < self.books.seeds().newest()
+            && let Err(error) = self.replace_key().await
+        {
+            tracing::warn!(%error, "cannot move to the newest seed");
+            if !error.may_retry() {
+                break;
+            }
+            sleep(PAUSE_AFTER_FAILURE).await;
+        }
+        loop {
+            let seed = self.books.seed_in_force();
+            let from = if seed == moved.0 { moved.1 } else { 0 };
+            if seed > 0 {
+                moved = (seed, self.move_customers(seed, from).await);
+            }
+            let _ = postings.changed().await;
+        }
+    }
+
+    /// Returns the seed's number once every customer has its new address.
+    pub async fn rotate(&self) -> Result<u32, SetupError> {
+        let (seeds, seed) = (self.books.seeds(), self.books.seeds().newest());
+        if seed == 0 {
+            return Err(SetupError::file(
+                &seeds.next_file(),
+                "there is no such file; put the new seed there",
+            ));
+        }
+        self.replace_key().await?;
+        let mut postings = self.books.postings();
+        while self.books.seed_in_force() < seed {
+            let _ = postings.changed().await;
+        }
+        self.move_customers(seed, 0).await;
+        Ok(seed)
+    }
+
+    async fn replace_key(&self) -> Result<(), SetupError> {
+        let network = Network::reach(&self.config, &self.nodes).await?;
+        replace_key(&network, self.books.seeds()).await
+    }
+
+    /// Those whose addresses have serials `from` on. Returns the next serial.
+    async fn move_customers(&self, seed: u32, mut from: u64) -> u64 {
+        loop {
+            let known = self.books.postings().borrow().addresses;
+            if from >= known {
+                return from;
+            }
+            let end = known.min(from + ADDRESSES_AT_ONCE);
+            match self.move_some(seed, from, end).await {
+                Ok(true) => from = end,
+                Ok(false) => {}
+                Err(error) => {
+                    tracing::warn!(%error, "cannot move customers to the new seed yet");
+                    sleep(PAUSE_AFTER_FAILURE).await;
+                }
+            }
+        }
+    }
+
+    /// Returns whether no other change of those customers came between.
+    async fn move_some(&self, seed: u32, from: u64, end: u64) -> Result<bool, ApiError> {
+        let sql = "SELECT DISTINCT customer FROM posted_addresses WHERE serial >= $1 AND serial < $2 AND seed < $3";
+        let params = vec![from.into(), end.into(), u64::from(seed).into()];
+        let ids: Vec<(String,)> = self.books.database.read().await?.query(sql, params).await?;
+        let ids = Vec::from_iter(ids.into_iter().filter_map(|(id,)| Text::new(id).ok()));
+        let found = self.books.look(move |rows| {
+            let profiles = ids
+                .iter()
+                .filter_map(|id| Some(rows.tables.customers.get(id)?.profile.clone()));
+            (
+                Vec::from_iter(profiles.filter(|it| it.seed < seed)),
+                rows.head.last.sequence,
+            )
+        });
+        let (profiles, since) = found.await?;
+        let changes = profiles.into_iter().map(|profile| async move {
+            let key = self.books.seeds().key(seed, profile.id.as_str());
+            let address = key
+                .ok_or_else(|| ErrorCode::TryLater.because("a seed is missing"))?
+                .public();
+            let change = Profile {
+                address,
+                seed,
+                ..profile
+            }
+            .into();
+            let deadline = Instant::now() + RECORDING_TIME;
+            self.intake
+                .ask(Request::Change { change, since }, deadline)
+                .await
+        });
+        let outcomes = try_join_all(Vec::from_iter(changes)).await?;
+        Ok(outcomes.iter().all(|it| it.decision != Decision::Overtaken))
+    }
+}
+
+impl Books {
+    /// The number of the seed that has the account's key. New addresses come from it.
+    pub fn seed_in_force(&self) -> u32 {
+        let key = self.postings().borrow().account.as_ref().map(|it| it.key);
+        let seeds = self.seeds().all();
+        let found = seeds
+            .iter()
+            .position(|it| Some(it.account().view.signer) == key);
+        found.unwrap_or(0) as u32
+    }
+}
