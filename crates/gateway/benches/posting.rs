@@ -18,7 +18,6 @@ use rand::{RngExt, SeedableRng};
 use trellis_books::records::{Carried, Chunk, Profile};
 use trellis_books::rows::Stage;
 use trellis_books::{Books, Decision, Reader, Request, Writer};
-use trellis_gateway::AccountBooks;
 use trellis_ledger::accounts::Transfer;
 use trellis_ledger::{Ledger, Payment, PublicKey};
 
@@ -276,19 +275,28 @@ async fn main() {
         } else {
             "SQLite"
         };
-        let (empty, keys) = (net.empty_head(NORTH), vec![NORTH.keys(0).view]);
-        let books = AccountBooks::open(&location, net.hash, &empty, keys)
-            .await
-            .unwrap();
+        let (seed, head) = (NORTH.seed(0), net.empty_head(NORTH));
+        let books =
+            trellis_gateway::Books::open_unserved(&location, &seed, net.genesis.clone(), head)
+                .await
+                .unwrap();
         measure(&work, place, async |ledger| {
-            let (head, _) = books.post(&[downloaded(ledger)]).await.unwrap().unwrap();
+            let head = books
+                .post(&[downloaded(ledger)], None)
+                .await
+                .unwrap()
+                .unwrap();
             (head.last.sequence, head.stage)
         })
         .await;
         assert_eq!(books.head().await.unwrap(), work.north.books.head);
         let began = Instant::now();
         for part in requests.chunks(250) {
-            books.read(|books| decide(books, part)).await.unwrap();
+            let (writer, part) = (writer.clone(), part.to_vec());
+            books
+                .look(move |rows| drop(writer.clone().decide(rows, &part)))
+                .await
+                .unwrap();
         }
         report(place, "decisions", requests.len(), began);
     }

@@ -324,6 +324,14 @@ impl Session {
         ))
     }
 
+    /// Gives each statement as long as one of a report.
+    pub fn unhurried(self) -> Session {
+        Session {
+            time_limit: REPORT_TIME,
+            ..self
+        }
+    }
+
     /// Picks the text for this database.
     pub fn either<T>(&self, postgres: T, sqlite: T) -> T {
         match self.link {

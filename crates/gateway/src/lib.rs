@@ -57,6 +57,7 @@ mod partners {
 mod operator;
 mod orders;
 mod policy;
+mod rebuild;
 mod reviewer;
 mod rotation;
 mod seeds;
@@ -71,7 +72,7 @@ mod webhooks;
 
 pub use account::{Applicant, Authority};
 pub use api::openapi;
-pub use books::{Books, Opening, Owner, Trust};
+pub use books::{Books, Lost, Opening, Owner, Trust};
 pub use error::{ApiError, SetupError};
 pub use keys::Keys;
 pub use model::{AuditCheck, Balance, CustomerDetails, Day, Entry, Rate, Reconciliation, check_id};
@@ -79,5 +80,7 @@ pub use office::{Coverage, Office};
 pub use operator::Operator;
 pub use orders::Orders;
 pub use partners::Certificate;
+// pub use partners::Certificate;
+pub use rebuild::rebuild;
 pub use seeds::Seeds;
 pub use service::{Engine, open_office, serve};

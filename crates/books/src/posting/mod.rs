@@ -46,7 +46,7 @@ pub enum Stop {
     )]
     AddressesUnknown,
     #[error(
-        "the network no longer has the books' ledger {0}, so answers since may be lost; rebuild the books from empty"
+        "the network no longer has the books' ledger {0}, so answers since may be lost; stop the gateways and run `trellis gateway rebuild`"
     )]
     OtherChain(u64),
     #[error(
@@ -58,7 +58,7 @@ pub enum Stop {
     )]
     StartedLate,
     #[error(
-        "after ledger {ledger} the customers' balances of asset {asset} would differ from the firm's money by {surplus} units; rebuild the books from empty"
+        "after ledger {ledger} the customers' balances of asset {asset} would differ from the firm's money by {surplus} units; stop the gateways and run `trellis gateway rebuild`"
     )]
     LawBroken {
         ledger: u64,

@@ -397,7 +397,7 @@ impl Network {
 }
 
 impl Firm {
-    fn seed(self, number: u32) -> [u8; 32] {
+    pub fn seed(self, number: u32) -> [u8; 32] {
         NAMES.hash_of(&(self.0, number)).0
     }
 

@@ -67,3 +67,6 @@ CREATE INDEX personal_details_by_customer ON personal_details (customer);
 CREATE UNLOGGED TABLE flights (id TEXT COLLATE "C" PRIMARY KEY, body TEXT NOT NULL) WITH (vacuum_truncate = false);
 ALTER TABLE flights ALTER body SET STORAGE EXTERNAL;
 CREATE UNLOGGED TABLE turn (id BIGINT PRIMARY KEY, seen BIGINT NOT NULL);
+
+-- While the books are rebuilt, the answers and customers that they had before.
+CREATE TABLE former_rows (source TEXT NOT NULL, id TEXT COLLATE "C" NOT NULL, body TEXT NOT NULL, PRIMARY KEY (source, id));

@@ -53,3 +53,6 @@ CREATE TABLE personal_details (
     id TEXT PRIMARY KEY, customer TEXT NOT NULL, ledger INTEGER NOT NULL, salt TEXT NOT NULL, details TEXT NOT NULL
 ) STRICT;
 CREATE INDEX personal_details_by_customer ON personal_details (customer);
+
+-- While the books are rebuilt, the answers and customers that they had before.
+CREATE TABLE former_rows (source TEXT NOT NULL, id TEXT NOT NULL, body TEXT NOT NULL, PRIMARY KEY (source, id));

@@ -20,15 +20,16 @@ mod paging;
 mod payments;
 mod posting;
 mod progress;
+mod rebuilding;
 mod reports;
 mod review_queue;
 mod reviews;
 mod search;
 mod statement;
 pub mod tables;
+#[cfg(test)]
+mod tests;
 mod webhooks;
-// #[cfg(test)]
-// mod tests;
 
 use std::sync::Arc;
 
@@ -47,6 +48,7 @@ pub use self::payments::payee_in;
 use self::posting::Sieve;
 use self::progress::Progress;
 pub use self::progress::read_head;
+pub use self::rebuilding::Lost;
 pub use self::reports::ByAsset;
 pub use self::review_queue::{LONGEST_PAUSE_MS, ReviewWork};
 pub use self::search::{PaymentFilter, PaymentPage};

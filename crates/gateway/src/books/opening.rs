@@ -13,6 +13,7 @@ use super::progress::{Progress, read_head};
 use super::tables::{decode, encode};
 use crate::SetupError;
 use crate::database::{self, Database, Session};
+use crate::keys::Keys;
 use crate::seeds::Seeds;
 
 /// Whose books a gateway expects to find.
@@ -32,23 +33,53 @@ pub struct Opening {
 }
 
 impl Books {
+    /// For tests and benchmarks, which post their own ledgers from the genesis on.
+    pub async fn open_unserved(
+        location: &str,
+        seed: &[u8; 32],
+        genesis: Genesis,
+        head: Head,
+    ) -> Result<Books, SetupError> {
+        let owner = Owner {
+            network: genesis.hash(),
+            firm: String::new(),
+            seeds: Seeds::of(seed),
+            audit_mark_file: Default::default(),
+            has_compliance: false,
+        };
+        let trust = Trust {
+            ledger: 0,
+            map: genesis.map.clone(),
+        };
+        Books::open(Database::new(location)?, owner, async |_| {
+            Ok(Opening {
+                genesis,
+                head,
+                trust,
+            })
+        })
+        .await
+    }
+
     /// `opening` is called only if the database is new, so existing books open while no node is up.
     pub async fn open(
         database: Database,
         owner: Owner,
         opening: impl AsyncFnOnce(&Seeds) -> Result<Opening, SetupError>,
     ) -> Result<Books, SetupError> {
-        let mut session = setup_transaction(&database).await?;
-        session.migrate().await?;
+        let mut session = migrate(&database).await?;
         let is_founded = is_founded(&mut session).await?;
         session.commit().await?;
         if !is_founded {
-            found(&database, &owner, &opening(&owner.seeds).await?).await?;
+            let opening = opening(&owner.seeds).await?;
+            let mut session = migrate(&database).await?;
+            found(&mut session, &owner.firm, &owner.seeds.first(), &opening).await?;
+            session.commit().await?;
         }
         let mut session = database.read().await?;
         let sql = "SELECT firm, gateway_key, genesis FROM network";
         let (firm, key, genesis): (String, String, String) = session.one(sql, vec![]).await?;
-        let (genesis, keys) = (decode::<Genesis>(&genesis)?, owner.seeds.all()[0].clone());
+        let (genesis, keys) = (decode::<Genesis>(&genesis)?, owner.seeds.first());
         for (is_same, what) in [
             (genesis.hash() == owner.network, "network"),
             (firm == owner.firm, "firm"),
@@ -83,11 +114,12 @@ impl Books {
     }
 }
 
-/// A transaction that excludes other gateways that are starting, before there is a row to lock.
-async fn setup_transaction(database: &Database) -> database::Result<Session> {
+/// Brings the schema up to date, in a transaction that excludes other gateways that are starting, before there is a row to lock.
+pub(super) async fn migrate(database: &Database) -> database::Result<Session> {
     let mut session = database.transaction().await?;
     let lock = session.either("SELECT 1 FROM pg_advisory_xact_lock(5526092)", "SELECT 1");
     session.execute(lock, vec![]).await?;
+    session.migrate().await?;
     Ok(session)
 }
 
@@ -96,9 +128,14 @@ async fn is_founded(session: &mut Session) -> database::Result<bool> {
     Ok(row.is_some())
 }
 
-async fn found(database: &Database, owner: &Owner, opening: &Opening) -> database::Result<()> {
-    let mut session = setup_transaction(database).await?;
-    if is_founded(&mut session).await? {
+/// It changes nothing if another gateway has been first.
+pub(super) async fn found(
+    session: &mut Session,
+    firm: &str,
+    keys: &Keys,
+    opening: &Opening,
+) -> database::Result<()> {
+    if is_founded(session).await? {
         return Ok(());
     }
     let Opening {
@@ -108,12 +145,11 @@ async fn found(database: &Database, owner: &Owner, opening: &Opening) -> databas
     } = opening;
     let rulebook = genesis.rulebook();
     let network = json!({
-        "id": 0, "firm": owner.firm, "gateway_key": owner.seeds.all()[0].identity().public().address(),
+        "id": 0, "firm": firm, "gateway_key": keys.identity().public().address(),
         "genesis": encode(genesis), "trust": encode(trust), "rulebook": encode(&rulebook), "rulebook_ledger": 0,
     });
     session.insert("network", &[network]).await?;
-    save_assets(&mut session, &rulebook).await?;
+    save_assets(session, &rulebook).await?;
     let head = json!({ "id": 0, "ledger": head.last.sequence, "body": encode(head) });
-    session.insert("posted_head", &[head]).await?;
-    session.commit().await
+    session.insert("posted_head", &[head]).await
 }

@@ -55,7 +55,11 @@ impl Books {
         let rules = |rows: &mut Rows| block_in_place(|| post(rows, &run));
         let posted = match with_rows(&mut session, &mut rows, rules).await? {
             Ok(posted) => posted,
-            Err(stop) => return Ok(Err(stop)),
+            Err(stop) => {
+                // Books that are rebuilt on another chain may give the same serials to other addresses.
+                sieve.take_if(|_| matches!(stop, Stop::OtherChain(_)));
+                return Ok(Err(stop));
+            }
         };
         tables::write(&mut session, &mut rows.tables).await?;
         history::write(&mut session, &posted).await?;

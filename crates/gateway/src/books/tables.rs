@@ -85,6 +85,17 @@ async fn queue_reviews(session: &mut Session, reviews: &Table<Review>) -> Result
         .await
 }
 
+/// Deletes every row of them in the database.
+pub async fn empty(session: &mut Session, tables: &mut Tables) -> Result<()> {
+    async fn empty_table<R: Stored>(session: &mut Session, _: &Table<R>) -> Result<()> {
+        session
+            .execute(&format!("DELETE FROM {}", R::TABLE), vec![])
+            .await
+    }
+    on_each_table!(empty_table, session, tables);
+    Ok(())
+}
+
 pub fn by_id<R: Stored>() -> Key {
     Key {
         table: R::TABLE,

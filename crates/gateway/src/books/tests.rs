@@ -2,42 +2,57 @@
 
 use trellis_books::records::{
     Cancellation, Carried, Chunk, Deal, Destination, Order, Profile, Record, Review, ReviewState,
-    Reviewed, Route, Rules, Setting, Verdict,
+    Reviewed, Route, Rules, Verdict,
 };
-use trellis_books::{Change, Decision, Request, Table, Tables, Writer};
+use trellis_books::{Books as Rows, Change, Decision, Request, Table, Tables, Writer};
 use trellis_ledger::Payment;
 use trellis_ledger::accounts::Step;
 
-use super::tables::{Stored, on_each_table};
+use super::tables::{Stored, encode, on_each_table};
 use super::*;
-use crate::database::Cell;
+use crate::SetupError;
+use crate::database::{Cell, DatabaseError, Result, Session};
 use crate::test_network::*;
 
 /// North keeps its books in the database, and decides from there.
 struct Stage {
     net: Network,
     location: String,
-    books: AccountBooks,
+    books: Books,
     writer: Writer,
     /// North's books in memory.
     model: Gateway,
 }
 
-async fn open(net: &Network, location: &str, firm: Firm) -> Result<AccountBooks> {
-    AccountBooks::open(
+async fn open(net: &Network, location: &str, firm: Firm) -> std::result::Result<Books, SetupError> {
+    Books::open_unserved(
         location,
-        net.hash,
-        &net.empty_head(firm),
-        vec![firm.keys(0).view],
+        &firm.seed(0),
+        net.genesis.clone(),
+        net.empty_head(firm),
     )
     .await
 }
 
-async fn catch_up(books: &AccountBooks, net: &Network) {
+async fn catch_up(books: &Books, net: &Network) {
     let mut head = books.head().await.unwrap();
     while head.last.sequence < net.state.tip().sequence {
-        head = books.post(&net.ledgers).await.unwrap().unwrap().0;
+        head = books.post(&net.ledgers, None).await.unwrap().unwrap();
     }
+}
+
+async fn decide(
+    books: &Books,
+    writer: &mut Writer,
+    requests: &[Request],
+) -> trellis_books::Written {
+    let mut session = books.database.rows().await.unwrap();
+    let mut rows = Rows::partial(read_head(&mut session).await.unwrap());
+    with_rows(&mut session, &mut rows, |rows| {
+        writer.decide(rows, requests)
+    })
+    .await
+    .unwrap()
 }
 
 async fn compare<R: Stored>(session: &mut Session, table: &Table<R>) -> Result<()> {
@@ -116,11 +131,7 @@ impl Stage {
     }
 
     async fn write(&mut self, requests: Vec<Request>) -> Payment {
-        let written = self
-            .books
-            .read(|books| self.writer.decide(books, &requests))
-            .await
-            .unwrap();
+        let written = decide(&self.books, &mut self.writer, &requests).await;
         assert_eq!(written.decisions, vec![Decision::Recorded; requests.len()]);
         self.writer.release(|_| true);
         written.flight.unwrap().payment
@@ -138,11 +149,21 @@ impl Stage {
 
     async fn check(&mut self) -> Result<()> {
         self.model.catch_up(&self.net).unwrap();
-        let (Books { head, tables }, history) = (&self.model.books, &self.model.history);
+        let (Rows { head, tables }, history) = (&self.model.books, &self.model.history);
         assert_eq!(self.books.head().await?, *head);
-        assert_eq!(self.books.events(0, 999).await?, history.events);
-        assert_eq!(self.books.alarms(0, 999).await?, history.alarms);
         let session = &mut self.books.database.read().await?;
+        for (sql, expected) in [
+            (
+                "SELECT body FROM posted_events ORDER BY ledger",
+                Vec::from_iter(history.events.iter().map(|it| (encode(it),))),
+            ),
+            (
+                "SELECT body FROM posted_alarms ORDER BY ledger, place",
+                Vec::from_iter(history.alarms.iter().map(|it| (encode(it),))),
+            ),
+        ] {
+            assert_eq!(session.query::<(String,)>(sql, vec![]).await?, expected);
+        }
         on_each_table!(compare, session, tables);
         let entries = history
             .entries
@@ -169,29 +190,6 @@ impl Stage {
             Vec::from_iter(balances)
         );
         Ok(())
-    }
-
-    /// As a restore from the first day would, under the running gateway. The personal details stay.
-    async fn go_back(&self) {
-        let mut session = self.books.database.transaction().await.unwrap();
-        let tables = SQLITE_SCHEMA
-            .split("CREATE TABLE IF NOT EXISTS ")
-            .filter_map(|it| it.split(' ').next());
-        for table in tables.filter(|it| it.starts_with("posted_") && *it != "posted_head") {
-            session
-                .execute(&format!("DELETE FROM {table}"), vec![])
-                .await
-                .unwrap();
-        }
-        let empty = encode(&self.net.empty_head(NORTH));
-        session
-            .execute(
-                "UPDATE posted_head SET body = $1",
-                vec![empty.as_str().into()],
-            )
-            .await
-            .unwrap();
-        session.commit().await.unwrap();
     }
 }
 
@@ -267,7 +265,7 @@ async fn every_table_is_as_in_memory_also_when_rebuilt(mut it: Stage) {
     });
     it.accept(&[it.net.forge(NORTH, Vec::new(), &minted)]).await;
     it.net.close_after(LIFETIME_MS, &[]);
-    it.go_back().await;
+    it.books.start_over().await.unwrap();
     it.accept(&[]).await;
     assert!(
         it.model
@@ -301,9 +299,9 @@ async fn twins_post_each_ledger_once_and_know_each_others_customers(mut it: Stag
 async fn an_erasure_also_erases_from_a_restored_backup_and_spares_later_details(mut it: Stage) {
     let keep = async |it: &Stage, customer, name: &str| {
         it.books
-            .keep_details(&[(text(customer), name.into())])
+            .keep_details(&text(customer), name.into())
             .await
-            .unwrap()[0]
+            .unwrap()
     };
     let (anns, bobs) = (
         keep(&it, "ann", "Ann Okoye").await,
@@ -322,12 +320,76 @@ async fn an_erasure_also_erases_from_a_restored_backup_and_spares_later_details(
     assert_eq!(it.books.details(anns).await.unwrap(), None);
 
     let later = keep(&it, "ann", "Ann Lee").await;
-    it.go_back().await;
+    it.books.start_over().await.unwrap();
     let backed_up = keep(&it, "ann", "Ann Okoye").await;
     it.accept(&[]).await;
     for (hash, is_kept) in [(backed_up, false), (later, true), (bobs, true)] {
         assert_eq!(it.books.details(hash).await.unwrap().is_some(), is_kept);
     }
+}
+
+async fn twins_that_take_turns_both_get_their_appends_accepted_and_overdraw_nobody(mut it: Stage) {
+    let (twin, mut twins_writer) = (
+        open(&it.net, &it.location, NORTH).await.unwrap(),
+        it.writer.clone(),
+    );
+    let in_turn = async |books: &Books, writer: &mut Writer, requests: &[Request]| {
+        let turn = books.take_turn(writer).await.unwrap();
+        let written = decide(books, writer, requests).await;
+        turn.end(writer.flights(), 0).await.unwrap();
+        (written.decisions, written.flight.unwrap().payment)
+    };
+    let pay = |key, amount| payment(key, "ann", "ann", usd(amount));
+    let (_, first) = in_turn(&it.books, &mut it.writer, &[pay("a", 60)]).await;
+    let (decisions, second) = in_turn(
+        &twin,
+        &mut twins_writer,
+        &[pay("a", 60), pay("b", 60), pay("c", 40)],
+    )
+    .await;
+    assert_eq!(
+        decisions,
+        [Decision::Wait, Decision::Wait, Decision::Recorded]
+    );
+    it.accept(&[second, first]).await;
+}
+
+async fn books_that_may_be_behind_answer_no_read(mut it: Stage) {
+    let database = it.books.database.clone();
+    let is_refused = async || matches!(database.rows_at_once().await, Err(DatabaseError::Behind));
+    database.freshness().beat();
+    assert!(is_refused().await, "no ledger has closed since the start");
+    // Far enough ahead that no pause of this test counts.
+    it.net.close_after(
+        crate::clock::now_ms() + trellis_books::DAY_MS - it.net.now_ms(),
+        &[],
+    );
+    catch_up(&it.books, &it.net).await;
+    assert!(!is_refused().await);
+    it.books.start_over().await.unwrap();
+    assert!(is_refused().await, "the database has gone back");
+    catch_up(&it.books, &it.net).await;
+    assert!(!is_refused().await);
+}
+
+async fn books_on_a_chain_that_was_given_up_stop_and_list_what_is_lost_once_rebuilt(mut it: Stage) {
+    it.record(vec![payment("kept", "ann", "ann", usd(1))]).await;
+    let mut other = it.net.clone();
+    it.record(vec![payment("lost", "ann", "ann", usd(2))]).await;
+    (0..2).for_each(|_| _ = other.close(&[]));
+    let posted = it.books.post(&other.ledgers, None).await.unwrap();
+    assert!(matches!(posted, Err(trellis_books::Stop::OtherChain(_))));
+    it.books.start_over().await.unwrap();
+    catch_up(&it.books, &other).await;
+    let check = |lost: Lost| {
+        let expected = payment("lost", "ann", "ann", usd(2)).payment().unwrap();
+        assert_eq!(
+            Vec::from_iter(lost.answers.iter().map(|it| it.id)),
+            [expected]
+        );
+        assert_eq!(lost.customers, []);
+    };
+    it.books.report_lost(check).await.unwrap();
 }
 
 async fn the_books_of_another_account_do_not_open(it: Stage) {
@@ -336,24 +398,21 @@ async fn the_books_of_another_account_do_not_open(it: Stage) {
 
 /// A new database on the server that libpq's variables name.
 async fn postgres(name: &str) -> String {
-    let url = |name| format!("postgres://localhost/{name}");
     let name = format!("books_{}", id(name));
-    let mut session = Database::new(&url("postgres"))
-        .unwrap()
-        .write()
-        .await
-        .unwrap();
-    session
-        .execute(&format!("CREATE DATABASE {name}"), vec![])
-        .await
-        .unwrap();
-    url(&name)
+    assert!(
+        std::process::Command::new("createdb")
+            .arg(&name)
+            .status()
+            .unwrap()
+            .success()
+    );
+    format!("postgres://localhost/{name}")
 }
 
 macro_rules! on_both_databases {
     ($($name:ident),+) => {
         mod on_sqlite {$(
-            #[tokio::test]
+            #[tokio::test(flavor = "multi_thread")]
             async fn $name() {
                 let folder = tempfile::tempdir().unwrap();
                 let location = folder.path().join("books.sqlite").display().to_string();
@@ -362,7 +421,7 @@ macro_rules! on_both_databases {
         )+}
 
         mod on_postgres {$(
-            #[tokio::test]
+            #[tokio::test(flavor = "multi_thread")]
             #[ignore = "`scripts/test postgres` starts a server and runs it"]
             async fn $name() {
                 super::$name(super::Stage::new(super::postgres(stringify!($name)).await).await).await;
@@ -375,5 +434,8 @@ on_both_databases!(
     every_table_is_as_in_memory_also_when_rebuilt,
     twins_post_each_ledger_once_and_know_each_others_customers,
     an_erasure_also_erases_from_a_restored_backup_and_spares_later_details,
+    twins_that_take_turns_both_get_their_appends_accepted_and_overdraw_nobody,
+    books_that_may_be_behind_answer_no_read,
+    books_on_a_chain_that_was_given_up_stop_and_list_what_is_lost_once_rebuilt,
     the_books_of_another_account_do_not_open
 );

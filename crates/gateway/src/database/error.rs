@@ -60,6 +60,11 @@ impl DatabaseError {
         matches!(self, Self::Driver(sqlx::Error::Database(error)) if error.is_unique_violation())
     }
 
+    /// As in a PostgreSQL database that has been emptied.
+    pub fn is_missing_table(&self) -> bool {
+        matches!(self, Self::Driver(sqlx::Error::Database(error)) if error.code().as_deref() == Some("42P01"))
+    }
+
     /// Only books that were made before PostgreSQL had to be in UTF8 can lack a character.
     pub fn is_outside_encoding(&self) -> bool {
         matches!(self, Self::Driver(sqlx::Error::Database(error)) if error.code().as_deref() == Some("22P05"))

@@ -28,6 +28,7 @@ use tokio::sync::{Mutex, mpsc};
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{Instant, sleep, timeout};
 use trellis_books::Stop;
+use trellis_books::rows::Head;
 use trellis_client::Client;
 use trellis_ledger::Ledger;
 use trellis_ledger::trust::{self, Restarts};
@@ -40,6 +41,7 @@ use self::search::{Found, Search};
 use self::waiting::Waiting;
 use crate::books::{Books, Trust};
 use crate::clock::Pulse;
+use crate::database;
 use crate::metrics::Metrics;
 
 /// Seals reach a node a little after it has closed a ledger.
@@ -47,6 +49,8 @@ const SEALS_POLL: Duration = Duration::from_millis(10);
 /// How long after a node has shown a ledger the books should have it. It allows for the seals to cross an ocean.
 const HEAD_START: Duration = Duration::from_millis(200);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
+/// A database that has lacked its tables for this long is not in the middle of a restore.
+const EMPTY_TIME: Duration = Duration::from_secs(10);
 const READ_AHEAD_LEDGERS: usize = 32;
 /// A transaction takes no more ledgers once they have this many bytes of payments, so that it stays short while catching up.
 const POSTING_BYTES: usize = 1 << 20;
@@ -135,7 +139,7 @@ impl Follower {
 
     async fn follow(&self, place: usize, node: &Client) -> Result<Infallible, FollowError> {
         let mut announced = self.announced.lock().await;
-        let (head, trust) = self.books.bookmark().await?;
+        let (head, trust) = self.bookmark().await?;
         let last = head.last.sequence;
         *announced = last;
         drop(announced);
@@ -152,6 +156,22 @@ impl Follower {
         tokio::select! {
             never = download => never,
             failed = self.prove_and_post(place, node, &mut chain, waiting) => failed,
+        }
+    }
+
+    async fn bookmark(&self) -> database::Result<(Head, Trust)> {
+        let began = Instant::now();
+        loop {
+            match self.books.bookmark().await {
+                Err(error) if error.is_missing_table() => sleep(PAUSE_AFTER_FAILURE).await,
+                found => return found,
+            }
+            if began.elapsed() >= EMPTY_TIME {
+                tracing::warn!(
+                    "the database has been emptied, so the books are rebuilt from the ledger"
+                );
+                self.books.found_again().await?;
+            }
         }
     }
 

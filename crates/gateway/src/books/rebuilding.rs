@@ -1,0 +1,118 @@
+//! Starting the books over from the account's opening.
+
+use trellis_books::DAY_MS;
+use trellis_books::rows::{Answered, BaseSeen, Customer, Head};
+
+use super::opening::{found, migrate};
+use super::posting::lock_head;
+use super::tables::{self, Stored, decode};
+use super::{Books, Opening, Trust};
+use crate::database::{Result, Session};
+
+/// What the books said before they were rebuilt, and say no longer.
+pub struct Lost {
+    pub answers: Vec<Answered>,
+    pub customers: Vec<Customer>,
+}
+
+impl Books {
+    /// For a database that has been emptied under a running gateway.
+    pub(crate) async fn found_again(&self) -> Result<()> {
+        let opening = self.opening_of(&self.postings().borrow());
+        let mut session = migrate(&self.database).await?;
+        found(&mut session, &self.firm, &self.keys, &opening).await?;
+        session.commit().await
+    }
+
+    /// Forgets all that follows from ledgers. Personal details, the audit log and history from before the base stay.
+    pub(crate) async fn start_over(&self) -> Result<()> {
+        let mut session = self.database.transaction().await?.unhurried();
+        let head = lock_head(&mut session).await?;
+        let mut base_ledger = i64::MAX.unsigned_abs();
+        for seen in bodies::<BaseSeen>(&mut session, "SELECT body FROM posted_bases").await? {
+            if seen.chunks == seen.base.chunks {
+                base_ledger = seen.base.ledger;
+            }
+        }
+        // Books that have not found their base have posted nothing yet.
+        let first_day = match head.stage {
+            trellis_books::rows::Stage::Live => head.carried_ms.map_or(0, |it| it / DAY_MS + 1),
+            _ => i64::MAX.unsigned_abs(),
+        };
+        let keep = |table| {
+            format!(
+                "INSERT INTO former_rows SELECT '{table}', id, body FROM {table} WHERE true ON CONFLICT DO NOTHING"
+            )
+        };
+        for sql in [
+            keep(Answered::TABLE),
+            keep(Customer::TABLE),
+            format!(
+                "DELETE FROM posted_entries WHERE ledger >= {base_ledger} AND (ledger > {base_ledger} OR kind = 'suspense')"
+            ),
+            format!("DELETE FROM posted_days WHERE day >= {first_day}"),
+            "DELETE FROM posted_events".into(),
+            "DELETE FROM posted_alarms".into(),
+            "DELETE FROM posted_head".into(),
+            "DELETE FROM network".into(),
+            "DELETE FROM assets".into(),
+            "DELETE FROM webhooks WHERE body IS NULL".into(),
+            "UPDATE webhook_cursor SET ledger = 0, place = 0".into(),
+        ] {
+            session.execute(&sql, vec![]).await?;
+        }
+        tables::empty(
+            &mut session,
+            &mut trellis_books::Books::partial(head.clone()).tables,
+        )
+        .await?;
+        found(
+            &mut session,
+            &self.firm,
+            &self.keys,
+            &self.opening_of(&head),
+        )
+        .await?;
+        session.commit().await
+    }
+
+    fn opening_of(&self, head: &Head) -> Opening {
+        Opening {
+            genesis: self.genesis.clone(),
+            head: Head::new(
+                self.address,
+                head.account.as_ref().map_or(head.last, |it| it.before),
+            ),
+            // It is ahead of every ledger, so the follower proves its own from the genesis.
+            trust: Trust {
+                ledger: u64::MAX,
+                map: self.roster().map().clone(),
+            },
+        }
+    }
+
+    /// Once the books have caught up again. It is forgotten after `tell` has had it.
+    pub(crate) async fn report_lost(&self, tell: impl FnOnce(Lost)) -> Result<()> {
+        let mut session = self.database.snapshot().await?;
+        tell(Lost {
+            answers: lost(&mut session).await?,
+            customers: lost(&mut session).await?,
+        });
+        let mut session = self.database.write().await?.unhurried();
+        session.execute("DELETE FROM former_rows", vec![]).await
+    }
+}
+
+async fn lost<R: Stored>(session: &mut Session) -> Result<Vec<R>> {
+    let table = R::TABLE;
+    let sql = format!(
+        "SELECT body FROM former_rows AS former WHERE source = '{table}'
+         AND NOT EXISTS (SELECT 1 FROM {table} AS posted WHERE posted.id = former.id AND posted.body = former.body)"
+    );
+    bodies(session, &sql).await
+}
+
+async fn bodies<R: Stored>(session: &mut Session, sql: &str) -> Result<Vec<R>> {
+    let rows: Vec<(String,)> = session.query(sql, vec![]).await?;
+    rows.iter().map(|(body,)| decode(body)).collect()
+}
