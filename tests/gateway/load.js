@@ -3,8 +3,7 @@
 //   node gateway/load.js --customers 1000000 --rates 1400,2800,5600 --seconds 60
 //
 // Load is open-loop, and a wait counts from when its payment was due. Beside it, payments that are signed here go
-// straight to the same node. The difference between the two is what the gateway adds. With `--beacon`, each payment
-// first waits for the beacon's mark.
+// straight to the same node. The difference between the two is what the gateway adds.
 
 import { randomBytes, randomInt } from "node:crypto";
 import { once } from "node:events";
@@ -93,7 +92,6 @@ async function measure(site, options) {
     console.log(`${what}: ${(Date.now() - began) / 1_000} s`);
   };
   await timed(`importing ${customers} customers`, () => firm.importCustomers(Array.from({ length: customers }, (_, number) => `c${number},+1${2e9 + number},Customer ${number}`)));
-  if (options.beacon) await firm.addCustomer("trellis.beacon", {}, { USD: "1" });
 
   const direct = { node: network.nodes[0].api, network: network.hash, seed: randomBytes(32).toString("hex") };
   const payer = new DirectPayer(direct.node, direct.network, direct.seed);
@@ -138,7 +136,7 @@ async function measure(site, options) {
 
 if (isMainThread) {
   const text = (fallback) => ({ type: "string", default: fallback });
-  const flags = { sqlite: { type: "boolean" }, reconcile: { type: "boolean" }, beacon: { type: "boolean" } };
+  const flags = { sqlite: { type: "boolean" }, reconcile: { type: "boolean" } };
   const { values } = parseArgs({ options: { customers: text("1000000"), rates: text("1400"), seconds: text("60"), "ledger-ms": text("0"), ...flags } });
   const site = await Site.open();
   await measure(site, values).finally(() => site.close());

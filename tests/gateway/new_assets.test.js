@@ -1,6 +1,7 @@
 // A currency that the firms add while a gateway runs.
 
 import assert from "node:assert/strict";
+import { readFile, writeFile } from "node:fs/promises";
 import { test } from "node:test";
 
 import { Firm } from "./firms.js";
@@ -24,6 +25,28 @@ test("a running gateway takes deposits and makes payments in a new asset, and ke
   await network.amend("--junk", "EUR=1000");
   await network.issueAdded(ann, "2.001", "EUR");
   await eventually("ann has the gift", async () => (await firm.balances("ann")).EUR === "5.501");
-  const pay = (amount) => firm.settle("/v1/payments", { from: "ann", to: "bea", amount, asset: "EUR" });
+  const [{ address }] = await network.wallet("list");
+  const pay = (amount) => firm.settle("/v1/payments", { from: "ann", to: address, amount, asset: "EUR" });
   assert.deepEqual([(await pay("0.5")).code, (await pay("2")).status], ["below_least_amount", "confirmed"]);
+});
+
+test("a twin that has not seen an asset added gives the same answers as the gateway that has", async (context) => {
+  const site = await Site.open();
+  context.after(() => site.close());
+  const network = await startNetwork(site);
+  const firm = new Firm(site, network, "south", sqliteFile(site, "south"), { gateways: 2 });
+  await firm.setUp([]);
+  const [ann, [, twin]] = [await firm.addCustomer("ann"), firm.gateways];
+  await firm.addCustomer("bea");
+  await twin.kill();
+  await writeFile(twin.config, (await readFile(twin.config, "utf8")).replace(/^nodes = .*/m, `nodes = ["http://127.0.0.1:${site.ports(1)}"]`));
+  twin.start();
+  await firm.ready();
+  await network.addAsset("EUR", 2);
+  await network.issueAdded(ann, "100", "EUR");
+  await eventually("ann is credited", async () => (await firm.balances("ann")).EUR);
+  const request = { from: "ann", to: "bea", amount: "100", asset: "EUR" };
+  const paid = await firm.settle("/v1/payments", request, { key: "once" });
+  assert.deepEqual(await firm.call("GET", `/v1/payments/${paid.id}`, undefined, { gateway: 1 }), paid);
+  assert.deepEqual(await firm.call("POST", "/v1/payments", request, { key: "once", gateway: 1 }), paid);
 });

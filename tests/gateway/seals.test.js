@@ -67,18 +67,22 @@ for (const [number, [name, lying]] of Object.entries(LIARS).entries()) {
   });
 }
 
-test("a node's word that a payment is confirmed counts for nothing, and the payment's expiry frees its money", async () => {
+test("a node's word that a payment is confirmed counts for nothing, and its key pays once when the node passes payments on again", async () => {
   await firm.addCustomer("payer", {}, { USD: "5" });
   await firm.addCustomer("payee");
+  await eventually("the deposit is swept", async () => (await firm.call("GET", "/v1/status")).pending_deposits === 0);
   const answer = { id: "00".repeat(32), as_of: 1, status: "confirmed", ledger: 1, first_output: 0 };
   liar = { instead: { submissions: () => `${JSON.stringify({ index: 0, answer })}\n` } };
   const request = { from: "payer", to: "payee", amount: "5", asset: "USD" };
-  const expired = await firm.settle("/v1/payments", request, { key: "swallowed" });
-  assert.equal(expired.status, "expired");
-  assert.deepEqual(await firm.receiver.expect("payment.expired", () => true), expired);
+  const send = () => firm.send("POST", "/v1/payments", request, { key: "swallowed" });
+  const isGivenUp = async () => /appends_given_up_total [1-9]/.test(await firm.call("GET", "/metrics"));
+  do assert.equal((await send()).body.code, "try_later");
+  while (!(await isGivenUp()));
+  assert.deepEqual([await firm.balances("payer"), await firm.balances("payee")], [{ USD: "5.00" }, {}]);
   liar = {};
-  assert.deepEqual(await firm.settle("/v1/payments", request, { key: "swallowed" }), expired);
-  assert.equal((await firm.settle("/v1/payments", request)).status, "confirmed");
+  assert.equal((await firm.settle("/v1/payments", request, { key: "swallowed" })).status, "confirmed");
+  assert.equal((await firm.settle("/v1/payments", request)).code, "insufficient_funds");
+  assert.deepEqual(await firm.balances("payee"), { USD: "5.00" });
 });
 
 test("it follows a change of the trust map, also across a restart", async () => {
