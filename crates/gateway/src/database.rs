@@ -372,7 +372,10 @@ impl Session {
             in_time(STATEMENT_TIME, link.connection().clear_cached_statements()).await?;
             self.execute("DEALLOCATE ALL", vec![]).await?;
         }
-        on_either!(&mut self.link, link => in_time(REPORT_TIME, migrations.run_direct(None, link.connection(), false)).await)
+        on_either!(&mut self.link, link => {
+            in_time(STATEMENT_TIME, link.declare_transaction()).await?;
+            in_time(REPORT_TIME, migrations.run_direct(None, link.connection(), false)).await
+        })
     }
 
     /// `sql` must be made of this program's own text. Whatever comes from outside goes in `params`.

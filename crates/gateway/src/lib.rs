@@ -80,7 +80,6 @@ pub use office::{Coverage, Office};
 pub use operator::Operator;
 pub use orders::Orders;
 pub use partners::Certificate;
-// pub use partners::Certificate;
 pub use rebuild::rebuild;
 pub use seeds::Seeds;
 pub use service::{Engine, open_office, serve};

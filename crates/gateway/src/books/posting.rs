@@ -31,7 +31,7 @@ impl Books {
         new_trust: Option<&Trust>,
     ) -> Result<std::result::Result<Head, Stop>> {
         let mut sieve = self.sieve.lock().await;
-        let mut addresses = self.postings().borrow().addresses;
+        let mut addresses = 0;
         let (mut session, head, reader) = loop {
             // After a start that is every address, which no other gateway should wait for.
             let reader = self.learn_addresses(&mut sieve, addresses).await?;

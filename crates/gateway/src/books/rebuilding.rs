@@ -66,14 +66,11 @@ impl Books {
             &mut trellis_books::Books::partial(head.clone()).tables,
         )
         .await?;
-        found(
-            &mut session,
-            &self.firm,
-            &self.keys,
-            &self.opening_of(&head),
-        )
-        .await?;
-        session.commit().await
+        let opening = self.opening_of(&head);
+        found(&mut session, &self.firm, &self.keys, &opening).await?;
+        session.commit().await?;
+        self.announce(&opening.head);
+        Ok(())
     }
 
     fn opening_of(&self, head: &Head) -> Opening {

@@ -182,6 +182,18 @@ impl<C: Driver> Link<C> {
         Ok(())
     }
 
+    /// Tells sqlx that a transaction is open, so that its own become savepoints in it.
+    pub async fn declare_transaction(&mut self) -> sqlx::Result<()> {
+        if !self.connection().is_in_transaction() {
+            std::mem::forget(
+                self.connection()
+                    .begin_with(sqlx::SqlStr::from_static("SELECT 1"))
+                    .await?,
+            );
+        }
+        Ok(())
+    }
+
     pub async fn commit(&mut self) -> sqlx::Result<()> {
         if self.state != State::Idle {
             self.connection().script("COMMIT").await?;
