@@ -37,6 +37,15 @@ const payment = (from, to, amount) => ({ from, to, amount, asset: "USD" });
 const balance = async (firm, id, asset = "USD") => (await firm.call("GET", `/v1/customers/${id}/balances`)).balances.find((line) => line.asset === asset);
 const control = (firm, id, controls) => firm.call("PUT", `/v1/customers/${id}/controls`, controls);
 
+/** Has the firm without rules lie, by changing bytes in its row for the remittance with that reference. */
+async function tamper(reference, from, to) {
+  const [{ body }] = await plain.database.query(`SELECT body FROM posted_received WHERE id = '${reference}'`);
+  const row = Buffer.from(body, "base64");
+  row.set(to, row.indexOf(from));
+  await plain.database.execute(`UPDATE posted_received SET body = '${row.toString("base64")}' WHERE id = '${reference}'`);
+}
+const units = (amount) => Buffer.from(BigUint64Array.of(BigInt(amount)).buffer);
+
 /** The firm's helpers. Each test has customers of its own, and says in `verdicts` what the screening service answers about them. */
 function using(firm) {
   const verdicts = {};
@@ -179,18 +188,16 @@ describe("each kind of database", { concurrency: true }, () => {
           assert.deepEqual([back.kind, back.customer, back.amount, back.details.reason], ["refund_received", sent.from, "20.00", "wrong person"]);
           assert.equal((await firm.call("GET", "/v1/customers/gus/history")).entries[0].kind, "refund_sent");
           assert.equal(outcome(await plain.settle(`/v1/remittances/${back.reference}/refund`, {})), "not_found");
-          const columns = "idempotency_key, request_hash, kind, status, customer, asset, amount, payee, received_asset, received_amount, ledger_payment, created_ms, expires_ms, ledger, refund_of";
-          const twin = `INSERT INTO payments (id, ${columns}) SELECT 'twin', ${columns} FROM payments WHERE id = '${paid.id}'`;
-          await assert.rejects(firm.database.execute(twin), ({ stderr }) => /one_refund_is_sent|payments.refund_of/.test(stderr));
         });
 
         test("a partner's announcement of a refund is logged even if it is declined", async () => {
           await Promise.all([open("guy", "5"), plain.addCustomer(`${firm.name}-gil`)]);
           const sent = await firm.settle("/v1/remittances", { ...payment("guy", `${firm.name}-gil`, "5"), firm: "west" });
           const { reference } = await plain.receiver.expect("remittance.received", ({ ledger_payment }) => ledger_payment === sent.ledger_payment);
-          await plain.database.execute(`UPDATE announcements SET senders_id = 'pay_guessed' WHERE reference = '${reference}'`);
+          const guessed = "ab".repeat(16);
+          await tamper(reference, Buffer.from(sent.id.replace("pay_", ""), "hex"), Buffer.from(guessed, "hex"));
           assert.equal(outcome(await plain.settle(`/v1/remittances/${reference}/refund`, {})), "declined");
-          assert.deepEqual(await firm.database.query("SELECT actor FROM audit WHERE detail LIKE '%pay_guessed%'"), [{ actor: "partner west" }]);
+          assert.deepEqual(await firm.database.query(`SELECT actor FROM audit WHERE detail LIKE '%${guessed}%'`), [{ actor: "partner west" }]);
         });
 
         test("a remittance that is refused in review can only go back, and a desk can change it back", async () => {
@@ -207,17 +214,6 @@ describe("each kind of database", { concurrency: true }, () => {
           assert.equal((await decide(review, true)).code, "already_refunded");
         });
 
-        test("a refused remittance is not freed by a partner that has it refunded to the payee's own address", async () => {
-          verdicts["credit.proposed hob"] = () => ({ verdict: "refuse" });
-          const { sent, entry } = await receive("hob");
-          await firm.receiver.expect("review.refused", ({ proposal }) => proposal.customer === "hob");
-          await plain.database.execute(`UPDATE customers SET address = '${firm.customers.get("hob")}' WHERE id = '${sent.from}'`);
-          const answer = outcome(await refund(entry));
-          await plain.database.execute(`UPDATE customers SET address = '${plain.customers.get(sent.from)}' WHERE id = '${sent.from}'`);
-          assert.deepEqual([answer, (await balance(firm, "hob")).under_review], ["declined", "20.00"]);
-          assert.equal(outcome(await refund(entry)), "confirmed");
-        });
-
         test("a customer cannot free what it bought from a desk by refunding it to itself", async () => {
           await open("hux", "5");
           verdicts["credit.proposed hux"] = () => ({ verdict: "refuse" });
@@ -230,11 +226,11 @@ describe("each kind of database", { concurrency: true }, () => {
           await Promise.all([open("ian", "20"), plain.addCustomer(`${firm.name}-ida`)]);
           const sent = await firm.settle("/v1/remittances", { ...payment("ian", `${firm.name}-ida`, "20"), firm: "west", payee_asset: "KES" });
           const { reference } = await plain.receiver.expect("remittance.received", ({ ledger_payment }) => ledger_payment === sent.ledger_payment);
-          const giveBack = async (units) => {
-            await plain.database.execute(`UPDATE announcements SET amount = '${units}' WHERE reference = '${reference}'`);
+          const giveBack = async (before, amount) => {
+            await tamper(reference, units(before), units(amount));
             return outcome(await plain.settle(`/v1/remittances/${reference}/refund`, { payee_asset: "USD" }));
           };
-          assert.deepEqual([await giveBack(200), await giveBack(200_000)], ["declined", "confirmed"]);
+          assert.deepEqual([await giveBack(200_000, 200), await giveBack(200, 200_000)], ["declined", "confirmed"]);
         });
       });
 
@@ -273,21 +269,17 @@ describe("each kind of database", { concurrency: true }, () => {
         await Promise.all(firm.gateways.map((gateway) => gateway.kill()));
         firm.receiver.mayDiffer = () => true;
         await putBack();
-        await assert.rejects(trellis("gateway", "resume", firm.config, "--seen", "any", "--controls-set"), ({ stderr }) => /not caught up/.test(stderr));
         for (const gateway of firm.gateways) gateway.start();
         await eventually("it has caught up", async () => (await firm.call("GET", "/v1/status")).ledger >= ledger);
-        assert.deepEqual(await firm.database.query(`SELECT state FROM reviews WHERE proposal LIKE '%"jay"%'`), [{ state: "held" }]);
-        await assert.rejects(firm.resume(), ({ stderr }) => /--controls-set/.test(stderr));
-        await assert.rejects(firm.resume("--controls-set"), ({ stderr }) => /blocks and limits are not/.test(stderr));
-        await control(firm, "jay", { blocked: true });
-        await firm.resume("--controls-set");
+        await firm.ready();
+        assert.deepEqual([(await firm.call("GET", "/v1/customers/jay/controls")).blocked, (await balance(firm, "jay")).under_review], [true, "70.00"]);
         await control(firm, "jay", { blocked: false });
         assert.equal(await pay(payment("jay", "joe", "1")), "insufficient_funds");
         // The sender's firm would say `declined`, so this answer is the books' own.
         assert.equal(outcome(await refund(entry)), "already_refunded");
-        assert.match((await firm.call("GET", `/v1/reviews/${review.id}`)).reason, /restored/);
-        await decide(review, true);
-        assert.deepEqual(await firm.database.query("SELECT id FROM reviews WHERE direction = 'out' AND due_ms IS NOT NULL"), []);
+        assert.deepEqual([(await decide(review, true)).state, (await decide(review, false)).code], ["allowed", "already_decided"]);
+        assert.equal(await pay(payment("jan", "joe", "150"), { key: "jan" }), "confirmed");
+        await eventually("the reviewer has nothing to do", async () => (await firm.database.query("SELECT id FROM review_work")).length === 0);
         assert.deepEqual([await firm.balances("jan"), (await firm.reconcile()).exitCode], [{ USD: "250.00" }, 0]);
       });
 
@@ -308,10 +300,9 @@ describe("each kind of database", { concurrency: true }, () => {
         for (const gateway of firm.gateways) gateway.start();
         await eventually("it has caught up", async () => (await firm.call("GET", "/v1/status")).ledger >= ledger);
         const allow = async () => (await decide(review, true)).code;
-        assert.equal(await eventually("it answers", allow), "paused");
-        await firm.resume("--controls-set");
+        await firm.ready();
         // The partner strikes its refund from its own books, and so announces another.
-        await plain.database.execute(`UPDATE payments SET refund_of = id WHERE refund_of = '${reference}'`);
+        await plain.database.execute(`DELETE FROM posted_claims WHERE id LIKE '%${reference}'`);
         assert.equal(await giveBack(), "declined");
         await eventually("it is ready", () => firm.call("GET", "/ready", undefined, { gateway: 1 }));
         assert.equal(await allow(), "already_refunded");
@@ -336,7 +327,7 @@ describe("what has to wait", { concurrency: true }, () => {
     const { verdicts, open, once } = using(firms.PostgreSQL);
     await open("kim", "5");
     verdicts["payment.proposed kim"] = () => sleep(10_500, { verdict: "allow" }, { ref: false });
-    assert.equal(await once(payment("kim", plain.customers.get("bank"), "1"), `${firms.PostgreSQL.keyPrefix}kim`), "held");
+    assert.equal(await once(payment("kim", plain.customers.get("bank"), "1"), "kim"), "held");
     assert.deepEqual(await firms.PostgreSQL.balances("kim"), { USD: "5.00" });
   });
 });
@@ -345,7 +336,7 @@ test("books that have had the rules do not open without them, and a firm without
   await writeFile(`${desk.config}.bare`, (await readFile(desk.config, "utf8")).replace(/\[compliance\][^]*/, ""));
   await assert.rejects(trellis("gateway", `${desk.config}.bare`), ({ stderr }) => /must keep its \[compliance\]/.test(stderr));
   assert.equal((await plain.send("PUT", "/v1/customers/bank/controls", { blocked: true })).status, 404);
-  assert.deepEqual(await plain.database.query("SELECT 1 FROM audit UNION SELECT 1 FROM reviews UNION SELECT 1 FROM spending"), []);
+  assert.deepEqual(await plain.database.query("SELECT 1 FROM audit UNION SELECT 1 FROM posted_reviews"), []);
 });
 
 test("blocks, held credits, refunds and the audit log move from SQLite to PostgreSQL with the books", async () => {

@@ -76,7 +76,7 @@ for (const kind of ["SQLite", "PostgreSQL"]) {
       assert.deepEqual([await north.balances("cal"), await north.balances("dee")], [{}, { USD: "10.00" }]);
     });
 
-    test("many payments at once from one output spend all of it and no more", async () => {
+    test("many payments at once from one balance spend all of it and no more", async () => {
       await north.addCustomer("eve", {}, { USD: "100" });
       await north.addCustomer("fay");
       const answers = await Promise.all(Array.from({ length: 120 }, (_, gateway) => north.settle("/v1/payments", usd("eve", "fay", "1"), { gateway })));

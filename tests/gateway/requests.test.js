@@ -166,7 +166,7 @@ test("a back end that fails is named in the log with its status, and is left alo
   for (const id of ["ann", "bea"]) await firm.addCustomer(id, {}, { USD: "1" });
   await eventually("both have been tried", () => calls.length >= 2);
   assert.match(calls[0].agent ?? "", /^trellis-gateway\/\d/);
-  const dueMs = async ({ id }) => (await firm.database.query(`SELECT due_ms FROM events WHERE id = '${id}'`))[0].due_ms;
+  const dueMs = async ({ id }) => (await firm.database.query(`SELECT due_ms FROM webhooks WHERE id = '${id}'`))[0].due_ms;
   await eventually("both are put off", async () => (await dueMs(calls[0])) >= calls[0].timeMs + 120_000 && (await dueMs(calls[1])) >= Date.parse(waits[1]) - 1_000);
   const log = () => readFile(firm.gateways[0].log, "utf8");
   assert.match(await log(), /a webhook was not taken: it answered 429/);

@@ -18,11 +18,11 @@ test("a credit is cleared while the screening of an earlier one has no answer", 
   await firm.deposit(ann, "1", "USD");
   await eventually("it has asked about ann", () => asked.includes("ann"));
   await firm.deposit(bob, "1", "USD");
-  const stateOf = async (customer) => (await firm.database.query(`SELECT state FROM reviews WHERE proposal->>'customer' = '${customer}'`))[0]?.state;
-  await eventually("bob's credit is allowed", async () => (await stateOf("bob")) === "allowed");
+  const isAllowed = async (customer) => (await firm.call("GET", "/v1/reviews?state=allowed")).reviews.some(({ proposal }) => proposal.customer === customer);
+  await eventually("bob's credit is allowed", () => isAllowed("bob"));
 
   // The answer counts only if the gateway has not given up on its first question, as it must if that held up bob's.
   allow({ verdict: "allow" });
-  await eventually("ann's credit is allowed", async () => (await stateOf("ann")) === "allowed");
+  await eventually("ann's credit is allowed", () => isAllowed("ann"));
   assert.deepEqual(asked, ["ann", "bob"]);
 });
