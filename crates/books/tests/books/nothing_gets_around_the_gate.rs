@@ -297,3 +297,38 @@ fn a_freeze_that_the_ledger_refuses_takes_no_payment_with_it() {
         );
     }
 }
+
+#[test]
+fn a_token_that_was_revoked_after_it_was_let_in_decides_nothing() {
+    let mut it = held();
+    let mut order = placement("other", 1);
+    order.order.key.token = text("former");
+    for request in [
+        placing(order),
+        verdict(ReviewState::Allowed, Some("former")),
+    ] {
+        assert_eq!(it.would(NORTH, request), Decision::Revoked);
+    }
+}
+
+#[test]
+fn a_number_that_may_have_been_lost_is_not_refused_for_good() {
+    for (some_are_lost, decision) in [(true, Decision::PhoneInDoubt), (false, Decision::Recorded)] {
+        let (mut it, number) = (Scene::new(), text(NUMBER));
+        let order = Placement {
+            named: vec![(number.clone(), None)],
+            ..Placement::new(order(
+                "k",
+                "ann",
+                Destination::Customer(number.clone()),
+                usd(1),
+            ))
+        };
+        it.at(NORTH).books.tables.phones.load([Phone {
+            number,
+            claims: Vec::new(),
+            some_are_lost,
+        }]);
+        assert_eq!(it.would(NORTH, placing(order)), decision);
+    }
+}

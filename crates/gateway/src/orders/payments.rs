@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use trellis_books::records::Destination;
+use trellis_books::records::{Destination, Reason};
 use trellis_books::{Freezing, Money, Placement, Text};
 use trellis_ledger::accounts::{Move, Payee, Terms};
 use trellis_ledger::{AssetId, MAX_REFERENCE_BYTES, PublicKey, SecretKey};
@@ -13,7 +13,15 @@ use crate::books::payee_in;
 use crate::error::{ErrorCode, Reply};
 use crate::model::{
     FreezeRequest, Particulars, Payment, PaymentKind, PaymentRequest, id_or_phone, is_address,
+    is_phone,
 };
+
+/// Whom a request names.
+enum Party {
+    /// By an id or a phone number. An address of a customer's stands for its id, so that money for it stays in the account.
+    Customer(Text),
+    Outside(PublicKey),
+}
 
 impl Orders {
     pub async fn pay(
@@ -38,8 +46,15 @@ impl Orders {
             .with_assets(|assets| assets.parse(&request.amount, &request.asset));
         let paid = Money::from(paid.await?);
         let mut it = self.begin(token, key, PaymentKind::Payment, request, wait)?;
-        let mut placement = match self.destination(&request.to).await? {
-            Err(wallet) => {
+        let mut placement = match self
+            .party(&request.to, PublicKey::from_payees_address)
+            .await?
+        {
+            Party::Outside(address) if address == self.books.address() => {
+                return Err(ErrorCode::BadRequest
+                    .because("that is the address of the firm's own account; name a customer"));
+            }
+            Party::Outside(wallet) => {
                 let Named {
                     ids: [payer],
                     phones,
@@ -62,7 +77,7 @@ impl Orders {
                     ..it.placement(payer, paid, Destination::Address(wallet))
                 }
             }
-            Ok(customer) => {
+            Party::Customer(customer) => {
                 let Named {
                     ids: [payer, payee],
                     phones,
@@ -77,24 +92,21 @@ impl Orders {
         self.make(&it, placement, &request.to).await
     }
 
-    /// A customer's id or phone number, or else a wallet's address. Money for a customer's own address stays in the account.
-    async fn destination(&self, to: &str) -> Reply<Result<Text, PublicKey>> {
-        if !is_address(to) {
-            return id_or_phone(to).map(Ok);
+    async fn party<E: ToString>(
+        &self,
+        name: &str,
+        read_address: fn(&str) -> Result<PublicKey, E>,
+    ) -> Reply<Party> {
+        if !is_address(name) {
+            return id_or_phone(name).map(Party::Customer);
         }
-        let address = PublicKey::from_payees_address(to)
-            .map_err(|error| ErrorCode::BadRequest.because(error))?;
-        if address == self.books.address() {
-            return Err(ErrorCode::BadRequest
-                .because("that is the address of the firm's own account; name a customer"));
-        }
-        Ok(self.holder_of(address).await?.ok_or(address))
-    }
-
-    async fn holder_of(&self, address: PublicKey) -> Reply<Option<Text>> {
-        self.books
-            .look(move |rows| Some(rows.tables.addresses.get(&address)?.customer.clone()))
-            .await
+        let address = read_address(name).map_err(|error| ErrorCode::BadRequest.because(error))?;
+        let holder = self
+            .books
+            .look(move |rows| Some(rows.tables.addresses.get(&address)?.customer.clone()));
+        Ok(holder
+            .await?
+            .map_or(Party::Outside(address), Party::Customer))
     }
 
     /// `to` is the payee as the request names it.
@@ -112,6 +124,7 @@ impl Orders {
             .await
     }
 
+    /// An order about a customer covers its address under each seed, however it is named.
     pub async fn freeze(
         &self,
         token: &str,
@@ -133,13 +146,26 @@ impl Orders {
         if let Some(answered) = self.books.settled(it.key.id, it.deadline).await? {
             return self.answer(&it, answered).await;
         }
-        let found = async {
-            Ok((
-                self.addresses_of(&request.owner).await?,
-                self.issuer_of(asset).await?,
-            ))
-        };
-        let (owners, (customer, issuer)) = match found.await {
+        let (mut owners, mut named) = (Vec::new(), Vec::new());
+        match self.party(&request.owner, PublicKey::from_address).await? {
+            Party::Outside(address) => owners.push(address),
+            Party::Customer(name) => {
+                let Some(customer) = self.books.customer(name.as_str()).await? else {
+                    return self.refuse(&it, Reason::UnknownCustomer.into()).await;
+                };
+                owners.extend(
+                    self.books
+                        .seeds()
+                        .all()
+                        .iter()
+                        .map(|keys| keys.customer(&customer.id).public()),
+                );
+                named.extend(
+                    is_phone(name.as_str()).then_some((name, Some(id_or_phone(&customer.id)?))),
+                );
+            }
+        }
+        let (customer, issuer) = match self.issuer_of(asset).await {
             Ok(found) => found,
             Err(error) => return self.refuse(&it, error).await,
         };
@@ -149,6 +175,7 @@ impl Orders {
         let owner = owners[owners.len() - 1];
         let placement = Placement {
             freeze: Some(Freezing { issuer, owners }),
+            named,
             ..it.placement(
                 customer,
                 Money { asset, amount: 0 },
@@ -156,29 +183,6 @@ impl Orders {
             )
         };
         self.make(&it, placement, &request.owner).await
-    }
-
-    /// A customer has one under each seed, however it is named.
-    async fn addresses_of(&self, name: &str) -> Reply<Vec<PublicKey>> {
-        let customer = if is_address(name) {
-            let key = PublicKey::from_address(name)
-                .map_err(|error| ErrorCode::BadRequest.because(error))?;
-            match self.holder_of(key).await? {
-                Some(holder) => holder.to_string(),
-                None => return Ok(vec![key]),
-            }
-        } else {
-            let unknown =
-                || ErrorCode::UnknownCustomer.because(format!("there is no customer {name}"));
-            self.books.customer(name).await?.ok_or_else(unknown)?.id
-        };
-        Ok(self
-            .books
-            .seeds()
-            .all()
-            .iter()
-            .map(|keys| keys.customer(&customer).public())
-            .collect())
     }
 
     /// A customer whose key can freeze the asset by itself.
@@ -192,9 +196,7 @@ impl Orders {
             keys.iter()
                 .find_map(|key| rows.tables.addresses.get(key).cloned())
         });
-        let holder = found
-            .await?
-            .ok_or(trellis_books::records::Reason::NotIssuer)?;
+        let holder = found.await?.ok_or(Reason::NotIssuer)?;
         let key = self
             .books
             .seeds()
