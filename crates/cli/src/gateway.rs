@@ -2,6 +2,7 @@
 
 pub mod certificate;
 mod customers;
+mod log;
 mod motion;
 mod office;
 mod sheet;
@@ -70,6 +71,17 @@ enum Command {
         #[arg(long, value_name = "FILE")]
         customers: Option<PathBuf>,
     },
+    /// List the signs that someone else has a seed. Exits with 1 if there are any
+    Alarms {
+        config: PathBuf,
+        /// First mark those up to this ledger as seen
+        #[arg(long, value_name = "LEDGER")]
+        seen: Option<u64>,
+    },
+    /// Write the file with which a supervisor can read the books from the ledger
+    ViewKey(log::ViewKeyArgs),
+    /// Print the firm's records, and its transfers' results, as lines of JSON. It needs no database
+    Records(log::RecordsArgs),
     /// Check that nothing in the audit log has been changed or removed. Exits with 1 if it has
     Audit { config: PathBuf },
     /// Add a customer's signature to a motion that makes its address an asset's issuer
@@ -129,6 +141,20 @@ pub fn run(args: Args) -> Result<ExitCode> {
                 office::reconcile(office, day, json, customers.as_deref()).await
             });
         }
+        Some(Command::Alarms { config, seen: None }) => {
+            return in_office(&config, office::list_alarms);
+        }
+        Some(Command::Alarms {
+            config,
+            seen: Some(ledger),
+        }) => {
+            return as_operator(&config, async |it| {
+                it.see_alarms(ledger).await?;
+                office::list_alarms(&it.office).await
+            });
+        }
+        Some(Command::ViewKey(args)) => block_on(log::write_view_key(args))?,
+        Some(Command::Records(args)) => block_on(log::print_records(args))?,
         Some(Command::Audit { config }) => return in_office(&config, office::check_audit),
         Some(Command::SignMotion(args)) => {
             as_operator(&args.config, async |it| motion::sign(it, &args).await)?

@@ -82,4 +82,4 @@ pub use orders::Orders;
 pub use partners::Certificate;
 pub use rebuild::rebuild;
 pub use seeds::Seeds;
-pub use service::{Engine, open_office, serve};
+pub use service::{Engine, open_office, serve, view_account};

@@ -63,19 +63,32 @@ impl Operator {
 
     /// With no fee. `rate` is in billionths.
     pub async fn set_rate(&self, buys: &str, sells: &str, rate: u64) -> Reply<()> {
-        let Engine { books, intake, .. } = &self.engine;
-        let (buys, sells) = (books.assets().id(buys)?, books.assets().id(sells)?);
-        let change = Change::Setting(Setting::Rate {
+        let assets = self.engine.books.assets();
+        let (buys, sells, fee) = (assets.id(buys)?, assets.id(sells)?, 0);
+        self.record(Setting::Rate {
             buys,
             sells,
             rate,
-            fee: 0,
-        });
-        let since = books.head().await?.last.sequence;
-        intake
-            .ask(Request::Change { change, since }, Instant::now() + PATIENCE)
-            .await?;
-        Ok(())
+            fee,
+        })
+        .await
+    }
+
+    /// Marks those up to `ledger` as seen.
+    pub async fn see_alarms(&self, ledger: u64) -> Reply<()> {
+        let last = self.engine.books.head().await?.last.sequence;
+        if ledger > last {
+            // It would hide alarms that are yet to come.
+            return Err(ErrorCode::BadRequest.because(format!("the newest ledger is {last}")));
+        }
+        self.record(Setting::AlarmsSeen(ledger)).await
+    }
+
+    async fn record(&self, setting: Setting) -> Reply<()> {
+        let Engine { books, intake, .. } = &self.engine;
+        let (change, since) = (Change::Setting(setting), books.head().await?.last.sequence);
+        let asked = intake.ask(Request::Change { change, since }, Instant::now() + PATIENCE);
+        asked.await.map(drop)
     }
 
     /// Until that customer has money, and every deposit is in the account.

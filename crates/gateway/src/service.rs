@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::task::JoinSet;
+use trellis_books::AccountView;
 use trellis_client::wallet::Nodes;
 use trellis_client::{Client, ClientOptions};
 
@@ -70,6 +71,23 @@ impl Engine {
 pub async fn open_office(config: &Config) -> Result<Office, SetupError> {
     let (books, nodes) = open(config).await?;
     Ok(Office::new(books, Nodes::new(nodes)?))
+}
+
+/// What it takes to read the account's log, and the nodes that have it. It opens no database.
+pub async fn view_account(config: &Config) -> Result<(AccountView, Vec<Client>), SetupError> {
+    let (seeds, nodes) = (Seeds::read(&config.seed_file).await?, connect(config)?);
+    let survey = account::Network::reach(config, &nodes)
+        .await?
+        .survey()
+        .await?;
+    let found = survey.account(&config.firm, seeds.first().account_tag());
+    let why = "the nodes show no account of this gateway; start it once first";
+    let view = AccountView {
+        network: config.network,
+        account: found.ok_or_else(|| SetupError::Config(why.into()))?.address,
+        view_keys: Vec::from_iter(seeds.account_keys().into_iter().map(|it| it.view)),
+    };
+    Ok((view, nodes))
 }
 
 /// Runs until it is dropped. It waits for a database that is down, and for a node if the books are new.
@@ -154,20 +172,20 @@ fn read_roots(config: &Config) -> Result<Option<Vec<u8>>, SetupError> {
     config.ca_file.as_deref().map(read_file).transpose()
 }
 
-/// The books as they are, which nothing moves on.
-pub(crate) async fn open(config: &Config) -> Result<(Arc<Books>, Vec<Client>), SetupError> {
-    let seeds = Seeds::read(&config.seed_file).await?;
+fn connect(config: &Config) -> Result<Vec<Client>, SetupError> {
     let options = ClientOptions {
         token: config.node_token.clone(),
         roots_pem: read_roots(config)?,
         ..Default::default()
     };
     let connect = |url: &String| Client::with_options(url, options.clone());
-    let nodes = config
-        .nodes
-        .iter()
-        .map(connect)
-        .collect::<Result<Vec<_>, _>>()?;
+    Ok(config.nodes.iter().map(connect).collect::<Result<_, _>>()?)
+}
+
+/// The books as they are, which nothing moves on.
+pub(crate) async fn open(config: &Config) -> Result<(Arc<Books>, Vec<Client>), SetupError> {
+    let seeds = Seeds::read(&config.seed_file).await?;
+    let nodes = connect(config)?;
     let database = Database::new(&config.database)?;
     let owner = Owner {
         network: config.network,

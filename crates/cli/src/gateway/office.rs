@@ -8,6 +8,20 @@ use trellis_gateway::{Coverage, Day, Office, Reconciliation};
 
 use super::customers::read_ids;
 
+pub async fn list_alarms(office: &Office) -> Result<ExitCode> {
+    let alarms = office.alarms().await?;
+    let Some(last) = alarms.last() else {
+        println!("There are no alarms.");
+        return Ok(ExitCode::SUCCESS);
+    };
+    alarms.iter().for_each(|alarm| println!("{alarm}"));
+    println!(
+        "\nOnce you have dealt with these, run this command again with --seen {}",
+        last.ledger
+    );
+    Ok(ExitCode::FAILURE)
+}
+
 pub async fn check_audit(office: &Office) -> Result<ExitCode> {
     let check = office.check_audit().await?;
     if check.intact {

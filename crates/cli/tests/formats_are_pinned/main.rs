@@ -59,7 +59,6 @@ fn the_nodes_api_has_only_grown() {
     assert_has_only_grown(document.unwrap(), "node-api.txt");
 }
 
-#[cfg(any())]
 #[test]
 fn the_gateways_api_has_only_grown() {
     let document = serde_json::to_value(trellis_gateway::openapi());
