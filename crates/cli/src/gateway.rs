@@ -5,6 +5,7 @@ mod customers;
 mod log;
 mod motion;
 mod office;
+mod rebuild;
 mod sheet;
 
 use std::fs::OpenOptions;
@@ -88,6 +89,8 @@ enum Command {
     SignMotion(motion::Args),
     /// Move the account and all customers to the next seed, which must be beside `seed_file` at every gateway. No gateway need stop
     Rotate { config: PathBuf },
+    /// Post the books again after a restart of the network has given up ledgers, and list what is lost. Stop the gateways first
+    Rebuild { config: PathBuf },
     /// Move SQLite books into an empty PostgreSQL database. Stop the gateway first
     Move {
         config: PathBuf,
@@ -159,6 +162,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         Some(Command::SignMotion(args)) => {
             as_operator(&args.config, async |it| motion::sign(it, &args).await)?
         }
+        Some(Command::Rebuild { config }) => block_on(rebuild::run(&Config::load(&config)?))?,
         Some(Command::Rotate { config }) => {
             let seed = as_operator(&config, async |it| Ok(it.rotate().await?))?;
             println!(

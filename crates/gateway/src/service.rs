@@ -161,6 +161,7 @@ async fn add_services(config: &Config, engine: &mut Engine) -> Result<(), SetupE
         policy: policy.clone(),
         books: books.clone(),
         office: Office::new(books.clone(), Nodes::new(nodes.clone())?),
+        intake: intake.clone(),
         probe: Probe::default(),
         metrics: metrics.clone(),
     };

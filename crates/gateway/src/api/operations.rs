@@ -55,6 +55,7 @@ pub async fn status(api: &Api) -> Result<Status, ApiError> {
 pub async fn get_ready(api: Shared) -> Result<&'static str, ApiError> {
     api.probe.check_ready(&api.books).await?;
     api.policy.check_recorded()?;
+    api.intake.check_heard()?;
     Ok("ready\n")
 }
 

@@ -9,6 +9,7 @@ use utoipa_axum::router::OpenApiRouter;
 use super::probe::Probe;
 use crate::books::Books;
 use crate::error::{ApiError, ErrorCode};
+use crate::intake::Intake;
 use crate::metrics::Metrics;
 use crate::model::Customer;
 use crate::office::Office;
@@ -19,6 +20,7 @@ pub struct Api {
     pub firm: String,
     pub policy: InForce,
     pub books: Arc<Books>,
+    pub intake: Intake,
     pub orders: Arc<Orders>,
     pub office: Office,
     pub probe: Probe,
