@@ -27,6 +27,14 @@ describe("each kind of database", { concurrency: true }, () => {
       });
       after(() => site?.close());
 
+      test("money that is paid to the account itself can be given to its owner", async () => {
+        const [{ address }] = (await http(`${network.nodes[0].api}/v1/accounts`)).body.accounts;
+        await Promise.all([firm.deposit(address, "3", "USD"), firm.addCustomer("cal")]);
+        await eventually("it is in suspense", async () => (await firm.database.query("SELECT 1 FROM balances WHERE customer = '_suspense'")).length);
+        assert.deepEqual([outcome(await pay(usd("_suspense", "cal", "3"))), await firm.balances("cal")], ["confirmed", { USD: "3.00" }]);
+        assert.deepEqual([outcome(await pay(usd("_suspense", "cal", "1"))), outcome(await pay(usd("cal", address, "1")))], ["insufficient_funds", "bad_request"]);
+      });
+
       test("a payment to a customer's address stays in the firm, where no least amount applies", async () => {
         await network.amend("--junk", "USD=5");
         const [{ address: wallet }] = await network.wallet("list");
@@ -35,14 +43,6 @@ describe("each kind of database", { concurrency: true }, () => {
         const paid = await pay(usd("ann", firm.customers.get("bob"), "0.01"));
         assert.deepEqual([paid.status, paid.to, await firm.call("GET", `/v1/payments/${paid.id}`)], ["confirmed", firm.customers.get("bob"), paid]);
         assert.equal((await firm.call("GET", "/v1/customers/bob/history")).entries[0].kind, "transfer_received");
-      });
-
-      test("money that is paid to the account itself can be given to its owner", async () => {
-        const [{ address }] = (await http(`${network.nodes[0].api}/v1/accounts`)).body.accounts;
-        await Promise.all([firm.deposit(address, "3", "USD"), firm.addCustomer("cal")]);
-        await eventually("it is in suspense", async () => (await firm.database.query("SELECT 1 FROM balances WHERE customer = '_suspense'")).length);
-        assert.deepEqual([outcome(await pay(usd("_suspense", "cal", "3"))), await firm.balances("cal")], ["confirmed", { USD: "3.00" }]);
-        assert.deepEqual([outcome(await pay(usd("_suspense", "cal", "1"))), outcome(await pay(usd("cal", address, "1")))], ["insufficient_funds", "bad_request"]);
       });
 
       test("a name that is replaced leaves the customers' details", async () => {
