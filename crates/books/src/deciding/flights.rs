@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use trellis_ledger::accounts::ShortId;
+use trellis_ledger::accounts::{Append, ShortId};
 use trellis_ledger::{Hash, Payment};
 
 use super::Writer;
 use super::reserved::Reserved;
+use crate::envelope::sign_append;
 use crate::rows::Head;
 use crate::values::Id;
 
@@ -45,6 +46,28 @@ impl Writer {
     pub fn adopt(&mut self, flight: Flight) {
         self.ahead.add(&flight.reserved);
         self.flights.push(flight);
+    }
+
+    /// An append with no records, which makes a resting network close a ledger. `None` if a flight will do that anyway.
+    pub fn wake_network(&mut self, head: &Head) -> Option<Flight> {
+        let account = head.account.as_ref().filter(|_| self.flights.is_empty())?;
+        let keys = self.keys.iter().find(|it| it.view.signer == account.key)?;
+        let append = Append {
+            basis: account.basis,
+            ..Append::default()
+        };
+        let expiry_ms = head.close_time_ms + self.lifetime_ms;
+        let payment =
+            sign_append(keys, &self.network, head.address, append, &[], expiry_ms).ok()?;
+        self.adopt(Flight {
+            id: payment.view().id(&self.network),
+            payment,
+            basis: account.basis.count,
+            decided_ms: head.close_time_ms,
+            steps: BTreeMap::new(),
+            reserved: Reserved::default(),
+        });
+        self.flights.last().cloned()
     }
 
     pub fn flights(&self) -> &[Flight] {

@@ -4,6 +4,7 @@
 //! its appends here for the other to name. Losing these rows costs no more than some appends that must be decided again.
 
 use serde_json::json;
+use trellis_books::rows::Head;
 use trellis_books::{Flight, Writer};
 
 use super::Books;
@@ -50,7 +51,8 @@ impl Books {
 }
 
 impl Turn {
-    pub async fn end(self, flights: &[Flight], seen: u64) -> Result<()> {
+    pub async fn end(self, flights: &[Flight], head: &Head) -> Result<()> {
+        let seen = head.account.as_ref().map_or(0, |it| it.basis.count);
         let Turn {
             mut session,
             listed,

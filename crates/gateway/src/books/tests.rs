@@ -336,7 +336,9 @@ async fn twins_that_take_turns_both_get_their_appends_accepted_and_overdraw_nobo
     let in_turn = async |books: &Books, writer: &mut Writer, requests: &[Request]| {
         let turn = books.take_turn(writer).await.unwrap();
         let written = decide(books, writer, requests).await;
-        turn.end(writer.flights(), 0).await.unwrap();
+        turn.end(writer.flights(), &books.head().await.unwrap())
+            .await
+            .unwrap();
         (written.decisions, written.flight.unwrap().payment)
     };
     let pay = |key, amount| payment(key, "ann", "ann", usd(amount));

@@ -16,7 +16,7 @@ use trellis_ledger::accounts::{Act, Transfer};
 use super::{Job, Outcome};
 use crate::books::{Books, read_head, with_rows};
 use crate::clock::now_ms;
-use crate::database::{DatabaseError, Result, Session};
+use crate::database::{DatabaseError, Needed, Result, Session};
 use crate::error::ApiError;
 use crate::metrics::Metrics;
 use crate::submitter::Submitter;
@@ -97,13 +97,11 @@ impl Writing {
     pub(super) async fn run(mut self, mut queue: mpsc::UnboundedReceiver<Job>) -> Infallible {
         let mut postings = self.books.postings();
         loop {
-            let is_busy = self.due.len() + self.parked.len() + self.sent.len() > 0
-                || self.writer.owes_blocks();
+            let is_busy = self.is_busy();
             tokio::select! {
                 Some(job) = queue.recv() => self.due.push_back(job),
                 _ = postings.changed(), if is_busy => {}
-                () = sleep(RECHECK), if is_busy => {}
-                else => std::future::pending().await,
+                () = sleep(RECHECK) => if !self.is_busy() { continue },
             }
             postings.mark_unchanged();
             self.due
@@ -116,13 +114,40 @@ impl Writing {
                     .order_batch_seconds
                     .observe(began.elapsed().as_secs_f64()),
                 Err(DatabaseError::Behind) => {
-                    _ = timeout(RECHECK, postings.clone().changed()).await
+                    if let Err(error) = self.await_a_ledger().await {
+                        self.turn_away(error).await;
+                    }
                 }
                 Err(error) => self.turn_away(error.into()).await,
             }
             self.resend();
             sleep_until(began + GAP_PER_FLIGHT * self.sent.len() as u32).await;
         }
+    }
+
+    fn is_busy(&self) -> bool {
+        self.due.len() + self.parked.len() + self.ended.len() + self.sent.len() > 0
+            || self.writer.owes_blocks()
+            || self.books.database.freshness().needed() == Needed::Unknown
+    }
+
+    /// After a start nothing is answered until a ledger has closed, which on a resting network would take seconds.
+    async fn await_a_ledger(&mut self) -> std::result::Result<(), ApiError> {
+        let has_posted = timeout(RECHECK, self.books.postings().changed())
+            .await
+            .is_ok();
+        if has_posted || self.books.database.freshness().needed() != Needed::Unknown {
+            return Ok(());
+        }
+        let turn = self.books.take_turn(&mut self.writer).await?;
+        let head = self.books.head().await?;
+        self.books.check_recent(&head)?;
+        self.land(&head, turn.seen);
+        self.brief_writer();
+        if let Some(flight) = self.writer.wake_network(&head) {
+            self.launch(flight, Vec::new());
+        }
+        Ok(turn.end(self.writer.flights(), &head).await?)
     }
 
     async fn turn(&mut self) -> Result<()> {
@@ -146,11 +171,10 @@ impl Writing {
             }
         }
         self.answer(&mut read).await?;
-        let seen = read.rows.head.account.map_or(0, |it| it.basis.count);
-        turn.end(self.writer.flights(), seen).await
+        turn.end(self.writer.flights(), &read.rows.head).await
     }
 
-    /// While the database fails, only blocks and what is in flight go on waiting.
+    /// While nothing can be decided, only blocks and what is in flight go on waiting.
     async fn turn_away(&mut self, error: ApiError) {
         let (blocks, rest) = self
             .parked
