@@ -35,8 +35,9 @@ the gateway then asks the service or writes a `Hold`, and asks again. A payment 
 ## The budget for refusals
 
 A refusal's record has about 100 bytes with a UUID for a key. The bounds of 256 for a payer and 8,192 for a gateway in 10 s let one customer add about 0.2 GB a day to each member's disk, and a gateway 7 GB.
-They were chosen and not measured. A payroll of 10,000 orders with no money behind it takes six and a half minutes to be refused whole. Each twin has a budget of its own, and holds have none.
+They were chosen and not measured. A payroll of 10,000 orders with no money behind it takes six and a half minutes to be refused whole. Each twin has a budget of its own. A hold needs no money either, so it counts as a refusal.
 
 ## Tests
 
-17 of these rules were taken out of the code one at a time, and each time a test in `nothing_gets_around_the_gate.rs` failed. `tests/gateway/decisions.test.js` has the stall and the lost details on real processes.
+17 of these rules were taken out of the code one at a time, and each time a test in `nothing_gets_around_the_gate.rs` failed. `rules_hold_at_every_copy.rs` runs 200 random schedules of three copies that lag and are cloned.
+`tests/gateway/decisions.test.js` has the stall and the lost details on real processes.

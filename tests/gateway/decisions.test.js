@@ -82,6 +82,21 @@ describe("each kind of database", { concurrency: true }, () => {
         await eventually("it is paid unasked", async () => (await firm.balances("eve")).USD === "63.00");
       });
 
+      test("the gateway sends again only what a token has asked for", async () => {
+        assert.equal(outcome(await once(usd("ann", "bob", "51"), "true-key")), "held");
+        const [{ id }] = (await firm.call("GET", "/v1/reviews")).reviews;
+        await firm.call("PUT", `/v1/reviews/${id}/decision`, { allow: true }, { token: firm.tokensWithout.pay });
+        await firm.receiver.expect("payment.confirmed", (payment) => payment.id === id);
+        const isIdle = async () => (await firm.database.query("SELECT id FROM review_work")).length === 0;
+        await eventually("the reviewer is idle", isIdle);
+
+        const [{ body }] = await firm.database.query(`SELECT body FROM posted_reviews WHERE id = '${id}'`);
+        const forged = btoa(atob(body).replace("true-key", "fake-key"));
+        await firm.database.execute(`UPDATE posted_reviews SET body = '${forged}' WHERE id = '${id}'; INSERT INTO review_work VALUES ('${id}', 'allowed', 0)`);
+        await eventually("the reviewer has looked at it", isIdle);
+        assert.deepEqual([(await firm.call("GET", "/v1/reviews")).reviews, outcome(await pay(usd("ann", "bob", "1"), "fake-key"))], [[], "confirmed"]);
+      });
+
       // The stall outlasts the append that had the block, so only the gateway's memory of it is left.
       test("a block that comes while no ledgers close holds, though it was never answered", async () => {
         await Promise.all(network.nodes.map((node) => node.signal("SIGSTOP")));

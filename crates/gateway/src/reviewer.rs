@@ -130,6 +130,7 @@ impl Reviewer {
         fn read<T: DeserializeOwned>(value: &Value) -> Reply<T> {
             T::deserialize(value).map_err(|error| ErrorCode::BadRequest.because(error))
         }
+        self.orders.check_asked_for(review).await?;
         let token = review.token.as_deref().unwrap_or_default();
         let key = review.idempotency_key.as_deref().unwrap_or_default();
         let (subject, wait) = (&review.proposal.subject, Duration::ZERO);

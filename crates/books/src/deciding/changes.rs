@@ -25,10 +25,7 @@ pub fn hold(draft: &mut Draft, hold: &Hold) -> Decided {
     if has_review || tables.answers.get(&hold.key.id).is_some() {
         return Err(Decision::Done);
     }
-    draft.push(Item::new(
-        Record::Hold(hold.clone()),
-        Subject::Key(hold.key.id),
-    ))
+    draft.push_unpaid(Record::Hold(hold.clone()), hold.key.id, &hold.customer)
 }
 
 pub fn verdict(draft: &mut Draft, verdict: &Verdict) -> Decided {

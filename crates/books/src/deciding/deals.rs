@@ -205,16 +205,7 @@ pub fn cancel(draft: &mut Draft, cancellation: &Cancellation) -> Decided {
 
 pub fn refuse(draft: &mut Draft, refusal: &Refusal, payer: &Text) -> Decided {
     undecided(draft, &refusal.key)?;
-    stop_if(
-        !draft.refusals.has_room_for(payer),
-        Decision::TooManyRefusals,
-    )?;
-    draft.push(Item::new(
-        Record::Refusal(refusal.clone()),
-        Subject::Key(refusal.key.id),
-    ))?;
-    draft.refusals.count(payer);
-    Ok(())
+    draft.push_unpaid(Record::Refusal(refusal.clone()), refusal.key.id, payer)
 }
 
 /// Whether the key can be decided now. Returns its review, if it has had one.

@@ -16,6 +16,7 @@ use crate::envelope::draft_append;
 use crate::keys::AccountKeys;
 use crate::records::{Reason, Record, Route};
 use crate::rows::Stage;
+use crate::values::{Id, Text};
 
 /// What is left beside the names, and 256 bytes for the basis, the root, the lengths and the cipher's tag.
 const ROOM_BYTES: usize = MAX_ACTION_BYTES - 8 * MAX_NAMES - 256;
@@ -29,7 +30,7 @@ pub struct Draft<'a> {
     pub expiry_ms: u64,
     pub clock_ms: u64,
     pub least_amounts: &'a [u64],
-    pub refusals: &'a mut Refusals,
+    refusals: &'a mut Refusals,
     ahead: &'a Ahead,
     pub reserved: Reserved,
     append: Append,
@@ -141,6 +142,18 @@ impl<'a> Draft<'a> {
         self.records.push(record);
         self.append.steps.extend(step);
         self.reserved.subjects.extend(subjects);
+        Ok(())
+    }
+
+    /// A record under an idempotency key that costs its payer nothing.
+    pub fn push_unpaid(&mut self, record: Record, key: Id, payer: &Text) -> Decided {
+        self.await_changes(&Subject::Key(key))?;
+        stop_if(
+            !self.refusals.has_room_for(payer),
+            Decision::TooManyRefusals,
+        )?;
+        self.push(Item::new(record, Subject::Key(key)))?;
+        self.refusals.count(payer);
         Ok(())
     }
 

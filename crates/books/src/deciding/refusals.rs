@@ -1,4 +1,4 @@
-//! The budget for recorded refusals.
+//! The budget for recorded refusals. An order that is held for review counts as one.
 //!
 //! A refusal costs its payer nothing, and every member of the network stores its record for good. Without a bound, one customer
 //! with no money could fill their disks.

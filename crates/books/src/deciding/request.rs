@@ -101,7 +101,7 @@ pub enum Decision {
     OwnOrder,
     /// Its token has been revoked, though the books that let it in may not have known.
     Revoked,
-    /// It would be refused, and the budget for recording that is used up.
+    /// It would be refused or held, and the budget for recording that is used up.
     TooManyRefusals,
     PhoneTaken,
     /// It names a phone number that may be among details which were lost.

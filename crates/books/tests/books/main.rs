@@ -9,5 +9,6 @@ mod network;
 mod nothing_gets_around_the_gate;
 mod only_a_result_ends_a_transfer;
 mod records_are_secret_and_provable;
+mod rules_hold_at_every_copy;
 mod scene;
 mod stolen_keys_stop_no_posting;

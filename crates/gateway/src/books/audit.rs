@@ -5,6 +5,9 @@
 //! newest hash is also kept outside the database, in the *anchor* file. A gateway adds to the log only after it has followed
 //! the chain from its anchor to the end. If it cannot, it first writes that into the log.
 
+#[cfg(test)]
+mod tests;
+
 use std::fs::File;
 use std::io::{self, Read, Write};
 use std::path::PathBuf;

@@ -60,7 +60,7 @@ fn unrecorded(decision: Decision) -> ApiError {
         Decision::OwnOrder => ErrorCode::Forbidden.because("a payment must be allowed by another token than the one that asked for it"),
         Decision::Revoked => ErrorCode::Unauthorized.because("that token has been revoked"),
         Decision::TooManyRefusals => ErrorCode::TryLater.because(
-            "it would be refused, and too many refusals have been recorded just now; send the same request again in 10 s",
+            "it would be refused or held, and too many have been just now; send the same request again in 10 s",
         ),
         Decision::PhoneTaken => ErrorCode::PhoneTaken.because("another customer has that phone number; take it from that one first"),
         Decision::PhoneInDoubt => ApiError::phone_in_doubt(),

@@ -1,5 +1,7 @@
 //! Verdicts on reviews, by people and by the screening service.
 
+use std::time::Duration;
+
 use trellis_books::records::ReviewState::{self, Allowed, Held, Refused};
 use trellis_books::records::{self, Verdict};
 use trellis_books::{Decision, Money, Request};
@@ -7,7 +9,7 @@ use trellis_books::{Decision, Money, Request};
 use super::{Orders, unrecorded};
 use crate::error::{ErrorCode, Reply};
 use crate::model::{
-    self, Direction, Proposal, Review, ReviewDecision, Screening, check_text, to_text,
+    self, Direction, PaymentKind, Proposal, Review, ReviewDecision, Screening, check_text, to_text,
 };
 
 impl Orders {
@@ -35,6 +37,25 @@ impl Orders {
         } else {
             Err(ErrorCode::AlreadyDecided.because("that review has been decided the other way"))
         }
+    }
+
+    /// The gateway sends an allowed payment's request again with no token, so whoever can write to the database must not be
+    /// able to make one up.
+    pub async fn check_asked_for(&self, review: &Review) -> Reply<()> {
+        let row = self.books.review_row(&review.id).await?;
+        let [token, key] =
+            [&review.token, &review.idempotency_key].map(|it| it.as_deref().unwrap_or_default());
+        let asked = self.begin(
+            token,
+            key,
+            PaymentKind::Payment,
+            &review.proposal.subject,
+            Duration::ZERO,
+        )?;
+        let is_true = asked.id() == review.id && row.key() == Some(&asked.key);
+        is_true
+            .then_some(())
+            .ok_or_else(|| ErrorCode::BadRequest.because("the books lack that review's request"))
     }
 
     /// `None` unless the screening service gives a verdict.
