@@ -11,3 +11,5 @@ A review of `5c0b2fb9` ran Trellis as operators would. These findings lose no mo
 | 157 | With 160,000 status checks a second, the lab's load grew to 40 GB, and reported an idle network as having failed | Waits count from when a payment fell due, and the verdict ignores how late the load itself was |
 
 **The tests** are expected to fail, and each shows one case of its bug. That of 157 is `a_load_that_fell_behind_is_not_taken_for_a_slow_network`, and the others are in `tests/gateway/known_issues.test.js`.
+
+**152 is mended,** and its test now passes. [The gateway's engine](the-gateways-engine.md#the-database) says how.

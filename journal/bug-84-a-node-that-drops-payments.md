@@ -41,7 +41,7 @@ The favourite lost its place only if one posting left more of its payments behin
 Now each payment that is left behind is a debt, which a hundred that get through pay off, and a debt of more than eight costs the place. `a_node_that_drops_only_some_payments_loses_its_place_too` failed before, and passes.
 A node that drops under one in a hundred still keeps its place. An honest one that is overtaken by 0.2 s that often now loses it.
 
-## What is still open
+## What the hedges left open
 
 The guide said that a lying node costs under half a second, and the finding holds it to that for payments. Where a confirmation takes a second, a payment that is dropped and is no probe costs over a second more.
 `on_a_slow_network_too_it_costs_under_half_a_second` is expected to fail.
@@ -49,3 +49,9 @@ The guide said that a lying node costs under half a second, and the finding hold
 **Why we know no fix.** To cost under half a second, a payment must reach an honest node within half a second of being sent. Take two runs on a network that confirms in a second: in one the favourite is honest, and in the other it drops
 that payment. For the first second the gateway sees the same in both, since a node says `pending` only of what it was given itself. So it must send the copy in both, and so for every payment. That doubles what the network checks and
 carries, which would cost far more than it saves. A node could instead say whether it has seen a payment in a peer's batch, but that needs an index of all open batches, and a question for each payment.
+
+## How it ended
+
+On a settlement account one append carries hundreds of orders under one signature, so the copy that was too costly for each payment is cheap. Every append goes to two nodes at once, and the hedges, their model and
+its expected failure are deleted. `while a node drops payments, none has to be sent again` in `tests/gateway/lies_cost_little.test.js` holds on a network of any speed below a second, since it counts and does not time.
+The price is that both nodes may put the append in their batches, so its bytes can travel and be stored twice. Two nodes that drop together cost a second.

@@ -28,7 +28,7 @@ describe("a gateway's open bugs", { concurrency: true }, () => {
   }
   const remit = (firm, from = "ann", to = "+254700000001") => firm.settle("/v1/remittances", { from, firm: "east", to, amount: "1", asset: "USD", payee_asset: "USD" });
 
-  knownBug(130, test)("a customer spends 128 receipts in one payment", async () => {
+  test("a customer spends 128 receipts in one payment", async () => {
     const firm = create("north", "shop");
     await firm.setUp([]);
     await Promise.all([firm.addCustomer("ann", {}, { USD: "128" }), firm.addCustomer("shop")]);
@@ -45,7 +45,7 @@ describe("a gateway's open bugs", { concurrency: true }, () => {
     assert.ok(!told.includes(east.customers.get("bob")), "the sender's firm is shown the payee's address");
   });
 
-  knownBug(152, test)("a database's URL may name a standby beside the primary", async () => {
+  test("a database's URL may name a standby beside the primary", async () => {
     const database = await startPostgres(site, "two-hosts");
     const firm = create("north", "two-hosts-firm", { database });
     await firm.configure([]);

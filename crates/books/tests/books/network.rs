@@ -65,6 +65,11 @@ pub struct Firm(pub &'static str);
 impl Network {
     /// The wallet, which is also the issuer, can make this many payments.
     pub fn new(payments: usize) -> Network {
+        Network::with_outputs(payments, &[])
+    }
+
+    /// The genesis has `others` after the wallet's outputs.
+    pub fn with_outputs(payments: usize, others: &[Output]) -> Network {
         let asset = |code: &str| Asset {
             code: code.into(),
             decimals: 2,
@@ -106,6 +111,7 @@ impl Network {
                 amount: WALLET_OUTPUT,
             })
             .repeat(payments);
+        let outputs = [&outputs, others].concat();
         genesis.fund(&outputs).unwrap();
         let state = State::at_genesis(&genesis);
         Network {

@@ -26,6 +26,8 @@ const GROUP: usize = 320;
 /// Turns begin this far apart for each append in flight. So a lone request waits for nothing, and where a ledger takes a
 /// second, 45 appends share it and each request waits up to 22 ms.
 const GAP_PER_FLIGHT: Duration = Duration::from_micros(500);
+/// A turn leaves the rest to the next after this long, since a twin waits for it, and the database ends one that takes 5 s.
+const TURN_TIME: Duration = Duration::from_millis(250);
 const RESEND_AFTER: Duration = Duration::from_secs(1);
 /// While anything waits, there is a turn at least this often.
 const RECHECK: Duration = Duration::from_millis(250);
@@ -62,6 +64,8 @@ pub struct Writing {
     writer: Writer,
     /// To be decided at the next turn, oldest first.
     due: VecDeque<Job>,
+    /// Whether the last turn left some of those. They then go ahead of the parked ones, which could otherwise fill every turn.
+    has_backlog: bool,
     /// To be decided once the books have moved on from `parked_at`, or a flight has ended.
     parked: Vec<Job>,
     parked_at: Option<Link>,
@@ -85,6 +89,7 @@ impl Writing {
             submitter,
             metrics,
             due: VecDeque::new(),
+            has_backlog: false,
             parked: Vec::new(),
             parked_at: None,
             sent: HashMap::new(),
@@ -99,6 +104,7 @@ impl Writing {
         loop {
             let is_busy = self.is_busy();
             tokio::select! {
+                () = async {}, if self.has_backlog && !self.due.is_empty() => {}
                 Some(job) = queue.recv() => self.due.push_back(job),
                 _ = postings.changed(), if is_busy => {}
                 () = sleep(RECHECK) => if !self.is_busy() { continue },
@@ -164,12 +170,12 @@ impl Writing {
                 .extend(rest.into_iter().map(|job| (job, Err(unready.clone()))));
         }
         self.brief_writer();
-        loop {
+        let began = Instant::now();
+        self.decide_group(&mut read).await?;
+        while !self.due.is_empty() && began.elapsed() < TURN_TIME {
             self.decide_group(&mut read).await?;
-            if self.due.is_empty() {
-                break;
-            }
         }
+        self.has_backlog = !self.due.is_empty();
         self.answer(&mut read).await?;
         turn.end(self.writer.flights(), &read.rows.head).await
     }
@@ -216,11 +222,13 @@ impl Writing {
             }
         }
         if has_moved {
-            let all = again
-                .into_iter()
-                .chain(self.parked.drain(..))
-                .chain(self.due.drain(..));
-            self.due = all.filter(is_wanted).collect();
+            again.append(&mut self.parked);
+            again.retain(is_wanted);
+            let count = again.len();
+            self.due.extend(again);
+            if !self.has_backlog {
+                self.due.rotate_right(count);
+            }
         }
         self.losses += u32::from(has_lost);
         if has_lost && self.losses >= MOST_LOSSES {

@@ -92,3 +92,6 @@ async fn read_index(genesis: &Genesis, nodes: &[Client]) -> Index {
     index.sort_unstable();
     index
 }
+
+#[cfg(test)]
+mod tests;

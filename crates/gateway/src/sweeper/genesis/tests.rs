@@ -1,0 +1,108 @@
+use std::sync::Arc;
+
+use axum::Json;
+use axum::body::Bytes;
+use axum::routing::{get, post};
+use tokio::sync::mpsc;
+use trellis_books::Request;
+use trellis_books::records::{Carried, Chunk};
+use trellis_client::api::OutputReply;
+use trellis_ledger::Payment;
+
+use super::*;
+use crate::books::Books;
+use crate::submitter::Submitter;
+use crate::test_network::*;
+
+/// It gives `chunk` for the genesis and `status` for any output, and hands on what is submitted.
+async fn node(
+    chunk: Vec<u8>,
+    status: OutputStatus,
+    submitted: mpsc::UnboundedSender<Bytes>,
+) -> Client {
+    let router = axum::Router::new()
+        .route("/v1/genesis/chunks/0", get(async move || chunk))
+        .route(
+            "/v1/outputs/{number}",
+            get(async move || Json(OutputReply { as_of: 0, status })),
+        )
+        .route(
+            "/v1/submissions",
+            post(async move |body: Bytes| drop(submitted.send(body))),
+        );
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client = Client::new(&listener.local_addr().unwrap().to_string()).unwrap();
+    tokio::spawn(axum::serve(listener, router).into_future());
+    client
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_output_of_the_genesis_is_credited_though_the_first_node_lies_about_it() {
+    let output = Output {
+        owner: NORTH.customer("ann").public(),
+        asset: USD,
+        amount: 7,
+    };
+    let mut net = Network::with_outputs(1, &[output]);
+    let (chunk, number) = (
+        Vec::from_iter(net.outputs.iter().flat_map(Output::to_bytes)),
+        net.outputs.len() as u64 - 1,
+    );
+    let mut model = Gateway::new(&net, NORTH, 1);
+    net.accept(&[net.opening(NORTH)]);
+    model.catch_up(&net).unwrap();
+    let ann = Carried::Customer(NORTH.profile("ann"), controls("ann", false, &[]));
+    let base = Vec::from_iter(Chunk::split(1, [ann].into_iter()).map(Request::Base));
+    net.accept(&[model
+        .writer
+        .decide(&mut model.books, &base)
+        .unwrap()
+        .flight
+        .unwrap()
+        .payment]);
+
+    let folder = tempfile::tempdir().unwrap();
+    let location = folder.path().join("books.sqlite").display().to_string();
+    let books = Arc::new(
+        Books::open_unserved(
+            &location,
+            &NORTH.seed(0),
+            net.genesis.clone(),
+            net.empty_head(NORTH),
+        )
+        .await
+        .unwrap(),
+    );
+    while books
+        .post(&net.ledgers, None)
+        .await
+        .unwrap()
+        .unwrap()
+        .last
+        .sequence
+        < 2
+    {}
+    let (sender, mut submitted) = mpsc::unbounded_channel();
+    let unspent = |output| OutputStatus::Unspent {
+        output: (number, output).into(),
+    };
+    let nodes = vec![
+        node(
+            Vec::new(),
+            unspent(net.outputs[0]),
+            mpsc::unbounded_channel().0,
+        )
+        .await,
+        node(chunk, unspent(output), sender).await,
+    ];
+    let submitter = Submitter::new(&nodes);
+    tokio::spawn(Sweeper { books, submitter }.run_for_genesis(nodes));
+
+    let sweep = timeout(6 * REPLY_TIME, submitted.recv())
+        .await
+        .unwrap()
+        .unwrap();
+    net.accept(&[Payment::parse(sweep).unwrap()]);
+    model.catch_up(&net).unwrap();
+    assert_eq!(model.balance("ann", USD).amount, 7);
+}
