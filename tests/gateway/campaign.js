@@ -196,7 +196,8 @@ async function injectSetbacks({ firms, payments }, count, random, { remittances,
     for (const order of lost) order.mayLoseDetails ||= order.request.firm === name;
     const resent = lost.filter(({ sender }) => sender === name).map(start);
     await firm.ready();
-    if (kind === "an empty database") await Promise.all(firm.people.map(([id, details]) => eventually(`${id} is known again`, () => firm.addCustomer(id, details))));
+    const [people, nameless] = [new Map(firm.people), await database.query("SELECT customer FROM lost_details")];
+    await Promise.all(nameless.map(({ customer }) => eventually(`${customer} is known again`, () => firm.addCustomer(customer, people.get(customer)))));
     for (const machine of [database, ...gateways]) down.delete(machine);
     setbacks.push({ firm: name, kind, keys: resent.length });
   }

@@ -7,7 +7,7 @@ import { Firm } from "./firms.js";
 import { sqliteFile } from "./processes.js";
 
 /** What is personal is in no record, so a restore may lose it. A refusal's `message` can name a person too. */
-const PERSONAL = new Set(["details", "ivms101", "to", "counterparty", "message"]);
+const PERSONAL = new Set(["details", "details_lost", "ivms101", "to", "counterparty", "message"]);
 
 export const withoutDetails = (body) => JSON.parse(JSON.stringify(body, (field, value) => (PERSONAL.has(field) ? undefined : value)));
 export const differsOnlyInDetails = (first, again) => isDeepStrictEqual(withoutDetails(first), withoutDetails(again));
