@@ -17,8 +17,6 @@ before(async () => {
   east = new Firm(site, network, "east", await startPostgres(site, "east-postgres"), { compliance: "# no rules" });
   [browser] = await Promise.all([launchBrowser(site), north.setUp([east]), east.setUp([north])]);
   await north.addCustomer("maria", { name: "Maria Lopez" }, { USD: "1000" });
-  // With a beacon, answers wait for the ledger, so a second click comes while the first is under way.
-  await east.addCustomer("trellis.beacon", {}, { USD: "1" });
 });
 after(() => site?.close());
 
@@ -117,16 +115,18 @@ test("a download is of the day in the form, and has the page's verdict", async (
   await page.getByLabel("Day (UTC)").fill("2020-02-03");
   const verdicts = async () => [...new Set((await download(page)).map(({ day, alarms, balanced }) => `${day} ${alarms} ${balanced}`))];
   assert.deepEqual(await verdicts(), ["2020-02-03 0 true"]);
-  await firm.database.execute("INSERT INTO alarms (what) VALUES ('An alarm')");
+  await firm.addCustomer("hal", {}, { USD: "1" });
+  await eventually("it is swept", async () => (await firm.call("GET", "/v1/status")).pending_deposits === 0);
+  await firm.database.execute("UPDATE posted_balances SET amount = '99'");
   await press(page, "Show");
   assert.match(await said(page), /do not match/);
-  assert.deepEqual(await verdicts(), ["2020-02-03 1 false"]);
+  assert.deepEqual(await verdicts(), ["2020-02-03 0 false"]);
 });
 
 test("a firm's name is no formula in a download", async (t) => {
   await withRemittance("gil");
-  await east.database.execute("UPDATE entries SET firm = '-a1' WHERE customer = 'gil'");
-  const [{ day }] = await east.database.query("SELECT day FROM entries WHERE customer = 'gil'");
+  await east.database.execute("UPDATE posted_entries SET firm = '-a1' WHERE customer = 'gil'");
+  const [{ day }] = await east.database.query("SELECT day FROM history WHERE customer = 'gil'");
   const firms = (await download(await open(t, `positions?day=${day}`))).map(({ firm }) => firm);
   assert.ok(firms.includes("'-a1"), firms.join());
 });
