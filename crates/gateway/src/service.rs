@@ -141,6 +141,7 @@ async fn add_services(config: &Config, engine: &mut Engine) -> Result<(), SetupE
         (config.webhook.as_ref()).map(|hook| Webhooks::new(hook, screening_url, http.clone()));
     let webhooks = webhooks.transpose()?.map(Arc::new);
     if let Some(webhooks) = webhooks.clone() {
+        books.heed_events().await?;
         tasks.spawn(webhooks.deliver(books.clone(), metrics.clone()));
         tasks.spawn(record_deliveries(books.clone(), intake.clone()));
     } else {

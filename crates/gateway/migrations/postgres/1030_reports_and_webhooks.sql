@@ -3,9 +3,9 @@
 -- What the account and the unswept deposits held, on each day since 1970 on which an asset has entries.
 CREATE TABLE posted_days (day BIGINT NOT NULL, asset BIGINT NOT NULL, opening NUMERIC NOT NULL, closing NUMERIC NOT NULL, PRIMARY KEY (day, asset));
 
--- One row: the first event that has no row in `webhooks` yet, and whether a gateway with no [webhook] moved it there.
+-- One row: the first event that has no row in `webhooks` yet, and whether events are passed over, for lack of a [webhook].
 CREATE TABLE webhook_cursor (id BIGINT PRIMARY KEY CHECK (id = 0), ledger BIGINT NOT NULL, place BIGINT NOT NULL, is_passing BIGINT NOT NULL);
-INSERT INTO webhook_cursor VALUES (0, 0, 0, 0);
+INSERT INTO webhook_cursor VALUES (0, 0, 0, 1);
 
 -- Each is due, or was taken, or is being replayed and so is both. Only those from before the upgrade to accounts have a body.
 CREATE TABLE webhooks (

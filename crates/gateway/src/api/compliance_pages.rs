@@ -11,13 +11,11 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use super::compliance::InState;
-use super::customers::{Page, find, seek};
-use super::extract::{Caller, InPath};
+use super::extract::{Caller, InPath, Page};
 use super::forms::{Form, Posted};
 use super::layout::{count, filled, grouped, older, problem, show, table, time};
 use super::parameters::taking;
-use super::state::{Api, Shared};
-use crate::clock::now_ms;
+use super::state::{Api, Shared, find, seek};
 use crate::config::Scope;
 use crate::error::{ApiError, ErrorCode};
 use crate::http::REPLY_TIME;
@@ -128,8 +126,8 @@ async fn decide(api: Shared, caller: Caller, InPath(id): InPath<String>, posted:
         posted: &posted,
     };
     let decided = api
-        .books
-        .decide_review(&id, &caller.name, decision, now_ms());
+        .orders
+        .decide_review(&id, &caller.name, decision);
     Ok(form.saved(decided.await.map(drop)).await)
 }
 
@@ -169,7 +167,6 @@ async fn customer_body(api: &Api, name: &str, uri: &Uri) -> Reply<Markup> {
         .await?;
     let references = history.entries.iter().map(|entry| &entry.reference);
     let refunds = api.books.refunds_sent(references.collect()).await?;
-    let key_prefix = api.books.key_prefix().await?.unwrap_or_default();
     let limits = Vec::from_iter(
         controls
             .daily_limits
@@ -198,13 +195,13 @@ async fn customer_body(api: &Api, name: &str, uri: &Uri) -> Reply<Markup> {
             }
         }
         (table("History, newest first", 5, &["Time (UTC)", "Amount", "What", "Other side", "Refund"], html! {
-            @for entry in &history.entries { (entry_row(entry, refunds.get(&entry.reference), &key_prefix)) }
+            @for entry in &history.entries { (entry_row(entry, refunds.get(&entry.reference))) }
         }))
         (older(uri, history.next.as_deref()))
     })
 }
 
-fn entry_row(entry: &Entry, refund: Option<&PaymentStatus>, key_prefix: &str) -> Markup {
+fn entry_row(entry: &Entry, refund: Option<&PaymentStatus>) -> Markup {
     html! {
         tr {
             th scope="row" { (time(entry.close_time_ms)) }
@@ -215,7 +212,7 @@ fn entry_row(entry: &Entry, refund: Option<&PaymentStatus>, key_prefix: &str) ->
                 (EntryKind::RemittanceReceived, Some(PaymentStatus::Confirmed)) => "refunded",
                 (EntryKind::RemittanceReceived, Some(_)) => "being refunded",
                 (EntryKind::RemittanceReceived, None) => form method="post" action={ "/office/remittances/" (entry.reference) "/refund" } {
-                    input type="hidden" name="key" value={ (key_prefix) "office-" (hex::encode(rand::random::<[u8; 16]>())) };
+                    input type="hidden" name="key" value={ "office-" (hex::encode(rand::random::<[u8; 16]>())) };
                     input name="reason" aria-label="Reason for the refund" placeholder="Reason" size="12" maxlength="200" required;
                     button { "Refund" }
                 },
@@ -252,8 +249,7 @@ async fn control(
             blocked: read_bool(blocked)?,
             daily_limits: read_limits(daily_limits)?,
         };
-        (api.books
-            .set_controls(&id, &controls, Some(&shown), now_ms()))
+        api.orders.set_controls(&id, &controls, Some(&shown))
         .await
     };
     Ok(customers_form(&api, &id, &posted).saved(save.await).await)
@@ -292,14 +288,14 @@ async fn refund(
         reason: Some(reason.into()),
         ..RefundRequest::default()
     };
-    let customer = api.books.received_remittance(&reference).await?.customer;
-    let form = customers_form(&api, &customer, &posted);
+    let customer = api.books.received_remittance(&reference).await?.0.credit.customer;
+    let form = customers_form(&api, customer.as_str(), &posted);
     let answer = api
-        .payments
+        .remittances
         .refund(&caller.name, key, &reference, &request, REPLY_TIME);
     let status = match answer.await {
         Ok(payment) => payment.status,
-        // The answer may be late, or be to a second copy of the form, although the refund has been signed.
+        // The answer may be late, or be to a second copy of the form, although the refund is on the ledger.
         Err(error) if error.code.leaves_open() || error.code == ErrorCode::KeyReused => {
             match api
                 .books

@@ -67,7 +67,7 @@ fn frame(
                 main {
                     h1 { (title) }
                     @if status.as_ref().is_some_and(|status| !status.in_sync) {
-                        p.verdict.bad { strong { "The gateway pays nothing now." } " It has no recent ledger, or it has an alarm, so what it shows may be out of date." }
+                        p.verdict.bad { strong { "The gateway pays nothing now." } " It has no recent ledger, so what it shows may be out of date." }
                     }
                     @if let Some(day) = day {
                         form {

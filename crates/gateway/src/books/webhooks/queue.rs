@@ -147,7 +147,7 @@ impl Books {
             let mut session = self.database.transaction().await?;
             let lock = session.either("FOR UPDATE", "");
             let cursor = read_cursor(&mut session, lock).await?;
-            let sql = "SELECT 1 FROM webhook_cursor WHERE is_passing = 0 AND ledger > 0";
+            let sql = "SELECT 1 FROM webhook_cursor WHERE is_passing = 0";
             if session.first::<()>(sql, vec![]).await?.is_none() {
                 break;
             }
@@ -157,6 +157,12 @@ impl Books {
         }
         let sql = "UPDATE webhook_cursor SET is_passing = 1, place = 0, ledger = COALESCE((SELECT MAX(ledger) FROM posted_events), 0) + 1
             WHERE is_passing = 0 OR ledger <= (SELECT MAX(ledger) FROM posted_events)";
+        self.database.write().await?.execute(sql, vec![]).await
+    }
+
+    /// From now on, events get webhooks.
+    pub async fn heed_events(&self) -> Result<()> {
+        let sql = "UPDATE webhook_cursor SET is_passing = 0 WHERE is_passing = 1";
         self.database.write().await?.execute(sql, vec![]).await
     }
 
