@@ -137,7 +137,7 @@ test("a browser without a token is asked for one, and is told nothing about the 
 });
 
 describe("while the network stands still", () => {
-  test("a block is in force, a refund is pending, a report cannot be shown, and each page says so", async (t) => {
+  test("a block and a refund are undecided, a report cannot be shown, and each page says so", async (t) => {
     const reference = await withRemittance("eve");
     await east.addCustomer("fay");
     const [refund, block, report] = await Promise.all(["customers?customer=eve", "customers?customer=fay", "reconciliation"].map((path) => open(t, path)));
@@ -147,10 +147,9 @@ describe("while the network stands still", () => {
     t.after(() => signal("SIGCONT"));
     await signal("SIGSTOP");
     await Promise.all([press(refund, "Refund"), press(block, "Save"), press(report, "Show")]);
-    assert.match(await refund.locator("body").innerText(), /The refund is pending/);
-    assert.match(await block.locator("body").innerText(), /It is saved, and in force/);
+    assert.match(await refund.locator("body").innerText(), /That is not decided yet/);
+    assert.match(await block.locator("body").innerText(), /That is not decided yet/);
     assert.match(await report.locator("body").innerText(), /This cannot be shown now: no node gave a balance/);
-    assert.equal((await east.call("GET", "/v1/customers/fay/controls")).blocked, true);
     for (const [name, page] of Object.entries({ refund, block, report })) await isFitForAll(page, `office-stall-${name}`);
     // A back end's payment has no answer yet either, and that is no failure.
     const { body } = await east.send("POST", "/v1/payments?wait_ms=0", { from: "dee", to: "cy", amount: "1", asset: "USD" }, { key: "stalled" });
@@ -158,10 +157,13 @@ describe("while the network stands still", () => {
     assert.deepEqual([body.code, JSON.parse(logged.at(-1).detail)], ["try_later", { idempotency_key: "stalled", undecided: "try_later" }]);
 
     await signal("SIGCONT");
-    await north.receiver.expect("refund.received", ({ details }) => details.reason === "not hers");
+    await eventually("the block is recorded by itself", async () => (await east.call("GET", "/v1/customers/fay/controls")).blocked);
     await eventually("the gateway is ready", async () => (await east.send("GET", "/ready")).status === 200);
     await press(block, "Send it again");
     assert.match(await said(block), /fay is blocked/);
-    assert.deepEqual([await outcomes(`remittances/${reference}/refund`), await outcomes("customers/fay/controls")], [[], []]);
+    await press(refund, "Send it again");
+    assert.match((await rows(refund)).join("|"), /^[^|]*-10.00 USD refund sent[^|]*\|[^|]*remittance received north refunded$/);
+    await north.receiver.expect("refund.received", ({ details }) => details.reason === "not hers");
+    assert.deepEqual([await outcomes(`remittances/${reference}/refund`), await outcomes("customers/fay/controls")], Array(2).fill([{ undecided: "try_later" }]));
   });
 });
