@@ -28,7 +28,8 @@ impl Conditions {
         limit: usize,
     ) -> Result<(String, Vec<Param>), ApiError> {
         let (time_ms, id) = cursor.map_or(Ok((i64::MAX as u64, "")), parse_cursor)?;
-        self.params.push(time_ms.into());
+        // By itself too, or SQLite uses no index that lacks the id, and sorts the whole table.
+        self.add(&format!("{time} <= ?"), time_ms);
         self.add(&format!("({time}, id) < (${}, ?)", self.params.len()), id);
         let (conditions, rows) = (self.sql.join(" AND "), limit + 1);
         let order = format!("ORDER BY {time} DESC, id DESC LIMIT {rows}");
