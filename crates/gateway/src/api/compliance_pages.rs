@@ -14,6 +14,7 @@ use super::compliance::InState;
 use super::extract::{Caller, InPath, Page};
 use super::forms::{Form, Posted};
 use super::layout::{count, filled, grouped, older, problem, show, table, time};
+use super::operations::status;
 use super::parameters::taking;
 use super::state::{Api, Shared, find, seek};
 use crate::config::Scope;
@@ -125,9 +126,7 @@ async fn decide(api: Shared, caller: Caller, InPath(id): InPath<String>, posted:
         back: "/office/reviews".into(),
         posted: &posted,
     };
-    let decided = api
-        .orders
-        .decide_review(&id, &caller.name, decision);
+    let decided = api.orders.decide_review(&id, &caller.name, decision);
     Ok(form.saved(decided.await.map(drop)).await)
 }
 
@@ -167,6 +166,7 @@ async fn customer_body(api: &Api, name: &str, uri: &Uri) -> Reply<Markup> {
         .await?;
     let references = history.entries.iter().map(|entry| &entry.reference);
     let refunds = api.books.refunds_sent(references.collect()).await?;
+    let key_prefix = status(api).await?.key_prefix;
     let limits = Vec::from_iter(
         controls
             .daily_limits
@@ -195,13 +195,13 @@ async fn customer_body(api: &Api, name: &str, uri: &Uri) -> Reply<Markup> {
             }
         }
         (table("History, newest first", 5, &["Time (UTC)", "Amount", "What", "Other side", "Refund"], html! {
-            @for entry in &history.entries { (entry_row(entry, refunds.get(&entry.reference))) }
+            @for entry in &history.entries { (entry_row(entry, refunds.get(&entry.reference), &key_prefix)) }
         }))
         (older(uri, history.next.as_deref()))
     })
 }
 
-fn entry_row(entry: &Entry, refund: Option<&PaymentStatus>) -> Markup {
+fn entry_row(entry: &Entry, refund: Option<&PaymentStatus>, key_prefix: &str) -> Markup {
     html! {
         tr {
             th scope="row" { (time(entry.close_time_ms)) }
@@ -212,7 +212,7 @@ fn entry_row(entry: &Entry, refund: Option<&PaymentStatus>) -> Markup {
                 (EntryKind::RemittanceReceived, Some(PaymentStatus::Confirmed)) => "refunded",
                 (EntryKind::RemittanceReceived, Some(_)) => "being refunded",
                 (EntryKind::RemittanceReceived, None) => form method="post" action={ "/office/remittances/" (entry.reference) "/refund" } {
-                    input type="hidden" name="key" value={ "office-" (hex::encode(rand::random::<[u8; 16]>())) };
+                    input type="hidden" name="key" value={ (key_prefix) "office-" (hex::encode(rand::random::<[u8; 16]>())) };
                     input name="reason" aria-label="Reason for the refund" placeholder="Reason" size="12" maxlength="200" required;
                     button { "Refund" }
                 },
@@ -249,8 +249,7 @@ async fn control(
             blocked: read_bool(blocked)?,
             daily_limits: read_limits(daily_limits)?,
         };
-        api.orders.set_controls(&id, &controls, Some(&shown))
-        .await
+        api.orders.set_controls(&id, &controls, Some(&shown)).await
     };
     Ok(customers_form(&api, &id, &posted).saved(save.await).await)
 }
@@ -288,7 +287,13 @@ async fn refund(
         reason: Some(reason.into()),
         ..RefundRequest::default()
     };
-    let customer = api.books.received_remittance(&reference).await?.0.credit.customer;
+    let customer = api
+        .books
+        .received_remittance(&reference)
+        .await?
+        .0
+        .credit
+        .customer;
     let form = customers_form(&api, customer.as_str(), &posted);
     let answer = api
         .remittances
