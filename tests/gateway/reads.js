@@ -41,9 +41,10 @@ async function measure(firm, kind) {
     `customers/shop/statement.xml?asset=USD&first_day=${day(5)}&last_day=${day(5)}`,
     "payments",
     "payments?customer=shop",
-    "payments?customer=c-7919&search=absent",
+    "payments?customer=c-7919&search=ann",
     "payments?status=expired",
-    "payments?search=absent",
+    "payments?search=some-key",
+    "payments?search=ann",
     `days/${day(5)}/positions`,
     `days/${day(5)}/reconciliation`,
   ]) {

@@ -165,7 +165,7 @@ impl Database {
 
     /// For long reads.
     pub async fn snapshot(&self) -> Result<Session> {
-        patiently(|| self.begin_fresh(&self.reports, "", REPORT_TIME)).await
+        patiently(|| self.begin_fresh(&self.reports, "SET LOCAL jit = off", REPORT_TIME)).await
     }
 
     /// For single statements that write, each of which commits by itself.

@@ -19,6 +19,14 @@ impl Conditions {
         self.sql.push(sql.replace('?', &number));
     }
 
+    /// There must be at least one of `values`.
+    pub fn add_one_of(&mut self, column: &str, values: &[String]) {
+        let numbers = (1..=values.len()).map(|place| format!("${}", self.params.len() + place));
+        let numbers = Vec::from_iter(numbers).join(", ");
+        self.sql.push(format!("{column} IN ({numbers})"));
+        self.params.extend(values.iter().cloned().map(Param::Text));
+    }
+
     /// The query for a page of `table`, newest first by the column `time`. It reads one row more than `limit`, which
     /// shows whether another page follows. A cursor is the time and the id of the last row of the page before.
     pub fn page(

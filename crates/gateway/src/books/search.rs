@@ -1,20 +1,21 @@
 //! Listing and searching the payments that the firm has made.
 //!
 //! Each index or column adds to the cost of every payment, so only the customer, the time and the status have any. A search
-//! by anything else decodes the rows that those leave. It runs on the reports' connections, for which no payment waits.
+//! by a payee, a firm or an id on the ledger decodes the rows that those leave. It runs on the reports' connections, for which no payment waits.
 
 use std::collections::HashSet;
 
 use serde::{Deserialize, Serialize};
+use trellis_books::Text;
 use trellis_books::records::{Answer, Destination};
-use trellis_books::rows::Answered;
+use trellis_books::rows::{Answered, Customer};
 use trellis_client::api::Address;
 use trellis_ledger::{Hash, PublicKey};
 use utoipa::{IntoParams, ToSchema};
 
 use super::Books;
 use super::paging::{Conditions, end_page};
-use super::tables::decode;
+use super::tables::{decode, find};
 use crate::database::{self, Cell, Session};
 use crate::error::{ApiError, ErrorCode};
 use crate::model::{Day, Particulars, Payment, PaymentStatus, check_text};
@@ -85,6 +86,10 @@ impl Books {
             Some(text) => Some(Sought::new(&mut session, read(text)?).await?),
             None => None,
         };
+        let ids = match &sought {
+            Some(sought) => self.only_ids(&mut session, sought).await?,
+            None => None,
+        };
         let is_wanted = |it: &Answered| {
             sought.as_ref().is_none_or(|sought| sought.is_in(it))
                 && (firms.as_ref())
@@ -97,7 +102,10 @@ impl Books {
         };
         let (mut found, mut cursor) = (Vec::new(), cursor.map(String::from));
         loop {
-            let conditions = filter.conditions(customer.as_deref())?;
+            let mut conditions = filter.conditions(customer.as_deref())?;
+            if let Some(ids) = &ids {
+                conditions.add_one_of("id", ids);
+            }
             let (sql, params) =
                 conditions.page(("posted_answers", "created_ms"), cursor.as_deref(), step)?;
             let mut rows: Vec<AnswerRow> = session.query(&sql, params).await?;
@@ -114,6 +122,33 @@ impl Books {
         let answers = Vec::from_iter(found.into_iter().map(|(_, answered)| answered));
         let payments = self.show_payments(&mut session, &answers).await?;
         Ok(PaymentPage { payments, next })
+    }
+
+    /// If a search can mean nothing but a payment's id or its key, the rows that could have it. An id follows from its key.
+    async fn only_ids(
+        &self,
+        session: &mut Session,
+        sought: &Sought,
+    ) -> database::Result<Option<Vec<String>>> {
+        let names = Vec::from_iter(
+            sought
+                .texts
+                .iter()
+                .filter_map(|it| Text::new(it.as_str()).ok()),
+        );
+        let may_be_more =
+            !(sought.hashes.is_empty() && sought.addresses.is_empty() && sought.details.is_empty())
+                || sought
+                    .texts
+                    .iter()
+                    .any(|it| self.roster().map().firm(it).is_some())
+                || !find::<Customer>(session, &names).await?.is_empty();
+        let ids = sought
+            .texts
+            .iter()
+            .flat_map(|it| [it.clone(), self.keys().payment_id(it)]);
+        let digits = ids.filter_map(|id| id.strip_prefix("pay_").map(String::from));
+        Ok((!may_be_more).then(|| digits.collect()))
     }
 }
 
