@@ -5,15 +5,20 @@
 
 use aes_gcm_siv::aead::{Aead, Payload};
 use aes_gcm_siv::{Aes256GcmSiv, KeyInit, Nonce};
+use borsh::BorshDeserialize;
 use trellis_ledger::accounts::{Act, Action, Append};
 use trellis_ledger::{Domain, Hash, Malformed, Payment, PaymentBuilder, PublicKey, encode, merkle};
 
 use crate::keys::{AccountKeys, ViewKey};
-use crate::records::Record;
+use crate::records::{Record, Route};
 
 const BINDING: Domain = Domain::new("trellis/records-binding");
 const SALT: Domain = Domain::new("trellis/record-salt");
 const LEAF: Domain = Domain::new("trellis/record-leaf");
+/// The longest id that a gateway gives a customer.
+const ID_BYTES: usize = 64;
+/// For such an id, an idempotency key and a token's name together.
+const ORDER_TEXT_BYTES: usize = 160;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Unreadable {
@@ -44,7 +49,7 @@ impl Envelope {
     fn fill(&self, append: &mut Append, records: &[Record]) {
         append.records_root = merkle::root(self.leaves(records));
         let plain = Payload {
-            msg: &encode(records),
+            msg: &padded(records),
             aad: &append.records_root.0,
         };
         let encrypted = self.cipher.encrypt(&Nonce::default(), plain);
@@ -58,7 +63,10 @@ impl Envelope {
         };
         let plain = self.cipher.decrypt(&Nonce::default(), encrypted);
         let plain = plain.map_err(|_| Unreadable::Ciphertext)?;
-        let records: Vec<Record> = borsh::from_slice(&plain).map_err(|_| Unreadable::Encoding)?;
+        let mut rest = &plain[..];
+        let records = Vec::<Record>::deserialize(&mut rest).ok();
+        let records = records.filter(|_| rest.iter().all(|byte| *byte == 0));
+        let records = records.ok_or(Unreadable::Encoding)?;
         let is_true = merkle::root(self.leaves(&records)) == append.records_root;
         is_true.then_some(records).ok_or(Unreadable::Root)
     }
@@ -73,6 +81,36 @@ impl Envelope {
         let salted = encoded.map(|(index, record)| leaf(&self.salt(index, &record), &record));
         salted.collect()
     }
+}
+
+/// How many bytes a record takes in an append. On a quiet day an append has one record, whose length would otherwise give away
+/// that of a customer's id and an idempotency key, and so tie together the transfers of a customer with an unusual one.
+pub(crate) fn padded_length(record: &Record) -> usize {
+    let length = borsh::object_length(record).expect("counting cannot fail");
+    match record {
+        Record::Deal(deal) if deal.route != Route::WithinFirm => {
+            let order = deal.order.iter().map(|it| {
+                let texts = [&it.payer, &it.key.text, &it.key.token];
+                (
+                    texts.iter().map(|it| it.as_str().len()).sum(),
+                    ORDER_TEXT_BYTES,
+                )
+            });
+            let credit = (deal.credit.iter()).map(|it| (it.customer.as_str().len(), ID_BYTES));
+            let gap = |(bytes, step): (usize, usize)| bytes.next_multiple_of(step) - bytes;
+            length + order.chain(credit).map(gap).sum::<usize>()
+        }
+        _ => length,
+    }
+}
+
+fn padded(records: &[Record]) -> Vec<u8> {
+    let mut plain = encode(records);
+    plain.resize(
+        size_of::<u32>() + records.iter().map(padded_length).sum::<usize>(),
+        0,
+    );
+    plain
 }
 
 /// The payment that carries `append`, with `records` encrypted in it.

@@ -126,7 +126,7 @@ pub struct Remittances {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct PartnerLimits {
-    /// At each gateway. A remittance takes one or two at the payee's firm, and three at the desk.
+    /// At each gateway. One has room for 2 KB, which is about two remittances.
     pub requests_per_s: NonZeroU32,
     /// How many new payees it may ask about in a day without paying them.
     pub unpaid_payees_per_day: u32,
@@ -135,7 +135,7 @@ pub struct PartnerLimits {
 impl Default for PartnerLimits {
     fn default() -> PartnerLimits {
         PartnerLimits {
-            requests_per_s: const { NonZeroU32::new(1_000).unwrap() },
+            requests_per_s: const { NonZeroU32::new(5_000).unwrap() },
             unpaid_payees_per_day: 1_000,
         }
     }

@@ -4,7 +4,6 @@
 //! unknown code is refused as it is read. [`Person::check`] has the constraints that span several fields.
 
 use serde::{Deserialize, Serialize};
-use trellis_client::api::Address;
 use utoipa::ToSchema;
 
 use crate::clock::{now_ms, timestamp};
@@ -13,6 +12,8 @@ use crate::typed::names_agree;
 
 /// The standard sets no bound on its lists, and a partner's announcements are stored before anything is paid.
 const MAX_PERSON_BYTES: usize = 2_048;
+/// Room on top for the `accountNumber` that the sender's gateway adds.
+const ACCOUNT_BYTES: usize = 96;
 
 /// Declares a string that can be read only if it passes a test.
 macro_rules! text {
@@ -93,7 +94,7 @@ pub struct Person {
     natural_person: Option<NaturalPerson>,
     #[serde(skip_serializing_if = "Option::is_none")]
     legal_person: Option<LegalPerson>,
-    /// The gateway replaces it with the person's address on the ledger.
+    /// The gateway replaces it with the customer's pseudonym, or for a beneficiary that the sender describes, with the `to` of the request.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     account_number: Vec<Max512Text>,
 }
@@ -237,26 +238,23 @@ pub enum NationalIdentifierType {
 }
 
 impl Ivms101 {
-    /// Each party comes with its address on the ledger.
-    pub fn new(
-        originator: (Option<Person>, Address),
-        beneficiary: (Option<Person>, Address),
-    ) -> Ivms101 {
-        let with_account = |(person, address): (Option<Person>, Address)| {
-            let account_number = vec![Max512Text(address.0.address())];
-            Some(vec![Person {
-                account_number,
-                ..person?
-            }])
-        };
+    pub fn new(originator: Option<Person>, beneficiary: Option<Person>) -> Ivms101 {
         Ivms101 {
-            originator: with_account(originator)
-                .map(|originator_person| Originator { originator_person }),
-            beneficiary: with_account(beneficiary)
-                .map(|beneficiary_person| Beneficiary { beneficiary_person }),
+            originator: originator.map(|it| Originator {
+                originator_person: vec![it],
+            }),
+            beneficiary: beneficiary.map(Beneficiary::from),
             payload_metadata: PayloadMetadata {
                 payload_version: "101.2023".into(),
             },
+        }
+    }
+}
+
+impl From<Person> for Beneficiary {
+    fn from(person: Person) -> Beneficiary {
+        Beneficiary {
+            beneficiary_person: vec![person],
         }
     }
 }
@@ -273,9 +271,8 @@ impl Person {
         "countryOfRegistration",
     ];
 
-    /// What the books know of a customer: its name as one piece, and the firm's id for it. Nothing is cut to fit, so an
-    /// id that is too long is left out, and a name that is too long gives no person.
-    pub fn of_customer(id: &str, name: Option<&str>) -> Option<Person> {
+    /// A customer, by its name as one piece and its pseudonym. Nothing is cut to fit, so a name that is too long gives no person.
+    pub fn of_customer(pseudonym: &str, name: Option<&str>) -> Option<Person> {
         let name_identifier = vec![NaturalPersonNameId {
             primary_identifier: name?.to_owned().try_into().ok()?,
             secondary_identifier: None,
@@ -284,12 +281,19 @@ impl Person {
         Some(Person {
             natural_person: Some(NaturalPerson {
                 name: NaturalPersonName { name_identifier },
-                customer_identification: id.to_owned().try_into().ok(),
+                customer_identification: pseudonym.to_owned().try_into().ok(),
                 ..NaturalPerson::default()
             }),
             legal_person: None,
-            account_number: Vec::new(),
+            account_number: vec![Max512Text(pseudonym.into())],
         })
+    }
+
+    pub fn with_account(self, number: &str) -> Person {
+        Person {
+            account_number: vec![Max512Text(number.into())],
+            ..self
+        }
     }
 
     pub fn legal_name(&self) -> Option<String> {
@@ -350,8 +354,12 @@ impl Person {
             addresses.iter().all(GeographicAddress::is_complete),
             "in each address, 1 to 7 lines or else a street with a building (C8)",
         )?;
-        let size = serde_json::json!(self).to_string().len();
-        require(size <= MAX_PERSON_BYTES, "to fit in 2,048 bytes of JSON")
+        let size = serde_json::to_vec(self).map_or(usize::MAX, |json| json.len());
+        let added = self.account_number.first().map_or(0, |_| ACCOUNT_BYTES);
+        require(
+            size <= MAX_PERSON_BYTES + added,
+            "to fit in 2,048 bytes of JSON",
+        )
     }
 
     /// A name alone does not identify a sender.

@@ -92,6 +92,12 @@ impl Keys {
         SecretKey::from_seed(self.tag("refund key", reference).0)
     }
 
+    /// What `partner` knows a customer by. Two partners cannot match theirs, and neither can tell the id from it.
+    pub(crate) fn pseudonym(&self, partner: &str, customer: &str) -> String {
+        let subject = trellis_ledger::encode(&(partner, customer));
+        hex::encode(&self.tag("pseudonym", &subject).0[..16])
+    }
+
     /// A message authentication code that only this firm's gateways can make.
     pub(crate) fn tag(&self, purpose: &str, message: &[u8]) -> Hash {
         TAG.hash_of(&(self.tag_secret, purpose, message))

@@ -15,6 +15,7 @@
 //! | `submitter` | Sends appends and sweeps to nodes |
 //! | `follower` | Reads ledgers, checks their seals, and posts them to the books |
 //! | `sweeper` | Moves deposits from customers' addresses into the account |
+//! | `remittances` | Prices a remittance or a refund, offers it to its partners, and cancels it if they do not take it |
 //! | `partners` | Asks other firms' gateways, and checks who answers |
 //! | `partner_api` | Answers them, as a payee's firm and as an exchange desk |
 //! | `ivms101` | Describes a remittance's sender and payee, in the travel rule's standard form |
@@ -32,7 +33,6 @@
 //! | `service` | Starts all of the above |
 
 mod account;
-mod announcement;
 mod api;
 mod books;
 mod camt053;
@@ -49,15 +49,13 @@ mod metrics;
 mod model;
 mod money;
 mod office;
-// mod partner_api;
-mod partners {
-    mod identity;
-    pub use self::identity::Certificate;
-}
 mod operator;
 mod orders;
+mod partner_api;
+mod partners;
 mod policy;
 mod rebuild;
+mod remittances;
 mod reviewer;
 mod rotation;
 mod seeds;
@@ -81,5 +79,6 @@ pub use operator::Operator;
 pub use orders::Orders;
 pub use partners::Certificate;
 pub use rebuild::rebuild;
+pub use remittances::set_rate;
 pub use seeds::Seeds;
 pub use service::{Engine, open_office, serve, view_account};

@@ -188,9 +188,9 @@ pub struct RemittanceRequest {
     pub desk: Option<String>,
     /// Refuse to pay if the payee would get less.
     pub min_received: Option<String>,
-    /// The sender, for the payee's firm alone. By default, the customer's name and id.
+    /// The sender, for the payee's firm alone. By default, the customer's name and a pseudonym.
     pub originator: Option<Person>,
-    /// The payee, as the sender knows it. The payee's firm declines if its customer has another name. By default, the name and id that the payee's firm has.
+    /// The payee, as the sender knows it. The payee's firm declines if its customer has another name. By default, the name that the payee's firm has, and a pseudonym.
     pub beneficiary: Option<Person>,
     /// For the payee's firm alone. `sender_phone` is filled in from the customer if missing.
     #[serde(default, deserialize_with = "fields::each_once")]
@@ -301,6 +301,12 @@ pub struct Particulars {
     pub details: Details,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub ivms101: Option<Ivms101>,
+}
+
+impl Particulars {
+    pub fn encode(&self) -> String {
+        serde_json::to_string(self).expect("details have only strings for keys")
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

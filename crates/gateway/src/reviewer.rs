@@ -17,6 +17,7 @@ use crate::error::{ErrorCode, Reply};
 use crate::http::REPLY_TIME;
 use crate::model::{Payment, PaymentKind, PaymentStatus, Review, ReviewState, Screening};
 use crate::orders::Orders;
+use crate::remittances::Remittances;
 
 const QUESTIONS_AT_ONCE: usize = 256;
 /// Those that wait for a ledger.
@@ -33,6 +34,7 @@ const LOST_SENDER: &str =
 pub struct Reviewer {
     pub books: Arc<Books>,
     pub orders: Arc<Orders>,
+    pub remittances: Arc<Remittances>,
 }
 
 #[derive(Default)]
@@ -135,7 +137,18 @@ impl Reviewer {
         let key = review.idempotency_key.as_deref().unwrap_or_default();
         let (subject, wait) = (&review.proposal.subject, Duration::ZERO);
         match read(&review.proposal.kind.as_str().into())? {
-            PaymentKind::Remittance | PaymentKind::Refund => todo!(),
+            PaymentKind::Remittance => {
+                self.remittances
+                    .remit(token, key, read(subject)?, wait)
+                    .await
+            }
+            PaymentKind::Refund => {
+                let (reference, request): (String, _) =
+                    (read(&subject["refund_of"])?, read(&subject["request"])?);
+                self.remittances
+                    .refund(token, key, &reference, &request, wait)
+                    .await
+            }
             _ => self.orders.pay(token, key, &read(subject)?, wait).await,
         }
     }

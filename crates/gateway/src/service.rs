@@ -23,7 +23,10 @@ use crate::intake::Intake;
 use crate::metrics::Metrics;
 use crate::office::Office;
 use crate::orders::Orders;
+use crate::partner_api::{Authorizer, Desk, PartnerServer, Payees};
+use crate::partners::{Identity, Partners};
 use crate::policy::InForce;
+use crate::remittances::{Counterparts, Remittances, keep_details};
 use crate::reviewer::Reviewer;
 use crate::rotation::Rotation;
 use crate::seeds::Seeds;
@@ -149,7 +152,33 @@ async fn add_services(config: &Config, engine: &mut Engine) -> Result<(), SetupE
     }
 
     let orders = Arc::new(Orders::new(books.clone(), intake.clone(), webhooks.clone()));
+    let mut counterparts = None;
+    if let Some(part) = &config.remittances {
+        let (identity, keys) = Identity::read(&part.certificate_file, books)?;
+        let partners = Arc::new(Partners::new(&identity, &part.partners, &http, books));
+        let payees = Arc::new(Payees::new(books, part, webhooks, partners.clone()));
+        let desk = Arc::new(Desk::new(
+            part,
+            books.clone(),
+            keys.clone(),
+            orders.clone(),
+        )?);
+        let authorizer = Authorizer::new(books, intake.clone(), payees.clone(), desk.clone());
+        let server = PartnerServer::new(identity, &keys, part, policy.clone(), authorizer);
+        let port = Port::for_partners(part.listen, config.tls.as_ref())?;
+        tasks.spawn(port.serve(server.router(), |_| false));
+        tasks.spawn(keep_details(books.clone(), partners.clone()));
+        counterparts = Some(Counterparts::new(part, partners, payees, desk));
+    }
+    let remittances = Remittances::new(
+        books,
+        orders.clone(),
+        intake.clone(),
+        policy.clone(),
+        counterparts,
+    );
     let reviewer = Reviewer {
+        remittances: remittances.clone(),
         books: books.clone(),
         orders: orders.clone(),
     };
@@ -157,6 +186,7 @@ async fn add_services(config: &Config, engine: &mut Engine) -> Result<(), SetupE
     tasks.spawn(Rotation::new(config, books, intake, nodes).run());
 
     let api = Api {
+        remittances,
         orders,
         firm: config.firm.clone(),
         policy: policy.clone(),

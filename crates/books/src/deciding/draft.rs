@@ -12,7 +12,7 @@ use super::refusals::Refusals;
 use super::request::Decision;
 use super::reserved::{Ahead, Budget, Reserved, Subject};
 use crate::books::{Books, RowsNeeded};
-use crate::envelope::draft_append;
+use crate::envelope::{draft_append, padded_length};
 use crate::keys::AccountKeys;
 use crate::records::{Reason, Record, Route};
 use crate::rows::Stage;
@@ -106,12 +106,16 @@ impl<'a> Draft<'a> {
 
     /// Waits unless `amount` fits in what the posted books have `left`, beside all that is in flight.
     pub fn await_room(&self, budget: &Budget, left: i128, amount: u64) -> Decided {
+        wait_unless(self.taken(budget) + i128::from(amount) <= left)
+    }
+
+    /// By all that is in flight.
+    pub fn taken(&self, budget: &Budget) -> i128 {
         let taken = [
             self.ahead.budgets.get(budget),
             self.reserved.budgets.get(budget),
         ];
-        let taken: i128 = taken.into_iter().flatten().sum();
-        wait_unless(taken + i128::from(amount) <= left)
+        taken.into_iter().flatten().sum()
     }
 
     pub fn push(
@@ -123,7 +127,7 @@ impl<'a> Draft<'a> {
         }: Item,
     ) -> Decided {
         subjects.iter().try_for_each(|it| self.await_changes(it))?;
-        let bytes = borsh::object_length(&(&record, &step));
+        let bytes = borsh::object_length(&step).map(|it| it + padded_length(&record));
         let bytes = bytes
             .ok()
             .filter(|it| *it <= ROOM_BYTES)

@@ -5,13 +5,9 @@ use trellis_ledger::AssetId;
 use super::draft::{Decided, Draft, decline_if, stop_if, wait_unless};
 use super::request::Decision;
 use super::reserved::{Budget, Subject};
+use super::shares;
 use crate::records::{Claim, Credit, Deal, Leg, Order, Reason, Review, Route, SettingName, Source};
 use crate::values::{Money, Text};
-
-/// Of the 65,536 open entries that the ledger allows an account. The firm's own orders may take half, so it takes four
-/// partners to fill the rest.
-pub const OPEN_PER_PARTNER: u32 = 8_192;
-const OPEN_FOR_ORDERS: u32 = 32_768;
 
 /// Who has allowed a deal.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -61,7 +57,7 @@ pub fn pass(draft: &mut Draft, deal: Deal, clearance: Clearance) -> Result<Passe
         checks.push(check_funds(draft, leg, unlocked.map_or(0, Review::locked)));
     }
     if deal.route != Route::WithinFirm {
-        checks.push(check_share(draft, deal.partner()));
+        checks.push(shares::check(draft, &deal));
     }
     let failures = checks.into_iter().filter_map(Result::err);
     failures
@@ -209,16 +205,6 @@ fn check_limit(draft: &Draft, budget: &Budget, left: Option<i128>, amount: u64) 
     let Some(left) = left else { return Ok(()) };
     decline_if(left < amount.into(), Reason::OverLimit)?;
     draft.await_room(budget, left, amount)
-}
-
-fn check_share(draft: &Draft, partner: Option<&Text>) -> Decided {
-    let open = &draft.books.head.open;
-    let (share, partner) = (
-        partner.map_or(OPEN_FOR_ORDERS, |_| OPEN_PER_PARTNER),
-        partner.cloned(),
-    );
-    let left = i128::from(share) - i128::from(open.get(&partner).copied().unwrap_or(0));
-    draft.await_room(&Budget::OpenTransfers(partner), left, 1)
 }
 
 fn limit_in(limits: &[Money], asset: AssetId) -> Option<i128> {

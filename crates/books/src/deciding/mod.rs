@@ -12,6 +12,7 @@ mod gate;
 mod refusals;
 mod request;
 mod reserved;
+mod shares;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -21,11 +22,11 @@ use trellis_ledger::accounts::ShortId;
 pub use self::deals::AUTHORIZATION_MS;
 use self::draft::Draft;
 pub use self::flights::Flight;
-pub use self::gate::OPEN_PER_PARTNER;
 use self::refusals::Refusals;
 pub use self::refusals::{REFUSAL_WINDOW_MS, REFUSALS_PER_FIRM, REFUSALS_PER_PAYER};
 pub use self::request::{Change, Decision, Freezing, Placement, Request};
 use self::reserved::Ahead;
+pub use self::shares::OPEN_PER_PARTNER;
 use crate::books::{Books, RowsNeeded};
 use crate::keys::AccountKeys;
 use crate::values::Text;

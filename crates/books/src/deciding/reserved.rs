@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use hashbrown::HashMap;
 use trellis_ledger::{AssetId, Hash};
 
-use crate::records::{BaseName, Claim, Deal, SettingName};
+use crate::records::{BaseName, Claim, Deal, SettingName, Share};
 use crate::values::{Id, Text};
 
 /// A row that an append changes.
@@ -31,8 +31,7 @@ pub enum Budget {
     /// On that day.
     CustomerLimit(Text, AssetId, u64),
     TokenLimit(Text, AssetId, u64),
-    /// See [`Deal::partner`].
-    OpenTransfers(Option<Text>),
+    Open(Share),
 }
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -57,7 +56,9 @@ impl Reserved {
             self.take(limit, order.paid.amount);
         }
         if has_transfer {
-            self.take(Budget::OpenTransfers(deal.partner().cloned()), 1);
+            for (share, amount) in deal.shares() {
+                self.take(Budget::Open(share), amount);
+            }
         }
     }
 

@@ -30,9 +30,8 @@ fn reference(deal: &Deal, progress: &Progress) -> Id {
     }
 }
 
-/// A trade has no idempotency key to take its id from.
 fn trade_id(deal: &Deal, progress: &Progress) -> Id {
-    Id::of(DEAL_ID.hash_of(&reference(deal, progress)))
+    Trade::id(reference(deal, progress))
 }
 
 /// When its step expires, if the append has the one that the route names.
@@ -159,7 +158,12 @@ impl Posting<'_> {
                     progress,
                 );
             }
-            _ => self.put_answers(&deal, progress),
+            (_, Some(_)) => self.put_answers(&deal, progress),
+            // Or else a partner could use up the desk's daily limit with trades that it never makes.
+            (_, None) => {
+                self.count_toward_limits(&deal, -1);
+                self.put_answers(&deal, progress);
+            }
         }
     }
 
@@ -193,8 +197,9 @@ impl Posting<'_> {
         for (customer, money) in deal.debits() {
             self.balance(customer, money.asset).held += i128::from(sign) * i128::from(money.amount);
         }
-        let open = self.head.open.entry(deal.partner().cloned()).or_default();
-        *open = open.saturating_add_signed(sign.into());
+        for (share, amount) in deal.shares() {
+            *self.head.open.entry(share).or_default() += i128::from(sign) * i128::from(amount);
+        }
         self.head.open.retain(|_, count| *count > 0);
     }
 
@@ -325,6 +330,7 @@ impl Posting<'_> {
             reference,
             credit,
             review,
+            payer: None,
         });
     }
 

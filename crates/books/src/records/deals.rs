@@ -8,9 +8,11 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 use trellis_ledger::accounts::{Payee, Terms};
-use trellis_ledger::{AssetId, Hash, PublicKey};
+use trellis_ledger::{AssetId, Domain, Hash, PublicKey};
 
 use crate::values::{DAY_MS, Id, Money, Text, as_digits};
+
+const TRADE_ID: Domain = Domain::new("trellis/books-trade-id");
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
 pub struct Deal {
@@ -112,8 +114,8 @@ pub struct Credit {
 pub enum Source {
     /// With the payment's id at the sender's firm, which a refund must name.
     Remittance { senders_id: Id },
-    /// It returns this firm's payment with this id.
-    Refund { of: Id },
+    /// It returns this firm's payment with the id `of`.
+    Refund { of: Id, senders_id: Id },
 }
 
 /// What only one deal may use.
@@ -137,6 +139,17 @@ pub enum Claim {
     RefundReceived(Id),
 }
 
+/// What open transfers tie up.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub enum Share {
+    /// The account's entries: for the firm's own orders, for all partners, and for one.
+    Orders,
+    Partners,
+    Partner(Text),
+    /// The desk's money, for one partner.
+    Desk(Text, AssetId),
+}
+
 /// A customer, and some money that it pays or gets.
 pub type Leg<'a> = (&'a Text, Money);
 
@@ -152,6 +165,13 @@ impl Order {
     /// Such an order is not screened, and counts toward no limit.
     pub fn spends_nothing(&self) -> bool {
         self.payee() == Some(&self.payer) || matches!(self.to, Destination::Freeze { .. })
+    }
+}
+
+impl Trade {
+    /// A trade has no idempotency key, so its id follows from its remittance's reference.
+    pub fn id(reference: Id) -> Id {
+        Id::of(TRADE_ID.hash_of(&reference))
     }
 }
 
@@ -200,7 +220,7 @@ impl Deal {
         let ordered = self.order.as_ref().and_then(|it| it.quote);
         let quote = self.trade.as_ref().map(|it| it.quote).or(ordered);
         let received = self.credit.as_ref().and_then(|it| match it.source {
-            Source::Refund { of } => Some(Claim::RefundReceived(of)),
+            Source::Refund { of, .. } => Some(Claim::RefundReceived(of)),
             Source::Remittance { .. } => None,
         });
         let sent = self.refunded().map(Claim::RefundSent);
@@ -222,6 +242,17 @@ impl Deal {
         let trade = self.trade.as_ref().map(|it| &it.firm);
         let sender = trade.or(self.credit.as_ref().map(|it| &it.firm));
         sender.filter(|_| self.order.is_none())
+    }
+
+    /// What it ties up while its transfer is open.
+    pub fn shares(&self) -> Vec<(Share, u64)> {
+        let Some(firm) = self.partner() else {
+            return vec![(Share::Orders, 1)];
+        };
+        let given = self.trade.iter().map(|it| it.gives);
+        let money = given.map(|it| (Share::Desk(firm.clone(), it.asset), it.amount));
+        let entries = [(Share::Partners, 1), (Share::Partner(firm.clone()), 1)];
+        money.chain(entries).collect()
     }
 }
 

@@ -16,7 +16,7 @@ use serde::Serialize;
 pub use self::base::{BaseName, Carried, Chunk};
 pub use self::customers::{Controls, Deposit, Profile, details_hash};
 pub use self::deals::{
-    Claim, Credit, Deal, Destination, Key, Leg, Order, Route, Source, Trade, net_of_moves,
+    Claim, Credit, Deal, Destination, Key, Leg, Order, Route, Share, Source, Trade, net_of_moves,
 };
 pub use self::outcomes::{Answer, Cancellation, Progress, Reason, Received, Refusal, Status};
 pub use self::reviews::{Hold, Review, ReviewState, Reviewed, Verdict};

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
-use trellis_ledger::Hash;
+use trellis_ledger::{Hash, PublicKey};
 
 use super::deals::{Credit, Key, Order, Trade};
 use crate::values::{Id, Text};
@@ -112,4 +112,6 @@ pub struct Received {
     pub reference: Id,
     pub credit: Credit,
     pub review: Option<Text>,
+    /// The sender's address. Only a base has one, for a remittance from when customers' money was in outputs.
+    pub payer: Option<PublicKey>,
 }

@@ -6,8 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use trellis_ledger::accounts::{Basis, ShortId};
 use trellis_ledger::{AssetId, Hash, Header, PublicKey};
 
-use crate::records::BaseName;
-use crate::values::Text;
+use crate::records::{BaseName, Share};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Head {
@@ -22,8 +21,8 @@ pub struct Head {
     /// `None` until the ledger that opens it.
     pub account: Option<Account>,
     pub totals: BTreeMap<AssetId, Totals>,
-    /// How many transfers are open for each partner, and under `None` for the firm's own orders.
-    pub open: BTreeMap<Option<Text>, u32>,
+    /// What open transfers tie up.
+    pub open: BTreeMap<Share, i128>,
     /// How many addresses customers have.
     pub addresses: u64,
     /// The close time of the base's ledger, if the base had any balances. The log has no history before that.

@@ -206,15 +206,50 @@ fn a_second_authorization_leaves_the_first_open() {
 fn a_sender_that_never_initiates_ties_up_the_desk_for_five_seconds_and_uses_no_quote() {
     let mut it = Scene::new();
     let offers = ["one", "two"].map(|key| {
-        let request = it.net.exchange(NORTH, key, "ann", EAST, 50, "quote");
+        let request = it.net.exchange(NORTH, key, "ann", EAST, 25, "quote");
         let append = it.at(NORTH).clone().write(&[request]);
         trading(&it.net.transfers_in(&append)[0], NORTH, "quote")
     });
     it.record(DESK, offers[0].clone());
-    assert_eq!(it.at(DESK).balance("ann", KES).held, FUNDS);
+    assert_eq!(it.at(DESK).balance("ann", KES).held, FUNDS / 2);
     it.pass_ms(AUTHORIZATION_MS);
     assert_eq!(it.at(DESK).balance("ann", KES).held, 0);
     assert_eq!(it.would(DESK, offers[1].clone()), Decision::Recorded);
+}
+
+#[test]
+fn a_partner_leaves_as_much_of_the_desks_money_free_as_it_ties_up_and_uses_none_of_its_limit() {
+    let mut it = Scene::new();
+    it.change(DESK, Change::Controls(controls("ann", false, &[kes(75)])));
+    let mut offer = |firm, key: &str, dollars| {
+        let request = it.net.exchange(NORTH, key, "ann", EAST, dollars, key);
+        let append = it.at(NORTH).clone().write(&[request]);
+        trading(&it.net.transfers_in(&append)[0], firm, key)
+    };
+    let [most, half, more] =
+        [("a", 26), ("b", 25), ("c", 1)].map(|(key, dollars)| offer(NORTH, key, dollars));
+    let (anothers, later) = (offer(EAST, "d", 12), offer(NORTH, "e", 25));
+    assert_eq!(it.would(DESK, most), Decision::Declined(Reason::NoQuote));
+    it.record(DESK, half);
+    assert_eq!(it.would(DESK, more), Decision::Wait);
+    assert_eq!(it.would(DESK, anothers), Decision::Recorded);
+    it.pass_ms(AUTHORIZATION_MS);
+    assert_eq!(it.would(DESK, later), Decision::Recorded);
+}
+
+#[test]
+fn an_appends_length_says_nothing_of_who_pays_or_is_paid() {
+    let mut it = Scene::new();
+    let long = "b".repeat(64);
+    it.change(EAST, EAST.profile(&long).into());
+    let lengths = [("k", "bob"), (&*"k".repeat(80), &*long)].map(|(key, payee)| {
+        let request = it.net.remittance(NORTH, key, "ann", EAST, usd(1));
+        let sent = it.at(NORTH).clone().write(&[request]);
+        let accepted = acceptance(&it.net.transfers_in(&sent)[0], NORTH, payee);
+        [sent, it.at(EAST).clone().write(&[accepted])]
+            .map(|it| it.view().append().unwrap().records.len())
+    });
+    assert_eq!(lengths[0], lengths[1]);
 }
 
 #[test]

@@ -15,6 +15,7 @@ mod payments;
 mod probe;
 mod record_pages;
 mod records;
+mod remittances;
 mod state;
 
 use std::convert::Infallible;
@@ -60,7 +61,7 @@ fn documented() -> Routes {
         .merge(compliance::routes())
         .merge(records::routes())
         .merge(office::routes())
-        // .merge(remittances::routes())
+        .merge(remittances::routes())
         .merge(operations::routes())
 }
 

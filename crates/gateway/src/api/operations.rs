@@ -3,6 +3,7 @@
 use axum::Json;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
+use trellis_books::records::Share;
 use utoipa_axum::routes;
 
 use super::extract::Caller;
@@ -39,7 +40,9 @@ pub async fn status(api: &Api) -> Result<Status, ApiError> {
         in_sync: api.probe.check_ready(books).await.is_ok() && api.policy.check_recorded().is_ok(),
         alarms: backlog.alarms,
         key_prefix: String::new(),
-        pending_payments: head.open.values().map(|count| u64::from(*count)).sum(),
+        pending_payments: ([Share::Orders, Share::Partners].iter())
+            .filter_map(|share| head.open.get(share))
+            .sum::<i128>() as u64,
         pending_deposits: backlog.unswept,
         pending_webhooks: backlog.webhooks,
         seed: books.seed_in_force(),

@@ -15,6 +15,7 @@ use crate::model::Customer;
 use crate::office::Office;
 use crate::orders::Orders;
 use crate::policy::InForce;
+use crate::remittances::Remittances;
 
 pub struct Api {
     pub firm: String,
@@ -22,6 +23,7 @@ pub struct Api {
     pub books: Arc<Books>,
     pub intake: Intake,
     pub orders: Arc<Orders>,
+    pub remittances: Arc<Remittances>,
     pub office: Office,
     pub probe: Probe,
     pub metrics: Arc<Metrics>,

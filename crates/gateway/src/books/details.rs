@@ -13,8 +13,10 @@ use trellis_ledger::Hash;
 use super::batcher::Batcher;
 use crate::database::{Cell, Database, Key, Result, Session};
 use crate::error::Reply;
+use crate::ivms101::Person;
+use crate::model::Particulars;
 
-const DETAILS_ID: Key = Key {
+pub(super) const DETAILS_ID: Key = Key {
     table: "personal_details",
     column: "id",
 };
@@ -26,7 +28,7 @@ const LOST_CUSTOMER: Key = Key {
     table: "lost_details",
     column: "customer",
 };
-const COLUMNS: &str = "SELECT id, customer, ledger, salt, details, phone";
+const COLUMNS: &str = "SELECT id, customer, ledger, salt, details, phone, beneficiary";
 
 /// The details of a customer's profile.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -38,17 +40,20 @@ pub struct Contact {
 #[derive(Serialize, sqlx::FromRow)]
 pub struct DetailsRow {
     #[sqlx(try_from = "Cell")]
-    id: Hash,
+    pub(super) id: Hash,
     /// Whom an erasure must name.
     customer: String,
     /// How far the books had come.
     #[sqlx(try_from = "Cell")]
     ledger: u64,
     #[sqlx(try_from = "Cell")]
-    salt: Hash,
-    details: String,
+    pub(super) salt: Hash,
+    pub(super) details: String,
     /// That of a [`Contact`].
     pub phone: Option<String>,
+    /// Who the payee's firm said that a remittance's payee is. It came after the record, whose hash does not cover it.
+    #[serde(skip)]
+    beneficiary: Option<String>,
 }
 
 impl DetailsRow {
@@ -60,12 +65,20 @@ impl DetailsRow {
             salt,
             details,
             phone: None,
+            beneficiary: None,
         }
     }
 
     /// Whoever can write to the database can make details go missing, but cannot change them.
     fn is_true(&self) -> bool {
         details_hash(&self.salt, &self.details) == self.id
+    }
+
+    fn with_beneficiary(&self) -> Option<String> {
+        let payee: Person = serde_json::from_str(self.beneficiary.as_ref()?).ok()?;
+        let mut particulars: Particulars = serde_json::from_str(&self.details).ok()?;
+        (particulars.ivms101.as_mut()?.beneficiary).get_or_insert(payee.into());
+        Some(particulars.encode())
     }
 }
 
@@ -106,12 +119,19 @@ impl Details {
 }
 
 pub async fn find(session: &mut Session, hashes: Vec<Hash>) -> Result<HashMap<Hash, String>> {
-    let rows: Vec<DetailsRow> = session.query_by(COLUMNS, DETAILS_ID, hashes, "").await?;
-    Ok(rows
-        .into_iter()
-        .filter(DetailsRow::is_true)
-        .map(|row| (row.id, row.details))
-        .collect())
+    let rows = find_rows(session, hashes).await?;
+    Ok(rows.into_iter().map(|row| (row.id, row.details)).collect())
+}
+
+pub(super) async fn find_rows(session: &mut Session, hashes: Vec<Hash>) -> Result<Vec<DetailsRow>> {
+    let mut rows: Vec<DetailsRow> = session.query_by(COLUMNS, DETAILS_ID, hashes, "").await?;
+    rows.retain(DetailsRow::is_true);
+    for row in &mut rows {
+        if let Some(whole) = row.with_beneficiary() {
+            row.details = whole;
+        }
+    }
+    Ok(rows)
 }
 
 pub async fn load_phones(session: &mut Session, phones: &mut Table<Phone>) -> Result<()> {

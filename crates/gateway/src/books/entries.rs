@@ -232,7 +232,7 @@ impl Books {
                         reference, credit, ..
                     }: &Received| {
             let refund_of = match credit.source {
-                Source::Refund { of } => Some(format!("pay_{of}")),
+                Source::Refund { of, .. } => Some(format!("pay_{of}")),
                 Source::Remittance { .. } => None,
             };
             let text = credit.details.and_then(|hash| details.get(&hash));

@@ -21,6 +21,7 @@ mod payments;
 mod posting;
 mod progress;
 mod rebuilding;
+mod remittances;
 mod reports;
 mod review_queue;
 mod reviews;
@@ -49,6 +50,9 @@ use self::posting::Sieve;
 use self::progress::Progress;
 pub use self::progress::read_head;
 pub use self::rebuilding::Lost;
+pub use self::remittances::{
+    Described, Disclosure, Inquiries, Inquiry, Offered, Offers, Recalled, Sought, Tariff,
+};
 pub use self::reports::ByAsset;
 pub use self::review_queue::{LONGEST_PAUSE_MS, ReviewWork};
 pub use self::search::{PaymentFilter, PaymentPage};

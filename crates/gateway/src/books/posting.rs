@@ -63,6 +63,7 @@ impl Books {
         };
         tables::write(&mut session, &mut rows.tables).await?;
         history::write(&mut session, &posted).await?;
+        super::remittances::follow(&mut session, &posted, self.firm()).await?;
         details::erase(&mut session, &posted.erased).await?;
         if let Some(trust) = new_trust.filter(|it| it.ledger == rows.head.last.sequence) {
             session

@@ -15,9 +15,7 @@ use trellis_ledger::accounts::Transfer;
 use super::{Orders, PATIENCE, unrecorded};
 use crate::error::{ApiError, ErrorCode, Reply};
 use crate::intake::Outcome;
-use crate::model::{
-    Customer, HeldRequest, Payment, PaymentKind, Verdict, id_or_phone, is_phone, to_text,
-};
+use crate::model::{Customer, HeldRequest, PaymentKind, Verdict, id_or_phone, is_phone, to_text};
 
 /// A request with an idempotency key.
 pub struct Ordering {
@@ -139,7 +137,7 @@ impl Orders {
 
     /// Records a final error under the key, so that a delayed copy of the request cannot pay after the client was told so.
     /// Another copy may have paid first.
-    pub async fn refuse(&self, it: &Ordering, error: ApiError) -> Reply<Payment> {
+    pub async fn refuse(&self, it: &Ordering, error: ApiError) -> Reply<Answered> {
         // A key that has waited in a review is bound to its request, which therefore needs a final answer.
         let is_bound =
             error.code == ErrorCode::BadRequest && self.books.review_row(&it.id()).await.is_ok();
@@ -161,7 +159,7 @@ impl Orders {
             Outcome {
                 answer: Some(answered),
                 ..
-            } => self.answer(it, answered).await,
+            } => Ok(answered),
             Outcome { decision, .. } => Err(unrecorded(decision)),
         }
     }

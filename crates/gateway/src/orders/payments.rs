@@ -151,7 +151,8 @@ impl Orders {
             Party::Outside(address) => owners.push(address),
             Party::Customer(name) => {
                 let Some(customer) = self.books.customer(name.as_str()).await? else {
-                    return self.refuse(&it, Reason::UnknownCustomer.into()).await;
+                    let refused = self.refuse(&it, Reason::UnknownCustomer.into()).await?;
+                    return self.answer(&it, refused).await;
                 };
                 owners.extend(
                     self.books
@@ -167,7 +168,7 @@ impl Orders {
         }
         let (customer, issuer) = match self.issuer_of(asset).await {
             Ok(found) => found,
-            Err(error) => return self.refuse(&it, error).await,
+            Err(error) => return self.answer(&it, self.refuse(&it, error).await?).await,
         };
         if frozen && owners.contains(&issuer.public()) {
             return Err(ErrorCode::BadRequest.because("that is the issuer's own address"));

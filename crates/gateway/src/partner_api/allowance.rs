@@ -5,6 +5,7 @@
 //! A long request takes more memory and more of the database, so it counts as several.
 
 use std::num::NonZeroU32;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use tokio::sync::{Mutex, Semaphore, SemaphorePermit};
@@ -13,28 +14,23 @@ use tokio::time::{Instant, sleep_until, timeout};
 use crate::error::{ApiError, ErrorCode};
 use crate::http::{PartnerShare, REPLY_TIME};
 
-/// Of each [`Lane`]. It is a small part of the intake's queue.
-const AT_ONCE: usize = 64;
-/// A request counts once for each part of this size. The usual ones have a single part.
+/// A busy partner sends 200 requests a second, and each may wait for a ledger.
+const AT_ONCE: usize = 256;
+/// A request counts once for each part of this size, in which a short question takes as much room as a usual one.
 const PART_BYTES: usize = 2 << 10;
+pub const LEAST_QUESTION_BYTES: usize = 512;
 /// How many parts may wait. It is enough for a usual request on every connection of the port.
 const WAITING_PARTS: usize = 4_096;
 /// A partner that has been quiet may send this much time's worth of requests without a pause.
 const BURST: Duration = Duration::from_millis(100);
 
-/// A lease may be waiting for the partner's earlier trades to be settled, so it must not keep those out.
-#[derive(Clone, Copy)]
-pub enum Lane {
-    Leases,
-    Others,
-}
-
 pub struct Allowance {
     pub(super) connections: PartnerShare,
     interval: Duration,
     next_turn: Mutex<Instant>,
-    lanes: [Semaphore; 2],
+    at_once: Semaphore,
     waiting: Semaphore,
+    owed: AtomicU32,
 }
 
 impl Allowance {
@@ -43,18 +39,20 @@ impl Allowance {
             connections: PartnerShare::new(),
             interval: Duration::from_secs(1) / requests_per_s.get(),
             next_turn: Mutex::new(Instant::now()),
-            lanes: [AT_ONCE; 2].map(Semaphore::new),
+            at_once: Semaphore::new(AT_ONCE),
             waiting: Semaphore::new(WAITING_PARTS),
+            owed: AtomicU32::new(0),
         }
     }
 
     /// Waits for as long as an honest partner would wait for the reply. The request may go on while the permit is held.
-    pub async fn turn(&self, lane: Lane, bytes: usize) -> Result<SemaphorePermit<'_>, ApiError> {
+    pub async fn turn(&self, bytes: usize) -> Result<SemaphorePermit<'_>, ApiError> {
         let parts = bytes.div_ceil(PART_BYTES).max(1) as u32;
         let wait = async {
             let _place = self.waiting.try_acquire_many(parts).ok()?;
-            let permit = self.lanes[lane as usize].acquire().await.ok()?;
+            let permit = self.at_once.acquire().await.ok()?;
             let mut next_turn = self.next_turn.lock().await;
+            *next_turn += self.owed.swap(0, Ordering::Relaxed) * self.interval;
             if *next_turn > Instant::now() + BURST {
                 sleep_until(*next_turn - BURST).await;
             }
@@ -63,6 +61,12 @@ impl Allowance {
         };
         let permit = timeout(REPLY_TIME, wait).await.ok().flatten();
         permit.ok_or_else(|| ErrorCode::TryLater.because("this firm has sent it too many requests"))
+    }
+
+    /// For a request that turns out to count as that much longer. The next one waits for it.
+    pub fn charge(&self, bytes: usize) {
+        self.owed
+            .fetch_add((bytes / PART_BYTES) as u32, Ordering::Relaxed);
     }
 }
 
@@ -77,7 +81,7 @@ mod tests {
     async fn a_partner_gets_its_rate_and_no_more() {
         let (allowance, began) = (Allowance::new(100.try_into().unwrap()), Instant::now());
         for _ in 0..=510 {
-            drop(allowance.turn(Lane::Others, 1).await.unwrap());
+            drop(allowance.turn(1).await.unwrap());
         }
         assert_eq!(began.elapsed(), Duration::from_secs(5));
     }
@@ -85,12 +89,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn long_requests_use_up_the_rate_sooner_and_few_of_them_wait() {
         let (allowance, began) = (Allowance::new(1_000.try_into().unwrap()), Instant::now());
-        let ask = async |_| {
-            allowance
-                .turn(Lane::Others, MAX_PARTNER_BODY_BYTES)
-                .await
-                .is_ok()
-        };
+        let ask = async |_| allowance.turn(MAX_PARTNER_BODY_BYTES).await.is_ok();
         let answers = join_all((0..2_000).map(ask)).await;
         let served = answers.into_iter().filter(|is_ok| *is_ok).count();
         assert!((250..300).contains(&served), "{served} were served");
@@ -98,11 +97,10 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_partner_cannot_fill_the_intake_and_its_leases_do_not_keep_out_its_settlements() {
+    async fn a_partner_cannot_fill_the_intake() {
         let allowance = Allowance::new(100.try_into().unwrap());
-        let leases = (0..AT_ONCE).map(|_| allowance.turn(Lane::Leases, 1));
-        let _waiting = try_join_all(leases).await.unwrap();
-        assert!(allowance.turn(Lane::Leases, 1).await.is_err());
-        assert!(allowance.turn(Lane::Others, 1).await.is_ok());
+        let requests = (0..AT_ONCE).map(|_| allowance.turn(1));
+        let _waiting = try_join_all(requests).await.unwrap();
+        assert!(allowance.turn(1).await.is_err());
     }
 }

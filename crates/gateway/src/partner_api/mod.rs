@@ -1,41 +1,75 @@
 //! Answering other firms' gateways, as a payee's firm and as an exchange desk.
 
 mod allowance;
+mod authorizer;
 mod desk;
 mod payee;
+mod refunds;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::extract::{DefaultBodyLimit, State};
 use axum::routing::post;
 use axum::{Extension, Json, Router};
+use futures_util::future::join_all;
 use serde_json::{Value, json};
+use tokio::time::timeout;
 use trellis_net::Connection;
 
-pub use self::allowance::Allowance;
-use self::allowance::Lane;
+use self::allowance::{Allowance, LEAST_QUESTION_BYTES};
+pub use self::authorizer::Authorizer;
 pub use self::desk::Desk;
 pub use self::payee::Payees;
+use crate::books::Sought;
 use crate::clock::now_ms;
-use crate::error::{ApiError, ErrorCode};
-use crate::follower::Feed;
-use crate::http::{InBody, MAX_PARTNER_BODY_BYTES};
+use crate::config::Remittances;
+use crate::error::{ErrorCode, Reply};
+use crate::http::{InBody, MAX_PARTNER_BODY_BYTES, REPLY_TIME};
+use crate::keys::Keys;
 use crate::partners::{
-    Context, Conversation, DecryptionKey, Envelope, Identity, PATH, Request, Unreadable,
+    AccountTag, Context, Conversation, DecryptionKey, Envelope, Greeting, Identity, MOST_QUESTIONS,
+    MOST_SOUGHT, Message, PATH, Question, RECALLED_BYTES, Unreadable,
 };
+use crate::policy::InForce;
+
+/// So that one slow answer does not make the partner give up on the others in its message.
+const ANSWER_TIME: Duration = REPLY_TIME.saturating_sub(Duration::from_secs(1));
 
 pub struct PartnerServer {
-    pub identity: Arc<Identity>,
-    /// The firms that may ask.
-    pub partners: BTreeMap<String, Allowance>,
-    pub key: DecryptionKey,
-    pub feed: Feed,
-    pub payees: Payees,
-    pub desk: Option<Desk>,
+    identity: Arc<Identity>,
+    /// The firms that may ask, if the `policy` lists them too.
+    partners: BTreeMap<String, Allowance>,
+    policy: InForce,
+    key: DecryptionKey,
+    greeting: Greeting,
+    authorizer: Authorizer,
 }
 
 impl PartnerServer {
+    pub fn new(
+        identity: Arc<Identity>,
+        keys: &Keys,
+        settings: &Remittances,
+        policy: InForce,
+        authorizer: Authorizer,
+    ) -> PartnerServer {
+        let allow = |firm: &String| (firm.clone(), Allowance::new(settings.limits.requests_per_s));
+        let key = DecryptionKey::of(keys);
+        PartnerServer {
+            identity,
+            partners: settings.partners.keys().map(allow).collect(),
+            policy,
+            greeting: Greeting {
+                key: key.public(),
+                account: AccountTag::own(&authorizer.books),
+            },
+            key,
+            authorizer,
+        }
+    }
+
     pub fn router(self) -> Router {
         Router::new()
             .route(PATH, post(receive))
@@ -43,55 +77,63 @@ impl PartnerServer {
             .with_state(Arc::new(self))
     }
 
-    async fn receive(
-        &self,
-        firm: &str,
-        allowance: &Allowance,
-        message: &str,
-    ) -> Result<Value, ApiError> {
-        let request = serde_json::from_str(message);
-        let lane = match request {
-            Ok(Request::Lease { .. }) => Lane::Leases,
-            _ => Lane::Others,
+    async fn receive(&self, firm: &str, allowance: &Allowance, message: &str) -> Reply<Value> {
+        let _turn = allowance.turn(message.len()).await?;
+        let answer_all = async |questions: Vec<Question>| {
+            allowance
+                .charge((questions.len() * LEAST_QUESTION_BYTES).saturating_sub(message.len()));
+            self.answer_all(firm, questions).await
         };
-        let _turn = allowance.turn(lane, message.len()).await?;
-        match request.map_err(|error| ErrorCode::BadRequest.because(error))? {
-            Request::Private(text) => {
+        match serde_json::from_str(message).map_err(|error| ErrorCode::BadRequest.because(error))? {
+            Message::Hello => Ok(json!(self.greeting)),
+            Message::Ask(questions) => Ok(json!(answer_all(questions).await?)),
+            Message::Private(text) => {
                 let unreadable = |error: Unreadable| ErrorCode::BadRequest.because(error);
                 let mut conversation = Conversation::answer(firm, &self.key).map_err(unreadable)?;
-                let reply = self
-                    .answer(firm, conversation.read(&text).map_err(unreadable)?)
-                    .await;
-                Ok(json!(conversation.write(&reply).map_err(unreadable)?))
+                let answers = answer_all(conversation.read(&text).map_err(unreadable)?).await?;
+                Ok(conversation.write(&answers).map_err(unreadable)?.into())
             }
-            request => self.answer(firm, request).await,
         }
     }
 
-    async fn answer(&self, firm: &str, request: Request) -> Result<Value, ApiError> {
-        let desk = || {
-            self.desk
-                .as_ref()
-                .ok_or_else(|| ErrorCode::NoQuote.because("it runs no desk"))
+    async fn answer_all(&self, firm: &str, questions: Vec<Question>) -> Reply<Vec<Reply<Value>>> {
+        if questions.len() > MOST_QUESTIONS {
+            return Err(ErrorCode::BadRequest.because("it asks too many questions at once"));
+        }
+        self.authorizer.books.check_ready().await?;
+        let is_alone = questions.len() == 1;
+        let answer = async |question| {
+            let late = |_| ErrorCode::TryLater.because("it could not answer in time");
+            timeout(ANSWER_TIME, self.answer(firm, question, is_alone))
+                .await
+                .map_err(late)?
         };
-        Ok(match request {
-            Request::Key => json!(self.key.public()),
-            Request::Private(_) => {
-                return Err(ErrorCode::BadRequest.because("it is encrypted twice"));
+        Ok(join_all(questions.into_iter().map(answer)).await)
+    }
+
+    async fn answer(&self, firm: &str, question: Question, is_alone: bool) -> Reply<Value> {
+        let Authorizer { payees, desk, .. } = &self.authorizer;
+        Ok(match question {
+            Question::LookUp { payee } => json!(payees.look_up(firm, &payee).await?),
+            Question::Quote(wanted) => json!(desk.quote(firm, wanted).await?),
+            Question::Offer(offer) => json!(self.authorizer.consider(firm, &offer).await?),
+            Question::Recall(sought) if is_alone && sought.len() <= MOST_SOUGHT => {
+                self.recall(firm, &sought).await?
             }
-            Request::LookUp { payee } => json!(self.payees.look_up(firm, &payee).await?),
-            Request::Announce(announcement) => {
-                json!(self.payees.accept(firm, *announcement).await?)
-            }
-            Request::Recall(sought) => json!(self.payees.recall(firm, &sought).await?),
-            Request::Quote(wanted) => {
-                json!(desk()?.quote(firm, wanted).await?.encode())
-            }
-            Request::Lease { quote } => json!(desk()?.lease(firm, quote).await?),
-            Request::Settle { quote, payment } => {
-                json!(desk()?.settle(firm, &quote, payment).await?)
+            Question::Recall(_) => {
+                return Err(ErrorCode::BadRequest.because("it asks about too many remittances"));
             }
         })
+    }
+
+    async fn recall(&self, firm: &str, sought: &[Sought]) -> Reply<Value> {
+        let (found, mut bytes) = (self.authorizer.books.recall_for(firm, sought).await?, 0);
+        let fits = |recalled: &Value| {
+            let before = bytes;
+            bytes += recalled.to_string().len();
+            before < RECALLED_BYTES
+        };
+        Ok(found.iter().map(|it| json!(it)).take_while(fits).collect())
     }
 }
 
@@ -99,21 +141,24 @@ async fn receive(
     State(server): State<Arc<PartnerServer>>,
     Extension(connection): Extension<Arc<Connection>>,
     InBody(request): InBody<Envelope>,
-) -> Result<Json<Envelope>, ApiError> {
+) -> Reply<Json<Envelope>> {
     let (identity, firm) = (&server.identity, &request.certificate.firm);
-    let Some(allowance) = server.partners.get(firm) else {
-        return Err(
-            ErrorCode::Unauthorized.because(format!("it does not list {firm} among its partners"))
-        );
-    };
+    let unlisted =
+        || ErrorCode::Unauthorized.because(format!("it does not list {firm} among its partners"));
+    let allowance = server.partners.get(firm).ok_or_else(unlisted)?;
+    let roster = server.authorizer.books.roster();
     identity
         .verify(
             &request,
             Context::RequestTo(identity.firm()),
-            server.feed.roster().map(),
+            roster.map(),
             now_ms(),
         )
         .map_err(|why| ErrorCode::Unauthorized.because(why))?;
+    server.policy.settled().await?;
+    if !server.policy.lists_partner(firm) {
+        return Err(unlisted());
+    }
     allowance.connections.take_in(&connection);
     let reply = server.receive(firm, allowance, &request.message).await;
     Ok(Json(identity.seal(

@@ -1,157 +1,124 @@
 //! The part of the payee's firm: saying who a payee is, and accepting or declining a remittance before it is paid.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
 
 use serde_json::{Value, json};
-use trellis_ledger::AssetId;
+use trellis_books::Id;
+use trellis_books::records::{Credit, Source};
 
-use crate::announcement::{Accepted, Announcement, Sought};
-use crate::books::{AnnouncementRow, Books, CustomerRow, Particulars};
+use super::refunds::Refunds;
+use crate::books::{Books, Disclosure, Inquiries, Inquiry, show_customer};
 use crate::clock::now_ms;
 use crate::config::Remittances;
-use crate::error::{ApiError, ErrorCode};
-use crate::ivms101::{Ivms101, Person};
-use crate::model::{Payee, Verdict, check_text, is_phone};
+use crate::error::{ErrorCode, Reply};
+use crate::ivms101::Person;
+use crate::model::{Customer, Particulars, Payee, Verdict, id_or_phone, is_phone, to_text};
 use crate::money::Money;
-use crate::partners::{Acceptance, MOST_SOUGHT, Partners, Wanted};
+use crate::partners::{Announcement, Partners};
 use crate::webhooks::Webhooks;
-
-/// Encrypted, that much still fits in a reply. So does any one announcement, as it did in a request.
-const RECALLED_BYTES: usize = 16 << 10;
-/// The asker's books may be a little ahead of these, which get this many pauses to catch up.
-const RECALL_PAUSES: (u32, Duration) = (30, Duration::from_millis(100));
 
 pub struct Payees {
     books: Arc<Books>,
     required_details: Vec<String>,
-    unpaid_payees_per_day: u32,
+    inquiries: BTreeMap<String, Inquiries>,
     webhooks: Option<Arc<Webhooks>>,
-    partners: Arc<Partners>,
-    default_desk: Option<String>,
-    /// The last minute in which it warned of a partner over that limit.
+    refunds: Refunds,
+    /// The last minute in which it warned of a partner that asks about too many.
     warned: AtomicU64,
+}
+
+/// A remittance or a refund that the firm would take.
+pub struct Welcome {
+    /// As yet without its details.
+    pub credit: Credit,
+    pub particulars: Particulars,
+    /// Who the payee is, if the announcement did not say.
+    pub described: Option<Person>,
+    pub disclosure: Disclosure,
 }
 
 impl Payees {
     pub fn new(
-        books: Arc<Books>,
+        books: &Arc<Books>,
         settings: &Remittances,
         webhooks: Option<Arc<Webhooks>>,
         partners: Arc<Partners>,
     ) -> Payees {
+        let most = settings.limits.unpaid_payees_per_day;
+        let inquiries = |firm: &String| (firm.clone(), Inquiries::new(books, firm, most));
         Payees {
-            books,
+            books: books.clone(),
             required_details: settings.required_details.clone(),
-            unpaid_payees_per_day: settings.limits.unpaid_payees_per_day,
+            inquiries: settings.partners.keys().map(inquiries).collect(),
             webhooks,
-            partners,
-            default_desk: settings.default_desk.clone(),
+            refunds: Refunds {
+                books: books.clone(),
+                partners,
+                default_desk: settings.default_desk.clone(),
+            },
             warned: AtomicU64::new(0),
         }
     }
 
-    pub(super) async fn look_up(&self, firm: &str, payee: &str) -> Result<Payee, ApiError> {
-        Ok(Payee {
-            name: self.find(firm, payee).await?.name,
-        })
+    pub(super) async fn look_up(&self, firm: &str, payee: &str) -> Reply<Payee> {
+        let (Customer { name, .. }, _) = self.find(firm, payee, false).await?;
+        Ok(Payee { name })
     }
 
-    pub(super) async fn accept(
+    pub async fn welcome(
         &self,
         firm: &str,
-        announcement: Announcement,
-    ) -> Result<Acceptance, ApiError> {
-        let (assets, details) = (self.books.assets(), &announcement.details);
-        let received = assets.check(announcement.received)?;
+        announcement: &Announcement,
+        money: Money,
+        reference: Id,
+    ) -> Reply<Welcome> {
+        let (assets, senders_id) = (self.books.assets(), Id(announcement.id));
         announcement.check()?;
-        let (originator, named) = (&announcement.originator, &announcement.beneficiary);
-        if announcement.expires_ms > now_ms() + 2 * self.books.lifetime_ms() {
-            return Err(ErrorCode::BadRequest.because("no payment can expire that late"));
-        }
-        let reference = hex::encode(announcement.reference(firm));
-        let refund_of = announcement.refund_of.map(|_| announcement.payee.clone());
-        let payee = &announcement.payee;
-        let customer = match &announcement.refund_of {
-            Some(returned) => self.find_sender(firm, payee, returned, received).await?,
-            None => self.find(firm, payee).await?,
+        let (source, (customer, disclosure)) = if announcement.is_refund {
+            let (of, sender) = self
+                .refunds
+                .find_sender(firm, &announcement.payee, money)
+                .await?;
+            (Source::Refund { of, senders_id }, (sender, Disclosure::Now))
+        } else {
+            (
+                Source::Remittance { senders_id },
+                self.find(firm, &announcement.payee, true).await?,
+            )
         };
-        let known = Person::of_customer(&customer.id, customer.name.as_deref());
-        if refund_of.is_none() {
-            check_beneficiary(&announcement, &customer, known.is_some())?;
-        }
-        let known = known.filter(|_| named.is_none());
-        let particulars = Particulars {
-            details: details.clone(),
-            ivms101: Some(Ivms101::new(
-                (originator.clone(), announcement.payer),
-                (named.clone().or(known.clone()), customer.address),
-            )),
-            ..Particulars::default()
-        };
-        if refund_of.is_none() {
-            let proposal = json!({
-                "firm": firm,
-                "customer": customer.id,
-                "amount": assets.format(received.asset, received.units),
-                "asset": assets.code(received.asset),
-                "reference": reference,
-                "details": details,
-                "ivms101": particulars.ivms101,
-            });
-            self.check_welcome(&announcement, &reference, proposal)
+        let pseudonym = self.books.keys().pseudonym(firm, &customer.id);
+        let known = Person::of_customer(&pseudonym, customer.name.as_deref());
+        let particulars = announcement.particulars(known.clone());
+        if !announcement.is_refund {
+            check_beneficiary(announcement, &customer, known.is_some())?;
+            let proposal = || {
+                json!({
+                    "firm": firm,
+                    "customer": customer.id,
+                    "amount": assets.format(money.asset, money.units),
+                    "asset": assets.code(money.asset),
+                    "reference": reference,
+                    "details": particulars.details,
+                    "ivms101": particulars.ivms101,
+                })
+            };
+            self.check_welcome(announcement, &reference.to_string(), proposal)
                 .await?;
         }
-        let row = AnnouncementRow {
-            reference,
-            firm: firm.into(),
-            payer: announcement.payer,
-            senders_id: announcement.id.clone(),
-            refund_of,
-            customer: customer.id,
-            asset: received.asset,
-            amount: received.units,
-            particulars: particulars.encode(),
-            expires_ms: announcement.expires_ms,
-            ledger: None,
-        };
-        let moved = || {
-            ErrorCode::Declined.because(format!(
-                "{payee} has changed hands since that was first announced"
-            ))
-        };
-        Ok(Acceptance {
-            address: customer.address,
-            beneficiary: known,
-            receipt: Some(self.books.accept(&row).await?.ok_or_else(moved)?),
+        Ok(Welcome {
+            credit: Credit {
+                customer: id_or_phone(&customer.id)?,
+                money: money.into(),
+                firm: to_text("the firm", firm)?,
+                source,
+                details: None,
+            },
+            particulars,
+            described: known.filter(|_| announcement.beneficiary.is_none()),
+            disclosure,
         })
-    }
-
-    /// Tells a payee's firm again what this one announced to it.
-    pub(super) async fn recall(
-        &self,
-        firm: &str,
-        sought: &[Sought],
-    ) -> Result<Vec<Accepted>, ApiError> {
-        if sought.len() > MOST_SOUGHT {
-            return Err(ErrorCode::BadRequest.because("it asks about too many payments"));
-        }
-        let last = sought.iter().map(|it| it.ledger).max().unwrap_or(0);
-        for _ in 0..RECALL_PAUSES.0 {
-            if self.books.progress().await?.ledger >= last {
-                let (mut found, mut bytes) = (self.books.announced_to(firm, sought).await?, 0);
-                let is_full = |accepted: &Accepted| {
-                    bytes += json!(accepted).to_string().len();
-                    bytes > RECALLED_BYTES
-                };
-                let fitting = found.iter().position(is_full);
-                found.truncate(fitting.map_or(usize::MAX, |count| count.max(1)));
-                return Ok(found);
-            }
-            tokio::time::sleep(RECALL_PAUSES.1).await;
-        }
-        Err(ErrorCode::TryLater.because("it has not seen those ledgers yet"))
     }
 
     /// Refusing a remittance here spares a refund, but decides nothing else: the money is screened again when it
@@ -160,8 +127,8 @@ impl Payees {
         &self,
         announcement: &Announcement,
         reference: &str,
-        proposal: Value,
-    ) -> Result<(), ApiError> {
+        proposal: impl FnOnce() -> Value,
+    ) -> Reply<()> {
         if let Some(missing) = self
             .required_details
             .iter()
@@ -173,7 +140,7 @@ impl Payees {
             return Ok(());
         };
         let answer = webhooks
-            .screen("remittance.proposed", reference, proposal)
+            .screen("remittance.proposed", reference, proposal())
             .await;
         match answer.map(|answer| answer.verdict) {
             Some(Verdict::Allow | Verdict::Hold) => Ok(()),
@@ -184,60 +151,20 @@ impl Payees {
         }
     }
 
-    /// The customer who sent the remittance `id`, and so gets its refund.
-    async fn find_sender(
-        &self,
-        firm: &str,
-        id: &str,
-        reference: &[u8],
-        money: Money,
-    ) -> Result<CustomerRow, ApiError> {
-        self.books.check_ready(now_ms()).await?;
-        check_text("an id", id)?;
-        let detail = json!({ "refund_of": id });
-        self.books
-            .audit(&format!("partner {firm}"), "announced a refund", &detail)
-            .await?;
-        let fair_price = |price, asset| self.fair_price(price, asset);
-        let remittance = self
-            .books
-            .returnable_remittance(firm, id, reference, money, fair_price)
-            .await?;
-        let sender = self.books.customer(&remittance.customer).await?;
-        sender.ok_or_else(|| ErrorCode::UnknownPayee.because("it no longer has that sender"))
-    }
-
-    /// How much of `payee_asset` this firm's own choice of desk gives for `price` today.
-    async fn fair_price(&self, price: Money, payee_asset: AssetId) -> Result<u64, ApiError> {
-        let unpriced = || {
-            ErrorCode::Declined.because(
-                "it has no desk's price to check that refund by; refund what the payee got, with no exchange",
-            )
+    async fn find(&self, firm: &str, payee: &str, is_offer: bool) -> Reply<(Customer, Disclosure)> {
+        let unlisted = || {
+            ErrorCode::UnknownFirm.because(format!("{firm:?} is not among this gateway's partners"))
         };
-        let desk = self.default_desk.as_deref().ok_or_else(unpriced)?;
-        let wanted = Wanted::ToPay { price, payee_asset };
-        match self.partners.quote(desk, wanted).await {
-            Ok(quote) => Ok(quote.received.units),
-            Err(error) if error.retry => {
-                Err(ErrorCode::TryLater.because("its desk does not answer"))
-            }
-            Err(_) => Err(unpriced()),
-        }
-    }
-
-    async fn find(&self, firm: &str, payee: &str) -> Result<CustomerRow, ApiError> {
-        self.books.check_ready(now_ms()).await?;
-        let (customer, now_ms) = (self.books.customer(payee).await?, now_ms());
-        let (id, most) = (
-            customer.as_ref().map(|row| row.id.as_str()),
-            self.unpaid_payees_per_day,
-        );
-        if !self
-            .books
-            .record_inquiry(firm, payee, id, most, now_ms)
-            .await?
-        {
-            let minute = now_ms / 60_000;
+        let inquiries = self.inquiries.get(firm).ok_or_else(unlisted)?;
+        let known = self.books.known(&id_or_phone(payee)?).await?;
+        let inquiry = Inquiry {
+            payee: payee.into(),
+            customer: known.row.as_ref().map(|row| row.profile.id.to_string()),
+        };
+        let detail = json!(inquiry);
+        let disclosure = inquiries.record(inquiry, is_offer).await?;
+        if disclosure == Disclosure::Refused {
+            let minute = now_ms() / 60_000;
             if self.warned.swap(minute, Ordering::Relaxed) != minute {
                 tracing::warn!(
                     firm,
@@ -247,20 +174,18 @@ impl Payees {
             return Err(ErrorCode::TryLater
                 .because("this firm has asked about too many payees that it has not paid"));
         }
-        let detail = json!({ "payee": payee, "customer": id });
         self.books
             .audit(&format!("partner {firm}"), "looked up a payee", &detail)
             .await?;
-        match customer {
-            None => Err(ErrorCode::UnknownPayee.because(format!("it has no customer {payee}"))),
+        match (known.row, known.contact) {
+            (None, _) => {
+                Err(ErrorCode::UnknownPayee.because(format!("it has no customer {payee}")))
+            }
             // A partner is not told which of the two it is.
-            Some(customer)
-                if customer.accepts_remittances == 0
-                    || self.books.controls(&customer.id).await?.blocked =>
-            {
+            (Some(row), _) if !row.profile.accepts_remittances || row.controls.blocked => {
                 Err(ErrorCode::Declined.because(format!("{payee} takes no remittances")))
             }
-            Some(customer) => Ok(customer),
+            (Some(row), contact) => Ok((show_customer(&row.profile, contact), disclosure)),
         }
     }
 }
@@ -269,11 +194,16 @@ impl Payees {
 /// money is for must be right. One who does not needs a customer that `can_be_described` by this firm.
 fn check_beneficiary(
     announcement: &Announcement,
-    customer: &CustomerRow,
+    customer: &Customer,
     can_be_described: bool,
-) -> Result<(), ApiError> {
+) -> Reply<()> {
     let payee = &announcement.payee;
     let why = match (&announcement.beneficiary, &customer.name) {
+        (Some(_), _) if customer.details_lost => {
+            return Err(
+                ErrorCode::TryLater.because(format!("a restore has lost the name of {payee}"))
+            );
+        }
         (Some(named), Some(name)) if !named.answers_to(name) => {
             format!("{payee} is not the beneficiary that was named; look the payee up")
         }

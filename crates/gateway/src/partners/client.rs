@@ -1,283 +1,227 @@
-//! Asking another firm's gateway. A reply counts only if that firm signed it, and is checked against the request.
+//! Asking other firms' gateways. Each question joins the next message to its firm, and its answer is checked against it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use parking_lot::Mutex;
-use reqwest::header::CONTENT_TYPE;
 use serde::de::DeserializeOwned;
-use tokio::time::timeout;
-use trellis_ledger::Payment;
+use serde_json::value::to_raw_value;
+use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::time::{sleep, timeout};
+use trellis_ledger::PublicKey;
 
-use super::identity::{Certificate, Context, Envelope, Identity, Impostor};
-use super::messages::{Acceptance, DeskQuote, PATH, Request, Wanted};
-use super::privacy::{Conversation, EncryptionKey, Unreadable};
-use crate::announcement::{Accepted, Announcement, Sought};
-use crate::books::DeskLeg;
-use crate::clock::now_ms;
+use super::identity::Identity;
+use super::link::{Json, Link, as_ours, unavailable};
+use super::messages::{MOST_QUESTIONS, Question};
+use super::offer::{Acceptance, Offer};
+use super::quote::{DeskQuote, Wanted};
+use crate::books::{Books, Recalled, Sought};
 use crate::error::{ApiError, ErrorCode};
-use crate::follower::Feed;
-use crate::http::MAX_PARTNER_BODY_BYTES;
+use crate::http::REPLY_TIME;
 use crate::model::Payee;
 
-/// A gateway that leaves a request unanswered for this long may have hung, so later ones go to its twin first.
-const SLOW_TIME: Duration = Duration::from_secs(1);
+/// Encrypted, in base64 and with its envelope, that much still fits in a request.
+const MESSAGE_BYTES: usize = 23 << 10;
+/// After a message that had room to spare, questions gather for this long. So a partner gets at most 200 such in a second.
+const GATHERING: Duration = Duration::from_millis(5);
+/// For each partner. Each message takes a connection.
+const MESSAGES_AT_ONCE: usize = 512;
+const WAITING_QUESTIONS: usize = 16_384;
 
-/// Why a URL gave no reply that the firm has signed.
-#[derive(Debug, thiserror::Error)]
-enum NoReply {
-    #[error(transparent)]
-    Unreachable(#[from] reqwest::Error),
-    #[error("it turned the request away: {0}")]
-    TurnedAway(#[from] ApiError),
-    #[error("its reply is garbled: {0}")]
-    Garbled(#[from] serde_json::Error),
-    #[error("its reply is too long")]
-    TooLong,
-    #[error(transparent)]
-    Impostor(#[from] Impostor),
-    #[error("{0} answered instead")]
-    OtherFirm(String),
+type Reply<T> = Result<T, ApiError>;
+
+struct Asked {
+    question: Json,
+    is_private: bool,
+    answer: oneshot::Sender<Reply<Json>>,
 }
 
 struct Partner {
-    urls: Vec<String>,
-    /// The URL that is tried first, until it fails or is slow.
-    favourite: AtomicUsize,
-    /// The key that it last gave, with the certificate under which it did.
-    key: Mutex<Option<(EncryptionKey, Certificate)>>,
+    link: Arc<Link>,
+    outbox: mpsc::Sender<Asked>,
 }
 
 pub struct Partners {
-    identity: Arc<Identity>,
     firms: BTreeMap<String, Partner>,
-    http: reqwest::Client,
-    feed: Feed,
+    books: Arc<Books>,
 }
 
 impl Partners {
     pub fn new(
-        identity: Arc<Identity>,
+        identity: &Arc<Identity>,
         urls: &BTreeMap<String, Vec<String>>,
-        http: reqwest::Client,
-        feed: Feed,
+        http: &reqwest::Client,
+        books: &Arc<Books>,
     ) -> Partners {
-        let partner = |urls: &[String]| Partner {
-            urls: urls
-                .iter()
-                .map(|url| format!("{}{PATH}", url.trim_end_matches('/')))
-                .collect(),
-            favourite: AtomicUsize::new(0),
-            key: Mutex::default(),
+        let partner = |(firm, urls): (&String, &Vec<String>)| {
+            let link = Link::new(firm, urls, identity.clone(), http.clone(), books.clone());
+            let (link, (outbox, waiting)) = (Arc::new(link), mpsc::channel(WAITING_QUESTIONS));
+            tokio::spawn(send_all(firm.clone(), link.clone(), waiting));
+            (firm.clone(), Partner { link, outbox })
         };
-        let firms = urls
-            .iter()
-            .map(|(firm, urls)| (firm.clone(), partner(urls)))
-            .collect();
         Partners {
-            identity,
-            firms,
-            http,
-            feed,
+            firms: urls.iter().map(partner).collect(),
+            books: books.clone(),
         }
-    }
-
-    pub fn own_firm(&self) -> &str {
-        self.identity.firm()
-    }
-
-    pub async fn look_up(&self, firm: &str, payee: &str) -> Result<Payee, ApiError> {
-        let payee = payee.into();
-        self.ask_privately(firm, &Request::LookUp { payee }).await
-    }
-
-    pub async fn announce(
-        &self,
-        firm: &str,
-        announcement: Announcement,
-    ) -> Result<Acceptance, ApiError> {
-        let request = Request::Announce(announcement.into());
-        let acceptance: Acceptance = self.ask_privately(firm, &request).await?;
-        if acceptance.beneficiary.iter().any(|it| it.check().is_err()) {
-            return Err(unavailable(
-                firm,
-                "its description of the payee is not IVMS101",
-            ));
-        }
-        Ok(acceptance)
     }
 
     pub fn firms(&self) -> impl Iterator<Item = &str> {
         self.firms.keys().map(String::as_str)
     }
 
-    pub async fn recall(&self, firm: &str, sought: Vec<Sought>) -> Result<Vec<Accepted>, ApiError> {
-        self.ask_privately(firm, &Request::Recall(sought)).await
+    pub async fn account(&self, firm: &str) -> Reply<PublicKey> {
+        let link = &self.partner(firm)?.link;
+        if firm == self.books.firm() {
+            return Ok(self.books.address());
+        }
+        Ok((link.greeting().await?.account).address(&self.books.network(), firm))
     }
 
-    pub async fn quote(&self, desk: &str, wanted: Wanted) -> Result<DeskQuote, ApiError> {
-        let text: String = self.ask(desk, &Request::Quote(wanted)).await?;
-        let is_as_asked = |quote: &DeskQuote| quote.desk == desk && quote.is_for(wanted);
-        DeskQuote::decode(&text)
-            .ok()
-            .filter(is_as_asked)
-            .ok_or_else(|| unavailable(desk, "it quoted another trade"))
+    pub async fn look_up(&self, firm: &str, payee: &str) -> Reply<Payee> {
+        let payee = payee.into();
+        self.ask(firm, &Question::LookUp { payee }).await
     }
 
-    pub async fn lease(&self, quote: &DeskQuote) -> Result<DeskLeg, ApiError> {
-        let text = quote.encode();
-        let leg: DeskLeg = self
-            .ask(
-                &quote.desk,
-                &Request::Lease {
-                    quote: text.clone(),
-                },
-            )
-            .await?;
-        if leg.quote == text && leg.received == quote.received && leg.is_within_bounds() {
-            Ok(leg)
-        } else {
-            Err(unavailable(&quote.desk, "it did not keep to its quote"))
+    pub async fn quote(&self, desk: &str, wanted: Wanted) -> Reply<DeskQuote> {
+        let quote: DeskQuote = self.ask(desk, &Question::Quote(wanted)).await?;
+        let is_as_asked = quote.desk == desk && quote.is_for(wanted);
+        (is_as_asked.then_some(quote)).ok_or_else(|| unavailable(desk, "it quoted another trade"))
+    }
+
+    pub async fn offer(&self, firm: &str, offer: Offer) -> Reply<Acceptance> {
+        match self.ask(firm, &Question::Offer(offer.into())).await? {
+            Acceptance::Authorized(Some(payee)) if payee.check().is_err() => Err(unavailable(
+                firm,
+                "its description of the payee is not IVMS101",
+            )),
+            acceptance => Ok(acceptance),
         }
     }
 
-    pub async fn settle(&self, quote: String, payment: Payment) -> Result<(), ApiError> {
-        self.ask(
-            &DeskQuote::decode(&quote)?.desk,
-            &Request::Settle { quote, payment },
-        )
-        .await
+    pub async fn recall(&self, firm: &str, sought: Vec<Sought>) -> Reply<Vec<Option<Recalled>>> {
+        let (asked, answer) = Asked::new(&Question::Recall(sought));
+        send(firm, &self.partner(firm)?.link, vec![asked]).await;
+        read(firm, answer).await
     }
 
-    async fn ask_privately<T: DeserializeOwned>(
-        &self,
-        firm: &str,
-        request: &Request,
-    ) -> Result<T, ApiError> {
-        let unreadable = |error: Unreadable| unavailable(firm, &error.to_string());
-        let mut conversation =
-            Conversation::ask(self.own_firm(), self.key_of(firm).await?).map_err(unreadable)?;
-        let request = Request::Private(conversation.write(request).map_err(unreadable)?);
-        let reply: Result<String, _> = self.ask(firm, &request).await;
-        if reply.is_err() {
-            // It may have a new seed.
-            self.partner(firm)?.key.lock().take();
-        }
-        let reply: Result<T, ApiError> = conversation.read(&reply?).map_err(unreadable)?;
-        reply.map_err(|error| as_ours(firm, &error))
+    async fn ask<T: DeserializeOwned>(&self, firm: &str, question: &Question) -> Reply<T> {
+        let (asked, answer) = Asked::new(question);
+        let queued = self.partner(firm)?.outbox.try_send(asked);
+        queued.map_err(|_| unavailable(firm, "too many requests wait for it"))?;
+        read(firm, answer).await
     }
 
-    /// A key is used no longer than its certificate holds, so revoking a stolen gateway also ends its reading.
-    async fn key_of(&self, firm: &str) -> Result<EncryptionKey, ApiError> {
-        let kept = &self.partner(firm)?.key;
-        let known = kept.lock().clone();
-        if let Some((key, certificate)) = known
-            && self
-                .identity
-                .accepts(&certificate, self.feed.roster().map(), now_ms())
-        {
-            return Ok(key);
-        }
-        let (key, certificate) = self.exchange(firm, &Request::Key).await?;
-        *kept.lock() = Some((key, certificate));
-        Ok(key)
-    }
-
-    fn partner(&self, firm: &str) -> Result<&Partner, ApiError> {
+    fn partner(&self, firm: &str) -> Reply<&Partner> {
         self.firms.get(firm).ok_or_else(|| {
             ErrorCode::UnknownFirm.because(format!("{firm:?} is not among this gateway's partners"))
         })
     }
+}
 
-    async fn ask<T: DeserializeOwned>(&self, firm: &str, request: &Request) -> Result<T, ApiError> {
-        Ok(self.exchange(firm, request).await?.0)
-    }
-
-    /// Tries each of the firm's gateways once. The reply comes with the certificate of the one that signed it.
-    async fn exchange<T: DeserializeOwned>(
-        &self,
-        firm: &str,
-        request: &Request,
-    ) -> Result<(T, Certificate), ApiError> {
-        let partner = self.partner(firm)?;
-        let envelope = self
-            .identity
-            .seal(Context::RequestTo(firm), request, now_ms());
-        let (first, mut trouble) = (
-            partner.favourite.load(Ordering::Relaxed),
-            "it has no URL".to_owned(),
-        );
-        for place in (first..partner.urls.len()).chain(0..first) {
-            let mut posted = std::pin::pin!(self.post(&partner.urls[place], firm, &envelope));
-            let prompt = timeout(SLOW_TIME, &mut posted).await;
-            if !matches!(prompt, Ok(Ok(_))) {
-                let (next, order) = ((place + 1) % partner.urls.len(), Ordering::Relaxed);
-                let _ = partner
-                    .favourite
-                    .compare_exchange(place, next, order, order);
-            }
-            let outcome = match prompt {
-                Ok(outcome) => outcome,
-                Err(_) => posted.await,
-            };
-            match outcome {
-                Ok((reply, certificate)) => {
-                    return Ok((reply.map_err(|error| as_ours(firm, &error))?, certificate));
-                }
-                Err(error) => trouble = error.to_string(),
-            }
-        }
-        Err(unavailable(firm, &trouble))
-    }
-
-    /// The outer error is about getting a signed reply, and the inner one is the firm's own word.
-    async fn post<T: DeserializeOwned>(
-        &self,
-        url: &str,
-        firm: &str,
-        request: &Envelope,
-    ) -> Result<(Result<T, ApiError>, Certificate), NoReply> {
-        let post = self.http.post(url).header(CONTENT_TYPE, "application/json");
-        let (mut response, mut body) = (
-            post.body(serde_json::to_vec(request)?).send().await?,
-            Vec::new(),
-        );
-        while let Some(chunk) = response.chunk().await? {
-            body.extend(chunk);
-            if body.len() > MAX_PARTNER_BODY_BYTES {
-                return Err(NoReply::TooLong);
-            }
-        }
-        if !response.status().is_success() {
-            return Err(serde_json::from_slice::<ApiError>(&body)?.into());
-        }
-        let reply: Envelope = serde_json::from_slice(&body)?;
-        self.identity.verify(
-            &reply,
-            Context::ReplyTo(request.signature),
-            self.feed.roster().map(),
-            now_ms(),
-        )?;
-        if reply.certificate.firm != firm {
-            return Err(NoReply::OtherFirm(reply.certificate.firm));
-        }
-        Ok((serde_json::from_str(&reply.message)?, reply.certificate))
+impl Asked {
+    fn new(question: &Question) -> (Asked, oneshot::Receiver<Reply<Json>>) {
+        let (answer, answered) = oneshot::channel();
+        let asked = Asked {
+            question: to_raw_value(question).expect("a question has only strings for keys"),
+            is_private: question.names_people(),
+            answer,
+        };
+        (asked, answered)
     }
 }
 
-/// A partner may give only the final answers that are its to give. It cannot say that our customer has no money.
-fn as_ours(firm: &str, error: &ApiError) -> ApiError {
-    use ErrorCode::{Declined, NoQuote, QuoteExpired, QuoteUsed, UnknownPayee};
-    match error.code {
-        UnknownPayee | Declined | NoQuote | QuoteExpired | QuoteUsed => {
-            error.code.because(format!("{firm}: {error}"))
+/// It waits long enough for one gateway to hang, and for its twin to answer.
+async fn read<T: DeserializeOwned>(firm: &str, answer: oneshot::Receiver<Reply<Json>>) -> Reply<T> {
+    let answer = timeout(2 * REPLY_TIME, answer)
+        .await
+        .ok()
+        .and_then(Result::ok);
+    let json = answer.ok_or_else(|| unavailable(firm, "it gave no answer"))??;
+    serde_json::from_str(json.get())
+        .map_err(|error| unavailable(firm, &format!("its answer is garbled: {error}")))
+}
+
+/// Runs until the outbox is dropped.
+async fn send_all(firm: String, link: Arc<Link>, mut waiting: mpsc::Receiver<Asked>) {
+    let (connections, mut left_over) = (Arc::new(Semaphore::new(MESSAGES_AT_ONCE)), None);
+    while let Ok(connection) = connections.clone().acquire_owned().await {
+        if left_over.is_none() {
+            left_over = waiting.recv().await;
         }
-        _ => unavailable(firm, &error.message),
+        let Some(first) = left_over else { return };
+        let message;
+        (message, left_over) = fill(first, &mut waiting);
+        let (firm, link) = (firm.clone(), link.clone());
+        tokio::spawn(async move {
+            send(&firm, &link, message).await;
+            drop(connection);
+        });
+        if left_over.is_none() {
+            sleep(GATHERING).await;
+        }
     }
 }
 
-fn unavailable(firm: &str, why: &str) -> ApiError {
-    ErrorCode::PartnerUnavailable.because(format!("the gateway of {firm} is unavailable: {why}"))
+/// The questions of one message, and the one that did not fit. Those that nobody waits for any more are dropped.
+fn fill(first: Asked, waiting: &mut mpsc::Receiver<Asked>) -> (Vec<Asked>, Option<Asked>) {
+    let (mut bytes, mut message) = (first.question.get().len(), vec![first]);
+    let more = std::iter::from_fn(|| waiting.try_recv().ok());
+    for next in more.filter(|it| !it.answer.is_closed()) {
+        bytes += 1 + next.question.get().len();
+        if bytes > MESSAGE_BYTES || message.len() == MOST_QUESTIONS {
+            return (message, Some(next));
+        }
+        message.push(next);
+    }
+    (message, None)
+}
+
+async fn send(firm: &str, link: &Link, message: Vec<Asked>) {
+    let is_private = message.iter().any(|it| it.is_private);
+    let (questions, askers): (Vec<_>, Vec<_>) = message
+        .into_iter()
+        .map(|it| (it.question, it.answer))
+        .unzip();
+    let from_partner = |error: ApiError| {
+        if error.code == ErrorCode::BadRequest {
+            link.forget_greeting();
+        }
+        as_ours(firm, &error)
+    };
+    let answers = match link.ask(questions, is_private).await {
+        Ok(answers) => Vec::from_iter(answers.into_iter().map(|it| it.map_err(from_partner))),
+        Err(error) => vec![Err(error); askers.len()],
+    };
+    for (asker, answer) in askers.into_iter().zip(answers) {
+        let _ = asker.send(answer);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many questions each message has, if all wait at once and have that many bytes.
+    fn message_sizes(count: usize, bytes: usize) -> Vec<usize> {
+        let (outbox, mut waiting) = mpsc::channel(count);
+        let _answers = Vec::from_iter((0..count).map(|_| {
+            let (asked, answer) = Asked::new(&Question::LookUp {
+                payee: "a".repeat(bytes),
+            });
+            assert!(outbox.try_send(asked).is_ok());
+            answer
+        }));
+        let mut next = waiting.try_recv().ok();
+        Vec::from_iter(std::iter::from_fn(|| {
+            let message;
+            (message, next) = fill(next.take()?, &mut waiting);
+            Some(message.len())
+        }))
+    }
+
+    #[test]
+    fn questions_share_messages_that_a_partner_can_read_and_none_is_lost() {
+        assert_eq!(message_sizes(150, 10), [64, 64, 22]);
+        assert_eq!(message_sizes(5, 10_000), [2, 2, 1]);
+    }
 }

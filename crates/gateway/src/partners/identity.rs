@@ -3,9 +3,18 @@
 //! The map names each firm's admin key. That key signs a certificate for the firm's gateway, and the gateway signs each
 //! request and each reply. So a URL need not be trusted, and rotating the admin key revokes every certificate.
 
+use std::path::Path;
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 use trellis_ledger::trust::TrustMap;
 use trellis_ledger::{Domain, Hash, PublicKey, SecretKey, Signature};
+
+use crate::books::Books;
+use crate::clock::now_ms;
+use crate::config::read_file;
+use crate::error::SetupError;
+use crate::keys::Keys;
 
 const CERTIFICATE: Domain = Domain::new("trellis/gateway-certificate");
 const MESSAGE: Domain = Domain::new("trellis/gateway-message");
@@ -100,7 +109,27 @@ pub struct Identity {
 }
 
 impl Identity {
-    pub fn new(network: Hash, key: SecretKey, certificate: Certificate) -> Identity {
+    /// The gateway deals with partners under the seed that its certificate is for, whose keys this also returns.
+    pub fn read(path: &Path, books: &Books) -> Result<(Arc<Identity>, Arc<Keys>), SetupError> {
+        let certificate: Certificate = serde_json::from_slice(&read_file(path)?)
+            .map_err(|error| SetupError::file(path, error))?;
+        let mut seeds = books.seeds().all().into_iter();
+        let keys = seeds.find(|keys| keys.identity().public() == certificate.gateway_key);
+        let Some(keys) = keys.filter(|_| certificate.firm == books.firm()) else {
+            return Err(SetupError::file(
+                path,
+                "it is for another firm or another seed; see `trellis gateway certify`",
+            ));
+        };
+        // Only a warning: payments need no certificate, and the books may be behind a change of the admin key.
+        if let Err(why) = certificate.check(&books.network(), books.roster().map(), now_ms()) {
+            tracing::warn!(%why, "partners will refuse this gateway");
+        }
+        let identity = Identity::new(books.network(), keys.identity().clone(), certificate);
+        Ok((identity.into(), keys))
+    }
+
+    fn new(network: Hash, key: SecretKey, certificate: Certificate) -> Identity {
         Identity {
             network,
             key,
@@ -110,10 +139,6 @@ impl Identity {
 
     pub fn firm(&self) -> &str {
         &self.certificate.firm
-    }
-
-    pub fn accepts(&self, certificate: &Certificate, map: &TrustMap, now_ms: u64) -> bool {
-        certificate.check(&self.network, map, now_ms).is_ok()
     }
 
     pub fn seal(&self, context: Context, message: &impl Serialize, now_ms: u64) -> Envelope {

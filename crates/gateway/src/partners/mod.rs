@@ -2,21 +2,27 @@
 //!
 //! | the sender's gateway | to | which |
 //! | --- | --- | --- |
-//! | asks for a quote | the desk | names a price and an expiry, and stores nothing |
-//! | announces the remittance | the payee's firm | declines, or stores the details and names the payee's address |
-//! | asks for a lease | the desk | names the outputs that it will give, and sets them aside for a few seconds |
-//! | signs, commits, and asks to settle | the desk | checks that its part is as leased, signs last, commits, and submits the payment |
+//! | asks for a quote, unless it knows the price | the desk | names a price and an expiry, and stores nothing |
+//! | initiates a transfer, and at the same moment offers it | the desk, and the payee's firm | each authorize it, or decline |
+//! | cancels the transfer, if one declines or is silent | the ledger | |
 //!
-//! Nobody reports back: each of the three learns the outcome from the ledger. The desk signs last, so a sender that dies
-//! ties up the desk's money only until the lease lapses. A payee's firm whose books were restored asks the
-//! sender's to *recall* the announcements of remittances that have been paid.
+//! Nobody reports back: each of the three learns the outcome from the ledger. All the questions that a gateway has for one
+//! partner at one moment travel in one message, under one signature.
 
 mod client;
 mod identity;
+mod link;
 mod messages;
+mod offer;
 mod privacy;
+mod quote;
 
 pub use self::client::Partners;
 pub use self::identity::{Certificate, Context, Envelope, Identity};
-pub use self::messages::{Acceptance, DeskQuote, LEASE_TIME, MOST_SOUGHT, PATH, Request, Wanted};
+pub use self::link::unavailable;
+pub use self::messages::{
+    Greeting, MOST_QUESTIONS, MOST_SOUGHT, Message, PATH, Question, RECALLED_BYTES,
+};
+pub use self::offer::{Acceptance, AccountTag, Announcement, Offer, Path};
 pub use self::privacy::{Conversation, DecryptionKey, Unreadable};
+pub use self::quote::{DeskQuote, Wanted};

@@ -1,0 +1,21 @@
+//! What the books keep of dealings with partners, beside their records.
+
+mod inquiries;
+mod offers;
+mod rates;
+mod recalls;
+mod refunds;
+
+use trellis_books::Posted;
+
+pub use self::inquiries::{Disclosure, Inquiries, Inquiry};
+pub use self::offers::{Described, Offered, Offers};
+pub use self::rates::Tariff;
+pub use self::recalls::{Recalled, Sought};
+use crate::database::{Result, Session};
+
+/// Part of the transaction that posts.
+pub async fn follow(session: &mut Session, posted: &Posted, own_firm: &str) -> Result<()> {
+    inquiries::mark_paid(session, &posted.entries).await?;
+    recalls::note_lost(session, posted, own_firm).await
+}

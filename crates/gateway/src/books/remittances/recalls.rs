@@ -1,0 +1,210 @@
+//! Details of remittances that a restore has lost, and that the other firm still has. The record has their hash, so that
+//! firm can give back only what was there.
+
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use trellis_books::records::{Answer, Destination, Received, Source};
+use trellis_books::rows::{Answered, Counterparty};
+use trellis_books::{Id, Posted, Text};
+use trellis_ledger::Hash;
+
+use super::offers::{Offered, describe};
+use super::refunds::read_id;
+use crate::books::details::{self, DETAILS_ID, DetailsRow};
+use crate::books::{Books, tables};
+use crate::clock::now_ms;
+use crate::database::{Cell, Key, Result, Session};
+use crate::model::Particulars;
+
+const RECALL: Key = Key {
+    table: "recalls",
+    column: "details",
+};
+/// The pause doubles from a second up to about nine hours.
+const MOST_DOUBLINGS: u64 = 15;
+
+/// A remittance or a refund, by what the firm that is asked calls it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Sought {
+    /// By its id.
+    Sent(#[serde(with = "hex")] [u8; 16]),
+    /// By its reference.
+    Received(#[serde(with = "hex")] [u8; 16]),
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Recalled {
+    salt: Hash,
+    particulars: Particulars,
+}
+
+#[derive(Serialize, sqlx::FromRow)]
+pub struct Lost {
+    #[sqlx(try_from = "Cell")]
+    details: Hash,
+    firm: String,
+    customer: String,
+    #[sqlx(try_from = "Cell")]
+    ledger: u64,
+    reference: String,
+    is_credit: i64,
+    #[sqlx(try_from = "Cell")]
+    attempts: u64,
+    #[sqlx(try_from = "Cell")]
+    due_ms: u64,
+}
+
+impl Lost {
+    /// The row that was lost, if `recalled` gives it, and what the payee's firm added to it.
+    fn restore(&self, Recalled { salt, particulars }: &Recalled) -> Option<(DetailsRow, String)> {
+        let (customer, reference) = (Text::new(&*self.customer).ok()?, read_id(&self.reference)?);
+        let row = |particulars: &Particulars| match self.is_credit {
+            0 => DetailsRow::new(&customer, *salt, particulars.encode(), self.ledger),
+            _ => Offered {
+                particulars,
+                reference,
+            }
+            .row(&customer, *salt, self.ledger),
+        };
+        let mut as_sent = particulars.clone();
+        let added = as_sent.ivms101.as_mut()?.beneficiary.take();
+        let added = added.and_then(|mut it| it.beneficiary_person.pop());
+        let forms = [
+            (row(particulars), None),
+            (row(&as_sent), added.filter(|it| it.check().is_ok())),
+        ];
+        let (row, added) = forms.into_iter().find(|(row, _)| row.id == self.details)?;
+        Some((row, json!(added).to_string()))
+    }
+}
+
+pub(super) async fn note_lost(
+    session: &mut Session,
+    posted: &Posted,
+    own_firm: &str,
+) -> Result<()> {
+    let rows = posted
+        .entries
+        .iter()
+        .filter_map(|it| match &it.counterparty {
+            Some(Counterparty::Firm(firm)) if firm.as_str() != own_firm => Some(Lost {
+                details: it.details?,
+                firm: firm.to_string(),
+                customer: it.customer.to_string(),
+                ledger: it.ledger,
+                reference: hex::encode(&it.reference),
+                is_credit: (it.amount > 0).into(),
+                attempts: 0,
+                due_ms: 0,
+            }),
+            _ => None,
+        });
+    let sql = "INSERT INTO recalls SELECT details, firm, customer, ledger, reference, is_credit, attempts, due_ms FROM given
+        WHERE NOT EXISTS (SELECT 1 FROM personal_details AS kept
+            WHERE kept.id = given.details AND (given.is_credit = 1 OR kept.beneficiary IS NOT NULL))
+        ON CONFLICT DO NOTHING";
+    session
+        .execute_given(RECALL.table, &Vec::from_iter(rows), sql)
+        .await?;
+    for (customer, ledger) in &posted.erased {
+        let sql = "DELETE FROM recalls WHERE customer = $1 AND ledger <= $2";
+        session
+            .execute(sql, vec![customer.as_str().into(), (*ledger).into()])
+            .await?;
+    }
+    Ok(())
+}
+
+impl Books {
+    /// Up to `most` of those that it is time to ask `firm` for.
+    pub async fn due_recalls(&self, firm: &str, most: usize) -> Result<Vec<(Lost, Sought)>> {
+        let mut session = self.database.read().await?;
+        let sql = "SELECT * FROM recalls WHERE firm = $1 AND due_ms <= $2 ORDER BY due_ms, ledger LIMIT $3";
+        let lost: Vec<Lost> = session
+            .query(
+                sql,
+                vec![firm.into(), now_ms().into(), (most as u64).into()],
+            )
+            .await?;
+        let references = Vec::from_iter(lost.iter().filter_map(|it| read_id(&it.reference)));
+        let received = tables::find::<Received>(&mut session, &references).await?;
+        let name = |lost: Lost| {
+            let reference = read_id(&lost.reference)?;
+            let sought = match received
+                .iter()
+                .find(|it| it.reference == reference)
+                .map(|it| it.credit.source)
+            {
+                Some(Source::Remittance { senders_id } | Source::Refund { senders_id, .. }) => {
+                    Sought::Sent(senders_id.0)
+                }
+                None => Sought::Received(reference.0),
+            };
+            Some((lost, sought))
+        };
+        Ok(lost.into_iter().filter_map(name).collect())
+    }
+
+    /// Keeps what is true, and puts off the rest. Whatever has been erased meanwhile stays so.
+    pub async fn end_recalls(&self, answers: &[(Lost, Option<Recalled>)]) -> Result<()> {
+        let mut session = self.database.transaction().await?;
+        let asked = answers.iter().map(|(lost, _)| lost.details).collect();
+        let (mut rows, mut payees, mut put_off) = (Vec::new(), Vec::new(), Vec::new());
+        for mut lost in session.take::<Lost>(RECALL, asked).await? {
+            let answer = answers.iter().find(|(it, _)| it.details == lost.details);
+            if let Some((row, payee)) = answer.and_then(|(_, it)| lost.restore(it.as_ref()?)) {
+                payees.push((row.id, payee));
+                rows.push(row);
+            } else {
+                lost.due_ms = now_ms() + (1_000 << lost.attempts.min(MOST_DOUBLINGS));
+                lost.attempts += 1;
+                put_off.push(lost);
+            }
+        }
+        session
+            .upsert(DETAILS_ID.table, &rows, "ON CONFLICT DO NOTHING")
+            .await?;
+        describe(&mut session, &payees).await?;
+        session.insert(RECALL.table, &put_off).await?;
+        session.commit().await
+    }
+
+    /// The details of those that were sent to `firm`, or received from it.
+    pub async fn recall_for(&self, firm: &str, sought: &[Sought]) -> Result<Vec<Option<Recalled>>> {
+        let mut session = self.database.read().await?;
+        let ids = Vec::from_iter(
+            sought
+                .iter()
+                .map(|(Sought::Sent(id) | Sought::Received(id))| Id(*id)),
+        );
+        let mut shared = Vec::new();
+        for Answered { id, answer, .. } in tables::find(&mut session, &ids).await? {
+            if let Answer::Order(order, _) = answer
+                && let Destination::Remittance { firm } | Destination::Refund { firm, .. } =
+                    order.to
+            {
+                shared.push((Sought::Sent(id.0), firm, order.details));
+            }
+        }
+        for Received {
+            reference, credit, ..
+        } in tables::find(&mut session, &ids).await?
+        {
+            shared.push((Sought::Received(reference.0), credit.firm, credit.details));
+        }
+        shared.retain(|(_, other, _)| other.as_str() == firm);
+        let hashes = Vec::from_iter(shared.iter().filter_map(|(.., hash)| *hash));
+        let rows = details::find_rows(&mut session, hashes).await?;
+        let recall = |sought: &Sought| {
+            let hash = shared.iter().find(|(it, ..)| it == sought)?.2?;
+            let row = rows.iter().find(|row| row.id == hash)?;
+            let particulars = serde_json::from_str(&row.details).ok()?;
+            Some(Recalled {
+                salt: row.salt,
+                particulars,
+            })
+        };
+        Ok(sought.iter().map(recall).collect())
+    }
+}

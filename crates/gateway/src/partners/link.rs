@@ -1,0 +1,200 @@
+//! One message to one partner. A reply counts only if that firm signed it for this message.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use reqwest::header::CONTENT_TYPE;
+use serde::de::DeserializeOwned;
+use serde_json::value::RawValue;
+use tokio::time::timeout;
+
+use super::identity::{Certificate, Context, Envelope, Identity, Impostor};
+use super::messages::{Greeting, Message, PATH};
+use super::privacy::{Conversation, Unreadable};
+use crate::books::Books;
+use crate::clock::now_ms;
+use crate::error::{ApiError, ErrorCode};
+
+/// A gateway that leaves a request unanswered for this long may have hung, so later ones go to its twin first.
+const SLOW_TIME: Duration = Duration::from_secs(1);
+/// The longest encrypted message, in base64, and its envelope.
+const MAX_REPLY_BYTES: usize = 96 << 10;
+
+pub type Json = Box<RawValue>;
+type Reply<T> = Result<T, ApiError>;
+
+/// Why a URL gave no reply that the firm has signed.
+#[derive(Debug, thiserror::Error)]
+enum NoReply {
+    #[error(transparent)]
+    Unreachable(#[from] reqwest::Error),
+    #[error("it turned the request away: {0}")]
+    TurnedAway(#[from] ApiError),
+    #[error("its reply is garbled: {0}")]
+    Garbled(#[from] serde_json::Error),
+    #[error("its reply is too long")]
+    TooLong,
+    #[error(transparent)]
+    Impostor(#[from] Impostor),
+    #[error("{0} answered instead")]
+    OtherFirm(String),
+}
+
+pub struct Link {
+    firm: String,
+    urls: Vec<String>,
+    /// The URL that is tried first, until it fails or is slow.
+    favourite: AtomicUsize,
+    greeted: Mutex<Option<Greeted>>,
+    /// Held while it is asked for its greeting, so that a thousand remittances ask once.
+    greeting: tokio::sync::Mutex<()>,
+    identity: Arc<Identity>,
+    http: reqwest::Client,
+    books: Arc<Books>,
+}
+
+/// A greeting, and what it rests on: a certificate that has not expired, from the firm's present admin key.
+#[derive(Clone, Copy)]
+struct Greeted {
+    greeting: Greeting,
+    admin: Option<trellis_ledger::PublicKey>,
+    expires_ms: u64,
+}
+
+impl Link {
+    pub fn new(
+        firm: &str,
+        urls: &[String],
+        identity: Arc<Identity>,
+        http: reqwest::Client,
+        books: Arc<Books>,
+    ) -> Link {
+        let with_path = |url: &String| format!("{}{PATH}", url.trim_end_matches('/'));
+        Link {
+            firm: firm.into(),
+            urls: urls.iter().map(with_path).collect(),
+            favourite: AtomicUsize::new(0),
+            greeted: Mutex::default(),
+            greeting: tokio::sync::Mutex::default(),
+            identity,
+            http,
+            books,
+        }
+    }
+
+    /// It is used no longer than its certificate holds, so revoking a stolen gateway also ends its reading.
+    pub async fn greeting(&self) -> Reply<Greeting> {
+        let admin = (self.books.roster().map().firm(&self.firm)).map(|it| it.admin);
+        let known =
+            || (*self.greeted.lock()).filter(|it| it.admin == admin && it.expires_ms >= now_ms());
+        if let Some(known) = known() {
+            return Ok(known.greeting);
+        }
+        let Ok(_asking) = self.greeting.try_lock() else {
+            drop(self.greeting.lock().await);
+            let greeting = known().map(|it| it.greeting);
+            return greeting.ok_or_else(|| unavailable(&self.firm, "it has just failed to answer"));
+        };
+        let (greeting, certificate) = self.exchange(&Message::Hello).await?;
+        *self.greeted.lock() = Some(Greeted {
+            greeting,
+            admin,
+            expires_ms: certificate.expires_ms,
+        });
+        Ok(greeting)
+    }
+
+    pub async fn ask(&self, questions: Vec<Json>, is_private: bool) -> Reply<Vec<Reply<Json>>> {
+        if !is_private {
+            return Ok(self.exchange(&Message::Ask(questions)).await?.0);
+        }
+        let unreadable = |error: Unreadable| unavailable(&self.firm, &error.to_string());
+        let key = self.greeting().await?.key;
+        let mut conversation = Conversation::ask(self.identity.firm(), key).map_err(unreadable)?;
+        let message = Message::Private(conversation.write(&questions).map_err(unreadable)?);
+        let (reply, _): (String, _) = self.exchange(&message).await?;
+        conversation.read(&reply).map_err(unreadable)
+    }
+
+    /// After an answer which suggests that the firm has another seed or another account.
+    pub fn forget_greeting(&self) {
+        self.greeted.lock().take();
+    }
+
+    /// Tries each of the firm's gateways once. The reply comes with the certificate of the one that signed it.
+    async fn exchange<T: DeserializeOwned>(
+        &self,
+        message: &Message<Json>,
+    ) -> Reply<(T, Certificate)> {
+        let envelope = (self.identity).seal(Context::RequestTo(&self.firm), message, now_ms());
+        let first = self.favourite.load(Ordering::Relaxed);
+        let mut trouble = "it has no URL".to_owned();
+        for place in (first..self.urls.len()).chain(0..first) {
+            let mut posted = std::pin::pin!(self.post(&self.urls[place], &envelope));
+            let prompt = timeout(SLOW_TIME, &mut posted).await;
+            if !matches!(prompt, Ok(Ok((Ok(_), _)))) {
+                let (next, order) = ((place + 1) % self.urls.len(), Ordering::Relaxed);
+                let _ = self.favourite.compare_exchange(place, next, order, order);
+            }
+            let outcome = match prompt {
+                Ok(outcome) => outcome,
+                Err(_) => posted.await,
+            };
+            trouble = match outcome {
+                Ok((Ok(reply), certificate)) => return Ok((reply, certificate)),
+                Ok((Err(error), _)) => {
+                    if error.code == ErrorCode::BadRequest {
+                        self.forget_greeting();
+                    }
+                    error.message
+                }
+                Err(error) => error.to_string(),
+            };
+        }
+        Err(unavailable(&self.firm, &trouble))
+    }
+
+    /// The outer error is about getting a signed reply, and the inner one is the firm's own word.
+    async fn post<T: DeserializeOwned>(
+        &self,
+        url: &str,
+        request: &Envelope,
+    ) -> Result<(Reply<T>, Certificate), NoReply> {
+        let post = self.http.post(url).header(CONTENT_TYPE, "application/json");
+        let mut response = post.body(serde_json::to_vec(request)?).send().await?;
+        let mut body = Vec::new();
+        while let Some(chunk) = response.chunk().await? {
+            body.extend_from_slice(&chunk);
+            if body.len() > MAX_REPLY_BYTES {
+                return Err(NoReply::TooLong);
+            }
+        }
+        if !response.status().is_success() {
+            return Err(serde_json::from_slice::<ApiError>(&body)?.into());
+        }
+        let reply: Envelope = serde_json::from_slice(&body)?;
+        let context = Context::ReplyTo(request.signature);
+        (self.identity).verify(&reply, context, self.books.roster().map(), now_ms())?;
+        if reply.certificate.firm != self.firm {
+            return Err(NoReply::OtherFirm(reply.certificate.firm));
+        }
+        Ok((serde_json::from_str(&reply.message)?, reply.certificate))
+    }
+}
+
+/// A partner may give only the final answers that are its to give. It cannot say that our customer has no money.
+pub(super) fn as_ours(firm: &str, error: &ApiError) -> ApiError {
+    use ErrorCode::{Declined, NoQuote, QuoteExpired, QuoteUsed, UnknownPayee};
+    match error.code {
+        UnknownPayee | Declined | NoQuote | QuoteExpired | QuoteUsed => {
+            error.code.because(format!("{firm}: {error}"))
+        }
+        _ => unavailable(firm, &error.message),
+    }
+}
+
+pub fn unavailable(firm: &str, why: &str) -> ApiError {
+    ErrorCode::PartnerUnavailable.because(format!("the gateway of {firm} is unavailable: {why}"))
+}

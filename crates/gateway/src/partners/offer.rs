@@ -1,0 +1,148 @@
+//! A transfer, as its initiator describes it to the other parties.
+//!
+//! An offer has neither the transfer's id nor its moves. Whoever authorizes it works out both from the amounts that it has
+//! checked, so a false offer leads to the id of a transfer that does not exist.
+
+use serde::{Deserialize, Serialize};
+use trellis_ledger::accounts::{AccountOrigin, Move, Payee, Terms, Transfer};
+use trellis_ledger::{Hash, PublicKey};
+
+use super::quote::DeskQuote;
+use crate::books::Books;
+use crate::error::ApiError;
+use crate::ivms101::{Ivms101, Person};
+use crate::model::{Details, Particulars, check_details, check_id_or_phone};
+use crate::money::Money;
+
+/// How a firm names its account. The listener works out the address from this and the firm's certified name, so no firm
+/// can name another's. If one could, a desk would offer a sender's transfer to the payee's firm first, for a payee of its own.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct AccountTag {
+    pub admission: u32,
+    pub tag: Hash,
+}
+
+impl AccountTag {
+    pub fn own(books: &Books) -> AccountTag {
+        let tag = books.keys().account_tag();
+        let mut tags = (0..=u16::MAX.into()).map(|admission| AccountTag { admission, tag });
+        let own = tags.find(|it| it.address(&books.network(), books.firm()) == books.address());
+        own.expect("the books' account follows from their firm and their first seed")
+    }
+
+    pub fn address(self, network: &Hash, firm: &str) -> PublicKey {
+        let origin = AccountOrigin {
+            sponsor: firm.into(),
+            admission: self.admission,
+            tag: self.tag,
+        };
+        origin.address(network)
+    }
+}
+
+/// Where the money goes from the sender's account.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Path {
+    pub price: Money,
+    /// The account that takes `price`, and pays `received`. It is the sender's own unless another firm's desk trades.
+    pub via: PublicKey,
+    pub received: Money,
+    /// The account of the payee's firm.
+    pub to: PublicKey,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Offer {
+    pub initiator: AccountTag,
+    /// The append that initiates the transfer, and which of its steps does.
+    pub append: Hash,
+    pub place: u16,
+    pub path: Path,
+    pub expires_ms: u64,
+    /// For the desk. Without one, it trades only if the amounts are those of its present price.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub quote: Option<DeskQuote>,
+    /// For the payee's firm.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub announcement: Option<Announcement>,
+}
+
+/// Who pays whom. Both firms keep it, and their records have only its hash.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Announcement {
+    /// Random. Both firms salt that hash with it, so either can give the other back what a restore has lost.
+    pub salt: Hash,
+    /// The payment's id at the sender's firm.
+    #[serde(with = "hex")]
+    pub id: [u8; 16],
+    /// An id or a phone number. For a refund, it is the payment that it returns.
+    pub payee: String,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_refund: bool,
+    pub originator: Option<Person>,
+    pub beneficiary: Option<Person>,
+    pub details: Details,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Acceptance {
+    /// The authorization is on its way. With who the payee is, if the announcement did not say and its firm knows.
+    Authorized(Option<Box<Person>>),
+    /// The offer had no quote, and the desk's price is another by now.
+    PriceChanged,
+}
+
+impl Path {
+    /// One firm may play several parts, and then there is no move between those. If it plays all, there is no transfer.
+    pub fn terms(&self, sender: PublicKey, expiry_ms: u64) -> Option<Terms> {
+        let legs = [
+            (sender, self.via, self.price),
+            (self.via, self.to, self.received),
+        ];
+        let legs = legs.into_iter().filter(|(from, to, _)| from != to);
+        let moves = Vec::from_iter(legs.map(|(from, to, money)| Move {
+            from,
+            to: Payee::Account(to),
+            asset: money.asset,
+            amount: money.units,
+        }));
+        (!moves.is_empty()).then_some(Terms {
+            moves,
+            expiry_ms,
+            reference: Vec::new(),
+        })
+    }
+}
+
+impl Offer {
+    /// `firm` is the one that has signed the offer.
+    pub fn transfer(&self, network: &Hash, firm: &str) -> Option<Transfer> {
+        let initiator = self.initiator.address(network, firm);
+        Some(Transfer {
+            append: self.append,
+            place: self.place,
+            initiator,
+            terms: self.path.terms(initiator, self.expires_ms)?,
+        })
+    }
+}
+
+impl Announcement {
+    /// What both firms keep. `payee` stands in for a beneficiary that the sender has not described.
+    pub fn particulars(&self, payee: Option<Person>) -> Particulars {
+        let beneficiary = self.beneficiary.clone().or(payee);
+        Particulars {
+            to: Some(self.payee.clone()),
+            details: self.details.clone(),
+            ivms101: Some(Ivms101::new(self.originator.clone(), beneficiary)),
+        }
+    }
+
+    pub fn check(&self) -> Result<(), ApiError> {
+        check_id_or_phone(&self.payee)?;
+        check_details(&self.details)?;
+        (self.originator.iter()).try_for_each(Person::check_as_originator)?;
+        self.beneficiary.iter().try_for_each(Person::check)
+    }
+}

@@ -1,0 +1,103 @@
+//! Remittances and refunds at the sender's firm, from the request to its answer.
+//!
+//! A remittance is never answered as `pending`. Until its partners have authorized it, it may be cancelled, and no webhook
+//! would then end the wait of a back end that had been told so.
+
+mod keeping;
+mod offering;
+mod prices;
+mod requests;
+mod sending;
+
+use std::sync::Arc;
+
+pub use self::keeping::keep_details;
+use self::prices::KnownPrices;
+pub use self::prices::set_rate;
+use crate::books::{Books, Described};
+use crate::config;
+use crate::error::{ErrorCode, Reply};
+use crate::intake::Intake;
+use crate::orders::Orders;
+use crate::partner_api::{Desk, Payees};
+use crate::partners::{AccountTag, Partners};
+use crate::policy::InForce;
+
+pub struct Remittances {
+    books: Arc<Books>,
+    orders: Arc<Orders>,
+    intake: Intake,
+    policy: InForce,
+    counterparts: Option<Counterparts>,
+    account: AccountTag,
+    prices: KnownPrices,
+    described: Described,
+}
+
+/// Who plays the other parts of a remittance: partners, or the firm itself.
+pub struct Counterparts {
+    partners: Arc<Partners>,
+    payees: Arc<Payees>,
+    desk: Arc<Desk>,
+    default_desk: Option<String>,
+}
+
+impl Counterparts {
+    pub fn new(
+        settings: &config::Remittances,
+        partners: Arc<Partners>,
+        payees: Arc<Payees>,
+        desk: Arc<Desk>,
+    ) -> Counterparts {
+        Counterparts {
+            partners,
+            payees,
+            desk,
+            default_desk: settings.default_desk.clone(),
+        }
+    }
+}
+
+impl Remittances {
+    pub fn new(
+        books: &Arc<Books>,
+        orders: Arc<Orders>,
+        intake: Intake,
+        policy: InForce,
+        counterparts: Option<Counterparts>,
+    ) -> Arc<Remittances> {
+        Arc::new(Remittances {
+            books: books.clone(),
+            orders,
+            intake,
+            policy,
+            counterparts,
+            account: AccountTag::own(books),
+            prices: KnownPrices::default(),
+            described: Described::new(books),
+        })
+    }
+
+    /// For dealing with `firm`.
+    fn counterparts(&self, firm: &str) -> Reply<&Counterparts> {
+        let unknown = || {
+            ErrorCode::UnknownFirm.because(format!("{firm:?} is not among this gateway's partners"))
+        };
+        (self.counterparts.as_ref())
+            .filter(|_| self.policy.lists_partner(firm))
+            .ok_or_else(unknown)
+    }
+
+    fn desk<'a>(&'a self, named: Option<&'a str>) -> Reply<&'a str> {
+        let unknown = || ErrorCode::UnknownFirm.because("this gateway has no partners");
+        let desk = named.or(self
+            .counterparts
+            .as_ref()
+            .ok_or_else(unknown)?
+            .default_desk
+            .as_deref());
+        desk.ok_or_else(|| {
+            ErrorCode::NoQuote.because("name a desk; this gateway has no default_desk")
+        })
+    }
+}

@@ -1,0 +1,265 @@
+//! Making a request into an order: clearing it, finding its price, and playing those of its parts that are the firm's own.
+
+use std::sync::Arc;
+
+use trellis_books::records::Destination;
+use trellis_books::rows::Answered;
+use trellis_books::{Id, Placement};
+use trellis_ledger::{AssetId, Hash};
+
+use super::Remittances;
+use super::offering::{Exchange, Plan};
+use crate::books::Tariff;
+use crate::clock::now_ms;
+use crate::error::{ApiError, ErrorCode, Reply};
+use crate::ivms101::Person;
+use crate::model::{Customer, Payment, RemittanceRequest, check_details};
+use crate::money::Money;
+use crate::orders::{Cleared, Ordering};
+use crate::partners::{Announcement, DeskQuote, Path, Wanted, unavailable};
+
+/// How long a quote that the gateway fetched by itself must still last when its remittance is placed.
+const LEAST_QUOTE_MS: u64 = 30_000;
+
+/// A request that is well formed.
+pub struct Remittance {
+    pub request: RemittanceRequest,
+    pub to: Destination,
+    pub price: Money,
+    pub payee_asset: AssetId,
+    pub min_received: u64,
+    pub quote: Option<DeskQuote>,
+}
+
+impl Remittances {
+    pub(super) async fn send(
+        self: Arc<Self>,
+        mut it: Ordering,
+        remittance: Remittance,
+    ) -> Reply<Payment> {
+        loop {
+            let (from, paid) = (&remittance.request.from, remittance.price.into());
+            let (mut placement, sender) = match self
+                .orders
+                .clear(&mut it, from, paid, remittance.to.clone())
+                .await?
+            {
+                Cleared::Answered(answered) => {
+                    return self
+                        .answer(&it, self.await_result(&it, *answered).await?)
+                        .await;
+                }
+                Cleared::Go(placement, sender) => (*placement, sender),
+            };
+            let plan = match self.plan(&remittance, sender, &mut placement).await {
+                Ok(plan) => Arc::new(plan),
+                Err(error) => return self.refuse(&it, error).await,
+            };
+            match self.initiate(&it, placement, &plan).await? {
+                // The next round asks for a quote.
+                None if plan.has_missed_the_price() => {}
+                answered => return self.answer(&it, answered).await,
+            }
+        }
+    }
+
+    async fn answer(&self, it: &Ordering, answered: Option<Answered>) -> Reply<Payment> {
+        self.orders
+            .answer(it, answered.ok_or_else(ApiError::withdrawn)?)
+            .await
+    }
+
+    /// Another copy of the request may have been placed first.
+    async fn refuse(&self, it: &Ordering, error: ApiError) -> Reply<Payment> {
+        let answered = self.orders.refuse(it, error).await?;
+        self.answer(it, self.await_result(it, answered).await?)
+            .await
+    }
+
+    /// Completes `placement`. Nothing is set aside yet, so it can be abandoned at any point.
+    async fn plan(
+        &self,
+        remittance: &Remittance,
+        sender: Customer,
+        placement: &mut Placement,
+    ) -> Reply<Plan> {
+        let (firm, order, me) = (
+            &remittance.request.firm,
+            &mut placement.order,
+            self.books.address(),
+        );
+        let announcement = self.announce(remittance, sender, order.key.id)?;
+        let partners = &self.counterparts(firm)?.partners;
+        let (to, (received, fee, exchange)) =
+            tokio::try_join!(partners.account(firm), self.price(remittance))?;
+        if received.units < remittance.min_received {
+            let amount = self.books.assets().format(received.asset, received.units);
+            return Err(ErrorCode::RateTooLow.because(format!("the payee would get only {amount}")));
+        }
+        let via = match &exchange {
+            Some(it) => {
+                self.counterparts(&it.desk)?
+                    .partners
+                    .account(&it.desk)
+                    .await?
+            }
+            None => me,
+        };
+        let mut plan = Plan::new(
+            firm,
+            Path {
+                price: remittance.price,
+                via,
+                received,
+                to,
+            },
+            announcement,
+            exchange,
+        );
+        (order.received, order.fee) = (received.into(), fee);
+        order.quote = remittance.quote.as_ref().map(|it| Id::of(it.nonce));
+        let payee = self.play_own_parts(&plan, placement).await?;
+        let (order, told) = (&mut placement.order, plan.announcement.particulars(payee));
+        plan.details = self
+            .books
+            .keep_salted(&order.payer, plan.announcement.salt, told.encode())
+            .await?;
+        order.details = Some(plan.details);
+        let expires_ms = plan.quote().map_or(u64::MAX, |it| it.expires_ms);
+        // The client never saw that quote, so its expiry must not use up the key.
+        if remittance.quote.is_none()
+            && expires_ms < now_ms() + LEAST_QUOTE_MS.min(self.books.lifetime_ms() / 2)
+        {
+            return Err(ErrorCode::PartnerUnavailable
+                .because("the partners took too long to agree it; send the same request again"));
+        }
+        placement.terms = plan.path.terms(me, expires_ms);
+        Ok(plan)
+    }
+
+    fn announce(&self, remittance: &Remittance, sender: Customer, id: Id) -> Reply<Announcement> {
+        let request = &remittance.request;
+        let is_refund = matches!(remittance.to, Destination::Refund { .. });
+        let pseudonym = self.books.keys().pseudonym(&request.firm, &sender.id);
+        let given = request
+            .originator
+            .clone()
+            .map(|it| it.with_account(&pseudonym));
+        let originator = given.or_else(|| Person::of_customer(&pseudonym, sender.name.as_deref()));
+        // A refund cannot be given an originator, and both firms have the record of the remittance that it returns.
+        if originator.is_none() && !is_refund {
+            if sender.details_lost {
+                return Err(ErrorCode::TryLater.because("a restore has lost the sender's name; put the customer again, and then send the same request"));
+            } else if sender.name.is_some() {
+                return Err(ErrorCode::BadRequest.because("IVMS101 has room for 100 characters of a name, and the sender's is longer; give an originator"));
+            }
+        }
+        let mut details = request.details.clone();
+        if let Some(phone) = sender.phone {
+            details.entry("sender_phone".into()).or_insert(phone);
+        }
+        check_details(&details)?;
+        Ok(Announcement {
+            salt: Hash(rand::random()),
+            id: id.0,
+            payee: request.to.clone(),
+            is_refund,
+            originator,
+            beneficiary: request
+                .beneficiary
+                .clone()
+                .map(|it| it.with_account(&request.to)),
+            details,
+        })
+    }
+
+    /// What the payee gets, the desk's fee, and the exchange, if it takes one.
+    async fn price(&self, remittance: &Remittance) -> Reply<(Money, u64, Option<Exchange>)> {
+        let Remittance {
+            price, payee_asset, ..
+        } = *remittance;
+        let by_quote = |quote: DeskQuote, is_chosen| {
+            let (received, fee, desk) = (quote.received, quote.fee, quote.desk.clone());
+            Ok((
+                received,
+                fee,
+                Some(Exchange {
+                    desk,
+                    quote: Some(quote),
+                    is_chosen,
+                }),
+            ))
+        };
+        if let Some(quote) = &remittance.quote {
+            return by_quote(quote.clone(), true);
+        } else if payee_asset == price.asset {
+            return Ok((price, 0, None));
+        }
+        let desk = self.desk(remittance.request.desk.as_deref())?;
+        let (counterparts, wanted) = (
+            self.counterparts(desk)?,
+            Wanted::ToPay { price, payee_asset },
+        );
+        if desk == self.books.firm() {
+            return by_quote(counterparts.desk.quote(desk, wanted).await?, false);
+        }
+        let market = (desk.to_owned(), price.asset, payee_asset);
+        if let Some(tariff) = self.prices.steady(&market)
+            && let Some((_, received)) = wanted.amounts(tariff, self.books.assets())
+            && received.units >= remittance.min_received
+        {
+            return Ok((
+                received,
+                tariff.fee,
+                Some(Exchange {
+                    desk: market.0,
+                    quote: None,
+                    is_chosen: false,
+                }),
+            ));
+        }
+        let quote = counterparts.partners.quote(desk, wanted).await?;
+        self.prices.note_quote(
+            market,
+            Tariff {
+                rate: quote.rate,
+                fee: quote.fee,
+            },
+        );
+        by_quote(quote, false)
+    }
+
+    /// If the firm is the desk or the payee's, those parts go in the same record as the order. Returns who its payee is.
+    async fn play_own_parts(
+        &self,
+        plan: &Plan,
+        placement: &mut Placement,
+    ) -> Reply<Option<Person>> {
+        // Its reference follows from its append, so the screening service gets another.
+        let (own, reference) = (self.books.firm(), Id(rand::random()));
+        if plan.exchange.as_ref().is_some_and(|it| it.desk == own) {
+            let trade =
+                self.counterparts(own)?
+                    .desk
+                    .trade(own, &plan.path, plan.quote(), reference, 0);
+            placement.trade = Some(
+                trade
+                    .await?
+                    .ok_or_else(|| unavailable(own, "its price has changed"))?,
+            );
+        }
+        if plan.firm != own {
+            return Ok(None);
+        }
+        let payees = &self.counterparts(own)?.payees;
+        let mut welcome = payees
+            .welcome(own, &plan.announcement, plan.path.received, reference)
+            .await?;
+        let kept = self
+            .books
+            .keep_details(&welcome.credit.customer, welcome.particulars.encode());
+        welcome.credit.details = Some(kept.await?);
+        placement.credit = Some(welcome.credit);
+        Ok(welcome.described)
+    }
+}
