@@ -2,7 +2,7 @@
 //! pass the request on.
 
 mod compliance;
-// mod compliance_pages;
+mod compliance_pages;
 mod customers;
 mod extract;
 mod forms;
@@ -84,7 +84,7 @@ impl Api {
                 ),
             )
             .merge(pages::routes())
-            // .merge(compliance_pages::routes())
+            .merge(compliance_pages::routes())
             .merge(record_pages::routes())
             .fallback(async || {
                 ErrorCode::NotFound.because("there is no such route; /openapi.json lists them")
