@@ -87,11 +87,6 @@ impl Keys {
         &self.identity
     }
 
-    /// Signs the refund of the remittance with that reference, and nothing else. It holds no money.
-    pub(crate) fn refund_key(&self, reference: &[u8]) -> SecretKey {
-        SecretKey::from_seed(self.tag("refund key", reference).0)
-    }
-
     /// What `partner` knows a customer by. Two partners cannot match theirs, and neither can tell the id from it.
     pub(crate) fn pseudonym(&self, partner: &str, customer: &str) -> String {
         let subject = trellis_ledger::encode(&(partner, customer));

@@ -79,6 +79,5 @@ pub use operator::Operator;
 pub use orders::Orders;
 pub use partners::Certificate;
 pub use rebuild::rebuild;
-pub use remittances::set_rate;
 pub use seeds::Seeds;
 pub use service::{Engine, open_office, serve, view_account};
