@@ -130,12 +130,16 @@ describe("books that have gone back", { concurrency: 5 }, () => {
   });
 
   test("books that lack the newest seed name its file, and go on once it is there", async (context) => {
-    const { firm } = await open(context, sqliteFile);
+    const { firm, firstDay } = await open(context, sqliteFile);
     await Promise.all([firm.addCustomer("ann", {}, { USD: "10" }), firm.addCustomer("shop")]);
     const [putBack, seed] = [await firm.database.dump(), join(firm.dir, "seed.key.1")];
     await firm.changeSeed();
     const paid = await firm.settle("/v1/payments", usd("ann", "shop", "4"), { key: "once" });
     await whileStopped(firm, () => Promise.all([putBack(), rename(seed, join(firm.site.folder, "safe"))]));
+    const [gateway] = firm.gateways;
+    await eventually("the newest certificate ends it", () => !gateway.isRunning);
+    assert.match(await readFile(gateway.log, "utf8"), /put \S+seed\.key\.1 back/);
+    await whileStopped(firm, firstDay);
     await eventually("it names the file", async () => (await firm.send("GET", "/ready")).body.message.includes("seed.key.1"));
     assert.equal((await firm.send("POST", "/v1/payments?wait_ms=0", usd("ann", "shop", "4"), { key: "once" })).body.retry, true);
     await rename(join(firm.site.folder, "safe"), seed);

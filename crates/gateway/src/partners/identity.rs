@@ -118,7 +118,10 @@ impl Identity {
         let Some(keys) = keys.filter(|_| certificate.firm == books.firm()) else {
             return Err(SetupError::file(
                 path,
-                "it is for another firm or another seed; see `trellis gateway certify`",
+                format!(
+                    "it is for another firm or another seed. If the seed has been changed, put {} back; otherwise see `trellis gateway certify`",
+                    books.seeds().next_file().display()
+                ),
             ));
         };
         // Only a warning: payments need no certificate, and the books may be behind a change of the admin key.
