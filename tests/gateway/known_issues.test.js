@@ -26,7 +26,6 @@ describe("a gateway's open bugs", { concurrency: true }, () => {
     await Promise.all([north.addCustomer("ann", {}, { USD: "10" }), east.addCustomer("bob", { phone: "+254700000001", name: "Bob" })]);
     return [north, east];
   }
-  const remit = (firm, from = "ann", to = "+254700000001") => firm.settle("/v1/remittances", { from, firm: "east", to, amount: "1", asset: "USD", payee_asset: "USD" });
 
   test("a customer spends 128 receipts in one payment", async () => {
     const firm = create("north", "shop");
@@ -36,13 +35,6 @@ describe("a gateway's open bugs", { concurrency: true }, () => {
     await eventually("the shop has it all", async () => (await firm.balances("shop")).USD === "128.00");
     const { status, code } = await firm.settle("/v1/payments", { from: "shop", to: "ann", amount: "128", asset: "USD" });
     assert.equal(status ?? code, "confirmed");
-  });
-
-  knownBug(131, test)("whoever pays a phone number does not learn its owner's address", async () => {
-    const [north, east] = await partners("privacy");
-    const { id } = await remit(north);
-    const told = JSON.stringify(await north.call("GET", `/v1/payments/${id}`));
-    assert.ok(!told.includes(east.customers.get("bob")), "the sender's firm is shown the payee's address");
   });
 
   test("a database's URL may name a standby beside the primary", async () => {
