@@ -67,16 +67,17 @@ for (const [kind, own, other] of [["PostgreSQL", "north", "east"], ["SQLite", "e
       assert.equal((await remit({ beneficiary: person("KAMAU", "Wanjiru") })).status, "confirmed");
     });
 
-    test("limits count characters, and a record holds ids and names whole or the request is refused", async () => {
+    test("limits count characters, and a record holds a name whole and a pseudonym for an id of any length", async () => {
       const [name, id] = ["က".repeat(100), "x".repeat(51)];
       assert.equal((await firm.send("PUT", "/v1/customers/long", { name: "a".repeat(101) })).body.code, "bad_request");
       await Promise.all([firm.addCustomer("long", { name }, { USD: "1" }), firm.addCustomer(id, { name: "Ann" }, { USD: "1" })]);
       const paid = await remit({ from: "long", details: { purpose: "က".repeat(256) } });
-      assert.deepEqual(paid.ivms101.originator.originatorPerson[0].naturalPerson, JSON.parse(JSON.stringify(person(name, undefined, { customerIdentification: "long" }))).naturalPerson);
+      const { customerIdentification, ...described } = paid.ivms101.originator.originatorPerson[0].naturalPerson;
+      assert.deepEqual(described, JSON.parse(JSON.stringify(person(name))).naturalPerson);
+      assert.match(customerIdentification, /^[0-9a-f]{32}$/);
       assert.deepEqual(elements(await statement("long"), "Ustrd"), ["က".repeat(140), "က".repeat(116)]);
 
-      assert.match((await remit({ from: id }, "long-id")).message, /give an originator/);
-      assert.equal((await remit({ from: id, originator: person("Ann", undefined, { customerIdentification: "7" }) }, "long-id")).status, "confirmed");
+      assert.equal((await remit({ from: id })).status, "confirmed");
     });
 
     test("a statement has the whole of a name that does not fit its element", async () => {
@@ -90,7 +91,7 @@ for (const [kind, own, other] of [["PostgreSQL", "north", "east"], ["SQLite", "e
       const id = "y".repeat(51);
       await partner.addCustomer(id, { name: "Bea" });
       const { ivms101 } = await remit({ to: id });
-      assert.deepEqual(Object.keys(ivms101.beneficiary.beneficiaryPerson[0].naturalPerson), ["name"]);
+      assert.deepEqual(Object.keys(ivms101.beneficiary.beneficiaryPerson[0].naturalPerson), ["name", "customerIdentification"]);
       const { reference } = await partner.receiver.expect("remittance.received", ({ customer }) => customer === id);
       assert.equal((await partner.settle(`/v1/remittances/${reference}/refund`, {})).status, "confirmed");
     });

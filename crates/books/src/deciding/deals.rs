@@ -44,15 +44,7 @@ fn admit(draft: &mut Draft, placement: &Placement) -> Result<(Deal, Clearance), 
     let mut order = placement.order.clone();
     let review = undecided(draft, &order.key)?;
     for (phone, customer) in &placement.named {
-        draft.await_changes(&Subject::Phone(phone.clone()))?;
-        stop_if(
-            draft.books.tables.may_have_lost(phone),
-            Decision::PhoneInDoubt,
-        )?;
-        stop_if(
-            draft.books.tables.holder_of(phone) != *customer,
-            Decision::Overtaken,
-        )?;
+        check_phone(draft, phone, customer.as_ref())?;
     }
     let clearance = match review {
         Some(review) => {
@@ -78,6 +70,17 @@ fn admit(draft: &mut Draft, placement: &Placement) -> Result<(Deal, Clearance), 
         credit: placement.credit.clone(),
     };
     Ok((deal, clearance))
+}
+
+/// The number was looked up in books that may have been behind.
+fn check_phone(draft: &mut Draft, phone: &Text, taken_for: Option<&Text>) -> Decided {
+    draft.await_changes(&Subject::Phone(phone.clone()))?;
+    let tables = &mut draft.books.tables;
+    stop_if(tables.may_have_lost(phone), Decision::PhoneInDoubt)?;
+    stop_if(
+        tables.holder_of(phone).as_ref() != taken_for,
+        Decision::Overtaken,
+    )
 }
 
 fn place(draft: &mut Draft, placement: &Placement) -> Decided {
@@ -146,6 +149,7 @@ pub fn authorize(
     trade: &Option<Trade>,
     credit: &Option<Credit>,
     is_screened: bool,
+    phone: &Option<Text>,
 ) -> Decided {
     let id = transfer.id(&draft.network).ok_or(Decision::Malformed)?;
     if draft.books.tables.transfers.get(&id).is_some() {
@@ -180,6 +184,9 @@ pub fn authorize(
             .min(draft.now_ms() + rested_ms + AUTHORIZATION_MS),
     };
     draft.await_changes(&Subject::Transfer(id))?;
+    if let Some(phone) = phone {
+        check_phone(draft, phone, credit.as_ref().map(|it| &it.customer))?;
+    }
     let passed = gate::pass(draft, deal, Clearance::of(is_screened))?;
     record(draft, passed, Subject::Transfer(id), Some(step))
 }

@@ -22,6 +22,8 @@ pub enum Request {
         trade: Option<Trade>,
         credit: Option<Credit>,
         is_screened: bool,
+        /// The number by which the partner named the credit's customer.
+        phone: Option<Text>,
     },
     Cancel(Cancellation),
     /// For a reason that the books cannot see, such as a desk's price. It counts against the budget of `payer`.

@@ -495,6 +495,7 @@ pub fn acceptance(transfer: &Transfer, sender: Firm, payee: &str) -> Request {
         trade: None,
         credit: Some(credit),
         is_screened: true,
+        phone: None,
     }
 }
 
@@ -513,6 +514,7 @@ pub fn trading(transfer: &Transfer, sender: Firm, quote: &str) -> Request {
         trade: Some(trade),
         credit: None,
         is_screened: true,
+        phone: None,
     }
 }
 

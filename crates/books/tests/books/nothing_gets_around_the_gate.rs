@@ -332,3 +332,27 @@ fn a_number_that_may_have_been_lost_is_not_refused_for_good() {
         assert_eq!(it.would(NORTH, placing(order)), decision);
     }
 }
+
+#[test]
+fn a_partners_transfer_is_authorized_only_if_screened_and_for_the_numbers_holder() {
+    let mut it = with_details();
+    it.change(NORTH, give_number("ann"));
+    it.set(NORTH, rules());
+    let transfer = it
+        .record(EAST, it.net.remittance(EAST, "k", "ann", NORTH, usd(1)))
+        .unwrap();
+    for (payee, was_screened, decision) in [
+        ("bob", true, Decision::Overtaken),
+        ("ann", false, Decision::Unscreened),
+        ("ann", true, Decision::Recorded),
+    ] {
+        let mut request = acceptance(&transfer, EAST, payee);
+        if let Request::Authorize {
+            is_screened, phone, ..
+        } = &mut request
+        {
+            (*is_screened, *phone) = (was_screened, Some(text(NUMBER)));
+        }
+        assert_eq!(it.would(NORTH, request), decision);
+    }
+}

@@ -187,7 +187,8 @@ impl Orders {
                 Decision::Done => return answer.map(Some).ok_or_else(ApiError::withdrawn),
                 Decision::Cleared => return Ok(None),
                 Decision::Held => return Err(self.held(it, order).await?),
-                Decision::Unscreened => self.screen(it, order).await?,
+                // One with a trade of the firm's own desk must begin again, so that the trade is screened too.
+                Decision::Unscreened if placement.trade.is_none() => self.screen(it, order).await?,
                 Decision::NeedsApproval { above } => {
                     let reason = self.approval_reason(Money {
                         amount: above,

@@ -15,6 +15,7 @@ use crate::books::{Books, Disclosure, Offered, Offers};
 use crate::clock::now_ms;
 use crate::error::{ApiError, ErrorCode, Reply};
 use crate::intake::Intake;
+use crate::model::{id_or_phone, is_phone};
 use crate::partners::{Acceptance, Offer};
 
 /// How long an offer may wait for the partner's earlier transfers to end.
@@ -62,6 +63,13 @@ impl Authorizer {
         self.books
             .with_assets(|it| it.check(path.price).and(it.check(path.received)))
             .await?;
+        // What is read after this is no older, so the desk and the payee's part are screened if this says so.
+        let screens = self
+            .books
+            .look(|rows| rows.tables.rules().is_some_and(|it| it.screens));
+        let is_screened = self.payees.can_screen() && screens.await?;
+        let named = offer.announcement.as_ref().filter(|it| is_phone(&it.payee));
+        let phone = named.map(|it| id_or_phone(&it.payee)).transpose()?;
         let mut trade = None;
         if path.via == me {
             trade = self
@@ -87,7 +95,8 @@ impl Authorizer {
             transfer,
             trade,
             credit,
-            is_screened: true,
+            is_screened,
+            phone,
         };
         let deadline = Instant::now() + PATIENCE;
         if let Some(decision) = self.send(request, deadline).await? {

@@ -62,6 +62,10 @@ impl Payees {
         }
     }
 
+    pub(super) fn can_screen(&self) -> bool {
+        self.webhooks.as_ref().is_some_and(|it| it.screens())
+    }
+
     pub(super) async fn look_up(&self, firm: &str, payee: &str) -> Reply<Payee> {
         let (Customer { name, .. }, _) = self.find(firm, payee, false).await?;
         Ok(Payee { name })

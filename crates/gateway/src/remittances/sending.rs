@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use trellis_books::records::Destination;
+use trellis_books::records::{Destination, Reason};
 use trellis_books::rows::Answered;
 use trellis_books::{Id, Placement};
 use trellis_ledger::{AssetId, Hash};
@@ -13,7 +13,7 @@ use crate::books::Tariff;
 use crate::clock::now_ms;
 use crate::error::{ApiError, ErrorCode, Reply};
 use crate::ivms101::Person;
-use crate::model::{Customer, Payment, RemittanceRequest, check_details};
+use crate::model::{Customer, Payment, RemittanceRequest, check_details, id_or_phone, is_phone};
 use crate::money::Money;
 use crate::orders::{Cleared, Ordering};
 use crate::partners::{Announcement, DeskQuote, Path, Wanted, unavailable};
@@ -191,6 +191,10 @@ impl Remittances {
             ))
         };
         if let Some(quote) = &remittance.quote {
+            // The writer goes by the last ledger, which on an idle network is seconds old.
+            if quote.expires_ms <= now_ms() {
+                return Err(Reason::QuoteExpired.into());
+            }
             return by_quote(quote.clone(), true);
         } else if payee_asset == price.asset {
             return Ok((price, 0, None));
@@ -259,6 +263,12 @@ impl Remittances {
             .books
             .keep_details(&welcome.credit.customer, welcome.particulars.encode());
         welcome.credit.details = Some(kept.await?);
+        if is_phone(&plan.announcement.payee) {
+            let phone = id_or_phone(&plan.announcement.payee)?;
+            placement
+                .named
+                .push((phone, Some(welcome.credit.customer.clone())));
+        }
         placement.credit = Some(welcome.credit);
         Ok(welcome.described)
     }
