@@ -98,8 +98,10 @@ for (const [kind, own, other] of [["PostgreSQL", "north", "east"], ["SQLite", "e
       const { ivms101, details } = await firm.call("GET", `/v1/payments/${sent.id}`);
       const [received] = (await partner.call("GET", "/v1/customers/school/history")).entries;
       assert.deepEqual([received.ivms101, received.details], [ivms101, details]);
-      assert.deepEqual(ivms101.originator.originatorPerson, [{ ...MARIA, accountNumber: [firm.customers.get("maria")] }]);
-      assert.deepEqual(ivms101.beneficiary.beneficiaryPerson, [{ ...SCHOOL, accountNumber: [partner.customers.get("school")] }]);
+      const [pseudonym] = ivms101.originator.originatorPerson[0].accountNumber;
+      assert.match(pseudonym, /^[0-9a-f]{32}$/);
+      assert.deepEqual(ivms101.originator.originatorPerson, [{ ...MARIA, accountNumber: [pseudonym] }]);
+      assert.deepEqual(ivms101.beneficiary.beneficiaryPerson, [{ ...SCHOOL, accountNumber: ["school"] }]);
       validate(ivms101);
       const trades = await firms.south.call("GET", `/v1/payments?search=${sent.ledger_payment}`);
       assert.deepEqual(trades.payments.map(({ kind, ivms101 }) => [kind, ivms101]), [["exchange", undefined]]);

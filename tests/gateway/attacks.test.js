@@ -85,7 +85,7 @@ test("strangers who ask whether it is ready do not each get a query of the datab
   const south = new Firm(site, network, "south", database);
   await south.setUp([]);
   const sessions = Array.from({ length: 40 }, () => connectHttp2(south.gateways[0].url));
-  const queries = () => readFileSync(database.server.log, "utf8").split("has_alarm").length;
+  const queries = () => readFileSync(database.server.log, "utf8").split("AS readiness").length;
   const [before, began] = [queries(), Date.now()];
   await Promise.all(sessions.flatMap((session) => Array.from({ length: 25 }, () => once(session.request({ ":path": "/ready" }), "response"))));
   const [asked, most] = [queries() - before, 1 + (Date.now() - began) / 20];

@@ -50,7 +50,12 @@ impl Books {
     /// Whether a payment that came now could be made.
     pub async fn check_ready(&self) -> std::result::Result<(), ApiError> {
         let needed = self.database.freshness().needed();
-        let head = self.head().await?;
+        let mut session = self.database.even_if_behind().read().await?;
+        // The name tells these queries from others in a database's log.
+        let (body,): (String,) = session
+            .one("SELECT body AS readiness FROM posted_head", vec![])
+            .await?;
+        let head: Head = decode(&body)?;
         self.check_recent(&head)?;
         match needed {
             Needed::Nothing => Ok(()),
