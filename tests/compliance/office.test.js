@@ -24,7 +24,8 @@ for (const screen of Object.keys(SCREENS)) {
   test(`on a ${screen}, staff decide reviews, approve a refund, block a customer and check the audit log`, async (t) => {
     const [id, url] = [`wanjiru-${screen}`, east.gateways[0].url];
     await east.addCustomer(id, { name: "Wanjiru Kamau" });
-    for (const amount of ["75", "2500"]) await north.settle("/v1/remittances", { from: "maria", firm: "east", to: id, amount, asset: "USD" });
+    let sent;
+    for (const amount of ["75", "2500"]) sent = await north.settle("/v1/remittances", { from: "maria", firm: "east", to: id, amount, asset: "USD" });
     await east.receiver.expect("review.allowed", ({ proposal }) => proposal.customer === id);
     await east.receiver.expect("review.held", ({ proposal }) => proposal.customer === id);
     const [clerk, officer] = await Promise.all([east.token, east.tokensWithout.pay].map((token) => openOffice(t, browser, `${url}/office/customers`, token, SCREENS[screen])));
@@ -51,7 +52,7 @@ for (const screen of Object.keys(SCREENS)) {
       await press(officer, verdict, card);
     }
     assert.equal(await officer.getByRole("article").count(), 0);
-    await north.receiver.expect("refund.received", ({ ivms101 }) => JSON.stringify(ivms101).includes(id));
+    await north.receiver.expect("refund.received", ({ refund_of }) => refund_of === sent.id);
 
     await eventually("it shows", async () => (await officer.goto(`${url}/office/customers?customer=${id}`), (await rows(officer)).join().includes("2,500.00 USD remittance received north refunded")));
     await officer.getByLabel("Payments").selectOption("blocked");

@@ -162,7 +162,7 @@ describe("while the network stands still", () => {
     await press(block, "Send it again");
     assert.match(await said(block), /fay is blocked/);
     await press(refund, "Send it again");
-    assert.match((await rows(refund)).join("|"), /^[^|]*-10.00 USD refund sent[^|]*\|[^|]*remittance received north refunded$/);
+    assert.match((await rows(refund)).join("|"), /^[^|]*-10.00 USD refund sent[^|]*\|[^|]*remittance received north refunded$/, await said(refund));
     await north.receiver.expect("refund.received", ({ details }) => details.reason === "not hers");
     assert.deepEqual([await outcomes(`remittances/${reference}/refund`), await outcomes("customers/fay/controls")], Array(2).fill([{ undecided: "try_later" }]));
   });

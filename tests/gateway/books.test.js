@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
 import { once } from "node:events";
 import { readFileSync, writeFileSync } from "node:fs";
-import { createServer } from "node:http";
+import { createServer } from "node:http2";
 import { after, before, describe, test } from "node:test";
 
 import { bech32m } from "@scure/base";
@@ -155,7 +155,7 @@ test("reconciliation reports a node that has other balances, and takes no word f
     reply.writeHead(found.status, { "content-type": found.headers.get("content-type") }).end(body);
   });
   await once(server.listen(port, "127.0.0.1"), "listening");
-  site.onClose(() => server.close().closeAllConnections());
+  site.onClose(() => void server.close());
   writeFileSync(config, readFileSync(firm.config, "utf8").replace(/^nodes = .*/m, `nodes = ["http://127.0.0.1:${port}"]`));
   const reconcile = () => trellis("gateway", "reconcile", config).then(assert.fail, ({ stdout, stderr }) => stdout + stderr);
 

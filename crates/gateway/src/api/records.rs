@@ -3,6 +3,7 @@
 use axum::Json;
 use axum::http::header::{CACHE_CONTROL, CONTENT_DISPOSITION, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
+use trellis_books::Text;
 use utoipa_axum::routes;
 
 use super::extract::{Caller, InPath, InQuery, Page};
@@ -25,6 +26,14 @@ pub fn routes() -> Routes {
         .routes(routes!(replay_webhooks))
 }
 
+/// The id of a customer, or of the suspense customer, which has a balance and a history and nothing else.
+async fn holder(api: &Api, name: String) -> Result<String, ApiError> {
+    match name == Text::suspense().as_str() {
+        true => Ok(name),
+        false => Ok(find(api, &name).await?.id),
+    }
+}
+
 /// What a customer holds
 ///
 /// Scope: `read`.
@@ -38,7 +47,7 @@ pub async fn get_balances(
 ) -> Reply<Balances> {
     caller.needs(Scope::Read)?;
     Ok(Json(Balances {
-        balances: api.books.balances(&find(&api, &name).await?.id).await?,
+        balances: api.books.balances(&holder(&api, name).await?).await?,
     }))
 }
 
@@ -58,7 +67,7 @@ pub async fn get_history(
     let limit = page.limit();
     Ok(Json(
         api.books
-            .history(&find(&api, &name).await?.id, page.cursor.as_deref(), limit)
+            .history(&holder(&api, name).await?, page.cursor.as_deref(), limit)
             .await?,
     ))
 }
