@@ -7,4 +7,5 @@ node_modules tests
 lane operating
 build
 cd tests
-node_test releases/saved.test.js
+# A saved network needs its own ports, so these cannot run side by side.
+for name in saved upgrade busy; do node_test "releases/$name.test.js"; done

@@ -76,7 +76,7 @@ test("a firm moves its customers to a wrapped seed while they pay, and an old ad
   const paying = (async () => {
     for (; !isChanged; cents++) assert.equal((await remit()).status, "confirmed");
   })();
-  const printed = await north.changeSeed("--wrapped-by", WRAPPING);
+  await north.changeSeed("--wrapped-by", WRAPPING);
   for (const gateway of [0, 1]) await eventually("it has read the seed", async () => (await north.call("GET", "/v1/status", undefined, { gateway })).seed === 1);
   isChanged = true;
   await paying;
@@ -91,10 +91,6 @@ test("a firm moves its customers to a wrapped seed while they pay, and an old ad
   });
   assert.deepEqual(await north.balances("ann"), { KES: "3.00", USD: ((10_000 - cents) / 100).toFixed(2) });
 
-  const [, key] = printed.match(/--gateway-key (\w+)/);
-  const whose = ["--network", network.hash, "--firm", "north", "--key", join(network.dir, "admin/north.key")];
-  const certificate = join(north.dir, "certificate.json");
-  await trellis("gateway", "certify", ...whose, "--gateway-key", key, "--out", certificate);
   await wrap(join(north.dir, "seed.key"));
   for (const gateway of north.gateways) await gateway.kill().then(() => gateway.start());
   await north.ready();

@@ -39,9 +39,8 @@ for (const screen of Object.keys(SCREENS)) {
     const page = await open(t, 2, screen);
     await eventually("the desk has seen the trade", async () => (await page.reload(), (await rows(page))[0].startsWith("USD 0.00 25.00")));
     assert.match(await page.getByRole("status").innerText(), /The books match the ledger/);
-    // One of the shillings is the beacon's.
-    assert.deepEqual(await rows(page), ["USD 0.00 25.00 0.00 25.00 25.00 1", "KES 0.00 13,000,001.00 3,231.25 12,996,769.75 12,996,769.75 3"]);
-    assert.equal((await csv(page))[2], "KES,0.00,13000001.00,3231.25,12996769.75,12996769.75,3,0,0,true,true");
+    assert.deepEqual(await rows(page), ["USD 0.00 25.00 0.00 25.00 25.00 1", "KES 0.00 13,000,000.00 3,231.25 12,996,768.75 12,996,768.75 2"]);
+    assert.equal((await csv(page))[2], "KES,0.00,13000000.00,3231.25,12996768.75,12996768.75,2,0,0,true,true");
     await isFitForAll(page, "office-reconciliation");
 
     await page.getByRole("link", { name: "Net positions" }).click();
@@ -58,7 +57,7 @@ for (const screen of Object.keys(SCREENS)) {
 }
 
 test("the page names what differs in doctored books", async (t) => {
-  await run("sqlite3", ["-cmd", ".timeout 30000", join(network.dir, "gateways/m01-gateway/books.sqlite"), "UPDATE outputs SET amount = amount + 1"]);
+  await run("sqlite3", ["-cmd", ".timeout 30000", join(network.dir, "gateways/m01-gateway/books.sqlite"), "UPDATE posted_entries SET amount = amount + 1 WHERE kind = 'deposit'"]);
   const page = await open(t, 0);
   assert.match(await page.getByRole("status").innerText(), /do not match/);
   assert.ok((await rows(page)).includes("maria balance by outputs USD 975.01 975.00"));

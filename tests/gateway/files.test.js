@@ -29,11 +29,14 @@ for (const kind of ["SQLite", "PostgreSQL"]) {
   describe(`on ${kind}, an import`, () => {
     let firm;
     const load = async (content) => trellis("gateway", "import", firm.config, await file(content));
-    const stored = (pattern) => firm.database.query(`SELECT id, phone, name, accepts_remittances FROM customers WHERE id LIKE '${pattern}' ORDER BY id`);
+    const stored = (pattern) => firm.database.query(`SELECT id FROM addresses WHERE id LIKE '${pattern}' UNION SELECT customer FROM personal_details WHERE customer LIKE '${pattern}'`);
 
     before(async () => {
       firm = new Firm(site, network, "north", kind === "SQLite" ? sqliteFile(site, "imports") : postgres, { folder: kind });
       await firm.configure([]);
+      assert.match(await load("id\nbefore-the-first-start\n"), /start,trl1/);
+      firm.gateways[0].start();
+      await firm.ready();
     });
 
     test("reads a file however a spreadsheet has saved it", async () => {
@@ -46,7 +49,8 @@ for (const kind of ["SQLite", "PostgreSQL"]) {
       ]) {
         await load("id,phone,name,accepts_remittances\nann,+12025550199,Before,true\n");
         assert.match(await load(content), /^id,address\nann,trl1\w+\n$/);
-        assert.deepEqual(await stored("ann"), [{ id: "ann", phone: "+12025550101", name: "López, Ana", accepts_remittances: 0 }], content);
+        const { phone, name, accepts_remittances } = await firm.call("GET", "/v1/customers/ann");
+        assert.deepEqual([phone, name, accepts_remittances], ["+12025550101", "López, Ana", false], content);
       }
     });
 
@@ -78,7 +82,8 @@ for (const kind of ["SQLite", "PostgreSQL"]) {
 }
 
 test("a list of ids finds the money of a customer whom the books lack, or is refused", async () => {
-  const lost = new Firm(site, network, "east", sqliteFile(site, "lost"), { folder: "lost" });
+  // Under another firm the same seed has another account, but gives the same addresses.
+  const lost = new Firm(site, network, "west", sqliteFile(site, "lost"), { folder: "lost" });
   await lost.configure([]);
   await lost.importCustomers(["c-1,,"]);
   await lost.deposit(lost.customers.get("c-1"), "50", "USD");
@@ -97,7 +102,8 @@ test("a list of ids finds the money of a customer whom the books lack, or is ref
 
 async function init(database) {
   const dir = join(site.folder, `gateway-${++count}`);
-  await trellis("gateway", "init", dir, "--network", network.hash, "--firm", "south", "--node", network.nodes[0].api, "--database", database);
+  const printed = await trellis("gateway", "init", dir, "--network", network.hash, "--firm", "south", "--node", network.nodes[0].api, "--database", database);
+  await trellis(...printed.match(/gateway certify .*/)[0].replace("admin.key", join(network.dir, "admin/south.key")).split(" "));
   return join(dir, "gateway.toml");
 }
 const openBooks = async (config) => trellis("gateway", "import", config, await file("id\nann\n"));

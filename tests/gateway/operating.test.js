@@ -1,12 +1,12 @@
-// What docs/gateway.md tells an operator: restoring the books, serving TLS, and failing over to another node.
+// What docs/gateway.md tells an operator: certifying, editing gateway.toml, restoring and moving the books, serving TLS, and failing over to another node.
 
 import assert from "node:assert/strict";
-import { appendFile, copyFile, readFile, rm, writeFile } from "node:fs/promises";
+import { appendFile, chmod, copyFile, readFile, rm, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 
 import { Firm } from "./firms.js";
-import { Site, eventually, run, sqliteFile, startNetwork } from "./processes.js";
+import { Site, eventually, run, sqliteFile, startNetwork, startPostgres, trellis } from "./processes.js";
 
 let site, network;
 
@@ -18,7 +18,7 @@ after(() => site?.close());
 
 const prepend = async (file, line) => writeFile(file, `${line}\n${await readFile(file, "utf8")}`);
 
-test("from an old backup, or from the seed and the ids alone, every balance comes out right", async () => {
+test("from an old backup, or from the seed alone, every balance comes out right", async () => {
   const firm = new Firm(site, network, "north", sqliteFile(site, "north"));
   await firm.setUp([]);
   const [[gateway], backup, { location }] = [firm.gateways, join(site.folder, "backup"), firm.database];
@@ -27,20 +27,142 @@ test("from an old backup, or from the seed and the ids alone, every balance come
   await firm.addCustomer("new");
   const { ledger } = await firm.settle("/v1/payments", { from: "old", to: "new", amount: "4", asset: "USD" });
 
-  for (const restore of [() => copyFile(backup, location), () => prepend(firm.config, "start_after_ledger = 0")]) {
+  for (const restore of [() => copyFile(backup, location), () => {}]) {
     await gateway.kill();
     for (const suffix of ["", "-wal", "-shm"]) await rm(location + suffix, { force: true });
     await restore();
-    await firm.importCustomers(["old,,", "new,,"]);
     gateway.start();
     await eventually("it has caught up", async () => (await firm.call("GET", "/v1/status")).ledger >= ledger);
     assert.deepEqual([await firm.balances("old"), await firm.balances("new")], [{ USD: "6.00" }, { USD: "4.00" }]);
-    assert.equal((await firm.receiver.expect("spend.unknown", () => true)).amount, "-4.00");
-    assert.equal((await firm.reconcile()).exitCode, 1);
-    await firm.resume();
     assert.equal((await firm.reconcile()).exitCode, 0);
   }
   assert.deepEqual(firm.receiver.faults, []);
+});
+
+const edit = async (file, old, replacement) => writeFile(file, (await readFile(file, "utf8")).replace(old, replacement));
+const usd = (from, to, amount) => ({ from, to, amount, asset: "USD" });
+const create = (folder, options) => new Firm(site, network, "south", sqliteFile(site, folder), { folder, ...options });
+const refusesToStart = (firm, why) => assert.rejects(trellis("gateway", firm.config), ({ code, stderr }) => (assert.match(stderr, why), code === 2));
+const statusWith = async (firm, token, gateway) => (await firm.send("GET", "/v1/payments", undefined, { token, gateway })).status;
+const tableOf = (name) => new RegExp(`\\[\\[token]]\nname = "${name}"\n.*\n.*\n`);
+
+async function restart(firm) {
+  await firm.gateways[0].kill();
+  firm.gateways[0].start();
+  await firm.ready();
+}
+
+test("a gateway that its firm's admin has not certified prints the command for that, and opens no account", async () => {
+  const firm = create("uncertified");
+  await firm.configure([]);
+  for (const spoil of [() => rm(join(firm.dir, "certificate.json")), () => firm.certify(firm.gatewayKey, "west"), () => firm.certify(firm.gatewayKey.slice(0, 64))]) {
+    await spoil();
+    await refusesToStart(firm, new RegExp(`gateway certify .* --gateway-key ${firm.gatewayKey} `));
+  }
+  await assert.rejects(firm.certify(firm.gatewayKey.slice(0, -2)), /give all of the word/);
+  await firm.certify(firm.gatewayKey);
+  assert.equal(await firm.account(), undefined);
+  await restart(firm);
+  assert.equal((await firm.account()).sponsor, "south");
+});
+
+test("an edit of gateway.toml counts at every twin, and an older file neither brings back a token nor revokes a newer one", async () => {
+  const firm = create("edited", { gateways: 2, compliance: 'customer_daily_limits = { USD = "9" }' });
+  await firm.setUp([]);
+  await Promise.all([firm.addCustomer("ann", {}, { USD: "10" }), firm.addCustomer("bea")]);
+  const older = await readFile(firm.config, "utf8");
+  const [revoked, added] = [firm.tokensWithout.desk, (await trellis("gateway", "token", firm.config, "added", "read")).trim()];
+  await edit(firm.config, tableOf("no-desk"), "");
+  await edit(firm.config, 'USD = "9"', 'USD = "1"');
+  const assertEdited = async (gateway) => {
+    const paid = await firm.settle("/v1/payments", usd("ann", "bea", "2"), { gateway });
+    assert.deepEqual([paid.code, await statusWith(firm, revoked, gateway), await statusWith(firm, added, gateway)], ["over_limit", 401, 200]);
+  };
+  await restart(firm);
+  for (const gateway of [0, 1]) await assertEdited(gateway);
+
+  const newest = await readFile(firm.config, "utf8");
+  await writeFile(firm.config, older);
+  await restart(firm);
+  await assertEdited(0);
+
+  await firm.gateways[0].kill();
+  await edit(firm.config, tableOf("no-pay"), "");
+  await refusesToStart(firm, /may be an older file.*`revision = 3`/);
+  await writeFile(firm.config, newest.replace(/\[compliance]\n\n.*\n/, ""));
+  await refusesToStart(firm, /must keep its \[compliance] section/);
+  await writeFile(firm.config, newest.replace(tableOf("added"), ""));
+  await restart(firm);
+  assert.equal(await statusWith(firm, added), 401);
+});
+
+test("a gateway.toml that the gateway cannot write to still adds a token and revokes it, and never brings it back", async () => {
+  const firm = create("read-only");
+  await firm.configure([]);
+  const first = await readFile(firm.config, "utf8");
+  const added = (await trellis("gateway", "token", firm.config, "added", "read")).trim();
+  const second = await readFile(firm.config, "utf8");
+  const install = (text) => rm(firm.config).then(() => writeFile(firm.config, text)).then(() => chmod(firm.config, 0o400));
+  for (const [text, expected] of [[first, 401], [second, 200], [first, 401]]) {
+    await install(text);
+    await restart(firm);
+    assert.deepEqual([await statusWith(firm, added), await readFile(firm.config, "utf8")], [expected, text]);
+  }
+  await firm.gateways[0].kill();
+  await install(second);
+  await refusesToStart(firm, /may be an older file/);
+});
+
+test("a credit is screened although it came before the gateway's first start", async () => {
+  const firm = create("screened", { screens: true });
+  firm.receiver.screen = () => ({ verdict: "hold" });
+  await firm.configure([]);
+  await firm.importCustomers(["ann,,"]);
+  await firm.deposit(firm.customers.get("ann"), "5", "USD");
+  await restart(firm);
+  assert.equal((await firm.call("GET", "/v1/customers/ann/balances")).balances[0].under_review, "5.00");
+});
+
+test("empty books know of a freeze from before they began, and a change of seed does not end it", async () => {
+  const firm = create("frozen");
+  await firm.setUp([]);
+  await network.wallet("freeze", "mint", await firm.addCustomer("ann"), "KES");
+  await firm.gateways[0].kill();
+  await firm.database.empty();
+  await restart(firm);
+  await firm.changeSeed();
+  await firm.addCustomer("ann", {}, { KES: "5" });
+  assert.equal((await firm.settle("/v1/payments", { from: "ann", to: "ann", amount: "1", asset: "KES" })).code, "frozen");
+});
+
+test("books that move to PostgreSQL keep their keys, their history, their names and their audit log, and the file stops paying", async () => {
+  const [firm, target] = [create("moved", { compliance: " " }), await startPostgres(site, "moved-postgres")];
+  await firm.setUp([]);
+  await firm.addCustomer("ann", { phone: "+12025550101", name: "Ann" }, { USD: "10" });
+  await firm.importCustomers(Array.from({ length: 2_500 }, (_, number) => `c${number},,`));
+  const record = async () => [
+    await firm.settle("/v1/payments", usd("ann", "c2499", "1"), { key: "paid" }),
+    await firm.settle("/v1/payments", usd("c0", "ann", "1"), { key: "refused" }),
+    await firm.call("GET", "/v1/customers/ann"),
+    await firm.call("GET", "/v1/customers/+12025550101/history"),
+  ];
+  const earlier = await record();
+  await trellis("gateway", "move", firm.config, target.location);
+  assert.equal((await firm.send("POST", "/v1/payments", usd("ann", "c0", "1"), { key: "new" })).body.code, "try_later");
+  await assert.rejects(trellis("gateway", "move", firm.config, target.location), /have moved/);
+  await firm.gateways[0].kill();
+  await refusesToStart(firm, /have moved/);
+  const other = create("late");
+  await other.configure([]);
+  await assert.rejects(trellis("gateway", "move", other.config, target.location), /holds books already/);
+
+  await edit(firm.config, /^database = .*/m, `database = "${target.location}"`);
+  await restart(firm);
+  assert.deepEqual(await record(), earlier);
+  assert.equal((await firm.settle("/v1/payments", usd("ann", "c0", "9"), { key: "new" })).status, "confirmed");
+  const { exitCode, customers_checked } = await firm.reconcile();
+  assert.deepEqual([exitCode, customers_checked], [0, 2_501]);
+  assert.match(await trellis("gateway", "audit", firm.config), /is intact/);
 });
 
 test("the API and the partners' port speak TLS, and a partner's certificate is checked", async () => {

@@ -8,8 +8,8 @@ import assert from "node:assert/strict";
 import { mkdir, readFile, readdir, rm, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 
-import { clearOfMidnight, eventually, run, trellis } from "../gateway/processes.js";
-import { POSTGRES_DUMP, ask, nodeFolder, openFirms, openNetwork, openSite, savedFile } from "./world.js";
+import { clearOfMidnight, eventually, trellis } from "../gateway/processes.js";
+import { ask, nodeFolder, openFirms, openNetwork, openSite, pack } from "./world.js";
 
 const CUSTOMERS = ["ann", "bob", "cal", "dee", "eve", "fay", "gus"];
 const REVIEWS = ["held", "allowed", "refused"].map((state) => `/v1/reviews?state=${state}`);
@@ -182,10 +182,5 @@ const secrets = ({ name, token, tokensWithout, receiver }) => [name, { token, to
 const saved = { folder: site.folder, day, payment, firms: Object.fromEntries(Object.values(firms).map(secrets)), answers };
 await writeFile(join(site.folder, "saved.json"), JSON.stringify(saved, null, 1));
 for (const firm of Object.values(firms)) await firm.gateways[0].kill();
-await run("pg_dump", ["-f", join(site.folder, POSTGRES_DUMP), north.database.location]);
-process.env.KEEP = "1";
-await site.close();
-const leftOut = ["north-postgres", "*-memory", "*.log", "log"].map((name) => `--exclude=${name}`);
-await run("tar", ["--create", "--xz", "--sparse", "--owner=0", "--group=0", ...leftOut, "--file", savedFile(release), "--directory", site.folder, "."]);
-await rm(site.folder, { recursive: true });
+await pack(site, north, release);
 process.exit();

@@ -1,31 +1,15 @@
 // What each released program stored opens whole in this one, gives the same answers, and goes on. make.js saved the folders.
 
 import assert from "node:assert/strict";
-import { readFile, readdir, rm, writeFile } from "node:fs/promises";
+import { readFile, rm } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
 
-import { eventually, run, trellis } from "../gateway/processes.js";
-import { FIRST_PORTS, POSTGRES_DUMP, ask, nodeFolder, openFirms, openNetwork, openSite, savedFile } from "./world.js";
+import { eventually, trellis } from "../gateway/processes.js";
+import { assertAnswersOf, awaitUndelivered, moveToAccounts, openSavedFirms, prepareUpgrade, start, unpack, upgrade } from "./upgrading.js";
+import { RELEASES, ask, nodeFolder, openNetwork, openSite } from "./world.js";
 
-/** `answer` without the fields that `old` lacks, since an API may gain some. `as_of` names the newest ledger, which moves on. */
-function likeOld(answer, old) {
-  if (Array.isArray(answer) && Array.isArray(old)) return answer.map((item, place) => likeOld(item, old[place]));
-  if (!answer || !old || typeof answer !== "object" || typeof old !== "object") return answer;
-  return Object.fromEntries(Object.keys(old).map((name) => [name, name === "as_of" ? old[name] : likeOld(answer[name], old[name])]));
-}
-
-/** Unpacks a release into the site's folder, and points its configurations there. */
-async function unpack(release, folder) {
-  await run("tar", ["--extract", "--no-same-owner", "--file", savedFile(release), "--directory", folder]);
-  const saved = JSON.parse(await readFile(join(folder, "saved.json")));
-  for (const name of (await readdir(folder, { recursive: true })).filter((name) => name.endsWith(".toml"))) {
-    await writeFile(join(folder, name), (await readFile(join(folder, name), "utf8")).replaceAll(saved.folder, folder));
-  }
-  return saved;
-}
-
-for (const release of Object.keys(FIRST_PORTS)) {
+for (const release of RELEASES) {
   describe(`what ${release} stored`, () => {
     let site, saved, network, firms;
 
@@ -35,13 +19,7 @@ for (const release of Object.keys(FIRST_PORTS)) {
     });
     after(() => site?.close());
 
-    async function assertSameAnswers(isAsked) {
-      const answers = saved.answers.filter(({ question }) => isAsked(question));
-      assert.ok(answers.length > 0);
-      for (const { question, answer } of answers) {
-        assert.deepEqual({ question, answer: likeOld(await ask({ network, firms }, question), answer) }, { question, answer });
-      }
-    }
+    const assertSameAnswers = (isAsked) => assertAnswersOf(saved, { network, firms }, isAsked);
 
     test("each data folder and the archive pass an audit, and the archive gives a receipt", async () => {
       const dir = join(site.folder, "devnet");
@@ -68,31 +46,20 @@ for (const release of Object.keys(FIRST_PORTS)) {
       assert.equal((await network.wallet("pay", "saver", "shop", "1", "USD")).status, "confirmed");
     });
 
-    test("the gateways open their books, and every customer, payment, review and view reads the same", async () => {
-      firms = await openFirms(site, network);
-      await run("psql", [firms.north.database.location, "-Xq", "-v", "ON_ERROR_STOP=1", "-f", join(site.folder, POSTGRES_DUMP)]);
+    test("the gateways upgrade their books, and every customer, payment, review and view reads the same", async () => {
+      firms = await openSavedFirms(site, network, saved);
+      await moveToAccounts(network);
       for (const firm of Object.values(firms)) {
-        const { token, tokensWithout, secret } = saved.firms[firm.name];
-        Object.assign(firm, { token, tokensWithout }).receiver.secret = secret;
-        await firm.receiver.listen(site);
-        firm.gateways[0].start();
-        await eventually(`${firm.name} answers`, () => firm.call("GET", "/v1/status"));
+        await prepareUpgrade(firm);
+        // Books that have been unpacked cannot tell that from a restore.
+        await assert.rejects(trellis("gateway", firm.config), release === "0.1.0" ? /of version 0.1.0/ : /a copy, or a restored backup/);
+        await upgrade(firm, "--newest-books");
+        await start(firm);
       }
       await assertSameAnswers(({ firm, key }) => firm && !key);
     });
 
-    test("they go on, and deliver the webhooks that were left", async () => {
-      const goOn = async (firm) => {
-        // Books that have been moved cannot tell that from a restore.
-        await eventually(`${firm.name} has resumed`, () => firm.resume("--controls-set", "--nothing-lost").then(() => true));
-        await firm.ready();
-        for (const event of saved.firms[firm.name].undelivered) {
-          const isIt = ({ type, timestamp, data }) => type === event.type && timestamp === event.timestamp && JSON.stringify(data) === JSON.stringify(event.data);
-          await eventually(`${event.type} arrives`, () => [...firm.receiver.events.values()].some(isIt));
-        }
-      };
-      await Promise.all(Object.values(firms).map(goOn));
-    });
+    test("they deliver the webhooks that were left", () => Promise.all(Object.values(firms).map((firm) => awaitUndelivered(firm, saved))));
 
     test("every idempotency key gets its old answer", () => assertSameAnswers(({ key }) => key));
 
@@ -111,6 +78,25 @@ for (const release of Object.keys(FIRST_PORTS)) {
         for (const day of [saved.day, undefined]) assert.equal((await firm.reconcile(day)).exitCode, 0);
       }
       for (const { config } of [firms.north, firms.east]) await trellis("gateway", "audit", config);
+    });
+
+    test("what was held before the upgrade can be allowed, and a remittance from before can be refunded once", async () => {
+      for (const [firm, partner] of [[firms.north, firms.east], [firms.east, firms.north]]) {
+        for (const { id } of (await firm.call("GET", "/v1/reviews?state=held")).reviews) {
+          await firm.call("PUT", `/v1/reviews/${id}/decision`, { allow: true }, { token: firm.tokensWithout.pay });
+        }
+        await firm.receiver.expect("payment.confirmed", ({ idempotency_key }) => idempotency_key === "waiting");
+        const [{ amount, under_review }] = (await firm.call("GET", "/v1/customers/cal/balances")).balances;
+        assert.deepEqual([amount, under_review], ["15.00", "7.00"]);
+
+        const refund = async (customer) => {
+          const { entries } = await firm.call("GET", `/v1/customers/${customer}/history`);
+          const { status, code } = await firm.settle(`/v1/remittances/${entries.find(({ kind }) => kind === "remittance_received").reference}/refund`, {});
+          return status ?? code;
+        };
+        assert.deepEqual([await refund("bob"), await refund("bob"), await refund("eve")], ["confirmed", "already_refunded", "already_refunded"]);
+        await partner.receiver.expect("refund.received", ({ customer, amount }) => customer === "ann" && amount === "20.00");
+      }
     });
 
     test("a node that has lost its data folder comes back from its old archive", async () => {

@@ -1,5 +1,6 @@
 // The network and the three firms that make.js saves, and that saved.test.js starts again on the same ports.
 
+import { rm } from "node:fs/promises";
 import { join } from "node:path";
 import { fileURLToPath } from "node:url";
 
@@ -8,7 +9,8 @@ import { Firm, http } from "../gateway/firms.js";
 import { Site, run, sqliteFile, startNetwork, startPostgres } from "../gateway/processes.js";
 
 /** Each release's block of ports. A trust map names its nodes' ports, so a saved network needs the same ones again. */
-export const FIRST_PORTS = { "0.1.0": 18_700, "5c0b2fb9": 18_800 };
+const FIRST_PORTS = { "0.1.0": 18_700, "5c0b2fb9": 18_800, "5c0b2fb9-busy": 18_900 };
+export const RELEASES = ["0.1.0", "5c0b2fb9"];
 export const POSTGRES_DUMP = "north.sql";
 const RULES = `
 approval_above = { USD = "100" }
@@ -22,7 +24,7 @@ export function openSite(release) {
   return Site.open();
 }
 
-export const openNetwork = (site) => startNetwork(site, { file: "../tests/releases/network.toml" });
+export const openNetwork = (site, charter) => startNetwork(site, { file: "../tests/releases/network.toml", charter });
 
 /** North keeps its books in PostgreSQL, and east in SQLite. South is the desk. */
 export async function openFirms(site, network) {
@@ -43,3 +45,13 @@ export async function ask({ network, firms }, { node, firm, wallet, sql, method 
 }
 
 export const nodeFolder = (network, name) => join(network.dir, "nodes", name);
+
+/** Ends the site, and saves its folder. */
+export async function pack(site, north, release) {
+  await run("pg_dump", ["-f", join(site.folder, POSTGRES_DUMP), north.database.location]);
+  process.env.KEEP = "1";
+  await site.close();
+  const leftOut = ["north-postgres", "*-memory", "*.log", "log"].map((name) => `--exclude=${name}`);
+  await run("tar", ["--create", "--xz", "--sparse", "--owner=0", "--group=0", ...leftOut, "--file", savedFile(release), "--directory", site.folder, "."]);
+  await rm(site.folder, { recursive: true });
+}

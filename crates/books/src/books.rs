@@ -107,6 +107,17 @@ impl Tables {
         found.map(|(id, _)| id.clone())
     }
 
+    pub fn key_prefix(&mut self) -> &str {
+        match self
+            .settings
+            .get(&SettingName::KeyPrefix)
+            .map(|it| &it.setting)
+        {
+            Some(Setting::KeyPrefix(prefix)) => prefix.as_str(),
+            _ => "",
+        }
+    }
+
     pub fn policy(&mut self) -> Option<&Policy> {
         match &self.settings.get(&SettingName::Policy)?.setting {
             Setting::Policy(policy) => Some(policy),

@@ -22,7 +22,7 @@ use serde_json::json;
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 use trellis_gateway::config::{Config, Scope, Token};
-use trellis_gateway::{Applicant, Day, Office, Operator};
+use trellis_gateway::{Applicant, Day, IfInDoubt, Office, Operator};
 use trellis_ledger::Hash;
 use trellis_node::key_file;
 
@@ -91,6 +91,13 @@ enum Command {
     Rotate { config: PathBuf },
     /// Post the books again after a restart of the network has given up ledgers, and list what is lost. Stop the gateways first
     Rebuild { config: PathBuf },
+    /// Move books from before accounts onto one. Stop the old gateways first. A start does the same, unless the books are in doubt
+    Upgrade {
+        config: PathBuf,
+        /// Say that these are the firm's newest books, although they are of version 0.1.0, are a copy, or have an alarm
+        #[arg(long)]
+        newest_books: bool,
+    },
     /// Move SQLite books into an empty PostgreSQL database. Stop the gateway first
     Move {
         config: PathBuf,
@@ -170,7 +177,19 @@ pub fn run(args: Args) -> Result<ExitCode> {
 Restart each gateway with the new certificate, so that it deals with partners under that seed too."
             );
         }
-        Some(Command::Move { .. }) => todo!(),
+        Some(Command::Move { config, to }) => {
+            in_office(&config, async |_| {
+                Ok(trellis_gateway::move_books(&Config::load(&config)?, &to).await?)
+            })?;
+            println!(
+                "The books have moved. Set `database` in {} to that URL, and start the gateway.",
+                config.display()
+            );
+        }
+        Some(Command::Upgrade {
+            config,
+            newest_books,
+        }) => upgrade(&config, newest_books)?,
     }
     Ok(ExitCode::SUCCESS)
 }
@@ -221,16 +240,7 @@ fn operator() -> String {
 
 fn serve(config: &Path, stop_with_stdin: bool) -> Result<()> {
     let config = Config::load(config)?;
-    let lines = tracing_subscriber::fmt::layer()
-        .with_writer(io::stderr)
-        .with_ansi(io::stderr().is_terminal());
-    let filter = Targets::new()
-        .with_default(LevelFilter::ERROR)
-        .with_target("trellis", LevelFilter::INFO);
-    tracing_subscriber::registry()
-        .with(lines.with_target(false))
-        .with(filter)
-        .init();
+    start_log();
     // Each request that waits for its payment may have a connection of its own.
     let files = getrlimit(Resource::Nofile);
     let _ = setrlimit(
@@ -247,6 +257,26 @@ fn serve(config: &Path, stop_with_stdin: bool) -> Result<()> {
         });
     }
     block_on(async { match trellis_gateway::serve(config).await? {} })
+}
+
+fn upgrade(path: &Path, newest_books: bool) -> Result<()> {
+    let (config, if_in_doubt) = (
+        Config::load(path)?,
+        if newest_books {
+            IfInDoubt::GoOn
+        } else {
+            IfInDoubt::Refuse
+        },
+    );
+    start_log();
+    if block_on(async { Ok(trellis_gateway::upgrade_books(&config, if_in_doubt).await?) })? {
+        // It loads the base, and puts the command in the audit log.
+        as_operator(path, async |_| Ok(()))?;
+        println!("The books are on the account. Start the gateways.");
+    } else {
+        println!("That database has no books from before accounts, so nothing was changed.");
+    }
+    Ok(())
 }
 
 fn init(args: InitArgs) -> Result<()> {
@@ -313,4 +343,17 @@ fn add_token(path: &Path, name: &str, scopes: &[Scope]) -> Result<()> {
     write!(OpenOptions::new().append(true).open(path)?, "\n{addition}")?;
     println!("{secret}");
     Ok(())
+}
+
+fn start_log() {
+    let lines = tracing_subscriber::fmt::layer()
+        .with_writer(io::stderr)
+        .with_ansi(io::stderr().is_terminal());
+    let filter = Targets::new()
+        .with_default(LevelFilter::ERROR)
+        .with_target("trellis", LevelFilter::INFO);
+    tracing_subscriber::registry()
+        .with(lines.with_target(false))
+        .with(filter)
+        .init();
 }

@@ -265,6 +265,10 @@ impl Config {
         }
     }
 
+    pub(crate) fn screens(&self) -> bool {
+        self.compliance.iter().any(|it| it.screening_url.is_some())
+    }
+
     pub(crate) fn partners(&self) -> impl Iterator<Item = &str> {
         let listed = self
             .remittances

@@ -350,6 +350,23 @@ impl Session {
         self.either(sum("amount"), in_parts)
     }
 
+    pub async fn has_table(&mut self, name: &str) -> Result<bool> {
+        let sql = self.either(
+            "SELECT 1 WHERE to_regclass($1) IS NOT NULL",
+            "SELECT 1 FROM sqlite_schema WHERE name = $1",
+        );
+        Ok(self.first::<()>(sql, vec![name.into()]).await?.is_some())
+    }
+
+    /// For a transaction that goes through whole tables, or waits for something else meanwhile.
+    pub async fn without_haste(mut self) -> Result<Session> {
+        let sql =
+            "SELECT set_config(name, reset_val, true) FROM pg_settings WHERE name LIKE 'enable_%'
+            UNION SELECT set_config('idle_in_transaction_session_timeout', '1h', true)";
+        self.execute(self.either(sql, "SELECT 1"), vec![]).await?;
+        Ok(self.unhurried())
+    }
+
     /// Brings the schema up to date. New books need a database that can hold every name.
     pub async fn migrate(&mut self) -> Result<()> {
         let sql = "SELECT current_setting('server_encoding')
@@ -362,10 +379,14 @@ impl Session {
             )));
         }
         // Never change a file that has been released: sqlx refuses books that were made with another text.
-        let mut migrations = self.either(
+        let migrations = self.either(
             sqlx::migrate!("migrations/postgres"),
             sqlx::migrate!("migrations/sqlite"),
         );
+        self.apply(migrations).await
+    }
+
+    pub async fn apply(&mut self, mut migrations: sqlx::migrate::Migrator) -> Result<()> {
         migrations.set_ignore_missing(true).set_locking(false);
         // sqlx names the statements that it prepares for this, and behind a pooler those names outlast a gateway.
         if let Either::Postgres(link) = &mut self.link {

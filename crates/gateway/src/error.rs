@@ -219,6 +219,15 @@ pub enum SetupError {
         "the gateway's certificate does not let this seed sign for its account. The holder of the firm's admin key must make a new one:\n\n  {0}"
     )]
     NotCertified(String),
+    #[error(
+        "these books have an audit log, so the configuration must keep its [compliance] section"
+    )]
+    RulesRemoved,
+    #[error(
+        "these books may not be the firm's newest, so they were not upgraded:\n\n  {0}\n\nIf there are no newer ones, run \
+         `trellis gateway upgrade` with --newest-books. See docs/gateway/upgrade.md"
+    )]
+    BooksInDoubt(String),
     #[error(transparent)]
     Database(#[from] DatabaseError),
     #[error(transparent)]

@@ -28,6 +28,8 @@
 //! | `policy` | Records the tokens, rules and partners of `gateway.toml`, and says which are in force |
 //! | `rotation` | Moves the account and its customers to a new seed |
 //! | `operator` | What commands change in the books |
+//! | `upgrade` | Moves books from before accounts onto one |
+//! | `moving` | Copies books from SQLite to PostgreSQL |
 //! | `books` | Every transaction and query |
 //! | `database` | What differs between PostgreSQL and SQLite |
 //! | `service` | Starts all of the above |
@@ -48,6 +50,7 @@ mod keys;
 mod metrics;
 mod model;
 mod money;
+mod moving;
 mod office;
 mod operator;
 mod orders;
@@ -66,6 +69,7 @@ mod sweeper;
 #[path = "../../books/tests/books/network.rs"]
 mod test_network;
 pub mod typed;
+mod upgrade;
 mod webhooks;
 
 pub use account::{Applicant, Authority};
@@ -74,10 +78,12 @@ pub use books::{Books, Lost, Opening, Owner, Trust};
 pub use error::{ApiError, SetupError};
 pub use keys::Keys;
 pub use model::{AuditCheck, Balance, CustomerDetails, Day, Entry, Rate, Reconciliation, check_id};
+pub use moving::move_books;
 pub use office::{Coverage, Office};
 pub use operator::Operator;
 pub use orders::Orders;
 pub use partners::Certificate;
 pub use rebuild::rebuild;
 pub use seeds::Seeds;
-pub use service::{Engine, open_office, serve, view_account};
+pub use service::{Engine, open_office, serve, upgrade_books, view_account};
+pub use upgrade::IfInDoubt;

@@ -12,7 +12,6 @@ use trellis_client::wallet::Nodes;
 use trellis_client::{Client, ClientOptions};
 
 use crate::SetupError;
-use crate::account;
 use crate::api::{Api, Probe};
 use crate::books::{Books, Owner};
 use crate::config::{Config, read_file};
@@ -32,7 +31,9 @@ use crate::rotation::Rotation;
 use crate::seeds::Seeds;
 use crate::submitter::Submitter;
 use crate::sweeper::Sweeper;
+use crate::upgrade::{self, IfInDoubt};
 use crate::webhooks::{Webhooks, pass_over_events, record_deliveries};
+use crate::{account, moving};
 
 /// Books that follow the ledger, and a writer for them. It has no ports, and stops when it is dropped.
 pub struct Engine {
@@ -93,6 +94,17 @@ pub async fn view_account(config: &Config) -> Result<(AccountView, Vec<Client>),
     Ok((view, nodes))
 }
 
+/// Moves books from before accounts onto one, and says whether there were any.
+pub async fn upgrade_books(config: &Config, if_in_doubt: IfInDoubt) -> Result<bool, SetupError> {
+    upgrade::run(
+        config,
+        &Database::new(&config.database)?,
+        &connect(config)?,
+        if_in_doubt,
+    )
+    .await
+}
+
 /// Runs until it is dropped. It waits for a database that is down, and for a node if the books are new.
 pub async fn serve(config: Config) -> Result<Infallible, SetupError> {
     trellis_net::open_files::raise_limit();
@@ -112,6 +124,7 @@ pub async fn serve(config: Config) -> Result<Infallible, SetupError> {
 
 async fn start_patiently(config: &Config) -> Result<Engine, SetupError> {
     let start = async || {
+        upgrade_books(config, IfInDoubt::Refuse).await?;
         let mut engine = Engine::start(config).await?;
         add_services(config, &mut engine).await?;
         Ok::<_, SetupError>(engine)
@@ -204,21 +217,13 @@ fn read_roots(config: &Config) -> Result<Option<Vec<u8>>, SetupError> {
     config.ca_file.as_deref().map(read_file).transpose()
 }
 
-fn connect(config: &Config) -> Result<Vec<Client>, SetupError> {
-    let options = ClientOptions {
-        token: config.node_token.clone(),
-        roots_pem: read_roots(config)?,
-        ..Default::default()
-    };
-    let connect = |url: &String| Client::with_options(url, options.clone());
-    Ok(config.nodes.iter().map(connect).collect::<Result<_, _>>()?)
-}
-
 /// The books as they are, which nothing moves on.
 pub(crate) async fn open(config: &Config) -> Result<(Arc<Books>, Vec<Client>), SetupError> {
     let seeds = Seeds::read(&config.seed_file).await?;
     let nodes = connect(config)?;
     let database = Database::new(&config.database)?;
+    upgrade::refuse_old_books(&database).await?;
+    moving::refuse_moved_books(&database).await?;
     let owner = Owner {
         network: config.network,
         firm: config.firm.clone(),
@@ -229,4 +234,14 @@ pub(crate) async fn open(config: &Config) -> Result<(Arc<Books>, Vec<Client>), S
     let begin = async |seeds: &Seeds| account::begin(config, seeds, &nodes).await;
     let books = Books::open(database, owner, begin).await?;
     Ok((books.into(), nodes))
+}
+
+fn connect(config: &Config) -> Result<Vec<Client>, SetupError> {
+    let options = ClientOptions {
+        token: config.node_token.clone(),
+        roots_pem: read_roots(config)?,
+        ..Default::default()
+    };
+    let connect = |url: &String| Client::with_options(url, options.clone());
+    Ok(config.nodes.iter().map(connect).collect::<Result<_, _>>()?)
 }

@@ -99,6 +99,8 @@ pub enum Decision {
     Held,
     /// Its key belongs to another request, which has a review.
     KeyReused,
+    /// Its key lacks the base's prefix, so it may be one that the old books had lost.
+    StaleKey,
     /// The token that would allow an order is the one that asked for it.
     OwnOrder,
     /// Its token has been revoked, though the books that let it in may not have known.

@@ -18,7 +18,9 @@ pub use self::customers::{Controls, Deposit, Profile, details_hash};
 pub use self::deals::{
     Claim, Credit, Deal, Destination, Key, Leg, Order, Route, Share, Source, Trade, net_of_moves,
 };
-pub use self::outcomes::{Answer, Cancellation, Progress, Reason, Received, Refusal, Status};
+pub use self::outcomes::{
+    Answer, Cancellation, Keyless, Progress, Reason, Received, Refusal, Status,
+};
 pub use self::reviews::{Hold, Review, ReviewState, Reviewed, Verdict};
 pub use self::settings::{Cursor, Grant, Policy, Rules, Setting, SettingName};
 use crate::values::Text;

@@ -5,7 +5,7 @@ use serde::Serialize;
 use trellis_ledger::{Hash, PublicKey};
 
 use super::deals::{Credit, Key, Order, Trade};
-use crate::values::{Id, Text};
+use crate::values::{Id, Money, Text};
 
 /// The key has moved no money, and never will.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
@@ -60,13 +60,26 @@ pub enum Answer {
     Refused(Refusal),
     Order(Order, Progress),
     Trade(Trade, Progress),
+    /// Only a base has it.
+    Keyless(Keyless, Progress),
+}
+
+/// A trade or a sweep from when customers' money was in outputs.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct Keyless {
+    pub payer: Text,
+    pub paid: Money,
+    pub to: Text,
+    /// The sender's, if it is a trade.
+    pub firm: Option<Text>,
+    pub received: Money,
 }
 
 impl Answer {
     pub fn key(&self) -> Option<&Key> {
         match self {
             Answer::Refused(Refusal { key, .. }) | Answer::Order(Order { key, .. }, _) => Some(key),
-            Answer::Trade(..) => None,
+            Answer::Trade(..) | Answer::Keyless(..) => None,
         }
     }
 
@@ -75,7 +88,7 @@ impl Answer {
             Answer::Refused(Refusal { details, .. }) | Answer::Order(Order { details, .. }, _) => {
                 *details
             }
-            Answer::Trade(..) => None,
+            Answer::Trade(..) | Answer::Keyless(..) => None,
         }
     }
 

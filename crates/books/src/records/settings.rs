@@ -26,6 +26,8 @@ pub enum Setting {
     Delivered(Cursor),
     /// An operator has seen the alarms up to this ledger.
     AlarmsSeen(u64),
+    /// What new idempotency keys must begin with. Only a base has it, from books that had lost keys in a restore.
+    KeyPrefix(Text),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
@@ -34,6 +36,7 @@ pub enum SettingName {
     Rate(AssetId, AssetId),
     Delivered,
     AlarmsSeen,
+    KeyPrefix,
 }
 
 /// Who may do what, as `gateway.toml` had it. It is one record, so that an edit takes effect whole or not at all.
@@ -104,6 +107,7 @@ impl Setting {
             Setting::Rate { buys, sells, .. } => SettingName::Rate(*buys, *sells),
             Setting::Delivered(_) => SettingName::Delivered,
             Setting::AlarmsSeen(_) => SettingName::AlarmsSeen,
+            Setting::KeyPrefix(_) => SettingName::KeyPrefix,
         }
     }
 

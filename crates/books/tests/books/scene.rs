@@ -36,13 +36,15 @@ impl Is {
         match answer {
             None => Is::Undecided,
             Some(Answer::Refused(refusal)) => Is::Refused(refusal.reason),
-            Some(Answer::Order(_, progress) | Answer::Trade(_, progress)) => {
-                match progress.status {
-                    Status::Pending => Is::Pending,
-                    Status::Confirmed { .. } => Is::Confirmed,
-                    Status::Expired => Is::Expired,
-                }
-            }
+            Some(
+                Answer::Order(_, progress)
+                | Answer::Trade(_, progress)
+                | Answer::Keyless(_, progress),
+            ) => match progress.status {
+                Status::Pending => Is::Pending,
+                Status::Confirmed { .. } => Is::Confirmed,
+                Status::Expired => Is::Expired,
+            },
         }
     }
 }

@@ -108,7 +108,9 @@ impl<'a> BaseWriter<'a> {
         } else if Instant::now() >= *due {
             (*turn, *due) = (*turn + 1, Instant::now() + RESEND_TIME);
             for flight in self.writer.flights() {
-                self.network.send(*turn, vec![flight.payment.clone()]);
+                self.network
+                    .submitter
+                    .send_all(vec![flight.payment.clone()], *turn);
             }
         }
         let mut place = 0;
@@ -120,7 +122,7 @@ impl<'a> BaseWriter<'a> {
             let written = self.writer.decide(&mut self.books, slice::from_ref(chunk));
             let written = written.expect(IN_MEMORY);
             if let Some(flight) = written.flight {
-                self.network.send(*turn, vec![flight.payment]);
+                self.network.submitter.send_all(vec![flight.payment], 0);
             }
             match written.decisions[0] {
                 Decision::Done => drop(self.unposted.remove(place)),

@@ -19,6 +19,7 @@ pub use self::network::{Network, Survey};
 use crate::SetupError;
 use crate::books::Opening;
 use crate::config::Config;
+use crate::policy::first_policy;
 use crate::seeds::Seeds;
 
 const PAUSE_BETWEEN_SURVEYS: Duration = Duration::from_millis(50);
@@ -34,7 +35,7 @@ pub async fn begin(
     let opening = opening_of(&network, &account).await?;
     if beginning_of(&account) == Beginning::Empty {
         let mut writer = BaseWriter::new(&network, seeds, &opening);
-        writer.offer(opening.head.last.sequence + 1, Vec::new());
+        writer.offer(opening.head.last.sequence + 1, vec![first_policy(config)]);
         writer.finish().await?;
     }
     Ok(opening)
@@ -104,7 +105,7 @@ pub async fn opening_of(
     Ok(Opening {
         genesis: network.genesis.clone(),
         head: Head::new(account.address, before),
-        trust: network.trust_after(before).await?,
+        trust: network.trust_after(sequence, Some(hash)).await?,
     })
 }
 

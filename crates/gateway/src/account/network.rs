@@ -5,7 +5,6 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tokio::time::{Instant, timeout, timeout_at};
-use trellis_books::rows::Link;
 use trellis_client::Client;
 use trellis_client::api::{ErrorCode, PaymentStatus};
 use trellis_ledger::accounts::AccountState;
@@ -16,6 +15,7 @@ use crate::SetupError;
 use crate::books::Trust;
 use crate::config::Config;
 use crate::http::REPLY_TIME;
+use crate::submitter::Submitter;
 
 /// How long the other nodes get to show a newer ledger, once one has proved its own.
 const SECOND_OPINION: Duration = Duration::from_millis(500);
@@ -25,6 +25,7 @@ pub struct Network<'a> {
     pub config: &'a Config,
     pub nodes: &'a [Client],
     pub genesis: Genesis,
+    pub submitter: Submitter,
 }
 
 /// The network as one ledger left it.
@@ -32,8 +33,9 @@ pub struct Survey {
     pub header: Header,
     pub map: TrustMap,
     pub accounts: Vec<AccountState>,
-    /// It may be that of an earlier ledger.
     pub rulebook: Rulebook,
+    /// The ledger that proved the rulebook, which may be an earlier one.
+    pub rulebook_ledger: u64,
 }
 
 impl<'a> Network<'a> {
@@ -43,6 +45,7 @@ impl<'a> Network<'a> {
             config,
             nodes,
             genesis,
+            submitter: Submitter::new(nodes),
         })
     }
 
@@ -56,9 +59,14 @@ impl<'a> Network<'a> {
         .await
     }
 
-    /// The trust map that a proven ledger left.
-    pub async fn trust_after(&self, ledger: Link) -> Result<Trust, SetupError> {
-        best(self.nodes, |node| self.trust_at(node, ledger), |_| 0).await
+    /// The trust map that a ledger left. Without that ledger's proven `hash`, it is the newest that any node shows.
+    pub async fn trust_after(&self, ledger: u64, hash: Option<Hash>) -> Result<Trust, SetupError> {
+        best(
+            self.nodes,
+            |node| self.trust_at(node, ledger, hash),
+            |it| it.ledger,
+        )
+        .await
     }
 
     /// Sends it to every node, and waits a moment for a ledger. It proves nothing, so look at the next survey. Returns why
@@ -73,16 +81,6 @@ impl<'a> Network<'a> {
         });
         let verdicts = futures_util::future::join_all(verdicts).await;
         Option::<Vec<_>>::from_iter(verdicts)?.pop()
-    }
-
-    /// Sends them once, without waiting. Each `turn` has the next node.
-    pub fn send(&self, turn: usize, payments: Vec<Payment>) {
-        let node = self.nodes[turn % self.nodes.len()].clone();
-        tokio::spawn(async move {
-            if let Ok(mut answers) = node.submit_many(&payments, Duration::ZERO).await {
-                while let Ok(Some(_)) = answers.next().await {}
-            }
-        });
     }
 
     /// Half of what the charter allows, as for any payment.
@@ -115,14 +113,20 @@ impl<'a> Network<'a> {
             header: sealed.header,
             map: reader.roster.map().clone(),
             rulebook: rules.rulebook,
+            rulebook_ledger: rules.header.sequence,
         })
     }
 
-    async fn trust_at(&self, node: &Client, ledger: Link) -> Result<Trust, SetupError> {
+    async fn trust_at(
+        &self,
+        node: &Client,
+        ledger: u64,
+        hash: Option<Hash>,
+    ) -> Result<Trust, SetupError> {
         let mut reader = self.reader();
-        node.follow_trust_map(&mut reader, ledger.sequence).await?;
-        let header = node.seals(ledger.sequence).await?.header;
-        if (Link::of(&header), header.trust_map) != (ledger, reader.roster.hash()) {
+        node.follow_trust_map(&mut reader, ledger).await?;
+        let header = node.seals(ledger).await?.header;
+        if hash.is_some_and(|it| it != header.hash()) || header.trust_map != reader.roster.hash() {
             return Err(not_yet(
                 node,
                 "has not proved the trust map at the account's opening",

@@ -39,7 +39,7 @@ pub async fn status(api: &Api) -> Result<Status, ApiError> {
         close_time_ms: head.close_time_ms,
         in_sync: api.probe.check_ready(books).await.is_ok() && api.policy.check_recorded().is_ok(),
         alarms: backlog.alarms,
-        key_prefix: String::new(),
+        key_prefix: backlog.key_prefix,
         pending_payments: ([Share::Orders, Share::Partners].iter())
             .filter_map(|share| head.open.get(share))
             .sum::<i128>() as u64,

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use trellis_books::rows::{Address, Deposits, Head};
 use trellis_ledger::PublicKey;
 
+use super::looking::with_rows;
 use super::tables::{decode, find};
 use super::{Books, alarms, read_head, webhooks};
 use crate::database::{Cell, Result, Session};
@@ -14,6 +15,7 @@ const MAX_ROWS_COUNTED: u64 = 1_000;
 
 pub struct Backlog {
     pub head: Head,
+    pub key_prefix: String,
     pub alarms: u64,
     pub webhooks: u64,
     pub unswept: u64,
@@ -36,8 +38,13 @@ impl Books {
             (SELECT COALESCE(SUM(outputs), 0) FROM posted_deposits) AS unswept";
         let seen = alarms::seen_until(&mut session).await?;
         let Counts { alarms, unswept } = session.one(sql, vec![seen.into()]).await?;
+        let mut rows = trellis_books::Books::partial(read_head(&mut session).await?);
         Ok(Backlog {
-            head: read_head(&mut session).await?,
+            key_prefix: with_rows(&mut session, &mut rows, |it| {
+                Ok(it.tables.key_prefix().into())
+            })
+            .await?,
+            head: rows.head,
             webhooks: webhooks::pending(&mut session).await?,
             under_old_seeds: match self.seed_in_force() {
                 0 => 0,

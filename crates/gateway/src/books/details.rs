@@ -40,7 +40,7 @@ pub struct Contact {
 #[derive(Serialize, sqlx::FromRow)]
 pub struct DetailsRow {
     #[sqlx(try_from = "Cell")]
-    pub(super) id: Hash,
+    pub id: Hash,
     /// Whom an erasure must name.
     customer: String,
     /// How far the books had come.

@@ -175,8 +175,8 @@ impl Books {
         let show = |row: &EntryRow| {
             let id = row.payment.as_ref().map(|id| format!("pay_{id}"));
             let payment = id.as_ref().and_then(|id| payments.get(id));
-            let remittance = received
-                .get(&row.reference)
+            let remittance = parse_id(&row.reference)
+                .and_then(|id| received.get(&id))
                 .filter(|_| row.is_from_a_partner());
             let Remittance {
                 refund_of,
@@ -219,7 +219,7 @@ impl Books {
         &self,
         session: &mut Session,
         rows: &[EntryRow],
-    ) -> Result<HashMap<String, Remittance>> {
+    ) -> Result<HashMap<Id, Remittance>> {
         let references = Vec::from_iter(
             rows.iter()
                 .filter(|row| row.is_from_a_partner())
@@ -240,7 +240,7 @@ impl Books {
             let details_lost = credit.details.is_some() && text.is_none();
             let told = told.unwrap_or_default();
             (
-                reference.to_string(),
+                *reference,
                 Remittance {
                     refund_of,
                     told,
@@ -252,8 +252,9 @@ impl Books {
     }
 }
 
+/// In migrated history, a refund's reference goes on with that of its remittance.
 fn parse_id(digits: &str) -> Option<Id> {
-    hex::FromHex::from_hex(digits).ok().map(Id)
+    hex::FromHex::from_hex(digits.get(..32)?).ok().map(Id)
 }
 
 fn parse_cursor(cursor: &str) -> Option<[u64; 3]> {

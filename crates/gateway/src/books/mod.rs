@@ -38,13 +38,13 @@ use trellis_ledger::{Genesis, Hash, PublicKey};
 
 use self::audit::AuditLog;
 pub use self::customers::{Known, show_customer};
-pub use self::details::Contact;
 use self::details::Details;
+pub use self::details::{Contact, DetailsRow};
 use self::looking::Lookups;
 pub use self::looking::with_rows;
 use self::network::Proven;
 pub use self::network::Trust;
-pub use self::opening::{Opening, Owner};
+pub use self::opening::{Opening, Owner, setup_transaction};
 pub use self::payments::payee_in;
 use self::posting::Sieve;
 use self::progress::Progress;
@@ -55,6 +55,7 @@ pub use self::remittances::{
 };
 pub use self::reports::ByAsset;
 pub use self::review_queue::{LONGEST_PAUSE_MS, ReviewWork};
+pub use self::reviews::{BLOCKED, UNSCREENED};
 pub use self::search::{PaymentFilter, PaymentPage};
 pub use self::statement::{Line, Period, Statement};
 pub use self::webhooks::{ReplayRequest, Replayed, Webhook, WebhookPage};

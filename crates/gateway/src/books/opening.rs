@@ -116,9 +116,7 @@ impl Books {
 
 /// Brings the schema up to date, in a transaction that excludes other gateways that are starting, before there is a row to lock.
 pub(super) async fn migrate(database: &Database) -> database::Result<Session> {
-    let mut session = database.transaction().await?;
-    let lock = session.either("SELECT 1 FROM pg_advisory_xact_lock(5526092)", "SELECT 1");
-    session.execute(lock, vec![]).await?;
+    let mut session = setup_transaction(database).await?;
     session.migrate().await?;
     Ok(session)
 }
@@ -152,4 +150,12 @@ pub(super) async fn found(
     save_assets(session, &rulebook).await?;
     let head = json!({ "id": 0, "ledger": head.last.sequence, "body": encode(head) });
     session.insert("posted_head", &[head]).await
+}
+
+/// It excludes other gateways that are starting, before there is a row to lock.
+pub async fn setup_transaction(database: &Database) -> database::Result<Session> {
+    let mut session = database.transaction().await?;
+    let lock = session.either("SELECT 1 FROM pg_advisory_xact_lock(5526092)", "SELECT 1");
+    session.execute(lock, vec![]).await?;
+    Ok(session)
 }

@@ -28,6 +28,7 @@ impl Books {
         let assets = answers.iter().flat_map(|it| match &it.answer {
             Answer::Refused(_) => vec![],
             Answer::Order(it, _) => vec![it.paid.asset, it.received.asset],
+            Answer::Keyless(it, _) => vec![it.paid.asset, it.received.asset],
             Answer::Trade(it, _) => vec![it.gives.asset, it.gets.asset],
         });
         self.load_names(session, assets.collect()).await?;
@@ -51,6 +52,21 @@ impl Books {
             Answer::Order(order, progress) => {
                 Some(show_order(self.assets(), order, progress, told))
             }
+            Answer::Keyless(it, progress) => Some(Payment {
+                kind: it
+                    .firm
+                    .as_ref()
+                    .map_or(PaymentKind::Sweep, |_| PaymentKind::Exchange),
+                to: it.to.to_string(),
+                firm: it.firm.as_ref().map(Text::to_string),
+                ..outline(
+                    self.assets(),
+                    *id,
+                    &it.payer,
+                    [it.paid, it.received],
+                    progress,
+                )
+            }),
             Answer::Trade(trade, progress) => Some(Payment {
                 kind: PaymentKind::Exchange,
                 to: trade.firm.to_string(),

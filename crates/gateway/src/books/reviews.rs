@@ -20,8 +20,8 @@ use crate::model::{
     Direction, Entry, HeldRequest, Proposal, Review, ReviewPage, ReviewState, check_text, name_of,
 };
 
-const UNSCREENED: &str = "The screening service has not answered.";
-const BLOCKED: &str = "The customer was blocked when it arrived.";
+pub const UNSCREENED: &str = "The screening service has not answered.";
+pub const BLOCKED: &str = "The customer was blocked when it arrived.";
 const LOST: &str = "This text was lost in a restore.";
 
 impl Books {

@@ -205,6 +205,7 @@ impl Sought {
         let is = |text: &str| self.texts.iter().any(|it| it == text);
         let (progress, is_named) = match answer {
             Answer::Refused(_) => return false,
+            Answer::Keyless(it, progress) => (progress, is(it.to.as_str())),
             Answer::Trade(trade, progress) => (progress, is(trade.firm.as_str())),
             Answer::Order(order, progress) => {
                 let is_payee = match &order.to {
@@ -227,6 +228,7 @@ impl Sought {
 
 fn other_firm(answered: &Answered) -> Option<&str> {
     match &answered.answer {
+        Answer::Keyless(it, _) => Some(it.to.as_str()),
         Answer::Trade(trade, _) => Some(trade.firm.as_str()),
         Answer::Order(order, _) => match &order.to {
             Destination::Remittance { firm, .. } | Destination::Refund { firm, .. } => {

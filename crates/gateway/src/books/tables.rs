@@ -253,6 +253,7 @@ impl Stored for Answered {
         let (customer, progress) = match &self.answer {
             Answer::Refused(_) => None,
             Answer::Order(order, progress) => Some((&order.payer, progress)),
+            Answer::Keyless(it, progress) => Some((&it.payer, progress)),
             Answer::Trade(trade, progress) => Some((&trade.customer, progress)),
         }
         .unzip();

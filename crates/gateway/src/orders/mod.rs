@@ -57,6 +57,10 @@ fn unrecorded(decision: Decision) -> ApiError {
         Decision::KeyReused => ErrorCode::KeyReused.because(
             "that idempotency key was used for a different request, which may have paid; send that one to find out",
         ),
+        Decision::StaleKey => ErrorCode::StaleKey.because(
+            "the books were restored before their upgrade, and cannot tell what became of that idempotency key; it pays nothing now, \
+             but may have paid before; new keys must begin with the `key_prefix` of /v1/status",
+        ),
         Decision::OwnOrder => ErrorCode::Forbidden.because("a payment must be allowed by another token than the one that asked for it"),
         Decision::Revoked => ErrorCode::Unauthorized.because("that token has been revoked"),
         Decision::TooManyRefusals => ErrorCode::TryLater.because(

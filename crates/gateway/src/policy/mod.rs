@@ -11,7 +11,7 @@ use std::time::Duration;
 use parking_lot::RwLock;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
-use trellis_books::records::{Policy, Setting};
+use trellis_books::records::{Carried, Policy, Rules, Setting};
 use trellis_books::{Change, Decision, Request};
 
 use self::file::{File, Standing, hash_of_token};
@@ -36,6 +36,19 @@ struct Shared {
     known: RwLock<Option<(u64, Policy)>>,
     /// Whether the log has all that this gateway's file has to say.
     has_file: watch::Sender<bool>,
+}
+
+/// For a base. Credits may come before a gateway has recorded its file, and they must be screened too.
+pub fn first_policy(config: &Config) -> Carried {
+    let rules = Rules {
+        screens: config.screens(),
+        ..Rules::default()
+    };
+    let policy = Policy {
+        rules: config.compliance.as_ref().and(Some(rules)),
+        ..Policy::default()
+    };
+    Carried::Setting(Setting::Policy(policy.into()))
 }
 
 impl InForce {
@@ -171,9 +184,7 @@ impl InForce {
             }
         }
         if config.compliance.is_none() && recorded.as_ref().is_some_and(|it| it.rules.is_some()) {
-            return refuse(
-                "these books have an audit log, so it must keep its [compliance] section".into(),
-            );
+            return Err(SetupError::RulesRemoved);
         } else if let Some(code) = file.unknown_asset(assets) {
             tracing::warn!(
                 code,

@@ -59,7 +59,7 @@ impl Sweeper {
                         asset: output.asset,
                         amount: output.amount.0,
                     };
-                    if let Some(sweep) = self.sign(holder, money.asset, &[(number, money)]) {
+                    if let Some(sweep) = self.sign(holder, &[(number, money)]) {
                         self.submitter.send(sweep, 0);
                     }
                     false

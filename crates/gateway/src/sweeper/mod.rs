@@ -16,15 +16,15 @@ use tokio::time::{Instant, timeout};
 use trellis_books::Money;
 use trellis_books::rows::Address;
 use trellis_client::api::MAX_BODY_BYTES;
-use trellis_ledger::{AssetId, Output, Payment, PaymentBuilder};
+use trellis_ledger::{Output, Payment, PaymentBuilder, PublicKey};
 
 use crate::books::Books;
 use crate::database::Result;
 use crate::submitter::Submitter;
 
-const MAX_INPUTS: usize = u8::MAX as usize;
+pub const MAX_INPUTS: usize = u8::MAX as usize;
 /// No sweep takes 4 KiB.
-const SWEEPS_IN_A_REQUEST: usize = MAX_BODY_BYTES / 4_096;
+pub const SWEEPS_IN_A_REQUEST: usize = MAX_BODY_BYTES / 4_096;
 /// Deposits that have been there for this long are tried again: their sweep was lost, or their customer was frozen.
 const RETRY_GAP: Duration = Duration::from_secs(2);
 
@@ -68,9 +68,9 @@ impl Sweeper {
                     .or_default()
                     .push((it.number, it.money));
             }
-            let sweeps = groups.iter().flat_map(|((address, asset), outputs)| {
+            let sweeps = groups.iter().flat_map(|((address, _), outputs)| {
                 let parts = outputs.chunks(MAX_INPUTS);
-                parts.filter_map(|part| self.sign(page.holders.get(address)?, *asset, part))
+                parts.filter_map(|part| self.sign(page.holders.get(address)?, part))
             });
             for request in block_in_place(|| Vec::from_iter(sweeps)).chunks(SWEEPS_IN_A_REQUEST) {
                 self.submitter.send_all(request.into(), attempts);
@@ -80,7 +80,7 @@ impl Sweeper {
     }
 
     /// `None` if this process lacks the address's seed.
-    fn sign(&self, holder: &Address, asset: AssetId, outputs: &[(u64, Money)]) -> Option<Payment> {
+    fn sign(&self, holder: &Address, outputs: &[(u64, Money)]) -> Option<Payment> {
         let key = self
             .books
             .seeds()
@@ -89,19 +89,28 @@ impl Sweeper {
             self.books.postings().borrow().close_time_ms,
             self.books.lifetime_ms(),
         );
-        // An asset's whole supply fits in one output.
-        let amount = outputs.iter().map(|(_, money)| money.amount).sum();
-        let sweep = PaymentBuilder {
-            // Rounded, so that twins and retries mostly sign the same payment.
-            expiry_ms: now_ms - now_ms % (lifetime_ms / 4).max(1) + lifetime_ms,
-            inputs: outputs.iter().map(|(number, _)| *number).collect(),
-            outputs: vec![Output {
-                owner: self.books.address(),
-                asset,
-                amount,
-            }],
-            ..PaymentBuilder::default()
-        };
-        sweep.sign(&self.books.network(), &[&key]).ok()
+        let draft = sweep(outputs, self.books.address(), now_ms, lifetime_ms);
+        draft.sign(&self.books.network(), &[&key]).ok()
+    }
+}
+
+/// `outputs` are some of one address and asset.
+pub fn sweep(
+    outputs: &[(u64, Money)],
+    account: PublicKey,
+    now_ms: u64,
+    lifetime_ms: u64,
+) -> PaymentBuilder {
+    PaymentBuilder {
+        // Rounded, so that twins and retries mostly sign the same payment.
+        expiry_ms: now_ms - now_ms % (lifetime_ms / 4).max(1) + lifetime_ms,
+        inputs: outputs.iter().map(|(number, _)| *number).collect(),
+        outputs: vec![Output {
+            owner: account,
+            asset: outputs[0].1.asset,
+            // An asset's whole supply fits in one output.
+            amount: outputs.iter().map(|(_, money)| money.amount).sum(),
+        }],
+        ..PaymentBuilder::default()
     }
 }

@@ -1,0 +1,75 @@
+//! Moving the books from SQLite to PostgreSQL. An empty database would get every decision from the ledger, but not personal
+//! details, the audit log, or history from before an upgrade.
+
+use crate::SetupError;
+use crate::books::setup_transaction;
+use crate::config::Config;
+use crate::database::{Cell, Database, DatabaseError, Result, Session};
+
+const ROWS_AT_ONCE: u64 = 2_000;
+
+#[derive(sqlx::FromRow)]
+struct Page {
+    /// A JSON array.
+    json: String,
+    #[sqlx(try_from = "Cell")]
+    last: Option<u64>,
+}
+
+/// The database at `url` must have no books.
+pub async fn move_books(config: &Config, url: &str) -> std::result::Result<(), SetupError> {
+    let (file, server) = (Database::new(&config.database)?, Database::postgres(url)?);
+    let refuse = |why: &str| Err(SetupError::Config(why.into()));
+    if file.is_postgres() {
+        return refuse("books can move only from an SQLite file to a postgres:// URL");
+    }
+    let mut target = setup_transaction(&server).await?.without_haste().await?;
+    if target.has_table("_sqlx_migrations").await? {
+        return refuse("that database holds books already; give an empty one");
+    }
+    target.migrate().await?;
+    // It excludes all writers meanwhile.
+    let mut source = file.transaction().await?;
+    copy(&mut source, &mut target).await?;
+    target.commit().await?;
+    // A gateway that is left running on the file can then neither read nor post.
+    source
+        .execute("ALTER TABLE posted_head RENAME TO moved", vec![])
+        .await?;
+    Ok(source.commit().await?)
+}
+
+pub async fn refuse_moved_books(database: &Database) -> Result<()> {
+    match !database.is_postgres() && database.read().await?.has_table("moved").await? {
+        true => Err(DatabaseError::Moved),
+        false => Ok(()),
+    }
+}
+
+async fn copy(source: &mut Session, target: &mut Session) -> Result<()> {
+    let tables = r#"SELECT name, (SELECT group_concat(printf('%Q, "%w"', name, name)) FROM pragma_table_info(tables.name))
+        FROM sqlite_schema AS tables WHERE type = 'table' AND name NOT GLOB '*sql*' ORDER BY rowid"#;
+    for (table, fields) in source.query::<(String, String)>(tables, vec![]).await? {
+        let read = format!(
+            "SELECT json_group_array(json_object({fields})) AS json, MAX(position) AS last
+             FROM (SELECT rowid AS position, * FROM {table} WHERE rowid >= $1 ORDER BY rowid LIMIT {ROWS_AT_ONCE})"
+        );
+        let write = format!(
+            "INSERT INTO {table} SELECT * FROM json_populate_recordset(NULL::{table}, $1::json)"
+        );
+        // The schema gives some tables a first row.
+        target
+            .execute(&format!("DELETE FROM {table}"), vec![])
+            .await?;
+        let mut next = 0;
+        while let Page {
+            json,
+            last: Some(last),
+        } = source.one(&read, vec![next.into()]).await?
+        {
+            target.execute(&write, vec![json.as_str().into()]).await?;
+            next = last + 1;
+        }
+    }
+    Ok(())
+}

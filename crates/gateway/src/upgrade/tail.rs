@@ -1,0 +1,406 @@
+//! What the ledgers after the old books' last do to them, by the old rules. It is all in memory.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+
+use trellis_client::api::Address;
+use trellis_ledger::{AssetId, Hash, PaymentView, PublicKey};
+
+use super::Upgrade;
+use super::events::Event;
+use super::rows::{
+    self, Amount, Announcement, Entry, Holder, Output, Payment, Pending, all, unexpected,
+};
+use crate::books::Trust;
+use crate::books::tables::decode;
+use crate::database::{self, Session};
+use crate::error::SetupError;
+use crate::follower::Ledgers;
+use crate::model::{EntryKind, PaymentKind, PaymentStatus, Review};
+use crate::money::{AssetName, Assets};
+
+const HOLDERS: &str = "SELECT id, address, seed FROM old_customers UNION ALL SELECT id, address, seed FROM old_former_addresses";
+const OUTPUTS: &str = "SELECT number, asset, amount, review, held_by, COALESCE(former.address, present.address) AS address FROM old_outputs AS kept
+    JOIN old_customers AS present ON present.id = customer
+    LEFT JOIN old_former_addresses AS former ON former.id = customer AND former.seed = kept.seed";
+const PENDING: &str = "SELECT old_payments.*, signed, quote IS NULL AND id NOT IN (SELECT id FROM old_withheld) AS is_sendable
+    FROM old_outbox JOIN old_payments USING (id)";
+const UNPAID: &str = "SELECT *, CAST(NULL AS TEXT) AS review FROM old_announcements LEFT JOIN old_particulars USING (reference) WHERE ledger IS NULL";
+const REFUNDED: &str =
+    "SELECT refund_of FROM old_announcements WHERE refund_of IS NOT NULL AND ledger IS NOT NULL";
+const BLOCKS: &str = "SELECT customer, CASE WHEN blocked = 1 THEN 9223372036854775807 ELSE COALESCE(blocked_until_ms, 0) END FROM old_controls";
+
+pub struct Tail<'a> {
+    pub(super) upgrade: &'a Upgrade<'a>,
+    ledgers: Ledgers,
+    /// The old books' last ledger, and its hash if they have posted any.
+    posted: (u64, Option<String>),
+    /// The bulk deposits up to there that they had yet to credit.
+    deferred: HashSet<String>,
+    rulebook: Hash,
+    pub assets: Assets,
+    pub ledger: u64,
+    pub close_time_ms: u64,
+    pub holders: HashMap<PublicKey, Holder>,
+    pub outputs: BTreeMap<u64, Output>,
+    /// What each customer has in the account.
+    pub swept: BTreeMap<(String, AssetId), u64>,
+    /// The reviews of the credits that have not been refunded.
+    pub locked: HashSet<String>,
+    /// The pending payments of which another has spent an input.
+    overtaken: HashSet<String>,
+    pub frozen: BTreeSet<(AssetId, PublicKey)>,
+    pub blocked_until_ms: HashMap<String, i64>,
+    /// By their ids on the ledger. Two share one if this firm is both the sender's and the desk.
+    pub pending: HashMap<Hash, Vec<Pending>>,
+    pub unpaid: HashMap<String, Announcement>,
+    refunded: HashSet<String>,
+    pub added: Added,
+    /// The first, and its ledger.
+    pub unknown_spend: Option<(u64, Hash)>,
+}
+
+/// What the old tables lack.
+#[derive(Default)]
+pub struct Added {
+    pub payments: Vec<Payment>,
+    pub received: Vec<Announcement>,
+    pub entries: Vec<Entry>,
+    pub reviews: Vec<Review>,
+    pub events: Vec<Event>,
+}
+
+/// A payment that the ledger in hand has applied.
+#[derive(Clone, Copy)]
+struct Applied<'a> {
+    id: Hash,
+    payment: PaymentView<'a>,
+    place: u32,
+    first_output: u64,
+}
+
+impl<'a> Tail<'a> {
+    pub(super) async fn load(
+        session: &mut Session,
+        upgrade: &'a Upgrade<'a>,
+    ) -> Result<Tail<'a>, SetupError> {
+        let network = &upgrade.network;
+        let (last, hash): (i64, Option<String>) = session
+            .one("SELECT ledger, hash FROM old_progress", vec![])
+            .await?;
+        let deferred: Vec<(String, i64)> =
+            all(session, "SELECT id, ledger FROM old_deferred").await?;
+        let ledger = deferred
+            .iter()
+            .fold(last, |least, it| least.min(it.1 - 1))
+            .unsigned_abs();
+        let (changed, map): (i64, String) = session
+            .one("SELECT ledger, map FROM old_trust", vec![])
+            .await?;
+        let trust = match changed.unsigned_abs() {
+            changed if changed <= ledger => Trust {
+                ledger: changed,
+                map: decode(&map)?,
+            },
+            _ => network.trust_after(ledger, None).await?,
+        };
+        let mut pending = HashMap::<_, Vec<_>>::new();
+        for it in all::<Pending>(session, PENDING).await? {
+            pending
+                .entry(it.payment.ledger_payment)
+                .or_default()
+                .push(it);
+        }
+        let frozen: Vec<rows::Frozen> = all(session, "SELECT * FROM old_frozen").await?;
+        let outputs: Vec<Output> = all(session, OUTPUTS).await?;
+        Ok(Tail {
+            upgrade,
+            posted: (last.unsigned_abs(), hash),
+            deferred: deferred.into_iter().map(|(id, _)| id).collect(),
+            rulebook: network.genesis.rulebook().hash(),
+            assets: Assets::new(all(session, "SELECT * FROM old_assets ORDER BY asset").await?),
+            ledger,
+            close_time_ms: 0,
+            holders: all(session, HOLDERS)
+                .await?
+                .into_iter()
+                .map(|it: Holder| (it.address.0, it))
+                .collect(),
+            locked: outputs.iter().filter_map(|it| it.review.clone()).collect(),
+            outputs: outputs.into_iter().map(|it| (it.number, it)).collect(),
+            swept: BTreeMap::new(),
+            overtaken: HashSet::new(),
+            frozen: frozen.iter().map(|it| (it.asset, it.address.0)).collect(),
+            blocked_until_ms: all(session, BLOCKS).await?.into_iter().collect(),
+            pending,
+            unpaid: all(session, UNPAID)
+                .await?
+                .into_iter()
+                .map(|it: Announcement| (it.reference.clone(), it))
+                .collect(),
+            refunded: all(session, REFUNDED)
+                .await?
+                .into_iter()
+                .map(|(id,)| id)
+                .collect(),
+            added: Added::default(),
+            unknown_spend: None,
+            ledgers: Ledgers::after(network.config, network.nodes, ledger, trust),
+        })
+    }
+
+    /// Waits for the next ledger, and takes it.
+    pub async fn advance(&mut self) -> Result<(), SetupError> {
+        let (ledger, network) = (self.ledgers.next().await, &self.upgrade.network);
+        let (header, (last, hash)) = (&ledger.header, self.posted.clone());
+        if header.sequence == last + 1 && hash.is_some_and(|it| it != header.parent.to_string()) {
+            return Err(SetupError::OtherBooks("chain of ledgers"));
+        }
+        while self.rulebook != header.rulebook {
+            let survey = network.survey().await?;
+            self.assets.extend_to(AssetName::all_of(&survey.rulebook));
+            if survey.rulebook_ledger >= header.sequence {
+                self.rulebook = header.rulebook;
+            }
+        }
+        (self.ledger, self.close_time_ms) = (header.sequence, header.close_time_ms);
+        for (place, (payment, first_output)) in (0..).zip(ledger.applied()) {
+            let id = payment.id(&network.config.network);
+            if self.ledger > last {
+                self.take_freezes(id, payment);
+            }
+            if self.ledger > last || self.deferred.contains(&id.to_string()) {
+                self.take(Applied {
+                    id,
+                    payment,
+                    place,
+                    first_output,
+                })?;
+            }
+        }
+        self.expire();
+        Ok(())
+    }
+
+    /// Ends the pending payments and the announcements that no ledger can pay any more.
+    fn expire(&mut self) {
+        let now_ms = self.close_time_ms;
+        self.unpaid.retain(|_, it| it.expires_ms >= now_ms);
+        let has_failed = |it: &Pending| {
+            it.payment.expires_ms < now_ms || self.overtaken.contains(&it.payment.id)
+        };
+        let failed = self
+            .pending
+            .extract_if(|_, rows| rows.iter().any(has_failed));
+        for it in Vec::from_iter(failed.flat_map(|(_, rows)| rows)) {
+            self.settle(it.payment, PaymentStatus::Expired);
+        }
+    }
+
+    fn settle(&mut self, mut payment: Payment, status: PaymentStatus) {
+        payment.status = status;
+        payment.ledger = (status == PaymentStatus::Confirmed).then_some(self.ledger);
+        self.report_payment(&payment);
+        self.added.payments.push(payment);
+    }
+
+    fn take_freezes(&mut self, id: Hash, payment: PaymentView) {
+        for (place, order) in payment.freezes().into_iter().enumerate() {
+            match order.frozen {
+                true => self.frozen.insert((order.asset, order.owner)),
+                false => self.frozen.remove(&(order.asset, order.owner)),
+            };
+            self.report_freeze(id, place, order);
+        }
+    }
+
+    fn take(&mut self, applied: Applied) -> database::Result<()> {
+        let payment = applied.payment;
+        let spent = Vec::from_iter(
+            payment
+                .inputs()
+                .filter_map(|number| self.outputs.remove(&number)),
+        );
+        self.overtaken
+            .extend(spent.iter().filter_map(|it| it.held_by.clone()));
+        let mut nets = self.add_outputs(applied, &spent);
+        let own = self.pending.remove(&applied.id).unwrap_or_default();
+        let signers = Vec::from_iter(
+            payment
+                .signers()
+                .filter_map(|key| Some(self.holders.get(&key)?.id.clone())),
+        );
+        if self.is_sweep(payment, &nets) && own.is_empty() {
+            for (whose, net) in nets {
+                *self.swept.entry(whose).or_default() += net.unsigned_abs() as u64;
+            }
+            return Ok(());
+        } else if own.is_empty() && !signers.is_empty() {
+            self.unknown_spend.get_or_insert((self.ledger, applied.id));
+        }
+        for review in spent.iter().filter_map(|it| it.review.as_ref()) {
+            self.locked.remove(review);
+        }
+        nets.retain(|_, amount| *amount != 0);
+        for ((customer, asset), amount) in nets {
+            let own = own
+                .iter()
+                .map(|it| &it.payment)
+                .find(|it| it.customer == customer);
+            let payer = signers.first().filter(|_| payment.signers().len() == 1);
+            let first_signer = payment
+                .signers()
+                .next()
+                .filter(|_| amount > 0)
+                .map(|it| it.address());
+            let (kind, counterparty) = match (own, payer) {
+                (Some(own), _) => (entry_kind(own.kind), Some(own.payee.clone())),
+                _ if signers.contains(&customer) => (EntryKind::UnknownSpend, first_signer),
+                (_, Some(payer)) => (EntryKind::TransferReceived, Some(payer.clone())),
+                _ => (EntryKind::Deposit, first_signer),
+            };
+            let entry = Entry {
+                customer,
+                ledger: self.ledger,
+                place: applied.place,
+                close_time_ms: self.close_time_ms,
+                asset,
+                amount,
+                kind,
+                ledger_payment: applied.id,
+                payment: own.map(|it| rows::id(&it.id)).transpose()?,
+                counterparty,
+                firm: own.and_then(|it| it.firm.clone()),
+                reference: hex::encode(payment.reference()),
+                review: None,
+            };
+            self.enter(applied, entry);
+        }
+        own.into_iter()
+            .for_each(|it| self.settle(it.payment, PaymentStatus::Confirmed));
+        Ok(())
+    }
+
+    /// Returns what the payment does to each customer's balance of each asset.
+    fn add_outputs(
+        &mut self,
+        Applied {
+            payment,
+            first_output,
+            ..
+        }: Applied,
+        spent: &[Output],
+    ) -> BTreeMap<(String, AssetId), i128> {
+        let mut nets = BTreeMap::new();
+        let mut count = |it: &Output, sign: i128| {
+            let customer = self.holders[&it.address.0].id.clone();
+            *nets.entry((customer, it.money.asset)).or_default() +=
+                sign * i128::from(it.money.amount);
+        };
+        spent.iter().for_each(|it| count(it, -1));
+        for (number, it) in (first_output..).zip(payment.outputs()) {
+            if self.holders.contains_key(&it.owner) {
+                let money = Amount {
+                    asset: it.asset,
+                    amount: it.amount,
+                };
+                let output = Output {
+                    number,
+                    address: Address(it.owner),
+                    money,
+                    review: None,
+                    held_by: None,
+                };
+                count(&output, 1);
+                self.outputs.insert(number, output);
+            }
+        }
+        nets
+    }
+
+    /// Another copy's sweep may take outputs that these books lack, and is then an unknown spend.
+    fn is_sweep(&self, payment: PaymentView, nets: &BTreeMap<(String, AssetId), i128>) -> bool {
+        let arrived = payment
+            .outputs()
+            .map(|it| (it.owner, it.asset, -i128::from(it.amount)));
+        arrived.eq(nets
+            .iter()
+            .map(|((_, asset), net)| (self.upgrade.opening.head.address, *asset, *net)))
+    }
+
+    fn enter(&mut self, applied: Applied, mut entry: Entry) {
+        let announced = self.take_announcement(applied.payment, &mut entry);
+        self.quarantine(&mut entry, announced.as_ref());
+        for (_, output) in self.outputs.range_mut(applied.first_output..) {
+            if (&self.holders[&output.address.0].id, output.money.asset)
+                == (&entry.customer, entry.asset)
+            {
+                output.review = entry.review.clone();
+            }
+        }
+        self.report_entry(&entry, announced.as_ref());
+        let review = entry.review.clone();
+        self.added
+            .received
+            .extend(announced.map(|it| Announcement { review, ..it }));
+        self.added.entries.push(entry);
+    }
+
+    /// Anyone can copy a reference. So a credit is a remittance only if it is just what was announced, from the announced
+    /// payer, with nothing in return, and only once.
+    fn take_announcement(
+        &mut self,
+        payment: PaymentView,
+        entry: &mut Entry,
+    ) -> Option<Announcement> {
+        let announced = self.unpaid.get(&entry.reference)?;
+        let is_payee = |key| {
+            self.holders
+                .get(&key)
+                .is_some_and(|it| it.id == entry.customer)
+        };
+        let for_others = payment
+            .outputs()
+            .filter(|it| !payment.lists_signer(&it.owner));
+        let is_as_announced = (
+            &announced.customer,
+            announced.money.asset,
+            announced.money.amount.into(),
+        ) == (&entry.customer, entry.asset, entry.amount)
+            && payment.signers().next() == Some(announced.payer.0)
+            && !payment.signers().skip(1).any(is_payee)
+            && for_others.count() <= 1
+            && entry.close_time_ms <= announced.expires_ms;
+        if !is_as_announced
+            || announced
+                .refund_of
+                .clone()
+                .is_some_and(|id| !self.refunded.insert(id))
+        {
+            return None;
+        }
+        entry.firm = Some(announced.firm.clone());
+        entry.kind = match announced.refund_of {
+            Some(_) => EntryKind::RefundReceived,
+            None => EntryKind::RemittanceReceived,
+        };
+        self.unpaid.remove(&entry.reference)
+    }
+
+    pub fn money(&self, amount: &str, code: &str) -> database::Result<trellis_books::Money> {
+        self.assets
+            .parse_or_zero(amount, code)
+            .map(Into::into)
+            .map_err(unexpected)
+    }
+}
+
+fn entry_kind(kind: PaymentKind) -> EntryKind {
+    match kind {
+        PaymentKind::Remittance => EntryKind::RemittanceSent,
+        PaymentKind::Refund => EntryKind::RefundSent,
+        PaymentKind::Exchange => EntryKind::Exchange,
+        PaymentKind::Payment | PaymentKind::Sweep | PaymentKind::Freeze | PaymentKind::Thaw => {
+            EntryKind::Payment
+        }
+    }
+}
