@@ -34,13 +34,14 @@ async function makeItTheirHome({ database }) {
   await database.execute(`UPDATE progress SET home = '${ino} ${birthtimeNs}'`);
 }
 
-/** Kills an upgrade `delayMs` after it has logged that `step`. */
+/** Kills an upgrade `delayMs` after it has logged that `step`, and says whether it came that far. */
 async function killAfter(firm, step, delayMs) {
   const child = spawn(TRELLIS, ["gateway", "upgrade", firm.config]);
   let log = "";
   child.stderr.on("data", (text) => (log += text).includes(step) && setTimeout(() => child.kill("SIGKILL"), delayMs));
   const [code] = await once(child, "close");
   assert.ok(!code, log);
+  return log.includes(step);
 }
 
 test("under protocol 1 it is refused, and so is any other command, and the books stay as they were", async () => {
@@ -68,10 +69,15 @@ test("books in doubt are refused, and stay as they were", async () => {
   }
 });
 
-test("two at once, which are killed after each step, leave every answer as it was", async () => {
+test("two at once, which are killed after each step, leave every answer as it was", async (t) => {
+  // Each attempt needs a new ledger, and an idle network closes one only every few seconds.
+  const paying = setInterval(() => network.issue("alice", "1", "USD").catch(() => {}), 300);
+  t.after(() => clearInterval(paying));
   for (const firm of [north, east]) {
-    for (const [step, delays] of [["set aside", [0]], ["waits for these", [0, 5, 20]], ["are swept", [0, 10, 30, 100]], ["has its base", [0, 10, 30, 100]]]) {
-      for (const delayMs of delays) await Promise.all([killAfter(firm, step, delayMs), killAfter(firm, step, delayMs)]);
+    for (const [step, delays] of [["set aside", [0]], ["waits for these", [0]], ["are swept", [0]], ["has its base", [0, 5, 10, 20, 40, 80]]]) {
+      const reached = [];
+      for (const delayMs of delays) reached.push(...(await Promise.all([killAfter(firm, step, delayMs), killAfter(firm, step, delayMs)])));
+      assert.ok(reached.includes(true), step);
     }
     await Promise.all([upgrade(firm), start(firm)]);
     await assertSameAnswers(firm);

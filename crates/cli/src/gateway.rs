@@ -167,7 +167,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         Some(Command::Records(args)) => block_on(log::print_records(args))?,
         Some(Command::Audit { config }) => return in_office(&config, office::check_audit),
         Some(Command::SignMotion(args)) => {
-            as_operator(&args.config, async |it| motion::sign(it, &args).await)?
+            in_office(&args.config, async |it| motion::sign(it, &args).await)?
         }
         Some(Command::Rebuild { config }) => block_on(rebuild::run(&Config::load(&config)?))?,
         Some(Command::Rotate { config }) => {
@@ -305,7 +305,7 @@ Then:
 /// Writes a new seed and `config` into `dir`, and returns what the firm's admin must certify.
 pub fn create(dir: &Path, config: &Config) -> Result<Applicant> {
     files::make_folder(dir)?;
-    let (path, seed) = (dir.join(CONFIG), key_file::generate_stamped());
+    let (path, seed) = (dir.join(CONFIG), key_file::generate());
     ensure!(
         !path.exists(),
         "{} exists already; choose another folder",

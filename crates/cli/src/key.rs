@@ -40,7 +40,7 @@ pub fn run(command: Command) -> Result<ExitCode> {
             key.public()?
         }
         Command::New { place, wrapped_by } => {
-            let key = key_file::generate_stamped();
+            let key = key_file::generate();
             match wrapped_by {
                 Some(uri) => key_file::write_wrapped(place.as_ref(), &key, uri)?,
                 None => key_file::write(place.as_ref(), &key)?,

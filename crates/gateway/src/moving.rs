@@ -32,7 +32,10 @@ pub async fn move_books(config: &Config, url: &str) -> std::result::Result<(), S
     let mut source = file.transaction().await?;
     copy(&mut source, &mut target).await?;
     target.commit().await?;
-    // A gateway that is left running on the file can then neither read nor post.
+    // A gateway that is left running on the file can then neither read, post, nor add to the audit log.
+    source
+        .execute("ALTER TABLE audit RENAME TO moved_audit", vec![])
+        .await?;
     source
         .execute("ALTER TABLE posted_head RENAME TO moved", vec![])
         .await?;

@@ -40,7 +40,7 @@ pub enum Coverage<'a> {
 }
 
 pub struct Office {
-    books: Arc<Books>,
+    pub(crate) books: Arc<Books>,
     nodes: Nodes,
 }
 

@@ -114,7 +114,9 @@ impl Operator {
         .rotate()
         .await
     }
+}
 
+impl Office {
     /// Adds a customer's signature to a motion that names its address as an issuer, if the motion does just what was `asked`.
     pub async fn accept_as_issuer(
         &self,
@@ -122,7 +124,7 @@ impl Operator {
         motion: SignedEdit,
         asked: &Amendment,
     ) -> Reply<SignedEdit> {
-        let books = &self.engine.books;
+        let books = &self.books;
         let unknown =
             || ErrorCode::UnknownCustomer.because(format!("there is no customer {customer}"));
         let customer = books.customer(customer).await?.ok_or_else(unknown)?;

@@ -8,14 +8,11 @@ use std::io::{self, Read, Write};
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
-use trellis_ledger::{Domain, SecretKey};
+use trellis_ledger::SecretKey;
 
 use crate::token::{SCHEME, TokenError, TokenKey};
 
 const MAX_FILE_BYTES: u64 = 1024;
-const STAMP: Domain = Domain::new("trellis/key-stamp");
-/// The rest of a stamped seed is its stamp. 224 random bits are far more than the 128 that it takes to break Ed25519.
-const RANDOM_BYTES: usize = 28;
 
 #[derive(Debug, thiserror::Error)]
 pub enum KeyFileError {
@@ -34,23 +31,6 @@ pub enum KeyFileError {
 /// A new key from the system's randomness.
 pub fn generate() -> SecretKey {
     SecretKey::from_seed(rand::random())
-}
-
-/// A new key whose seed shows, in any file and under any wrapping, that version 0.1.0 did not make it. A gateway needs to
-/// know that of its seeds even after it has lost its books.
-pub fn generate_stamped() -> SecretKey {
-    SecretKey::from_seed(stamp(rand::random()))
-}
-
-/// One in 2^32 of all other seeds seems to be stamped too.
-pub fn is_stamped(seed: &[u8; 32]) -> bool {
-    stamp(*seed) == *seed
-}
-
-fn stamp(mut seed: [u8; 32]) -> [u8; 32] {
-    let (random, rest) = seed.split_at_mut(RANDOM_BYTES);
-    rest.copy_from_slice(&STAMP.hash(random).0[RANDOM_BYTES..]);
-    seed
 }
 
 pub fn write(path: &Path, key: &SecretKey) -> Result<(), KeyFileError> {

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use trellis_gateway::Operator;
+use trellis_gateway::Office;
 use trellis_ledger::trust::Change;
 use trellis_ledger::{Amendment, AssetRules};
 
@@ -52,9 +52,9 @@ impl Args {
     }
 }
 
-pub async fn sign(operator: &Operator, args: &Args) -> Result<()> {
+pub async fn sign(office: &Office, args: &Args) -> Result<()> {
     let (unsigned, asked) = (files::read_json(&args.motion, "a motion")?, args.asked()?);
-    let signed = (operator.accept_as_issuer(&args.customer, unsigned, &asked)).await?;
+    let signed = (office.accept_as_issuer(&args.customer, unsigned, &asked)).await?;
     files::write_json(&args.motion, &signed)?;
     if let Change::Amend(amendment) = &signed.edit.change {
         println!("{} has signed the motion to {amendment}.", args.customer);

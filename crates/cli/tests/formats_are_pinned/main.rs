@@ -6,8 +6,6 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use serde_json::Value;
-use trellis_keys::key_file;
-use trellis_ledger::Domain;
 
 fn pinned(name: &str) -> PathBuf {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/formats_are_pinned");
@@ -31,26 +29,6 @@ fn old_key_files_still_open() {
         let shown = show.env("TRELLIS_PASSPHRASE", "pinned").output().unwrap();
         assert_eq!(shown.stdout.trim_ascii(), public.as_bytes(), "{shown:?}");
     }
-}
-
-/// A gateway goes by the stamp to report a payment under the ids that its lost books gave it.
-#[test]
-fn a_new_key_has_the_stamp_that_it_always_had() {
-    let folder = tempfile::tempdir().unwrap();
-    let file = folder.path().join("new.key");
-    let mut new = Command::new(env!("CARGO_BIN_EXE_trellis"));
-    assert!(
-        new.args(["key", "new"])
-            .arg(&file)
-            .output()
-            .unwrap()
-            .status
-            .success()
-    );
-    let seed = key_file::read(&file).unwrap().seed();
-    let stamp = Domain::new("trellis/key-stamp").hash(&seed[..28]);
-    assert_eq!(seed[28..], stamp.0[28..]);
-    assert!(key_file::is_stamped(&seed) && !key_file::is_stamped(&[7; 32]));
 }
 
 #[test]

@@ -60,6 +60,7 @@ pub async fn run(
     if !schema::has_old_books(database).await? {
         return Ok(false);
     }
+    let began_ms = now_ms();
     let (network, seeds) = (
         Network::reach(config, nodes).await?,
         Seeds::read(&config.seed_file).await?,
@@ -76,6 +77,7 @@ pub async fn run(
         database,
         seeds,
         opening,
+        began_ms,
     };
     match upgrade.run(if_in_doubt).await {
         // A twin that finishes first drops the tables under this one.
@@ -89,6 +91,8 @@ struct Upgrade<'a> {
     database: &'a Database,
     seeds: Seeds,
     opening: Opening,
+    /// Only a ledger that closed since shows that no later books have paid.
+    began_ms: u64,
 }
 
 impl Upgrade<'_> {
@@ -104,8 +108,9 @@ impl Upgrade<'_> {
         doubts::check_owner(&mut session, self).await?;
         let mut tail = Tail::load(&mut session, self).await?;
         if found.is_none() {
-            let began_ms = now_ms();
-            while tail.close_time_ms < began_ms || tail.ledger <= self.opening.head.last.sequence {
+            while tail.close_time_ms < self.began_ms
+                || tail.ledger <= self.opening.head.last.sequence
+            {
                 tail.advance().await?;
             }
             doubts::settle(&mut session, self, &tail, if_in_doubt).await?;

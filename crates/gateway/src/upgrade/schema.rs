@@ -4,7 +4,7 @@ use crate::books::setup_transaction;
 use crate::database::{Database, Result, Session};
 
 const VIEWS: &str =
-    "balances history daily_totals ledger_totals net_positions disclosures addresses";
+    "balances daily_totals ledger_totals net_positions history disclosures addresses";
 /// Each comes before those that it refers to. The database may also have tables of the firm's own.
 const TABLES: &str = "changes withheld grants particulars thawed first_outputs examined witnesses forgotten fingerprints watch \
     seen_refunds sweep_targets frozen former_addresses seeds audit spending controls reviews rates taken_events events ledger_days \
