@@ -1,4 +1,4 @@
-// Times the upgrade of large books that an earlier program has made, and checks that this program then refuses them:
+// Times the upgrade of large books that an earlier program has made, and checks that the earlier one then refuses them:
 //
 //   node releases/large.js EARLIER_PROGRAM sqlite|postgres CUSTOMERS OUTPUTS [kill]
 //

@@ -195,7 +195,8 @@ Restart each gateway with the new certificate, so that it deals with partners un
 }
 
 fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
-    tokio::runtime::Runtime::new()?.block_on(work)
+    // A gateway's tasks end only with the process. A runtime that shuts down would make them panic.
+    Box::leak(Box::new(tokio::runtime::Runtime::new()?)).block_on(work)
 }
 
 fn in_office<T>(config: &Path, work: impl AsyncFnOnce(&Office) -> Result<T>) -> Result<T> {
