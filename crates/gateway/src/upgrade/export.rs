@@ -257,16 +257,18 @@ impl<'a> Export<'a> {
     }
 
     fn add_received(&mut self, row: Announcement) -> Result<()> {
+        let senders_id = row
+            .senders_id
+            .and_then(|it| id(&it).ok())
+            .unwrap_or_default();
         let source = match &row.refund_of {
-            Some(of) => Source::Refund { of: id(of)? },
-            None => Source::Remittance {
-                senders_id: row
-                    .senders_id
-                    .and_then(|it| id(&it).ok())
-                    .unwrap_or_default(),
+            Some(of) => Source::Refund {
+                of: id(of)?,
+                senders_id,
             },
+            None => Source::Remittance { senders_id },
         };
-        if let Source::Refund { of } = source {
+        if let Source::Refund { of, .. } = source {
             self.items.push(Carried::Claim(Claim::RefundReceived(of)));
         }
         let (customer, told) = (text(&row.customer)?, Told::read(row.particulars.as_ref()));
@@ -282,6 +284,7 @@ impl<'a> Export<'a> {
             row.review.as_deref().map(text).transpose()?,
         );
         self.items.push(Carried::Received(Received {
+            payer: Some(row.payer.0),
             reference,
             credit,
             review,
