@@ -89,6 +89,7 @@ for (const release of RELEASES) {
         const [{ amount, under_review }] = (await firm.call("GET", "/v1/customers/cal/balances")).balances;
         assert.deepEqual([amount, under_review], ["15.00", "7.00"]);
 
+        await firm.call("PUT", "/v1/customers/bob/controls", { blocked: false, daily_limits: {} });
         const refund = async (customer) => {
           const { entries } = await firm.call("GET", `/v1/customers/${customer}/history`);
           const { status, code } = await firm.settle(`/v1/remittances/${entries.find(({ kind }) => kind === "remittance_received").reference}/refund`, {});

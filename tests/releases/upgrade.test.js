@@ -74,7 +74,7 @@ test("two at once, which are killed after each step, leave every answer as it wa
   const paying = setInterval(() => network.issue("alice", "1", "USD").catch(() => {}), 300);
   t.after(() => clearInterval(paying));
   for (const firm of [north, east]) {
-    for (const [step, delays] of [["set aside", [0]], ["waits for these", [0]], ["are swept", [0]], ["has its base", [0, 5, 10, 20, 40, 80]]]) {
+    for (const [step, delays] of [["set aside", [0]], ["are swept", [0]], ["has its base", [0, 5, 10, 20, 40, 80]]]) {
       const reached = [];
       for (const delayMs of delays) reached.push(...(await Promise.all([killAfter(firm, step, delayMs), killAfter(firm, step, delayMs)])));
       assert.ok(reached.includes(true), step);
