@@ -5,12 +5,13 @@ use axum::body::Bytes;
 use axum::routing::{get, post};
 use tokio::sync::mpsc;
 use trellis_books::Request;
-use trellis_books::records::{Carried, Chunk};
+use trellis_books::records::{Carried, Chunk, Profile};
 use trellis_client::api::OutputReply;
 use trellis_ledger::Payment;
 
 use super::*;
 use crate::books::Books;
+use crate::keys::Keys;
 use crate::submitter::Submitter;
 use crate::test_network::*;
 
@@ -39,7 +40,7 @@ async fn node(
 #[tokio::test(flavor = "multi_thread")]
 async fn an_output_of_the_genesis_is_credited_though_the_first_node_lies_about_it() {
     let output = Output {
-        owner: NORTH.customer("ann").public(),
+        owner: Keys::from_seed(&NORTH.seed(0)).customer("ann").public(),
         asset: USD,
         amount: 7,
     };
@@ -51,7 +52,13 @@ async fn an_output_of_the_genesis_is_credited_though_the_first_node_lies_about_i
     let mut model = Gateway::new(&net, NORTH, 1);
     net.accept(&[net.opening(NORTH)]);
     model.catch_up(&net).unwrap();
-    let ann = Carried::Customer(NORTH.profile("ann"), controls("ann", false, &[]));
+    let ann = Carried::Customer(
+        Profile {
+            address: output.owner,
+            ..NORTH.profile("ann")
+        },
+        controls("ann", false, &[]),
+    );
     let base = Vec::from_iter(Chunk::split(1, [ann].into_iter()).map(Request::Base));
     net.accept(&[model
         .writer
