@@ -51,3 +51,20 @@ Customers' outputs in the genesis were a table with claims and disputes. Now the
 ## Another chain
 
 Finding the ledger at which two chains part would take a stored hash for each ledger, or a node's word. `rebuild` instead copies the answers and customers aside, posts everything again, and lists those that differ.
+
+## Speed
+
+`load.js` with 100,000 customers and 7 s at each rate, on 32 EPYC cores that ran nothing else. The old gateway (`7f913fb3`) and the new one ran in turn, three times each. In the new one's third run, its processors waited 91 s for the host.
+
+| Payments a second | Old: p99 in ms | New: p99 in ms |
+| --- | --- | --- |
+| 1,400 | 240, 178, 181 | 173, 176, 188 |
+| 2,800 | 530, 553, 536 | 210, 233, 706 |
+| 5,600 | 47%, 40% and 42% failed | 365, 392, 1,424 |
+| 8,400 | 62%, 59% and 66% failed | 17%, 17% and 40% failed |
+
+So it carries about twice as much, and **12,000 a second is not reached.** Three things are worse. At 1,400 a second the gateway and its database take 3.1 cores, where they took 2.1. Importing the customers takes 11 s, where it took 5.6.
+And webhooks, which kept up with what the old gateway could pay, fall behind at 5,600.
+
+At 8,400 the writer is the limit: its turns take their whole 250 ms, while postings take 150 to 180. Not tried: loading the rows of a whole turn at once, keeping rows in memory between turns, one statement for all tables' rows,
+and deciding one group while the next one's rows load. Uneven traffic and a million customers were not measured.

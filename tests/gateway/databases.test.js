@@ -8,7 +8,8 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { behindPooler } from "./failover.js";
 import { Firm } from "./firms.js";
-import { Site, eventually, startNetwork, startPostgres } from "./processes.js";
+import { Site, eventually, startNetwork, startPostgres, trellis } from "./processes.js";
+import { whileStopped } from "./setbacks.js";
 import { keepPaying } from "./steady_load.js";
 
 /** As docs/gateway/running.md promises. */
@@ -84,4 +85,15 @@ test("it rebuilds a database that is emptied while it runs", async (t) => {
   const database = await startPostgres(site, "emptied-books");
   // Beside a gateway that is paying, PostgreSQL may end a deadlock by undoing that.
   await underLoad(t, "emptied", database, 1, (paysOn) => eventually("it is emptied", () => database.empty().then(() => true)).then(() => paysOn()));
+});
+
+test("books that are rebuilt on the same chain lose no answer and no name", async (t) => {
+  await underLoad(t, "rebuilt", await startPostgres(site, "rebuilt-books"), 1, async (paysOn, firm) => {
+    await firm.addCustomer("bea", { name: "Bea Okoye" });
+    await whileStopped(firm, async () => assert.equal(await trellis("gateway", "rebuild", firm.config), ""));
+    await paysOn();
+    assert.equal((await firm.call("GET", "/v1/customers/bea")).name, "Bea Okoye");
+    await eventually("all webhooks are delivered", async () => (await firm.call("GET", "/v1/status")).pending_webhooks === 0);
+    assert.deepEqual(firm.receiver.faults, []);
+  });
 });

@@ -56,10 +56,6 @@ impl From<serde_json::Error> for DatabaseError {
 }
 
 impl DatabaseError {
-    pub fn is_duplicate(&self) -> bool {
-        matches!(self, Self::Driver(sqlx::Error::Database(error)) if error.is_unique_violation())
-    }
-
     /// As in a PostgreSQL database that has been emptied.
     pub fn is_missing_table(&self) -> bool {
         matches!(self, Self::Driver(sqlx::Error::Database(error)) if error.code().as_deref() == Some("42P01"))
