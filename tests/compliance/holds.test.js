@@ -320,7 +320,7 @@ describe("what has to wait", { concurrency: true }, () => {
     }
     await control(desk, "desk", { blocked: false, daily_limits: {} });
     desk.receiver.screen = () => ({ verdict: "refuse" });
-    assert.equal(await remit(), "expired");
+    assert.equal(await remit(), "no_quote");
   });
 
   test("a screening service that is too slow allows nothing, whatever it says in the end", async () => {
@@ -333,6 +333,7 @@ describe("what has to wait", { concurrency: true }, () => {
 });
 
 test("books that have had the rules do not open without them, and a firm without them has no log and takes no block", async () => {
+  await desk.gateways[0].kill();
   await writeFile(`${desk.config}.bare`, (await readFile(desk.config, "utf8")).replace(/\[compliance\][^]*/, ""));
   await assert.rejects(trellis("gateway", `${desk.config}.bare`), ({ stderr }) => /must keep its \[compliance\]/.test(stderr));
   assert.equal((await plain.send("PUT", "/v1/customers/bank/controls", { blocked: true })).status, 404);

@@ -211,6 +211,8 @@ pub enum SetupError {
     OtherBooks(&'static str),
     #[error("the books have not caught up with the ledger; check that `nodes` are up")]
     NotCaughtUp,
+    #[error("the audit log cannot be written")]
+    Unaudited,
     #[error(
         "a gateway needs version 2 of the protocol, to which the firms move with `trellis trust plan --charter protocol=2`; nothing was changed"
     )]
@@ -250,6 +252,7 @@ impl SetupError {
     pub fn may_retry(&self) -> bool {
         match self {
             SetupError::Database(error) => error.may_pass(),
+            SetupError::Unaudited => true,
             SetupError::Node(error) => error.may_retry(),
             _ => false,
         }

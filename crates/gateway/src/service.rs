@@ -148,6 +148,10 @@ async fn add_services(config: &Config, engine: &mut Engine) -> Result<(), SetupE
         policy,
         tasks,
     } = engine;
+    let audited = books
+        .audit("gateway", "started", &audited_settings(config))
+        .await;
+    audited.map_err(|_| SetupError::Unaudited)?;
     let http = crate::http::client(read_roots(config)?.as_deref())?;
     let screening_url = config
         .compliance
@@ -211,6 +215,18 @@ async fn add_services(config: &Config, engine: &mut Engine) -> Result<(), SetupE
     };
     tasks.spawn(api.serve(Port::for_back_end(config.listen, config.tls.as_ref())?));
     Ok(())
+}
+
+/// The file's tokens and rules. A URL can hold a secret, so only its origin is given.
+fn audited_settings(config: &Config) -> serde_json::Value {
+    let mut rules = config.compliance.clone();
+    if let Some(url) = rules.as_mut().and_then(|it| it.screening_url.as_mut()) {
+        *url = reqwest::Url::parse(url)
+            .map(|it| it.origin().ascii_serialization())
+            .unwrap_or_default();
+    }
+    let tokens = Vec::from_iter(config.tokens.iter().map(|it| it.summary()));
+    serde_json::json!({ "tokens": tokens, "rules": rules })
 }
 
 fn read_roots(config: &Config) -> Result<Option<Vec<u8>>, SetupError> {

@@ -146,6 +146,12 @@ fn returned_review(draft: &mut Draft, deal: &Deal) -> Result<Option<Review>, Dec
     if (&received.credit.customer, received.credit.money) != (&order.payer, order.paid) {
         return Err(Decision::Malformed);
     }
+    // It would come back as a new credit, free of the verdict on the first.
+    let is_to_itself = deal
+        .credit
+        .as_ref()
+        .is_some_and(|it| it.customer == order.payer);
+    decline_if(is_to_itself, Reason::Declined)?;
     match received
         .review
         .as_ref()
