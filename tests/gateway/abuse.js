@@ -5,91 +5,58 @@
 // South is a desk and has customers of its own, north sends honest remittances through it, and west is hostile. Each attack is
 // compared with a quiet spell just before it. The exit code is 1 if a p99 more than doubles, or memory grows by 200 MB.
 
-import { createPrivateKey, createPublicKey, randomBytes, sign } from "node:crypto";
 import { once } from "node:events";
 import { readFileSync, writeFileSync } from "node:fs";
 import { connect as connectHttp2 } from "node:http2";
 import { loadavg } from "node:os";
-import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { parseArgs } from "node:util";
 import { Worker, isMainThread, parentPort, workerData } from "node:worker_threads";
 
-import { blake3 } from "@noble/hashes/blake3.js";
-import { bech32m } from "@scure/base";
-
 import { Firm, http } from "./firms.js";
-import { Site, eventually, sqliteFile, startNetwork, startPostgres, trellis } from "./processes.js";
+import { Site, eventually, sqliteFile, startNetwork, startPostgres } from "./processes.js";
+import { CENT, KES, Rival, USD, bytes, initiation, keyOf, movesOf, randomHex, u64 } from "./rival.js";
 
-const [USD, KES] = [0, 1];
 /** Of each kind. Each pays again after a short pause. */
 const HONEST_PAYERS = 8;
 const NAMES = 10_000;
+const TRADES_IN_A_MESSAGE = 30;
 
-const bytes = (...parts) => Buffer.concat(parts.map((part) => Buffer.from(part)));
-const u64 = (number) => Buffer.from(new BigUint64Array([BigInt(number)]).buffer);
-const text = (string) => bytes(u64(Buffer.byteLength(string)).subarray(0, 4), string);
-const keyOf = (address) => bech32m.decodeToBytes(address).bytes;
 const range = (length) => Array.from({ length }, (_, place) => place);
 
-/** A member firm with one key, for its gateway and its money. It speaks to the desk by hand. */
-class Rival {
-  constructor(setting) {
-    Object.assign(this, setting);
-    this.secret = createPrivateKey({ key: Buffer.from(`302e020100300506032b657004220420${this.seed}`, "hex"), format: "der", type: "pkcs8" });
-    this.key = createPublicKey(this.secret).export({ format: "der", type: "spki" }).subarray(-32);
-    this.address = bech32m.encodeFromBytes("trl", this.key);
+/** It deals with south's desk, and has a wallet. */
+class Attacker extends Rival {
+  desk = this.linkTo("south", this.deskUrl);
+
+  /** Up to `count` offers to trade a cent, each with a quote of its own. */
+  async trades(count) {
+    const quotes = (await this.desk.askAll(Array(count).fill({ quote: { price: CENT, payee_asset: KES } }))).flatMap(({ Ok }) => Ok ?? []);
+    return quotes.map((quote) => this.offer({ price: CENT, via: this.deskAccount, received: quote.received, to: this.account }, { quote }));
   }
 
-  sign(domain, ...parts) {
-    const key = Buffer.from(`trellis/${domain}`.padEnd(32, "\0"));
-    return sign(null, blake3(bytes(Buffer.from(this.network, "hex"), ...parts), { key }), this.secret);
+  /** One that must wait, because an earlier one that it never initiates has its quote. */
+  async stuckTrade() {
+    const [offer] = await this.trades(1);
+    await this.desk.ask({ offer });
+    return { ...offer, place: 1, expires_ms: offer.quote.expires_ms };
   }
 
-  seal(request) {
-    const [message, sent_ms] = [JSON.stringify(request), Date.now()];
-    const signature = this.sign("gateway-message", text("west"), [0], text("south"), u64(sent_ms), text(message)).toString("hex");
-    return { certificate: this.certificate, sent_ms, message, signature };
-  }
-
-  async send(envelope) {
-    const { body } = await http(`${this.desk}/partner/v1`, { method: "POST", body: envelope });
-    return body.certificate ? JSON.parse(body.message) : { Err: body };
-  }
-
-  async ask(request) {
-    return (await this.send(this.seal(request))).Ok;
-  }
-
-  quote() {
-    return this.ask({ quote: { price: { asset: USD, units: 1 }, payee_asset: KES } });
-  }
-
-  /** With a `desk`, the first input is the rival's, the rest are the desk's, and the desk's signature is left blank. */
-  payment(inputs, outputs, desk) {
+  payment(inputs, outputs) {
     const made = outputs.flatMap(([owner, asset, amount]) => [owner, [asset, 0], u64(amount)]);
-    const cosigner = desk ? [desk, [0, 1, 1, inputs.length]] : [];
-    const body = bytes([1, inputs.length, outputs.length, 0, desk ? 2 : 1, 0], u64(Date.now() + 8_000), ...inputs.map(u64), ...made, this.key, ...cosigner);
-    return bytes(body, this.sign("payment", body), desk ? Buffer.alloc(64) : []).toString("base64");
-  }
-
-  /** The request to settle a trade of one cent. */
-  trade(cent, { quote, address, inputs, received, change }) {
-    const desk = keyOf(address);
-    const outputs = [[this.key, KES, received.units], [desk, USD, 1], ...change.map((amount) => [desk, KES, amount])];
-    return { settle: { quote, payment: this.payment([cent, ...inputs], outputs, desk) } };
+    const body = bytes([1, inputs.length, outputs.length, 0, 1, 0], u64(Date.now() + 8_000), ...inputs.map(u64), ...made, this.key);
+    return bytes(body, this.sign("payment", body)).toString("base64");
   }
 
   /** Returns the number of the first output. */
   async pay(input, outputs) {
     const body = { payment: this.payment([input], outputs) };
-    const ask = async () => (await http(`${this.node}/v1/payments?wait_ms=10000`, { method: "POST", body })).body.first_output;
+    const ask = async () => (await http(`${this.nodes.at(-1)}/v1/payments?wait_ms=10000`, { method: "POST", body })).body.first_output;
     return eventually("the rival's payment is confirmed", ask, 20_000);
   }
 
   /** Cuts its largest output of dollars into `count` of `amount`, and the rest. Returns the numbers of the first kind. */
   async coins(count, amount) {
-    const [largest] = (await http(`${this.node}/v1/addresses/${this.address}/outputs/largest?asset=${USD}`)).body.outputs;
+    const [largest] = (await http(`${this.nodes.at(-1)}/v1/addresses/${this.address}/outputs/largest?asset=${USD}`)).body.outputs;
     const rest = [this.key, USD, Number(largest.amount) - count * amount];
     const first = await this.pay(largest.number, [...Array(count).fill([this.key, USD, amount]), rest]);
     return range(count).map((place) => first + place);
@@ -118,33 +85,35 @@ const ATTACKS = {
   documents: (rival, goesOn) => strangersAsk(rival.backEndPort, "/openapi.json", { initialWindowSize: 0 }, goesOn),
   /** The one route without a token that asks the database. */
   probes: (rival, goesOn) => strangersAsk(rival.backEndPort, "/ready", {}, goesOn),
-  /** Trades of one cent, which ask for the desk's change in 253 pieces, and failing that take it as offered. */
+  /** Fair trades of one cent, as many as it can. */
   async crumbs(rival, goesOn) {
-    const done = { shredded: 0, fair: 0 };
-    const shred = async (cent) => {
-      const leg = await rival.ask({ lease: { quote: await rival.quote() } });
-      if (!leg) return;
-      const total = leg.change.reduce((sum, amount) => sum + Number(amount), 0);
-      const change = range(253).map((place) => Math.floor(total / 253) + (place < total % 253));
-      if ((await rival.ask(rival.trade(cent, { ...leg, change }))) === null) done.shredded++;
-      else if ((await rival.ask(rival.trade(cent, leg))) === null) done.fair++;
+    let authorized = 0;
+    const trade = async () => {
+      const offers = await rival.trades(TRADES_IN_A_MESSAGE);
+      const append = await rival.append(offers.map(({ path, expires_ms }) => initiation(movesOf(rival.account, path), expires_ms)));
+      const [answers] = await Promise.all([rival.desk.askAll(offers.map((offer, place) => ({ offer: { ...offer, append: append.id, place } }))), rival.submit(append)]);
+      authorized += answers.filter(({ Ok }) => Ok).length;
     };
-    while (goesOn()) await Promise.all((await rival.coins(50, 1)).map(shred));
-    return done;
+    await Promise.all(range(10).map(async () => { while (goesOn()) await trade(); }));
+    return { authorized };
   },
-  /** One lease sent again and again, and as many others as it can get. It completes none. */
-  async leases(rival, goesOn) {
-    const [once, replayed, fresh] = [rival.seal({ lease: { quote: await rival.quote() } }), new Set(), new Set()];
-    const replay = async () => replayed.add((await rival.send(once)).Ok?.inputs[0]);
-    const lease = async () => fresh.add((await rival.ask({ lease: { quote: await rival.quote() } }))?.inputs[0]);
-    await Promise.all(range(200).map(async (place) => { while (goesOn()) await (place % 4 ? lease : replay)(); }));
-    return { outputs_by_replay: replayed.size - replayed.has(undefined), outputs_by_new_quotes: fresh.size - fresh.has(undefined) };
+  /** One offer sent again and again, and as many others as it can get authorized. It initiates none. */
+  async authorizations(rival, goesOn) {
+    let authorized = 0;
+    const once = rival.desk.seal({ ask: [{ offer: (await rival.trades(1))[0] }] });
+    const replay = () => rival.desk.send(once);
+    const offer = async () => {
+      const answers = await rival.desk.askAll((await rival.trades(TRADES_IN_A_MESSAGE)).map((offer) => ({ offer })));
+      authorized += answers.filter(({ Ok }) => Ok).length;
+    };
+    await Promise.all(range(200).map(async (place) => { while (goesOn()) await (place % 4 ? offer : replay)(); }));
+    return { authorized };
   },
   /** A customer of the honest firm, with one cent at a time, sends a hundred remittances at once. */
   async cent(rival, goesOn) {
     const request = { from: "pest", firm: "north", to: "sink", amount: "0.01", asset: "USD", payee_asset: "KES" };
     const send = () => {
-      const headers = { authorization: `Bearer ${rival.north.token}`, "idempotency-key": randomBytes(12).toString("hex") };
+      const headers = { authorization: `Bearer ${rival.north.token}`, "idempotency-key": randomHex(12) };
       return http(`${rival.north.url}/v1/remittances`, { method: "POST", headers, body: request });
     };
     let cents = 0;
@@ -155,38 +124,38 @@ const ATTACKS = {
     }
     return { cents };
   },
-  /** 5,000 copies at a time of one trade that must wait, because it spends an output that does not exist yet. */
+  /** 5,000 copies at a time of one trade that must wait. */
   async intake(rival, goesOn) {
-    const once = rival.seal(rival.trade(2n ** 60n, await rival.ask({ lease: { quote: await rival.quote() } })));
+    const once = rival.desk.seal({ ask: [{ offer: await rival.stuckTrade() }] });
     let sent = 0;
-    const flood = async () => { for (; goesOn(); sent++) await rival.send(once).catch(() => {}); };
+    const flood = async () => { for (; goesOn(); sent++) await rival.desk.send(once).catch(() => {}); };
     await Promise.all(range(5_000).map(flood));
     return { sent };
   },
   /** The same on 2,000 connections, with the longest message that is read. */
   async padding(rival, goesOn) {
-    const { settle } = rival.trade(2n ** 60n, await rival.ask({ lease: { quote: await rival.quote() } }));
-    const once = rival.seal({ settle: { ...settle, quote: Buffer.from(Buffer.from(settle.quote, "base64url").toString().padEnd(22_500)).toString("base64url") } });
+    const once = rival.desk.seal({ ask: Array(TRADES_IN_A_MESSAGE).fill({ offer: await rival.stuckTrade() }) });
     let sent = 0;
-    const flood = async () => { for (; goesOn(); sent++) await rival.send(once).catch(() => {}); };
+    const flood = async () => { for (; goesOn(); sent++) await rival.desk.send(once).catch(() => {}); };
     // A connection is read slowly until a short message has shown whose it is.
-    const short = rival.seal("key");
-    await Promise.all(range(2_000).map(() => rival.send(short)));
+    const short = rival.desk.seal("hello");
+    await Promise.all(range(2_000).map(() => rival.desk.send(short)));
     await Promise.all(range(2_000).map(flood));
     return { sent };
   },
   /** Remittances that it announces with the longest details, and never pays. */
   async announcements(rival, goesOn) {
-    const details = Object.fromEntries(range(16).map(() => [randomBytes(128).toString("hex"), randomBytes(128).toString("hex")]));
-    const terms = { payer: rival.address, payee: "pest", received: { asset: USD, units: 1 }, details, expires_ms: Date.now() + 10_000 };
+    const details = Object.fromEntries(range(16).map(() => [randomHex(128), randomHex(128)]));
+    const path = { price: CENT, via: rival.account, received: CENT, to: rival.deskAccount };
     let accepted = 0;
-    const announce = () => rival.ask({ announce: { ...terms, nonce: randomBytes(32).toString("hex") } });
+    const announce = async () => (await rival.desk.ask({ offer: rival.offer(path, { announcement: { salt: randomHex(32), id: randomHex(16), payee: "pest", details } }) })).Ok;
     await Promise.all(range(100).map(async () => { while (goesOn()) if (await announce()) accepted++; }));
     return { accepted };
   },
   async harvest(rival, goesOn) {
     const [names, tried] = [new Set(), { count: 0 }];
-    const ask = async () => names.add((await rival.ask({ look_up: { payee: `c${tried.count++ % NAMES}` } }))?.name);
+    const questions = () => range(64).map(() => ({ look_up: { payee: `c${tried.count++ % NAMES}` } }));
+    const ask = async () => (await rival.desk.askAll(questions())).forEach(({ Ok }) => names.add(Ok?.name));
     await Promise.all(range(32).map(async () => { while (goesOn()) await ask(); }));
     return { asked: tried.count, names: names.size - names.has(undefined) };
   },
@@ -241,13 +210,11 @@ async function setUp(site, options) {
   for (const _ of range(10)) await south.addCustomer("desk", {}, { KES: "10000000" });
   await south.call("PUT", "/v1/rates/USD/KES", { rate: "129.25" });
 
-  const setting = { seed: randomBytes(32).toString("hex"), network: network.hash, node: network.nodes.at(-1).api, desk: south.gateways[0].partnerUrl, backEndPort: south.gateways[0].url };
-  const [rival, file] = [new Rival(setting), join(site.folder, "rival.json")];
-  const whose = ["--network", network.hash, "--firm", "west", "--gateway-key", rival.key.toString("hex")];
-  await trellis("gateway", "certify", ...whose, "--key", join(network.dir, "admin/west.key"), "--out", file);
+  const [rival, [{ url, partnerUrl }]] = [await Rival.join(site, network, "1000000"), south.gateways];
+  const setting = { ...rival.setting, deskUrl: partnerUrl, deskAccount: await rival.linkTo("south", partnerUrl).account(), backEndPort: url };
   await network.wallet("issue", "mint", rival.address, "100000000", "USD");
   setting.north = { url: north.gateways[0].url, token: north.token, pest: north.customers.get("pest") };
-  Object.assign(setting, { certificate: JSON.parse(readFileSync(file)), victim: south.customers.get("pest"), dust: +options.dust });
+  Object.assign(setting, { victim: south.customers.get("pest"), dust: +options.dust });
   return { firms: { north, south }, setting };
 }
 
@@ -276,5 +243,5 @@ if (isMainThread) {
   const site = await Site.open();
   await measure(site, values, positionals.length ? positionals : Object.keys(ATTACKS)).finally(() => site.close());
 } else {
-  parentPort.postMessage(await ATTACKS[workerData.attack](new Rival(workerData.setting), () => Date.now() < workerData.endMs));
+  parentPort.postMessage(await ATTACKS[workerData.attack](new Attacker(workerData.setting), () => Date.now() < workerData.endMs));
 }

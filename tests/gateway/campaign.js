@@ -152,11 +152,11 @@ async function injectLies({ firms, partner }, customers, random, isOver, start, 
   };
   const desk = firms.at(-1);
   const cheat = (kind) => () => partner.cheat(kind, desk, random.pick(desk.gateways)).catch(() => {});
+  let traps = 0;
   const trap = () => {
-    const [planned, units] = [plan(0, firms, customers, random), partner.senders.size + 1];
+    const [planned, units] = [plan(0, firms, customers, random), ++traps];
     if (planned.mustFail || units >= 1_000) return;
     const request = { ...planned.request, amount: (units / 100).toFixed(2), asset: "USD", payee_asset: "KES", desk: partner.name };
-    partner.senders.set(units, () => firms.find(({ name }) => name === planned.sender).customers.get(request.from));
     start({ ...planned, key: `trap${units}`, request, isTrap: true });
   };
   const kinds = [...Object.keys(LIES).map(mislead), ...Object.keys(CHEATS).map(cheat), trap, trap];

@@ -115,6 +115,7 @@ impl Reviewer {
                 Err(error) => !error.retry,
             },
             _ if is_whole(&review) || review.proposal.subject.is_null() => false,
+            _ if self.awaits_details(&review).await => false,
             _ => self
                 .orders
                 .hold_for_a_person(&review.id, LOST_SENDER.into())
@@ -124,6 +125,15 @@ impl Reviewer {
         let age_ms = now_ms().saturating_sub(review.decided_ms.unwrap_or(review.opened_ms));
         work.due_ms = now_ms() + (age_ms / 4).clamp(millis(RECHECK), LONGEST_PAUSE_MS);
         (work, is_done)
+    }
+
+    /// Whether the sender's firm may yet give back what a restore has lost.
+    async fn awaits_details(&self, review: &Review) -> bool {
+        let transfer = review.proposal.subject["ledger_payment"]
+            .as_str()
+            .and_then(|it| it.parse().ok());
+        let awaited = self.books.being_recalled(|| Vec::from_iter(transfer)).await;
+        !awaited.is_ok_and(|it| it.is_empty())
     }
 
     /// Sends the request of a payment that was held, just as its back end could. If a restore has lost the request, this ends

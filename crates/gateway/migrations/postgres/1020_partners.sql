@@ -8,9 +8,11 @@ CREATE INDEX offers_by_expiry ON offers (expires_ms);
 -- Remittances that were posted with details that this database did not have.
 CREATE TABLE recalls (
     details TEXT COLLATE "C" PRIMARY KEY, firm TEXT COLLATE "C" NOT NULL, customer TEXT COLLATE "C" NOT NULL,
-    ledger BIGINT NOT NULL, reference TEXT NOT NULL, is_credit BIGINT NOT NULL, attempts BIGINT NOT NULL, due_ms BIGINT NOT NULL
+    ledger BIGINT NOT NULL, reference TEXT NOT NULL, is_credit BIGINT NOT NULL,
+    noted_ms BIGINT NOT NULL, attempts BIGINT NOT NULL, due_ms BIGINT NOT NULL
 );
 CREATE INDEX recalls_by_due ON recalls (firm, due_ms, ledger);
+CREATE INDEX recalls_by_reference ON recalls (reference);
 
 -- Whom partners have asked about.
 CREATE TABLE inquiries (

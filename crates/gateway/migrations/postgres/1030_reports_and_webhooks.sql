@@ -23,7 +23,7 @@ CREATE VIEW addresses AS SELECT customer AS id, id AS address, seed FROM posted_
 CREATE VIEW history AS
     SELECT to_char(DATE '1970-01-01' + (close_time_ms / 86400000)::int, 'YYYY-MM-DD') AS day,
            close_time_ms, ledger, place, customer, kind, code AS asset, amount, firm,
-           COALESCE((SELECT kept.details::json->>'to' FROM personal_details AS kept WHERE kept.id = posted_entries.details), counterparty) AS counterparty,
+           COALESCE((SELECT kept.details::json->>'to' FROM personal_details AS kept WHERE kept.id = posted_entries.details AND kind NOT LIKE '%received'), counterparty) AS counterparty,
            'pay_' || payment AS payment, ledger_payment, reference
     FROM posted_entries JOIN assets USING (asset);
 

@@ -8,9 +8,11 @@ CREATE INDEX offers_by_expiry ON offers (expires_ms);
 -- Remittances that were posted with details that this database did not have.
 CREATE TABLE recalls (
     details TEXT PRIMARY KEY, firm TEXT NOT NULL, customer TEXT NOT NULL,
-    ledger INTEGER NOT NULL, reference TEXT NOT NULL, is_credit INTEGER NOT NULL, attempts INTEGER NOT NULL, due_ms INTEGER NOT NULL
+    ledger INTEGER NOT NULL, reference TEXT NOT NULL, is_credit INTEGER NOT NULL,
+    noted_ms INTEGER NOT NULL, attempts INTEGER NOT NULL, due_ms INTEGER NOT NULL
 ) STRICT;
 CREATE INDEX recalls_by_due ON recalls (firm, due_ms, ledger);
+CREATE INDEX recalls_by_reference ON recalls (reference);
 
 -- Whom partners have asked about.
 CREATE TABLE inquiries (

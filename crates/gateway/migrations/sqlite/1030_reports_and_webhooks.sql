@@ -23,7 +23,7 @@ CREATE VIEW addresses AS SELECT customer AS id, id AS address, seed FROM posted_
 CREATE VIEW history AS
     SELECT date(close_time_ms / 1000, 'unixepoch') AS day, close_time_ms, ledger, place, customer, kind, code AS asset,
            amount + 0 AS amount, firm,
-           COALESCE((SELECT json_extract(kept.details, '$.to') FROM personal_details AS kept WHERE kept.id = posted_entries.details), counterparty) AS counterparty,
+           COALESCE((SELECT json_extract(kept.details, '$.to') FROM personal_details AS kept WHERE kept.id = posted_entries.details AND kind NOT LIKE '%received'), counterparty) AS counterparty,
            'pay_' || payment AS payment, ledger_payment, reference
     FROM posted_entries JOIN assets USING (asset);
 

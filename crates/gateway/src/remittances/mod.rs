@@ -13,7 +13,6 @@ use std::sync::Arc;
 
 pub use self::keeping::keep_details;
 use self::prices::KnownPrices;
-pub use self::prices::set_rate;
 use crate::books::{Books, Described};
 use crate::config;
 use crate::error::{ErrorCode, Reply};

@@ -1,6 +1,8 @@
 //! Details of remittances that a restore has lost, and that the other firm still has. The record has their hash, so that
 //! firm can give back only what was there.
 
+use std::collections::HashSet;
+
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use trellis_books::records::{Answer, Destination, Received, Source};
@@ -8,7 +10,7 @@ use trellis_books::rows::{Answered, Counterparty};
 use trellis_books::{Id, Posted, Text};
 use trellis_ledger::Hash;
 
-use super::offers::{Offered, describe};
+use super::offers::{Offered, RECALL, describe};
 use super::refunds::read_id;
 use crate::books::details::{self, DETAILS_ID, DetailsRow};
 use crate::books::{Books, tables};
@@ -16,12 +18,10 @@ use crate::clock::now_ms;
 use crate::database::{Cell, Key, Result, Session};
 use crate::model::Particulars;
 
-const RECALL: Key = Key {
-    table: "recalls",
-    column: "details",
-};
 /// The pause doubles from a second up to about nine hours.
 const MOST_DOUBLINGS: u64 = 15;
+/// How long a webhook or a review waits for details, before it goes on without them.
+const AWAITED_MS: u64 = 15_000;
 
 /// A remittance or a refund, by what the firm that is asked calls it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,6 +49,8 @@ pub struct Lost {
     ledger: u64,
     reference: String,
     is_credit: i64,
+    #[sqlx(try_from = "Cell")]
+    noted_ms: u64,
     #[sqlx(try_from = "Cell")]
     attempts: u64,
     #[sqlx(try_from = "Cell")]
@@ -95,6 +97,7 @@ pub(super) async fn note_lost(
                 ledger: it.ledger,
                 reference: hex::encode(&it.reference),
                 is_credit: (it.amount > 0).into(),
+                noted_ms: now_ms(),
                 attempts: 0,
                 due_ms: 0,
             }),
@@ -117,6 +120,37 @@ pub(super) async fn note_lost(
 }
 
 impl Books {
+    /// Those of `transfers` whose details are worth waiting for. That is only called if any details are missing.
+    pub async fn being_recalled(
+        &self,
+        transfers: impl FnOnce() -> Vec<Hash>,
+    ) -> Result<HashSet<Hash>> {
+        let mut session = self.database.read().await?;
+        if session
+            .first::<()>("SELECT 1 FROM recalls LIMIT 1", vec![])
+            .await?
+            .is_none()
+        {
+            return Ok(HashSet::new());
+        }
+        let (transfers, reference) = (transfers(), |transfer: &Hash| Id::of(*transfer).to_string());
+        let by_reference = Key {
+            column: "reference",
+            ..RECALL
+        };
+        let lost: Vec<Lost> = session
+            .select(by_reference, transfers.iter().map(reference).collect())
+            .await?;
+        let recent = lost
+            .into_iter()
+            .filter(|it| it.noted_ms.abs_diff(now_ms()) < AWAITED_MS);
+        let recent = HashSet::<_>::from_iter(recent.map(|it| it.reference));
+        Ok(transfers
+            .into_iter()
+            .filter(|it| recent.contains(&reference(it)))
+            .collect())
+    }
+
     /// Up to `most` of those that it is time to ask `firm` for.
     pub async fn due_recalls(&self, firm: &str, most: usize) -> Result<Vec<(Lost, Sought)>> {
         let mut session = self.database.read().await?;

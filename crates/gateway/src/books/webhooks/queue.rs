@@ -1,6 +1,6 @@
 //! Which webhooks to send next, and what became of them.
 
-use serde_json::json;
+use serde_json::{Value, json};
 use trellis_books::records::{Cursor, Setting, SettingName};
 use trellis_books::rows::Events;
 
@@ -12,6 +12,7 @@ use crate::database::{Cell, Result, Session};
 /// Thirty days.
 const KEEP_MS: u64 = 30 * 86_400_000;
 const LEDGERS_AT_ONCE: u64 = 1_000;
+const DETAILS_PAUSE_MS: u64 = 250;
 
 #[derive(sqlx::FromRow)]
 struct Place {
@@ -64,7 +65,37 @@ impl Books {
         }
         session.commit().await?;
         self.write_bodies(&mut leased).await?;
+        self.await_details(&mut leased, now_ms).await?;
         Ok(leased)
+    }
+
+    /// Puts off those about remittances whose details a partner is being asked for.
+    async fn await_details(&self, leased: &mut Vec<Webhook>, now_ms: u64) -> Result<()> {
+        let transfer = |it: &Webhook| {
+            let body: Value = serde_json::from_str(it.body.as_ref()?).ok()?;
+            body["data"]["ledger_payment"].as_str()?.parse().ok()
+        };
+        if leased.is_empty() {
+            return Ok(());
+        }
+        let awaited = self
+            .being_recalled(|| leased.iter().filter_map(transfer).collect())
+            .await?;
+        if awaited.is_empty() {
+            return Ok(());
+        }
+        let early = leased.extract_if(.., |it| {
+            transfer(it).is_some_and(|id| awaited.contains(&id))
+        });
+        let rows = Vec::from_iter(
+            early.map(|it| json!({ "id": it.id, "due_ms": now_ms + DETAILS_PAUSE_MS })),
+        );
+        let sql = "UPDATE webhooks SET due_ms = given.due_ms, attempts = webhooks.attempts - 1 FROM given WHERE webhooks.id = given.id";
+        self.database
+            .write()
+            .await?
+            .execute_given(TABLE, &rows, sql)
+            .await
     }
 
     /// Gives rows to up to `room` events from `cursor` on, and returns those that must be sent. The rest, which are before

@@ -1,0 +1,141 @@
+// Remittances between three firms' accounts, and what a fourth can get by lying. South is the desk.
+
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+
+import { Firm } from "./firms.js";
+import { CHEATS, LyingPartner } from "./lying_partner.js";
+import { Site, eventually, sqliteFile, startNetwork, startPostgres } from "./processes.js";
+import { CENT, KES, USD, randomHex } from "./rival.js";
+import { SETBACKS } from "./setbacks.js";
+
+/** Of new payees that a partner may ask east about without paying them. */
+const ALLOWANCE = 5;
+
+const liar = new LyingPartner();
+let site, north, east, south;
+before(async () => {
+  site = await Site.open();
+  const network = await startNetwork(site);
+  const create = (name, database, more = "") => new Firm(site, network, name, database, { remittances: `default_desk = "south"\n${more}` });
+  north = create("north", sqliteFile(site, "north"));
+  east = create("east", await startPostgres(site, "east-postgres"), `limits = { unpaid_payees_per_day = ${ALLOWANCE} }`);
+  south = create("south", sqliteFile(site, "south"), 'desk_customer = "desk"');
+  await liar.setUp(site, network);
+  const firms = [north, east, south];
+  await Promise.all(firms.map((firm) => firm.setUp([...firms, liar])));
+  for (const firm of firms) await Promise.all([firm.addCustomer("ann", { name: "Ann" }, { USD: "1000" }), firm.addCustomer("bob", { name: "Bob" })]);
+  await south.addCustomer("desk", {}, { USD: "10000", KES: "1000000" });
+  await south.call("PUT", "/v1/rates/USD/KES", { rate: "100" });
+});
+after(() => site?.close());
+
+const order = (payee, more) => ({ from: "ann", firm: payee.name, to: "bob", amount: "1", asset: "USD", ...more });
+const remit = (sender, payee, more, options) => sender.settle("/v1/remittances", order(payee, more), options);
+const entryOf = (firm, customer, payment) =>
+  eventually("it is credited", async () => {
+    const { entries } = await firm.call("GET", `/v1/customers/${customer}/history`);
+    return entries.find((it) => it.ledger_payment === payment.ledger_payment && it.kind.endsWith("_received"));
+  });
+const linkTo = (firm) => liar.rival.linkTo(firm.name, firm.gateways[0].partnerUrl);
+const announcement = (payee, more) => ({ salt: randomHex(32), id: randomHex(16), payee, details: {}, ...more });
+const offerOf = async (firm, told) => ({ offer: liar.rival.offer({ price: CENT, via: liar.rival.account, received: CENT, to: await linkTo(firm).account() }, { announcement: told }) });
+
+test("one firm can be any of a remittance's three, and both ends keep the same record of it and of its refund", async () => {
+  const pairs = [[north, east], [east, north], [north, north], [north, south], [south, east], [south, south]];
+  await Promise.all(pairs.flatMap(([sender, payee]) => [["USD", "1.00"], ["KES", "100.00"]].map(async ([payee_asset, amount]) => {
+    const to = `${sender.name}-${payee_asset}`;
+    await payee.addCustomer(to, { name: "Cleo" });
+    const payment = await sender.call("POST", "/v1/remittances?wait_ms=0", order(payee, { to, payee_asset }), { key: randomHex(8) });
+    assert.equal(payment.status, "confirmed");
+    const entry = await entryOf(payee, to, payment);
+    assert.deepEqual([entry.amount, entry.asset, entry.firm, entry.ivms101], [amount, payee_asset, sender.name, payment.ivms101]);
+    assert.match(JSON.stringify(payment.ivms101), /Ann.*Cleo/);
+    const refund = await payee.settle(`/v1/remittances/${entry.reference}/refund`, {});
+    const returned = await sender.receiver.expect("refund.received", (it) => it.refund_of === payment.id);
+    assert.deepEqual([returned.amount, returned.ivms101], [amount, refund.ivms101]);
+    assert.equal((await payee.settle(`/v1/remittances/${entry.reference}/refund`, {})).code, "already_refunded");
+  })));
+});
+
+test("a remittance with no quote gets the desk's present price at its first try, also just after a change", async () => {
+  const received = async () => (await north.call("POST", "/v1/remittances", order(east, { payee_asset: "KES" }), { key: randomHex(8) })).received_amount;
+  assert.deepEqual([await received(), await received()], ["100.00", "100.00"]);
+  await south.call("PUT", "/v1/rates/USD/KES", { rate: "110" });
+  assert.equal(await received(), "110.00");
+});
+
+test("a declined remittance is unpaid for good, and holds no money", async () => {
+  const declined = await remit(north, east, { to: "late", payee_asset: "KES" }, { key: "declined" });
+  assert.deepEqual([declined.code, declined.unpaid], ["unknown_payee", true]);
+  await east.addCustomer("late");
+  assert.deepEqual(await remit(north, east, { to: "late", payee_asset: "KES" }, { key: "declined" }), declined);
+  assert.ok((await north.call("GET", "/v1/customers/ann/balances")).balances.every(({ held }) => held === "0.00"));
+});
+
+test("a transfer that a killed gateway left open is cancelled by the next copy of its request, which then pays once", async () => {
+  const [[sender], [payee], { USD: before }] = [north.gateways, east.gateways, await north.balances("ann")];
+  payee.signal("SIGSTOP");
+  const answer = remit(north, east);
+  await eventually("it is open", async () => (await north.account()).open_entries > 0);
+  await sender.kill();
+  await payee.kill();
+  for (const gateway of [sender, payee]) gateway.start();
+  assert.equal((await answer).status, "confirmed");
+  assert.equal(before - (await north.balances("ann")).USD, 1);
+});
+
+test("a payroll can have more new payees in flight than may stay unpaid, and each is described", async () => {
+  const ids = Array.from({ length: 10 * ALLOWANCE }, (_, place) => `worker${place}`);
+  await Promise.all(ids.map((id) => east.addCustomer(id, { name: "Dora" })));
+  const paid = await Promise.all(ids.map((to) => north.call("POST", "/v1/remittances", order(east, { to }), { key: to })));
+  assert.ok(paid.every(({ status, ivms101 }) => status === "confirmed" && JSON.stringify(ivms101).includes("Dora")));
+});
+
+test("offers that are never paid buy no more names than look-ups would, and their details are deleted", async () => {
+  const offers = Array.from({ length: 20 }, (_, place) => offerOf(east, announcement(`worker${place}`, { details: { purpose: "never paid" } })));
+  const answers = await linkTo(east).askAll(await Promise.all(offers));
+  assert.equal(answers.filter((it) => JSON.stringify(it).includes("Dora")).length, ALLOWANCE);
+  const kept = async (text) => (await east.database.query(`SELECT id FROM personal_details WHERE details LIKE '%${text}%'`)).length;
+  assert.equal(await kept("never paid"), 20);
+  await eventually("they are deleted", async () => (await kept("never paid")) === 0);
+});
+
+test("a restored firm gets the details of remittances and refunds back from the other firm, which tells them to no third", async () => {
+  for (const [firm, other] of [[north, east], [east, north]]) {
+    const restore = await SETBACKS["a backup"](firm);
+    const more = { details: { purpose: "rent" } };
+    const [sent, received] = await Promise.all([remit(firm, other, more), remit(other, firm, more)]);
+    const { reference } = await entryOf(other, "bob", sent);
+    const refund = await other.settle(`/v1/remittances/${reference}/refund`, { reason: "moved out" });
+    const shown = () => Promise.all([firm.call("GET", `/v1/payments/${sent.id}`), entryOf(firm, "bob", received), entryOf(firm, "ann", refund)]);
+    const original = await shown();
+    await restore();
+    await eventually("the details are back", async () => (assert.deepEqual(await shown(), original), true));
+    await firm.ready();
+    assert.deepEqual(await linkTo(other).ask({ recall: [{ received: reference }, { sent: received.id.slice("pay_".length) }] }), { Ok: [null, null] });
+    assert.deepEqual(firm.receiver.faults, []);
+  }
+});
+
+test("a partner can refund only what was sent to it", async () => {
+  const { id } = await remit(north, east, { amount: "0.01" });
+  assert.equal((await linkTo(north).ask(await offerOf(north, announcement(id, { is_refund: true })))).Err.code, "declined");
+});
+
+test("a desk that cannot pay gets nothing", async () => {
+  const before = await north.balances("ann");
+  assert.equal((await remit(north, east, { payee_asset: "KES", desk: liar.name })).status, "expired");
+  assert.deepEqual(await north.balances("ann"), before);
+});
+
+test("a sender gets a desk's money only by the trade that it was quoted", async () => {
+  const holdings = async () => (await liar.rival.state()).balances.map(({ asset, amount }) => [asset, amount]);
+  const { basis } = await liar.rival.state();
+  for (const kind of Object.keys(CHEATS)) await liar.cheat(kind, south, south.gateways[0]);
+  await eventually("the ledger has them", async () => (await liar.rival.state()).basis.count === basis.count + Object.keys(CHEATS).length);
+  await eventually("all have ended", async () => (await liar.rival.state()).open_entries === 0);
+  assert.deepEqual(await holdings(), [[USD, "1"]]);
+  await liar.cheat("none", south, south.gateways[0], () => {});
+  await eventually("the fair trade settles", async () => (assert.deepEqual(await holdings(), [[KES, "110"]]), true));
+});
