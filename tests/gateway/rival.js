@@ -53,7 +53,7 @@ export class Rival {
       await trellis(...command, "--key", join(network.dir, "admin/west.key"), "--out", `${file}.${command[1]}`);
       return JSON.parse(await readFile(`${file}.${command[1]}`));
     };
-    const certificate = await signed("gateway", "certify", "--network", network.hash, "--firm", "west", "--gateway-key", key + key + randomHex(32));
+    const certificate = await signed("gateway", "certify", "--network", network.hash, "--firm", "west", "--gateway-key", `${key}00${randomHex(32)}00000000${key}`);
     const { origin, mandate } = certificate.account;
     const rival = new Rival({ ...setting, certificate, tag: { admission: origin.admission, tag: origin.tag } });
     const opening = bytes([1], text("west"), u32(origin.admission), hex(origin.tag), text(mandate.name), u32(0), hex(mandate.key + mandate.admin + mandate.signature), u32(0));

@@ -323,6 +323,7 @@ impl Posting<'_> {
         let review = self.enter(Entry {
             counterparty: Some(Counterparty::Firm(credit.firm.clone())),
             reference: reference.0.into(),
+            details: credit.details,
             ..self.leg(kind, &credit.customer, credit.money, 1)
         });
         let credit = credit.clone();

@@ -27,7 +27,7 @@ pub struct Entry {
     pub counterparty: Option<Counterparty>,
     pub reference: Vec<u8>,
     pub review: Option<Text>,
-    /// Those of its order.
+    /// Those of its order, or of the remittance that it credits.
     pub details: Option<Hash>,
 }
 

@@ -17,6 +17,7 @@ use trellis_ledger::Hash;
 use trellis_ledger::accounts::Transfer;
 
 use super::Remittances;
+use crate::clock::now_ms;
 use crate::error::{ApiError, ErrorCode, Reply};
 use crate::http::REPLY_TIME;
 use crate::orders::Ordering;
@@ -134,9 +135,11 @@ impl Remittances {
         let Some(progress) = open_transfer(&answered) else {
             return Ok(Some(answered));
         };
+        // A lapse would use up the key, so the cancellation must come well before it.
+        let left = Duration::from_millis(progress.expires_ms.saturating_sub(now_ms()));
         let mut found = self
             .books
-            .settled(answered.id, Instant::now() + SILENCE)
+            .settled(answered.id, Instant::now() + SILENCE.min(left / 2))
             .await?;
         if found.as_ref().and_then(open_transfer) == Some(progress) {
             self.cancel(Cancellation {
