@@ -2,6 +2,8 @@
 //
 //   node gateway/load.js --customers 1000000 --rates 1400,2800,5600 --seconds 60
 //
+// With --exchange they are remittances to a second firm, through the desk of a third.
+//
 // Load is open-loop, and a wait counts from when its payment was due. Beside it, payments that are signed here go
 // straight to the same node. The difference between the two is what the gateway adds.
 
@@ -40,11 +42,12 @@ async function paced({ startMs, seconds, rate }, act) {
 
 /** Each runs on a thread of its own. */
 const ROLES = {
-  async throughGateway({ url, token, customers, ...pace }) {
+  async throughGateway({ url, token, customers, exchange, ...pace }) {
     return paced(pace, async () => {
       const headers = { authorization: `Bearer ${token}`, "idempotency-key": randomBytes(16).toString("hex") };
       const request = { from: `c${randomInt(customers)}`, to: `+1${2e9 + randomInt(customers)}`, amount: "1.25", asset: "USD" };
-      const { body } = await http(`${url}/v1/payments?wait_ms=30000`, { method: "POST", headers, body: request });
+      const [route, more] = exchange ? ["remittances", { firm: "east", payee_asset: "KES" }] : ["payments"];
+      const { body } = await http(`${url}/v1/${route}?wait_ms=30000`, { method: "POST", headers, body: { ...request, ...more } });
       if (body.status !== "confirmed") throw new Error(JSON.stringify(body));
     });
   },
@@ -81,17 +84,23 @@ function percentiles(waits) {
 async function measure(site, options) {
   const [customers, seconds] = [+options.customers, +options.seconds];
   const network = await startNetwork(site, { charter: { ledger_ms: +options["ledger-ms"] } });
-  const database = options.sqlite ? sqliteFile(site, "books") : await startPostgres(site, "postgres", ["shared_buffers=4GB", "max_wal_size=2GB"]);
+  const open = (name) => options.sqlite ? sqliteFile(site, name) : startPostgres(site, `${name}-postgres`, ["shared_buffers=4GB", "max_wal_size=2GB"]);
   const port = site.ports(1);
   await onThread("receiver", { port });
-  const firm = new Firm(site, network, "north", database, { webhook: { url: `http://127.0.0.1:${port}`, secret: `whsec_${btoa("a secret for a test of load")}` } });
-  await firm.setUp([]);
+  const webhook = { url: `http://127.0.0.1:${port}`, secret: `whsec_${btoa("a secret for a test of load")}` };
+  const create = async (name) => new Firm(site, network, name, await open(name), { webhook, remittances: 'default_desk = "south"\ndesk_customer = "desk"' });
+  const firms = await Promise.all((options.exchange ? ["north", "east", "south"] : ["north"]).map(create));
+  await Promise.all(firms.map((one) => one.setUp(firms)));
+  const [[firm, , desk], [{ database }]] = [firms, firms];
+  await desk?.addCustomer("desk", {}, { KES: "100000000000" });
+  await desk?.call("PUT", "/v1/rates/USD/KES", { rate: "129.25" });
   const timed = async (what, work) => {
     const began = Date.now();
     await work();
     console.log(`${what}: ${(Date.now() - began) / 1_000} s`);
   };
-  await timed(`importing ${customers} customers`, () => firm.importCustomers(Array.from({ length: customers }, (_, number) => `c${number},+1${2e9 + number},Customer ${number}`)));
+  const lines = Array.from({ length: customers }, (_, number) => `c${number},+1${2e9 + number},Customer ${number}`);
+  for (const one of firms.slice(0, 2)) await timed(`importing ${customers} customers`, () => one.importCustomers(lines));
 
   const direct = { node: network.nodes[0].api, network: network.hash, seed: randomBytes(32).toString("hex") };
   const payer = new DirectPayer(direct.node, direct.network, direct.seed);
@@ -119,7 +128,7 @@ async function measure(site, options) {
   for (const rate of options.rates.split(",").map(Number)) {
     const [pace, threads] = [{ startMs: Date.now() + 2_000, seconds }, Math.ceil(rate / RATE_OF_A_THREAD)];
     const [before, earlier] = [[gateway, database.server].map(cpuSeconds), await transactions()];
-    const load = () => onThread("throughGateway", { ...pace, rate: rate / threads, url: gateway.url, token: firm.token, customers });
+    const load = () => onThread("throughGateway", { ...pace, rate: rate / threads, url: gateway.url, token: firm.token, customers, exchange: options.exchange });
     const [probes, ...waits] = await Promise.all([onThread("direct", { ...pace, ...direct, rate: DIRECT_PER_SECOND }), ...Array.from({ length: threads }, load)]);
     direct.outputs = probes.outputs;
     const cores = [gateway, database.server].map((program, place) => +((cpuSeconds(program) - before[place]) / (WARM_UP_SECONDS + seconds)).toFixed(2));
@@ -136,7 +145,7 @@ async function measure(site, options) {
 
 if (isMainThread) {
   const text = (fallback) => ({ type: "string", default: fallback });
-  const flags = { sqlite: { type: "boolean" }, reconcile: { type: "boolean" } };
+  const flags = { exchange: { type: "boolean" }, sqlite: { type: "boolean" }, reconcile: { type: "boolean" } };
   const { values } = parseArgs({ options: { customers: text("1000000"), rates: text("1400"), seconds: text("60"), "ledger-ms": text("0"), ...flags } });
   const site = await Site.open();
   await measure(site, values).finally(() => site.close());
