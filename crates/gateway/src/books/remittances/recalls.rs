@@ -103,7 +103,7 @@ pub(super) async fn note_lost(
             }),
             _ => None,
         });
-    let sql = "INSERT INTO recalls SELECT details, firm, customer, ledger, reference, is_credit, attempts, due_ms FROM given
+    let sql = "INSERT INTO recalls SELECT details, firm, customer, ledger, reference, is_credit, noted_ms, attempts, due_ms FROM given
         WHERE NOT EXISTS (SELECT 1 FROM personal_details AS kept
             WHERE kept.id = given.details AND (given.is_credit = 1 OR kept.beneficiary IS NOT NULL))
         ON CONFLICT DO NOTHING";
