@@ -29,6 +29,8 @@ pub struct Extract<'a> {
     pub(crate) facts: Vec<Fact<'a>>,
     /// What [`Reader::known`] was.
     pub(crate) known: u64,
+    /// The signing keys of the seeds that it was read with.
+    pub(crate) signers: Vec<PublicKey>,
 }
 
 pub(crate) enum Fact<'a> {
@@ -36,7 +38,6 @@ pub(crate) enum Fact<'a> {
     Keyed {
         key: PublicKey,
         is_opening: bool,
-        has_seed: bool,
     },
     Expelled,
     Appended(Box<Appended>),
@@ -146,6 +147,7 @@ impl Reader {
             header,
             facts,
             known: self.known,
+            signers: self.keys.iter().map(|it| it.signer).collect(),
         }
     }
 
@@ -173,12 +175,7 @@ impl Reader {
             Act::Open(opening) => (opening.mandate.key, true),
             Act::Rekey(rekeying) => (rekeying.mandate.key, false),
         };
-        let has_seed = self.keys.iter().any(|it| it.signer == key);
-        Some(Fact::Keyed {
-            key,
-            is_opening,
-            has_seed,
-        })
+        Some(Fact::Keyed { key, is_opening })
     }
 
     fn open(&mut self, payment: PaymentView, append: Append) -> Appended {

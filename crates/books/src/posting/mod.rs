@@ -50,7 +50,7 @@ pub enum Stop {
     )]
     OtherChain(u64),
     #[error(
-        "since ledger {ledger} the account's signing key is {key}, which none of the seeds gives; add the next seed's file, or upgrade this program"
+        "in ledger {ledger} the account's signing key is {key}, which none of the seeds gives; add the next seed's file, or upgrade this program"
     )]
     MissingSeed { ledger: u64, key: PublicKey },
     #[error(
@@ -128,7 +128,12 @@ struct Posting<'a> {
 fn post_ledger(
     head: &mut Head,
     tables: &mut Tables,
-    Extract { header, facts, .. }: &Extract,
+    Extract {
+        header,
+        facts,
+        signers,
+        ..
+    }: &Extract,
     posted: &mut Posted,
 ) -> Result<Next, Stop> {
     let (ledger, last) = (header.sequence, head.last.sequence);
@@ -139,6 +144,15 @@ fn post_ledger(
         });
     } else if header.parent != head.last.hash {
         return Err(Stop::OtherChain(last));
+    }
+    // The key in force counts too, since a twin with more seeds may have posted the ledger that brought it.
+    let new_keys = facts.iter().filter_map(|fact| match fact {
+        Fact::Keyed { key, .. } => Some(*key),
+        _ => None,
+    });
+    let mut keys = head.account.iter().map(|it| it.key).chain(new_keys);
+    if let Some(key) = keys.find(|key| !signers.contains(key)) {
+        return Err(Stop::MissingSeed { ledger, key });
     }
     let mut posting = Posting {
         head,
@@ -165,19 +179,6 @@ fn post_ledger(
 impl Posting<'_> {
     fn take(&mut self, fact: &Fact) -> Result<Next, Stop> {
         match (fact, self.head.account.is_some()) {
-            (
-                &Fact::Keyed {
-                    key,
-                    has_seed: false,
-                    ..
-                },
-                _,
-            ) => {
-                return Err(Stop::MissingSeed {
-                    ledger: self.ledger,
-                    key,
-                });
-            }
             (
                 &Fact::Keyed {
                     key,

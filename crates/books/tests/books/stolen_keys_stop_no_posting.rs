@@ -168,6 +168,17 @@ fn books_that_lack_the_next_seed_stop_before_it_and_go_on_once_they_have_it() {
     lacking.reader = it.at(NORTH).reader.clone();
     lacking.catch_up(&it.net).unwrap();
     assert!(lacking.contents() == it.at(NORTH).contents());
+
+    // A twin never reads the ledger with the new key, if the other has posted that one.
+    let mut twin = Gateway::new(&it.net, NORTH, 1);
+    twin.books = lacking.books.clone();
+    twin.reader.has_read_all(&twin.books.head);
+    it.accept(&[]);
+    let ledger = twin.books.head.last.sequence + 1;
+    assert_eq!(
+        twin.catch_up(&it.net),
+        Err(Stop::MissingSeed { ledger, key })
+    );
 }
 
 #[test]
