@@ -31,6 +31,8 @@ the gateway then asks the service or writes a `Hold`, and asks again. A payment 
   But then so did the second half of a double click. A change is now also recorded if the row already says the same, since that can undo nothing.
 - **One mark of change for a customer's row.** A change of name would have overtaken a block. The profile and the controls have one each.
 - **Any verdict may end an open review.** Twins can both ask the service, and a second answer of `allow` would have ended the hold that the first had made. Only a person ends a hold now.
+- **Only orders need the writer's check.** A partner's offer names its payee by number too, and a desk's trade is screened too. Both went to the writer as settled facts at first, and are now checked there.
+- **Every credit is quarantined, so money may come back to its payer.** A customer who had sent a remittance to itself could refund it to itself. That is a new credit, which a person's refusal of the first does not cover. It is declined.
 
 ## The budget for refusals
 

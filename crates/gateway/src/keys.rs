@@ -98,12 +98,6 @@ impl Keys {
         TAG.hash_of(&(self.tag_secret, purpose, message))
     }
 
-    /// The id of the payment under an idempotency key, and the hash of its request.
-    pub(crate) fn identify(&self, key: &str, request: &serde_json::Value) -> (String, Hash) {
-        let id = self.payment_id(key);
-        (id, self.tag("request", request.to_string().as_bytes()))
-    }
-
     pub(crate) fn payment_id(&self, key: &str) -> String {
         self.id("pay", "idempotency key", key.as_bytes())
     }

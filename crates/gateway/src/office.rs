@@ -57,7 +57,7 @@ impl Office {
         detail: &serde_json::Value,
     ) -> Reply<()> {
         let actor = format!("operator {user}");
-        Ok(self.books.audit(&actor, action, detail).await?)
+        self.books.audit(&actor, action, detail).await
     }
 
     pub async fn check_audit(&self) -> Reply<AuditCheck> {

@@ -226,7 +226,7 @@ fn audited_settings(config: &Config) -> serde_json::Value {
             .unwrap_or_default();
     }
     let tokens = Vec::from_iter(config.tokens.iter().map(|it| it.summary()));
-    serde_json::json!({ "tokens": tokens, "rules": rules })
+    serde_json::json!({ "listen": config.listen, "tokens": tokens, "rules": rules })
 }
 
 fn read_roots(config: &Config) -> Result<Option<Vec<u8>>, SetupError> {

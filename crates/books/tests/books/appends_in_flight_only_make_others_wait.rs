@@ -1,7 +1,6 @@
 use trellis_books::Decision::{Recorded, Wait};
 use trellis_books::records::*;
 use trellis_books::*;
-use trellis_ledger::Hash;
 use trellis_ledger::accounts::Transfer;
 
 use crate::network::*;

@@ -62,7 +62,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let with_gateways = args.gateways || args.network.is_none();
     let devnet =
         founding::load_or_found(&args.dir, args.network.as_deref(), args.port, with_gateways)?;
-    block_on(async {
+    // Setting gateways up posts ledgers, which takes a runtime with several threads.
+    tokio::runtime::Runtime::new()?.block_on(async {
         let (mut interrupt, mut terminate) = (
             signal(SignalKind::interrupt())?,
             signal(SignalKind::terminate())?,
