@@ -16,7 +16,7 @@ const ahead = { latest: inJson(({ header }) => (header.sequence += 1_000)) };
 /** Each may replace the body of a reply, by the last word of its path. `gapMs` is the time between streamed ledgers.
  * All claim to be ahead, so that a gateway reads from them. */
 export const LIES = {
-  ahead,
+  ahead: { ...ahead, "sealed-accounts": inJson(({ sealed }) => (sealed.header.sequence += 1_000)) },
   slow: { ...ahead, gapMs: 3_500 },
   "forged seals": { ...ahead, seals: inJson(({ seals }) => seals.forEach((seal) => (seal.signature = seals[0].signature))) },
   "other payments": { ...ahead, raw: (bytes) => Buffer.from(bytes).fill(1, bytes.length - 150, bytes.length - 149) },

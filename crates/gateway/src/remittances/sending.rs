@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use tokio::time::Instant;
 use trellis_books::records::{Destination, Reason};
 use trellis_books::rows::Answered;
 use trellis_books::{Id, Placement};
@@ -37,6 +38,7 @@ impl Remittances {
         mut it: Ordering,
         remittance: Remittance,
     ) -> Reply<Payment> {
+        let mut may_follow = true;
         loop {
             let (from, paid) = (&remittance.request.from, remittance.price.into());
             let (mut placement, sender) = match self
@@ -45,9 +47,15 @@ impl Remittances {
                 .await?
             {
                 Cleared::Answered(answered) => {
-                    return self
-                        .answer(&it, self.await_result(&it, *answered).await?)
-                        .await;
+                    let began = Instant::now();
+                    match self.await_result(&it, *answered).await? {
+                        // That was an earlier request's transfer, as from before a stall. The partners may well answer this one.
+                        None if std::mem::take(&mut may_follow) => {
+                            it.deadline += began.elapsed();
+                            continue;
+                        }
+                        answered => return self.answer(&it, answered).await,
+                    }
                 }
                 Cleared::Go(placement, sender) => (*placement, sender),
             };
