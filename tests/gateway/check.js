@@ -60,7 +60,7 @@ function checkAnswers(evidence, require) {
     const isSame = wentBack(evidence, sender) ? differsOnlyInDetails : isDeepStrictEqual;
     require(answer !== undefined, "no final answer", key);
     if (!answer) continue;
-    require(others.every((other) => isSame(other, answer)), "final answers differ", key);
+    for (const other of others) require(isSame(other, answer), "final answers differ", `${key} in ${Object.keys(answer).filter((field) => !isDeepStrictEqual(other[field], answer[field]))}`);
     require(heard.every((other) => other.status !== "pending" || other.ledger_payment === answer.ledger_payment), "decided twice", key);
     require(answer.code === mustFail || (answer.code === mayFail && !mustFail), "refused wrongly, or not refused", `${key} ${answer.code}`);
     if (answer.status !== "confirmed") continue;
@@ -105,7 +105,7 @@ function entriesOf({ ledger, payments, firms }, name, paid, refunded) {
   }
   for (const { request: { from, to, asset, amount }, heard } of payments.filter(({ sender }) => sender === name)) {
     const { status, ledger, ledger_payment: id } = heard.find(isFinal) ?? {};
-    if (status !== "confirmed") continue;
+    if (status !== "confirmed" || from === to) continue;
     enter({ id, ledger }, from, asset, -unitsOf(amount));
     enter({ id, ledger }, to, asset, unitsOf(amount), undefined, "transfer.received");
   }

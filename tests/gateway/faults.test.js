@@ -72,20 +72,18 @@ test("the check fails on a doctored record", () => {
 for (const name of ["north", "east"]) {
   test(`the check and the gateway's own reconciliation fail on ${name}'s doctored books`, async () => {
     const firm = world.firms.find((firm) => firm.name === name);
-    const output = (customer) => `number = (SELECT MIN(number) FROM outputs WHERE customer = '${customer}' AND asset = 0)`;
-    const entry = (customer) => `customer = '${customer}' AND kind = 'transfer_received' AND asset = 0`;
+    const change = (table, which) => (customer, units) => `UPDATE ${table} SET amount = amount + (${units}) WHERE customer = '${customer}' AND asset = 0 ${which};`;
+    const [balance, entry] = [change("posted_balances", ""), change("posted_entries", "AND amount = '10000000'")];
     // Each is done with a sign, and undone with the other. The last keeps all totals, and the two tables, in agreement.
     const doctors = [
-      [["balance differs", "outputs differ"], (sign) => `UPDATE outputs SET amount = amount + ${sign} WHERE ${output("c1")}`],
-      [["history differs"], (sign) => `UPDATE entries SET amount = amount + ${sign} WHERE ${entry("c1")}`],
-      [["balance differs", "history differs", "outputs differ"], (sign) => `
-        UPDATE outputs SET amount = amount + ${sign} WHERE ${output("c1")}; UPDATE entries SET amount = amount + ${sign} WHERE ${entry("c1")};
-        UPDATE outputs SET amount = amount - ${sign} WHERE ${output("c2")}; UPDATE entries SET amount = amount - ${sign} WHERE ${entry("c2")}`],
+      [["balance differs"], (sign) => balance("c1", sign)],
+      [["history differs"], (sign) => entry("c1", sign)],
+      [["balance differs", "history differs"], (sign) => [balance, entry].map((row) => row("c1", sign) + row("c2", -sign)).join("")],
     ];
     for (const [rules, doctor] of doctors) {
-      await firm.database.execute(doctor("1"));
+      await firm.database.execute(doctor(1));
       const books = await readBooks(firm);
-      await firm.database.execute(doctor("(-1)"));
+      await firm.database.execute(doctor(-1));
       const doctored = { ...evidence, firms: { ...evidence.firms, [name]: { ...evidence.firms[name], books } } };
       assert.deepEqual(rulesBroken(doctored), new Set([...rules, "reconciliation fails"]));
       assert.equal(books.reconciliation.exitCode, 1);

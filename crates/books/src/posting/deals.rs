@@ -143,10 +143,19 @@ impl Posting<'_> {
             .for_each(|claim| self.tables.claims.remove(&claim));
         self.mark_returned(&deal, false);
         progress.status = Status::Expired;
-        match (
-            cancellation.filter(|_| outcome == Outcome::Cancelled),
-            &deal.order,
-        ) {
+        let cancellation = match outcome {
+            Outcome::Cancelled => cancellation,
+            // A change of seed ends all open transfers, and must not use up their keys.
+            Outcome::Lapsed if self.now_ms < progress.expires_ms => {
+                cancellation.or(Some(Cancellation {
+                    transfer,
+                    reason: None,
+                    details: None,
+                }))
+            }
+            _ => None,
+        };
+        match (cancellation, &deal.order) {
             (Some(cancellation), Some(order)) => {
                 self.count_toward_limits(&deal, -1);
                 self.withdraw(order, cancellation);

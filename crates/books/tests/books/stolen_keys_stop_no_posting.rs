@@ -156,7 +156,7 @@ fn books_that_lack_the_next_seed_stop_before_it_and_go_on_once_they_have_it() {
         it.outcome(NORTH, payment("k", "ann", "bob", usd(1))),
         Is::Confirmed
     );
-    assert_eq!(it.is(NORTH, "open"), Is::Expired);
+    assert_eq!(it.is(NORTH, "open"), Is::Undecided);
 
     let mut lacking = Gateway::new(&it.net, NORTH, 1);
     let key = NORTH.keys(1).view.signer;
