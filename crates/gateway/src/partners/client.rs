@@ -10,6 +10,7 @@ use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 use trellis_ledger::PublicKey;
 
+use super::connections::Connections;
 use super::identity::Identity;
 use super::link::{Json, Link, as_ours, unavailable};
 use super::messages::{MOST_QUESTIONS, Question};
@@ -143,18 +144,23 @@ async fn read<T: DeserializeOwned>(firm: &str, answer: oneshot::Receiver<Reply<J
 
 /// Runs until the outbox is dropped.
 async fn send_all(firm: String, link: Arc<Link>, mut waiting: mpsc::Receiver<Asked>) {
-    let (connections, mut left_over) = (Arc::new(Semaphore::new(MESSAGES_AT_ONCE)), None);
-    while let Ok(connection) = connections.clone().acquire_owned().await {
+    let (places, mut left_over) = (Arc::new(Semaphore::new(MESSAGES_AT_ONCE)), None);
+    let mut connections = Connections::new();
+    while let Ok(place) = places.clone().acquire_owned().await {
         if left_over.is_none() {
             left_over = waiting.recv().await;
         }
         let Some(first) = left_over else { return };
         let message;
         (message, left_over) = fill(first, &mut waiting);
+        let bytes = message.iter().map(|it| it.question.get().len()).sum();
+        let connection = connections.take(bytes).await;
         let (firm, link) = (firm.clone(), link.clone());
         tokio::spawn(async move {
-            send(&firm, &link, message).await;
-            drop(connection);
+            if !send(&firm, &link, message).await {
+                connection.forget();
+            }
+            drop(place);
         });
         if left_over.is_none() {
             sleep(GATHERING).await;
@@ -176,7 +182,8 @@ fn fill(first: Asked, waiting: &mut mpsc::Receiver<Asked>) -> (Vec<Asked>, Optio
     (message, None)
 }
 
-async fn send(firm: &str, link: &Link, message: Vec<Asked>) {
+/// Returns whether the partner took the message.
+async fn send(firm: &str, link: &Link, message: Vec<Asked>) -> bool {
     let is_private = message.iter().any(|it| it.is_private);
     let (questions, askers): (Vec<_>, Vec<_>) = message
         .into_iter()
@@ -188,13 +195,16 @@ async fn send(firm: &str, link: &Link, message: Vec<Asked>) {
         }
         as_ours(firm, &error)
     };
-    let answers = match link.ask(questions, is_private).await {
+    let reply = link.ask(questions, is_private).await;
+    let is_taken = reply.is_ok();
+    let answers = match reply {
         Ok(answers) => Vec::from_iter(answers.into_iter().map(|it| it.map_err(from_partner))),
         Err(error) => vec![Err(error); askers.len()],
     };
     for (asker, answer) in askers.into_iter().zip(answers) {
         let _ = asker.send(answer);
     }
+    is_taken
 }
 
 #[cfg(test)]

@@ -10,6 +10,7 @@
 //! partner at one moment travel in one message, under one signature.
 
 mod client;
+mod connections;
 mod identity;
 mod link;
 mod messages;
