@@ -115,6 +115,7 @@ test("a backup from before the upgrade, and empty books, come to the base and to
 test("books that have lost a key pay it no second time, and get the deposits that they had not credited", async () => {
   const [{ address }] = await south.database.query("SELECT address FROM customers");
   const { answer: before } = saved.answers.find(({ question }) => question.path === "/v1/customers/desk/balances");
+  const [{ id: webhook }] = await south.database.query(`DELETE FROM taken_events WHERE body LIKE '%"amount":"1000.00"%' RETURNING id`);
   await south.database.execute(`
     INSERT INTO deferred SELECT 0, 1, ledger, place, close_time_ms, ledger_payment, '', '' FROM entries WHERE kind = 'deposit' AND amount = '100000';
     DELETE FROM entries WHERE kind = 'deposit' AND amount = '100000';
@@ -129,6 +130,7 @@ test("books that have lost a key pay it no second time, and get the deposits tha
   await start(south);
   assert.deepEqual(await south.balances("desk"), { GBP: "3.00", ...Object.fromEntries(before.balances.map(({ asset, amount }) => [asset, amount])) });
   for (const expected of ["3.00", "1000.00"]) await south.receiver.expect("deposit.received", ({ amount }) => amount === expected);
+  assert.ok(south.receiver.events.has(webhook), "it has the id that the old program gave it");
   await south.receiver.expect("address.frozen", () => true);
   const { key_prefix } = await south.call("GET", "/v1/status");
   const pay = (key, asset) => south.settle("/v1/payments", { from: "desk", to: "desk", amount: "1", asset }, { key }).then(({ status, code }) => status ?? code);
