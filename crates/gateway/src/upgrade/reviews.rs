@@ -34,6 +34,7 @@ impl Tail<'_> {
             ),
         };
         entry.review = Some(id.clone());
+        self.locked.insert(id.clone());
         let shown = self.show_entry(entry, announced);
         let proposal = Proposal {
             direction: Direction::In,
