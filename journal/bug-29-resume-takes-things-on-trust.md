@@ -91,3 +91,7 @@ is also left alone, for a minute, once the excess adds up to 15 s. Its lost remi
 With no beacon, images of all the gateways' machines put back every copy of the fingerprint. Take a history in which a customer was blocked after the images were made, and one in which nothing happened. A block moves no money, so both
 leave the same bytes before the same ledger, and `resume` does the same in both. It must let the second go on, so it cannot stop the first. A twin's file counts only if that twin is started before `resume`.
 Only a store outside the machines mends that, and the beacon is one. [Bug 24](bug-24-a-restored-image-pays-again.md) says why it is not required. `an_image_without_a_beacon_does_not_resume_without_a_block_that_it_lost` is expected to fail.
+
+## The end of it
+
+`resume` is gone. Blocks, limits, tokens and rules are records in the account's log, which no restore puts back. [Another entry](migrating-to-accounts.md) says how an older `gateway.toml` is told from an edit.
