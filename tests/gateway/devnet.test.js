@@ -60,6 +60,6 @@ test("the page names what differs in doctored books", async (t) => {
   await run("sqlite3", ["-cmd", ".timeout 30000", join(network.dir, "gateways/m01-gateway/books.sqlite"), "UPDATE posted_entries SET amount = amount + 1 WHERE kind = 'deposit'"]);
   const page = await open(t, 0);
   assert.match(await page.getByRole("status").innerText(), /do not match/);
-  assert.ok((await rows(page)).includes("maria balance by outputs USD 975.01 975.00"));
+  assert.ok((await rows(page)).includes("maria balance by entries USD 975.01 975.00"));
   await isFitForAll(page, "office-differences");
 });

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use serde_json::json;
 use trellis_client::wallet::{Proof, Verifier};
+use trellis_ledger::accounts::Payee;
 use trellis_ledger::{Hash, Rulebook};
 
 use super::home::Money;
@@ -113,11 +114,24 @@ fn judge(proof: &Proof, rulebook: &Rulebook, verifier: &mut Verifier) -> Result<
         text += &format!("\n{money:>24} to {owner}");
         outputs.push(json!({ "owner": owner, "money": money }));
     }
+    // A transfer's moves to addresses are its outputs.
+    let mut moves = Vec::new();
+    for it in payment.transfer().iter().flat_map(|it| &it.terms.moves) {
+        if let Payee::Account(to) = it.to {
+            let (from, to, money) = (
+                it.from.address(),
+                to.address(),
+                Money::new(rulebook, it.asset, it.amount),
+            );
+            text += &format!("\n{money:>24} to the account {to}, from {from}");
+            moves.push(json!({ "from": from, "to": to, "money": money }));
+        }
+    }
     if !reference.is_empty() {
         text += &format!("\nreference: {}", reference.escape_debug());
     }
     Reply::new(
         text,
-        json!({ "valid": true, "id": id, "ledger": ledger, "firm": firm, "map_after": map_after, "outputs": outputs, "reference": reference }),
+        json!({ "valid": true, "id": id, "ledger": ledger, "firm": firm, "map_after": map_after, "outputs": outputs, "moves": moves, "reference": reference }),
     )
 }

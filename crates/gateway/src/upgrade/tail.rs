@@ -240,6 +240,7 @@ impl<'a> Tail<'a> {
         for review in spent.iter().filter_map(|it| it.review.as_ref()) {
             self.locked.remove(review);
         }
+        let entered = self.added.entries.len();
         nets.retain(|_, amount| *amount != 0);
         for ((customer, asset), amount) in nets {
             let own = own
@@ -275,6 +276,7 @@ impl<'a> Tail<'a> {
             };
             self.enter(applied, entry);
         }
+        self.mark_reviewed(applied.first_output, entered);
         own.into_iter()
             .for_each(|it| self.settle(it.payment, PaymentStatus::Confirmed));
         Ok(())
@@ -330,19 +332,24 @@ impl<'a> Tail<'a> {
     fn enter(&mut self, applied: Applied, mut entry: Entry) {
         let announced = self.take_announcement(applied.payment, &mut entry);
         self.quarantine(&mut entry, announced.as_ref());
-        for (_, output) in self.outputs.range_mut(applied.first_output..) {
-            if (&self.holders[&output.address.0].id, output.money.asset)
-                == (&entry.customer, entry.asset)
-            {
-                output.review = entry.review.clone();
-            }
-        }
         self.report_entry(&entry, announced.as_ref());
         let review = entry.review.clone();
         self.added
             .received
             .extend(announced.map(|it| Announcement { review, ..it }));
         self.added.entries.push(entry);
+    }
+
+    /// Gives the newest payment's outputs the reviews of its entries.
+    fn mark_reviewed(&mut self, first_output: u64, first_entry: usize) {
+        let entries = self.added.entries[first_entry..].iter();
+        let reviews = HashMap::<_, _>::from_iter(
+            entries.filter_map(|it| Some(((&it.customer, it.asset), it.review.as_ref()?))),
+        );
+        for (_, output) in self.outputs.range_mut(first_output..) {
+            let whose = (&self.holders[&output.address.0].id, output.money.asset);
+            output.review = reviews.get(&whose).map(|id| id.to_string());
+        }
     }
 
     /// Anyone can copy a reference. So a credit is a remittance only if it is just what was announced, from the announced
