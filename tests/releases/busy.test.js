@@ -17,17 +17,23 @@ before(async () => {
   const network = await openNetwork(site, saved.charter);
   firms = await openSavedFirms(site, network, saved);
   await moveToAccounts(network);
-  const upgradeFirm = async (firm) => {
+  for (const firm of Object.values(firms)) {
     firm.receiver.events = new Map(saved.firms[firm.name].taken);
     await prepareUpgrade(firm);
-    await upgrade(firm, "--newest-books");
-    await start(firm);
-  };
-  await Promise.all(Object.values(firms).map(upgradeFirm));
+  }
 });
 after(() => site?.close());
 
+test("books that lack a payment which the ledger has are refused, and sweep nothing", async () => {
+  const { north } = firms;
+  await north.database.execute("CREATE TABLE kept AS SELECT * FROM outbox; DELETE FROM outbox");
+  await assert.rejects(upgrade(north), /which a customer's key signed and these books did not make/);
+  assert.deepEqual((await north.account()).balances, []);
+  await north.database.execute("INSERT INTO outbox SELECT * FROM kept");
+});
+
 test("every key gets a final answer, which is the one that it had, or is for the payment that was pending", async (t) => {
+  await Promise.all(Object.values(firms).map((firm) => upgrade(firm, "--newest-books").then(() => start(firm))));
   await Promise.all(saved.orders.map(async (order) => (order.final = await firms[order.firm].settle(order.path, order.body, { key: order.key }))));
   const wasPending = saved.orders.filter(({ answer }) => answer?.status === "pending");
   t.diagnostic(`of ${wasPending.length} that were pending, ${wasPending.filter(({ final }) => final.ledger).length} have paid`);

@@ -10,7 +10,7 @@ use trellis_books::rows::Stage;
 use trellis_books::{Books, Decision, Reader, Request, Stop, Writer, post};
 use trellis_ledger::Ledger;
 
-use super::Network;
+use super::network::Network;
 use crate::SetupError;
 use crate::books::Opening;
 use crate::follower::Ledgers;

@@ -5,8 +5,8 @@ use std::time::UNIX_EPOCH;
 
 use serde_json::json;
 
+use super::context::{IfInDoubt, Upgrade};
 use super::tail::Tail;
-use super::{IfInDoubt, Upgrade};
 use crate::config::{Compliance, Config};
 use crate::database::{Result, Session};
 use crate::error::SetupError;

@@ -5,19 +5,10 @@ use serde_json::json;
 use trellis_client::api::Address;
 use trellis_ledger::{Freeze, Hash};
 
-use super::rows::{Announcement, Entry, Payment};
+use super::rows::{Announcement, Entry, Event, Payment};
 use super::tail::Tail;
 use crate::clock::timestamp;
 use crate::model::{self, EntryKind, FreezeEvent, Particulars, PaymentKind, PaymentStatus};
-
-/// A row of the table `webhooks`.
-#[derive(Serialize)]
-pub struct Event {
-    id: String,
-    body: String,
-    attempts: u32,
-    due_ms: u64,
-}
 
 /// What the old books kept of a remittance.
 #[derive(Default, Deserialize)]

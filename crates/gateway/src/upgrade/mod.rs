@@ -11,6 +11,7 @@
 //! The sweep comes before the base because it ends every old copy's power to pay. Books that have then seen no spend but
 //! their own know of every key that has paid.
 
+mod context;
 mod doubts;
 mod events;
 mod export;
@@ -23,22 +24,16 @@ mod tail;
 
 use trellis_client::Client;
 
+pub use self::context::IfInDoubt;
+use self::context::Upgrade;
 use self::export::Export;
 use self::tail::Tail;
 use crate::account::{self, BaseWriter, Beginning, Network};
-use crate::books::Opening;
 use crate::clock::now_ms;
 use crate::config::Config;
 use crate::database::Database;
 use crate::error::SetupError;
 use crate::seeds::Seeds;
-
-/// What to do about books that may have been restored.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum IfInDoubt {
-    Refuse,
-    GoOn,
-}
 
 /// A command must not begin the upgrade under an old gateway that still runs.
 pub async fn refuse_old_books(database: &Database) -> Result<(), SetupError> {
@@ -84,15 +79,6 @@ pub async fn run(
         Err(error) if schema::has_old_books(database).await? => Err(error),
         _ => Ok(true),
     }
-}
-
-struct Upgrade<'a> {
-    network: Network<'a>,
-    database: &'a Database,
-    seeds: Seeds,
-    opening: Opening,
-    /// Only a ledger that closed since shows that no later books have paid.
-    began_ms: u64,
 }
 
 impl Upgrade<'_> {

@@ -182,6 +182,15 @@ pub struct Frozen {
     pub address: Address,
 }
 
+/// A row of the table `webhooks`.
+#[derive(Serialize)]
+pub struct Event {
+    pub id: String,
+    pub body: String,
+    pub attempts: u32,
+    pub due_ms: u64,
+}
+
 pub async fn all<T: Row>(session: &mut Session, sql: &str) -> Result<Vec<T>> {
     session.query(sql, vec![]).await
 }

@@ -9,7 +9,7 @@ use tokio::time::Instant;
 use trellis_books::Money;
 use trellis_ledger::{Payment, PublicKey};
 
-use super::IfInDoubt;
+use super::context::IfInDoubt;
 use super::rows::{Output, Pending};
 use super::tail::Tail;
 use crate::error::SetupError;

@@ -5,10 +5,9 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use trellis_client::api::Address;
 use trellis_ledger::{AssetId, Hash, PaymentView, PublicKey};
 
-use super::Upgrade;
-use super::events::Event;
+use super::context::Upgrade;
 use super::rows::{
-    self, Amount, Announcement, Entry, Holder, Output, Payment, Pending, all, unexpected,
+    self, Amount, Announcement, Entry, Event, Holder, Output, Payment, Pending, all, unexpected,
 };
 use crate::books::Trust;
 use crate::books::tables::decode;

@@ -1,0 +1,22 @@
+//! What every step of the upgrade works with.
+
+use crate::account::Network;
+use crate::books::Opening;
+use crate::database::Database;
+use crate::seeds::Seeds;
+
+/// What to do about books that may have been restored.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum IfInDoubt {
+    Refuse,
+    GoOn,
+}
+
+pub struct Upgrade<'a> {
+    pub network: Network<'a>,
+    pub database: &'a Database,
+    pub seeds: Seeds,
+    pub opening: Opening,
+    /// Only a ledger that closed since shows that no later books have paid.
+    pub began_ms: u64,
+}
