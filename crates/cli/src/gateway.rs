@@ -21,14 +21,13 @@ use serde::Serialize;
 use serde_json::json;
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
+pub use trellis_gateway::config::CONFIG;
 use trellis_gateway::config::{Config, Scope, Token};
 use trellis_gateway::{Applicant, Day, IfInDoubt, Office, Operator};
 use trellis_ledger::Hash;
 use trellis_node::key_file;
 
 use crate::files;
-
-pub const CONFIG: &str = "gateway.toml";
 
 #[derive(clap::Args)]
 #[command(args_conflicts_with_subcommands = true)]

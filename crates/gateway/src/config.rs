@@ -20,6 +20,7 @@ use crate::ivms101::Person;
 use crate::model::Amounts;
 
 pub const CERTIFICATE: &str = "certificate.json";
+pub const CONFIG: &str = "gateway.toml";
 /// Standard Webhooks asks for this much. Whoever guesses a secret can tell the back end of money that never came.
 const LEAST_SECRET_BYTES: usize = 24;
 

@@ -7,7 +7,7 @@ use trellis_ledger::accounts::{
 };
 use trellis_ledger::{Freeze, Hash, SecretKey};
 
-use super::flights::Flight;
+use super::flight::Flight;
 use super::refusals::Refusals;
 use super::request::Decision;
 use super::reserved::{Ahead, Budget, Reserved, Subject};

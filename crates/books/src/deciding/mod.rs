@@ -7,12 +7,13 @@
 mod changes;
 mod deals;
 mod draft;
-mod flights;
+mod flight;
 mod gate;
 mod refusals;
 mod request;
 mod reserved;
 mod shares;
+mod tracking;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -21,7 +22,7 @@ use trellis_ledger::accounts::ShortId;
 
 pub use self::deals::AUTHORIZATION_MS;
 use self::draft::Draft;
-pub use self::flights::Flight;
+pub use self::flight::Flight;
 use self::refusals::Refusals;
 pub use self::refusals::{REFUSAL_WINDOW_MS, REFUSALS_PER_FIRM, REFUSALS_PER_PAYER};
 pub use self::request::{Change, Decision, Freezing, Placement, Request};

@@ -9,9 +9,8 @@ use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use trellis_books::AccountView;
 use trellis_client::wallet::Nodes;
-use trellis_gateway::config::Config;
+use trellis_gateway::config::{CONFIG, Config};
 
-use super::CONFIG;
 use crate::files;
 use crate::remote::Access;
 

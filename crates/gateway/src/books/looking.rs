@@ -1,13 +1,10 @@
 //! Reading rows by their keys. All who ask while one read runs share the next, so a thousand take as few round trips as one.
 
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, timeout_at};
-use trellis_books::records::{Answer, Status};
-use trellis_books::rows::Answered;
-use trellis_books::{Books as Rows, Id, RowsNeeded};
+use trellis_books::rows::Head;
+use trellis_books::{Books as Rows, RowsNeeded};
 
-use super::progress::read_head;
-use super::{Books, tables};
+use super::tables::{self, decode};
 use crate::database::{self, Database, Session};
 use crate::error::ApiError;
 
@@ -53,6 +50,16 @@ impl Lookups {
         });
         Lookups(sender)
     }
+
+    pub async fn look<T: Send + 'static>(
+        &self,
+        find: impl FnMut(&mut Rows) -> T + Send + 'static,
+    ) -> Result<T, ApiError> {
+        let (reply, answer) = oneshot::channel();
+        let found = None;
+        let _ = self.0.send(Box::new(Asked { find, found, reply }));
+        answer.await.expect("no lookup panics")
+    }
 }
 
 async fn run_all(database: &Database, group: &mut [Box<dyn Lookup>]) -> database::Result<()> {
@@ -81,32 +88,7 @@ pub async fn with_rows<T>(
     }
 }
 
-impl Books {
-    /// Runs `find` on one consistent read. A row reads as absent until it is loaded, and only the last run counts.
-    pub async fn look<T: Send + 'static>(
-        &self,
-        find: impl FnMut(&mut Rows) -> T + Send + 'static,
-    ) -> Result<T, ApiError> {
-        let (reply, answer) = oneshot::channel();
-        let found = None;
-        let _ = self.lookups.0.send(Box::new(Asked { find, found, reply }));
-        answer.await.expect("no lookup panics")
-    }
-
-    /// The answer under `id` once it is not pending, or as it is at the `deadline`.
-    pub async fn settled(&self, id: Id, deadline: Instant) -> Result<Option<Answered>, ApiError> {
-        loop {
-            let mut postings = self.postings();
-            let found = self
-                .look(move |rows| rows.tables.answers.get(&id).cloned())
-                .await?;
-            let is_pending = matches!(
-                found.as_ref().map(|it| &it.answer),
-                Some(Answer::Order(_, progress) | Answer::Trade(_, progress)) if progress.status == Status::Pending
-            );
-            if !is_pending || timeout_at(deadline, postings.changed()).await.is_err() {
-                return Ok(found);
-            }
-        }
-    }
+pub async fn read_head(session: &mut Session) -> database::Result<Head> {
+    let (body,): (String,) = session.one("SELECT body FROM posted_head", vec![]).await?;
+    decode(&body)
 }

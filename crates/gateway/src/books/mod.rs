@@ -5,6 +5,7 @@
 
 mod alarms;
 mod audit;
+mod audit_chain;
 mod backlog;
 mod batcher;
 mod customers;
@@ -14,6 +15,7 @@ mod entries;
 mod flights;
 mod history;
 mod looking;
+mod memory;
 mod network;
 mod opening;
 mod paging;
@@ -25,6 +27,7 @@ mod remittances;
 mod reports;
 mod review_queue;
 mod reviews;
+mod rows;
 mod search;
 mod statement;
 pub mod tables;
@@ -36,19 +39,16 @@ use std::sync::Arc;
 
 use trellis_ledger::{Genesis, Hash, PublicKey};
 
-use self::audit::AuditLog;
+use self::audit_chain::AuditLog;
 pub use self::customers::{Known, show_customer};
 use self::details::Details;
 pub use self::details::{Contact, DetailsRow};
 use self::looking::Lookups;
-pub use self::looking::with_rows;
-use self::network::Proven;
-pub use self::network::Trust;
+pub use self::looking::{read_head, with_rows};
+pub use self::memory::Trust;
+use self::memory::{Progress, Proven, Sieve};
 pub use self::opening::{Opening, Owner, setup_transaction};
 pub use self::payments::payee_in;
-use self::posting::Sieve;
-use self::progress::Progress;
-pub use self::progress::read_head;
 pub use self::rebuilding::Lost;
 pub use self::remittances::{
     Described, Disclosure, Inquiries, Inquiry, Offered, Offers, Recalled, Sought, Tariff,

@@ -5,45 +5,15 @@
 
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use parking_lot::RwLock;
-use trellis_ledger::trust::{Roster, TrustMap};
+use trellis_ledger::trust::Roster;
 use trellis_ledger::{AssetId, Rulebook};
 
 use super::Books;
+use super::memory::Trust;
 use super::tables::{decode, encode};
 use crate::database::{Result, Session};
 use crate::error::ApiError;
 use crate::money::{AssetName, Assets};
-
-/// A trust map that has been verified.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub struct Trust {
-    /// A ledger that left it in force.
-    pub ledger: u64,
-    pub map: TrustMap,
-}
-
-pub struct Proven {
-    roster: RwLock<Arc<Roster>>,
-    rulebook: RwLock<Arc<Rulebook>>,
-    assets: Assets,
-}
-
-impl Proven {
-    pub fn new(trust: Trust, rulebook: Rulebook) -> Proven {
-        Proven {
-            roster: RwLock::new(Roster::new(trust.map).into()),
-            assets: Assets::new(AssetName::all_of(&rulebook)),
-            rulebook: RwLock::new(rulebook.into()),
-        }
-    }
-
-    fn set_rulebook(&self, rulebook: Rulebook) {
-        self.assets.extend_to(AssetName::all_of(&rulebook));
-        *self.rulebook.write() = rulebook.into();
-    }
-}
 
 impl Books {
     pub fn roster(&self) -> Arc<Roster> {

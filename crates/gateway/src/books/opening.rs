@@ -5,11 +5,11 @@ use trellis_books::rows::Head;
 use trellis_ledger::{Genesis, Hash};
 
 use super::Books;
-use super::audit::AuditLog;
+use super::audit_chain::AuditLog;
 use super::details::Details;
-use super::looking::Lookups;
-use super::network::{Proven, Trust, read_proven, save_assets};
-use super::progress::{Progress, read_head};
+use super::looking::{Lookups, read_head};
+use super::memory::{Progress, Proven, Trust};
+use super::network::{read_proven, save_assets};
 use super::tables::{decode, encode};
 use crate::SetupError;
 use crate::database::{self, Database, Session};

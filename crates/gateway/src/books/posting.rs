@@ -7,6 +7,7 @@ use trellis_books::{Books as Rows, Reader, Stop, post};
 use trellis_ledger::Ledger;
 
 use super::looking::with_rows;
+use super::memory::Sieve;
 use super::tables::{decode, encode};
 use super::{Books, Trust, details, history, tables};
 use crate::database::{DatabaseError, Result, Session};
@@ -14,13 +15,6 @@ use crate::database::{DatabaseError, Result, Session};
 /// The filter of addresses takes 1.4 MB for this many.
 const LEAST_ROOM: u64 = 1 << 20;
 const ADDRESSES_IN_A_PAGE: u64 = 50_000;
-
-/// A reader, with how many addresses it has room for and how many seeds it knows.
-pub struct Sieve {
-    reader: Reader,
-    room: u64,
-    seeds: usize,
-}
 
 impl Books {
     /// Posts those of the consecutive, proven `ledgers` that the books lack. Another gateway may have posted some, the database

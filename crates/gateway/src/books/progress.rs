@@ -2,33 +2,18 @@
 
 use std::sync::Arc;
 
-use parking_lot::Mutex;
 use tokio::sync::watch;
 use trellis_books::rows::{Head, Stage};
 
+use super::looking::read_head;
 use super::tables::decode;
 use super::{Books, Trust};
 use crate::clock::now_ms;
-use crate::database::{DatabaseError, Needed, Result, Session};
+use crate::database::{DatabaseError, Needed, Result};
 use crate::error::{ApiError, ErrorCode};
 
 /// Once its next ledger is overdue by this much, a gateway takes on nothing new.
 const MAX_LAG_MS: u64 = 30_000;
-
-pub struct Progress {
-    postings: watch::Sender<Arc<Head>>,
-    /// The last ledger of books that cannot post the next, and why not.
-    stop: Mutex<Option<(u64, String)>>,
-}
-
-impl Progress {
-    pub fn new(head: Head) -> Progress {
-        Progress {
-            postings: watch::Sender::new(head.into()),
-            stop: Mutex::default(),
-        }
-    }
-}
 
 impl Books {
     /// As the database has it now, even if that is behind.
@@ -111,9 +96,4 @@ impl Books {
             self.progress.postings.send_replace(head.clone().into());
         }
     }
-}
-
-pub async fn read_head(session: &mut Session) -> Result<Head> {
-    let (body,): (String,) = session.one("SELECT body FROM posted_head", vec![]).await?;
-    decode(&body)
 }

@@ -1,5 +1,6 @@
 //! Where every request that decides anything goes. Those that arrive together share an append.
 
+mod job;
 mod writing;
 
 use std::convert::Infallible;
@@ -7,12 +8,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, timeout_at};
-use trellis_books::rows::Answered;
-use trellis_books::{Decision, Request};
+use trellis_books::Request;
 use trellis_ledger::accounts::Transfer;
 
+pub use self::job::Outcome;
+use self::job::{Asker, Job};
 use self::writing::Writing;
 use crate::books::Books;
 use crate::error::{ApiError, ErrorCode};
@@ -23,22 +25,6 @@ use crate::submitter::Submitter;
 const MAX_REQUESTS: usize = 65_536;
 /// How long a copy whose appends keep losing asks balancers to stay away.
 const STARVED_TIME: Duration = Duration::from_secs(10);
-
-pub struct Outcome {
-    /// Never `Recorded` or `Wait`. A request whose append has been posted is `Done`.
-    pub decision: Decision,
-    /// What the posted books have under the request's idempotency key.
-    pub answer: Option<Answered>,
-}
-
-/// Whoever waits for a request's outcome.
-struct Asker {
-    reply: oneshot::Sender<Result<Outcome, ApiError>>,
-    transfers: Option<mpsc::UnboundedSender<Transfer>>,
-    _place: OwnedSemaphorePermit,
-}
-
-type Job = (Request, Asker);
 
 #[derive(Clone)]
 pub struct Intake {

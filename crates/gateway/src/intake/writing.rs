@@ -13,7 +13,7 @@ use trellis_books::{Books as Rows, Change, Decision, Flight, Request, Writer};
 use trellis_ledger::Hash;
 use trellis_ledger::accounts::{Act, Transfer};
 
-use super::{Job, Outcome};
+use super::job::{Job, Outcome};
 use crate::books::{Books, read_head, with_rows};
 use crate::clock::now_ms;
 use crate::database::{DatabaseError, Needed, Result, Session};

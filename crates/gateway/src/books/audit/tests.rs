@@ -1,6 +1,7 @@
 //! The audit log against someone who can write to the database, but lacks the seed.
 
 use super::*;
+use crate::books::audit_chain::AuditLog;
 use crate::test_network::{NORTH, Network};
 
 struct Fixture {

@@ -1,38 +1,17 @@
-//! Appends in flight, and what ends them.
+//! Which appends a writer has in flight, and what ends them.
 
 use std::collections::BTreeMap;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use trellis_ledger::accounts::{Append, ShortId};
-use trellis_ledger::{Hash, Payment};
 
 use super::Writer;
+use super::flight::Flight;
 use super::reserved::Reserved;
 use crate::envelope::sign_append;
 use crate::rows::Head;
-use crate::values::Id;
 
 /// A flight is given up once ledgers have gone on for this long without it, as they do if no node will take it.
 const PATIENCE_MS: u64 = 20_000;
-
-/// An append that the ledger has not been seen to accept.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub struct Flight {
-    pub id: Hash,
-    pub payment: Payment,
-    /// How many appends its basis has, and the close time of the ledger that it was decided on.
-    pub(super) basis: u64,
-    pub(super) decided_ms: u64,
-    pub(super) steps: BTreeMap<Id, u16>,
-    pub(super) reserved: Reserved,
-}
-
-impl Flight {
-    /// The step that initiates the transfer of the order with this id.
-    pub fn step_of(&self, order: Id) -> Option<u16> {
-        self.steps.get(&order).copied()
-    }
-}
 
 impl Writer {
     /// Gives up the appends that `is_over` picks. That is safe at any time.

@@ -1,0 +1,28 @@
+//! An append in flight.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use trellis_ledger::{Hash, Payment};
+
+use super::reserved::Reserved;
+use crate::values::Id;
+
+/// An append that the ledger has not been seen to accept.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Flight {
+    pub id: Hash,
+    pub payment: Payment,
+    /// How many appends its basis has, and the close time of the ledger that it was decided on.
+    pub(super) basis: u64,
+    pub(super) decided_ms: u64,
+    pub(super) steps: BTreeMap<Id, u16>,
+    pub(super) reserved: Reserved,
+}
+
+impl Flight {
+    /// The step that initiates the transfer of the order with this id.
+    pub fn step_of(&self, order: Id) -> Option<u16> {
+        self.steps.get(&order).copied()
+    }
+}

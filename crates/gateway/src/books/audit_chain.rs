@@ -1,0 +1,163 @@
+//! Appending to the audit log's hash chain, and the file that says how far it has come.
+
+use std::fs::File;
+use std::io::{self, Read, Write};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use serde_json::{Value, json};
+use trellis_ledger::Hash;
+
+use super::batcher::Batcher;
+use crate::clock::now_ms;
+use crate::database::{Database, Result, Session};
+use crate::keys::Keys;
+use crate::model::AuditEntry;
+
+pub const ENTRIES_AT_ONCE: u64 = 2_000;
+pub const GATEWAY: &str = "gateway";
+pub const CUT_SHORT: &str = "found the log cut short";
+
+pub fn unchained(actor: &str, action: &str, detail: &Value) -> AuditEntry {
+    AuditEntry {
+        sequence: 0,
+        time_ms: now_ms(),
+        actor: actor.into(),
+        action: action.into(),
+        detail: detail.to_string(),
+        hash: Hash::default(),
+    }
+}
+
+/// An entry that has been committed, by its sequence number and hash.
+pub type Anchor = (u64, Hash);
+
+pub struct AuditLog {
+    pub is_kept: AtomicBool,
+    pub chain: Arc<Chain>,
+    pub appends: Batcher<AuditEntry, ()>,
+}
+
+pub struct Chain {
+    database: Database,
+    keys: Arc<Keys>,
+    anchor: PathBuf,
+}
+
+impl AuditLog {
+    pub fn new(database: &Database, keys: &Arc<Keys>, anchor: PathBuf, is_kept: bool) -> AuditLog {
+        let chain = Arc::new(Chain {
+            database: database.clone(),
+            keys: keys.clone(),
+            anchor,
+        });
+        let append = async |chain: Arc<Chain>, entries: Vec<AuditEntry>| {
+            let replies = vec![(); entries.len()];
+            chain.append(entries).await.map(|()| replies)
+        };
+        AuditLog {
+            is_kept: is_kept.into(),
+            chain: chain.clone(),
+            appends: Batcher::new(move |entries| append(chain.clone(), entries)),
+        }
+    }
+}
+
+impl Chain {
+    pub async fn append(&self, mut entries: Vec<AuditEntry>) -> Result<()> {
+        let mut known = self.anchor();
+        // The lock is given up after each page, since a gateway that was idle may have many to follow.
+        let (mut session, mut head) = loop {
+            let mut session = self.database.transaction().await?;
+            let lock = session.either("SELECT 1 FROM pg_advisory_xact_lock(5526093)", "SELECT 1");
+            session.execute(lock, vec![]).await?;
+            let sql = "SELECT * FROM audit ORDER BY sequence DESC LIMIT 1";
+            let last: Option<AuditEntry> = session.first(sql, vec![]).await?;
+            let head = last.map_or(Anchor::default(), |entry| (entry.sequence, entry.hash));
+            let Some(anchor) = known.filter(|anchor| *anchor != head) else {
+                break (session, head);
+            };
+            known = self.follow(anchor, &page_after(&mut session, anchor.0).await?);
+            if known.is_none() {
+                tracing::error!(entry = anchor.0, "the audit log has lost entries");
+                let lost = json!({ "lost_entry": anchor.0 });
+                entries.insert(0, unchained(GATEWAY, CUT_SHORT, &lost));
+            }
+            if known.is_none_or(|reached| reached == head) {
+                break (session, head);
+            }
+            session.commit().await?;
+        };
+        for entry in &mut entries {
+            entry.sequence = head.0 + 1;
+            entry.hash = self.hash(&head.1, entry);
+            head = (entry.sequence, entry.hash);
+        }
+        session.insert("audit", &entries).await?;
+        session.commit().await?;
+        self.set_anchor(head);
+        Ok(())
+    }
+
+    /// The last of `entries`, if there are any and they are an unbroken chain from `anchor`.
+    pub fn follow(&self, anchor: Anchor, entries: &[AuditEntry]) -> Option<Anchor> {
+        let link = |(_, before): Anchor, entry: &AuditEntry| {
+            (entry.hash == self.hash(&before, entry)).then_some((entry.sequence, entry.hash))
+        };
+        let reached = entries.iter().try_fold(anchor, link);
+        reached.filter(|_| !entries.is_empty())
+    }
+
+    pub fn hash(&self, before: &Hash, entry: &AuditEntry) -> Hash {
+        let covered = json!([
+            before,
+            entry.sequence,
+            entry.time_ms,
+            entry.actor,
+            entry.action,
+            entry.detail
+        ]);
+        self.keys.tag("audit", covered.to_string().as_bytes())
+    }
+
+    /// Other processes may use the same file.
+    pub fn open_anchor(&self) -> io::Result<File> {
+        let file = File::options()
+            .read(true)
+            .write(true)
+            .create(true)
+            .truncate(false)
+            .open(&self.anchor)?;
+        file.lock().map(|()| file)
+    }
+
+    pub fn anchor(&self) -> Option<Anchor> {
+        let mut text = String::new();
+        self.open_anchor().ok()?.read_to_string(&mut text).ok()?;
+        serde_json::from_str(&text).ok()
+    }
+
+    pub fn set_anchor(&self, (sequence, hash): Anchor) {
+        // The width is fixed, so that one write replaces all of it.
+        let text = format!("[{sequence:20}, \"{hash}\"]\n");
+        if let Err(error) = self
+            .open_anchor()
+            .and_then(|mut file| file.write_all(text.as_bytes()))
+        {
+            tracing::warn!(%error, "cannot write the audit log's anchor, so a loss of its end may go unnoticed");
+        }
+    }
+}
+
+pub async fn has(session: &mut Session, (sequence, hash): Anchor) -> Result<bool> {
+    let sql = "SELECT 1 FROM audit WHERE sequence = $1 AND hash = $2";
+    let found = session.first::<()>(sql, vec![sequence.into(), hash.to_string().as_str().into()]);
+    Ok(found.await?.is_some())
+}
+
+pub async fn page_after(session: &mut Session, sequence: u64) -> Result<Vec<AuditEntry>> {
+    let sql = "SELECT * FROM audit WHERE sequence > $1 ORDER BY sequence LIMIT $2";
+    let params = vec![sequence.into(), ENTRIES_AT_ONCE.into()];
+    session.query(sql, params).await
+}

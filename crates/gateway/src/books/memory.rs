@@ -1,0 +1,64 @@
+//! What a gateway keeps in memory beside its books. It can read all of it again.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::watch;
+use trellis_books::Reader;
+use trellis_books::rows::Head;
+use trellis_ledger::Rulebook;
+use trellis_ledger::trust::{Roster, TrustMap};
+
+use crate::money::{AssetName, Assets};
+
+/// A trust map that has been verified.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Trust {
+    /// A ledger that left it in force.
+    pub ledger: u64,
+    pub map: TrustMap,
+}
+
+pub struct Proven {
+    pub roster: RwLock<Arc<Roster>>,
+    pub rulebook: RwLock<Arc<Rulebook>>,
+    pub assets: Assets,
+}
+
+impl Proven {
+    pub fn new(trust: Trust, rulebook: Rulebook) -> Proven {
+        Proven {
+            roster: RwLock::new(Roster::new(trust.map).into()),
+            assets: Assets::new(AssetName::all_of(&rulebook)),
+            rulebook: RwLock::new(rulebook.into()),
+        }
+    }
+
+    pub fn set_rulebook(&self, rulebook: Rulebook) {
+        self.assets.extend_to(AssetName::all_of(&rulebook));
+        *self.rulebook.write() = rulebook.into();
+    }
+}
+
+pub struct Progress {
+    pub postings: watch::Sender<Arc<Head>>,
+    /// The last ledger of books that cannot post the next, and why not.
+    pub stop: Mutex<Option<(u64, String)>>,
+}
+
+impl Progress {
+    pub fn new(head: Head) -> Progress {
+        Progress {
+            postings: watch::Sender::new(head.into()),
+            stop: Mutex::default(),
+        }
+    }
+}
+
+/// A reader, with how many addresses it has room for and how many seeds it knows.
+pub struct Sieve {
+    pub reader: Reader,
+    pub room: u64,
+    pub seeds: usize,
+}

@@ -1,0 +1,36 @@
+//! The rows of the books, for whoever has their keys.
+
+use tokio::time::{Instant, timeout_at};
+use trellis_books::records::{Answer, Status};
+use trellis_books::rows::Answered;
+use trellis_books::{Books as Rows, Id};
+
+use super::Books;
+use crate::error::ApiError;
+
+impl Books {
+    /// Runs `find` on one consistent read. A row reads as absent until it is loaded, and only the last run counts.
+    pub async fn look<T: Send + 'static>(
+        &self,
+        find: impl FnMut(&mut Rows) -> T + Send + 'static,
+    ) -> Result<T, ApiError> {
+        self.lookups.look(find).await
+    }
+
+    /// The answer under `id` once it is not pending, or as it is at the `deadline`.
+    pub async fn settled(&self, id: Id, deadline: Instant) -> Result<Option<Answered>, ApiError> {
+        loop {
+            let mut postings = self.postings();
+            let found = self
+                .look(move |rows| rows.tables.answers.get(&id).cloned())
+                .await?;
+            let is_pending = matches!(
+                found.as_ref().map(|it| &it.answer),
+                Some(Answer::Order(_, progress) | Answer::Trade(_, progress)) if progress.status == Status::Pending
+            );
+            if !is_pending || timeout_at(deadline, postings.changed()).await.is_err() {
+                return Ok(found);
+            }
+        }
+    }
+}

@@ -1,0 +1,24 @@
+//! A request, and the way back to whoever made it.
+
+use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
+use trellis_books::rows::Answered;
+use trellis_books::{Decision, Request};
+use trellis_ledger::accounts::Transfer;
+
+use crate::error::ApiError;
+
+pub struct Outcome {
+    /// Never `Recorded` or `Wait`. A request whose append has been posted is `Done`.
+    pub decision: Decision,
+    /// What the posted books have under the request's idempotency key.
+    pub answer: Option<Answered>,
+}
+
+/// Whoever waits for a request's outcome.
+pub struct Asker {
+    pub reply: oneshot::Sender<Result<Outcome, ApiError>>,
+    pub transfers: Option<mpsc::UnboundedSender<Transfer>>,
+    pub _place: OwnedSemaphorePermit,
+}
+
+pub type Job = (Request, Asker);
