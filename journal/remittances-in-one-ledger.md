@@ -32,3 +32,21 @@ That is one message and one ledger. [The guide](../docs/gateway/remittances.md) 
 - **One salt for both firms let a sender choose the hash at the payee's.** It could have given an unpaid offer the same row as a paid one, and so have had the travel rule's record deleted with it.
   The payee's row now has the transfer's reference in it.
 - **A restored payee's firm asked for nothing,** since only the entries of orders named their details. Three tests on real processes found that at once.
+- **Two copies of one request got different replies,** once in 1,200 remittances of a campaign. Only the copy that had made the offer waited for the payee's name. Now every copy waits until the books have it.
+- **An allowance that is large enough for 5,000 exchanges a second let a rival ask about 20,000 payees a second,** though it learned no more names. A question that ends in an error now costs what a whole request used to.
+
+## Speed
+
+```sh
+node gateway/load.js --exchange --customers 20000 --rates 500,1500 --seconds 8     # in tests/
+```
+
+**Neither 5,000 exchanges a second nor a p99 of 1.4 s between regions has been shown.** This is one run, with the nodes, three gateways, their PostgreSQL servers and the clients all on four cores
+that other work was also using, and with no delays between them.
+
+| Exchanges a second | p50 | p99 | p99 straight to a node | Failed | Cores of the sender's gateway |
+| --- | --- | --- | --- | --- | --- |
+| 500 | 0.47 s | 0.67 s | 0.23 s | 0 | 0.5 |
+| 1,500 | 3.4 s | 6.2 s | 0.55 s | 0 | 0.8 |
+
+What sharing messages and offering at the last price each gain was not measured apart.

@@ -60,3 +60,21 @@ test("nor does a link that hangs spend a key, even if a quote that the client ne
   cleared = sleep(LIFETIME_MS / 2 + 1_000);
   await remitBoth();
 });
+
+test("if the ledger is quicker than the answer of the payee's firm, every copy of the request still gets the payee's name", async () => {
+  const create = (name) => new Firm(site, north.network, name, sqliteFile(site, `${name}-late`), { folder: `${name}-late` });
+  const [sender, payee, port] = [create("north"), create("east"), site.ports(1)];
+  const link = createServer((near) => {
+    const far = connect(payee.gateways[0].port + 1, "127.0.0.1");
+    for (const [one, other] of [[near, far], [far, near]]) one.on("error", () => {}).on("close", () => other.destroy());
+    near.pipe(far.on("data", (bytes) => sleep(2_000).then(() => near.write(bytes))));
+  });
+  await once(link.listen(port, "127.0.0.1"), "listening");
+  site.onClose(() => link.close());
+  await Promise.all([sender.setUp([{ name: "east", gateways: [{ partnerUrl: `http://127.0.0.1:${port}` }] }]), payee.setUp([sender])]);
+  await Promise.all([sender.addCustomer("ann", {}, { USD: "2" }), payee.addCustomer("bob", { name: "Bob" })]);
+  const send = () => sender.settle("/v1/remittances", { from: "ann", firm: "east", to: "bob", amount: "1", asset: "USD" }, { key: "twice" });
+  const [one, other, reported] = await Promise.all([send(), send(), sender.receiver.expect("payment.confirmed", () => true)]);
+  assert.match(JSON.stringify(one.ivms101), /Bob/);
+  assert.deepEqual([other, reported], [one, one]);
+});

@@ -14,11 +14,13 @@ use tokio::time::{Instant, sleep_until, timeout};
 use crate::error::{ApiError, ErrorCode};
 use crate::http::{PartnerShare, REPLY_TIME};
 
-/// A busy partner sends 200 requests a second, and each may wait for a ledger.
-const AT_ONCE: usize = 256;
+/// Each may have dozens of offers, which wait for the partner's earlier transfers.
+const AT_ONCE: usize = 128;
 /// A request counts once for each part of this size, in which a short question takes as much room as a usual one.
 const PART_BYTES: usize = 2 << 10;
 pub const LEAST_QUESTION_BYTES: usize = 512;
+/// The rate is meant for questions that lead to payments. One that ends in an error counts as five requests on top.
+pub const FAILED_QUESTION_BYTES: usize = 5 * PART_BYTES;
 /// How many parts may wait. It is enough for a usual request on every connection of the port.
 const WAITING_PARTS: usize = 4_096;
 /// A partner that has been quiet may send this much time's worth of requests without a pause.

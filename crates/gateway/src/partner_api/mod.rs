@@ -18,7 +18,7 @@ use serde_json::{Value, json};
 use tokio::time::timeout;
 use trellis_net::Connection;
 
-use self::allowance::{Allowance, LEAST_QUESTION_BYTES};
+use self::allowance::{Allowance, FAILED_QUESTION_BYTES, LEAST_QUESTION_BYTES};
 pub use self::authorizer::Authorizer;
 pub use self::desk::Desk;
 pub use self::payee::Payees;
@@ -82,7 +82,10 @@ impl PartnerServer {
         let answer_all = async |questions: Vec<Question>| {
             allowance
                 .charge((questions.len() * LEAST_QUESTION_BYTES).saturating_sub(message.len()));
-            self.answer_all(firm, questions).await
+            let answers = self.answer_all(firm, questions).await?;
+            allowance
+                .charge(answers.iter().filter(|it| it.is_err()).count() * FAILED_QUESTION_BYTES);
+            Reply::Ok(answers)
         };
         match serde_json::from_str(message).map_err(|error| ErrorCode::BadRequest.because(error))? {
             Message::Hello => Ok(json!(self.greeting)),

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 use trellis_books::Placement;
 use trellis_books::Request;
 use trellis_books::Text;
@@ -25,8 +25,6 @@ use crate::partners::{Acceptance, Announcement, DeskQuote, Offer, Path, unavaila
 
 /// A transfer is cancelled by any copy of its request that has seen it stay open for this long.
 const SILENCE: Duration = REPLY_TIME;
-/// How long a reply waits for the payee's firm to say who the payee is, if the ledger was quicker.
-const DESCRIPTION_TIME: Duration = Duration::from_secs(1);
 
 pub struct Exchange {
     pub desk: String,
@@ -92,26 +90,19 @@ impl Remittances {
             (placement.order.payer.clone(), mpsc::unbounded_channel());
         // If an append is given up, the order is decided again, and that is another transfer.
         let offer_each = async {
-            let mut last = None;
             while let Some(transfer) = initiated.recv().await {
-                last = Some(tokio::spawn(self.clone().offer_or_cancel(
-                    plan.clone(),
-                    transfer,
-                    payer.clone(),
-                )));
+                tokio::spawn(
+                    self.clone()
+                        .offer_or_cancel(plan.clone(), transfer, payer.clone()),
+                );
             }
-            last
         };
-        let (placed, offering) =
-            tokio::join!(self.orders.place(it, placement, Some(tell)), offer_each);
+        let (placed, ()) = tokio::join!(self.orders.place(it, placement, Some(tell)), offer_each);
         let answered = match placed {
             Ok(answered) => self.await_result(it, answered).await?,
             Err(error) if error == ApiError::withdrawn() => None,
             Err(error) => return Err(error),
         };
-        if let Some(offering) = offering {
-            let _ = timeout(DESCRIPTION_TIME, offering).await;
-        }
         match (answered, plan.objection.lock().clone()) {
             (None, Some(Objection::Other(error))) if error.retry => Err(error),
             (answered, _) => Ok(answered),

@@ -1,6 +1,7 @@
 //! Making a request into an order: clearing it, finding its price, and playing those of its parts that are the firm's own.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tokio::time::Instant;
 use trellis_books::records::{Destination, Reason};
@@ -21,6 +22,7 @@ use crate::partners::{Announcement, DeskQuote, Path, Wanted, unavailable};
 
 /// How long a quote that the gateway fetched by itself must still last when its remittance is placed.
 const LEAST_QUOTE_MS: u64 = 30_000;
+const DESCRIPTION_PAUSE: Duration = Duration::from_millis(25);
 
 /// A request that is well formed.
 pub struct Remittance {
@@ -71,10 +73,22 @@ impl Remittances {
         }
     }
 
+    /// The ledger can be quicker than the answer of the payee's firm, which says who the payee is, and only one copy of the
+    /// request hears that answer. So each waits until the books have it, and all give the same reply.
     async fn answer(&self, it: &Ordering, answered: Option<Answered>) -> Reply<Payment> {
-        self.orders
-            .answer(it, answered.ok_or_else(ApiError::withdrawn)?)
-            .await
+        let answered = answered.ok_or_else(ApiError::withdrawn)?;
+        let payment = self.orders.answer(it, answered.clone()).await?;
+        if payment
+            .ivms101
+            .as_ref()
+            .is_some_and(|it| it.beneficiary.is_some())
+        {
+            return Ok(payment);
+        }
+        while self.described.is_awaited(payment.ledger_payment).await? {
+            tokio::time::sleep(DESCRIPTION_PAUSE).await;
+        }
+        self.orders.answer(it, answered).await
     }
 
     /// Another copy of the request may have been placed first.

@@ -1,5 +1,6 @@
 //! What the books keep of dealings with partners, beside their records.
 
+mod described;
 mod inquiries;
 mod offers;
 mod rates;
@@ -8,8 +9,9 @@ mod refunds;
 
 use trellis_books::Posted;
 
+pub use self::described::Described;
 pub use self::inquiries::{Disclosure, Inquiries, Inquiry};
-pub use self::offers::{Described, Offered, Offers};
+pub use self::offers::{Offered, Offers};
 pub use self::rates::Tariff;
 pub use self::recalls::{Recalled, Sought};
 use crate::database::{Result, Session};

@@ -14,7 +14,6 @@ use crate::books::details::{DETAILS_ID, DetailsRow};
 use crate::books::{Books, read_head, tables};
 use crate::database::{Database, Key, Result, Session};
 use crate::error::Reply;
-use crate::ivms101::Person;
 use crate::model::Particulars;
 
 pub(super) const RECALL: Key = Key {
@@ -81,25 +80,6 @@ impl Offers {
         let hash = row.id;
         self.0.ask((row, offered.reference, expires_ms)).await?;
         Ok(hash)
-    }
-}
-
-/// For the sender's firm.
-pub struct Described(Batcher<(Hash, String), ()>);
-
-impl Described {
-    pub fn new(books: &Books) -> Described {
-        let write = async |database: Database, payees: Vec<(Hash, String)>| {
-            describe(&mut database.write().await?, &payees).await?;
-            Ok(vec![(); payees.len()])
-        };
-        let database = books.database.clone();
-        Described(Batcher::new(move |payees| write(database.clone(), payees)))
-    }
-
-    /// Adds to an order's `details` what the payee's firm has said of the payee, which may be nothing.
-    pub async fn keep(&self, details: Hash, payee: Option<&Person>) -> Reply<()> {
-        self.0.ask((details, json!(payee).to_string())).await
     }
 }
 
