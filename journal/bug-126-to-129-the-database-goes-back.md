@@ -1,5 +1,7 @@
 # Bugs 126 to 129: more ways in which a gateway's database goes back (open)
 
+**Ended** by [the switch to accounts](the-switch-to-accounts.md). The rest of this entry is about the gateway before that.
+
 **How they showed.** A review tried the gateway of `5c0b2fb9` against the ways in which PostgreSQL is really run.
 
 - **126.** A commit waits for a synchronous replica that is away. The primary restarts, which makes that commit visible, and the gateway sends its payment. The replica then takes over without it.

@@ -1,5 +1,7 @@
 # Bugs 130 and 131: each customer has one address, and a pile of outputs (open)
 
+**Ended** by [the switch to accounts](the-switch-to-accounts.md). The rest of this entry is about the gateway before that.
+
 **How they showed.** Trellis was tried as a mobile-wallet company would use it, with 53,000 customers at four gateways.
 
 - **130.** A shop got 5,933 payments, held 17,926 USD, and could not withdraw 1,000. A payroll split its employer's one output into 9,696. Each receipt is an output, and a payment spends at most 127.

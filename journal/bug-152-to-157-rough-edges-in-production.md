@@ -1,6 +1,6 @@
 # Bugs 152, 153 and 155 to 157: rough edges in production (open)
 
-A review of `5c0b2fb9` ran Trellis as operators would. These findings lose no money, so they wait behind those that can. No fix has been tried, but for the two parts of 156 that are named.
+A review of `5c0b2fb9` ran Trellis as operators would. These findings lose no money, so they wait behind those that can. Bug 152 ended with [the gateway's engine](the-gateways-engine.md). No other fix has been tried, but for the two parts of 156 that are named.
 
 | Bug | How it showed | The cause |
 | --- | --- | --- |

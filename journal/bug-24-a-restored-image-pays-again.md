@@ -1,5 +1,7 @@
 # Bug 24: a gateway that was restored from an image paid as if nothing were lost
 
+**Ended** by [the switch to accounts](the-switch-to-accounts.md). The rest of this entry is about the gateway before that.
+
 **How it showed.** `tests/gateway/images.test.js`: a key paid twice, a key that had been answered with `unpaid` paid, and a blocked customer
 paid away a held credit.
 

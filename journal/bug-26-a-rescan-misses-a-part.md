@@ -1,5 +1,7 @@
 # Bug 26: a rescan missed the part of a payment that went to a new address
 
+**Ended** by [the switch to accounts](the-switch-to-accounts.md). The rest of this entry is about the gateway before that.
+
 **How it showed.** `a_rescan_credits_both_parts_of_a_payment_to_an_old_and_a_new_address` found a balance of 11, and not 211.
 
 **The cause.** A rescan took any entry for a payment as proof that the books had all of its outputs.

@@ -1,5 +1,7 @@
 # Bug 29: `resume` took the wait on trust, and restored books told old events as new
 
+**Ended** by [the switch to accounts](the-switch-to-accounts.md). The rest of this entry is about the gateway before that.
+
 **How it showed.** By reading. Books could resume while a payment of the lost ones was still under way. And a firm that does not screen got
 a first `review.allowed` for a credit that it had paid out long ago.
 

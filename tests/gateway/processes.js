@@ -58,7 +58,7 @@ export class Site {
     return site;
   }
 
-  /** For programs that start gateways, whose witnesses would otherwise stay in /dev/shm. */
+  /** Gateways of earlier releases would otherwise leave files in /dev/shm. */
   get environment() {
     return { ...process.env, RUNTIME_DIRECTORY: this.folder };
   }
