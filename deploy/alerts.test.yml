@@ -173,3 +173,27 @@ tests:
       - expr: count by (instance) (ALERTS{alertname="TrellisHistoryNotComing", alertstate="firing"})
         eval_time: 25m
         exp_samples: [{ labels: '{instance="ailing"}', value: 1 }]
+
+  - interval: 1m
+    input_series:
+      - { series: 'trellis_relayed_validators{job="trellis", instance="cut"}', values: 2x30 }
+      - { series: 'trellis_relayed_validators{job="trellis", instance="well"}', values: 0x30 }
+      - { series: 'trellis_summaries_sent_total{job="trellis", instance="ailing"}', values: 0+180x30 }
+      - { series: 'trellis_summaries_sent_total{job="trellis", instance="well"}', values: 0+60x30 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="TrellisBrokenLinks", alertstate="firing"})
+        eval_time: 25m
+        exp_samples: [{ labels: '{instance="ailing"}', value: 1 }, { labels: '{instance="cut"}', value: 1 }]
+
+  - interval: 1m
+    input_series:
+      - { series: 'trellis_ledgers_fetched_total{job="trellis", instance="ailing"}', values: 0+300x30 }
+      - { series: 'trellis_ledgers_agreed_total{job="trellis", instance="ailing"}', values: 0x30 }
+      - { series: 'trellis_serving{job="trellis", instance="ailing"}', values: 1x30 }
+      - { series: 'trellis_ledgers_fetched_total{job="trellis", instance="well"}', values: 0+5x30 }
+      - { series: 'trellis_ledgers_agreed_total{job="trellis", instance="well"}', values: 0+300x30 }
+      - { series: 'trellis_serving{job="trellis", instance="well"}', values: 1x30 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="TrellisTrailing", alertstate="firing"})
+        eval_time: 25m
+        exp_samples: [{ labels: '{instance="ailing"}', value: 1 }]

@@ -64,6 +64,20 @@ groups:
         annotations:
           summary: "A link cannot keep up. Check this node's bandwidth."
 
+      - alert: TrellisBrokenLinks
+        expr: avg_over_time(trellis_relayed_validators[5m]) > 0.1 or rate(trellis_summaries_sent_total[5m]) > 1.5
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The node keeps asking peers for what others sent it. Check its links for cuts and packet loss."
+
+      - alert: TrellisTrailing
+        expr: rate(trellis_ledgers_fetched_total[5m]) > rate(trellis_ledgers_agreed_total[5m]) and trellis_serving == 1
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The node fetches most ledgers after they have closed. Its link may be too thin for the votes."
+
       - alert: TrellisWrongClock
         expr: trellis_wrong_clocks > 0
         for: 2m

@@ -1,6 +1,8 @@
 # Bug 111: with ledgers 3 s apart, payments took over 5 s while two firms failed or returned
 
-**[One pace](one-pace.md) removed spaced ledgers, and the five fixes below with them.** The tests of crashes and of lying leaders pass without. The search for a relay is still open.
+**[Repair by exchange](repair-by-exchange.md) ended the search for a relay where slots overlap.** With one slot at a time, a needed firm with a single link still takes a payment just over 5 s.
+
+**[One pace](one-pace.md) removed spaced ledgers, and the five fixes below with them.** The tests of crashes and of lying leaders pass without.
 
 **How it showed.** In [the outside check](outside-check.md), on seven firms that need five, up to 2% of payments took 5.1 to 5.9 s while two firms were down, frozen or returning. That broke L2 and L9.
 In the simulator, with six such faults in a run, 11 seeds of 100 had a payment of over 5 s, and the slowest took 6.5 s.

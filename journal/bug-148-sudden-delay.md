@@ -8,7 +8,7 @@
 One run on real processes, at 1,000 a second on a busy machine, had a p99 of 2.8 s and no refusal.
 
 **Still open.** With all clients at a watcher nothing is refused, but the payments of the delay's first three seconds were all confirmed 5.4 s after it began, and the p99 is 5.2 s. Later ones take under 3.7 s.
-That was not traced, and its test is expected to fail.
+That was not traced. Its one seed has passed since [repair by exchange](repair-by-exchange.md), but failed with one form of that, so it is near its bound.
 
 On real processes, 40% loss into three needed firms gave a p99 of 31 s, and a firm whose large packets vanished kept some of its own clients waiting 26 s. Neither was run again.
-The simulator has no TCP, so it can stage neither. With 600 ms more on every link it shows a p99 of 6 to 10 s.
+The simulator stages the loss, in `…_lose_two_packets_in_five`, which is expected to fail. [Repair by exchange](repair-by-exchange.md) has the figures. With 600 ms more on every link it shows a p99 of 6 to 10 s.

@@ -1,5 +1,7 @@
 # Relaying for those who only say that they need it
 
+**[Repair by exchange](repair-by-exchange.md) has replaced subscriptions and this budget.**
+
 **The problem.** With four top-tier firms flooding, one machine gave a p99 of 14 s, although separate machines had given 4.4. The median
 validator received 360 bytes for each payment of 209, and the flood itself holds no payments.
 

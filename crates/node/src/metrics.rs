@@ -206,6 +206,11 @@ fn of_status(status: &Status) -> Registry {
             "Payments that this node has accepted and that have no final status yet",
             status.pending_payments as f64,
         ),
+        (
+            "relayed_validators",
+            "Validators that it hears only through other nodes",
+            status.relayed_validators as f64,
+        ),
     ] {
         registry.register(name, help, ConstGauge::new(value));
     }
@@ -244,6 +249,11 @@ fn of_status(status: &Status) -> Registry {
             "batches_fetched",
             "Batches that it had to request, because they had not arrived by themselves",
             counters.batches_fetched,
+        ),
+        (
+            "summaries_sent",
+            "Summaries that it sent, because a slot or batch was late or a validator was not heard",
+            counters.summaries_sent,
         ),
     ] {
         registry.register(name, help, ConstCounter::new(value));

@@ -75,6 +75,7 @@ mod outline;
 mod recovery_response;
 mod status;
 mod storage;
+mod summary;
 
 // Work that runs apart from the replica.
 mod fetched;
@@ -125,4 +126,5 @@ pub use status::{
 pub use storage::{
     History, LOOSE_BATCH_WINDOWS, Missing, Recovered, Storage, StorageError, Write, Written,
 };
+pub use summary::{SlotSummary, Summary};
 pub use trellis_scp::Certificate;

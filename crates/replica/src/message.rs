@@ -8,9 +8,11 @@ use trellis_ledger::trust::SignedEdit;
 use trellis_ledger::{
     Batch, Commit, Domain, Hash, Header, Payment, Proposal, PublicKey, Seal, SecretKey, Signature,
 };
-use trellis_scp::{Certificate, Progress};
+use trellis_scp::Certificate;
 
-use crate::{Envelope, HistoryReply, HistoryRequest, Outline, Pledge, RecoveryResponse, ShortIds};
+use crate::{
+    Envelope, HistoryReply, HistoryRequest, Outline, Pledge, RecoveryResponse, ShortIds, Summary,
+};
 
 /// Only nodes with the same one can link, so raising it would stop a running network. A new version of the protocol
 /// instead adds kinds of message at the end of [`Message`], and sends them only once that version is in force.
@@ -79,13 +81,8 @@ pub enum Message {
         slot: u64,
         certificate: Certificate,
     },
-    /// Asks for the certificates that would take the sender further, given its `progress` in the slots from `slot` on.
-    /// It also asks once for what the receiver holds there from `silent`, who do not repeat it themselves.
-    WantCertificates {
-        slot: u64,
-        progress: Vec<Progress>,
-        silent: Vec<PublicKey>,
-    },
+    /// What the sender holds in its open slots, for the receiver to send what it lacks.
+    Summary(Summary),
     /// The sender has applied this ledger. A watcher seals it only when asked.
     Closed {
         header: Header,
@@ -96,11 +93,11 @@ pub enum Message {
         header: Header,
         seals: Vec<Seal>,
     },
-    /// The sender's slot is overdue. It wants the receiver's statement or seal for that slot again, and for a while also whatever
-    /// the receiver hears from the nodes in `unheard`.
-    Waiting {
-        slot: u64,
-        unheard: Vec<PublicKey>,
+    /// `to` does not hear the receiver, so for a few seconds the sender passes on what the receiver says.
+    Carrying {
+        to: PublicKey,
+        /// As in the summary of `to`.
+        is_late: bool,
     },
     WantProposal(Hash),
     WantBatches(Vec<Hash>),
@@ -268,6 +265,12 @@ pub struct OverloadReport {
 #[error("undecodable message: {0}")]
 pub struct Undecodable(#[from] std::io::Error);
 
+impl From<Summary> for Message {
+    fn from(summary: Summary) -> Message {
+        Message::Summary(summary)
+    }
+}
+
 impl Message {
     pub fn channel(&self) -> Channel {
         match self {
@@ -288,7 +291,7 @@ impl Message {
             || matches!(self, Proposal(_) | Outline(_) | Batch(_) | Forwarded(_))
     }
 
-    /// Whether it asks us to look something up and send it. Reminders, pings and a start's questions are not among these.
+    /// Whether it asks us to look something up and send it. Summaries, pings and a start's questions are not among these.
     pub(crate) fn asks_for_data(&self) -> bool {
         use Message::*;
         matches!(self, WantProposal(_) | WantBatches(_) | WantOutlined(_))

@@ -1,7 +1,6 @@
 //! What we know of each peer that we have a link with. It guides whom we ask and whom we wait for, never what we decide.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 use trellis_ledger::PublicKey;
 use trellis_ledger::trust::Roster;
@@ -15,8 +14,6 @@ pub(crate) const NEAR_MS: u64 = 20;
 const UNMEASURED_DELAY_MS: u64 = 150;
 /// The most that it is believed to be.
 const MAX_DELAY_MS: u64 = 600;
-/// A node that is waiting asks for repeats half as often as this at most.
-const REPEAT_GAP_MS: u64 = 1_000;
 /// A driver may put off a peer's further votes to the next turn, but not before it has read this many.
 const SURELY_READ_MESSAGES: u32 = 110;
 
@@ -47,10 +44,6 @@ struct Peer {
     /// The least of all samples on this link, which shows its length however busy either end is now.
     least_one_way_ms: u64,
     region: Option<Region>,
-    /// When we last began to repeat ourselves to it, and the slot before which we have done so since.
-    repeated: Option<(u64, u64)>,
-    /// The same for the slots that it has passed, and asks about as a relay.
-    repeated_for_others: Option<(u64, u64)>,
 }
 
 #[derive(Default)]
@@ -78,8 +71,6 @@ impl Peers {
             samples: [None; 2],
             least_one_way_ms: u64::MAX,
             region: None,
-            repeated: None,
-            repeated_for_others: None,
         });
         if let Some(id) = peer.id {
             self.linked.insert(id);
@@ -132,29 +123,6 @@ impl Peers {
             (peer.closed, peer.moved_ms) = (sequence, peer.heard_ms);
             self.highest = self.highest.max(sequence);
         }
-    }
-
-    /// Those of `slots` in which the peer may be sent again what we have said. However often it asks, that is once in a
-    /// while for each, so that asking cannot multiply our traffic. What it asks `for_others` is counted apart, or its own
-    /// reminders, which are about later slots and come just as often, could keep it from ever being answered.
-    pub fn grant_repeats(
-        &mut self,
-        now: Now,
-        key: &PublicKey,
-        slots: Range<u64>,
-        for_others: bool,
-    ) -> Range<u64> {
-        let Some(peer) = self.by_key.get_mut(key) else {
-            return slots;
-        };
-        let repeated = match for_others {
-            true => &mut peer.repeated_for_others,
-            false => &mut peer.repeated,
-        };
-        let recent = repeated.filter(|(at_ms, _)| now.steady_ms < at_ms + REPEAT_GAP_MS);
-        let (at_ms, end) = recent.unwrap_or((now.steady_ms, 0));
-        *repeated = Some((at_ms, end.max(slots.end)));
-        slots.start.max(end).min(slots.end)..slots.end
     }
 
     pub fn is_far_behind(&mut self, key: PublicKey, until_ms: u64) {

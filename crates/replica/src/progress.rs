@@ -9,6 +9,8 @@ pub(crate) struct SlotProgress {
     pub due_ms: u64,
     /// Whether it is decided and we hold the body, so that it needs nothing more from the network.
     pub is_decided: bool,
+    /// Whether a quorum has decided it, and only the body is missing.
+    pub lacks_only_body: bool,
     /// Whether we hold its commit certificate, and a peer has closed it. It is worked out only after a loss of memory.
     pub is_closed_elsewhere: bool,
 }

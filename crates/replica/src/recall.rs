@@ -40,7 +40,7 @@ pub(crate) fn ledgers_named_by(message: &Message, window: u64) -> Vec<u64> {
         | Message::WantSeal(sequence)
         | Message::WantSnapshots { tip: sequence } => (*sequence, 1),
         Message::Closed { header, .. } => (header.sequence, 1),
-        Message::Waiting { slot, .. } | Message::WantCertificates { slot, .. } => (*slot, window),
+        Message::Summary(summary) => (summary.slot, window),
         Message::WantCommits(last) => (last.saturating_sub(MAX_WINDOW), MAX_WINDOW.min(*last) + 1),
         _ => (0, 0),
     };
@@ -64,11 +64,9 @@ impl Recall {
         record.header = history.header_at_hand(sequence)?;
         match &self.message {
             _ if sequence == 0 => {}
-            Message::Waiting { unheard, .. } if unheard.is_empty() => {}
-            Message::WantSeals(_) | Message::Waiting { .. } => {
-                record.seals = history.seals_at_hand(sequence)?
-            }
-            Message::WantCertificates { .. } => {
+            Message::WantSeals(_) => record.seals = history.seals_at_hand(sequence)?,
+            Message::Summary(summary) if !summary.is_bare() => {
+                record.seals = history.seals_at_hand(sequence)?;
                 record.certificate = history.certificate(sequence)?
             }
             Message::WantCommits(last) => {

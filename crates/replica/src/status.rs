@@ -57,6 +57,8 @@ pub struct Status {
     pub pending_payments: u64,
     /// Whether it turns clients away because of its disk.
     pub is_disk_slow: bool,
+    /// How many validators it hears only through other nodes.
+    pub relayed_validators: u64,
     /// How long its oldest write that is not durable has waited.
     pub write_wait_ms: u64,
     pub counters: Counters,
@@ -116,4 +118,6 @@ pub struct Counters {
     pub batches_cut: u64,
     /// Batches that it had to ask for.
     pub batches_fetched: u64,
+    /// Summaries that it sent to partners, because something was late or a validator was not heard.
+    pub summaries_sent: u64,
 }

@@ -192,6 +192,7 @@ fn may_outrun_the_disk(me: &PublicKey, effect: &Effect) -> bool {
         WantSeals(_) | WantSeal(_) | HistoryRequest(_) => true,
         // Hints and measurements.
         Due(_) | Have(_) | Holding { .. } | HeldUp { .. } | LeavingOut | Overload(_) => true,
+        Carrying { .. } => true,
         Ping(_) | Pong { .. } | RoundTrips(_) | Region(_) | CanRun(_) => true,
         _ => false,
     }

@@ -75,8 +75,9 @@ fn paths_where(test: impl Fn(&Source) -> bool) -> Vec<String> {
 }
 
 #[test]
-fn the_router_is_four_files_and_no_other_knows_the_replica() {
+fn the_router_is_five_files_and_no_other_knows_the_replica() {
     let router = [
+        "replica/answering.rs",
         "replica/dispatch.rs",
         "replica/mod.rs",
         "replica/release.rs",

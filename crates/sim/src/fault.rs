@@ -62,6 +62,12 @@ pub enum Fault {
         loss_percent: u64,
         repeat_percent: u64,
     },
+    /// Packets on their way to these machines are lost. As in TCP, each is sent again after a timeout that doubles, and its
+    /// connection waits for it.
+    LosePackets {
+        machines: Vec<usize>,
+        percent: u64,
+    },
     /// All that these machines send arrives this much later.
     Delay {
         machines: Vec<usize>,

@@ -1,9 +1,13 @@
 //! The network between machines: how long a message takes, if it arrives, and which links are up.
 
-use trellis_replica::Message;
+use trellis_replica::{Channel, Message};
 
 use super::fault::{Fault, Topic};
 use super::rng::SeededRng;
+
+/// Linux waits this much longer than the round trip before it sends a packet again.
+const RETRANSMISSION_MARGIN_MS: u64 = 200;
+const MAX_RETRANSMISSIONS: u32 = 15;
 
 pub struct Links {
     machine_count: usize,
@@ -21,6 +25,8 @@ pub struct Link {
     connection: u64,
     /// The connection that the sender believes to be up.
     pub known: Option<u64>,
+    /// By channel, when a packet that was lost will be sent for the last time.
+    stalled_until_ms: [u64; Channel::ALL.len()],
 }
 
 impl Links {
@@ -70,6 +76,7 @@ impl Links {
         faults: impl Iterator<Item = &'a Fault>,
         (from, to): (usize, usize),
         message: &Message,
+        now_ms: u64,
     ) -> [Option<u64>; 2] {
         if !self.is_open(from, to) {
             return [None; 2];
@@ -84,6 +91,19 @@ impl Links {
                 _ if fault.deafens(to, message) => return [None; 2],
                 Fault::Delay { machines, ms } if machines.contains(&from) => {
                     delays.iter_mut().flatten().for_each(|delay| *delay += ms);
+                }
+                Fault::LosePackets { machines, percent } if machines.contains(&to) => {
+                    let timeout_ms = 2 * link.one_way_ms + RETRANSMISSION_MARGIN_MS;
+                    let until_ms = &mut link.stalled_until_ms[message.channel() as usize];
+                    // What is sent at one instant, or during a stall, shares a packet.
+                    if *until_ms < now_ms {
+                        let losses = (0..MAX_RETRANSMISSIONS).take_while(|_| rng.percent(*percent));
+                        *until_ms = now_ms + losses.map(|it| timeout_ms << it).sum::<u64>();
+                    }
+                    delays
+                        .iter_mut()
+                        .flatten()
+                        .for_each(|delay| *delay += *until_ms - now_ms);
                 }
                 Fault::Dawdle { machines, ms }
                     if machines.contains(&from) && Topic::Proposals.covers(message) =>

@@ -340,7 +340,7 @@ fn is_request(message: &Message) -> bool {
             | WantSeal(_)
             | WantProposal(_)
             | WantBatches(_)
-            | Waiting { .. }
+            | Summary(_)
             | RecoveryRequest { .. }
             | Ping(_)
     )

@@ -178,25 +178,31 @@ impl Availability {
             && slot > cx.tip()
             && held < MAX_PROPOSALS_PER_PROPOSER;
         let is_direct = proposer == *from;
-        if is_direct && has_room {
-            let bytes = size_of_val(&proposal.manifest[..]);
-            cx.relay(from, from, bytes, || Message::Proposal(proposal.clone()));
-        }
+        let is_new = !(self.early.get(&proposer)).is_some_and(|it| it.contains_key(&slot));
         let is_wanted = has_room || self.is_fetching(&proposal.value);
         // As with batches, a liar's forgeries must not keep from us what we have asked for.
         if cx.has_forged(from, &proposer) && !self.is_fetching(&proposal.value) {
             return;
         }
         let late = self.outlines.finish(&proposal, is_direct);
-        match self.slots.get_mut(&slot) {
+        let is_news = match self.slots.get_mut(&slot) {
             Some(open) if is_wanted => {
                 open.late.extend(late);
-                if self.admit(cx, proposal) == Admitted::Forged {
+                let admitted = self.admit(cx, proposal.clone());
+                if admitted == Admitted::Forged {
                     cx.note_forgery(from, &proposer);
                 }
+                admitted == Admitted::Signed
             }
-            None if has_room && is_direct => _ = self.admit(cx, proposal),
-            _ => {}
+            None if has_room && is_direct => {
+                self.admit(cx, proposal.clone());
+                is_new && slot <= cx.tip() + cx.windows(2)
+            }
+            _ => false,
+        };
+        if is_news {
+            let bytes = size_of_val(&proposal.manifest[..]);
+            cx.pass_on(from, &proposer, bytes, || Message::Proposal(proposal));
         }
     }
 

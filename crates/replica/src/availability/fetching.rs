@@ -38,7 +38,7 @@ pub(super) struct Budget {
 impl Budget {
     /// How many peers we can afford to ask for so many batches. A second makes up for a silent first, but one of the two
     /// answers is always wasted.
-    fn copies(&self, batches: usize) -> usize {
+    pub fn copies(&self, batches: usize) -> usize {
         let debt = |copies| self.debt / BATCHES_PER_WASTED_REQUEST + copies * batches as u64;
         usize::from(debt(1) <= FETCH_BUDGET) + usize::from(debt(2) <= FETCH_BUDGET / 4)
     }

@@ -20,6 +20,7 @@ mod outlines;
 mod pool;
 mod receiving;
 mod region;
+mod repairing;
 mod spreading;
 mod storing;
 #[cfg(test)]

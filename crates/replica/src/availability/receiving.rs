@@ -19,7 +19,7 @@ enum Route {
     Direct,
     /// From a forwarder. Its signature has been checked.
     Forwarded,
-    /// From anyone else, in answer to a request or through a subscription.
+    /// From anyone else, in answer to a request or to a summary.
     Indirect,
 }
 
@@ -162,8 +162,8 @@ impl Availability {
         self.budget.on_arrival(delivered_ms.is_none());
         if route != Route::Indirect {
             self.transit.on_arrival(cx, from, &batch, arrived_ms);
-            cx.relay(&lane, &lane, batch.size(), || Message::Batch(batch.clone()));
         }
+        cx.pass_on(from, &lane, batch.size(), || Message::Batch(batch.clone()));
         self.survey.count(cx, &batch);
         self.report_hold_ups(cx, &batch);
         storing::keep_batch(cx, &batch, payer.unwrap_or(Payer::Author))?;

@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 
+use trellis_ledger::PublicKey;
 use trellis_quorum::{NodeId, NodeSet};
 use trellis_scp::Audience;
 
@@ -23,27 +24,33 @@ impl Consensus {
     ) {
         let (near, all) = (cx.membership.near_audience, cx.membership.audience);
         let voters = cx.membership.federation.voters();
+        let carriers = cx.carriers();
         match to {
             Audience::Everyone => cx.broadcast(message),
-            // Any node may be the one that carries our votes around a broken link.
-            _ if self.slot(slot).reminders > 0 || self.needs_relays(cx) => cx.broadcast(message),
-            Audience::Only(nodes) => cx.send_to(nodes, message),
+            Audience::Only(nodes) => cx.send_to(nodes | carriers, message),
             Audience::Dependents if cx.membership.only_me().meets(&voters) => {
-                cx.send_to(near | voters, message.clone());
-                cx.piggyback_to(all - near - voters, message, self.piggyback_ms());
+                let at_once = near | voters | carriers;
+                cx.send_to(at_once, message.clone());
+                cx.piggyback_to(all - at_once, message, self.piggyback_ms());
             }
             Audience::Dependents => {
-                cx.send_to(near, message.clone());
+                cx.send_to(near | carriers, message.clone());
                 let (speaking, wait_ms) = (self.speaking_voters(cx, slot), self.piggyback_ms());
                 self.far_audience.send(cx, speaking, message, wait_ms);
             }
         }
     }
 
-    /// Whether we hear some voter only through a relay.
-    pub(super) fn needs_relays(&self, view: &View) -> bool {
-        let relayed = self.heard_through_relays(view) & view.membership.federation.voters();
-        !relayed.is_empty() && !relayed.is_subset(&view.recently_heard())
+    /// Whether `peer` gets all our statements even if it is no carrier.
+    pub(super) fn sends_everything_to(&self, view: &View, peer: &PublicKey) -> bool {
+        let voters = view.membership.federation.voters();
+        let audience = match view.membership.only_me().meets(&voters) {
+            true => voters,
+            false => view.membership.near_audience,
+        };
+        view.roster()
+            .id(peer)
+            .is_some_and(|it| audience.contains(it))
     }
 
     /// The voters that have said something in the slots that were in flight when `slot` began.

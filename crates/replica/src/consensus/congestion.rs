@@ -192,8 +192,17 @@ impl Congestion {
     /// A slot takes four message delays, so this is two, and a margin.
     pub fn step_ms(&self, view: &View) -> u64 {
         let spread_ms = (4 * self.spread_ms).min(self.latency_ms / 4);
-        let margin_ms = view.config.tuning.timeout_margin_ms.max(spread_ms);
         let latency_ms = self.needed.map_or(0, |(ms, _)| ms).max(self.latency_ms);
+        self.step_for(view, latency_ms, spread_ms)
+    }
+
+    /// The step that links, disks and processors explain. Lost messages make slots longer, but not this.
+    pub fn lossless_step_ms(&self, view: &View) -> u64 {
+        self.step_for(view, 0, 0)
+    }
+
+    fn step_for(&self, view: &View, latency_ms: u64, spread_ms: u64) -> u64 {
+        let margin_ms = view.config.tuning.timeout_margin_ms.max(spread_ms);
         // Each delay includes a write. If our disk has become slow, others' may have too, and slots would show that too late.
         let two_delays_ms = (latency_ms / 2).max(self.round_trip_ms + 2 * view.write_ms);
         // The margin is there to cover a needed peer that is only a little further off than most.
@@ -209,10 +218,5 @@ impl Congestion {
     pub fn is_slow(&self, view: &View, took_ms: u64) -> bool {
         self.samples_ms.len() == LATENCY_SAMPLES
             && took_ms > self.latency_ms + self.step_ms(view) / 2
-    }
-
-    /// A slot that takes longer than this has outlasted its first leaders, and lacks a quorum or a lost message.
-    pub fn patience_ms(&self, view: &View) -> u64 {
-        (u64::from(trellis_scp::QUICK_ROUNDS) + 2) * self.step_ms(view)
     }
 }

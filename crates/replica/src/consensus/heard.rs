@@ -1,7 +1,6 @@
 //! What peers have said: about the slots after our tip, and about those that they themselves may still have open.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 use trellis_ledger::PublicKey;
 use trellis_scp::Kind;
@@ -83,14 +82,6 @@ impl Heard {
     pub fn statements_of(&self, node: &PublicKey, slot: u64) -> impl Iterator<Item = &Envelope> {
         let said = self.0.get(node).into_iter();
         said.flat_map(move |said| in_slot(said, slot))
-    }
-
-    pub fn statements_in(
-        &self,
-        node: &PublicKey,
-        slots: Range<u64>,
-    ) -> impl Iterator<Item = &Envelope> {
-        slots.flat_map(move |slot| self.statements_of(node, slot))
     }
 
     pub fn statements_by(&self, node: &PublicKey) -> impl Iterator<Item = &Envelope> {

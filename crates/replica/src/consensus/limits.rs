@@ -2,7 +2,7 @@
 
 use crate::backoff::Backoff;
 use crate::chain::LAST_WINDOWS;
-use crate::context::OVERDUE_MS;
+use crate::context::{OVERDUE_MS, PING_ALL_MS};
 
 // The pace.
 
@@ -42,10 +42,9 @@ pub(super) const MOST_COUNTED_LATENESS_US: u64 = 20_000;
 
 /// We make way for a node that lags by this many windows, before it stops keeping what we say and must ask for it all.
 pub(super) const LAGGARD_WINDOWS: u64 = HEARD_WINDOWS - 1;
-/// A laggard that has closed nothing for this long is stuck, and slower ledgers would not help it. Finding a relay
-/// takes over half of that.
+/// A laggard that has closed nothing for this long is stuck, and slower ledgers would not help it.
 pub(super) const LAGGARD_STUCK_MS: u64 = 10_000;
-/// A laggard that has said nothing for this long is cut off, since one that is waiting sends reminders.
+/// A laggard that has said nothing for this long is cut off, since one that is waiting keeps asking.
 pub(super) const LAGGARD_SILENT_MS: u64 = 3_000;
 /// The time between ledgers while we make way for laggards: longer than a slot takes them, over any link and one relay.
 pub(super) const SLOWED_LEDGER_MS: u64 = 1_000;
@@ -72,12 +71,22 @@ pub(super) const COMING_LEADERS: usize = 3;
 pub(super) const HEARD_WINDOWS: u64 = LAST_WINDOWS + 1;
 /// Once we have dropped a key's statement for a slot that no ledger is near, we take no other far one for this long.
 pub(super) const FORGER_MEMORY_MS: u64 = 10_000;
-/// How long a missed slot gets to finish in lockstep before we send a reminder. More often would exceed rate limits.
-pub(super) const LOCKSTEP_REMINDER_MS: u64 = 25;
-/// How many peers are asked for certificates, and to relay. They are drawn afresh at each reminder.
-pub(super) const RELAYS_ASKED: usize = 2;
-/// A node whose link is needed for history asks for relays only from this reminder on. A liar can keep history slow for ever.
-pub(super) const REMINDERS_WITHOUT_RELAYS: u32 = 5;
+/// How long a missed slot gets to finish in lockstep before we ask for it. More often would exceed rate limits.
+pub(super) const LOCKSTEP_WAIT_MS: u64 = 25;
+/// A late slot has an exchange each step, but no more often than this. The gap doubles while they bring nothing.
+pub(super) const MIN_EXCHANGE_GAP_MS: u64 = 200;
+/// A late batch, or a carrier's offer, begins an exchange no sooner than this after the last.
+pub(super) const SEEKING_GAP_MS: u64 = 500;
+/// After this many exchanges in vain, we ping not only the quiet peers that we need, but all who might be partners.
+pub(super) const EXCHANGES_BEFORE_PROBING_ALL: u32 = 2;
+/// A quiet peer gets its round trip and this long to answer a ping.
+pub(super) const PROBE_MARGIN_MS: u64 = 150;
+/// A peer that has been quiet for this long has missed one of its own pings, and is probed though nothing is late.
+pub(super) const LONG_QUIET_MS: u64 = PING_ALL_MS + OVERDUE_MS;
+/// A partner is kept for this many windows after its last news. Every validator sends everyone a seal in each.
+pub(super) const ROUTE_WINDOWS: u64 = 2;
+/// While history needs our link, so many exchanges in a slot ask only for certificates. A liar can keep history slow for ever.
+pub(super) const EXCHANGES_THAT_SPARE_THE_LINK: u32 = 6;
 
 // A laggard that is waiting is heard from before it counts as silent.
 const _: () = assert!(OVERDUE_MS < LAGGARD_SILENT_MS);

@@ -10,10 +10,13 @@
 //! All that belongs to one slot is in [`OpenSlot`]. Of bodies, consensus knows only what [`crate::bodies`] carries.
 
 mod advice;
+mod answering;
 mod attestations;
 mod audience;
+mod behind;
 mod closing;
 mod congestion;
+mod exchange;
 mod heard;
 mod host;
 mod laggards;
@@ -21,12 +24,13 @@ mod leaders;
 mod limits;
 mod open_slot;
 mod pacing;
+mod partners;
 mod placement;
 mod pledges;
 mod proposals;
-mod reminders;
 mod reputation;
 mod restarts;
+mod silence;
 mod statements;
 #[cfg(test)]
 mod tests;
@@ -41,13 +45,14 @@ use trellis_scp::Paths;
 
 use self::advice::Advisers;
 use self::audience::FarAudience;
+use self::behind::Behind;
 use self::congestion::Congestion;
+use self::exchange::Exchange;
 use self::heard::{Forgers, Heard};
 use self::open_slot::OpenSlot;
 use self::pacing::Pacer;
 use self::placement::Placement;
 use self::pledges::Pledges;
-use self::reminders::Reminders;
 use self::reputation::Reputation;
 pub(crate) use self::restarts::withdrawn_restart;
 use crate::context::{Context, View};
@@ -67,7 +72,8 @@ pub(crate) struct Consensus {
     advisers: Advisers,
     reputation: Reputation,
     placement: Placement,
-    reminders: Reminders,
+    behind: Behind,
+    exchange: Exchange,
     /// A whole slot has been decided since this time, so every voter that is well has been heard since.
     heard_since_ms: u64,
     /// When we last closed a slot that had lacked a quorum.
@@ -98,7 +104,8 @@ impl Consensus {
             advisers,
             reputation: Reputation::default(),
             placement: Placement::default(),
-            reminders: Reminders::new(view),
+            behind: Behind::default(),
+            exchange: Exchange::new(view),
             heard_since_ms: 0,
             outage_ended_ms: 0,
             far_audience: FarAudience::default(),
@@ -167,6 +174,8 @@ impl Consensus {
         SlotProgress {
             due_ms: self.first().schedule.due_ms,
             is_closed_elsewhere: false,
+            lacks_only_body: (self.externalized())
+                .is_some_and(|it| self.first().available(&it).is_none()),
             is_decided: decided.is_some_and(|value| self.first().available(&value).is_some()),
         }
     }
@@ -286,8 +295,12 @@ impl Consensus {
             let key = &view.key_of(*node);
             let is_well = view.peers.has_reached(key, level)
                 && view.peers.was_heard_since(key, self.heard_since_ms);
-            !is_well && !self.reminders.is_relayed(view, key)
-                || view.peers.is_flooding(view.now, key)
+            // A partner also brings the last words of a node that has died.
+            let newest = self.journal.heard().get(key);
+            let is_relayed = self.exchange.is_relayed(view, key)
+                && newest
+                    .is_some_and(|it| it.frontier().saturating_add(view.window()) > view.tip());
+            !is_well && !is_relayed || view.peers.is_flooding(view.now, key)
         };
         let others = voters - view.membership.only_me();
         others.iter().filter(is_absent).collect()

@@ -33,8 +33,8 @@ pub(super) struct OpenSlot {
     pub reported_round: u32,
     /// The last round whose leader we pinged for being late.
     pinged_round: u32,
-    /// How often we have told our peers that we are waiting in it.
-    pub reminders: u32,
+    /// How many exchanges we have begun because it was late.
+    pub exchanges: u32,
 }
 
 impl OpenSlot {
@@ -55,7 +55,7 @@ impl OpenSlot {
             proposed: None,
             reported_round: 0,
             pinged_round: 0,
-            reminders: 0,
+            exchanges: 0,
         }
     }
 

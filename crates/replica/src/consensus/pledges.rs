@@ -94,7 +94,7 @@ impl Consensus {
     }
 
     /// Its link has ended, and it may come back without its journal.
-    pub fn forget_pledges_of(&mut self, peer: &PublicKey) {
+    pub(super) fn forget_pledges_of(&mut self, peer: &PublicKey) {
         self.pledges.0.remove(peer);
     }
 }

@@ -101,7 +101,7 @@ impl Consensus {
             value: Hash(value.0),
             holders: open.scp.voters_for(value),
             // Those who are this far ahead have the body in their history alone, and are not about to send it.
-            is_past: self.reminders.has_missed(slot) || view.is_behind_by(LAST_WINDOWS),
+            is_past: self.behind.has_missed(slot) || view.is_behind_by(LAST_WINDOWS),
         };
         wanted.into_iter().map(want).collect()
     }

@@ -55,23 +55,31 @@ impl Consensus {
             }
         }
         if is_relayed {
-            self.reminders.note_relayed(envelope.frontier());
+            self.behind.note_relayed(envelope.frontier());
+            if is_news && slot > cx.tip() {
+                self.exchange.on_news(cx, *from, envelope.node);
+            }
             if is_newest {
-                (self.reminders).note_relayed_news(envelope.node, cx.now.steady_ms);
+                self.exchange.on_newest_relayed(cx, envelope.node);
             }
         }
         if let Some(evidence) = evidence {
             self.weigh_evidence(cx, from, evidence);
         }
         // Only ever higher rounds can all be news, and honest nodes take ever longer over those. So they count toward the
-        // rate limit, beyond which a peer loses its relays. The statement itself is taken either way.
+        // rate limit, beyond which they are not passed on. The statement itself is taken either way.
         if is_news && !is_relayed && envelope.statement.round() > LAST_FREE_ROUND {
             cx.charge(from, Cost::of_passing_on(1), Cause::Sender);
         }
         if is_news {
             self.pacer.want(cx, slot);
-            let message = || Message::Statement(envelope.clone());
-            cx.relay(from, &envelope.node, 0, message);
+            // Askers pay for these, so a liar's endless ones must not go to them.
+            if !cx.peers.is_flooding(cx.now, &envelope.node)
+                && slot <= cx.chain.furthest_possible_slot(cx.now)
+            {
+                let message = || Message::Statement(envelope.clone());
+                cx.pass_on(from, &envelope.node, 0, message);
+            }
             if let Some(open) = self.find_mut(slot) {
                 open.scp.receive(envelope.signed_by(node), is_verified);
             }
@@ -109,6 +117,11 @@ impl Consensus {
             }
             self.pacer.want(cx, slot);
         }
+    }
+
+    /// `by` has brought us a seal of `signer` that we lacked.
+    pub fn on_relayed_seal(&mut self, view: &View, by: PublicKey, signer: PublicKey) {
+        self.exchange.on_news(view, by, signer);
     }
 
     pub fn on_seal(&mut self, view: &View, header: &Header, seal: &Seal) {
@@ -226,7 +239,10 @@ impl Consensus {
 
     pub(super) fn timing(&self, view: &View, slot: u64) -> Timing {
         let open = self.slot(slot);
-        let (schedule, step_ms) = (&open.schedule, self.congestion.step_ms(view));
+        let (schedule, step_ms) = (
+            &open.schedule,
+            self.congestion.step_ms(view) * self.exchange.hops(),
+        );
         let start_ms =
             Some(schedule.due_ms).filter(|_| !schedule.is_resting && !schedule.is_held_back(view));
         let is_near = start_ms.is_some_and(|at_ms| at_ms <= view.now.steady_ms + step_ms);

@@ -3,11 +3,11 @@
 /// The longest that a replica with nothing to wait for sleeps.
 pub(super) const IDLE_MS: u64 = 1_000;
 
-/// A slot is overdue this long after its proposal was due. Reminders to peers then go out as far apart.
+/// A slot is overdue this long after its proposal was due. Summaries go out at least as often.
 pub(crate) const OVERDUE_MS: u64 = 2_000;
 /// How often a node that takes turns pings every peer.
 pub(crate) const PING_ALL_MS: u64 = 5_000;
-/// A linked peer that has said nothing for this long, though reminded, is taken to be cut off from us.
+/// A linked peer that has said nothing for this long is taken to be cut off from us.
 pub(super) const UNHEARD_MS: u64 = 2 * OVERDUE_MS;
 
 /// Each peer's rate limit, in tokens. One token is about one signature check.
@@ -43,10 +43,8 @@ pub(super) const RESERVED_TOKENS: u64 = 500;
 pub(super) const BYTES_PER_TOKEN: u64 = 32 << 10;
 /// So does putting this many into our lane for another firm, which is a little more than two plain payments.
 pub(super) const PACKED_BYTES_PER_TOKEN: u64 = 512;
-/// However few the copies, one peer can have no more messages than this relayed in a second...
+/// However few the copies, one peer can have no more batches than this forwarded in a second.
 pub(crate) const MAX_RELAYED_PER_SECOND: u64 = 50;
-/// ...or this many in a slot, if that is more and their recipients asked for them. An honest validator sends about six.
-pub(super) const MAX_RELAYED_PER_SLOT: u64 = 8;
 
 /// A firm may get ahead of its share of our disk by this much time's worth.
 pub(super) const SHARE_CREDIT_MS: u64 = 2_000;
@@ -55,18 +53,12 @@ pub(super) const HANDOFF_CREDIT_MS: u64 = 600_000;
 /// How much of its share our own firm uses.
 pub(super) const OWN_RATE_PERCENT: u64 = 95;
 
-/// How long a request to relay holds.
-pub(crate) const SUBSCRIPTION_MS: u64 = 20_000;
-/// The copies that we relay for all subscribers together: enough for one validator's traffic, both ways, among 130.
-pub(super) const RELAY_COPIES_PER_SECOND: u64 = 800;
-/// A busy node holds its copies this long for each subscriber but one, so that all together cost about 100 packets a second...
-pub(super) const RELAY_WAIT_MS: u64 = 10;
-/// ...but never for longer than this.
-pub(super) const MAX_RELAY_WAIT_MS: u64 = 100;
-/// A slot's messages come together, so a subscriber's bucket holds this much time's worth.
-pub(super) const RELAY_BURST_MS: u64 = 3_000;
+/// How long a partner goes on answering a summary.
+pub(super) const SUMMARY_STANDS_MS: u64 = 3_000;
+/// Unless the asker is late, the word to an author that we carry waits this long for a packet to share.
+pub(super) const CARRYING_NOTICE_MS: u64 = 100;
 
 // A full bucket must have room for third parties' work above the reserve.
 const _: () = assert!(2 * RESERVED_TOKENS < TOKENS_PER_SECOND * TOKEN_BURST_MS / 1_000);
-// A node that is waiting renews its subscriptions before they lapse.
-const _: () = assert!(UNHEARD_MS < SUBSCRIPTION_MS);
+// A partner that is kept gets the next summary before the last has lapsed.
+const _: () = assert!(OVERDUE_MS < SUMMARY_STANDS_MS);

@@ -2,12 +2,12 @@
 //!
 //! Nothing that is queued leaves the replica before the end of the turn, and most of it waits for that turn's write.
 
+mod carrying;
 mod disk_shares;
 mod limits;
 mod piggyback;
 mod rate_limits;
 mod shared;
-mod subscriptions;
 #[cfg(test)]
 mod tests;
 mod view;
@@ -17,18 +17,16 @@ use std::ops::Deref;
 use trellis_ledger::PublicKey;
 use trellis_quorum::NodeSet;
 
+use self::carrying::Carrying;
 use self::disk_shares::DiskShares;
 use self::piggyback::Piggyback;
 use self::rate_limits::{Firm, RateLimits};
-use self::subscriptions::RelaySubscriptions;
 use crate::disk::Disk;
 use crate::rng::SeededRng;
 use crate::{Counters, Effect, Message};
 
 pub(crate) use disk_shares::Share;
-pub(crate) use limits::{
-    BUSY_LATENESS_US, MAX_RELAYED_PER_SECOND, OVERDUE_MS, PING_ALL_MS, SUBSCRIPTION_MS,
-};
+pub(crate) use limits::{BUSY_LATENESS_US, MAX_RELAYED_PER_SECOND, OVERDUE_MS, PING_ALL_MS};
 pub(crate) use rate_limits::{Cause, Cost, Relayed};
 pub(crate) use shared::Shared;
 pub(crate) use view::View;
@@ -50,7 +48,7 @@ struct Outbox {
     wake_ms: u64,
     rate_limits: RateLimits,
     disk_shares: DiskShares,
-    subscriptions: RelaySubscriptions,
+    carrying: Carrying,
 }
 
 impl<'a> Deref for Context<'a> {
@@ -223,56 +221,5 @@ impl Context<'_> {
         }
         let allowance = self.outbox.rate_limits.allowance_of(now, signer, relayed);
         allowance.is_none_or(|(left, reserve)| left.take(1, reserve))
-    }
-
-    /// The table of whose messages we relay to whom.
-    pub fn subscriptions(&mut self) -> &mut RelaySubscriptions {
-        &mut self.outbox.subscriptions
-    }
-
-    /// Passes a message of `author`, which came by way of `from`, to those who subscribed because they cannot hear
-    /// it themselves. `bytes` is its size if it is a batch or a proposal, and otherwise zero.
-    ///
-    /// Each copy counts against the rate limit that its receiver applies to us. So `from` is charged for the copies,
-    /// or a liar could use up our limit with everyone.
-    pub fn relay(
-        &mut self,
-        from: &PublicKey,
-        author: &PublicKey,
-        bytes: usize,
-        message: impl FnOnce() -> Message,
-    ) {
-        let mut to = self
-            .outbox
-            .subscriptions
-            .recipients(self.view.now, author, from);
-        if to.is_empty() {
-            return;
-        }
-        // A subscription outlasts its use, and on a thin link it would crowd out the history that its node now needs.
-        let (message, now) = (message(), self.view.now);
-        let is_new_seal = matches!(&message, Message::Seals { header, .. }
-            if header.sequence.saturating_add(self.window()) > self.tip());
-        if message.is_live() || is_new_seal {
-            to.retain(|peer| !self.view.peers.declines(now, peer));
-        }
-        let per_second = self
-            .outbox
-            .subscriptions
-            .most_per_second(self.view.now, author);
-        let cost = Cost::of_relaying(to.len(), bytes, per_second);
-        let cause = match bytes {
-            0 => Cause::Chatter,
-            _ => Cause::ThirdParty,
-        };
-        if to.is_empty() || !self.charge(from, cost, cause) {
-            return;
-        }
-        let wait_ms = self.outbox.subscriptions.wait_ms();
-        if self.is_busy() && bytes == 0 && wait_ms > 0 {
-            let nodes = to.iter().filter_map(|key| self.roster().id(key)).collect();
-            return self.piggyback_to(nodes, message, wait_ms);
-        }
-        self.emit(Effect::Send { to, message });
     }
 }

@@ -87,6 +87,7 @@ impl Cost {
             | Message::LeavingOut
             | Message::HeldUp { .. }
             | Message::FarBehind
+            | Message::Carrying { .. }
             | Message::CanRun(_)
             | Message::Installed(_)
             | Message::Due(_)
@@ -108,10 +109,9 @@ impl Cost {
             | Message::WantSeals(_)
             | Message::WantSnapshots { .. }
             | Message::WantInstalled { .. }
-            | Message::Pledge(_)
-            | Message::Waiting { .. } => 5,
+            | Message::Pledge(_) => 5,
             Message::WantCommits(_) | Message::WantLaterEdits { .. } => 5 + MAX_WINDOW,
-            Message::WantCertificates { progress, .. } => 5 + progress.len() as u64,
+            Message::Summary(_) => 4 + MAX_WINDOW,
         })
     }
 
@@ -130,9 +130,9 @@ impl Cost {
         Cost(messages as u64)
     }
 
-    /// What comes on top of the price of a request to relay so many nodes, if it was needless.
-    pub fn of_asking_again(unheard: usize) -> Cost {
-        Cost(2 * unheard as u64)
+    /// One message of this size, which we send again or pass on.
+    pub fn of_a_copy(bytes: usize) -> Cost {
+        Cost(1 + Cost::of_sending(bytes).0)
     }
 
     pub fn of_relaying(copies: usize, bytes: usize, per_second: u64) -> Cost {

@@ -5,11 +5,11 @@ use std::sync::Arc;
 
 use trellis_ledger::{Applied, Batch, Checked, Ledger, Proposal, PublicKey, State, Summary};
 
+use super::carrying::Carrying;
 use super::disk_shares::DiskShares;
 use super::limits::{IDLE_MS, TOKEN_BURST_MS};
 use super::piggyback::Piggyback;
 use super::rate_limits::RateLimits;
-use super::subscriptions::RelaySubscriptions;
 use super::view::View;
 use super::{Context, Outbox};
 use crate::chain::Chain;
@@ -62,7 +62,7 @@ impl Shared {
                 wake_ms: now.steady_ms,
                 rate_limits: RateLimits::default(),
                 disk_shares: DiskShares::default(),
-                subscriptions: RelaySubscriptions::default(),
+                carrying: Carrying::default(),
             },
             counters: Counters::default(),
             now,
@@ -116,10 +116,6 @@ impl Shared {
 
     pub fn counters(&self) -> Counters {
         self.counters
-    }
-
-    pub fn peers(&self) -> &Peers {
-        &self.peers
     }
 
     pub fn peers_mut(&mut self) -> &mut Peers {
@@ -211,8 +207,8 @@ impl Shared {
         self.disk_state.write_ms = self.writes.latency_ms(now);
         for peer in std::mem::take(&mut self.outbox.rate_limits.overrun) {
             self.peers.floods(&peer, now.steady_ms + TOKEN_BURST_MS);
-            self.outbox.subscriptions.cancel(&peer);
         }
+        self.outbox.carrying.expire(now.steady_ms);
     }
 
     /// Gives the time between slots while we are short of processor time, and otherwise `None`.

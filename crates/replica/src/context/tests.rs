@@ -1,4 +1,4 @@
-use super::limits::{FORGER_MS, MAX_FORGERIES, RELAY_WAIT_MS};
+use super::limits::{FORGER_MS, MAX_FORGERIES};
 use super::{Cause, Cost, Relayed};
 use crate::Message;
 use crate::test_node::{ME, PEERS, TestNode, key};
@@ -93,12 +93,13 @@ fn a_busy_node_checks_of_one_signer_what_the_pace_explains_and_forgeries_use_up_
 }
 
 #[test]
-fn nothing_live_is_relayed_to_a_subscriber_that_has_declined_it() {
-    let (mut node, [subscriber, author]) = (TestNode::new(), [0, 1].map(|it| key(PEERS[it])));
-    let (now, batch) = (node.view().now, node.batch(PEERS[1], Vec::new(), &[]));
-    (node.cx().subscriptions()).subscribe(now, subscriber, author, false);
+fn nothing_live_is_relayed_to_an_asker_that_has_declined_it() {
+    let (mut node, [asker, author]) = (TestNode::new(), [0, 1].map(|it| key(PEERS[it])));
+    let batch = node.batch(PEERS[1], Vec::new(), &[]);
+    node.cx().carry(asker, [author].into(), true);
+    node.sent();
     let copies = |node: &mut TestNode| {
-        (node.cx()).relay(&author, &author, 1, || Message::Batch(batch.clone()));
+        (node.cx()).pass_on(&author, &author, 1, || Message::Batch(batch.clone()));
         node.sent().len()
     };
     assert_eq!(copies(&mut node), 1);
@@ -106,22 +107,4 @@ fn nothing_live_is_relayed_to_a_subscriber_that_has_declined_it() {
     assert_eq!(copies(&mut node), 0);
     node.wait(2_000);
     assert_eq!(copies(&mut node), 1);
-}
-
-#[test]
-fn a_busy_node_relays_for_several_subscribers_in_few_packets() {
-    let (mut node, [author, first, second]) = (TestNode::new(), [0, 1, 2].map(|it| key(PEERS[it])));
-    let now = node.view().now;
-    for subscriber in [first, second] {
-        (node.cx().subscriptions()).subscribe(now, subscriber, author, false);
-    }
-    let relay = |node: &mut TestNode| {
-        node.cx().relay(&author, &author, 0, || Message::Due(1));
-        node.sent().len()
-    };
-    assert_eq!(relay(&mut node), 1);
-    node.set_busy(Some(250));
-    assert_eq!(relay(&mut node), 0);
-    node.wait(RELAY_WAIT_MS);
-    assert_eq!(relay(&mut node), 2);
 }

@@ -43,6 +43,8 @@ pub(crate) struct Signs {
     /// The time from one slot to the next.
     pub interval_ms: u64,
     pub heard_through_relays: NodeSet,
+    /// Those whose news a partner brings, and who are asking for ours. That cannot be hearsay from before a cut.
+    pub relayed_both_ways: NodeSet,
 }
 
 /// What the rest of the replica should do about a failed poll.
@@ -277,6 +279,7 @@ impl Liveness {
             if cx.tip() <= since_tip + cx.window()
                 && (signs.has_clients || cx.state.tip().close_time_ms <= since_wall_ms));
         let is_relayed = !is_hearsay && !blocks(cx, silent - signs.heard_through_relays)
+            || !blocks(cx, silent - signs.relayed_both_ways)
             || self.reach == Reach::Relayed && overdue_ms < OVERDUE_MS;
         let reach = match self.reach {
             Reach::CutOff { .. } if is_cut_off && !is_relayed => self.reach,

@@ -41,6 +41,7 @@ impl Detector {
                 due_ms: self.due_ms.unwrap_or(self.node.view().now.steady_ms),
                 interval_ms: 130,
                 heard_through_relays: self.relayed,
+                relayed_both_ways: NodeSet::EMPTY,
             };
             events.extend(self.liveness.step(&mut self.node.cx(), signs));
             let sent_ms = self.node.view().now.steady_ms;

@@ -135,7 +135,9 @@ impl Recovery {
         // A later ledger rules an override out, unless each of our quorums has a member that holds it. Our votes can then
         // only confirm it, and where its certificate was never kept, nothing else would get us there.
         let is_held = view.membership.is_blocking(&view.peers.at_least(known));
-        let at_risk = (known >= next && !is_held).then_some(next);
+        // No vote of ours would bring that body, which may carry a restart that we were not given.
+        let is_unreadable = slot.lacks_only_body && view.peers.highest() >= next;
+        let at_risk = (known >= next && !is_held || is_unreadable).then_some(next);
         Some(
             match at_risk.or_else(|| self.ledger_at_risk(view, journal)) {
                 Some(ledger) => Advice::CannotProve(ledger),

@@ -70,10 +70,11 @@ impl Recovery {
     pub fn step_repair(&mut self, cx: &mut Context) -> Result<bool, Halt> {
         let is_due = self.repair.next_scan_ms <= cx.now.steady_ms;
         if is_due {
+            let is_first = self.repair.next_scan_ms == 0;
             self.repair.next_scan_ms = cx.now.steady_ms + SCAN_INTERVAL_MS;
-            // Old ledgers can wait until we have the new ones.
+            // Old ledgers can wait until we have the new ones. At a start we do not yet know how far behind we are.
             let gaps_can_wait =
-                self.is_fetching_snapshot() || self.is_replaying() && cx.is_behind_by(FAR_WINDOWS);
+                is_first || self.is_fetching_snapshot() || cx.is_behind_by(FAR_WINDOWS);
             let mut missing = cx.disk.missing(MAX_WANTED_PIECES)?;
             missing.retain(|piece| !(gaps_can_wait && matches!(piece, Missing::Gap { .. })));
             self.repair.resolver.want(missing);

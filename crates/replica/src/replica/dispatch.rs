@@ -5,7 +5,6 @@ use trellis_quorum::MAX_NODES;
 
 use super::Replica;
 use crate::admission::Submitter;
-use crate::chain::LAST_WINDOWS;
 use crate::context::{Cause, Cost, OVERDUE_MS};
 use crate::recall::ledgers_named_by;
 use crate::recovery::{Records, later_changes_of_keys};
@@ -29,6 +28,7 @@ impl Replica {
             Input::Message { .. } if self.shared.is_deaf() => {}
             Input::Message { from, message } => {
                 self.shared.peers_mut().heard_from(now, &from);
+                self.consensus.on_heard(&mut self.shared.context(), from);
                 self.on_message(from, message)?;
             }
             Input::LinkUp(peer) => self.on_link_up(peer),
@@ -67,7 +67,7 @@ impl Replica {
 
     fn on_link_down(&mut self, peer: &PublicKey) {
         self.shared.link_down(peer);
-        self.consensus.forget_pledges_of(peer);
+        self.consensus.on_link_down(&self.shared.view(), peer);
         self.liveness.on_link_down(peer);
         self.recovery.on_link_down(peer);
         self.availability.on_link_down(peer);
@@ -81,8 +81,8 @@ impl Replica {
             return Ok(());
         }
         // A peer that floods gets only a trickle of answers. If it is honest, its bucket fills meanwhile.
-        let is_about_old_slots = matches!(message,
-            Message::Waiting { slot, .. } | Message::WantCertificates { slot, .. } if cx.chain.needs_recall(slot));
+        let is_about_old_slots =
+            matches!(&message, Message::Summary(it) if cx.chain.needs_recall(it.slot));
         if (message.asks_for_data() || is_about_old_slots)
             && cx.peers.is_flooding(cx.now, &from)
             && !cx.can_spare(&from, Cost::SURCHARGE)
@@ -164,15 +164,8 @@ impl Replica {
             }
             Message::Pledge(pledge) => consensus.on_pledge(cx, from, &pledge),
             Message::RoundTrips(each) => consensus.on_round_trips(cx, &from, each),
-            Message::WantCertificates {
-                slot,
-                progress,
-                silent,
-            } => {
-                consensus.serve_certificates(cx, from, slot, &progress)?;
-                consensus.serve_statements(cx, from, slot, &silent);
-            }
-            Message::Waiting { slot, unheard } => self.on_waiting(from, slot, &unheard)?,
+            Message::Summary(summary) => self.on_summary(from, &summary)?,
+            Message::Carrying { to, is_late } => consensus.on_carrying(cx, from, to, is_late),
 
             Message::FarBehind => {
                 seals.send_tip(cx, from);
@@ -187,7 +180,9 @@ impl Replica {
             }
             Message::Seals { header, seals } => self.on_seals(&from, &header, &seals)?,
             Message::WantSeals(sequence) => seals.serve(cx, from, sequence)?,
-            Message::WantSeal(sequence) => seals.serve_own(cx, from, sequence)?,
+            Message::WantSeal(sequence) => {
+                seals.serve_own(cx, consensus.journal(), from, sequence)?
+            }
             Message::WantCommits(last) => seals.serve_commits(cx, from, last)?,
             Message::Commits(commits) => {
                 seals.on_commits(cx, &from, &commits)?;
@@ -271,15 +266,12 @@ impl Replica {
                 return Cause::Fetch;
             }
             Message::Forwarded(_)
+            | Message::Carrying { .. }
             | Message::WantSeals(_)
             | Message::WantSeal(_)
             | Message::WantCommits(_)
             | Message::WantLaterEdits { .. }
             | Message::WantSnapshots { .. } => true,
-            // A relay asks for late seals on a subscriber's behalf. But nobody asks for relays on another's.
-            Message::Waiting { slot, unheard } => {
-                unheard.is_empty() && self.shared.peers().has_reached(from, *slot)
-            }
             _ => false,
         };
         match is_for_others {
@@ -326,6 +318,9 @@ impl Replica {
             match self.seals.receive(cx, from, header, hash, seal) {
                 Received::New => {
                     self.consensus.on_seal(cx, header, seal);
+                    if seal.signer != *from {
+                        self.consensus.on_relayed_seal(cx, *from, seal.signer);
+                    }
                     if seal.signer == cx.key {
                         let journal = self.consensus.journal();
                         let found = self.recovery.on_own_seal(cx, journal, header.sequence);
@@ -371,45 +366,6 @@ impl Replica {
         self.consensus
             .record(Some(JournalEntry::Fork(Box::new(fork))));
         Err(halt)
-    }
-
-    fn on_waiting(
-        &mut self,
-        from: PublicKey,
-        slot: u64,
-        unheard: &[PublicKey],
-    ) -> Result<(), Halt> {
-        let view = self.shared.view();
-        let is_near = slot >= view.tip().saturating_sub(view.windows(LAST_WINDOWS + 1));
-        let (now, window, peers) = (view.now, view.window_from(slot), self.shared.peers_mut());
-        peers.reached(&from, slot.saturating_sub(1));
-        if is_near {
-            peers.is_following(&from);
-        }
-        let for_others = unheard.is_empty() && peers.has_reached(&from, slot);
-        let slots = peers.grant_repeats(now, &from, window, for_others);
-        let cx = &mut self.shared.context();
-        let cost = match slots.is_empty() {
-            // It has only just had its answer, and its relays hold for long. Honest nodes seldom ask again so soon.
-            true => Cost::of_asking_again(unheard.len()),
-            false => Cost::of_passing_on(2 * slots.clone().count().saturating_sub(1)),
-        };
-        if !cx.charge(&from, cost, Cause::Sender) {
-            return Ok(());
-        }
-        if unheard.is_empty() {
-            self.consensus.on_activity(cx, slot);
-        }
-        (self.seals).on_waiting(cx, self.consensus.journal(), from, slots.clone())?;
-        self.consensus.repeat_to(cx, from, slots.clone());
-        self.consensus.repeat_pledge(cx, from, slot);
-        if self
-            .consensus
-            .relay_unheard(cx, from, slots.clone(), unheard)
-        {
-            self.seals.relay_unheard(cx, from, slots, unheard)?;
-        }
-        Ok(())
     }
 
     fn on_history(&mut self, from: PublicKey, reply: Box<HistoryReply>) -> Result<(), Halt> {

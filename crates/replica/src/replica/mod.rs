@@ -1,8 +1,9 @@
 //! The router: the one place that knows every component, and passes what one returns to those that need it.
 //!
-//! This file has the start, and what clients and operators may ask. `dispatch` routes inputs, `turn` runs the
-//! components in order, and `release` lets their effects out.
+//! This file has the start, and what clients and operators may ask. `dispatch` routes inputs, `answering` answers
+//! summaries, `turn` runs the components in order, and `release` lets their effects out.
 
+mod answering;
 mod dispatch;
 mod release;
 mod turn;
@@ -476,6 +477,8 @@ impl Replica {
                 .collect(),
             wrong_clocks: self.clock_monitor.wrong_clocks(view),
             pending_payments: self.mempool.pending_count() as u64,
+            relayed_validators: (self.consensus.heard_through_relays(view) - view.recently_heard())
+                .len() as u64,
             is_disk_slow: self.shared.writes().is_slow(now),
             write_wait_ms: self.shared.writes().wait_ms(now),
             counters: self.counters(),

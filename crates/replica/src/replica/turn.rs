@@ -42,7 +42,7 @@ impl Replica {
         self.end_rest_if_needed();
         self.seals
             .gather_on_map_changes(&mut self.shared.context())?;
-        self.step_reminders();
+        self.step_exchange();
         self.consensus.measure_slice(&self.shared.view());
         if self.clock_monitor.step(&mut self.shared.context()) {
             self.consensus
@@ -114,7 +114,7 @@ impl Replica {
             let cx = &mut self.shared.context();
             if self.recovery.stop_trailing_if_due(cx) {
                 // The network may be waiting for our vote.
-                self.consensus.remind(cx);
+                self.consensus.rejoin(cx, self.seals.book());
             }
             let is_left_behind = self.consensus.is_left_behind(cx);
             let records = Records {
@@ -189,7 +189,8 @@ impl Replica {
         self.announce_tip(Seals::announce_tip)?;
         if is_level {
             // What was said in the slot that we have reached went by while we were not listening.
-            self.consensus.remind(&mut self.shared.context());
+            self.consensus
+                .rejoin(&mut self.shared.context(), self.seals.book());
         }
         Ok(())
     }
@@ -392,11 +393,12 @@ impl Replica {
         self.liveness.on_ledger(cx, &ledger);
         self.recovery.on_ledger(&ledger.header);
         self.availability.on_ledger(cx);
-        if self.mempool.on_ledger(cx, &ledger, self.consensus.pace())? {
-            self.consensus.ask_for_relays(cx);
+        let is_lost = self.mempool.on_ledger(cx, &ledger, self.consensus.pace())?;
+        let late = (self.availability).late_batches(cx, self.consensus.batch_patience_ms(cx));
+        if is_lost || !late.is_empty() {
+            self.consensus.seek_partners(cx, late);
         }
         let opened = self.consensus.on_ledger(cx, &ledger);
-        (cx.subscriptions()).follow_pace(self.consensus.interval_ms());
         cx.emit(Effect::Closed(ledger));
         self.pass_on_body_events();
         opened.for_each(|slot| self.restart_scp(slot));
@@ -425,19 +427,23 @@ impl Replica {
         }
     }
 
-    fn step_reminders(&mut self) {
+    fn step_exchange(&mut self) {
         let in_lockstep = self.recovery.is_in_lockstep();
         let cx = &mut self.shared.context();
         let is_trailing = self.recovery.declines_live_messages(cx) && !in_lockstep;
         let needs_link = self.recovery.needs_link_for_history(cx);
         (self.consensus).decline_live_messages(cx, in_lockstep, is_trailing, needs_link);
-        if !self.recovery.is_replaying()
+        if cx.membership.me.is_some()
+            && !self.recovery.is_replaying()
             && !is_trailing
             && !self.slot_progress().is_decided
             && !self.recovery.needs_link_for_headers(&self.shared.view())
         {
-            self.consensus
-                .remind_if_overdue(&mut self.shared.context(), in_lockstep);
+            self.consensus.exchange_if_due(
+                &mut self.shared.context(),
+                self.seals.book(),
+                in_lockstep,
+            );
         }
     }
 
@@ -453,13 +459,16 @@ impl Replica {
     }
 
     fn step_liveness(&mut self) -> Result<(), Halt> {
+        let carried_to = self.shared.context().carried_to();
         let view = &self.shared.view();
+        let relayed = self.consensus.heard_through_relays(view);
         let signs = Signs {
             has_clients: self.mempool.pending_count() > 0,
             due_ms: self.slot_progress().due_ms,
             interval_ms: self.consensus.interval_ms(),
             // A copy of what we hear directly anyway does not show that its author hears us.
-            heard_through_relays: self.consensus.heard_through_relays(view) - view.recently_heard(),
+            heard_through_relays: relayed - view.recently_heard(),
+            relayed_both_ways: relayed & carried_to,
         };
         // Until we serve, clients are turned away as it is.
         if !self.recovery.is_serving(view) {
@@ -470,13 +479,13 @@ impl Replica {
             match event {
                 Stall::Found => self.mempool.turn_clients_away(cx),
                 Stall::SeekWayAround => {
-                    // Relays would add to the history that waits on our link. The empty batch adds next to nothing, and
+                    // Copies would add to the history that waits on our link. The empty batch adds next to nothing, and
                     // is the only way for a node that declines live messages to learn that its payments get through.
                     if !self.recovery.declines_live_messages(cx) {
                         if self.recovery.needs_link_for_history(cx) {
                             continue;
                         }
-                        self.consensus.ask_for_relays(cx);
+                        self.consensus.seek_partners(cx, Vec::new());
                     }
                     let cut = self.mempool.carry(cx, Vec::new());
                     self.publish(cut)?;

@@ -54,7 +54,7 @@ impl Seals {
         self.book.accepts(view, sequence)
     }
 
-    /// Takes in one seal on `header`, whose hash is `hash`, and relays it.
+    /// Takes in one seal on `header`, whose hash is `hash`, and passes it on.
     pub fn receive(
         &mut self,
         cx: &mut Context,
@@ -69,9 +69,9 @@ impl Seals {
         };
         let is_direct = seal.signer == *from;
         if !self.may_seal(cx, header.sequence, &seal.signer) {
-            // It may have been a validator under the map that a subscriber is still at.
+            // It may have been a validator under the map that an asker is still at.
             if is_direct {
-                cx.relay(from, from, 0, message);
+                cx.pass_on(from, from, 0, message);
             }
             return Received::Ignored;
         }
@@ -103,7 +103,7 @@ impl Seals {
             return Received::Ignored;
         }
         self.book.insert(header, hash, *seal);
-        cx.relay(from, &seal.signer, 0, message);
+        cx.pass_on(from, &seal.signer, 0, message);
         Received::New
     }
 

@@ -1,12 +1,13 @@
 //! Telling peers of our tip, and giving them the seals that they lack.
 
-use std::ops::Range;
+use std::collections::BTreeMap;
 
-use trellis_ledger::PublicKey;
-use trellis_quorum::{MAX_NODES, NodeSet};
+use trellis_ledger::{Header, PublicKey, Seal};
+use trellis_quorum::NodeSet;
 
 use super::Seals;
 use crate::context::{Cause, Context, Cost, View};
+use crate::summary::{Gap, Mark};
 use crate::vote_journal::VoteJournal;
 use crate::{Halt, Message};
 
@@ -67,12 +68,24 @@ impl Seals {
 
     /// Sends our own seal on a ledger. A watcher seals it too: it may have been a validator then, and one that the peer
     /// cannot do without. If it was not, its seal counts for nothing.
-    pub fn serve_own(&self, cx: &mut Context, to: PublicKey, sequence: u64) -> Result<(), Halt> {
+    ///
+    /// Our log may have lost a ledger whose header our journal has. The peer may be unable to close that without us, and we
+    /// cannot fetch it until it has.
+    pub fn serve_own(
+        &self,
+        cx: &mut Context,
+        journal: &VoteJournal,
+        to: PublicKey,
+        sequence: u64,
+    ) -> Result<(), Halt> {
         if sequence <= cx.tip()
             && let Some(header) = cx.chain.header(sequence)?
         {
             let seal = Some(self.sign(cx, &header));
             cx.send(to, Message::Closed { header, seal });
+        } else if let Some(header) = journal.closed(sequence).filter(|_| sequence > cx.tip()) {
+            let (seals, header) = (vec![self.sign(cx, header)], header.clone());
+            cx.send(to, Message::Seals { header, seals });
         }
         Ok(())
     }
@@ -106,96 +119,56 @@ impl Seals {
         Ok(())
     }
 
-    /// Answers a peer that is waiting in `slots` with our tip, and with our seals on their ledgers. Our log may have lost
-    /// some whose headers our journal has. The peer may be unable to close those without us, and we cannot fetch them until it has.
-    pub fn on_waiting(
-        &self,
+    /// Sends the seals that a summary lacks in one slot. A node that has closed it says no more there, so its seal is all that
+    /// there is to pass on.
+    pub fn fill_gap(
+        &mut self,
         cx: &mut Context,
         journal: &VoteJournal,
-        from: PublicKey,
-        slots: Range<u64>,
+        gap: &Gap,
     ) -> Result<(), Halt> {
-        // A node with nothing to say still shows that its link works.
-        if !slots.is_empty() && !slots.contains(&cx.tip()) {
-            self.send_tip(cx, from);
+        let lacked = gap.authors.iter();
+        let lacked = lacked.filter(|it| gap.theirs.lacks(it, Mark::Seal));
+        let mut lacked = BTreeMap::from_iter(lacked.map(|it| (it.key, it.is_unheard)));
+        if lacked.remove(&cx.key).is_some() {
+            self.serve_own(cx, journal, gap.asker, gap.slot)?;
         }
-        for sequence in slots {
-            self.serve_own(cx, from, sequence)?;
-            if let Some(header) = journal.closed(sequence).filter(|_| sequence > cx.tip()) {
-                let (seals, header) = (vec![self.sign(cx, header)], header.clone());
-                cx.send(from, Message::Seals { header, seals });
+        if lacked.is_empty() || cx.chain.needs_recall(gap.slot) {
+            return Ok(());
+        }
+        for (header, mut seals) in self.by_header(cx, gap.slot)? {
+            seals.retain(|seal| lacked.remove(&seal.signer).is_some());
+            if !seals.is_empty() && cx.charge(&gap.asker, Cost::of_a_copy(0), Cause::Fetch) {
+                cx.send(gap.asker, Message::Seals { header, seals });
             }
+        }
+        // An author may have sent its seal only to others, or when we no longer kept them. It is passed on when it comes.
+        let unheard = lacked.iter().filter(|(_, is_unheard)| **is_unheard);
+        let unheard = NodeSet::from_iter(unheard.filter_map(|(key, _)| cx.roster().id(key)));
+        let signers = unheard & cx.recently_heard();
+        if gap.is_late
+            && gap.slot <= cx.tip()
+            && !signers.is_empty()
+            && cx.charge(&gap.asker, Cost::of_passing_on(signers.len()), Cause::Fetch)
+        {
+            self.book.want(gap.slot);
+            cx.send_to(signers, Message::WantSeal(gap.slot));
         }
         Ok(())
     }
 
-    /// Gets a peer the seals that it cannot hear, on the ledgers of its window.
-    pub fn relay_unheard(
-        &mut self,
-        cx: &mut Context,
-        to: PublicKey,
-        slots: Range<u64>,
-        unheard: &[PublicKey],
-    ) -> Result<(), Halt> {
-        let mut late = NodeSet::EMPTY;
-        for sequence in slots.clone() {
-            self.serve(cx, to, sequence)?;
-            if sequence > cx.tip() {
-                self.pass_on_early_seals(cx, to, sequence, unheard);
-            } else {
-                late = late | self.expect_late_seals(cx, sequence, unheard)?;
-            }
+    /// The seals on our ledger of this sequence, or on any if we have none yet.
+    fn by_header(&self, view: &View, sequence: u64) -> Result<Vec<(Header, Vec<Seal>)>, Halt> {
+        if sequence <= view.tip() {
+            let seals = self.on_our_ledger(view, sequence)?;
+            return Ok(Vec::from_iter(
+                view.chain.header(sequence)?.zip(Some(seals)),
+            ));
         }
-        cx.send_to(
-            late,
-            Message::Waiting {
-                slot: slots.start,
-                unheard: Vec::new(),
-            },
-        );
-        Ok(())
-    }
-
-    /// A node that has closed a slot that we are still in says no more in it, so its seal is all that there is to relay.
-    fn pass_on_early_seals(
-        &self,
-        cx: &mut Context,
-        to: PublicKey,
-        slot: u64,
-        unheard: &[PublicKey],
-    ) {
-        for signer in unheard.iter().take(MAX_NODES) {
-            if let Some((header, seal)) = self.book.held(slot, signer) {
-                cx.send(
-                    to,
-                    Message::Seals {
-                        header: header.clone(),
-                        seals: vec![seal],
-                    },
-                );
-            }
-        }
-    }
-
-    /// A node that closed a ledger long after us sent its seal when we no longer kept them. The peer may need just
-    /// that one, and it is relayed when it comes. Returns whom to ask.
-    fn expect_late_seals(
-        &mut self,
-        cx: &View,
-        slot: u64,
-        unheard: &[PublicKey],
-    ) -> Result<NodeSet, Halt> {
-        let roster = cx.roster();
-        let sealed: NodeSet = self
-            .on_our_ledger(cx, slot)?
-            .iter()
-            .filter_map(|seal| roster.id(&seal.signer))
-            .collect();
-        let unheard: NodeSet = unheard.iter().filter_map(|key| roster.id(key)).collect();
-        let late = (unheard & cx.recently_heard()) - sealed;
-        if !late.is_empty() {
-            self.book.want(slot);
-        }
-        Ok(late)
+        let with_seals = |header: &Header| {
+            let seals = self.book.on(sequence).filter(|it| it.0 == header);
+            (header.clone(), seals.map(|it| it.1).collect())
+        };
+        Ok(self.book.headers(sequence).map(with_seals).collect())
     }
 }

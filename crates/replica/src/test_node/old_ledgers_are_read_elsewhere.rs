@@ -3,8 +3,8 @@
 use trellis_ledger::trust::{Change, Node, Role};
 use trellis_scp::{Ballot, Statement, Value};
 
-use super::{PEERS, TestNode, key, secret};
-use crate::{Effect, Envelope, Input, Journal, Message, Recovered, Replica};
+use super::{ME, PEERS, TestNode, key, secret};
+use crate::{Effect, Envelope, Input, Journal, Message, Recovered, Replica, SlotSummary, Summary};
 
 const OLD: u64 = 20;
 
@@ -57,14 +57,18 @@ fn seals_the_old_ledger(reply: &Message) -> bool {
     }
 }
 
+fn old_summary() -> Message {
+    let slots = vec![SlotSummary::new(true, Default::default()); 4];
+    Summary::new(OLD, &[key(PEERS[1])], &[key(ME)], slots).into()
+}
+
 #[test]
 fn old_seals_are_served_without_a_read_on_the_replicas_thread() {
-    let waiting = |unheard| Message::Waiting { slot: OLD, unheard };
     for request in [
         Message::WantSeals(OLD),
         Message::WantSeal(OLD),
-        waiting(Vec::new()),
-        waiting(vec![key(PEERS[1])]),
+        Summary::bare(OLD).into(),
+        old_summary(),
     ] {
         let replies = replies_to(|_| request.clone());
         assert!(replies.iter().any(seals_the_old_ledger), "{request:?}");
@@ -74,11 +78,7 @@ fn old_seals_are_served_without_a_read_on_the_replicas_thread() {
 #[test]
 fn old_certificates_are_looked_for_without_a_read_on_the_replicas_thread() {
     replies_to(|_| Message::WantCommits(OLD));
-    replies_to(|_| Message::WantCertificates {
-        slot: OLD,
-        progress: vec![Default::default(); 4],
-        silent: Vec::new(),
-    });
+    replies_to(|_| old_summary());
 }
 
 #[test]
@@ -139,15 +139,14 @@ fn old_tips_cause_no_more_reads_than_their_sender_can_pay_for() {
 
 /// Each takes a window of ledgers from the disk.
 #[test]
-fn a_peer_that_floods_has_only_a_trickle_of_its_reminders_about_old_slots_read() {
+fn a_peer_that_floods_has_only_a_trickle_of_its_summaries_about_old_slots_read() {
     let mut node = TestNode::new();
     (0..500).for_each(|_| drop(node.close(Vec::new())));
     let (mut replica, from) = (replica_of(&node), key(PEERS[0]));
     let mut reads_for = |count, pause_ms| {
         node.wait(pause_ms);
         for _ in 0..count {
-            let unheard = vec![key(PEERS[1])];
-            let message = Message::Waiting { slot: OLD, unheard };
+            let message = old_summary();
             let input = Input::Message { from, message };
             replica.handle(node.now, input).unwrap();
         }

@@ -3,12 +3,18 @@
 use std::collections::VecDeque;
 
 use rand::RngExt;
-use trellis_ledger::PublicKey;
-use trellis_replica::{HistoryRequest, Message, Ping, Position};
+use trellis_ledger::{MAX_WINDOW, PublicKey};
+use trellis_replica::{HistoryRequest, Message, Ping, Position, SlotSummary, Summary};
 
 use super::swap::exchanged;
 use super::voice::remember;
 use super::{Liar, Voice};
+
+/// The dearest summary to answer: every slot from `slot` on is late, nothing is held, and none of `unheard` is heard.
+pub fn ask_for_everything(slot: u64, unheard: &[PublicKey]) -> Message {
+    let slots = vec![SlotSummary::new(true, Default::default()); MAX_WINDOW as usize];
+    Summary::new(slot, unheard, &[], slots).into()
+}
 
 #[derive(Default)]
 pub(super) struct Flooder {
@@ -44,10 +50,7 @@ impl Liar for Flooder {
                 Vec::from(slots.map(|slot| voice.statement(slot, far as u32, statement)));
             flood.extend(self.stale.iter().step_by(8).cloned());
             flood.extend([
-                Message::Waiting {
-                    slot: slots[far as usize % slots.len()],
-                    unheard: peers.clone(),
-                },
+                ask_for_everything(slots[far as usize % slots.len()], &peers),
                 Message::WantProposal(made_up),
                 Message::WantBatches(vec![made_up]),
                 Message::WantSeals(u64::MAX),

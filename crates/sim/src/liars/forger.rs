@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use trellis_ledger::{
     Genesis, Hash, Header, Ledger, Proposal, PublicKey, Results, Seal, SecretKey, SlotId,
 };
-use trellis_replica::{HistoryReply, HistoryRequest, Message};
+use trellis_replica::{HistoryReply, HistoryRequest, Message, Summary};
 
 use super::{Liar, Voice};
 
@@ -72,13 +72,7 @@ impl Liar for Forger {
                 let seals = vec![Seal::sign(&voice.network, &voice.key, &header)];
                 voice.send(&[from], Message::Seals { header, seals });
                 // This claims to be far ahead, as `Closed` would, without two forgers building on each other for ever.
-                voice.send(
-                    &[from],
-                    Message::Waiting {
-                        slot,
-                        unheard: Vec::new(),
-                    },
-                );
+                voice.send(&[from], Summary::bare(slot).into());
                 self.told.insert(from, ledger);
             }
             (Message::HistoryRequest(request), Some(told)) => {

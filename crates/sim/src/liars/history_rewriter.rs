@@ -6,7 +6,7 @@
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use trellis_ledger::{Ledger, PublicKey, Seal};
-use trellis_replica::{Envelope, HistoryReply, HistoryRequest, Message};
+use trellis_replica::{Envelope, HistoryReply, HistoryRequest, Message, Summary};
 
 use super::forger::empty_ledger_after;
 use super::{Liar, Voice};
@@ -68,10 +68,7 @@ impl Attack {
                 .header_before(self.slot)
                 .filter(|parent| parent.sequence + 1 == self.slot)
                 .and_then(|parent| empty_ledger_after(voice.network, parent));
-            let claim = Message::Waiting {
-                slot: self.slot.saturating_add(CLAIMED_LEAD),
-                unheard: Vec::new(),
-            };
+            let claim = Summary::bare(self.slot.saturating_add(CLAIMED_LEAD)).into();
             voice.send(&[self.victim], claim);
         }
     }

@@ -277,8 +277,16 @@ impl World {
         }
         let (pair, first) = ((from.machine, to.machine), &write.parcels[0].message);
         let lags = self.faults.values();
-        let lags = lags.filter(|fault| matches!(fault, Fault::Lag { .. } | Fault::Delay { .. }));
-        match self.links.delays(&mut self.rng, lags, pair, first) {
+        let lags = lags.filter(|fault| {
+            matches!(
+                fault,
+                Fault::Lag { .. } | Fault::Delay { .. } | Fault::LosePackets { .. }
+            )
+        });
+        match self
+            .links
+            .delays(&mut self.rng, lags, pair, first, self.now_ms)
+        {
             [Some(delay_ms), _] => self.events.add(
                 self.now_ms + delay_ms,
                 Event::Enter(Direction::Down, Box::new(write)),

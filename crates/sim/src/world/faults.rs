@@ -121,6 +121,7 @@ impl World {
             | Fault::Lag { .. }
             | Fault::Delay { .. }
             | Fault::Dawdle { .. }
+            | Fault::LosePackets { .. }
             | Fault::Deaf { .. } => {}
         }
         self.faults.insert(id, fault);
@@ -185,6 +186,7 @@ impl World {
             | Fault::Lag { .. }
             | Fault::Delay { .. }
             | Fault::Dawdle { .. }
+            | Fault::LosePackets { .. }
             | Fault::Deaf { .. } => {}
         }
     }

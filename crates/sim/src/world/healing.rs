@@ -149,7 +149,12 @@ impl World {
         }
         if self.rng.percent(25) {
             let whole = due.nodes - losses.amnesiac - losses.unaware - losses.damaged;
-            self.leave_links_cut(whole & self.roster.validators());
+            let validators = whole & self.roster.validators();
+            if self.plan.seed.is_multiple_of(2) || validators.is_empty() {
+                self.leave_links_cut(validators);
+            } else {
+                self.leave_only_paths(validators);
+            }
         }
         Ok(due)
     }

@@ -14,6 +14,7 @@ mod lifecycle;
 mod losses;
 mod margins;
 mod membership;
+mod paths;
 mod payments;
 mod power_cuts;
 mod signing;
@@ -51,6 +52,8 @@ use crate::tally::{RarePath, Tally};
 
 /// A run that sends more than this over the average link is feeding on itself.
 const MOST_MESSAGES_PER_LINK: u64 = 20_000;
+/// A plan of many ledgers gets at least what a calm network sends for those.
+const MESSAGES_PER_LINK_AND_LEDGER: u64 = 4;
 
 /// It is given the effects that leave with it.
 type HeldCheck = Box<dyn FnOnce(&mut World, &[Effect]) -> Verdict + Send>;
@@ -282,7 +285,12 @@ impl World {
         mut done: impl FnMut(&World) -> bool,
     ) -> Result<bool, crate::Broken> {
         let limit_ms = self.now_ms + most_ms;
-        let most_messages = MOST_MESSAGES_PER_LINK * (self.machines.len() as u64).pow(2);
+        let per_link = MOST_MESSAGES_PER_LINK.max(
+            self.plan
+                .ledgers
+                .saturating_mul(MESSAGES_PER_LINK_AND_LEDGER),
+        );
+        let most_messages = per_link * (self.machines.len() as u64).pow(2);
         while !done(self) {
             // What was sent outside a turn, or had waited for room in a socket, leaves now.
             if (self.capacity.as_ref()).is_some_and(|it| it.connections.has_unflushed()) {

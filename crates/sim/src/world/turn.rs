@@ -376,6 +376,7 @@ impl World {
                 self.faults.values(),
                 (from.machine, machine),
                 &message,
+                leaves_ms,
             );
             for delay_ms in delays.into_iter().flatten() {
                 let to = Incarnation {

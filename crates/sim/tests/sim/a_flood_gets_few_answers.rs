@@ -3,10 +3,10 @@
 use trellis_ledger::Signature;
 use trellis_replica::{Envelope, HistoryRequest, Message};
 use trellis_scp::Value;
-use trellis_sim::liars::Lie;
+use trellis_sim::liars::{Lie, ask_for_everything};
 use trellis_sim::{Graph, World};
 
-use crate::stage::{Scene, prepare, with_liars};
+use crate::stage::{Scene, never_resting, prepare, sent_by, with_liars};
 
 const LIAR: usize = 6;
 
@@ -46,7 +46,7 @@ fn replies_to_the_liar(world: &mut World) -> u64 {
 fn a_peer_that_keeps_asking_for_relays_floods_though_it_claims_to_be_far_ahead() {
     let mut world = started();
     let unheard = Vec::from_iter(world.map().firms.iter().map(|firm| firm.nodes[0].key));
-    let request = Message::Waiting { slot: 1, unheard };
+    let request = ask_for_everything(1, &unheard);
     world.forge(LIAR, &[0], claim_of_the_last_slot(&world));
     world.run_for(1_000).unwrap();
     assert!(world.replica(0).unwrap().flooding().is_empty());
@@ -71,18 +71,29 @@ fn a_peer_that_floods_gets_a_trickle_of_answers_until_it_has_stopped() {
     assert!(replies > 900, "{replies} replies");
 }
 
-/// At their plain price these would take 300 tokens a second, of the 500 that it has.
+/// The liar asks for everything as often as it can without being seen to flood. Its rate limit is 500 tokens a second, and 2,000 at once.
 #[test]
-fn a_peer_that_asks_again_and_again_for_the_same_relays_floods() {
-    let mut world = started();
-    let keys = world.map().firms.iter().map(|firm| firm.nodes[0].key);
-    let unheard = Vec::from_iter(keys.cycle().take(70));
-    let request = Message::Waiting { slot: 1, unheard };
-    for _ in 0..40 {
-        world.forge(LIAR, &[0], request.clone());
-        world.run_for(250).unwrap();
-    }
-    assert_eq!(world.replica(0).unwrap().flooding().len(), 1);
+fn a_peer_that_asks_again_and_again_for_everything_gets_no_more_than_it_pays_for() {
+    let [calm, asked] = [false, true].map(|asks| {
+        let plan = with_liars(0, Graph::flat(5, 7), &[(6, Lie::BadHistory)]);
+        let mut world = World::new(never_resting(plan));
+        world.close_ledgers(20).unwrap();
+        let keys = world.map().firms.iter().map(|firm| firm.nodes[0].key);
+        let unheard = Vec::from_iter(keys.cycle().take(70));
+        world.start_meter();
+        for _ in 0..200 {
+            if asks {
+                let request = ask_for_everything(world.height() - 10, &unheard);
+                world.forge(LIAR, &[0], request);
+            }
+            world.run_for(50).unwrap();
+        }
+        sent_by(&world.read_meter(), 0..1)
+    });
+    assert!(
+        (calm + 1..calm + 7_000).contains(&asked),
+        "{asked} messages against {calm}"
+    );
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use trellis_ledger::trust::{Member, NamedQuorumSet};
 use trellis_ledger::{Header, Ledger, Proposal, Results, Seal};
-use trellis_replica::{HistoryReply, Message};
+use trellis_replica::{HistoryReply, Message, Summary};
 use trellis_sim::liars::Lie;
 use trellis_sim::network::test_key;
 use trellis_sim::{Aftermath, Broken, Fault, Graph, Plan, Topic, World, genesis_of};
@@ -76,10 +76,7 @@ fn offer_a_forged_child(world: &mut World, parent: &Header) -> Result<(), Broken
             seals: seals.clone(),
         },
         Message::Proposal(proposal),
-        Message::Waiting {
-            slot: parent.sequence + 9,
-            unheard: Vec::new(),
-        },
+        Summary::bare(parent.sequence + 9).into(),
         reply(HistoryReply::Headers {
             headers: vec![header],
             seals,

@@ -137,10 +137,12 @@ fn two_silent_firms_make_nobody_turn_clients_away() {
 fn a_node_that_gets_through_only_by_relays_takes_payments_again() {
     play(plan(), |world| {
         world.begin(apart(3, [0, 1, 4, 5, 6, 7], false));
+        let alone = world.begin(apart(3, [2, 8], false));
         let first = pay(world, 3);
         world.wait_for("the refusal", |world| {
             world.last_answer(3, &first) == STALLED
         })?;
+        world.end(alone);
         world.run_for(24_000)?;
         assert_serves(world, 3)
     });
@@ -259,10 +261,12 @@ fn an_unheard_watcher_says_so_promptly_each_time_and_keeps_what_it_took() {
 fn late_turns_do_not_make_a_node_forget_that_relays_carry_its_payments() {
     play(plan(), |world| {
         world.begin(apart(3, [0, 1, 4, 5, 6, 7], false));
+        let alone = world.begin(apart(3, [2, 8], false));
         let first = pay(world, 3);
         world.wait_for("the refusal", |world| {
             world.last_answer(3, &first) == STALLED
         })?;
+        world.end(alone);
         world.run_for(24_000)?;
         let pause = world.begin(Fault::Pause(3));
         world.run_for(1_500)?;

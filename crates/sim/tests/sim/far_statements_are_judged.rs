@@ -1,7 +1,7 @@
 //! A statement for a slot far past a node's tip is a forgery, or proof of an old disk. Neither may pass for the other.
 
 use trellis_ledger::Hash;
-use trellis_replica::{Envelope, Message, Stage};
+use trellis_replica::{Envelope, Message, Stage, Summary};
 use trellis_scp::{Statement, Value};
 use trellis_sim::liars::Lie;
 use trellis_sim::network::test_key;
@@ -106,14 +106,7 @@ fn a_lagging_witness_keeps_a_far_statement_though_its_clock_is_slow() {
         let far = signed_by_node_0(world, world.height() + 50);
         // As far as the responder can tell, it lags: a blocking set says so.
         for peer in [2, 3] {
-            world.forge(
-                peer,
-                &[1],
-                Message::Waiting {
-                    slot: far.slot,
-                    unheard: Vec::new(),
-                },
-            );
+            world.forge(peer, &[1], Summary::bare(far.slot).into());
         }
         world.forge(0, &[1], Message::Statement(far.clone()));
         world.close_ledgers(4)?;

@@ -162,8 +162,7 @@ fn nodes_that_need_each_other_get_level_with_ledgers_back_to_back() {
     });
 }
 
-/// The relay closes a window without the others' seals, and must ask for them on the other's behalf. Both nodes remind
-/// their peers every 2 s, so that request may always come just after the relay's own.
+/// The relay closes a window without the others' seals, and must ask for them on the other's behalf.
 #[test]
 fn nodes_that_need_each_other_get_level_though_one_hears_the_rest_only_through_the_other() {
     let (top, all) = (
@@ -190,24 +189,6 @@ fn nodes_that_need_each_other_get_level_though_one_hears_the_rest_only_through_t
         world.tip_of(2),
         world.height()
     );
-}
-
-/// Whatever the order in which they come.
-#[test]
-fn a_relays_own_reminder_does_not_keep_its_request_for_late_seals_from_being_answered() {
-    play(Plan::calm(0, Graph::flat(3, 4)), |world| {
-        world.close_ledgers(5 * WINDOW)?;
-        world.overhear();
-        for slot in [world.height() + 1, 1, 1] {
-            let unheard = Vec::new();
-            world.forge(1, &[0], Message::Waiting { slot, unheard });
-            world.run_for(100)?;
-        }
-        let is_answer =
-            |it: &Message| matches!(it, Message::Closed { header, .. } if header.sequence == 1);
-        assert_eq!(world.overhear().into_iter().filter(is_answer).count(), 1);
-        Ok(())
-    });
 }
 
 #[test]

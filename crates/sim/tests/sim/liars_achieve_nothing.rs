@@ -1,7 +1,7 @@
 use trellis_ledger::Signature;
 use trellis_replica::{Envelope, Message};
 use trellis_scp::{Statement, Value};
-use trellis_sim::liars::Lie;
+use trellis_sim::liars::{Lie, ask_for_everything};
 use trellis_sim::{Aftermath, Fault, Graph, Plan, RarePath, World};
 
 use crate::stage::{Scene, crash, never_resting, play, prepare, sent_by, spaced, with_liars};
@@ -28,17 +28,18 @@ fn an_equivocating_leader_is_outlived_and_caught() {
             with_liars(seed, Graph::flat(3, 4), &[(0, Lie::Equivocate)]),
             |world| {
                 world.close_ledgers(20)?;
-                // Only a relay brings one node both of its stories, so its link to node 1 returns while the relay lasts.
-                let [from_liar, _] = [0, 2].map(|from| {
-                    let pairs = vec![(from, 1)];
-                    world.begin(Fault::Cut {
-                        pairs,
-                        noticed: false,
-                    })
-                });
-                world.run_for(25_000)?;
-                world.end(from_liar);
-                world.run_for(5_000)?;
+                // Only a partner brings one node both of its stories, so its link to node 1 returns while a summary stands.
+                let cut_from = |from| Fault::Cut {
+                    pairs: vec![(from, 1)],
+                    noticed: false,
+                };
+                world.begin(cut_from(2));
+                for _ in 0..3 {
+                    let from_liar = world.begin(cut_from(0));
+                    world.run_for(12_000)?;
+                    world.end(from_liar);
+                    world.run_for(1_650)?;
+                }
                 assert!(world.tally().has_reached(RarePath::EvidenceKept));
                 world.heal()?;
                 Ok(())
@@ -100,14 +101,7 @@ fn a_flood_is_not_multiplied_by_the_relays_that_its_sender_asks_for() {
                 [0, 1, 2, 3, 4, 5],
             );
             let (sent_before, flood) = (world.tally().messages, 10_000);
-            world.forge(
-                6,
-                &honest,
-                Message::Waiting {
-                    slot: 1,
-                    unheard: keys.clone(),
-                },
-            );
+            world.forge(6, &honest, ask_for_everything(1, &keys));
             for serial in 0..flood {
                 let (statement, signature) =
                     (Statement::Accept(Value([0; 32])), Signature([0; 64]));
@@ -146,7 +140,7 @@ fn nor_is_a_flood_multiplied_at_the_shipped_pace() {
         world.start_meter();
         if floods {
             let unheard = keys.clone();
-            world.forge(6, &honest, Message::Waiting { slot: 1, unheard });
+            world.forge(6, &honest, ask_for_everything(1, &unheard));
         }
         for serial in 0..flood {
             let said = Envelope {

@@ -204,19 +204,20 @@ fn such_a_leader_is_passed_over_once_it_has_kept_payments_waiting_for_a_second()
     });
 }
 
+/// These liars flood with each statement and keep the network from resting. So the better it copes, the more they send.
 #[test]
-fn liars_who_claim_to_hear_nobody_share_one_budget_of_relaying() {
+fn liars_who_claim_to_hear_nobody_add_little_to_what_honest_nodes_send_for_a_ledger() {
     let messages = |lies: bool| {
         let liars = Vec::from_iter((0..9).map(|node| (node, Lie::Flood)).filter(|_| lies));
         let mut world = World::new(spaced(with_liars(0, Graph::flat(27, 40), &liars), 500));
         world.run_for(2_000).unwrap();
-        let before = world.tally().messages;
+        let height = world.height();
+        world.start_meter();
         world.run_for(5_000).unwrap();
-        world.tally().messages - before
+        sent_by(&world.read_meter(), 9..40) / (world.height() - height)
     };
     let (calm, flooded) = (messages(false), messages(true));
-    // It is 7 times, the flood itself included, and would be 18 times if each liar had all that it asks for.
-    assert!(flooded < 10 * calm, "{flooded} messages against {calm}");
+    assert!(2 * flooded < 3 * calm, "{flooded} messages against {calm}");
 }
 
 /// These liars flood with each statement, so at this pace their own messages would drown all that the honest nodes add.

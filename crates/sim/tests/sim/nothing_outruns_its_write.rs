@@ -2,7 +2,8 @@
 
 use trellis_quorum::NodeId;
 use trellis_replica::{Envelope, Message, Stage};
-use trellis_scp::{Certificate, Progress};
+use trellis_scp::Certificate;
+use trellis_sim::liars::ask_for_everything;
 use trellis_sim::network::test_key;
 use trellis_sim::{Aftermath, Broken, Graph, HUNG_MS, Plan, Promise, World};
 
@@ -135,11 +136,7 @@ fn a_liar_cannot_give_a_node_amnesia_with_a_vote_that_only_its_log_has() {
 
             world.run_for(2_000)?;
             world.overhear();
-            let request = Message::WantCertificates {
-                slot: first,
-                progress: vec![Progress::default(); WINDOW as usize],
-                silent: Vec::new(),
-            };
+            let request = ask_for_everything(first, &[]);
             world.forge(LIAR, &[0], request);
             world.run_for(200)?;
             for message in world.overhear() {

@@ -2,7 +2,7 @@
 
 use trellis_ledger::trust::{Change, Member, NamedQuorumSet};
 use trellis_ledger::{Header, Ledger, Proposal, Results, Seal};
-use trellis_replica::{HistoryReply, Message};
+use trellis_replica::{HistoryReply, Message, Summary};
 use trellis_sim::liars::Lie;
 use trellis_sim::network::test_key;
 use trellis_sim::{Aftermath, Fault, Graph, Plan, Topic, genesis_of};
@@ -147,10 +147,7 @@ fn one_liar_cannot_fork_a_map_that_the_safety_check_holds_safe_against_one() {
             };
             let reply = |reply| Message::HistoryReply(Box::new(reply));
             for message in [
-                Message::Waiting {
-                    slot: parent.sequence + 9,
-                    unheard: Vec::new(),
-                },
+                Summary::bare(parent.sequence + 9).into(),
                 reply(HistoryReply::Headers {
                     headers: vec![header],
                     seals,

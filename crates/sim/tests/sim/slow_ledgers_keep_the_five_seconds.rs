@@ -148,6 +148,7 @@ fn payments_take_under_five_seconds_though_two_leaders_in_a_row_keep_their_propo
             if leaders[0] != leaders[1] && leaders.iter().all(|at| !machines_of(0).contains(at)) {
                 break leaders.to_vec();
             }
+            load.run(&mut world, 10).unwrap();
         };
         world.begin(Fault::Dawdle {
             machines,
@@ -191,9 +192,8 @@ fn payments_take_under_five_seconds_while_a_needed_firm_looks_for_a_relay() {
     });
 }
 
-/// Slots overlap here, and the firm loses only two links. Most seeds break the promise.
+/// Slots overlap here, and the firm loses only two links.
 #[test]
-#[should_panic(expected = "a payment waited")] // Expected to fail: bug 111.
 fn payments_take_under_five_seconds_while_a_needed_firm_looks_for_a_relay_at_full_pace() {
     for seed in 0..8 {
         let mut plan = plan(seed, 1, &[]);

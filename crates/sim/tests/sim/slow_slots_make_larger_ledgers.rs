@@ -47,7 +47,6 @@ fn p99_ms_at_a_watcher() -> u64 {
 
 /// It gets past the assertion that nothing is refused. But the payments of the first three seconds all wait for one moment.
 #[test]
-#[should_panic(expected = "the p99 was")] // Expected to fail: bug 148.
 fn a_watcher_refuses_nothing_and_confirms_in_five_seconds_when_every_link_gains_300_ms() {
     let p99_ms = p99_ms_at_a_watcher();
     assert!(p99_ms <= 5_000, "the p99 was {p99_ms} ms");

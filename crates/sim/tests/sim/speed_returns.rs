@@ -62,14 +62,14 @@ fn one_slow_slot_gets_no_relays_for_nodes_that_merely_had_nothing_to_say() {
             to: Topic::Seals,
         });
         world.run_for(5_000)?;
-        let reminders = world
+        let unheard = world
             .overhear()
             .into_iter()
             .filter_map(|message| match message {
-                Message::Waiting { unheard, .. } => Some(unheard.len()),
+                Message::Summary(summary) => Some(summary.unheard_count()),
                 _ => None,
             });
-        assert_eq!(reminders.max(), Some(0));
+        assert_eq!(unheard.max(), Some(0));
         world.end(fault);
         world.end(seals);
         world.heal()

@@ -1,7 +1,7 @@
 //! Maps at the edge of what the safety check accepts, with faults that their margins allow.
 
 use trellis_ledger::trust::{Member, NamedQuorumSet, Roster};
-use trellis_replica::{Envelope, Message};
+use trellis_replica::{Envelope, Message, Summary};
 use trellis_scp::{Statement, Value};
 use trellis_sim::liars::Lie;
 use trellis_sim::network::test_key;
@@ -92,14 +92,7 @@ fn a_liar_that_claims_to_be_ahead_does_not_keep_a_needed_node_from_naming_its_ov
                 world.end(held_up);
                 world.run_for(5_000)?;
                 let slot = world.height() + 1;
-                world.forge(
-                    6,
-                    &[0],
-                    Message::Waiting {
-                        slot: slot + 9,
-                        unheard: Vec::new(),
-                    },
-                );
+                world.forge(6, &[0], Summary::bare(slot + 9).into());
                 let advice = |world: &World| world.status(0)?.slot.override_amnesia_from;
                 world.wait_for("the advice", |world| advice(world) == Some(slot))
             },

@@ -62,7 +62,7 @@ impl Recovery {
         {
             self.ask_for_headers(cx);
         }
-        // The reminders of lockstep would fill a thin link. If that is the only way on, trailing soon ends.
+        // The summaries of lockstep would fill a thin link. If that is the only way on, trailing soon ends.
         if !self.is_trailing() {
             self.step_lockstep(cx, records);
         } else if let Some(run) = &mut self.catch_up.unproved

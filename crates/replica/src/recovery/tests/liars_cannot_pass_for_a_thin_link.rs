@@ -19,6 +19,7 @@ fn waits_ms(firms: &[&str]) -> Vec<u64> {
     let slot = SlotProgress {
         due_ms: 0,
         is_decided: false,
+        lacks_only_body: false,
         is_closed_elsewhere: false,
     };
     let mut names = (1..=8).flat_map(|it| firms.iter().map(move |firm| format!("{firm}-{it}")));

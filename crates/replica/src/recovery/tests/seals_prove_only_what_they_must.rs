@@ -86,6 +86,7 @@ impl Judge {
     fn fetch_headers(&mut self, run: Vec<Header>) -> trellis_ledger::PublicKey {
         PEERS.iter().for_each(|peer| self.node.reach(peer, 100));
         let slot = SlotProgress {
+            lacks_only_body: false,
             is_closed_elsewhere: false,
             due_ms: 0,
             is_decided: false,

@@ -1,0 +1,98 @@
+//! Choosing the partners of an exchange: two in rotation, and whoever has lately brought news of a node that we do not hear.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use trellis_ledger::PublicKey;
+use trellis_quorum::{NodeId, NodeSet};
+
+use super::limits::ROUTE_WINDOWS;
+use crate::context::{Context, OVERDUE_MS, View};
+
+/// How the last news of a node reached us.
+struct Route {
+    by: PublicKey,
+    at_ms: u64,
+    at_tip: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Partners {
+    routes: BTreeMap<PublicKey, Route>,
+    /// Those who have brought news since the last exchange.
+    bringers: BTreeSet<PublicKey>,
+    /// Those who have had their turn in this rotation.
+    asked: NodeSet,
+    /// Those who have said, since the last exchange, that they hear a node which we may not.
+    offers: NodeSet,
+}
+
+impl Partners {
+    pub fn on_news(&mut self, view: &View, by: PublicKey, author: PublicKey) {
+        let (at_ms, at_tip) = (view.now.steady_ms, view.tip());
+        self.bringers.insert(by);
+        self.routes.insert(author, Route { by, at_ms, at_tip });
+    }
+
+    pub fn on_offer(&mut self, partner: NodeId) {
+        self.offers.insert(partner);
+    }
+
+    pub fn route_to(&self, author: &PublicKey) -> Option<PublicKey> {
+        self.routes.get(author).map(|route| route.by)
+    }
+
+    pub fn has_routes(&self) -> bool {
+        !self.routes.is_empty()
+    }
+
+    /// The partners that we keep, each with those of the `unheard` that it brings. Each of those has one, so nothing comes twice.
+    /// A partner that we no longer need is among them once more, with none, so that it stops.
+    pub fn keep(&mut self, view: &View, unheard: NodeSet) -> BTreeMap<NodeId, NodeSet> {
+        let (roster, mut kept) = (view.roster(), BTreeMap::<NodeId, NodeSet>::new());
+        self.routes.retain(|author, route| {
+            let is_fresh = view.now.steady_ms < route.at_ms + OVERDUE_MS
+                || view.tip() < route.at_tip + view.windows(ROUTE_WINDOWS);
+            let by = roster
+                .id(&route.by)
+                .filter(|it| (view.peers.linked() - unheard).contains(*it));
+            let Some(brought) = by.map(|it| kept.entry(it).or_default()) else {
+                return false;
+            };
+            let author = roster
+                .id(author)
+                .filter(|it| is_fresh && unheard.contains(*it));
+            author.inspect(|it| brought.insert(*it)).is_some()
+        });
+        for bringer in std::mem::take(&mut self.bringers) {
+            if let Some(node) = roster
+                .id(&bringer)
+                .filter(|it| view.peers.linked().contains(*it))
+            {
+                kept.entry(node).or_default();
+            }
+        }
+        kept
+    }
+
+    /// The next two of the `candidates`, of different firms. The first has made an offer if any has, and otherwise is one
+    /// whom we `need`, since those are sent the votes that we lack. The second may be anyone, so every path gets its turn.
+    pub fn rotate(&mut self, cx: &mut Context, candidates: NodeSet, needed: NodeSet) -> NodeSet {
+        let (mut left, mut chosen) = (candidates, NodeSet::EMPTY);
+        let offers = std::mem::take(&mut self.offers);
+        for circles in [&[offers, needed, candidates][..], &[candidates]] {
+            let Some(circle) = circles.iter().find(|it| it.meets(&left)) else {
+                break;
+            };
+            let circle = *circle & left;
+            if circle.is_subset(&self.asked) {
+                self.asked = self.asked - circle;
+            }
+            if let Some(node) = cx.rng.pick(&Vec::from_iter((circle - self.asked).iter())) {
+                self.asked.insert(node);
+                chosen.insert(node);
+                left = left - cx.roster().nodes_of(cx.roster().firm_index(node));
+            }
+        }
+        chosen
+    }
+}

@@ -1,0 +1,148 @@
+//! A slot closes in bounded time if an honest quorum is connected by any path, and looking for paths costs a sound network nothing.
+
+use trellis_quorum::{NodeId, NodeSet};
+use trellis_replica::Message;
+use trellis_sim::liars::Lie;
+use trellis_sim::network::Network;
+use trellis_sim::{Aftermath, Fault, Graph, Load, Plan, SeededRng, Topic, World};
+
+use crate::stage::{Scene, WINDOW, crash, far_apart, never_resting, play, slow_disks, with_liars};
+
+fn small() -> Graph {
+    let network = Network::parse(include_str!("../../../../networks/small.toml")).unwrap();
+    Graph::of_network(&network).unwrap()
+}
+
+/// Takes up to `most` drawn nodes down, of those that the rest can do without. Returns the rest.
+fn leave_a_quorum(world: &mut World, seed: u64, most: usize) -> NodeSet {
+    let fbas = world.replica(0).unwrap().state().roster().fbas().clone();
+    let all = NodeSet::from_iter((0..world.machine_count() as u16).map(NodeId));
+    let mut up = all;
+    for node in SeededRng::new(seed).some_of(all.iter(), most) {
+        let rest = up.without(node);
+        if !rest.is_empty() && rest.iter().all(|it| fbas.satisfies(it, &rest)) {
+            up = rest;
+        }
+    }
+    world.begin(crash(
+        (all - up).iter().map(NodeId::index),
+        Aftermath::Synced,
+    ));
+    up
+}
+
+fn slots_close_over_drawn_paths(graph: Graph) {
+    for seed in 0..12 {
+        play(
+            never_resting(Plan {
+                payment_gap_ms: Some(1_000),
+                ..Plan::calm(seed, graph.clone())
+            }),
+            |world| {
+                world.run_for(3_000)?;
+                let up = leave_a_quorum(world, seed, [0, 2, 100][seed as usize % 3]);
+                let hops = world.leave_only_paths(up);
+                world.demand_slots_in_time(up, hops, 20_000)?;
+                world.demand_progress(up).map(drop)
+            },
+        );
+    }
+}
+
+#[test]
+fn slots_close_in_time_over_drawn_paths_among_seven_regions() {
+    slots_close_over_drawn_paths(small());
+}
+
+#[test]
+fn slots_close_in_time_over_drawn_paths_where_every_node_is_needed() {
+    slots_close_over_drawn_paths(far_apart(Plan::calm(0, Graph::flat(6, 6))).graph);
+}
+
+/// The fault begins after 10 s, and lasts for 30.
+fn under_load(seed: u64, graph: Graph, faults: Vec<Fault>) -> (World, Load) {
+    let mut plan = Plan::calm(seed, graph);
+    (plan.payment_gap_ms, plan.spare_outputs) = (None, 1_500);
+    let (mut world, mut load) = (World::new(plan), Load::new(seed, 20, [1; 5]));
+    load.run(&mut world, 10_000).unwrap();
+    load.take_outcome();
+    faults.into_iter().for_each(|it| _ = world.begin(it));
+    load.run(&mut world, 30_000).unwrap();
+    (world, load)
+}
+
+#[test]
+fn no_summary_is_sent_while_nothing_is_lost_however_slow_the_disks() {
+    for (seed, sync_ms) in [(0, 1), (1, 100), (2, 200)] {
+        let machines = 0..small().node_count();
+        let slow = slow_disks(machines.clone(), sync_ms, 1_000);
+        let (mut world, mut load) = under_load(seed, small(), vec![slow]);
+        let sent = |world: &World| -> u64 {
+            let counters = machines
+                .clone()
+                .map(|at| world.status(at).unwrap().counters);
+            counters.map(|it| it.summaries_sent).sum()
+        };
+        let before = sent(&world);
+        load.run(&mut world, 30_000).unwrap();
+        assert_eq!(sent(&world), before, "at {sync_ms} ms a sync");
+    }
+}
+
+fn assert_prompt_while_three_needed_firms_lose_packets(percent: u64) {
+    for seed in 0..10 {
+        let mut graph = Graph::flat(5, 7);
+        graph.one_way_ms = small().one_way_ms;
+        let machines = vec![0, 1, 2];
+        let faults = vec![
+            crash([5, 6], Aftermath::Kept),
+            Fault::LosePackets { machines, percent },
+        ];
+        let (world, mut load) = under_load(seed, graph, faults);
+        let ended = load.take_outcome().waits_ms.into_iter().map(|it| it.1);
+        let waiting = load.waiting_since_ms().map(|ms| world.now_ms() - ms);
+        let longest_ms = ended.chain(waiting).max().unwrap();
+        assert!(
+            longest_ms <= 5_000,
+            "with the seed {seed}, a payment waited {longest_ms} ms"
+        );
+    }
+}
+
+#[test]
+fn payments_take_under_five_seconds_though_three_needed_firms_lose_one_packet_in_twenty() {
+    assert_prompt_while_three_needed_firms_lose_packets(5);
+}
+
+#[test]
+#[should_panic(expected = "a payment waited")] // Expected to fail: bug 148.
+fn payments_take_under_five_seconds_though_three_needed_firms_lose_two_packets_in_five() {
+    assert_prompt_while_three_needed_firms_lose_packets(40);
+}
+
+/// Each of these notices sets off an exchange that asks only for the words of the validator that is down.
+#[test]
+fn a_liar_that_keeps_offering_to_carry_does_not_put_off_the_repair_of_a_slot() {
+    let plan = never_resting(with_liars(0, Graph::flat(4, 5), &[(3, Lie::BadHistory)]));
+    play(plan, |world| {
+        world.begin(crash([4], Aftermath::Synced));
+        let (to, is_late) = (world.map().firms[4].nodes[0].key, true);
+        let offer_for = |world: &mut World, tenths: u64| {
+            (0..tenths).try_for_each(|_| {
+                world.forge(3, &[0], Message::Carrying { to, is_late });
+                world.run_for(100)
+            })
+        };
+        let slot = world.height() + 2 * WINDOW;
+        let deafness = world.begin(Fault::Deaf {
+            machines: vec![0],
+            to: Topic::Slot(slot),
+        });
+        offer_for(world, 100)?;
+        assert!(world.height() < slot);
+        world.end(deafness);
+        offer_for(world, 50)?;
+        assert!(world.tip_of(0) >= Some(slot), "{}", world.account());
+        Ok(())
+    });
+}
