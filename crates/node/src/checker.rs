@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use parking_lot::{Condvar, Mutex};
+use trellis_ledger::trust::Roster;
 use trellis_ledger::{Batch, Hash, check_payments};
 use trellis_replica::{CheckQueue, History, Input, mark_funded};
 
@@ -61,6 +62,10 @@ impl Checker {
     pub fn check(&self, batch: Batch) {
         let now_ms = self.shared.clock.steady_ms();
         self.shared.change(|checks| checks.push(now_ms, batch));
+    }
+
+    pub fn follow(&self, roster: Arc<Roster>) {
+        self.shared.change(|checks| checks.follow(roster));
     }
 
     pub fn hurry(&self) {

@@ -8,7 +8,7 @@ use std::time::Instant;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit};
 use tokio::time::timeout_at;
-use trellis_replica::{Input, Intake, Urgency};
+use trellis_replica::{Input, Intake, Source, Urgency};
 
 use crate::clock::Clock;
 use crate::command::Command;
@@ -24,6 +24,18 @@ pub(crate) struct Entry {
 pub(crate) enum Item {
     Input(Input),
     Command(Command),
+}
+
+impl Item {
+    pub fn source(&self) -> Source {
+        match self {
+            Item::Input(input) => Source::of(input),
+            Item::Command(
+                Command::Screen { .. } | Command::Submit { .. } | Command::SubmitEdit(..),
+            ) => Source::Payments,
+            Item::Command(_) => Source::Read,
+        }
+    }
 }
 
 #[derive(Default)]

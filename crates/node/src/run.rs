@@ -337,6 +337,7 @@ impl Node {
             last_view: None,
             closed: None,
             was_disk_slow: false,
+            scheduler: Default::default(),
             hung_disk,
             replica,
             clock,

@@ -1,4 +1,4 @@
-//! The replica's thread: each turn takes all that has arrived, advances once, and hands out the effects.
+//! The replica's thread: each turn takes what the scheduler gives it, advances once, and hands out the effects.
 //! Those that wait for the disk are handed out between turns, as soon as their writes are durable.
 
 use std::sync::Arc;
@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use tokio::sync::watch;
 use trellis_ledger::Ledger;
-use trellis_replica::{Effect, Halt, Listened, Now, Replica, Stage, TryLater};
+use trellis_replica::{Effect, Halt, Listened, Now, Replica, Scheduler, Stage, TryLater};
 
 use crate::answer_queue::AnswerQueue;
 use crate::checker::Checker;
@@ -36,6 +36,7 @@ pub(crate) struct Turns {
     pub replica: Replica,
     pub clock: Clock,
     pub inbox: Arc<Inbox>,
+    pub scheduler: Scheduler<Entry>,
     pub links: Links,
     pub checker: Checker,
     pub preparer: Preparer,
@@ -144,12 +145,18 @@ impl Turns {
 
     fn take_in(&mut self, entries: &mut Vec<Entry>) -> Result<(), Halt> {
         let now = self.clock.now();
-        entries.drain(..).try_for_each(|entry| match entry.item {
-            Item::Input(input) => self.replica.handle(now, input),
-            Item::Command(command) => {
-                command.execute(&mut self.replica, now, &self.answers, &mut self.reads)
+        for entry in entries.drain(..) {
+            (self.scheduler).push(self.replica.shares(now), entry.item.source(), entry);
+        }
+        while let Some(entry) = self.scheduler.pop(self.replica.shares(now)) {
+            match entry.item {
+                Item::Input(input) => self.replica.handle(now, input)?,
+                Item::Command(command) => {
+                    command.execute(&mut self.replica, now, &self.answers, &mut self.reads)?
+                }
             }
-        })
+        }
+        Ok(())
     }
 
     /// Clients see a new tip once it is durable.
@@ -198,7 +205,10 @@ impl Turns {
                 Effect::Answers(answers) => self.answers.push_resolved(answers),
                 Effect::Closed(ledger) => self.closed = Some(ledger),
                 Effect::Relink(peers) => self.links.table.end_links(&peers),
-                Effect::Roster(roster) => self.links.follow(roster),
+                Effect::Roster(roster) => {
+                    self.checker.follow(roster.clone());
+                    self.links.follow(roster)
+                }
             }
         }
     }

@@ -5,7 +5,7 @@ use trellis_ledger::{Commit, CommitVote, Hash, Header, PublicKey};
 use trellis_quorum::NodeSet;
 use trellis_scp::Signed;
 
-use crate::context::{Cause, Context, Cost, View};
+use crate::context::{Class, Context, Cost, View};
 use crate::{Envelope, Halt, Message};
 
 /// How many peers are asked at a time. A liar can keep any one of them from getting a slot's certificate.
@@ -28,7 +28,7 @@ pub(crate) fn voters(
     commit: &Commit,
     sealers: NodeSet,
 ) -> Option<NodeSet> {
-    let is_paid = cx.charge(from, Cost::of_checking(commit.votes.len()), Cause::Fetch);
+    let is_paid = cx.charge(from, Cost::of_checking(commit.votes.len()), Class::Errands);
     is_paid.then(|| commit.voters(cx.network, roster, sealers))?
 }
 

@@ -2,7 +2,7 @@
 //!
 //! A driver makes one with `Replica::start(config, storage, recovered, now)`, and then takes turns:
 //!
-//! 1. `handle(now, input)` for each [`Input`] that has arrived, and `submit(now, payment, id)` for each payment
+//! 1. `handle(now, input)` for each [`Input`] that the [`Scheduler`] gives it, and `submit(now, payment, id)` for each payment
 //!    whose signatures it has checked;
 //! 2. `advance(now)` once, which runs the protocol, hands a write to the store if need be, and returns the [`Effect`]s
 //!    that may leave;
@@ -55,7 +55,7 @@ mod pledge;
 mod progress;
 mod rng;
 mod seal_book;
-mod token_bucket;
+
 mod vote_journal;
 mod writes;
 
@@ -119,7 +119,10 @@ pub use recall::{Recall, Recalled};
 pub use recovery_response::RecoveryResponse;
 pub use replica::Replica;
 pub use safety_check::{CheckTier, SafetyCheck, SafetyResult};
-pub use scheduling::{CheckQueue, Intake, ReadingRate, Urgency, WHOLE_SHARE, share_of_intake};
+pub use scheduling::{
+    CheckQueue, Class, Intake, ReadingRate, Scheduler, Shares, Source, Urgency, WHOLE_SHARE,
+    share_of_intake,
+};
 pub use status::{
     CatchUpStatus, Counters, SlotStatus, SnapshotProgress, Stage, Status, WrongClock,
 };

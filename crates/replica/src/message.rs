@@ -226,7 +226,7 @@ impl Installed {
     }
 }
 
-/// Each batch is hashed as it is read, before any rate limit has counted it.
+/// Each batch is hashed as it is read, before anyone has been charged for it.
 fn read_forwarded<R: std::io::Read>(reader: &mut R) -> std::io::Result<Vec<Batch>> {
     let count = u32::deserialize_reader(reader)? as usize;
     if count > MAX_FORWARDED_BATCHES {
@@ -289,17 +289,6 @@ impl Message {
         use Message::*;
         matches!(self, Statement(_) | Certificate { .. } | Closed { .. })
             || matches!(self, Proposal(_) | Outline(_) | Batch(_) | Forwarded(_))
-    }
-
-    /// Whether it asks us to look something up and send it. Summaries, pings and a start's questions are not among these.
-    pub(crate) fn asks_for_data(&self) -> bool {
-        use Message::*;
-        matches!(self, WantProposal(_) | WantBatches(_) | WantOutlined(_))
-            || matches!(self, WantSeals(_) | WantSeal(_) | WantCommits(_))
-            || matches!(
-                self,
-                HistoryRequest(_) | WantSnapshots { .. } | WantLaterEdits { .. }
-            )
     }
 
     /// The batches that it carries on the lanes' channel.

@@ -54,13 +54,10 @@ pub(crate) struct Peers {
     highest: u64,
     /// Until when each peer that is far behind wants no live messages.
     far_behind: BTreeMap<PublicKey, u64>,
-    /// Until when each key counts as flooding us. A new link does not clear its name.
-    floods: BTreeMap<PublicKey, u64>,
 }
 
 impl Peers {
     pub fn link_up(&mut self, now: Now, key: PublicKey, roster: &Roster) {
-        self.floods.retain(|_, until_ms| *until_ms > now.steady_ms);
         let peer = self.by_key.entry(key).or_insert(Peer {
             id: roster.id(&key),
             closed: 0,
@@ -101,19 +98,6 @@ impl Peers {
             let before = u32::from(peer.heard_ms == now.steady_ms) * peer.heard_at_once;
             (peer.heard_ms, peer.heard_at_once) = (now.steady_ms, before.saturating_add(1));
         }
-    }
-
-    pub fn floods(&mut self, key: &PublicKey, until_ms: u64) {
-        self.floods.insert(*key, until_ms);
-    }
-
-    /// Those who have lately gone over their rate limit. Others probably drop their messages too, so they get no duties.
-    pub fn flooding(&self, now: Now) -> NodeSet {
-        self.lasting(now, &self.floods)
-    }
-
-    pub fn is_flooding(&self, now: Now, key: &PublicKey) -> bool {
-        (self.floods.get(key)).is_some_and(|until_ms| *until_ms > now.steady_ms)
     }
 
     pub fn reached(&mut self, key: &PublicKey, sequence: u64) {

@@ -149,8 +149,10 @@ impl Writes {
         })
     }
 
+    /// A short pause between two slow writes is no sign that it is well.
     pub fn is_slow(&self, now: Now) -> bool {
-        self.slow_from_ms().is_some_and(|it| it <= now.steady_ms)
+        self.last_sync_ms >= SLOW_DISK_MS && now.steady_ms < self.progress_ms + SLOW_DISK_MS
+            || self.slow_from_ms().is_some_and(|it| it <= now.steady_ms)
     }
 
     pub fn hung_from_ms(&self) -> Option<u64> {

@@ -7,11 +7,11 @@ use trellis_ledger::trust::{NamedQuorumSet, SignedEdit};
 use trellis_ledger::{Batch, Hash, Payment, PublicKey, SecretKey};
 use trellis_quorum::NodeId;
 use trellis_replica::{
-    CheckQueue, History, Input, Intake, Joining, Journal, Now, Position, Replica,
+    CheckQueue, History, Input, Intake, Joining, Journal, Now, Position, Replica, Scheduler, Source,
 };
 use trellis_store::{Maintenance, Writer};
 
-use super::capacity::Write;
+use super::capacity::{Place, Write};
 use super::disk::SimDisk;
 use super::fault::Aftermath;
 use super::oracle::Votes;
@@ -48,7 +48,8 @@ pub struct Process {
     pub steps_began_ms: [u64; 3],
     pub longest_sync_ms: u64,
     pub maintenance: Maintenance,
-    pub inbox: Intake<Arrival>,
+    pub inbox: Intake<Waiting>,
+    pub scheduler: Scheduler<Waiting>,
     pub checks: CheckQueue,
     /// This and the next are used only in a plan with hardware. What it has read for a turn that has yet to begin.
     pub read: Option<Vec<Write>>,
@@ -74,6 +75,21 @@ pub struct Process {
 pub enum Arrival {
     Input(Box<Input>),
     Payment(Payment),
+}
+
+impl Arrival {
+    pub fn source(&self) -> Source {
+        match self {
+            Arrival::Input(input) => Source::of(input),
+            Arrival::Payment(_) => Source::Payments,
+        }
+    }
+}
+
+/// An arrival that no turn has taken yet.
+pub struct Waiting {
+    pub arrival: Arrival,
+    pub _place: Option<Place>,
 }
 
 /// What the faults are doing to it.

@@ -180,19 +180,12 @@ impl Availability {
         let is_direct = proposer == *from;
         let is_new = !(self.early.get(&proposer)).is_some_and(|it| it.contains_key(&slot));
         let is_wanted = has_room || self.is_fetching(&proposal.value);
-        // As with batches, a liar's forgeries must not keep from us what we have asked for.
-        if cx.has_forged(from, &proposer) && !self.is_fetching(&proposal.value) {
-            return;
-        }
+
         let late = self.outlines.finish(&proposal, is_direct);
         let is_news = match self.slots.get_mut(&slot) {
             Some(open) if is_wanted => {
                 open.late.extend(late);
-                let admitted = self.admit(cx, proposal.clone());
-                if admitted == Admitted::Forged {
-                    cx.note_forgery(from, &proposer);
-                }
-                admitted == Admitted::Signed
+                self.admit(cx, proposal.clone()) == Admitted::Signed
             }
             None if has_room && is_direct => {
                 self.admit(cx, proposal.clone());

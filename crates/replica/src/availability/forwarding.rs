@@ -7,7 +7,7 @@ use trellis_quorum::{NodeId, NodeSet};
 
 use super::spreading::largest_group;
 use crate::Message;
-use crate::context::{Cause, Context, Cost, MAX_RELAYED_PER_SECOND};
+use crate::context::{Class, Context, Cost};
 use crate::message::MAX_FORWARDED_BATCHES;
 
 /// The batches that came in this turn, each with whom it is for.
@@ -23,8 +23,9 @@ impl Forwarding {
             .map(|node| NodeId(*node))
             .filter(|node| node.index() < cx.roster().node_count())
             .collect();
-        let cost = Cost::of_relaying(to.len(), batch.size(), MAX_RELAYED_PER_SECOND);
-        if cx.charge(&batch.lane(), cost, Cause::ThirdParty) {
+        // The author pays what one receiver would charge us for a batch that it has no use for.
+        let (author, cost) = (&batch.lane(), Cost::of_sending(batch.size()));
+        if cx.has_credit(author, Class::Errands) && cx.charge(author, cost, Class::Errands) {
             self.0.push((batch, to));
         }
     }

@@ -156,10 +156,9 @@ impl Availability {
             self.on_proposal(cx, from, proposal);
         } else if (cx.tip() + 1..=cx.tip() + cx.windows(OUTLINE_WINDOWS)).contains(&slot)
             && let Entry::Vacant(place) = self.outlines.0.entry((slot, *from))
-            && !cx.has_forged(from, from)
         {
             if !unfilled.draft.outline.value.is_signed() {
-                return cx.note_forgery(from, from);
+                return;
             }
             if self.slots.contains_key(&slot) {
                 let (value, arrived_ms) = (unfilled.draft.outline.value.clone(), cx.now.steady_ms);

@@ -8,7 +8,7 @@ use super::Availability;
 use super::limits::{FIRM_POOL_LEDGERS, MAX_UNVERIFIED_BATCHES, POOL_LEDGERS};
 use super::pool::Held;
 use super::storing::{self, Payer};
-use crate::context::{Cause, Context, Cost, Relayed, Share, View};
+use crate::context::{Class, Context, Cost, Relayed, Share, View};
 use crate::message::MAX_WANTED_BATCHES;
 use crate::{Effect, Halt, Message, ShortIds};
 
@@ -21,10 +21,6 @@ enum Route {
     Forwarded,
     /// From anyone else, in answer to a request or to a summary.
     Indirect,
-}
-
-fn hears(view: &View, lane: &PublicKey) -> bool {
-    (view.roster().id(lane)).is_some_and(|node| view.recently_heard().contains(node))
 }
 
 impl Availability {
@@ -82,7 +78,8 @@ impl Availability {
             self.unverified_since_ms = cx.now.steady_ms;
         }
         let is_worth_a_check = |batch: &Batch| {
-            cx.roster().validator(&batch.lane()).is_some() && !cx.has_forged(&from, &batch.lane())
+            cx.roster().validator(&batch.lane()).is_some()
+                && cx.has_credit(&batch.lane(), Class::Lanes)
         };
         let worthy = batches
             .into_iter()
@@ -103,8 +100,6 @@ impl Availability {
         for ((from, batch), is_signed) in forwarders.into_iter().zip(batches).zip(verdicts) {
             if is_signed {
                 self.receive(cx, &from, batch, Route::Forwarded, false)?;
-            } else {
-                cx.note_forgery(&from, &batch.lane());
             }
         }
         Ok(())
@@ -149,15 +144,22 @@ impl Availability {
         let is_signed = |view: &View| batch.is_signed_by_its_author(view.network);
         let is_vouched = |cx: &mut Context| match route {
             Route::Direct | Route::Forwarded => true,
-            // A liar can have its forgeries served by every honest holder, and a ledger may still need its true batches.
+            // A ledger may need it, whatever its author owes.
             Route::Indirect if is_listed => is_signed(cx),
-            // Its author can send it itself, and then it is checked with others, at a tenth of the cost.
-            Route::Indirect if cx.is_busy() && hears(cx, &lane) => false,
-            Route::Indirect => cx.check_relayed(from, &lane, Relayed::Batch, is_signed),
+
+            Route::Indirect => {
+                cx.check_relayed(from, &lane, Relayed::News(Class::Lanes), is_signed)
+            }
         };
         if !is_welcome || !is_vouched(cx) {
             return Ok(());
         }
+        // Its sender pays only for what is of no use. The author's share of the disk bounds the rest.
+        cx.refund(from, Cost::of_reading(batch.size()), Class::Lanes);
+        if route == Route::Forwarded {
+            cx.refund(from, Cost::FORWARDED, Class::Lanes);
+        }
+        cx.charge(&lane, Cost::BATCH, Class::Lanes);
         cx.counters.batches_fetched += u64::from(delivered_ms.is_none());
         self.budget.on_arrival(delivered_ms.is_none());
         if route != Route::Indirect {
@@ -236,7 +238,7 @@ impl Availability {
         }
         for hash in hashes {
             if let Some(batch) = self.pool.get(hash).or(closed.get(hash).copied())
-                && cx.charge(&to, Cost::of_sending(batch.size()), Cause::Fetch)
+                && cx.charge(&to, Cost::of_sending(batch.size()), Class::Errands)
             {
                 cx.send(to, Message::Batch(batch.clone()));
             }

@@ -7,7 +7,7 @@ use trellis_ledger::{Batch, Hash, PublicKey};
 
 use super::Availability;
 use crate::Message;
-use crate::context::{Cause, Context, Cost, View};
+use crate::context::{Class, Context, Cost, View};
 use crate::message::MAX_WANTED_BATCHES;
 use crate::summary::Author;
 
@@ -49,7 +49,7 @@ impl Availability {
         }
         let waiting = self.pool.unlisted(cx.state);
         for batch in earliest(waiting.filter(|it| lanes.contains(&it.lane()))) {
-            if cx.charge(&to, Cost::of_a_copy(batch.size()), Cause::ThirdParty) {
+            if cx.charge(&to, Cost::of_a_copy(batch.size()), Class::Errands) {
                 cx.send(to, Message::Batch(batch.clone()));
             }
         }

@@ -237,14 +237,14 @@ fn a_leader_cannot_go_on_adding_batches_to_its_outline() {
 }
 
 #[test]
-fn forged_proposals_and_outlines_are_soon_not_checked_and_cost_no_other_sender_anything() {
+fn forged_proposals_and_outlines_are_not_taken_and_cost_no_other_sender_anything() {
     let outline = |it: Proposal| Message::Outline(Outline::of(&it));
     for wrap in [Message::Proposal, outline] {
         let mut it = Holder::new();
         let proposal = it.proposal(&it.batch(0));
         let mut forged = proposal.clone();
         forged.value.close_time_ms += 1;
-        for each in [&forged, &forged, &forged, &proposal] {
+        for each in [&forged, &forged, &forged] {
             it.hear(PEERS[0], wrap(each.clone()));
         }
         assert!(it.availability.take_events().is_empty());

@@ -4,7 +4,7 @@ use trellis_ledger::PublicKey;
 use trellis_scp::{Claim, Kind};
 
 use super::Consensus;
-use crate::context::{Cause, Context, Cost};
+use crate::context::{Class, Context, Cost};
 use crate::seal_book::SealBook;
 use crate::summary::{Author, Gap, Mark};
 use crate::{Envelope, Halt, Message};
@@ -58,7 +58,7 @@ impl Consensus {
         for certificate in held {
             if let Some(claim) = certificate.claim()
                 && gap.theirs.progress.lacks(claim)
-                && cx.charge(&gap.asker, Cost::of_a_copy(0), Cause::Fetch)
+                && cx.charge(&gap.asker, Cost::of_a_copy(0), Class::Errands)
             {
                 is_committed |= matches!(claim, Claim::Committed(_));
                 cx.send(gap.asker, Message::Certificate { slot, certificate });
@@ -80,7 +80,7 @@ impl Consensus {
 }
 
 fn send_copy(cx: &mut Context, to: PublicKey, said: Envelope) {
-    if cx.charge(&to, Cost::of_a_copy(0), Cause::Fetch) {
+    if cx.charge(&to, Cost::of_a_copy(0), Class::Errands) {
         cx.send(to, Message::Statement(said));
     }
 }

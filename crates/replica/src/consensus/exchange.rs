@@ -194,7 +194,7 @@ impl Consensus {
         let sought = brought.fold(unheard, |sought, it| sought - *it);
         let mut chosen = NodeSet::EMPTY;
         if late[0] || !sought.is_empty() {
-            let able = cx.peers.linked() - cx.peers.flooding(cx.now);
+            let able = cx.peers.linked();
             let answering = able - it.silence.owing(cx, u64::MAX);
             let candidates = if answering.is_empty() {
                 able

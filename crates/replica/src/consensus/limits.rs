@@ -16,8 +16,9 @@ pub(super) const LATENCY_SAMPLES: usize = 9;
 pub(super) const FEW_FIRMS: u32 = 2;
 /// A slot that comes to this round suggests that the step is too short. One failed round is more likely its leader's fault.
 pub(super) const HARD_WON_ROUND: u32 = 3;
-/// A peer's own statements in rounds up to this one cost it nothing of its rate limit.
+/// A signer pays nothing to have its statements passed on in rounds up to this one.
 pub(super) const LAST_FREE_ROUND: u32 = 16;
+
 /// A slot that takes this many times the most that its sample may count for has lacked a quorum.
 pub(super) const OUTAGE_FACTOR: u64 = 3;
 /// How often the round trip to our nearest slice is worked out anew. Pings come as often while a peer seems late.

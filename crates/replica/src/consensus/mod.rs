@@ -288,7 +288,7 @@ impl Consensus {
         self.slot(slot).may_sign
     }
 
-    /// Those of `voters` that seem to be down, frozen, cut off from us, far behind or flooding.
+    /// Those of `voters` that seem to be down, frozen, cut off from us or far behind.
     fn absent(&self, view: &View, voters: NodeSet) -> NodeSet {
         let level = view.tip().saturating_sub(view.windows(2));
         let is_absent = |node: &_| {
@@ -300,7 +300,7 @@ impl Consensus {
             let is_relayed = self.exchange.is_relayed(view, key)
                 && newest
                     .is_some_and(|it| it.frontier().saturating_add(view.window()) > view.tip());
-            !is_well && !is_relayed || view.peers.is_flooding(view.now, key)
+            !is_well && !is_relayed
         };
         let others = voters - view.membership.only_me();
         others.iter().filter(is_absent).collect()

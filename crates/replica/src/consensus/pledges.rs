@@ -14,7 +14,7 @@ use trellis_quorum::NodeSet;
 use trellis_scp::{Slot, Value};
 
 use super::Consensus;
-use crate::context::{Cause, Context, Cost, View};
+use crate::context::{Class, Context, Cost, View};
 use crate::pledge::MAX_PLEDGED_SLOTS;
 use crate::{JournalEntry, Message, Pledge};
 
@@ -70,7 +70,7 @@ impl Consensus {
         let slots = slot..=self.journal.last_pledged();
         let values = Vec::from_iter(slots.map_while(|it| self.journal.pledged(it)));
         let cost = Cost::of_sending(size_of_val(&values[..]));
-        if values.len() as u64 > cx.window() && cx.charge(&to, cost, Cause::Sender) {
+        if values.len() as u64 > cx.window() && cx.charge(&to, cost, Class::Errands) {
             let first = slot;
             cx.send(to, Message::Pledge(Pledge { first, values }));
         }

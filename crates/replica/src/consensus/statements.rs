@@ -8,9 +8,10 @@ use trellis_scp::{Certificate, Kind, Output, Phase, QUICK_ROUNDS, Timing, Value}
 
 use super::Consensus;
 use super::host::Host;
-use super::limits::{HARD_WON_ROUND, LAST_FREE_ROUND, OUTAGE_FACTOR, OVERTIME_MS};
+use super::limits::LAST_FREE_ROUND;
+use super::limits::{HARD_WON_ROUND, OUTAGE_FACTOR, OVERTIME_MS};
 use super::open_slot::begin_scp;
-use crate::context::{Cause, Context, Cost, Relayed, View};
+use crate::context::{Class, Context, Cost, Relayed, View};
 use crate::seal_book::SealBook;
 use crate::writes::MAX_LEDGERS;
 use crate::{Envelope, Evidence, JournalEntry, Message, Position, Vote};
@@ -25,7 +26,7 @@ impl Consensus {
         if self.forgers.is_at_it_again(cx, &envelope) && !self.is_left_behind(cx) {
             let is_impossible = envelope.frontier() > cx.chain.furthest_possible_slot(cx.now);
             if is_impossible && envelope.node == *from {
-                cx.note_flood(from);
+                cx.charge(from, Cost::LIE, Class::Errands);
             }
             return;
         }
@@ -46,8 +47,8 @@ impl Consensus {
         let is_verified = is_relayed || envelope.statement.kind() == Kind::Attest;
         if is_verified {
             let relayed = match self.open_slots().contains(&slot) {
-                true => Relayed::Statement,
-                false => Relayed::DistantStatement,
+                true => Relayed::News(Class::Votes),
+                false => Relayed::Stale,
             };
             let is_signed = |view: &View| envelope.is_signed(view.network);
             if !cx.check_relayed(from, &envelope.node, relayed, is_signed) {
@@ -66,15 +67,12 @@ impl Consensus {
         if let Some(evidence) = evidence {
             self.weigh_evidence(cx, from, evidence);
         }
-        // Only ever higher rounds can all be news, and honest nodes take ever longer over those. So they count toward the
-        // rate limit, beyond which they are not passed on. The statement itself is taken either way.
-        if is_news && !is_relayed && envelope.statement.round() > LAST_FREE_ROUND {
-            cx.charge(from, Cost::of_passing_on(1), Cause::Sender);
-        }
+
         if is_news {
             self.pacer.want(cx, slot);
-            // Askers pay for these, so a liar's endless ones must not go to them.
-            if !cx.peers.is_flooding(cx.now, &envelope.node)
+            // Askers pay for these, so a liar must pay more for its endless ones.
+            if (envelope.statement.round() <= LAST_FREE_ROUND
+                || cx.charge(&envelope.node, Cost::of_passing_on(1), Class::Errands))
                 && slot <= cx.chain.furthest_possible_slot(cx.now)
             {
                 let message = || Message::Statement(envelope.clone());
@@ -98,11 +96,10 @@ impl Consensus {
         certificate: Certificate,
     ) {
         let position = self.journal.next_position(slot);
-        let cost = Cost::of_checking(certificate.statements().count());
+        let signatures = certificate.statements().count();
         if let Some(open) = self.find_mut(slot)
             && open.scp.wants(&certificate)
-            && !cx.has_forged(from, from)
-            && cx.charge(from, cost, Cause::Sender)
+            && cx.charge(from, Cost::of_checking(signatures), Class::Votes)
         {
             let (view, proposals) = (**cx, &open.proposals);
             let host = &mut Host {
@@ -113,7 +110,7 @@ impl Consensus {
             };
             open.scp.receive_certificate(certificate.clone(), host);
             if open.scp.wants(&certificate) {
-                cx.note_forgery(from, from);
+                cx.charge(from, Cost::of_checking_singly(signatures), Class::Votes);
             }
             self.pacer.want(cx, slot);
         }
@@ -143,7 +140,11 @@ impl Consensus {
         let is_news =
             evidence.is_contradiction() && !self.journal.evidence().contains_key(&evidence.liar());
         let holds = |view: &View| evidence.holds(view.network);
-        if is_news && cx.check_relayed(from, &evidence.liar(), Relayed::Proof, holds) {
+        // It has two signatures.
+        if is_news
+            && cx.charge(from, Cost::SIGNATURE, Class::Votes)
+            && cx.check_relayed(from, &evidence.liar(), Relayed::Proof, holds)
+        {
             tracing::warn!(liar = %evidence.liar(), slot = evidence.slot(), "a validator contradicted itself");
             self.journal
                 .record(JournalEntry::Evidence(Box::new(evidence)));
@@ -407,7 +408,7 @@ impl Consensus {
     /// Shows a node that has just started what it last said in each slot, in case it has forgotten.
     pub fn show_own_statements(&self, cx: &mut Context, to: PublicKey) {
         for envelope in self.heard.statements_by(&to) {
-            if cx.charge(&to, Cost::of_passing_on(1), Cause::ThirdParty) {
+            if cx.charge(&to, Cost::of_passing_on(1), Class::Errands) {
                 cx.send(to, Message::Statement(envelope.clone()));
             }
         }

@@ -173,7 +173,7 @@ fn a_leader_is_excused_no_more_often_than_a_lane_can_spoil_an_honest_ones_round(
 fn a_liar_that_replays_old_statements_keeps_none_in_an_open_slot_from_a_busy_node() {
     let (mut node, [liar, relay, signer, _]) = (TestNode::new(), PEERS);
     (0..200).for_each(|_| drop(node.close(Vec::new())));
-    node.set_busy(Some(250));
+    node.set_busy(true);
     let journal = VoteJournal::new(Some(Journal::default()), WINDOW);
     let mut consensus = Consensus::new(&node.view(), journal);
     let value = trellis_scp::Value([1; 32]);
@@ -209,7 +209,7 @@ fn only_forged_certificates_count_against_their_sender_and_only_for_a_while() {
     for round in [9, 8, 7, 6, 5, 5, 5, 5] {
         assert!(is_taken(&mut voter, honest, network, round));
     }
-    for signed_for in [forged, forged, forged, network] {
+    for signed_for in std::iter::repeat_n(forged, 1_000).chain([network]) {
         assert!(!is_taken(&mut voter, liar, signed_for, 10));
     }
     assert!(is_taken(&mut voter, honest, network, 10));
@@ -228,12 +228,6 @@ impl Voter {
         self.node.close(Vec::new());
         self.consensus.forget_forgeries(&self.node.view());
     }
-
-    fn takes_for_flooding(&mut self, peer: &str) -> bool {
-        self.node.wait(1);
-        let view = self.node.view();
-        view.peers.is_flooding(view.now, &key(peer))
-    }
 }
 
 /// Each drop is a write of the journal. A slot that time allows just before a ledger closes is impossible just after.
@@ -250,8 +244,6 @@ fn a_liar_that_signs_only_for_slots_that_are_just_possible_is_not_dropped_anew_a
         drops += u32::from(was_kept && !is_kept);
     }
     assert_eq!(drops, 1);
-    // The key may have leaked, and its owner be that far ahead of us.
-    assert!(!voter.takes_for_flooding(liar));
 }
 
 /// The first true statement came before it could tell that it lags. The next may be all that exposes an old disk.
@@ -267,5 +259,4 @@ fn a_node_with_a_slow_clock_takes_an_honest_peer_for_a_forger_only_until_it_know
         voter.node.reach(peer, far);
     }
     assert!(voter.keeps(honest, far + 1));
-    assert!(!voter.takes_for_flooding(honest));
 }

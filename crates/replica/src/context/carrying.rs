@@ -10,7 +10,7 @@ use trellis_ledger::PublicKey;
 use trellis_quorum::NodeSet;
 
 use super::limits::{CARRYING_NOTICE_MS, SUMMARY_STANDS_MS};
-use super::{Cause, Context, Cost};
+use super::{Class, Context, Cost};
 use crate::Message;
 
 #[derive(Default)]
@@ -41,7 +41,7 @@ impl Context<'_> {
     ) -> BTreeSet<PublicKey> {
         let authors = NodeSet::from_iter(unheard.iter().filter_map(|it| self.roster().id(it)));
         let authors = authors & self.peers.linked();
-        if self.charge(&asker, Cost::of_passing_on(authors.len()), Cause::Fetch) {
+        if self.charge(&asker, Cost::of_passing_on(authors.len()), Class::Errands) {
             let notice = Message::Carrying { to: asker, is_late };
             let wait_ms = CARRYING_NOTICE_MS * u64::from(!is_late);
             self.piggyback_to(authors, notice, wait_ms);
@@ -70,13 +70,11 @@ impl Context<'_> {
         let is_live = message.is_live()
             || matches!(&message, Message::Seals { header, .. }
                 if header.sequence.saturating_add(self.window()) > self.tip());
-        let cause = match bytes {
-            0 => Cause::Chatter,
-            _ => Cause::ThirdParty,
-        };
+
         to.retain(|asker| {
-            !(is_live && peers.declines(now, asker) || peers.is_flooding(now, asker))
-                && self.charge(asker, Cost::of_a_copy(bytes), cause)
+            !(is_live && peers.declines(now, asker))
+                && self.has_credit(asker, Class::Errands)
+                && self.charge(asker, Cost::of_a_copy(bytes), Class::Errands)
         });
         if !to.is_empty() {
             self.emit(crate::Effect::Send { to, message });

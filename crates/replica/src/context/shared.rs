@@ -7,9 +7,8 @@ use trellis_ledger::{Applied, Batch, Checked, Ledger, Proposal, PublicKey, State
 
 use super::carrying::Carrying;
 use super::disk_shares::DiskShares;
-use super::limits::{IDLE_MS, TOKEN_BURST_MS};
+use super::limits::{BUSY_LATENESS_US, IDLE_MS};
 use super::piggyback::Piggyback;
-use super::rate_limits::RateLimits;
 use super::view::View;
 use super::{Context, Outbox};
 use crate::chain::Chain;
@@ -17,6 +16,7 @@ use crate::disk::{Disk, DiskState};
 use crate::peers::Peers;
 use crate::recall::Record;
 use crate::rng::SeededRng;
+use crate::scheduling::Shares;
 use crate::writes::Writes;
 use crate::{
     Certificate, Config, Counters, Effect, Halt, JournalEntry, Now, Storage, StorageError, Write,
@@ -44,6 +44,7 @@ impl Shared {
         now: Now,
     ) -> Result<Shared, StorageError> {
         let (key, mut rng) = (config.key.public(), SeededRng::new(config.seed));
+        let shares = Shares::new(state.roster().clone());
         Ok(Shared {
             chain: Chain::load(
                 key,
@@ -60,7 +61,8 @@ impl Shared {
                 effects: Vec::new(),
                 piggyback: Piggyback::default(),
                 wake_ms: now.steady_ms,
-                rate_limits: RateLimits::default(),
+                shares,
+                is_busy: false,
                 disk_shares: DiskShares::default(),
                 carrying: Carrying::default(),
             },
@@ -125,7 +127,6 @@ impl Shared {
     pub fn link_up(&mut self, peer: PublicKey) {
         self.peers
             .link_up(self.now, peer, &self.chain.membership().roster);
-        self.outbox.rate_limits.prune(self.now);
     }
 
     pub fn link_down(&mut self, peer: &PublicKey) {
@@ -176,6 +177,9 @@ impl Shared {
                 .append(disk, ledger, certificate, applied, proposed_ms, self.now)?;
         if self.chain.has_just_changed_map() {
             self.peers.renumber(&self.chain.membership().roster);
+            self.outbox
+                .shares
+                .follow(self.chain.membership().roster.clone());
         }
         Ok(ledger)
     }
@@ -204,20 +208,38 @@ impl Shared {
     pub fn begin_turn(&mut self, now: Now) {
         self.now = now;
         self.outbox.wake_ms = now.steady_ms + IDLE_MS;
-        self.disk_state.write_ms = self.writes.latency_ms(now);
-        for peer in std::mem::take(&mut self.outbox.rate_limits.overrun) {
-            self.peers.floods(&peer, now.steady_ms + TOKEN_BURST_MS);
-        }
+        self.shares(now);
         self.outbox.carrying.expire(now.steady_ms);
+        self.disk_state.write_ms = self.writes.latency_ms(now);
     }
 
-    /// Gives the time between slots while we are short of processor time, and otherwise `None`.
-    pub fn set_busy(&mut self, interval_ms: Option<u64>) {
-        self.outbox.rate_limits.busy_interval_ms = interval_ms;
+    /// Turns have lately begun this late.
+    pub fn set_lateness(&mut self, lateness_us: u64) {
+        self.outbox.is_busy = lateness_us >= BUSY_LATENESS_US;
+        self.outbox.shares.set_lateness(lateness_us);
+    }
+
+    /// As of `now`, with every round that has begun by then.
+    pub fn shares(&mut self, now: Now) -> &mut Shares {
+        let view = view(
+            now,
+            &self.config,
+            self.key,
+            &self.chain,
+            &self.peers,
+            self.disk_state,
+        );
+        self.outbox.shares.step(now.steady_ms, |waiting| {
+            let others = view.membership.trusted() - view.membership.only_me();
+            view.membership
+                .is_blocking(&(others - (view.recently_heard() - waiting)))
+        });
+        &mut self.outbox.shares
     }
 
     pub fn deadline(&self) -> u64 {
-        self.outbox.wake_ms
+        let round_ms = self.outbox.shares.next_round_ms();
+        self.outbox.wake_ms.min(round_ms.unwrap_or(u64::MAX))
     }
 
     pub fn writes(&self) -> &Writes {

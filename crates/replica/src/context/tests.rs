@@ -1,95 +1,71 @@
-use super::limits::{FORGER_MS, MAX_FORGERIES};
-use super::{Cause, Cost, Relayed};
+use trellis_ledger::PublicKey;
+
+use super::{Class, Cost, Relayed};
 use crate::Message;
-use crate::test_node::{ME, PEERS, TestNode, key};
+use crate::test_node::{PEERS, TestNode, key};
+
+const NEWS: Relayed = Relayed::News(Class::Votes);
+
+/// How many signatures `peer` can have checked before its votes must wait.
+fn spend(node: &mut TestNode, peer: &PublicKey) -> usize {
+    let cx = &mut node.cx();
+    let mut check =
+        || cx.has_credit(peer, Class::Votes) && cx.charge(peer, Cost::SIGNATURE, Class::Votes);
+    (0..).take_while(|_| check()).count()
+}
 
 #[test]
-fn neither_the_end_of_a_link_nor_a_new_one_lifts_a_rate_limit() {
+fn neither_the_end_of_a_link_nor_a_new_one_lifts_a_debt() {
     let (mut node, peer) = (TestNode::new(), key(PEERS[0]));
-    let charge = |node: &mut TestNode| node.cx().charge(&peer, Cost::SIGNATURE, Cause::Sender);
-    while charge(&mut node) {}
+    spend(&mut node, &peer);
     node.link_down(PEERS[0]);
-    assert!(!charge(&mut node));
+    assert_eq!(spend(&mut node, &peer), 0);
     node.link_up(PEERS[0]);
-    assert!(!charge(&mut node));
-    node.wait(1);
-    node.link_down(PEERS[0]);
-    node.link_up(PEERS[0]);
-    assert!(node.view().peers.is_flooding(node.view().now, &peer));
+    assert_eq!(spend(&mut node, &peer), 0);
 }
 
-#[test]
-fn relayed_forgeries_cost_a_few_checks_and_nothing_else_that_their_relay_passes_on() {
-    let (mut node, [relay, liar, honest]) = (TestNode::new(), [0, 1, 2].map(|it| key(PEERS[it])));
-    for _ in 0..MAX_FORGERIES {
-        assert!(
-            !node
-                .cx()
-                .check_relayed(&relay, &liar, Relayed::Statement, |_| false)
-        );
-    }
-    for _ in 0..10_000 {
-        assert!(
-            !node
-                .cx()
-                .check_relayed(&relay, &liar, Relayed::Statement, |_| unreachable!())
-        );
-    }
-    assert!(
-        node.cx()
-            .check_relayed(&relay, &honest, Relayed::Statement, |_| true)
-    );
-    assert!(
-        node.cx()
-            .check_relayed(&honest, &liar, Relayed::Statement, |_| true)
-    );
-    node.wait(FORGER_MS);
-    assert!(
-        node.cx()
-            .check_relayed(&relay, &liar, Relayed::Statement, |_| true)
-    );
-}
-
-#[test]
-fn the_handoffs_of_our_own_firm_have_a_limit_too() {
-    let (mut node, ours) = (TestNode::new(), key(ME));
-    let thousands = |node: &mut TestNode| {
-        let mut charge = || node.cx().charge_handoff(&ours, Cost::of_checking(1_000));
-        (0..1_000).take_while(|_| charge()).count()
+/// What the first of so many firms that flood gets in a second.
+fn checks_a_second(firms: usize, is_busy: bool) -> usize {
+    let mut node = TestNode::new();
+    node.set_busy(is_busy);
+    node.wait(10);
+    PEERS[..firms]
+        .iter()
+        .for_each(|it| _ = spend(&mut node, &key(it)));
+    let round = |_| {
+        PEERS.iter().for_each(|it| node.hear(it));
+        node.wait(10);
+        Vec::from_iter(PEERS[..firms].iter().map(|it| spend(&mut node, &key(it))))[0]
     };
-    thousands(&mut node);
-    node.wait(1_000);
-    assert_eq!(thousands(&mut node), 16);
+    (0..100).map(round).sum()
 }
 
 #[test]
-fn a_busy_node_checks_of_one_signer_what_the_pace_explains_and_forgeries_use_up_none_of_that() {
-    let (mut node, [relay, liar, honest]) = (TestNode::new(), [0, 1, 2].map(|it| key(PEERS[it])));
-    node.set_busy(Some(250));
-    let passed = |node: &mut TestNode, from, signer, relayed, is_good| {
-        let mut check = || node.cx().check_relayed(from, signer, relayed, |_| is_good);
-        (0..200).filter(|_| check()).count()
-    };
-    passed(&mut node, &relay, &liar, Relayed::Statement, true);
-    node.wait(1_000);
-    assert_eq!(
-        passed(&mut node, &relay, &liar, Relayed::Statement, true),
-        20
-    );
-    assert_eq!(passed(&mut node, &relay, &liar, Relayed::Proof, true), 200);
+fn a_flood_gets_a_tenth_of_the_time_and_less_on_a_busy_node_unless_no_quorum_can_do_without_it() {
+    assert_eq!(checks_a_second(1, false) / 10, 222);
+    assert_eq!(checks_a_second(1, true) / 10, 13);
+    assert_eq!(checks_a_second(PEERS.len(), true) / 10, 222);
+}
 
-    passed(&mut node, &liar, &honest, Relayed::Statement, false);
-    assert_eq!(passed(&mut node, &relay, &honest, Relayed::Batch, true), 60);
-    assert_eq!(
-        passed(&mut node, &relay, &honest, Relayed::Statement, true),
-        20
-    );
+#[test]
+fn forgeries_cost_their_sender_and_neither_the_supposed_signer_nor_the_senders_batches() {
+    let (mut node, [liar, honest, relay]) = (TestNode::new(), [0, 1, 2].map(|it| key(PEERS[it])));
+    let cx = &mut node.cx();
+    (0..10_000).for_each(|_| assert!(!cx.check_relayed(&liar, &honest, NEWS, |_| false)));
+    assert!(!cx.check_relayed(&liar, &honest, NEWS, |_| unreachable!()));
+    assert!(cx.has_credit(&liar, Class::Lanes));
+    assert!(cx.check_relayed(&relay, &honest, NEWS, |_| true));
+}
 
-    node.set_busy(None);
-    assert_eq!(
-        passed(&mut node, &relay, &liar, Relayed::Statement, true),
-        200
-    );
+#[test]
+fn a_flood_that_is_well_signed_costs_its_signer_and_not_the_relay() {
+    let (mut node, [liar, honest, relay]) = (TestNode::new(), [0, 1, 2].map(|it| key(PEERS[it])));
+    let cx = &mut node.cx();
+    let passed = (0..10_000).filter(|_| cx.check_relayed(&relay, &liar, NEWS, |_| true));
+    assert!(passed.count() < 5_000);
+    assert!(cx.check_relayed(&relay, &liar, Relayed::Proof, |_| true));
+    assert!(cx.has_credit(&relay, Class::Votes));
+    assert!(cx.check_relayed(&relay, &honest, NEWS, |_| true));
 }
 
 #[test]

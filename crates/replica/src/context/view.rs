@@ -164,7 +164,7 @@ impl<'a> View<'a> {
 
     /// The validators that can be relied on to pass a batch on.
     pub fn fit(&self) -> NodeSet {
-        (self.present() & self.recently_heard()) - self.peers.flooding(self.now)
+        self.present() & self.recently_heard()
     }
 
     /// Whether a blocking set is this many windows ahead. Liars alone cannot make it so.

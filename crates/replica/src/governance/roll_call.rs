@@ -10,7 +10,7 @@ use trellis_ledger::{Hash, PublicKey};
 use trellis_quorum::{MAX_NODES, NodeId, NodeSet};
 
 use super::limits::ROLL_CALL_MS;
-use crate::context::{Cause, Context, Cost};
+use crate::context::{Class, Context, Cost};
 use crate::{Installed, Message};
 
 #[derive(Default)]
@@ -65,7 +65,7 @@ impl RollCall {
         }
         let held = (unheard.iter().take(MAX_NODES)).filter_map(|node| self.words.get(node));
         for word in held.filter(|it| it.restart == restart) {
-            if cx.charge(&to, Cost::of_passing_on(1), Cause::ThirdParty) {
+            if cx.charge(&to, Cost::of_passing_on(1), Class::Errands) {
                 cx.send(to, Message::Installed(*word));
             }
         }

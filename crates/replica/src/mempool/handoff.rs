@@ -12,7 +12,7 @@ use super::limits::{
     BYTES_PER_PACKER, HANDOFF_GROUP_SIGNATURES, NEAREST_PACKERS, PACKER_BACKOFF_WINDOWS,
 };
 use super::pending::Location;
-use crate::context::{Context, Cost, Share, View};
+use crate::context::{Class, Context, Cost, Share, View};
 use crate::progress::Pace;
 use crate::{Answer, Message, TryLater};
 
@@ -66,7 +66,6 @@ impl Mempool {
         let packers = &self.packers;
         let rank = |key: PublicKey| {
             let class = (
-                view.peers.is_flooding(view.now, &key),
                 packers.backoff.get(&key),
                 view.membership.is_colleague(&key) == view.membership.is_validator(),
             );
@@ -143,7 +142,7 @@ impl Mempool {
         self.give_answers(cx, given_up);
     }
 
-    /// The well signed payments of a handoff. Its sender pays for them out of its rate limit. Another firm's
+    /// The well signed payments of a handoff. Its sender pays for the checks. Another firm's
     /// node leaves half of our firm's allowance of new outputs, and of its room on disks, to our own clients.
     pub fn check_handoff(
         &self,
@@ -151,13 +150,12 @@ impl Mempool {
         from: &PublicKey,
         mut payments: Vec<Payment>,
     ) -> Vec<(Checked, Payment)> {
-        let signatures = payments.iter().map(|it| it.view().weight() as usize).sum();
         let bytes = payments.iter().map(|it| it.bytes().len()).sum();
         let is_ours = cx.membership.is_colleague(from);
-        let is_paid_for = cx.charge_handoff(from, Cost::of_packing(signatures, bytes));
+
         let has_share = is_ours
             || cx.disk_shares().has_credit(cx, Share::Handoffs, from) && self.can_spare_share(cx);
-        if !cx.membership.is_validator() || !is_paid_for || !has_share {
+        if !cx.membership.is_validator() || !has_share {
             return Vec::new();
         }
         if !is_ours {
@@ -169,27 +167,12 @@ impl Mempool {
         if !is_ours && !cx.state.can_spare_growth(&cx.key, outputs, now_ms) {
             payments.retain(|it| it.view().growth() <= 0);
         }
-        if !is_ours && cx.is_busy() {
-            payments.retain(|it| self.could_take_on(cx, it));
-        }
-        signed_ones(cx, from, payments)
-    }
 
-    /// Whether a good signature would be of any use. A few of them cost several times what their sender has paid, and one
-    /// payment that is never taken on could be handed over for ever. It remembers nothing, since anyone may have made it up.
-    fn could_take_on(&self, cx: &mut Context, payment: &Payment) -> bool {
-        let mut unchecked = Checked::failed(payment.view().id(cx.network));
-        if self.pending.contains(&unchecked.id()) || self.conflict(payment).is_some() {
-            return false;
-        }
-        let (chain, now) = (cx.chain, cx.now);
-        // An error of the disk is left to the judgement that counts.
-        let judged = chain.judge(&mut cx.disk, now, payment, &mut unchecked);
-        !matches!(judged, Ok(Some(_)))
+        signed_ones(cx, from, payments)
     }
 }
 
-/// It stops after the first group that has a bad signature, since those cost ten times what was paid for them.
+/// It stops after the first group that has a bad signature, or that its sender cannot pay for.
 fn signed_ones(
     cx: &mut Context,
     from: &PublicKey,
@@ -202,13 +185,23 @@ fn signed_ones(
             signatures += payment.view().weight() as usize;
             group.push(payment);
         }
+        if !cx.charge(from, Cost::of_checking(signatures), Class::Lanes) {
+            break;
+        }
         let views: Vec<PaymentView> = group.iter().map(Payment::view).collect();
+        let bytes = views.iter().map(|it| it.bytes().len()).sum();
         let checked = check_payments(cx.network, &views);
         let is_spoiled = checked.iter().any(|it| !it.is_signed());
         signed.extend((checked.into_iter().zip(group)).filter(|(it, _)| it.is_signed()));
         if is_spoiled {
-            cx.note_forgery(from, from);
+            cx.charge(from, Cost::of_checking_singly(signatures), Class::Lanes);
             break;
+        }
+        // Our own firm may hand us all its clients' payments.
+        if cx.membership.is_colleague(from) {
+            cx.refund(from, Cost::of_checking(signatures), Class::Lanes);
+        } else {
+            cx.charge(from, Cost::of_packing(signatures, bytes), Class::Lanes);
         }
     }
     signed

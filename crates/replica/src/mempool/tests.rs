@@ -4,7 +4,7 @@ use trellis_ledger::{Amendment, Batch, Hash, JunkRules, PublicKey, Rejection, Si
 
 use super::Mempool;
 use super::limits::{LOST_MS, LOST_WINDOWS, PACING_BURST_MS};
-use crate::context::{Cause, Cost, Share};
+use crate::context::Share;
 use crate::message::short_hash;
 use crate::progress::Pace;
 use crate::test_node::{ALL_FIVE, ME, PEERS, TestNode, WINDOW, key, network_file};
@@ -248,23 +248,6 @@ fn a_handoff_is_repeated_twice_before_it_goes_elsewhere() {
     assert_ne!(packers[3], packers[0]);
 }
 
-#[test]
-fn a_peer_that_floods_gets_no_handoff_and_no_batch_to_forward_but_no_third_party_can_make_it_seem_to()
- {
-    let mut it = WithPending::without_lane();
-    let packer = it.mempool.packer(&it.node.view()).unwrap();
-    for (cause, has_duties) in [(Cause::ThirdParty, true), (Cause::Sender, false)] {
-        while it.node.cx().charge(&packer, Cost::SIGNATURE, cause) {}
-        it.node.wait(1);
-        let view = it.node.view();
-        assert_eq!(it.mempool.packer(&view) == Some(packer), has_duties);
-        assert_eq!(
-            view.fit().contains(view.roster().id(&packer).unwrap()),
-            has_duties
-        );
-    }
-}
-
 /// A window of such ledgers takes 5 s, and a second packer needs as long as the first would have.
 #[test]
 fn a_lost_handoff_goes_elsewhere_in_time_though_ledgers_are_far_apart() {
@@ -328,7 +311,7 @@ fn a_batch_leaves_the_window_once_a_quorum_holds_it_and_no_sooner() {
 /// How many of three wide payments that another firm hands to a quiet lane leave within a second, while a slot is slow.
 fn handed_payments_cut(is_busy: bool) -> usize {
     let mut it = WithPending::new();
-    it.node.set_busy(is_busy.then_some(250));
+    it.node.set_busy(is_busy);
     it.cut().unwrap();
     it.close(Vec::new());
     it.node.wait(3_000);
@@ -354,18 +337,4 @@ fn a_busy_packer_does_not_hold_another_firms_payments_to_the_window_of_its_own_f
 #[test]
 fn a_packer_with_time_to_spare_does() {
     assert_eq!(handed_payments_cut(false), 1);
-}
-
-#[test]
-fn a_busy_node_checks_only_those_of_another_firms_payments_that_it_could_take_on() {
-    let WithPending {
-        mut node, mempool, ..
-    } = WithPending::new();
-    node.set_busy(Some(250));
-    let new = node.payment(1, "bob");
-    let [pending, rival, unknown] =
-        [(0, "bob"), (0, "carol"), (99, "bob")].map(|(input, payee)| node.payment(input, payee));
-    let handoff = vec![pending, rival, unknown, new.clone()];
-    let checked = mempool.check_handoff(&mut node.cx(), &key(PEERS[0]), handoff);
-    assert_eq!(checked, [(node.checked(&new), new)]);
 }

@@ -12,7 +12,7 @@ use trellis_quorum::{MAX_NODES, NodeSet};
 
 use super::Recovery;
 use super::limits::{ASK_AGAIN_MS, LINKS_UP_MS, MAX_HANDSHAKE_WAIT_MS};
-use crate::context::{Cause, Context, Cost, View};
+use crate::context::{Class, Context, Cost, View};
 use crate::seal_book::SealBook;
 use crate::vote_journal::VoteJournal;
 use crate::{Envelope, Halt, JournalEntry, Message, Now, RecoveryResponse};
@@ -354,7 +354,7 @@ impl Recovery {
     ) {
         if requester == from
             && !unreached.is_empty()
-            && cx.charge(&from, Cost::of_passing_on(unreached.len()), Cause::Sender)
+            && cx.charge(&from, Cost::of_passing_on(unreached.len()), Class::Errands)
         {
             let to = unreached
                 .iter()

@@ -19,7 +19,7 @@ use trellis_quorum::NodeSet;
 
 use super::Recovery;
 use crate::chain::Membership;
-use crate::context::{Cause, Context, Cost, View};
+use crate::context::{Class, Context, Cost, View};
 use crate::seal_book::SealBook;
 use crate::vote_journal::VoteJournal;
 use crate::{Fork, Halt};
@@ -135,13 +135,13 @@ impl Recovery {
         let Some(ours) = cx.chain.rival_of(theirs)? else {
             return Ok(None);
         };
-        let (roster, me) = (cx.roster(), cx.key);
+        let roster = cx.roster();
         let claimed = seals.iter().filter_map(|it| roster.validator(&it.signer));
-        // A false proof has many signers, so it counts under our own key, which no honest peer has a forgery of.
-        if !self.is_convinced_by(cx, journal, &claimed.collect()) || cx.has_forged(from, &me) {
+
+        if !self.is_convinced_by(cx, journal, &claimed.collect()) {
             return Ok(None);
         }
-        let mut is_affordable = || cx.charge(from, Cost::SIGNATURE, Cause::ThirdParty);
+        let mut is_affordable = || cx.charge(from, Cost::SIGNATURE, Class::Errands);
         let seals: Vec<Seal> = seals
             .iter()
             .take_while(|_| is_affordable())
@@ -149,9 +149,6 @@ impl Recovery {
             .collect();
         let sealers = cx.roster().sealers(cx.network, theirs, &seals);
         if !self.is_convinced_by(cx, journal, &sealers) {
-            if sealers.len() < seals.len() {
-                cx.note_forgery(from, &me);
-            }
             return Ok(None);
         }
         Ok(Some(Fork {

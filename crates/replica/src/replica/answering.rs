@@ -29,7 +29,7 @@ impl Replica {
                 (self.seals).serve_own(cx, self.consensus.journal(), asker, slot)?;
             }
             self.consensus.repeat_to(cx, asker, window);
-        } else if !cx.peers.is_flooding(cx.now, &asker) {
+        } else {
             self.fill_gaps(asker, summary)?;
         }
         Ok(())

@@ -1,11 +1,11 @@
-//! Routing each input to the components that it concerns, once its sender's rate limit has allowed it.
+//! Routing each input to the components that it concerns, at its sender's cost.
 
-use trellis_ledger::{Header, Proposal, PublicKey, Seal};
+use trellis_ledger::{Header, PublicKey, Seal};
 use trellis_quorum::MAX_NODES;
 
 use super::Replica;
 use crate::admission::Submitter;
-use crate::context::{Cause, Cost, OVERDUE_MS};
+use crate::context::{Class, Cost, OVERDUE_MS};
 use crate::recall::ledgers_named_by;
 use crate::recovery::{Records, later_changes_of_keys};
 use crate::seals::Received;
@@ -75,18 +75,8 @@ impl Replica {
     }
 
     fn on_message(&mut self, from: PublicKey, message: Message) -> Result<(), Halt> {
-        let cause = self.cause_of(&from, &message);
         let cx = &mut self.shared.context();
-        if !cx.charge(&from, Cost::of(&message), cause) {
-            return Ok(());
-        }
-        // A peer that floods gets only a trickle of answers. If it is honest, its bucket fills meanwhile.
-        let is_about_old_slots =
-            matches!(&message, Message::Summary(it) if cx.chain.needs_recall(it.slot));
-        if (message.asks_for_data() || is_about_old_slots)
-            && cx.peers.is_flooding(cx.now, &from)
-            && !cx.can_spare(&from, Cost::SURCHARGE)
-        {
+        if !cx.charge(&from, Cost::of(&message), Class::of(&message)) {
             return Ok(());
         }
         let ledgers = match message {
@@ -96,9 +86,7 @@ impl Replica {
         if !ledgers.iter().any(|it| cx.chain.needs_recall(*it)) {
             return self.route(from, message);
         }
-        // A tip is free, but the read of an old one is not. It may be an answer that we are waiting for.
-        let is_unpaid = matches!(message, Message::Closed { .. });
-        if is_unpaid && !cx.charge(&from, Cost::SIGNATURE, Cause::Fetch) {
+        if !cx.charge(&from, Cost::RECALL, Class::Errands) {
             return Ok(());
         }
         cx.emit(Effect::Recall(Box::new(Recall {
@@ -135,11 +123,6 @@ impl Replica {
             | Message::WantLaterEdits { .. }
             | Message::WantSnapshots { .. }
                 if !seals.may_read(cx, &from) => {}
-
-            Message::RecoveryResponse(ref response)
-                if response.requester == cx.key
-                    && recovery.has_heard_quorum()
-                    && !cx.charge_for_rare_check(&from) => {}
 
             Message::Statement(envelope) => self.on_statement(&from, envelope),
             Message::Proposal(_)
@@ -254,40 +237,10 @@ impl Replica {
         Ok(())
     }
 
-    fn cause_of(&self, from: &PublicKey, message: &Message) -> Cause {
-        let is_for_others = match message {
-            Message::RecoveryRequest { requester, .. } => requester != from,
-            Message::RecoveryResponse(response) => {
-                response.responder != *from || response.requester != self.shared.key()
-            }
-            Message::Proposal(Proposal { value, .. }) => value.proposer != *from,
-            Message::Batch(batch) => batch.lane() != *from,
-            Message::WantProposal(_) | Message::WantBatches(_) | Message::WantOutlined(_) => {
-                return Cause::Fetch;
-            }
-            Message::Forwarded(_)
-            | Message::Carrying { .. }
-            | Message::WantSeals(_)
-            | Message::WantSeal(_)
-            | Message::WantCommits(_)
-            | Message::WantLaterEdits { .. }
-            | Message::WantSnapshots { .. } => true,
-            _ => false,
-        };
-        match is_for_others {
-            true if self.availability.has_asked_for(message) => Cause::Fetch,
-            true => Cause::ThirdParty,
-            false => Cause::Sender,
-        }
-    }
-
     fn on_statement(&mut self, from: &PublicKey, envelope: Envelope) {
         if envelope.node == self.shared.key() {
             let cx = &mut self.shared.context();
-            let is_starting = !self.recovery.has_heard_quorum();
-            if cx.charge(from, Cost::SIGNATURE, Cause::Sender)
-                && (is_starting || cx.charge_for_rare_check(from))
-            {
+            if cx.charge(from, Cost::SIGNATURE, Class::Votes) {
                 let entries =
                     self.recovery
                         .on_own_statement(cx, self.consensus.journal(), &envelope);

@@ -20,7 +20,7 @@ use crate::availability::Availability;
 use crate::chain::OutputState;
 use crate::clock_monitor::ClockMonitor;
 use crate::consensus::{Consensus, withdrawn_restart};
-use crate::context::{BUSY_LATENESS_US, Shared, View};
+use crate::context::{Shared, View};
 use crate::governance::{EditNotTaken, Governance};
 use crate::liveness::Liveness;
 use crate::mempool::Mempool;
@@ -30,7 +30,7 @@ use crate::seals::Seals;
 use crate::vote_journal::VoteJournal;
 use crate::{
     Answer, Config, Counters, Effect, Envelope, Evidence, Halt, Listened, Message, Now, Recovered,
-    Stage, Status, Storage, TryLater, Vote,
+    Shares, Stage, Status, Storage, TryLater, Vote,
 };
 
 pub struct Replica {
@@ -361,9 +361,8 @@ impl Replica {
     pub fn note_tick(&mut self, late: Duration) {
         if !self.tick().is_zero() {
             self.consensus.on_tick(late);
+            self.shared.set_lateness(self.consensus.lateness_us());
         }
-        let is_busy = !self.tick().is_zero() && self.consensus.lateness_us() >= BUSY_LATENESS_US;
-        (self.shared).set_busy(is_busy.then(|| self.consensus.interval_ms()));
     }
 
     /// Call it before each turn. Without it, a node whose turns come late cannot tell its peers' silence from its own deafness.
@@ -394,10 +393,9 @@ impl Replica {
         self.shared.counters()
     }
 
-    /// The peers that have lately gone over their rate limit.
-    pub fn flooding(&self) -> trellis_quorum::NodeSet {
-        let view = self.shared.view();
-        view.peers.flooding(view.now)
+    /// For the [`crate::Scheduler`], which decides by them what [`Replica::handle`] gets next.
+    pub fn shares(&mut self, now: Now) -> &mut Shares {
+        self.shared.shares(now)
     }
 
     /// SCP's state in a slot that is open, for a simulated liar to watch.

@@ -3,13 +3,21 @@
 //! A signature costs a quarter as much in a group of a thousand as in one of thirty, so batches are held back to form
 //! large groups, until a ledger needs them. The replica's byte budgets bound how many can wait.
 //!
+//! Firms take turns at filling a group, by deficit round robin, so no firm's batches wait behind another's backlog.
+//!
 //! One bad signature makes its whole group cost about three times as much. So lanes that have carried one are checked apart.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
+use std::sync::Arc;
 
+use trellis_ledger::trust::Roster;
 use trellis_ledger::{Batch, Checked, PublicKey};
 
+use super::round_robin::{Debts, Firm, RoundRobin};
+
 const GROUP_PAYMENTS: usize = 1_536;
+/// What each firm may have checked in a round.
+const QUANTUM_SIGNATURES: u64 = 128;
 const MAX_WAIT_MS: u64 = 500;
 /// How long a lane is checked apart after a bad signature. It costs little, so a liar is not let back in soon.
 const SUSPICION_MS: u64 = 3_600_000;
@@ -17,7 +25,9 @@ const SUSPICION_MS: u64 = 3_600_000;
 /// Its times are by any one steady clock.
 #[derive(Default)]
 pub struct CheckQueue {
-    batches: VecDeque<Batch>,
+    roster: Option<Arc<Roster>>,
+    batches: RoundRobin<Batch>,
+    debts: Debts,
     payments: usize,
     /// When the first of `batches` will have waited long enough.
     due_ms: Option<u64>,
@@ -28,10 +38,16 @@ pub struct CheckQueue {
 }
 
 impl CheckQueue {
+    /// For [`crate::Effect::Roster`].
+    pub fn follow(&mut self, roster: Arc<Roster>) {
+        self.roster = Some(roster);
+    }
+
     /// For [`crate::Effect::Check`].
     pub fn push(&mut self, now_ms: u64, batch: Batch) {
         self.payments += batch.payment_count();
-        self.batches.push_back(batch);
+        let firm = Firm::of(self.roster.as_deref(), &batch.lane());
+        self.batches.push(firm, batch.lane(), batch);
         self.due_ms.get_or_insert(now_ms + MAX_WAIT_MS);
     }
 
@@ -60,7 +76,7 @@ impl CheckQueue {
         (self.suspects).retain(|_, since_ms| now_ms < *since_ms + SUSPICION_MS);
         let (mut groups, mut payments) = ([Vec::new(), Vec::new()], 0);
         while payments < wanted
-            && let Some(batch) = self.batches.pop_front()
+            && let Some(batch) = self.pop()
         {
             payments += batch.payment_count();
             groups[usize::from(self.suspects.contains_key(&batch.lane()))].push(batch);
@@ -70,6 +86,21 @@ impl CheckQueue {
             (self.due_ms, self.is_hurried) = (None, false);
         }
         Vec::from_iter(groups.into_iter().filter(|it| !it.is_empty()))
+    }
+
+    fn pop(&mut self) -> Option<Batch> {
+        while !self.batches.is_empty() {
+            if let Some((firm, batch)) = self
+                .batches
+                .pop(|it| self.debts.of(it) < QUANTUM_SIGNATURES)
+            {
+                self.debts
+                    .charge(firm, batch.payments().map(|it| it.weight()).sum());
+                return Some(batch);
+            }
+            self.debts.grant(QUANTUM_SIGNATURES);
+        }
+        None
     }
 
     pub fn on_checked(&mut self, now_ms: u64, batch: &Batch, checked: &[Checked]) {
@@ -119,6 +150,15 @@ mod tests {
         assert_eq!(numbers(queue.take_groups(300)), [[1, 2]]);
         queue.push(400, batch(0, 3, true));
         assert!(!queue.is_ready());
+    }
+
+    #[test]
+    fn a_firms_batch_is_in_the_next_group_whatever_backlog_another_has() {
+        let mut queue = CheckQueue::default();
+        let bulk = batch(1, 1, true);
+        (0..3 * GROUP_PAYMENTS).for_each(|_| queue.push(0, bulk.clone()));
+        queue.push(0, batch(2, 2, true));
+        assert!(numbers(queue.take_groups(0))[0].contains(&2));
     }
 
     /// How many good payments shared a group with a bad one, and so were checked again.

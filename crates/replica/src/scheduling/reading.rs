@@ -10,7 +10,7 @@ pub const WHOLE_SHARE: [usize; 3] = [
     Channel::History.max_message_bytes(),
 ];
 /// However short they are, no more of its messages than this. It caps that peer's part of a turn.
-const MAX_WAITING_MESSAGES: usize = 128;
+pub(super) const MAX_WAITING_MESSAGES: usize = 128;
 /// This makes 2,000 a second. A peer that relays for a whole network of 250 stays below that.
 const MESSAGE_US: u64 = 500;
 /// By channel, each this many bytes count as one more message. Decoding and checking a long one is that much more work.

@@ -18,7 +18,7 @@ use trellis_ledger::{Hash, Header, PublicKey, Seal};
 
 use self::limits::{RECEIPT_REQUEST_GAP_MS, SAVE_INTERVAL_MS};
 use self::map_changes::MapChanges;
-use crate::context::{Cause, Context, Cost, Relayed, View};
+use crate::context::{Class, Context, Cost, Relayed, View};
 use crate::seal_book::{KEPT_WINDOWS, SealBook};
 use crate::{Evidence, Halt, Message};
 
@@ -93,7 +93,7 @@ impl Seals {
         }
         let relayed = match header.sequence > cx.tip() || self.book.needs(cx, header.sequence) {
             true => Relayed::Proof,
-            false => Relayed::OldSeal,
+            false => Relayed::Stale,
         };
         // As with statements, the link vouches for a peer's own seal. Whoever gets it from us checks it. But we may
         // close a change of the map on its seals, and must then be able to prove it to others.
@@ -129,12 +129,12 @@ impl Seals {
     ) -> Result<(), Halt> {
         // Seals near our tip are collected anyway. Further back, the comparison costs a read of the disk.
         let is_affordable = self.accepts(cx, theirs.sequence)
-            || theirs.sequence < cx.tip() && cx.charge(&from, Cost::SIGNATURE, Cause::ThirdParty);
+            || theirs.sequence < cx.tip() && cx.charge(&from, Cost::SIGNATURE, Class::Errands);
         let request = Message::WantSeals(theirs.sequence);
         if is_affordable
             && cx.chain.rival_of(theirs)?.is_some()
-            && (self.book.needs(cx, theirs.sequence) || cx.can_spare(&from, Cost::of(&request)))
-            && cx.charge(&from, Cost::of(&request), Cause::ThirdParty)
+            // The answer may bring another tip, so the sender pays now for all the seals that it could hold.
+&& cx.charge(&from, Cost::of_checking_singly(cx.roster().node_count()), Class::Errands)
         {
             self.book.want(theirs.sequence);
             cx.send(from, request);

@@ -6,7 +6,7 @@ use trellis_ledger::{Header, PublicKey, Seal};
 use trellis_quorum::NodeSet;
 
 use super::Seals;
-use crate::context::{Cause, Context, Cost, View};
+use crate::context::{Class, Context, Cost, View};
 use crate::summary::{Gap, Mark};
 use crate::vote_journal::VoteJournal;
 use crate::{Halt, Message};
@@ -106,9 +106,7 @@ impl Seals {
 
     /// Shows a node that has just started its own seal on our tip, unless it says that it has come as far.
     pub fn show_own_seal(&self, cx: &mut Context, to: PublicKey) -> Result<(), Halt> {
-        if !cx.peers.has_reached(&to, cx.tip())
-            && cx.charge(&to, Cost::SIGNATURE, Cause::ThirdParty)
-        {
+        if !cx.peers.has_reached(&to, cx.tip()) && cx.charge(&to, Cost::SIGNATURE, Class::Errands) {
             let mut seals = self.on_our_ledger(cx, cx.tip())?;
             seals.retain(|seal| seal.signer == to);
             if !seals.is_empty() {
@@ -138,7 +136,7 @@ impl Seals {
         }
         for (header, mut seals) in self.by_header(cx, gap.slot)? {
             seals.retain(|seal| lacked.remove(&seal.signer).is_some());
-            if !seals.is_empty() && cx.charge(&gap.asker, Cost::of_a_copy(0), Cause::Fetch) {
+            if !seals.is_empty() && cx.charge(&gap.asker, Cost::of_a_copy(0), Class::Errands) {
                 cx.send(gap.asker, Message::Seals { header, seals });
             }
         }
@@ -149,7 +147,11 @@ impl Seals {
         if gap.is_late
             && gap.slot <= cx.tip()
             && !signers.is_empty()
-            && cx.charge(&gap.asker, Cost::of_passing_on(signers.len()), Cause::Fetch)
+            && cx.charge(
+                &gap.asker,
+                Cost::of_passing_on(signers.len()),
+                Class::Errands,
+            )
         {
             self.book.want(gap.slot);
             cx.send_to(signers, Message::WantSeal(gap.slot));

@@ -195,8 +195,8 @@ impl TestNode {
     }
 
     /// With the time between slots, it is short of processor time.
-    pub fn set_busy(&mut self, interval_ms: Option<u64>) {
-        self.shared.set_busy(interval_ms);
+    pub fn set_busy(&mut self, is_busy: bool) {
+        self.shared.set_lateness(u64::from(is_busy) * 2_400);
     }
 
     pub fn link_down(&mut self, peer: &str) {

@@ -136,25 +136,3 @@ fn old_tips_cause_no_more_reads_than_their_sender_can_pay_for() {
     let reads = effects.iter().filter(|it| matches!(it, Effect::Recall(_)));
     assert!((1..=2_000).contains(&reads.count()));
 }
-
-/// Each takes a window of ledgers from the disk.
-#[test]
-fn a_peer_that_floods_has_only_a_trickle_of_its_summaries_about_old_slots_read() {
-    let mut node = TestNode::new();
-    (0..500).for_each(|_| drop(node.close(Vec::new())));
-    let (mut replica, from) = (replica_of(&node), key(PEERS[0]));
-    let mut reads_for = |count, pause_ms| {
-        node.wait(pause_ms);
-        for _ in 0..count {
-            let message = old_summary();
-            let input = Input::Message { from, message };
-            replica.handle(node.now, input).unwrap();
-        }
-        let effects = replica.advance(node.now).unwrap();
-        (effects.iter().filter(|it| matches!(it, Effect::Recall(_)))).count()
-    };
-    reads_for(5_000, 0);
-    let reads = reads_for(100, 1_000);
-    assert!((1..10).contains(&reads), "{reads} reads");
-    assert_eq!(reads_for(100, 5_000), 100);
-}

@@ -6,6 +6,7 @@
 //! The sockets of lanes and of history take little more than is on the wire. A message that has not come that far is
 //! still in its sender's hands, and no second copy of it is queued.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 
@@ -49,6 +50,18 @@ impl Write {
     }
 }
 
+/// A message's part of its sender's share of the intake, until it is dropped.
+pub struct Place {
+    taken: Rc<Cell<usize>>,
+    bytes: usize,
+}
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        self.taken.update(|it| it - self.bytes);
+    }
+}
+
 #[derive(Default)]
 struct Outbox {
     parcels: VecDeque<Rc<Parcel>>,
@@ -72,6 +85,8 @@ pub struct Connections {
     unread: Vec<[u32; 3]>,
     /// By receiver, sender and channel.
     rates: Vec<Vec<[ReadingRate; 3]>>,
+    /// Likewise, what the messages that have been read and not yet handled take of [`WHOLE_SHARE`].
+    taken: Vec<Vec<[Rc<Cell<usize>>; 3]>>,
     /// Only those that hold something.
     outboxes: BTreeMap<Route, Outbox>,
     /// The writes that the next flush sends off.
@@ -86,6 +101,9 @@ impl Connections {
             backlogs: BTreeMap::new(),
             unread: vec![[0; 3]; machines * machines],
             rates: vec![vec![Default::default(); machines]; machines],
+            taken: Vec::from_iter(
+                (0..machines).map(|_| (0..machines).map(|_| Default::default()).collect()),
+            ),
             outboxes: BTreeMap::new(),
             unflushed: BTreeMap::new(),
             arrived: (0..machines).map(|_| Vec::new()).collect(),
@@ -184,7 +202,8 @@ impl Connections {
             let (from, channel) = (write.route.from.machine, write.route.channel);
             let share = &mut shares[from][channel as usize];
             let rate = &mut rates[from][channel as usize];
-            let fits = *share < WHOLE_SHARE[channel as usize] && rate.paid_ms() <= now_ms;
+            let taken = self.taken[machine][from][channel as usize].get();
+            let fits = taken + *share < WHOLE_SHARE[channel as usize] && rate.paid_ms() <= now_ms;
             for parcel in write.parcels.iter().filter(|_| fits) {
                 *share += share_of_intake(channel, parcel.wire_bytes as usize);
                 rate.charge(now_ms, channel, parcel.wire_bytes as usize);
@@ -194,6 +213,15 @@ impl Connections {
         let read = Vec::from_iter(self.arrived[machine].extract_if(.., fits));
         read.iter().for_each(|write| self.release(write));
         read
+    }
+
+    /// For a message that has been read.
+    pub fn place(&self, route: Route, parcel: &Parcel) -> Place {
+        let taken =
+            self.taken[route.to.machine][route.from.machine][route.channel as usize].clone();
+        let bytes = share_of_intake(route.channel, parcel.wire_bytes as usize);
+        taken.update(|it| it + bytes);
+        Place { taken, bytes }
     }
 
     /// The write has been read or lost, which makes room in the sockets for what waits in the outbox.

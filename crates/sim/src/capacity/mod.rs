@@ -19,7 +19,7 @@ mod processor;
 #[cfg(test)]
 mod tests;
 
-pub use connections::{Connections, Route, Write};
+pub use connections::{Connections, Place, Route, Write};
 pub use pipe::{Direction, Pipe};
 pub use processor::{Processor, Work};
 

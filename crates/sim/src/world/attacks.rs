@@ -94,6 +94,7 @@ impl World {
                         self.incarnation(from),
                         self.incarnation(to),
                         Rc::new(message),
+                        None,
                     );
                 }
             }

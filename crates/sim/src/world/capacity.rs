@@ -103,7 +103,8 @@ impl World {
         }
         for Write { route, parcels } in self.running(at).read.take().unwrap_or_default() {
             for parcel in parcels {
-                self.deliver(route.from, route.to, parcel.message.clone());
+                let place = self.capacity().connections.place(route, &parcel);
+                self.deliver(route.from, route.to, parcel.message.clone(), Some(place));
             }
         }
         true
@@ -121,7 +122,9 @@ impl World {
             work.parallel_us += moving.parallel_us;
         }
         let inbox = self.running(at).inbox.iter();
-        let payments = inbox.filter(|it| matches!(it, Arrival::Payment(_))).count() as u64;
+        let payments = inbox
+            .filter(|it| matches!(it.arrival, Arrival::Payment(_)))
+            .count() as u64;
         if payments > 0 {
             work.parallel_us += cost::REQUEST_US + cost::checks_us(payments);
         }
@@ -309,7 +312,7 @@ impl World {
         // A machine that is fetching its genesis has no turns.
         self.capacity().connections.lose(&write);
         for parcel in write.parcels {
-            self.deliver(from, to, parcel.message.clone());
+            self.deliver(from, to, parcel.message.clone(), None);
         }
     }
 

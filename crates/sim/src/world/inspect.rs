@@ -3,12 +3,20 @@
 use std::fmt::Write;
 
 use trellis_ledger::{Batch, BatchRef, Hash, Header, SlotId};
-use trellis_replica::{Envelope, Replica, Status, Vote};
+use trellis_replica::{Class, Envelope, Replica, Status, Vote};
 
 use super::World;
 use crate::tally::Tally;
 
 impl World {
+    /// The validators whose votes or batches that machine's scheduler is holding back.
+    pub fn held_back_by(&mut self, machine: usize) -> trellis_quorum::NodeSet {
+        let offset_ms = self.running(machine).steady_offset_ms;
+        let now = self.machines[machine].clock(self.now_ms, offset_ms);
+        let shares = self.running(machine).replica.shares(now);
+        shares.overdrawn_in(Class::Votes) | shares.overdrawn_in(Class::Lanes)
+    }
+
     pub fn now_ms(&self) -> u64 {
         self.now_ms
     }

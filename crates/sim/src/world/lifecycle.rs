@@ -101,6 +101,7 @@ impl World {
             steps_began_ms: [0; 3],
             longest_sync_ms: 0,
             maintenance,
+            scheduler: Default::default(),
             inbox: Default::default(),
             checks: Default::default(),
             read: None,

@@ -336,7 +336,7 @@ impl World {
                     .attributed_to(incarnation.machine, |it| it.serve(incarnation, to, request));
             }
             Event::Join(incarnation) => self.ask_for_genesis(incarnation),
-            Event::Deliver { from, to, message } => self.deliver(from, to, message),
+            Event::Deliver { from, to, message } => self.deliver(from, to, message, None),
             Event::Enter(direction, write) => self.enter_pipe(direction, *write),
             Event::Drain(machine, direction) => self.drain(machine, direction),
             Event::Checked(incarnation) => self.run_checker(incarnation),

@@ -9,11 +9,12 @@ use trellis_replica::{
 };
 
 use super::World;
+use crate::capacity::Place;
 use crate::event::Event;
 use crate::incarnation::Incarnation;
 use crate::liars::Outgoing;
 use crate::log::Summary;
-use crate::machine::{Arrival, Process};
+use crate::machine::{Arrival, Process, Waiting};
 use crate::oracle::{Verdict, ensure};
 use crate::parcel::Parcel;
 use crate::tally::RarePath;
@@ -37,7 +38,7 @@ impl World {
         }
     }
 
-    fn arrive(&mut self, incarnation: Incarnation, arrival: Arrival) {
+    fn arrive(&mut self, incarnation: Incarnation, arrival: Arrival, place: Option<Place>) {
         let has_hardware = self.capacity.is_some();
         if let Some(process) = self.process(incarnation) {
             let urgency = match &arrival {
@@ -46,17 +47,27 @@ impl World {
                 Arrival::Input(input) => Urgency::of(input),
                 Arrival::Payment(_) => Urgency::Soon,
             };
-            process.inbox.push(arrival, urgency);
+            process.inbox.push(
+                Waiting {
+                    arrival,
+                    _place: place,
+                },
+                urgency,
+            );
             let at_ms = (process.next_tick_ms).max(process.inbox.ready_ms().unwrap_or(0));
             self.wake(incarnation, at_ms.max(self.now_ms));
         }
     }
 
     pub(super) fn input(&mut self, incarnation: Incarnation, input: Input) {
+        self.input_in_place(incarnation, input, None);
+    }
+
+    fn input_in_place(&mut self, incarnation: Incarnation, input: Input, place: Option<Place>) {
         if self.is_alive(incarnation) && self.machines[incarnation.machine].joining.is_some() {
             return self.input_while_joining(incarnation.machine, input);
         }
-        self.arrive(incarnation, Arrival::Input(Box::new(input)));
+        self.arrive(incarnation, Arrival::Input(Box::new(input)), place);
     }
 
     pub fn submit(&mut self, machine: usize, payment: Payment) {
@@ -65,7 +76,7 @@ impl World {
         if let Some(meter) = &mut self.meter {
             meter.on_submitted(machine, id, self.now_ms);
         }
-        self.arrive(self.incarnation(machine), Arrival::Payment(payment));
+        self.arrive(self.incarnation(machine), Arrival::Payment(payment), None);
     }
 
     /// From now on that payment's client says that it is trying again.
@@ -73,7 +84,13 @@ impl World {
         self.clients.declared_retries.insert(id);
     }
 
-    pub(super) fn deliver(&mut self, from: Incarnation, to: Incarnation, message: Rc<Message>) {
+    pub(super) fn deliver(
+        &mut self,
+        from: Incarnation,
+        to: Incarnation,
+        message: Rc<Message>,
+        place: Option<Place>,
+    ) {
         // What a dead process sent may or may not have left its machine.
         if !self.is_alive(to) || (!self.is_alive(from) && self.rng.percent(50)) {
             return;
@@ -95,12 +112,13 @@ impl World {
             .as_ref()
             .is_some_and(|lying| lying.hides(&message))
         {
-            self.input(
+            self.input_in_place(
                 to,
                 Input::Message {
                     from,
                     message: Rc::unwrap_or_clone(message),
                 },
+                place,
             );
         }
     }
@@ -131,16 +149,25 @@ impl World {
         process.next_turn_ms = None;
         let (mut arrivals, offset_ms) = (Vec::new(), process.steady_offset_ms);
         process.inbox.take(now_ms, &mut arrivals);
-        let (now, idle) = (
-            self.machines[at].clock(now_ms, offset_ms),
-            arrivals.is_empty(),
-        );
+        let now = self.machines[at].clock(now_ms, offset_ms);
+        let Process {
+            replica, scheduler, ..
+        } = self.running(at);
+        let mut idle = arrivals.is_empty();
+        for waiting in arrivals {
+            scheduler.push(replica.shares(now), waiting.arrival.source(), waiting);
+        }
         self.tally.turns += 1;
         let replica = &self.running(at).replica;
         let before = (replica.may_vote(), replica.counters());
         let writers_syncs = self.machines[at].disk.take_syncs();
-        for arrival in arrivals {
-            if let Err(halt) = self.take_in(at, now, arrival)? {
+        while let Process {
+            replica, scheduler, ..
+        } = self.running(at)
+            && let Some(waiting) = scheduler.pop(replica.shares(now))
+        {
+            idle = false;
+            if let Err(halt) = self.take_in(at, now, waiting.arrival)? {
                 return self.halted(at, halt, RarePath::CrashInTurn);
             }
         }
@@ -296,7 +323,8 @@ impl World {
             }
             Effect::CheckSafety(check) => self.run_safety_check(incarnation, &check),
             Effect::Relink(peers) => self.relink(at, &peers),
-            Effect::Closed(_) | Effect::Roster(_) => {}
+            Effect::Roster(roster) => self.running(at).checks.follow(roster),
+            Effect::Closed(_) => {}
         }
     }
 
@@ -326,7 +354,8 @@ impl World {
     fn transmit(&mut self, from: Incarnation, Outgoing { to, mut message }: Outgoing) {
         // No client has sent what a liar hands over, and the oracle must know a payment to judge a refusal of it.
         if let Message::Handoff(payments) = &message
-            && self.machines[from.machine].lying.is_some()
+            && (self.machines[from.machine].lying.is_some()
+                || self.steps.liars.contains(self.machines[from.machine].node))
         {
             for payment in payments {
                 let id = payment.view().id(&self.chain.network);

@@ -1,12 +1,10 @@
-//! A peer that asks for more than its rate limit allows is seen to flood, and is then hardly answered.
+//! A peer that asks for more than its firm's share is answered no faster than that, and hardly at all once its queue overflows.
 
-use trellis_ledger::Signature;
-use trellis_replica::{Envelope, HistoryRequest, Message};
-use trellis_scp::Value;
+use trellis_replica::{HistoryRequest, Message};
 use trellis_sim::liars::{Lie, ask_for_everything};
 use trellis_sim::{Graph, World};
 
-use crate::stage::{Scene, never_resting, prepare, sent_by, with_liars};
+use crate::stage::{Scene, never_resting, sent_by, with_liars};
 
 const LIAR: usize = 6;
 
@@ -16,23 +14,13 @@ fn started() -> World {
     world
 }
 
-/// The liar sends the first machine a thousand of these in a second.
-fn flood(world: &mut World, seconds: u64, message: &Message) {
+/// The liar asks the first machine for headers.
+fn flood(world: &mut World, seconds: u64, per_second: u64) {
+    let request = Message::HistoryRequest(HistoryRequest::Headers { from: u64::MAX });
     for _ in 0..seconds * 1_000 {
-        world.forge(LIAR, &[0], message.clone());
+        (0..per_second / 1_000).for_each(|_| world.forge(LIAR, &[0], request.clone()));
         world.run_for(1).unwrap();
     }
-}
-
-fn claim_of_the_last_slot(world: &World) -> Message {
-    Message::Statement(Envelope {
-        node: world.map().firms[LIAR].nodes[0].key,
-        slot: u64::MAX,
-        lead: 0,
-        serial: 0,
-        statement: prepare(1, Value([0; 32])),
-        signature: Signature([0; 64]),
-    })
 }
 
 fn replies_to_the_liar(world: &mut World) -> u64 {
@@ -43,35 +31,23 @@ fn replies_to_the_liar(world: &mut World) -> u64 {
 }
 
 #[test]
-fn a_peer_that_keeps_asking_for_relays_floods_though_it_claims_to_be_far_ahead() {
+fn a_peer_that_floods_gets_next_to_no_answers_until_it_has_stopped() {
     let mut world = started();
-    let unheard = Vec::from_iter(world.map().firms.iter().map(|firm| firm.nodes[0].key));
-    let request = ask_for_everything(1, &unheard);
-    world.forge(LIAR, &[0], claim_of_the_last_slot(&world));
-    world.run_for(1_000).unwrap();
-    assert!(world.replica(0).unwrap().flooding().is_empty());
-    flood(&mut world, 2, &request);
-    assert_eq!(world.replica(0).unwrap().flooding().len(), 1);
-}
-
-#[test]
-fn a_peer_that_floods_gets_a_trickle_of_answers_until_it_has_stopped() {
-    let mut world = started();
-    let request = Message::HistoryRequest(HistoryRequest::Headers { from: u64::MAX });
-    flood(&mut world, 6, &request);
+    flood(&mut world, 2, 5_000);
     world.start_meter();
-    flood(&mut world, 5, &request);
+    flood(&mut world, 5, 5_000);
     let replies = replies_to_the_liar(&mut world);
-    assert!((1..50).contains(&replies), "{replies} replies");
+    assert!(replies < 50, "{replies} replies");
+    assert!(world.held_back_by(0).is_empty(), "its votes waited");
 
     world.run_for(5_000).unwrap();
-    flood(&mut world, 1, &request);
+    world.read_meter();
+    flood(&mut world, 1, 1_000);
     world.run_for(1_000).unwrap();
-    let replies = replies_to_the_liar(&mut world);
-    assert!(replies > 900, "{replies} replies");
+    assert_eq!(replies_to_the_liar(&mut world), 1_000);
 }
 
-/// The liar asks for everything as often as it can without being seen to flood. Its rate limit is 500 tokens a second, and 2,000 at once.
+/// The liar asks for everything in each millisecond, which would be 800,000 copies. It can pay for 1,000 a second, and 4,000 at once.
 #[test]
 fn a_peer_that_asks_again_and_again_for_everything_gets_no_more_than_it_pays_for() {
     let [calm, asked] = [false, true].map(|asks| {
@@ -81,12 +57,12 @@ fn a_peer_that_asks_again_and_again_for_everything_gets_no_more_than_it_pays_for
         let keys = world.map().firms.iter().map(|firm| firm.nodes[0].key);
         let unheard = Vec::from_iter(keys.cycle().take(70));
         world.start_meter();
-        for _ in 0..200 {
+        for _ in 0..10_000 {
             if asks {
                 let request = ask_for_everything(world.height() - 10, &unheard);
                 world.forge(LIAR, &[0], request);
             }
-            world.run_for(50).unwrap();
+            world.run_for(1).unwrap();
         }
         sent_by(&world.read_meter(), 0..1)
     });
@@ -94,20 +70,4 @@ fn a_peer_that_asks_again_and_again_for_everything_gets_no_more_than_it_pays_for
         (calm + 1..calm + 7_000).contains(&asked),
         "{asked} messages against {calm}"
     );
-}
-
-#[test]
-fn a_peer_that_goes_on_signing_for_impossible_slots_floods_until_it_has_stopped() {
-    let mut world = started();
-    world.forge(LIAR, &[0], claim_of_the_last_slot(&world));
-    world.run_for(1_000).unwrap();
-    world.close_ledgers(3).unwrap();
-    assert!(world.replica(0).unwrap().flooding().is_empty());
-    for _ in 0..20 {
-        world.forge(LIAR, &[0], claim_of_the_last_slot(&world));
-        world.run_for(100).unwrap();
-    }
-    assert_eq!(world.replica(0).unwrap().flooding().len(), 1);
-    world.run_for(6_000).unwrap();
-    assert!(world.replica(0).unwrap().flooding().is_empty());
 }

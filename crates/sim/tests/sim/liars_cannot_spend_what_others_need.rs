@@ -588,7 +588,7 @@ fn a_leader_that_lists_thousands_of_batches_gets_no_honest_node_taken_for_a_floo
             for _ in 0..40 {
                 world.run_for(100)?;
                 for machine in HONEST {
-                    let framed = world.replica(machine).unwrap().flooding() & nodes(0..5);
+                    let framed = world.held_back_by(machine) & nodes(0..5);
                     assert!(framed.is_empty(), "{framed:?}, with {holders} holders");
                 }
             }

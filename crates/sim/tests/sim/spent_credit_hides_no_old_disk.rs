@@ -71,9 +71,10 @@ fn votes_after(pings: usize, shows_a_forgotten_statement: bool) -> bool {
 
 #[test]
 fn no_response_counts_while_the_statement_that_it_shows_goes_unread() {
-    let pings = 1_995..=2_001;
+    // Its messages wait from the 6,667th ping on, and work is broken off at twice that debt.
+    let pings = (6_664..=6_670).chain(13_331..=13_337);
     assert!(
-        votes_after(*pings.start(), false) && !votes_after(*pings.end(), false),
+        votes_after(6_670, false) && !votes_after(13_331, false),
         "the credit ends elsewhere"
     );
     for pings in pings {

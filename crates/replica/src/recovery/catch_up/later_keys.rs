@@ -13,7 +13,7 @@ use trellis_ledger::{Hash, PublicKey};
 use trellis_quorum::{MAX_NODES, NodeSet};
 
 use super::newer_set::is_satisfied;
-use crate::context::{Cause, Context, Cost, View};
+use crate::context::{Class, Context, Cost, View};
 use crate::recovery::Recovery;
 use crate::recovery::limits::MAX_LATER_EDITS;
 use crate::seal_book::SealBook;
@@ -111,7 +111,7 @@ impl Recovery {
                 .or_insert_with(|| used_serial(cx, &edit.firm));
             if edit.network != *cx.network
                 || edit.serial <= *used
-                || !cx.charge(from, cost, Cause::Fetch)
+                || !cx.charge(from, cost, Class::Errands)
                 || signed.verify(&roster, cx.state.rulebook()).is_err()
             {
                 continue;

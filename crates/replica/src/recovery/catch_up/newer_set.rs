@@ -10,7 +10,7 @@ use trellis_quorum::NodeSet;
 
 use super::CatchUp;
 use crate::Message;
-use crate::context::{Cause, Context, Cost, View};
+use crate::context::{Class, Context, Cost, View};
 use crate::recovery::Recovery;
 
 impl CatchUp {
@@ -46,7 +46,7 @@ impl Recovery {
             .id(&peer)
             .and_then(|node| cx.state.governance().chosen_set(&roster.firm(node).name));
         if let Some(chosen) = chosen.filter(|chosen| chosen.enacted_in >= next)
-            && cx.charge(&peer, Cost::SIGNATURE, Cause::Sender)
+            && cx.charge(&peer, Cost::SIGNATURE, Class::Errands)
         {
             cx.send(
                 peer,

@@ -87,7 +87,7 @@ fn a_node_behind_relays_believes_no_liar_while_it_hears_anyone_else() {
 fn ends_links(late: &[&str], is_busy: bool) -> Vec<bool> {
     let mut node = TestNode::new();
     let mut recovery = Recovery::new(&mut node.cx());
-    node.set_busy(is_busy.then_some(100));
+    node.set_busy(is_busy);
     let mut ended = Vec::new();
     node.wait(20_000);
     for lag_ms in (20_000..26_000).step_by(1_000) {
