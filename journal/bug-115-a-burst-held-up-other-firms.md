@@ -41,6 +41,15 @@ On links of 3 and 8 Mbit/s, the window's floor did the other firms no harm. By r
 
 Lanes used to keep nothing back where ledgers were a second apart or more. [One pace](one-pace.md) ended that case.
 
-- **The limit is the sender's own.** A firm whose nodes ignore it can still put `max_firm_bytes` into one ledger. And the allowances of several firms that burst at once add up.
-  `…_beside_the_bursts_of_a_firm_that_ignores_the_limit` (a p99 of 15 s) and `…_beside_bursts_at_several_firms_at_once` (9 s with seven firms) are expected to fail. With four firms it was 3.2 s.
-  A mend would have each node check the firms' batches in turn, and a leader list only what it has checked. That was not tried.
+With [acknowledged batches](acknowledged-batches.md), and checks that firms take turns at, `…_beside_bursts_at_several_firms_at_once` passed on one build, and takes 5.6 s on the next, where it took 9. It is still expected to fail.
+
+**A firm that ignores the limit still slows machines that have no room.** `…_beside_the_bursts_of_a_firm_that_ignores_the_limit` is expected to fail, with a p99 of 13 s where it had 15.
+Its batches are no longer listed unchecked, but checking them takes all the processor time that votes leave, and slots then take seconds. Two things were tried, and not kept:
+
+| | The worst p99 of 3 s |
+| --- | --- |
+| As it is | 13.1 s |
+| A base share of 32 KB in place of 128 KiB | 12.9 s |
+| After a slow group, a firm's backlog rests for 2, 4 or 8 times as long | 11.5, 12.3 and 11.3 s |
+
+Why resting gained so little was not traced.

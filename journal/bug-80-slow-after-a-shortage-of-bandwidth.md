@@ -80,3 +80,9 @@ With nothing else running, `eb416b00` and `bba411b8` then each failed that scena
 
 Since the window [goes by arrivals](window-of-arrivals.md), four seeds on links that are two thirds full give 2.9, 5.1, 4.6 and 3.3 s, where they gave 9.9 to 15.4 s. An earlier build gave 7.3 s.
 `payments_are_prompt_fifteen_seconds_after_a_shortage_on_links_that_are_two_thirds_full` runs those four, and is still expected to fail. Neither a larger network nor real processes were run again.
+
+## What was left was the watcher
+
+With [acknowledged batches](acknowledged-batches.md), those four seeds gave 5.0, 9.5, 6.1 and 3.1 s. The watcher was sending 1 to 2.5 MB a second of handoffs into a link of 0.94.
+No window bounded them, and it repeated payments that it had already seen in a batch. With its handoffs held to the lane window, the seeds gave 3.7, 3.7, 2.8 and 6.8 s.
+Since it repeats only what has not come back, all four are under 5 s, and the test is no longer expected to fail. The wary wait is gone. Real processes were not run again.

@@ -62,3 +62,8 @@ With one seed each, nobody was framed at a margin of 1, nor if the two changed, 
   the busy firm's batches. No confirmed payment took over a second, in the runs with such reports, and only the liar and that node were passed over.
 - **Hiding behind another's hold-up** was weighed only by reading. With one slot at a time, `follows_a_hold_up` never holds. With overlapping slots, an accomplice that spoils an honest leader's round covers a liar's
   turns for up to two windows, and can do so to each leader once or twice in 64 windows. Where there are many leaders, that may cover most of its turns. Each costs one failed round, which is far from 5 s.
+
+## The end of it
+
+[Acknowledged batches](acknowledged-batches.md) removed the cause, and all of the rules above with it. Both tests that were expected to fail now pass.
+A node that can fetch from nobody can still fall behind, and miss its turns, when a quorum holds a batch that it lacks.

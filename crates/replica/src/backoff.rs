@@ -39,15 +39,10 @@ impl Penalties {
     /// Begins a penalty, and returns its length. One fault often shows several times, so a penalty that is still running
     /// only begins anew.
     pub fn impose(&mut self, backoff: Backoff, peer: PublicKey, now: u64) -> u64 {
-        self.impose_for(|relapses| backoff.wait(relapses), peer, now)
-    }
-
-    /// The same, with a `length` for each number of relapses.
-    pub fn impose_for(&mut self, length: impl Fn(u32) -> u64, peer: PublicKey, now: u64) -> u64 {
         self.forget_the_reformed(now);
         let last = self.0.get(&peer);
         let relapses = last.map_or(0, |it| it.relapses + u32::from(it.until <= now));
-        let (length, longest) = (length(relapses), length(u32::MAX));
+        let (length, longest) = (backoff.wait(relapses), backoff.most);
         let until = last.map_or(0, |it| it.until).max(now + length);
         let remembered_until = until + longest;
         self.0.insert(
@@ -70,15 +65,6 @@ impl Penalties {
     /// A peer starts afresh once it has behaved for as long as the longest penalty lasts.
     pub fn forget_the_reformed(&mut self, now: u64) {
         self.0.retain(|_, it| now < it.remembered_until);
-    }
-
-    pub fn is_running(&self, peer: &PublicKey, now: u64) -> bool {
-        self.0.get(peer).is_some_and(|it| now < it.until)
-    }
-
-    /// Those whose penalty is running, or would grow if they failed again.
-    pub fn remembered(&self) -> impl Iterator<Item = &PublicKey> {
-        self.0.keys()
     }
 }
 

@@ -60,6 +60,7 @@ mod vote_journal;
 mod writes;
 
 // What the driver and other nodes see.
+mod acknowledgement;
 mod answer;
 mod commits;
 mod config;
@@ -91,6 +92,7 @@ mod scheduling;
 #[cfg(test)]
 mod test_node;
 
+pub use acknowledgement::Acknowledgement;
 pub use admission::Try;
 pub use answer::{Answer, TryLater};
 pub use chain::{OutputState, is_read_at_start};

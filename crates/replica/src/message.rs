@@ -10,8 +10,10 @@ use trellis_ledger::{
 };
 use trellis_scp::Certificate;
 
+pub(crate) use crate::acknowledgement::ShortHash;
 use crate::{
-    Envelope, HistoryReply, HistoryRequest, Outline, Pledge, RecoveryResponse, ShortIds, Summary,
+    Acknowledgement, Envelope, HistoryReply, HistoryRequest, Outline, Pledge, RecoveryResponse,
+    ShortIds, Summary,
 };
 
 /// Only nodes with the same one can link, so raising it would stop a running network. A new version of the protocol
@@ -26,9 +28,6 @@ pub(crate) const MAX_FORWARDED_BATCHES: usize = 32;
 
 /// The most snapshots of one [`SnapshotOffer`] that count.
 pub(crate) const MAX_OFFERED_SNAPSHOTS: usize = 2;
-
-/// Half of a batch's hash.
-pub type ShortHash = [u8; 16];
 
 pub(crate) fn short_hash(batch: &Hash) -> ShortHash {
     batch.0.as_chunks().0[0]
@@ -127,17 +126,6 @@ pub enum Message {
     HistoryReply(Box<HistoryReply>),
     /// A trust edit that a watcher took on, for a validator of its firm to pack.
     Edit(Box<SignedEdit>),
-    /// The receiver's batches have not been reaching the sender, which wants them with no forwarder up to this ledger.
-    WantDirect {
-        until: u64,
-    },
-    /// The sender would leave the receiver's lane out of a proposal.
-    LeavingOut,
-    /// The batches that the sender could vote for without fetching, for a leader who may have to take over the slot.
-    Holding {
-        slot: u64,
-        batches: Vec<ShortHash>,
-    },
     /// The sender's round trip to each voter in milliseconds, in the order of their numbers.
     RoundTrips(Vec<u16>),
     Overload(OverloadReport),
@@ -184,16 +172,13 @@ pub enum Message {
     LaterEdits(Vec<SignedEdit>),
     /// The sender's own, for those who need it and are behind with it.
     Pledge(Pledge),
-    /// In `slot`, the sender had to wait for a batch of `lane` that `proposer` listed. Both are numbers in the trust map.
-    /// If they are the same, the round of `proposer` ran out while the sender lacked what may be another firm's batches.
-    HeldUp {
-        slot: u64,
-        proposer: u16,
-        lane: u16,
-    },
-    /// The sender is a voter, has newly received these batches, and has found their payments well signed. It says nothing
+    /// The sender is a voter, has newly received these batches of the receiver's, and has found their payments well signed. It says nothing
     /// of the sender's disk.
     Have(Vec<ShortHash>),
+    /// For a coming leader, from a voter or from a node that carries its words.
+    Acknowledgement(Box<Acknowledgement>),
+    /// Asks for batches that the receiver has acknowledged.
+    WantAcknowledged(Vec<ShortHash>),
 }
 
 /// A node's word that it has installed a restart, and acts on no other.
@@ -287,8 +272,10 @@ impl Message {
     /// Whether it is about the newest slots, and so of no use to a node that is far behind.
     pub(crate) fn is_live(&self) -> bool {
         use Message::*;
-        matches!(self, Statement(_) | Certificate { .. } | Closed { .. })
-            || matches!(self, Proposal(_) | Outline(_) | Batch(_) | Forwarded(_))
+        matches!(
+            self,
+            Statement(_) | Certificate { .. } | Closed { .. } | Acknowledgement(_)
+        ) || matches!(self, Proposal(_) | Outline(_) | Batch(_) | Forwarded(_))
     }
 
     /// The batches that it carries on the lanes' channel.

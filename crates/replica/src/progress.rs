@@ -1,7 +1,5 @@
 //! What consensus reports about the open slots, for the components that time their work by it.
 
-use trellis_quorum::NodeId;
-
 /// Of the slot after the tip.
 #[derive(Clone, Copy)]
 pub(crate) struct SlotProgress {
@@ -26,17 +24,13 @@ pub(crate) struct Pace {
     pub round_trip_ms: u64,
 }
 
-/// A proposal that a batch cut soon could still get into.
-#[derive(Clone, Copy)]
-pub(crate) struct ComingProposal {
-    pub due_ms: u64,
-    pub leader: NodeId,
-}
-
 /// What a lane times its batches by.
 pub(crate) struct Forecast {
-    /// It is empty while the network rests, and while the window is full.
-    pub proposals: Vec<ComingProposal>,
+    /// When the proposals are due that a batch cut soon could still get into. There are none while the network rests, and
+    /// while the window is full.
+    pub due_ms: Vec<u64>,
+    /// How long a batch takes to reach the voters and be checked, and their word to reach a leader.
+    pub acknowledging_ms: u64,
     /// The usual time between two of them.
     pub interval_ms: u64,
     /// Whether leaders are waiting for a batch before they propose.

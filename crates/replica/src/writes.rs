@@ -190,11 +190,10 @@ fn may_outrun_the_disk(me: &PublicKey, effect: &Effect) -> bool {
         Statement(relayed) => relayed.node != *me,
         // No node is held to its batches or proposals. Each voter judges them, and syncs them before it votes.
         Batch(_) | Spread { .. } | Forwarded(_) | Handoff(_) | Proposal(_) | Outline(_) => true,
-        WantProposal(_) | WantBatches(_) | WantOutlined(_) | WantDirect { .. } => true,
+        WantProposal(_) | WantBatches(_) | WantOutlined(_) | WantAcknowledged(_) => true,
         WantSeals(_) | WantSeal(_) | HistoryRequest(_) => true,
         // Hints and measurements.
-        Due(_) | Have(_) | Holding { .. } | HeldUp { .. } | LeavingOut | Overload(_) => true,
-        Carrying { .. } => true,
+        Due(_) | Have(_) | Acknowledgement(_) | Carrying { .. } | Overload(_) => true,
         Ping(_) | Pong { .. } | RoundTrips(_) | Region(_) | CanRun(_) => true,
         _ => false,
     }

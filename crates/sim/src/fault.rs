@@ -147,6 +147,8 @@ pub enum Topic {
     Ledgers,
     SnapshotParts,
     SkippedLedgers,
+    /// Voters' word to leaders and neighbours on which batches they hold.
+    Acknowledgements,
 }
 
 impl Topic {
@@ -160,7 +162,11 @@ impl Topic {
                 | Message::Forwarded(_)
                 | Message::Handoff(_),
             )
-            | (Topic::Fetches, Message::WantBatches(_) | Message::WantOutlined(_))
+            | (
+                Topic::Fetches,
+                Message::WantBatches(_) | Message::WantOutlined(_) | Message::WantAcknowledged(_),
+            )
+            | (Topic::Acknowledgements, Message::Acknowledgement(_))
             | (Topic::Proposals, Message::Proposal(_) | Message::Outline(_))
             | (Topic::Seals, Message::Closed { .. } | Message::Seals { .. })
             | (Topic::RecoveryResponses, Message::RecoveryResponse(_))

@@ -16,6 +16,8 @@ pub struct Tally {
     pub final_answers: u64,
     pub turns: u64,
     pub messages: u64,
+    /// Of those.
+    pub acknowledgements: u64,
     /// By a node itself, to drop their backlog.
     pub links_ended: u64,
     /// Runs that left some nodes intact, and so had to show progress.
@@ -153,6 +155,7 @@ impl Tally {
         self.final_answers += other.final_answers;
         self.turns += other.turns;
         self.messages += other.messages;
+        self.acknowledgements += other.acknowledgements;
         self.links_ended += other.links_ended;
         self.runs_healed += other.runs_healed;
         self.slowest_recovery_ms = self.slowest_recovery_ms.max(other.slowest_recovery_ms);

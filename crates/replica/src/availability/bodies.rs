@@ -6,17 +6,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use trellis_ledger::{Batch, BatchRef, Hash, Ledger, Proposal, PublicKey};
+use trellis_ledger::{BatchRef, Hash, Ledger, Proposal, PublicKey};
 
 use super::Availability;
 use super::fetching::Fetch;
-use super::hold_ups::HoldUps;
-use super::holdings::Holdings;
-use super::limits::{
-    LARGE_BATCH_BYTES, LAST_CLOSE_TIME_MS, MAX_PROPOSALS_PER_PROPOSER, MAX_SENT_ORPHANS,
-    SURELY_ARRIVED_MS,
-};
-use super::outcomes::{Foreseen, carries_a_restart, foresee};
+use super::limits::{LAST_CLOSE_TIME_MS, MAX_PROPOSALS_PER_PROPOSER};
+use super::outcomes::{Foreseen, foresee};
 use super::pool::{Lookup, Pool};
 use super::storing::{self, Payer};
 use crate::bodies::{BodyEvent, ProposalRequest, Want};
@@ -28,6 +23,8 @@ pub(super) struct Body {
     pub arrived_ms: u64,
     /// `None` until we hold all of it. A failure holds only until the next ledger, which may make the batch at fault stale.
     pub valid: Option<bool>,
+    /// Whether consensus has been told that its payments are checked.
+    is_checked: bool,
     /// Whether we have compared the outcome that its value names, or that it names none, with what it leads to.
     pub is_judged: bool,
     /// Its leader has had credit for it. If its own last batch overdraws that, it would save nothing to keep it waiting.
@@ -37,11 +34,6 @@ pub(super) struct Body {
 }
 
 impl Body {
-    /// Whether it lacked `batch` when we last looked.
-    pub fn lacked(&self, batch: &Batch) -> bool {
-        (self.lacked.as_ref()).is_some_and(|(_, missing)| missing.contains(&batch.hash()))
-    }
-
     /// The batches that it lacks, if there are any and it may yet turn out valid.
     fn worth_fetching(&mut self, view: &View, pool: &Pool) -> Option<Vec<Hash>> {
         let version = pool.version(view.state);
@@ -78,10 +70,6 @@ pub(super) struct SlotBodies {
     pub fetches: BTreeMap<Hash, Fetch>,
     /// Batches that some wanted proposal names and that we lack, and who will pay for each.
     pub missing: BTreeMap<Hash, Payer>,
-    /// Batches that our neighbours could not supply in time, so that they held up our vote.
-    pub late: BTreeSet<Hash>,
-    pub holdings: Holdings,
-    pub hold_ups: HoldUps,
     /// Whether the driver has been told that the decided ledger is waiting for signature checks.
     pub checks_hurried: bool,
 }
@@ -160,6 +148,7 @@ impl Availability {
                 proposal,
                 arrived_ms,
                 valid,
+                is_checked: false,
                 is_judged: false,
                 was_affordable: false,
                 lacked: None,
@@ -180,13 +169,9 @@ impl Availability {
         let is_direct = proposer == *from;
         let is_new = !(self.early.get(&proposer)).is_some_and(|it| it.contains_key(&slot));
         let is_wanted = has_room || self.is_fetching(&proposal.value);
-
-        let late = self.outlines.finish(&proposal, is_direct);
-        let is_news = match self.slots.get_mut(&slot) {
-            Some(open) if is_wanted => {
-                open.late.extend(late);
-                self.admit(cx, proposal.clone()) == Admitted::Signed
-            }
+        self.outlines.finish(&proposal, is_direct);
+        let is_news = match self.slots.get(&slot) {
+            Some(_) if is_wanted => self.admit(cx, proposal.clone()) == Admitted::Signed,
             None if has_room && is_direct => {
                 self.admit(cx, proposal.clone());
                 is_new && slot <= cx.tip() + cx.windows(2)
@@ -283,8 +268,24 @@ impl Availability {
             }
             pin_batches(cx, &mut self.pool, proposal)?;
             self.events.push(BodyEvent::Available { slot, hash });
+            self.has_new_checks = true;
         }
         Ok(())
+    }
+
+    /// Finds the valid bodies whose last checks have ended.
+    pub(super) fn report_checked_bodies(&mut self, view: &View) {
+        for (&slot, open) in &mut self.slots {
+            for (&hash, body) in &mut open.bodies {
+                if !body.is_checked
+                    && body.valid == Some(true)
+                    && self.pool.has_checked(view.state, &body.proposal.manifest)
+                {
+                    body.is_checked = true;
+                    self.events.push(BodyEvent::Checked { slot, hash });
+                }
+            }
+        }
     }
 
     /// Makes our proposal for an open slot, validates it like any other, and sends it to everyone. Returns its value, unless
@@ -300,7 +301,6 @@ impl Availability {
         };
         let (slot, hash) = (request.slot, proposal.value.hash());
         let message = Message::Outline(Outline::of(&proposal));
-        self.send_orphans(cx, &proposal);
         self.admit(cx, proposal);
         self.validate(cx, slot, hash)?;
         if self
@@ -313,28 +313,6 @@ impl Availability {
             cx.broadcast(message);
         }
         Ok(Some(hash))
-    }
-
-    /// A validator that crashes may have sent its last batch to us alone. If it is gone, and that batch is still waiting,
-    /// everyone would have to ask for it. So a few small ones go ahead of our proposal.
-    fn send_orphans(&self, cx: &mut Context, proposal: &Proposal) {
-        let (view, listed) = (**cx, proposal.manifest.iter());
-        let is_orphan = |batch: &&Batch| {
-            batch.lane() != view.key
-                && !view.peers.is_linked(&batch.lane())
-                && batch.size() < LARGE_BATCH_BYTES
-                && (self.pool.delivered_ms(batch))
-                    .is_some_and(|ms| ms + SURELY_ARRIVED_MS < view.now.steady_ms)
-        };
-        let orphans = listed
-            .filter_map(|it| self.pool.get(&it.hash))
-            .filter(is_orphan);
-        for batch in orphans.take(MAX_SENT_ORPHANS) {
-            cx.send_to(
-                view.membership.federation.voters() - view.membership.only_me(),
-                Message::Batch(batch.clone()),
-            );
-        }
     }
 
     fn sign_proposal(
@@ -370,19 +348,6 @@ impl Availability {
         })
     }
 
-    fn choose_batches(&mut self, cx: &mut Context, slot: u64) -> Vec<BatchRef> {
-        let tie_break = cx.rng.next_u64();
-        let mut stops = self.first_scarce_batches(cx, slot);
-        if self.holds_restarts_back() {
-            for batch in self.pool.iter().filter(|it| carries_a_restart(it)) {
-                let stop = stops.entry(batch.lane()).or_insert(u64::MAX);
-                *stop = batch.number().min(*stop);
-            }
-        }
-        let pool = self.pool.authenticate(cx.network);
-        pool.choose(cx.state, cx.charter(), slot, &stops, tie_break)
-    }
-
     /// Sends one peer again what we have proposed in those of `slots` that are open.
     pub fn repeat_proposals(&self, cx: &mut Context, to: PublicKey, slots: Range<u64>) {
         for (_, open) in self.slots.range(slots) {
@@ -415,8 +380,8 @@ impl Availability {
     }
 }
 
-/// We may be about to vote for a proposal. Its batches must stay until its slot is over, and their payments are
-/// checked while the votes go round.
+/// We may be about to vote for a proposal. Its batches must stay until its slot is over, and our vote waits for
+/// the checks of their payments.
 fn pin_batches(
     cx: &mut Context,
     pool: &mut Pool,
@@ -431,10 +396,9 @@ fn pin_batches(
         if listed.needs_keeping {
             storing::keep_batch(cx, listed.batch, Payer::AuthorOr(value.proposer))?;
         }
-        if listed.needs_checking {
-            cx.emit(Effect::Check(listed.batch.clone()));
-        }
     }
-    cx.emit(Effect::HurryChecks);
+    if !pool.has_checked(state, manifest) {
+        cx.emit(Effect::HurryChecks);
+    }
     Ok(())
 }

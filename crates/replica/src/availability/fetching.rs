@@ -2,19 +2,15 @@
 //!
 //! A lost batch holds up every ledger after it, so we ask soon. But when links or processors are full everything looks
 //! lost, and asking for it all again would fill them further. So each wait for an answer is a measured round trip that
-//! doubles with every request, and requests that bring nothing new come out of a [`Budget`].
+//! doubles with every request, and requests that bring nothing new come out of a [budget](super::budget).
 
 use std::collections::BTreeSet;
 
 use trellis_ledger::{Batch, Hash, PublicKey, Value};
-use trellis_quorum::{NodeId, NodeSet};
 
 use super::Availability;
-use super::limits::{
-    ATTEMPTS_BEFORE_HISTORY, BATCHES_PER_WASTED_REQUEST, FETCH_BUDGET, GRACE_MS, LATE_MS,
-    MAX_FETCH_WAIT_MS,
-};
-use super::pool::Pool;
+use super::limits::{ATTEMPTS_BEFORE_HISTORY, GRACE_MS, MAX_FETCH_WAIT_MS};
+use super::neighbours::neighbours;
 use super::storing::Payer;
 use crate::backoff::Backoff;
 use crate::bodies::Want;
@@ -24,39 +20,6 @@ use crate::message::MAX_WANTED_BATCHES;
 use crate::peers::NEAR_MS;
 use crate::rng::{first_u64, mix};
 use crate::{Effect, HistoryRequest, Message};
-
-/// Keeps the traffic that requests waste to a share of useful traffic, as a retry budget does in an RPC system.
-///
-/// Each copy of a batch that we ask for runs up a debt, which an answer that we needed pays back. What is left is waste,
-/// and only batches that come unasked pay that off.
-#[derive(Default)]
-pub(super) struct Budget {
-    /// A batch counts as [`BATCHES_PER_WASTED_REQUEST`].
-    debt: u64,
-}
-
-impl Budget {
-    /// How many peers we can afford to ask for so many batches. A second makes up for a silent first, but one of the two
-    /// answers is always wasted.
-    pub fn copies(&self, batches: usize) -> usize {
-        let debt = |copies| self.debt / BATCHES_PER_WASTED_REQUEST + copies * batches as u64;
-        usize::from(debt(1) <= FETCH_BUDGET) + usize::from(debt(2) <= FETCH_BUDGET / 4)
-    }
-
-    pub fn spend(&mut self, batches: usize) {
-        let debt = self.debt + batches as u64 * BATCHES_PER_WASTED_REQUEST;
-        self.debt = debt.min(FETCH_BUDGET * BATCHES_PER_WASTED_REQUEST);
-    }
-
-    pub fn on_arrival(&mut self, was_fetched: bool) {
-        let paid = if was_fetched {
-            BATCHES_PER_WASTED_REQUEST
-        } else {
-            1
-        };
-        self.debt = self.debt.saturating_sub(paid);
-    }
-}
 
 /// Our requests for what one value lacks.
 pub(super) struct Fetch {
@@ -92,11 +55,6 @@ impl Fetch {
             next_ms: now_ms + first_wait_ms,
             lacking: 0,
         }
-    }
-
-    /// Whether what it lacks has taken longer than a forwarder may add.
-    pub fn is_overdue(&self, view: &View) -> bool {
-        view.now.steady_ms >= self.began_ms + GRACE_MS
     }
 
     /// Whether it is time to ask holders.
@@ -145,28 +103,6 @@ impl Fetch {
     }
 }
 
-/// Proposals and batches are sent to everyone. So one that was lost on its way to us is most likely held next door, a few
-/// milliseconds away, long before any vote says who has it. These are two validators there that are unlikely to have
-/// lost it with us.
-fn neighbours(view: &View) -> NodeSet {
-    let fit = view.fit();
-    let mut nearest: Vec<NodeId> = (fit - view.membership.colleagues).iter().collect();
-    nearest.sort_by_cached_key(|node| view.peers.one_way_ms(&view.key_of(*node)));
-    let is_ours = |region: &NodeSet| nearest.first().is_some_and(|node| region.contains(*node));
-    if let Some(region) = view.peers.by_region().into_values().find(is_ours)
-        && let region = Vec::from_iter((region & fit).iter())
-        && region.len() >= 2
-    {
-        // A region is dealt out to its groups in turn, so the nodes on either side of us have another forwarder.
-        let next = region.partition_point(|node| Some(*node) < view.membership.me);
-        let around = region.iter().cycle().skip(next + region.len() - 1);
-        return around.take(2).copied().collect();
-    }
-    let mut firms = BTreeSet::new();
-    nearest.retain(|node| firms.insert(view.roster().firm_index(*node)));
-    nearest.into_iter().take(2).collect()
-}
-
 /// Asks a peer that no longer has the slot's ledger in memory. From the third attempt any peer that has applied it
 /// will do, since one that has restarted has it only in its history too.
 fn ask_history(cx: &mut Context, from: u64, count: u32, attempts: u32) {
@@ -185,12 +121,7 @@ fn ask_history(cx: &mut Context, from: u64, count: u32, attempts: u32) {
 }
 
 /// Peers that should hold a body, since they voted for it or have applied it, in the order in which to ask them.
-fn holders(
-    cx: &mut Context,
-    pool: &Pool,
-    want: &Want,
-    proposer: Option<PublicKey>,
-) -> Vec<PublicKey> {
+fn holders(cx: &mut Context, want: &Want, proposer: Option<PublicKey>) -> Vec<PublicKey> {
     let (view, draw) = (**cx, cx.rng.next_u64());
     let roster = view.roster();
     // A voter that we hear only through a relay cannot hear us either, though its link may look up.
@@ -206,11 +137,7 @@ fn holders(
         // The nearer the better, but by lot among those about as near, or a liar could always be asked first.
         let distance_ms = view.peers.one_way_ms(peer) + NEAR_MS;
         let drawn_ms = distance_ms + mix(draw ^ first_u64(&Hash(peer.0))) % distance_ms;
-        (
-            Some(*peer) != first,
-            pool.reputation().is_in_doubt(peer),
-            drawn_ms,
-        )
+        (Some(*peer) != first, drawn_ms)
     });
     holders
 }
@@ -260,18 +187,15 @@ impl Availability {
             return;
         };
         // What a body lacks is usually on its way already.
-        let now_ms = cx.now.steady_ms;
         let fetch =
             (open.fetches.entry(value)).or_insert_with(|| Fetch::new(cx, !is_past || in_lockstep));
-        let queue_ms = self.transit.fetch_wait_ms(cx) * u64::from(!is_past);
-        let is_late = !is_past && now_ms >= fetch.began_ms + LATE_MS + queue_ms;
+        let queue_ms = self.transit.extra_wait_ms(cx) * u64::from(!is_past);
         let outlined = self
             .outlines
-            .lacking(slot, &value, is_late)
+            .lacking(slot, &value)
             .filter(|_| missing.is_empty());
         let payer = proposer.map_or(Payer::Author, |leader| Payer::of(cx, want, leader));
         open.missing.extend(missing.iter().map(|it| (*it, payer)));
-        open.late.extend(missing.iter().filter(|_| is_late));
 
         // A proposal counts as one batch.
         let size = (outlined.as_ref()).map_or(missing.len().max(1), |ids| ids.count());
@@ -298,7 +222,7 @@ impl Availability {
         // No ledger can close before the oldest slot's, so that one never waits for the budget.
         let is_attempt = fetch.is_due(cx, size, queue_ms) && (copies > 0 || is_oldest);
         if is_attempt {
-            let holders = holders(cx, &self.pool, want, proposer);
+            let holders = holders(cx, want, proposer);
             let to = fetch.attempt(cx, holders, copies.max(1));
             self.budget.spend(to.len() * size);
             for message in requests() {
@@ -314,7 +238,7 @@ impl Availability {
             fetch.has_asked_neighbours = true;
             if copies > 1 {
                 self.budget.spend(copies * size);
-                cx.send_to(neighbours(cx), requests().swap_remove(0));
+                cx.send_to(neighbours(cx, cx.fit()), requests().swap_remove(0));
             }
         }
         // A slot may have run up a long wait before it became the oldest, or before anyone had closed it.
@@ -329,7 +253,7 @@ impl Availability {
         // Far behind, catching up may ask for the same ledgers, and can tell our answers from its own only if they hold one.
         let is_near = !cx.is_behind_by(LAST_WINDOWS);
         if is_attempt && (is_oldest || is_past && is_near)
-            || is_first_chance && is_near && self.transit.fetch_wait_ms(cx) == 0
+            || is_first_chance && is_near && self.transit.extra_wait_ms(cx) == 0
         {
             fetch.has_asked_history |= is_first_chance;
             // The slots that wait behind the oldest come in the same reply. At one ledger a round trip, a node that

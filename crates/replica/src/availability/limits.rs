@@ -1,4 +1,4 @@
-//! The limits and timers of availability. The pool has its own.
+//! The limits and timers of availability.
 
 use trellis_ledger::MAX_MANIFEST_BATCHES;
 
@@ -15,8 +15,6 @@ pub(super) const LAST_CLOSE_TIME_MS: u64 = u64::MAX / 2;
 /// A batch that goes by way of a forwarder arrives up to this long after a proposal that lists it. Then neighbours are
 /// asked for it, and after as long again those who voted for it. A peer that is asked gets as long to answer, beyond the round trip to it.
 pub(super) const GRACE_MS: u64 = 2 * NEAR_MS;
-/// What a body still lacks after this long is late, which counts against its lane.
-pub(super) const LATE_MS: u64 = 2 * GRACE_MS + 2 * NEAR_MS;
 /// The wait for an answer doubles with each request, up to this.
 pub(super) const MAX_FETCH_WAIT_MS: u64 = 2_000;
 /// From this request for a body on, its ledger is asked of any peer that has closed it.
@@ -25,33 +23,20 @@ pub(super) const ATTEMPTS_BEFORE_HISTORY: u32 = 3;
 pub(super) const FETCH_BUDGET: u64 = 256;
 /// It takes this many batches that come unasked to pay for one that was asked for in vain.
 pub(super) const BATCHES_PER_WASTED_REQUEST: u64 = 8;
+/// A batch that takes this much longer than the way from its author has stood in a queue.
+pub(super) const LATE_MS: u64 = 2 * GRACE_MS + 2 * NEAR_MS;
 /// While batches queue, we wait this many times their delay longer. That delay is old news, and some lanes have more.
 pub(super) const QUEUE_WAIT_FACTOR: u64 = 4;
 /// No batch counts as having queued for longer than this.
 pub(super) const LONGEST_QUEUE_MS: u64 = 2 * MAX_FETCH_WAIT_MS;
 /// A queue is taken to have drained once no late batch has come for this long.
 pub(super) const DRAINED_MS: u64 = 500;
-/// Links that were full are likely to fill again, one at a time. So for this long after a queue...
-pub(super) const WARY_MS: u64 = 2_000;
-/// ...a batch gets at least this much longer before we ask for it, or count it against its lane.
-pub(super) const WARY_WAIT_MS: u64 = 400;
-/// A queue this long leaves a backlog that fills links again and again...
-pub(super) const LONG_QUEUE_MS: u64 = 3_000;
-/// ...for about this long...
-pub(super) const BACKLOG_MS: u64 = 30_000;
-/// ...and meanwhile both of those times are this many times as long.
-pub(super) const BACKLOG_WARINESS: u64 = 3;
-/// The most batches that a node lists when it tells coming leaders what it holds.
-pub(super) const MAX_LISTED_HOLDINGS: usize = 2 * MAX_MANIFEST_BATCHES;
-/// How many batches of validators that are gone a leader sends ahead of its proposal.
-pub(super) const MAX_SENT_ORPHANS: usize = 4;
-/// How many firms a validator may say that it waited for in one slot.
-pub(super) const MAX_HOLD_UPS: usize = 3;
-/// A batch that we have held this long before a proposal came should have reached its leader too.
-pub(super) const SURELY_ARRIVED_MS: u64 = 1_000;
 
 // Other lanes' batches.
 
+/// The least that a batch counts as in budgets and shares. Each costs a message, a signature and a place in the
+/// manifest, so an empty one must not be nearly free.
+pub(super) const MIN_WEIGHT_BYTES: u64 = 4 << 10;
 /// The pool's size, in full ledgers: one being agreed, one filling, and as much again for a slot that runs late.
 pub(super) const POOL_LEDGERS: u64 = 4;
 /// The most of the pool that one firm may use, in multiples of what a ledger takes from a firm.
@@ -59,7 +44,19 @@ pub(super) const FIRM_POOL_LEDGERS: u64 = 2;
 
 // Acknowledging batches.
 
-/// How long an acknowledgement waits for a vote whose packet it can share.
+/// A voter has new batches checked this many times from one slot to the next...
+pub(super) const CHECKS_PER_INTERVAL: u64 = 4;
+/// ...and at least this often.
+pub(super) const LONGEST_CHECK_GAP_MS: u64 = 30;
+/// So much of each firm's batches in one proposal needs only a quorum. It is about 500 payments.
+pub(super) const BASE_SHARE_BYTES: u64 = 128 << 10;
+/// A leader is told of this many of a lane's waiting batches, the oldest, so that no lane crowds out the others.
+pub(super) const ACKNOWLEDGED_PER_LANE: usize = 64;
+/// The most batches that one voter can acknowledge for one slot.
+pub(super) const MAX_ACKNOWLEDGED: usize = 2 * MAX_MANIFEST_BATCHES;
+/// The most batches that we note to be lacking on the word of one neighbour.
+pub(super) const MAX_GAPS: usize = 128;
+/// How long the word to a batch's author waits for a vote whose packet it can share.
 pub(super) const HAVE_WAIT_MS: u64 = 200;
 
 // Spreading batches through forwarders.
@@ -80,7 +77,5 @@ pub(super) const MAX_UNVERIFIED_BATCHES: usize = 64;
 pub(super) const MAX_UNVERIFIED_MS: u64 = 100;
 /// A batch of this size has forwarders of its own.
 pub(super) const LARGE_BATCH_BYTES: usize = 4 << 10;
-/// Peers repeat after each ledger that they leave our lane out, so a notice lapses once they have missed one.
-pub(super) const EXCLUSION_NOTICE_WINDOWS: u64 = 2;
 
 const _: () = assert!(FIRM_POOL_LEDGERS <= POOL_LEDGERS);

@@ -1,20 +1,20 @@
 //! Proposals and batches: how they reach every node, and whether the body behind a value is here, valid and synced.
 //!
 //! A *lane* is the series of signed batches that one validator cuts. Each batch travels to every node ahead of
-//! consensus, and waits in the pool. A proposal then lists batches by hash, so that in a slot that goes well a node
-//! already holds all that it is asked to vote for. Whatever it lacks, it fetches.
+//! consensus, and waits in the pool. A proposal then lists by hash those that a quorum has acknowledged, so
+//! a quorum can vote for it at once. Whatever another node lacks, it fetches.
 //!
 //! Consensus sees none of this. The two exchange only the values in [`crate::bodies`].
 
 mod acknowledging;
 mod bodies;
+mod budget;
 mod closing;
-mod exclusion;
 mod fetching;
 mod forwarding;
-mod hold_ups;
-mod holdings;
 mod limits;
+mod listing;
+mod neighbours;
 mod outcomes;
 mod outlines;
 mod pool;
@@ -30,18 +30,18 @@ mod transit;
 use std::collections::{BTreeMap, BTreeSet};
 
 use trellis_ledger::{Batch, Checked, Hash, Ledger, Proposal, PublicKey};
-use trellis_quorum::{NodeId, NodeSet};
+use trellis_quorum::NodeSet;
 
-use self::acknowledging::Acknowledgements;
+use self::acknowledging::Acknowledging;
 use self::bodies::SlotBodies;
-use self::exclusion::Exclusion;
-use self::fetching::Budget;
+use self::budget::Budget;
 use self::forwarding::Forwarding;
 use self::limits::MAX_UNVERIFIED_MS;
+use self::listing::Acknowledged;
+use self::neighbours::Neighbours;
 use self::outlines::Outlines;
 use self::pool::{Held, Pool};
 use self::region::Survey;
-use self::spreading::Spreading;
 use self::storing::Payer;
 use self::transit::Transit;
 use crate::bodies::BodyEvent;
@@ -69,11 +69,14 @@ pub(crate) struct Availability {
     unverified_since_ms: u64,
     /// What came of wanted bodies since we last looked for any that is too large.
     unweighed_bytes: usize,
-    acknowledgements: Acknowledgements,
-    spreading: Spreading,
+    /// Whether a body may have become checked since consensus was last told.
+    has_new_checks: bool,
+    acknowledging: Acknowledging,
+    /// By slot.
+    acknowledged: BTreeMap<u64, Acknowledged>,
+    neighbours: Neighbours,
     forwarding: Forwarding,
     survey: Survey,
-    exclusion: Exclusion,
     transit: Transit,
 }
 
@@ -105,7 +108,7 @@ impl Availability {
         availability
     }
 
-    /// Takes a message that carries proposals or batches, asks for them, or says how to send them.
+    /// Takes a message that carries proposals or batches, asks for them, or acknowledges them.
     pub fn on_message(
         &mut self,
         cx: &mut Context,
@@ -121,15 +124,11 @@ impl Availability {
             Message::Batch(batch) => self.on_batch(cx, &from, self.is_missing(&batch), batch)?,
             Message::Spread { to, batch } => self.on_spread(cx, &from, batch, &to)?,
             Message::Forwarded(batches) => self.on_forwarded(cx, from, batches)?,
-            Message::Holding { slot, batches } => self.on_holding(cx, &from, slot, batches),
-            Message::HeldUp {
-                slot,
-                proposer,
-                lane,
-            } => self.on_held_up(cx, &from, slot, NodeId(proposer), NodeId(lane)),
+            Message::Acknowledgement(word) => self.on_acknowledgement(cx, &from, word),
             Message::WantProposal(value) => self.serve_proposal(cx, from, &value),
             Message::WantBatches(hashes) => self.serve_batches(cx, from, &hashes),
             Message::WantOutlined(ids) => self.serve_outlined(cx, from, &ids),
+            Message::WantAcknowledged(names) => self.serve_acknowledged(cx, from, &names),
             Message::HistoryReply(reply) => {
                 for ledger in ledgers_in(&reply) {
                     if self.is_fetching(&ledger.proposal.value) && ledger.check_body().is_ok() {
@@ -137,7 +136,6 @@ impl Availability {
                     }
                 }
             }
-            Message::WantDirect { until } => self.spreading.send_directly_to(cx, from, until),
             _ => {}
         }
         Ok(())
@@ -155,7 +153,10 @@ impl Availability {
         }
     }
 
-    pub fn take_events(&mut self) -> Vec<BodyEvent> {
+    pub fn take_events(&mut self, view: &View) -> Vec<BodyEvent> {
+        if std::mem::take(&mut self.has_new_checks) {
+            self.report_checked_bodies(view);
+        }
         std::mem::take(&mut self.events)
     }
 
@@ -169,15 +170,12 @@ impl Availability {
     ) -> Result<(), Halt> {
         storing::keep_batch(cx, &batch, Payer::Author)?;
         self.survey.count(cx, &batch);
-        // A node that fails as an author would most likely fail as a forwarder too.
-        let offenders = self.pool.reputation().offenders();
-        let distrusted = offenders.filter_map(|lane| cx.roster().id(lane)).collect();
-        self.spreading
-            .publish(cx, &batch, self.survey.region(), leaders, distrusted);
+        spreading::publish(cx, &batch, self.survey.region(), leaders);
+        self.acknowledging.on_checked(&batch, &checked);
         self.pool.insert(Held {
             checked: Some(checked),
             authentic: Some(true),
-            delivered_ms: Some(cx.now.steady_ms),
+            arrived_ms: cx.now.steady_ms,
             ..Held::new(batch, cx.tip())
         });
         Ok(())
@@ -185,14 +183,23 @@ impl Availability {
 
     pub fn on_checked(&mut self, batch: &Hash, checked: Vec<Checked>) {
         if let Some(batch) = self.pool.get(batch) {
-            self.acknowledgements.on_checked(batch, &checked);
+            self.acknowledging.on_checked(batch, &checked);
         }
         self.pool.record_check(batch, checked);
+        self.has_new_checks = true;
     }
 
-    /// Whether we have a use for more ledgers: to take waiting batches, or to let our lane back in.
-    pub fn wants_ledgers(&self, view: &View) -> bool {
-        self.pool.unlisted(view.state).next().is_some() || self.is_left_out(view)
+    /// Whether we have a use for more ledgers, to take waiting batches. A slot that began at a batch's arrival would be empty. So a
+    /// resting network wakes only once a leader could list one, or one has had `patience_ms` to be acknowledged.
+    pub fn wants_ledgers(&self, cx: &mut Context, is_idle: bool, patience_ms: u64) -> bool {
+        self.pool.unlisted(cx.state).any(|batch| {
+            !is_idle
+                || (self.pool.arrived_ms(batch)).is_some_and(|ms| cx.is_due(ms + patience_ms))
+                || self
+                    .acknowledged
+                    .values()
+                    .any(|it| it.has_quorum(cx, batch))
+        })
     }
 
     /// Whether some batch that waits to be listed is our own firm's, or from too many firms for all to lie. A liar's may have been
@@ -215,19 +222,10 @@ impl Availability {
         (self.pool.take_checked_bytes(), self.pool.unchecked_bytes())
     }
 
-    /// The lanes that we leave out of our proposals, and why.
-    pub fn passed_over(&self) -> impl Iterator<Item = (&PublicKey, &'static str)> {
-        let why = "its lane carries bad signatures, or keeps batches from us";
-        self.pool
-            .reputation()
-            .passed_over()
-            .map(move |lane| (lane, why))
-    }
-
-    /// Passes on the batches that we were given to forward in this turn, acknowledges those that were checked, and keeps peers told of our region.
+    /// Passes on the batches that we were given to forward in this turn, and keeps peers told of our region.
     pub fn step(&mut self, cx: &mut Context) -> Result<(), Halt> {
         self.forwarding.flush(cx);
-        self.acknowledgements.flush(cx);
+        self.fill_gaps(cx);
         self.survey.step(cx);
         if !self.unverified.is_empty() && cx.is_due(self.unverified_since_ms + MAX_UNVERIFIED_MS) {
             self.verify_forwarded(cx)?;
@@ -248,7 +246,8 @@ impl Availability {
     }
 
     /// Sends a peer those of our batches that no ledger has taken, since it may have missed them.
-    pub fn on_link_up(&self, cx: &mut Context, peer: PublicKey) {
+    pub fn on_link_up(&mut self, cx: &mut Context, peer: PublicKey) {
+        self.acknowledging.on_link_up(cx, &peer);
         self.survey.tell(cx, peer);
         let mut ours: Vec<&Batch> = self
             .pool
@@ -259,10 +258,6 @@ impl Availability {
         for batch in ours {
             cx.send(peer, Message::Batch(batch.clone()));
         }
-    }
-
-    pub fn on_link_down(&mut self, peer: &PublicKey) {
-        self.exclusion.forget(peer);
     }
 }
 

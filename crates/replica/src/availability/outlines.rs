@@ -30,8 +30,6 @@ struct Unfilled {
     /// The batches that it lacks, if SCP is waiting for it. They get past every budget, so there may be only a few.
     /// For more, we ask for the proposal, which says whose they are.
     missing: Option<ShortIds>,
-    /// Those that our neighbours could not supply in time.
-    late: Option<ShortIds>,
 }
 
 impl Outlines {
@@ -43,13 +41,6 @@ impl Outlines {
     pub fn proposer_of(&self, value: &Hash) -> Option<PublicKey> {
         let unfilled = self.0.values().flatten().find(|it| it.value == *value)?;
         Some(unfilled.draft.outline.value.proposer)
-    }
-
-    /// The proposer of `value`, if its outline lacked `batch` when we last looked.
-    pub fn lister_of(&self, value: &Hash, batch: &Batch) -> Option<PublicKey> {
-        let unfilled = self.0.values().flatten().find(|it| it.value == *value)?;
-        let (_, lacked) = unfilled.lacked.as_ref()?;
-        (lacked.contains(&batch.hash())).then_some(unfilled.draft.outline.value.proposer)
     }
 
     pub fn values_in(&self, slot: u64) -> impl Iterator<Item = &Value> {
@@ -73,29 +64,21 @@ impl Outlines {
         });
     }
 
-    /// What to ask for, in the place of the proposal of `value`. `is_late` counts those batches against their lanes.
-    pub fn lacking(&mut self, slot: u64, value: &Hash, is_late: bool) -> Option<ShortIds> {
-        let unfilled = self.find(slot, value)?;
-        if is_late && unfilled.late.is_none() {
-            unfilled.late = unfilled.missing.clone();
-        }
-        unfilled.missing.clone()
+    /// What to ask for, in the place of the proposal of `value`.
+    pub fn lacking(&mut self, slot: u64, value: &Hash) -> Option<ShortIds> {
+        self.find(slot, value)?.missing.clone()
     }
 
-    /// Drops the outline of a proposal that has come whole. Returns the batches that were late for it.
+    /// Drops the outline of a proposal that has come whole.
     /// A false manifest counts only from the proposer, or anyone could have us drop an honest outline.
-    pub fn finish(&mut self, proposal: &Proposal, is_direct: bool) -> Vec<Hash> {
-        let Proposal { value, manifest } = proposal;
+    pub fn finish(&mut self, proposal: &Proposal, is_direct: bool) {
+        let value = &proposal.value;
         let is_finished = |it: &mut Unfilled| {
             it.draft.outline.value == *value && (is_direct || proposal.is_whole())
         };
-        let held = self.0.get_mut(&(value.sequence, value.proposer));
-        let finished = held.and_then(|unfilled| unfilled.take_if(is_finished));
-        let Some(late) = finished.and_then(|unfilled| unfilled.late) else {
-            return Vec::new();
-        };
-        let listed = manifest.iter().map(|entry| entry.hash);
-        listed.filter(|hash| late.contains(hash)).collect()
+        if let Some(unfilled) = self.0.get_mut(&(value.sequence, value.proposer)) {
+            unfilled.take_if(is_finished);
+        }
     }
 }
 
@@ -108,7 +91,6 @@ impl Unfilled {
             tried_under: view.roster().hash(),
             lacked: None,
             missing: None,
-            late: None,
         }
     }
 

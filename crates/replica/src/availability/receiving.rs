@@ -119,22 +119,25 @@ impl Availability {
         let payer = is_listed.then(|| self.payer_of_missing(&batch)).flatten();
         let asked_for = payer.is_some();
         // One that a relay brings before it is needed is as good as one from its author.
-        let delivered_ms = (route != Route::Indirect || !asked_for).then_some(cx.now.steady_ms);
+        let was_fetched =
+            route == Route::Indirect && (asked_for || self.neighbours.has_asked_for(&batch));
         let arrived_ms = match route {
             Route::Forwarded => self.unverified_since_ms,
             _ => cx.now.steady_ms,
         };
         if let Some(held) = self.pool.held_mut(&batch.hash()) {
-            if held.delivered_ms.is_none() && route != Route::Indirect {
+            if held.was_fetched && route != Route::Indirect {
                 self.transit.on_arrival(cx, from, &batch, arrived_ms);
                 // It was on its way after all, so our request for it was a waste.
                 self.budget.spend(1);
-                held.delivered_ms = delivered_ms;
+                self.neighbours.on_waste();
+                held.was_fetched = false;
             }
             return Ok(());
         }
         let lane = batch.lane();
-        let is_welcome = !cx.state.is_stale(&lane, batch.number())
+        // An outline needs even a batch that has become stale since we asked for it.
+        let is_welcome = (asked_for || !cx.state.is_stale(&lane, batch.number()))
             && cx.config.restarts.allow_batch(&batch)
             && batch.is_readable_under(cx.charter().protocol)
             && (asked_for
@@ -145,7 +148,7 @@ impl Availability {
         let is_vouched = |cx: &mut Context| match route {
             Route::Direct | Route::Forwarded => true,
             // A ledger may need it, whatever its author owes.
-            Route::Indirect if is_listed => is_signed(cx),
+            Route::Indirect if is_listed || was_fetched => is_signed(cx),
 
             Route::Indirect => {
                 cx.check_relayed(from, &lane, Relayed::News(Class::Lanes), is_signed)
@@ -160,24 +163,20 @@ impl Availability {
             cx.refund(from, Cost::FORWARDED, Class::Lanes);
         }
         cx.charge(&lane, Cost::BATCH, Class::Lanes);
-        cx.counters.batches_fetched += u64::from(delivered_ms.is_none());
-        self.budget.on_arrival(delivered_ms.is_none());
+        cx.counters.batches_fetched += u64::from(was_fetched);
+        self.budget.on_arrival(was_fetched);
+        self.neighbours.on_arrival(&batch, was_fetched);
         if route != Route::Indirect {
             self.transit.on_arrival(cx, from, &batch, arrived_ms);
         }
         cx.pass_on(from, &lane, batch.size(), || Message::Batch(batch.clone()));
         self.survey.count(cx, &batch);
-        self.report_hold_ups(cx, &batch);
         storing::keep_batch(cx, &batch, payer.unwrap_or(Payer::Author))?;
-        let check_deferred = self.pool.defers_check(&batch);
-        if !check_deferred {
-            cx.emit(Effect::Check(batch.clone()));
-        }
+        cx.emit(Effect::Check(batch.clone()));
         self.pool.insert(Held {
-            check_deferred,
-            is_shunned: self.pool.reputation().is_out_for_forging(&lane),
             authentic: (route != Route::Direct).then_some(true),
-            delivered_ms,
+            was_fetched,
+            arrived_ms: cx.now.steady_ms,
             ..Held::new(batch, cx.tip())
         });
         Ok(())

@@ -19,13 +19,15 @@ fn earliest<'a>(batches: impl Iterator<Item = &'a Batch>) -> impl Iterator<Item 
 }
 
 impl Availability {
-    /// Batches that no leader has listed, though we have held them for `wait_ms`. Too few nodes may have them.
+    /// Our own batches that no leader has listed after `wait_ms`. Too few nodes may have them.
     pub fn late_batches(&self, view: &View, wait_ms: u64) -> Vec<Hash> {
         let is_late = |batch: &&Batch| {
-            (self.pool.delivered_ms(batch)).is_some_and(|ms| ms + wait_ms <= view.now.steady_ms)
+            (self.pool.arrived_ms(batch)).is_some_and(|ms| ms + wait_ms <= view.now.steady_ms)
         };
         let late = self.pool.unlisted(view.state).filter(is_late);
-        earliest(late).map(Batch::hash).collect()
+        earliest(late.filter(|batch| batch.lane() == view.key))
+            .map(Batch::hash)
+            .collect()
     }
 
     /// Asks `holder` for those of its `late` batches that we lack, unless they may be queueing on our own links.
@@ -33,7 +35,7 @@ impl Availability {
         let late = late.iter().take(MAX_WANTED_BATCHES).copied();
         let lacked = Vec::from_iter(late.filter(|hash| self.pool.get(hash).is_none()));
         if !lacked.is_empty()
-            && self.transit.fetch_wait_ms(cx) == 0
+            && self.transit.extra_wait_ms(cx) == 0
             && self.budget.copies(lacked.len()) > 1
         {
             self.budget.spend(lacked.len());

@@ -3,12 +3,8 @@
 //! Each region is divided into groups. An author sends one copy to each group, and the *forwarder* that gets it passes
 //! it to the rest, a few milliseconds away. The duty moves several times a second, so all nodes share the upload. A forwarder
 //! that fails costs its group one request to a neighbour, who is in another group.
-//!
-//! A node cannot tell its forwarder's fault from the author's, so before it blames a lane it asks to be sent to directly.
 
-use std::collections::BTreeMap;
-
-use trellis_ledger::{Batch, Hash, PublicKey};
+use trellis_ledger::{Batch, Hash};
 use trellis_quorum::{NodeId, NodeSet};
 
 use super::limits::{DUTY_MS, LARGE_BATCH_BYTES};
@@ -16,12 +12,6 @@ use crate::context::{Context, View};
 use crate::peers::NEAR_MS;
 use crate::rng::{first_u64, mix};
 use crate::{Message, Region};
-
-#[derive(Default)]
-pub(super) struct Spreading {
-    /// Nodes that want our batches directly, and up to which ledger.
-    direct_until: BTreeMap<PublicKey, u64>,
-}
 
 /// With groups of the square root of the network's size, authors and forwarders send about as many copies of a batch.
 pub(super) fn largest_group(view: &View) -> usize {
@@ -77,73 +67,29 @@ fn choose_forwarder(view: &View, fit: NodeSet, draw: u64) -> Option<NodeId> {
         .max_by_key(|node| mix(draw ^ u64::from(node.0)))
 }
 
-impl Spreading {
-    /// Sends out a batch of our own lane. The coming `leaders` get it directly, so no forwarder can keep it out of a
-    /// proposal. `own` is our region, if we have announced one. The `distrusted` forward nothing for us.
-    pub fn publish(
-        &self,
-        cx: &mut Context,
-        batch: &Batch,
-        own: Option<Region>,
-        leaders: NodeSet,
-        distrusted: NodeSet,
-    ) {
-        let mut unserved = cx.peers.linked();
-        let mut spread = Vec::new();
-        if let Some(own) = own {
-            let direct = leaders | self.asking(cx) | cx.membership.only_me();
-            let fit = (cx.fit() & cx.peers.willing_to_forward()) - distrusted;
-            let draw = draw_for(cx, own, batch);
-            for group in groups(cx, own) {
-                if let Some(forwarder) = choose_forwarder(cx, group & fit, draw)
-                    && let served = (group - direct).without(forwarder)
-                    && !served.is_empty()
-                {
-                    unserved = unserved - served.with(forwarder);
-                    spread.push((forwarder, served));
-                }
+/// Sends out a batch of our own lane. The coming `leaders` get it directly, since each can list only what it
+/// holds. `own` is our region, if we have announced one.
+pub(super) fn publish(cx: &mut Context, batch: &Batch, own: Option<Region>, leaders: NodeSet) {
+    let mut unserved = cx.peers.linked();
+    let mut spread = Vec::new();
+    if let Some(own) = own {
+        let direct = leaders | cx.membership.only_me();
+        let fit = cx.fit() & cx.peers.willing_to_forward();
+        let draw = draw_for(cx, own, batch);
+        for group in groups(cx, own) {
+            if let Some(forwarder) = choose_forwarder(cx, group & fit, draw)
+                && let served = (group - direct).without(forwarder)
+                && !served.is_empty()
+            {
+                unserved = unserved - served.with(forwarder);
+                spread.push((forwarder, served));
             }
         }
-        // The leaders' copies go first, since they have the least time to spare.
-        cx.send_to(unserved, Message::Batch(batch.clone()));
-        for (forwarder, served) in spread {
-            let (to, batch) = (served.iter().map(|node| node.0).collect(), batch.clone());
-            cx.send(cx.key_of(forwarder), Message::Spread { to, batch });
-        }
     }
-
-    fn asking(&self, view: &View) -> NodeSet {
-        self.direct_until
-            .iter()
-            .filter(|(_, until)| **until > view.tip())
-            .filter_map(|(key, _)| view.roster().id(key))
-            .collect()
-    }
-
-    /// When most nodes ask, our own uplink is the likely cause, and no forwarder. A copy for each would keep it full and our
-    /// batches late, so that they would go on asking. So we forget those requests.
-    pub fn send_directly_to(&mut self, view: &View, node: PublicKey, until: u64) {
-        if view.roster().id(&node).is_some() {
-            self.direct_until.insert(node, until);
-        }
-        if 2 * self.asking(view).len() > view.roster().node_count() {
-            self.direct_until.clear();
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::test_node::{PEERS, TestNode, key};
-
-    #[test]
-    fn a_lane_sends_directly_to_a_few_who_ask_but_never_to_most_nodes() {
-        let (node, mut spreading) = (TestNode::new(), Spreading::default());
-        let served = PEERS.map(|peer| {
-            spreading.send_directly_to(&node.view(), key(peer), u64::MAX);
-            spreading.asking(&node.view()).len()
-        });
-        assert_eq!(served, [1, 2, 0, 1]);
+    // The leaders' copies go first, since they have the least time to spare.
+    cx.send_to(unserved, Message::Batch(batch.clone()));
+    for (forwarder, served) in spread {
+        let (to, batch) = (served.iter().map(|node| node.0).collect(), batch.clone());
+        cx.send(cx.key_of(forwarder), Message::Spread { to, batch });
     }
 }

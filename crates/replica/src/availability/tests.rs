@@ -2,7 +2,7 @@ use trellis_ledger::{Batch, BatchRef, Hash, MAX_BATCH_BYTES, Proposal};
 use trellis_quorum::NodeSet;
 
 use super::Availability;
-use super::limits::{DRAINED_MS, LATE_MS, MAX_FETCH_WAIT_MS, WARY_MS};
+use super::limits::{DRAINED_MS, LATE_MS, MAX_FETCH_WAIT_MS};
 use crate::bodies::{BodyEvent, Want};
 use crate::test_node::{ALL_FIVE, PEERS, TestNode, WINDOW, key, network_file, secret};
 use crate::{HistoryRequest, Message, Outline};
@@ -57,7 +57,7 @@ impl Holder {
         };
         self.availability.forget_missing(cx);
         self.availability.gather(cx, &[want], false).unwrap();
-        let events = self.availability.take_events();
+        let events = self.availability.take_events(cx);
         events
             .iter()
             .any(|it| matches!(it, BodyEvent::Available { .. }))
@@ -247,9 +247,9 @@ fn forged_proposals_and_outlines_are_not_taken_and_cost_no_other_sender_anything
         for each in [&forged, &forged, &forged] {
             it.hear(PEERS[0], wrap(each.clone()));
         }
-        assert!(it.availability.take_events().is_empty());
+        assert!(it.availability.take_events(&it.node.view()).is_empty());
         it.hear(PEERS[1], Message::Proposal(proposal));
-        assert!(!it.availability.take_events().is_empty());
+        assert!(!it.availability.take_events(&it.node.view()).is_empty());
     }
 }
 
@@ -286,17 +286,6 @@ fn nobody_can_put_a_batch_in_another_validators_lane() {
             .map(Batch::hash)
             .eq([genuine.hash()])
     );
-}
-
-#[test]
-fn it_takes_a_blocking_set_to_convince_us_that_our_lane_is_left_out() {
-    let (node, mut availability) = (TestNode::new(), Availability::default());
-    for peer in [PEERS[0], PEERS[0]] {
-        availability.on_leaving_out(&node.view(), &key(peer));
-    }
-    assert!(!availability.is_left_out(&node.view()));
-    availability.on_leaving_out(&node.view(), &key(PEERS[1]));
-    assert!(availability.is_left_out(&node.view()));
 }
 
 #[test]
@@ -351,30 +340,6 @@ fn a_node_that_is_far_behind_still_asks_history_for_the_body_of_its_oldest_slot(
     }
     let request = Message::HistoryRequest(HistoryRequest::Ledgers { from: 1, count: 1 });
     assert!(it.node.sent().iter().any(|sent| sent.message == request));
-}
-
-#[test]
-fn for_a_while_after_links_were_full_a_batch_is_not_asked_for_at_once() {
-    let asks_at_once = |after_ms| {
-        let mut it = Holder::of(TestNode::new().with_forwarders());
-        let (network, cut_ms) = (it.node.network(), it.node.view().now.wall_ms);
-        it.node.wait(3_000);
-        for lane in [PEERS[2], PEERS[3]] {
-            let batch = Batch::sign(&network, &secret(lane), cut_ms, Vec::new(), Vec::new());
-            it.hear(lane, Message::Batch(batch.unwrap()));
-        }
-        it.availability.extra_wait_ms(&mut it.node.cx());
-        it.node.wait(after_ms);
-        let proposal = it.proposal(&it.batch(0));
-        let value = proposal.value.hash();
-        it.hear(PEERS[0], Message::Proposal(proposal));
-        it.want(value);
-        it.node.wait(LATE_MS);
-        it.want(value);
-        let mut sent = it.node.sent().into_iter();
-        sent.any(|it| matches!(it.message, Message::WantBatches(_)))
-    };
-    assert_eq!([DRAINED_MS, WARY_MS].map(asks_at_once), [false, true]);
 }
 
 const CEILING: usize = 1 << 20;
@@ -436,7 +401,7 @@ impl Flooded {
             self.it.hear(leader, Message::Batch(batch.clone()));
         }
         gather(&mut self.it);
-        let events = self.it.availability.take_events();
+        let events = self.it.availability.take_events(&self.it.node.view());
         (events.iter()).any(|it| matches!(it, BodyEvent::Available { .. }))
     }
 

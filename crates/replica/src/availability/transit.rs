@@ -1,6 +1,6 @@
 //! How long batches queue on their way to us.
 //!
-//! When links are full, every proposal lists batches that its voters lack. Giving up on the round, or asking for those
+//! When links are full, votes and batches all come late. Giving up on a round, or asking for those
 //! batches, then only fills the links further, since nothing was lost. So we measure the one-way delay, as LEDBAT does,
 //! and wait longer while a queue drains. That takes no messages, because a batch's number is the time at which it was cut.
 
@@ -10,10 +10,7 @@ use std::collections::BTreeMap;
 use trellis_ledger::{Batch, PublicKey};
 use trellis_quorum::NodeSet;
 
-use super::limits::{
-    BACKLOG_MS, BACKLOG_WARINESS, DRAINED_MS, LATE_MS, LONG_QUEUE_MS, LONGEST_QUEUE_MS,
-    QUEUE_WAIT_FACTOR, WARY_MS, WARY_WAIT_MS,
-};
+use super::limits::{DRAINED_MS, LATE_MS, LONGEST_QUEUE_MS, QUEUE_WAIT_FACTOR};
 use crate::context::{Context, View};
 
 /// Its times are by our steady clock.
@@ -26,9 +23,6 @@ pub(super) struct Transit {
     vouched_ms: Option<u64>,
     /// When a late batch last came.
     last_ms: u64,
-    wary_until_ms: u64,
-    /// Until when the backlog of a long queue may be draining.
-    backlog_until_ms: u64,
 }
 
 impl Transit {
@@ -56,30 +50,11 @@ impl Transit {
         let vouched_ms = self.vouched_ms.unwrap_or_else(|| self.vouched_ms(cx));
         self.vouched_ms = Some(vouched_ms);
         let left_ms = vouched_ms.saturating_sub(cx.now.steady_ms);
-        if left_ms >= LONG_QUEUE_MS {
-            self.backlog_until_ms = cx.now.steady_ms + BACKLOG_MS;
-        }
         if left_ms > 0 {
-            self.wary_until_ms = cx.now.steady_ms + self.wariness(cx) * WARY_MS;
             // The waits that this puts off will have shrunk by then.
             cx.wake_at(drained_ms.min(vouched_ms));
         }
         QUEUE_WAIT_FACTOR * left_ms
-    }
-
-    /// How much longer than usual to wait before asking for a batch. While a backlog drains, queues come and go at single
-    /// authors and forwarders, too few for a blocking set. All who asked would ask the same few holders, and fill their links next.
-    pub fn fetch_wait_ms(&mut self, cx: &mut Context) -> u64 {
-        let wait_ms = self.extra_wait_ms(cx);
-        let is_wary = cx.spreads() && cx.now.steady_ms < self.wary_until_ms;
-        wait_ms.max(self.wariness(cx) * WARY_WAIT_MS * u64::from(is_wary))
-    }
-
-    fn wariness(&self, view: &View) -> u64 {
-        match view.now.steady_ms < self.backlog_until_ms {
-            true => BACKLOG_WARINESS,
-            false => 1,
-        }
     }
 
     /// The latest time that a blocking set of lanes reaches, and that liars alone cannot have caused. An author can delay

@@ -154,6 +154,10 @@ impl Membership {
         self.me.filter(|me| self.roster.validators().contains(*me))
     }
 
+    pub fn is_voter(&self) -> bool {
+        self.only_me().meets(&self.federation.voters())
+    }
+
     pub fn is_validator(&self) -> bool {
         self.validator().is_some()
     }

@@ -2,19 +2,18 @@
 
 use std::ops::Range;
 
-use trellis_ledger::Ledger;
+use trellis_ledger::{Checked, Ledger};
 use trellis_scp::QUICK_ROUNDS;
 
 use super::Consensus;
 use super::limits::OUTAGE_FACTOR;
 use super::open_slot::{OpenSlot, begin_scp};
 use super::reputation::Offence;
-use crate::bodies::BodyReview;
 use crate::context::{Context, View};
 
 impl Consensus {
     /// Judges the leaders of the first open slot. Its `ledger` has been applied, but the membership is still that of the slot.
-    pub fn review_slot(&mut self, cx: &mut Context, ledger: &Ledger, body: BodyReview) {
+    pub fn review_slot(&mut self, cx: &mut Context, ledger: &Ledger, checked: &[Checked]) {
         let open = &self.slots[0];
         let (round, took_ms) = (open.scp.round(), open.took_ms.unwrap_or(0));
         let proposer = cx.roster().id(&ledger.proposal.value.proposer);
@@ -40,47 +39,31 @@ impl Consensus {
             let first = 1 + u32::from(self.has_stand_in(cx, open));
             for failed in first..round.min(QUICK_ROUNDS + 1) {
                 let leader = open.scp.leader_of(failed);
-                if !self.reputation.excuse(cx, leader, &body.hold_ups)
-                    && !self.reputation.follows_a_hold_up(cx, leader)
-                {
-                    self.reputation.penalize(cx, leader, Offence::MissedTurn);
-                }
+                self.reputation.penalize(cx, leader, Offence::MissedTurn);
             }
-            if round == 1
-                && self.has_slowed_its_slot(cx, &body)
-                && !self.reputation.follows_a_hold_up(cx, open.leader())
-            {
+            if round == 1 && self.has_dawdled(cx) {
                 self.reputation.penalize(cx, open.leader(), Offence::Slow);
             }
         }
-        self.reputation.forgers = body.forgers.iter().map(|it| cx.key_of(it)).collect();
-        if let Some(leader) = proposer.filter(|_| body.has_left_out_much) {
-            self.reputation.penalize(cx, leader, Offence::LeftOutMuch);
+        if let Some(leader) = proposer.filter(|_| !checked.iter().all(Checked::is_signed)) {
+            self.reputation.penalize(cx, leader, Offence::BadSignature);
         }
     }
 
-    /// A leader has many ways to slow its round, and can hide each from some nodes. So it answers for a slow slot unless
-    /// we can see another cause.
-    fn has_slowed_its_slot(&self, view: &View, body: &BodyReview) -> bool {
-        let open = self.first();
-        let late_ms = open.schedule.due_ms + self.congestion.step_ms(view) / 2;
-        if open.nominated_ms > Some(late_ms) {
+    /// Whether the first slot's leader was late with its nomination, or with its vote to commit. No lane can cause either.
+    fn has_dawdled(&self, view: &View) -> bool {
+        let (open, slack_ms) = (self.first(), self.congestion.step_ms(view) / 2);
+        if open.nominated_ms > Some(open.schedule.due_ms + slack_ms) {
             // Unless batches were waiting, it may have been resting.
             return open.schedule.had_batches;
         }
-        if body
-            .hold_ups
-            .iter()
-            .any(|it| it.leader == open.leader() && it.firm.is_some())
-        {
-            return false;
-        }
-        let nominated_ms = open.nominated_ms.unwrap_or(late_ms);
-        let had_others_batches = body.others_arrived_ms.is_some_and(|ms| ms <= nominated_ms);
         // Trouble in the network would have slowed the slots that overlap it too.
         let mut later_ms = self.slots.iter().skip(1).filter_map(|it| it.took_ms);
         let is_alone = view.window() == 1 || later_ms.any(|ms| !self.congestion.is_slow(view, ms));
-        had_others_batches && is_alone
+        // Only voters hear the votes to prepare.
+        is_alone
+            && view.membership.is_voter()
+            && open.leader_committed_ms > Some(open.prepared_ms + slack_ms)
     }
 
     /// Moves the window past a new tip. Returns the slots that this opens, for [`Consensus::restart_scp`].

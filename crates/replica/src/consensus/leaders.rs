@@ -8,8 +8,8 @@ use trellis_ledger::{Domain, PublicKey};
 use trellis_quorum::{MAX_NODES, NodeId, NodeSet};
 
 use super::Consensus;
-use super::limits::COMING_LEADERS;
 use super::open_slot::OpenSlot;
+use crate::bodies::{COMING_LEADERS, Turn};
 use crate::context::{Context, View};
 use crate::rng::first_u64;
 
@@ -169,6 +169,36 @@ impl Consensus {
         let to_come = awaited.filter(|open| !open.has_begun(view));
         let leaders = to_come.map(|open| open.leader());
         leaders.take(COMING_LEADERS).collect()
+    }
+
+    /// The turns whose leaders may be choosing batches now, and those that a word from us would reach only just in time. A round
+    /// counts from when we ask for it, so that its leader hears what we hold no later than it hears our request.
+    pub fn coming_turns(&mut self, view: &View) -> Vec<Turn> {
+        // While the window is full, a slot begins as soon as it opens. Its leader seldom differs from the one that we expect.
+        if self.expected_turns.0 != Some(view.tip()) {
+            let unopened = (self.open_slots().end..).take(COMING_LEADERS);
+            let turn = |slot| Turn {
+                slot,
+                leader: leaders(view, slot, self.not_to_lead(view, slot))[0],
+            };
+            self.expected_turns = (Some(view.tip()), unopened.map(turn).collect());
+        }
+        let awaited = self.slots.iter().filter(|open| {
+            open.scp.accepted().is_none() && (open.scp.requested() > 1 || !open.has_valid_body())
+        });
+        let open = awaited.map(|open| {
+            let (slot, leader) = (open.sequence, open.scp.leader_of(open.scp.requested()));
+            (Turn { slot, leader }, open.has_begun(view))
+        });
+        let (mut turns, mut before, interval_ms) = (Vec::new(), 0, self.interval_ms());
+        for (turn, has_begun) in open.chain(self.expected_turns.1.iter().map(|it| (*it, false))) {
+            let notice_ms = view.peers.one_way_ms(&view.key_of(turn.leader)) + interval_ms / 2;
+            if has_begun || before < COMING_LEADERS as u64 && before * interval_ms < notice_ms {
+                turns.push(turn);
+            }
+            before += u64::from(!has_begun);
+        }
+        turns
     }
 
     /// The leaders that we advise against for something that they did, and what that was.

@@ -32,6 +32,8 @@ pub(super) const MAX_STEP_MS: u64 = 6_000;
 pub(super) const MIN_INTERVAL_MS: u64 = 30;
 /// Nor further apart, however slow. The congestion window holds back a network that is slower still.
 pub(super) const MAX_INTERVAL_MS: u64 = 4_000;
+/// What a voter is taken to need to check a batch and acknowledge it.
+pub(super) const ACKNOWLEDGING_MS: u64 = 30;
 /// A proposal that has reached us is taken to have been made no longer ago than this, whatever its close time says.
 pub(super) const MAX_PROPOSAL_AGE_MS: u64 = 1_000;
 /// The lateness of ticks is averaged over about this many...
@@ -62,8 +64,6 @@ pub(super) const LEADER_PENALTY: Backoff = Backoff {
     factor: 4,
     most: 65_536,
 };
-/// How many coming leaders get a batch straight from its author.
-pub(super) const COMING_LEADERS: usize = 3;
 
 // Repair.
 

@@ -55,8 +55,9 @@ use self::placement::Placement;
 use self::pledges::Pledges;
 use self::reputation::Reputation;
 pub(crate) use self::restarts::withdrawn_restart;
+use crate::bodies::Turn;
 use crate::context::{Context, View};
-use crate::progress::{ComingProposal, Forecast, Pace, SlotProgress};
+use crate::progress::{Forecast, Pace, SlotProgress};
 use crate::vote_journal::VoteJournal;
 use crate::{JournalEntry, SlotStatus};
 
@@ -81,6 +82,8 @@ pub(crate) struct Consensus {
     far_audience: FarAudience,
     /// Those whose turns in the open slots have gone to the survivors of a restart.
     missing_leaders: NodeSet,
+    /// A tip, and the likely first leaders of the slots that open next. They are drawn once for each tip.
+    expected_turns: (Option<u64>, Vec<Turn>),
     /// The rare branches that SCP took in the slots that are over.
     paths: Paths,
 }
@@ -110,6 +113,7 @@ impl Consensus {
             outage_ended_ms: 0,
             far_audience: FarAudience::default(),
             missing_leaders: NodeSet::EMPTY,
+            expected_turns: (None, Vec::new()),
             paths: Paths::default(),
         };
         consensus.fill_window(view);
@@ -232,6 +236,16 @@ impl Consensus {
         }
     }
 
+    /// Whether no slot is under way either.
+    pub fn is_idle(&self) -> bool {
+        self.first().schedule.is_resting
+    }
+
+    /// How long a batch takes to reach the voters and be checked, and their word to reach a leader.
+    pub fn acknowledging_ms(&self) -> u64 {
+        self.congestion.round_trip_ms() + limits::ACKNOWLEDGING_MS
+    }
+
     /// How long what is not urgent may wait for our next statement. Unless the network rests, one comes in every interval.
     pub fn piggyback_ms(&self) -> u64 {
         if self.is_resting() {
@@ -246,14 +260,9 @@ impl Consensus {
             .slots
             .iter()
             .filter(|open| !open.schedule.is_resting && !open.has_valid_body());
-        let proposals = awaited
-            .map(|open| ComingProposal {
-                due_ms: open.schedule.due_ms,
-                leader: open.leader(),
-            })
-            .collect();
         Forecast {
-            proposals,
+            due_ms: awaited.map(|open| open.schedule.due_ms).collect(),
+            acknowledging_ms: self.acknowledging_ms(),
             interval_ms: self.interval_ms(),
             is_resting: self.is_resting(),
         }

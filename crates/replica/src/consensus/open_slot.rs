@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use trellis_ledger::Hash;
 use trellis_quorum::{NodeId, NodeSet};
-use trellis_scp::{Saved, Slot, Value};
+use trellis_scp::{Saved, Slot, Statement, Value};
 
 use super::leaders::leaders;
 use super::limits::OVERTIME_MS;
@@ -21,6 +21,10 @@ pub(super) struct OpenSlot {
     pub schedule: Schedule,
     /// When we first held both a nomination and the proposal that it names, and our clock allowed that.
     pub nominated_ms: Option<u64>,
+    /// When the last vote to prepare came, or the leader could have answered our own.
+    pub prepared_ms: u64,
+    /// When the first leader's vote to commit came.
+    pub leader_committed_ms: Option<u64>,
     /// How long it took from its start until we externalized it.
     pub took_ms: Option<u64>,
     /// The most that the congestion controller will count of that.
@@ -29,8 +33,6 @@ pub(super) struct OpenSlot {
     pub proposals: BTreeMap<Hash, Proposed>,
     /// The value of our own proposal.
     pub proposed: Option<Hash>,
-    /// The last round in which we told the next leaders what we hold.
-    pub reported_round: u32,
     /// The last round whose leader we pinged for being late.
     pinged_round: u32,
     /// How many exchanges we have begun because it was late.
@@ -49,13 +51,24 @@ impl OpenSlot {
             opened_ms: view.now.steady_ms,
             schedule,
             nominated_ms: None,
+            prepared_ms: 0,
+            leader_committed_ms: None,
             took_ms: None,
             longest_sample_ms,
             proposals: BTreeMap::new(),
             proposed: None,
-            reported_round: 0,
             pinged_round: 0,
             exchanges: 0,
+        }
+    }
+
+    pub fn time_vote(&mut self, view: &View, voter: NodeId, statement: &Statement) {
+        match statement {
+            Statement::Prepare(_) => self.prepared_ms = self.prepared_ms.max(view.now.steady_ms),
+            Statement::Commit(_) if voter == self.scp.leader_of(1) => {
+                self.leader_committed_ms.get_or_insert(view.now.steady_ms);
+            }
+            _ => {}
         }
     }
 

@@ -1,13 +1,12 @@
 //! The values that have been proposed in the open slots, and our own turn to propose.
 
 use trellis_ledger::{Advice, Hash, Value};
-use trellis_quorum::NodeSet;
 use trellis_scp::QUICK_ROUNDS;
 
 use super::Consensus;
 use super::open_slot::OpenSlot;
 use super::pacing::proposed_ms;
-use crate::bodies::{BodyEvent, FailedRound, ProposalRequest, Want};
+use crate::bodies::{BodyEvent, ProposalRequest, Want};
 use crate::chain::LAST_WINDOWS;
 use crate::context::{Context, View};
 
@@ -18,6 +17,8 @@ pub(super) struct Proposed {
     pub proposed_ms: u64,
     /// Whether its body is here, and valid.
     pub is_available: bool,
+    /// Whether we have checked its payments, or need not wait for that, since enough voters have.
+    is_checked: bool,
     has_right_outcome: bool,
     /// Whether its ledger changes the map, and has the header that it names. We find that out once we have accepted it.
     pub names_its_change: Option<bool>,
@@ -26,7 +27,7 @@ pub(super) struct Proposed {
 impl Proposed {
     /// Whether we may be among the first to vote for it, once its body is here.
     pub fn is_fit(&self, view: &View) -> bool {
-        view.is_timely(&self.value) && self.has_right_outcome
+        view.is_timely(&self.value) && self.has_right_outcome && self.is_checked
     }
 }
 
@@ -44,6 +45,16 @@ impl OpenSlot {
 
     pub(super) fn available(&self, value: &Hash) -> Option<&Proposed> {
         self.proposals.get(value).filter(|it| it.is_available)
+    }
+
+    /// A lying leader could list seconds of unchecked payments, and every later ledger would wait for them. So our vote waits
+    /// for their checks, and such a round fails instead. But we hold up no value that enough others have voted for.
+    pub(super) fn waive_checks(&mut self, view: &View) {
+        let (federation, me) = (&view.membership.federation, view.membership.me);
+        for (hash, it) in self.proposals.iter_mut().filter(|it| !it.1.is_checked) {
+            let voters = self.scp.voters_for(trellis_scp::Value(hash.0));
+            it.is_checked = me.is_some_and(|me| federation.convinces(me, &voters));
+        }
     }
 
     /// Asks for a turn at the moment when our clock will allow the nominated value.
@@ -68,18 +79,30 @@ impl Consensus {
                         value,
                         arrived_ms,
                         is_available: false,
+                        is_checked: false,
                         has_right_outcome: false,
                         names_its_change: None,
                     });
                 }
             }
             BodyEvent::Available { slot, hash } => {
-                let open = self.find_mut(slot);
-                if let Some(it) = open.and_then(|it| it.proposals.get_mut(&hash)) {
+                if let Some(open) = self.find_mut(slot)
+                    && let Some(it) = open.proposals.get_mut(&hash)
+                {
+                    if open.scp.nominated().is_some() {
+                        let round_trip_ms = 2 * view.peers.one_way_ms(&it.value.proposer);
+                        open.prepared_ms = view.now.steady_ms + round_trip_ms;
+                    }
                     it.is_available = true;
                     it.has_right_outcome |= !view.may_change_map_in(slot)
                         && !view.has_restart_of_the_map()
                         && view.has_ordinary_outcome(&it.value);
+                }
+            }
+            BodyEvent::Checked { slot, hash } => {
+                let open = self.find_mut(slot);
+                if let Some(it) = open.and_then(|it| it.proposals.get_mut(&hash)) {
+                    it.is_checked = true;
                 }
             }
             BodyEvent::RightOutcome { slot, hash } => {
@@ -140,31 +163,5 @@ impl Consensus {
         let open = self.slot_mut(slot);
         open.proposed = Some(value);
         open.scp.propose(trellis_scp::Value(value.0));
-    }
-
-    /// Reports once each round that is nearly over while we still lack its leader's body. That is early enough
-    /// for the next leader to hear what we hold before it can propose.
-    pub fn take_failed_round(&mut self, cx: &mut Context, slot: u64) -> Option<FailedRound> {
-        let open = self.slot(slot);
-        let (round, nominated) = (open.scp.round(), open.scp.nominated()?);
-        let is_lacking = open.available(&Hash(nominated.0)).is_none();
-        if !is_lacking || round <= open.reported_round {
-            return None;
-        }
-        let deadline_ms = self.deadline_in(cx, slot)?;
-        let has_failed = cx.is_due(deadline_ms.saturating_sub(self.congestion.step_ms(cx) / 2));
-        let open = self.slot_mut(slot);
-        has_failed.then(|| {
-            open.reported_round = round;
-            // Any of the quick rounds may be skipped.
-            let last = round.saturating_add(2).max(QUICK_ROUNDS + 1);
-            let leaders = (round..=last).map(|it| open.scp.leader_of(it));
-            FailedRound {
-                slot,
-                value: Hash(nominated.0),
-                leader: open.leader(),
-                audience: NodeSet::from_iter(leaders) - cx.membership.only_me(),
-            }
-        })
     }
 }

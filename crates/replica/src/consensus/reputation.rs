@@ -8,7 +8,6 @@ use trellis_quorum::{NodeId, NodeSet};
 
 use super::limits::{ADVICE_DELAY_WINDOWS, LEADER_PENALTY};
 use crate::backoff::Penalties;
-use crate::bodies::{HoldUp, LATE_LANE_WINDOWS};
 use crate::context::View;
 
 #[derive(Default)]
@@ -16,26 +15,13 @@ pub(super) struct Reputation {
     penalties: Penalties,
     /// The last of each, with our tip at the time.
     offences: BTreeMap<PublicKey, (Offence, u64)>,
-    /// For a leader and a firm, the last time that the firm's batches excused the leader.
-    excuses: BTreeMap<(PublicKey, Option<usize>), Excuse>,
-    /// For each firm, our tip when a leader of it was last excused.
-    excused_at: BTreeMap<usize, u64>,
-    /// The validators of firms that have a lane left out for bad signatures. As leaders they could list its batches all the
-    /// same, and have every node check them.
-    pub forgers: Vec<PublicKey>,
-}
-
-struct Excuse {
-    tip: u64,
-    /// How many came before it.
-    earlier: u32,
 }
 
 #[derive(Clone, Copy)]
 pub(super) enum Offence {
     MissedTurn,
     Slow,
-    LeftOutMuch,
+    BadSignature,
 }
 
 impl Offence {
@@ -43,7 +29,7 @@ impl Offence {
         match self {
             Offence::MissedTurn => "it missed its turn to lead",
             Offence::Slow => "the slot that it led was slow",
-            Offence::LeftOutMuch => "its ledger left out most of what was waiting",
+            Offence::BadSignature => "it listed a batch with bad signatures",
         }
     }
 }
@@ -66,42 +52,6 @@ impl Reputation {
         }
     }
 
-    /// Whether a failed round of `leader` is put down to another firm's batches. Liars could hide behind that, so it holds only
-    /// as often as it can happen to an honest leader, which learns of it within a window and then leaves that firm out.
-    pub fn excuse(&mut self, view: &View, leader: NodeId, hold_ups: &[HoldUp]) -> bool {
-        let tip = view.tip();
-        let back_at = |it: &Excuse| it.tip + view.windows(LATE_LANE_WINDOWS.wait(it.earlier));
-        (self.excuses).retain(|_, it| tip < back_at(it) + view.windows(LATE_LANE_WINDOWS.most));
-        let is_excused = hold_ups.iter().filter(|it| it.leader == leader).any(|it| {
-            let key = (view.key_of(leader), it.firm);
-            let earlier = match self.excuses.get(&key) {
-                Some(last) if tip < back_at(last) => return tip < last.tip + view.window(),
-                Some(last) => last.earlier + 1,
-                None => 0,
-            };
-            self.excuses.insert(key, Excuse { tip, earlier });
-            true
-        });
-        if is_excused {
-            (self.excused_at).insert(view.roster().firm_index(leader), tip);
-        }
-        is_excused
-    }
-
-    /// Whether the tip's slot was open while a round of another firm than `leader`'s failed, and was excused. Such a round holds
-    /// later slots back, at some nodes longer than at others, so their leaders may seem late.
-    pub fn follows_a_hold_up(&self, view: &View, leader: NodeId) -> bool {
-        let own = view.roster().firm_index(leader);
-        let mut others = self.excused_at.iter().filter(|(firm, _)| **firm != own);
-        others.any(|(_, tip)| (tip + 1..tip + view.window()).contains(&view.tip()))
-    }
-
-    /// Firms have other numbers now.
-    pub fn on_map_change(&mut self) {
-        self.excuses.clear();
-        self.excused_at.clear();
-    }
-
     /// A firm's validators fail and lie together, so all of them answer for one.
     pub fn penalize(&mut self, view: &View, leader: NodeId, offence: Offence) {
         let (roster, mut ledgers) = (view.roster(), 0);
@@ -119,12 +69,10 @@ impl Reputation {
         );
     }
 
-    /// The `absent`, the forgers, and of the other voters those with the longest penalties. Those are of half of the firms at most, or a
+    /// The `absent`, and of the other voters those with the longest penalties. Those are of half of the firms at most, or a
     /// liar that spoiled every honest leader's turn would lead every slot.
     pub fn avoided(&self, view: &View, absent: NodeSet) -> NodeSet {
         let voters = view.membership.federation.voters();
-        let forgers = self.forgers.iter().filter_map(|key| view.roster().id(key));
-        let absent = absent | voters & forgers.collect();
         let present = voters - absent;
         let running = self.penalties.ends_after(view.tip());
         let running = running.filter_map(|(key, until)| Some((until, view.roster().id(key)?)));

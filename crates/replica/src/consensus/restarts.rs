@@ -1,8 +1,9 @@
 //! What a survivor must keep while a restart is under way, in case the restart is never finished.
 
 use trellis_ledger::trust::Restarts;
-use trellis_ledger::{Batch, Hash, Proposal};
-use trellis_scp::Kind;
+use trellis_ledger::{Batch, Hash, Proposal, State};
+use trellis_quorum::NodeSet;
+use trellis_scp::{Certificate, Claim, Kind};
 
 use super::Consensus;
 use crate::context::View;
@@ -40,11 +41,13 @@ impl Consensus {
     }
 }
 
-/// A restart that is not `installed`, although `journal` has our vote for a proposal that carries it. Other survivors may be
-/// locked on that proposal, and then no ledger closes until we, or the firms that it leaves out, have the restart.
+/// A restart that is not `installed`, although `journal` has our vote for a proposal that carries it, or a lock that only
+/// its survivors could give. Others may be locked likewise,
+/// and then no ledger closes until we, or the firms that it leaves out, have the restart.
 ///
 /// `proposals` and `batches` are those of the log that no ledger has taken.
 pub(crate) fn withdrawn_restart(
+    state: &State,
     installed: &Restarts,
     journal: &Journal,
     proposals: &[Proposal],
@@ -61,10 +64,18 @@ pub(crate) fn withdrawn_restart(
             .filter(has_our_vote)
             .flat_map(|it| &it.manifest)
     };
+    let roster = installed.widen(state.roster());
+    let needs_a_restart = |it: &Certificate| {
+        let signers = it.statements().map(|it| it.node).collect();
+        matches!(it.claim(), Some(Claim::Prepared(_)))
+            && (roster.fbas().greatest_quorum(&signers, &NodeSet::EMPTY)).is_empty()
+    };
+    let open = journal.votes.range(state.tip().sequence + 1..);
+    let is_locked = open
+        .flat_map(|(_, vote)| &vote.saved.certificates)
+        .any(needs_a_restart);
     batches.iter().find_map(|(batch, _)| {
         let lacking = installed.lacking_in(batch).next()?;
-        listed()
-            .any(|it| it.hash == batch.hash())
-            .then(|| lacking.edit.id())
+        (is_locked || listed().any(|it| it.hash == batch.hash())).then(|| lacking.edit.id())
     })
 }

@@ -79,6 +79,7 @@ impl Consensus {
                 cx.pass_on(from, &envelope.node, 0, message);
             }
             if let Some(open) = self.find_mut(slot) {
+                open.time_vote(cx, node, &envelope.statement);
                 open.scp.receive(envelope.signed_by(node), is_verified);
             }
             self.heard.keep(cx, envelope.clone());
@@ -193,6 +194,7 @@ impl Consensus {
         if proposed.is_some_and(|it| cx.is_timely(&it.value)) {
             open.nominated_ms.get_or_insert(cx.now.steady_ms);
         }
+        open.waive_checks(cx);
         let had_accepted = open.scp.accepted().is_some();
         let (view, proposals) = (**cx, &open.proposals);
         let host = &mut Host {
@@ -440,7 +442,6 @@ impl Consensus {
         self.placement = Default::default();
         self.far_audience = Default::default();
         self.congestion.on_map_change();
-        self.reputation.on_map_change();
         self.heard.forget_retired(|key| view.chain.is_member(key));
         self.journal
             .forget_retired(view.tip(), |key| view.chain.is_member(key));

@@ -1,13 +1,10 @@
-use std::collections::BTreeSet;
-
 use trellis_ledger::{Hash, Proposal};
-use trellis_quorum::{NodeId, NodeSet};
+use trellis_quorum::NodeSet;
 use trellis_scp::{Ballot, Certificate, Kind, Statement};
 
 use super::Consensus;
 use super::leaders::leaders;
-use super::reputation::Reputation;
-use crate::bodies::{BodyEvent, HoldUp};
+use crate::bodies::BodyEvent;
 use crate::seal_book::SealBook;
 use crate::test_node::{PEERS, TestNode, WINDOW, key, secret};
 use crate::vote_journal::VoteJournal;
@@ -154,18 +151,29 @@ fn no_firm_leads_two_slots_in_a_row_while_others_can() {
     assert!((1..200).all(|slot| first(slot) != first(slot + 1)));
 }
 
-/// It claims in every slot that another firm's batches held it up.
 #[test]
-fn a_leader_is_excused_no_more_often_than_a_lane_can_spoil_an_honest_ones_round() {
-    let (mut node, mut reputation) = (TestNode::new(), Reputation::default());
-    let (leader, mut excused) = (NodeId(1), BTreeSet::new());
-    for ledger in 0..100 * WINDOW {
-        if reputation.excuse(&node.view(), leader, &[HoldUp { leader, firm: None }]) {
-            excused.insert(ledger / WINDOW);
-        }
-        node.close(Vec::new());
-    }
-    assert_eq!(excused, BTreeSet::from([0, 4, 20, 84]));
+fn a_value_that_only_its_leader_has_voted_for_gets_no_vote_until_its_payments_are_checked() {
+    let mut voter = Voter::new(Some(Journal::default()));
+    let view = voter.node.view();
+    let leader_in = |slot| {
+        let leader = view.key_of(voter.consensus.slot(slot).leader());
+        Some((slot, PEERS.into_iter().find(|it| key(it) == leader)?))
+    };
+    let (slot, leader) = (1..=WINDOW).find_map(leader_in).unwrap();
+    let value = Proposal::sign(
+        &secret(leader),
+        view.state.slot(slot),
+        view.now.wall_ms,
+        Vec::new(),
+    )
+    .value;
+    let (hash, arrived_ms) = (value.hash(), view.now.steady_ms);
+    (voter.consensus).on_body_event(&view, BodyEvent::Proposed { value, arrived_ms });
+    voter.hear(leader, slot, hash);
+    voter.make_available(slot, hash);
+    assert_eq!(vote(&voter.step(slot), Kind::Prepare), None);
+    (voter.consensus).on_body_event(&voter.node.view(), BodyEvent::Checked { slot, hash });
+    assert!(vote(&voter.step(slot), Kind::Prepare).is_some());
 }
 
 /// A node that has just started has heard none of them, so each is newer than the last.

@@ -167,6 +167,11 @@ impl<'a> View<'a> {
         self.present() & self.recently_heard()
     }
 
+    /// Whether `nodes` belong to no more firms than the safety margin.
+    pub fn could_all_lie(&self, nodes: NodeSet) -> bool {
+        self.roster().parties().among(&nodes).len() <= self.charter().safety_margin as usize
+    }
+
     /// Whether a blocking set is this many windows ahead. Liars alone cannot make it so.
     pub fn is_behind_by(&self, windows: u64) -> bool {
         let ahead = self.peers.at_least(self.tip() + self.windows(windows));

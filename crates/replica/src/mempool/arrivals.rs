@@ -12,6 +12,7 @@ use trellis_quorum::{NodeId, NodeSet};
 use super::Mempool;
 use super::limits::{ACKNOWLEDGING_MS, BUSY_CHECKS_MS, CHECKING_MS, MOST_LAG_MS, QUEUE_MS};
 use super::pending::{Location, Pending};
+use crate::Message;
 use crate::context::{Context, View};
 use crate::message::{ShortHash, short_hash};
 use crate::progress::Pace;
@@ -25,6 +26,9 @@ pub(super) struct Flights {
 }
 
 struct Flight {
+    batch: Batch,
+    /// The voters that have been sent it a second time.
+    resent: NodeSet,
     location: Location,
     payments: Vec<Hash>,
     holders: NodeSet,
@@ -33,6 +37,8 @@ struct Flight {
 impl Flights {
     pub fn begin(&mut self, view: &View, batch: &Batch, payments: &[Checked]) {
         let flight = Flight {
+            batch: batch.clone(),
+            resent: NodeSet::EMPTY,
             location: Location::Batch(batch.number()),
             payments: payments.iter().map(Checked::id).collect(),
             holders: view.membership.only_me(),
@@ -55,13 +61,26 @@ impl Flights {
         });
     }
 
+    /// A link keeps batches in order. So a voter that holds the batch numbered `held` has lost any earlier one that it has not
+    /// acknowledged, and is sent that again, as in TCP's fast retransmit. One that has its quorum will be listed, and then fetched.
+    fn resend_lost(&mut self, cx: &mut Context, voter: NodeId, held: u64) {
+        for flight in self.batches.values_mut() {
+            if flight.batch.number() < held
+                && !(flight.holders | flight.resent).contains(voter)
+                && !cx.membership.federation.holds_a_quorum(&flight.holders)
+            {
+                flight.resent.insert(voter);
+                cx.send(cx.key_of(voter), Message::Batch(flight.batch.clone()));
+            }
+        }
+    }
+
     /// It takes a quorum, and all the voters that are acknowledging our batches but for as many firms as may lie.
     fn suffice(&self, view: &View, holders: &NodeSet) -> bool {
         let is_recent = |ms: u64| view.now.steady_ms < ms + ACKNOWLEDGING_MS;
         let recent = self.acknowledged_ms.iter().filter(|it| is_recent(*it.1));
         let lacking = NodeSet::from_iter(recent.map(|it| *it.0)) - *holders;
-        view.roster().parties().among(&lacking).len() <= view.charter().safety_margin as usize
-            && view.membership.federation.holds_a_quorum(holders)
+        view.could_all_lie(lacking) && view.membership.federation.holds_a_quorum(holders)
     }
 }
 
@@ -80,7 +99,8 @@ impl Mempool {
         pace.interval_ms + way_ms + u64::from(cx.is_busy()) * BUSY_CHECKS_MS
     }
 
-    pub fn on_have(&mut self, view: &View, from: &PublicKey, batches: &[ShortHash]) {
+    pub fn on_have(&mut self, cx: &mut Context, from: &PublicKey, batches: &[ShortHash]) {
+        let (view, mut newest) = (&{ **cx }, 0);
         let voters = view.membership.federation.voters();
         let Some(voter) = view.roster().id(from).filter(|it| voters.contains(*it)) else {
             return;
@@ -90,6 +110,7 @@ impl Mempool {
             let Some(flight) = self.flights.batches.get_mut(batch) else {
                 continue;
             };
+            newest = flight.batch.number().max(newest);
             flight.holders.insert(voter);
             let holders = flight.holders;
             if self.flights.suffice(view, &holders)
@@ -100,6 +121,10 @@ impl Mempool {
                     self.window.on_arrival(bytes);
                 }
             }
+        }
+        // Forwarders do not keep the order.
+        if !cx.spreads() {
+            self.flights.resend_lost(cx, voter, newest);
         }
     }
 

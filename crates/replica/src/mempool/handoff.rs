@@ -1,5 +1,4 @@
-//! A node without a lane that leaders would list hands its payments to a validator that has one, the *packer*. That is
-//! always so for a watcher, and for a validator while its lane is left out.
+//! A watcher has no lane, so it hands its payments to a validator, the *packer*.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -24,18 +23,14 @@ pub(super) struct Packers {
     repeated_up_to_ms: u64,
     /// Validators that lost what we handed them, and are a last resort: each with the tip until which at least, and the time.
     backoff: BTreeMap<PublicKey, (u64, u64)>,
-    /// Lanes that leaders leave out, which may include ours.
-    pub passed_over: BTreeSet<PublicKey>,
+}
+
+/// The validators that keep up.
+fn candidates(view: &View) -> impl Iterator<Item = PublicKey> {
+    view.present().iter().map(|node| view.key_of(node))
 }
 
 impl Packers {
-    /// The other validators that keep up, and whose lanes leaders list.
-    fn candidates(&self, view: &View) -> impl Iterator<Item = PublicKey> {
-        let others = (view.present() - view.membership.only_me()).iter();
-        let keys = others.map(|node| view.key_of(node));
-        keys.filter(|key| !self.passed_over.contains(key))
-    }
-
     /// A failure counts for as long as a payment that may have met it is pending, or a few packers could pass that one
     /// round for good. The `oldest_ms` of those is when we took it on. Another firm's validators all answer for one.
     pub fn back_off(&mut self, view: &View, failed: BTreeSet<PublicKey>, oldest_ms: Option<u64>) {
@@ -57,21 +52,20 @@ impl Packers {
 
 impl Mempool {
     pub(super) fn has_lane(&self, view: &View) -> bool {
-        view.membership.is_validator() && !self.packers.passed_over.contains(&view.key)
+        view.membership.is_validator()
     }
 
-    /// The validator that gets our next handoff. The nearest take turns at it. A watcher prefers its own firm's. A
-    /// validator prefers any others, since its colleagues' lanes are likely to be left out for the same reason as its own.
+    /// The validator that gets our next handoff. The nearest take turns at it. Our own firm's come first.
     pub(super) fn packer(&self, view: &View) -> Option<PublicKey> {
         let packers = &self.packers;
         let rank = |key: PublicKey| {
             let class = (
                 packers.backoff.get(&key),
-                view.membership.is_colleague(&key) == view.membership.is_validator(),
+                !view.membership.is_colleague(&key),
             );
             (class, view.peers.one_way_ms(&key), key)
         };
-        let mut ranked = Vec::from_iter(packers.candidates(view).map(rank));
+        let mut ranked = Vec::from_iter(candidates(view).map(rank));
         ranked.sort_unstable();
         let (best, _, _) = *ranked.first()?;
         ranked.retain(|(class, _, _)| *class == best);
@@ -82,15 +76,15 @@ impl Mempool {
 
     /// Whether we have no lane, and nobody to hand payments to.
     pub fn lacks_packer(&self, view: &View) -> bool {
-        !self.has_lane(view) && self.packers.candidates(view).next().is_none()
+        !self.has_lane(view) && candidates(view).next().is_none()
     }
 
-    /// Sends all queued payments to the packer.
+    /// Sends the packer as many queued payments as the window has room for.
     pub(super) fn hand_off(&mut self, cx: &mut Context, is_stalled: bool) {
         let Some(packer) = self.packer(cx).filter(|_| !is_stalled) else {
             return self.do_without_packer(cx);
         };
-        for group in self.take_queued(u64::MAX, u64::MAX) {
+        for group in self.take_queued(self.room(cx), u64::MAX) {
             for (checked, payment) in &group {
                 self.packers.handed_bytes = self
                     .packers
@@ -104,7 +98,7 @@ impl Mempool {
         }
     }
 
-    /// Sends each packer again what should have been confirmed by now, and once more an interval later, since a link that
+    /// Sends each packer again what should have come back in a batch by now, and once more an interval later, since a link that
     /// lost one message may lose the next. A packer that has the payments ignores them.
     pub(super) fn repeat_handoffs(&mut self, cx: &mut Context, pace: Pace) {
         let due_ms = (cx.now.steady_ms).saturating_sub(pace.latency_ms + 2 * pace.interval_ms);
@@ -116,6 +110,7 @@ impl Mempool {
         let (mut late, mut bytes) = (BTreeMap::<_, Vec<_>>::new(), 0);
         for (_, entry) in self.pending.iter() {
             if let Location::HandedTo(packer) = entry.location
+                && !entry.has_arrived
                 && (since_ms.saturating_sub(pace.interval_ms)..due_ms).contains(&entry.moved_ms)
             {
                 bytes += entry.payment.bytes().len();

@@ -64,8 +64,6 @@ pub(super) const LOST_MS: u64 = 1_500;
 
 // Handoffs.
 
-/// A payment that a validator has handed off should be in a ledger that is proposed this long and two intervals later.
-pub(super) const PACKING_MS: u64 = 600;
 /// How much a watcher hands to one validator before it turns to the next. A quiet watcher so keeps one lane cutting
 /// batches, not all of its firm's, and a busy one shares out the upload.
 pub(super) const BYTES_PER_PACKER: usize = 16 << 10;

@@ -1,7 +1,7 @@
 //! The payments that we have taken on, until a ledger settles them.
 //!
-//! A validator packs them into its *lane*, the series of signed batches that it cuts. A node that has no use of a
-//! lane hands them to one that does.
+//! A validator packs them into its *lane*, the series of signed batches that it cuts. A watcher has no
+//! lane, and hands them to a validator.
 
 #[cfg(test)]
 mod action_tests;
@@ -16,8 +16,6 @@ mod slow_start;
 mod tests;
 mod trace;
 mod window;
-
-use std::collections::BTreeSet;
 
 use trellis_ledger::{Batch, Checked, Hash, Payment, PaymentView, PublicKey};
 
@@ -140,11 +138,6 @@ impl Mempool {
         let lapse_ms = cx.state.accounts().next_lapse_ms();
         self.pending.len() > 0 && cx.is_due(self.last_settled_ms + LOST_MS)
             || lapse_ms.is_some_and(|ms| cx.is_due(cx.now.steady_ms + ms.saturating_sub(now_ms)))
-    }
-
-    /// Takes note of the lanes that leaders leave out, so that no payment goes into one.
-    pub fn avoid_lanes(&mut self, lanes: BTreeSet<PublicKey>) {
-        self.packers.passed_over = lanes;
     }
 
     pub fn on_link_down(&mut self, view: &View, peer: &PublicKey) {

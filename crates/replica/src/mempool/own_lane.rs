@@ -1,7 +1,7 @@
 //! Our own lane: when to cut a batch.
 //!
 //! Every batch costs every node a message and a signature check, so few are best. But a payment that just misses a
-//! proposal waits for the next. So a lane cuts just in time to reach each leader.
+//! proposal waits for the next. So a lane cuts just in time for the voters' acknowledgements to reach each leader.
 
 use std::collections::BTreeMap;
 
@@ -17,7 +17,6 @@ use super::pending::Location;
 use super::slow_start::first_allowance;
 use super::window::Backlog;
 use crate::context::{Context, View};
-use crate::peers::NEAR_MS;
 use crate::progress::{Forecast, Pace};
 use crate::{Message, Now};
 
@@ -64,13 +63,8 @@ impl Lane {
     /// once the oldest has waited long enough.
     fn cut_ms(&self, view: &View, forecast: &Forecast) -> u64 {
         let tuning = view.config.tuning;
-        let deadlines = forecast.proposals.iter().map(|coming| {
-            let way_ms = match view.key_of(coming.leader) {
-                leader if leader == view.key && view.spreads() => NEAR_MS / 2,
-                leader => view.peers.one_way_ms(&leader),
-            };
-            (coming.due_ms).saturating_sub(way_ms + tuning.cut_margin_ms)
-        });
+        let way_ms = forecast.acknowledging_ms + tuning.cut_margin_ms;
+        let deadlines = forecast.due_ms.iter().map(|ms| ms.saturating_sub(way_ms));
         let next_ms = deadlines.filter(|at_ms| *at_ms >= self.oldest_ms).min();
         let longest_ms = match next_ms {
             _ if forecast.is_resting => GATHER_MS,
@@ -122,8 +116,8 @@ impl Mempool {
         self.most_behind_burst = signature_bytes.filter(|_| is_late).map(most);
     }
 
-    /// The bytes that the window has room for. A watcher's handoffs are bounded by its packer's.
-    fn room(&self, view: &View) -> u64 {
+    /// The bytes that the window has room for.
+    pub(super) fn room(&self, view: &View) -> u64 {
         (self.window.most_in_flight(view.now)).saturating_sub(self.pending.in_flight_bytes())
     }
 

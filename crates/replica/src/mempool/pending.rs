@@ -64,7 +64,9 @@ impl Entry {
 
     fn in_flight_bytes(&self) -> u64 {
         match self.location {
-            Location::Batch(_) if !self.has_arrived => self.payment.bytes().len() as u64,
+            Location::Batch(_) | Location::HandedTo(_) if !self.has_arrived => {
+                self.payment.bytes().len() as u64
+            }
             _ => 0,
         }
     }
@@ -86,7 +88,7 @@ pub(super) struct Pending {
     signatures: u64,
     /// Of those that have arrived.
     arrived_bytes: u64,
-    /// Of those that are in our batches, and have not.
+    /// Of those that are in our batches or handed off, and have not.
     in_flight_bytes: u64,
     /// Of all that are in our batches.
     in_flight_signatures: u64,
@@ -220,6 +222,7 @@ impl Pending {
             entry.is_kept = true;
             // Its packer is not to blame for losing it.
             if let Location::HandedTo(_) = entry.location {
+                self.in_flight_bytes -= entry.in_flight_bytes();
                 entry.location = Location::Aside;
             }
         }

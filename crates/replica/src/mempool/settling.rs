@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use trellis_ledger::{Batch, Checked, Hash, Ledger, MAX_BATCH_BYTES, Payment};
 
 use super::Mempool;
-use super::limits::{LOST_CROWDED_WINDOWS, LOST_MS, LOST_WINDOWS, PACKING_MS};
+use super::limits::{LOST_CROWDED_WINDOWS, LOST_MS, LOST_WINDOWS};
 use super::pending::{Location, Spender};
 use super::trace::trace_slowest;
 use super::window::Backlog;
@@ -39,7 +39,7 @@ impl Mempool {
     ) -> Result<bool, Halt> {
         let is_crowded = is_crowded(cx, ledger);
         self.pending.note_spends(ledger);
-        let (mut settlement, doubtful, backlog) = self.review_pending(cx, is_crowded, pace);
+        let (mut settlement, doubtful, backlog) = self.review_pending(cx, is_crowded);
         self.window
             .review(cx.now, backlog, self.patience_ms(cx, pace));
         self.slow_start.on_ledger(cx, backlog.confirmed_signatures);
@@ -75,26 +75,14 @@ impl Mempool {
         &self,
         view: &View,
         is_crowded: bool,
-        pace: Pace,
     ) -> (Settlement, Vec<Doubtful>, Backlog) {
-        let (is_stale, has_lane) = (view.state.stale_numbers(&view.key), self.has_lane(view));
+        let is_stale = view.state.stale_numbers(&view.key);
         let (mut answers, mut doubtful, mut batch_lost) = (Vec::new(), Vec::new(), false);
         let mut backlog = Backlog::default();
-        let age_ms = (view.now.wall_ms).saturating_sub(view.state.tip().close_time_ms);
-        let proposed_ms = view.now.steady_ms.saturating_sub(age_ms);
         for (id, entry) in self.pending.iter() {
             let waited = view.tip().saturating_sub(entry.moved_at);
             let patience = match entry.location {
                 _ if is_crowded => view.windows(LOST_CROWDED_WINDOWS),
-                // A stand-in for our own lane is given up once a slot that opened after the handoff has left it out.
-                // The tip's own time often shows that sooner than its number.
-                Location::HandedTo(_)
-                    if view.membership.is_validator()
-                        && proposed_ms >= entry.moved_ms + 2 * pace.interval_ms + PACKING_MS =>
-                {
-                    0
-                }
-                Location::HandedTo(_) if view.membership.is_validator() => view.window() + 1,
                 _ => view.windows(LOST_WINDOWS),
             };
             let is_lost = waited >= patience && view.now.steady_ms >= entry.moved_ms + LOST_MS;
@@ -103,8 +91,10 @@ impl Mempool {
                 Location::Queue => {
                     entry.payment.view().expiry_ms() <= view.state.tip().close_time_ms
                 }
-                Location::Batch(number) => is_stale(number) || is_lost || !has_lane,
-                Location::HandedTo(_) | Location::Aside => is_lost,
+                Location::Batch(number) => is_stale(number) || is_lost,
+                Location::HandedTo(_) => is_lost,
+                // A ledger shows that we are no longer cut off.
+                Location::Aside => true,
             };
             batch_lost |=
                 is_lost && matches!(entry.location, Location::Batch(number) if !is_stale(number));

@@ -25,7 +25,11 @@ struct WithPending {
 
 impl WithPending {
     fn new() -> WithPending {
-        let (node, mut mempool) = (TestNode::new(), Mempool::default());
+        WithPending::at(TestNode::new())
+    }
+
+    fn at(node: TestNode) -> WithPending {
+        let mut mempool = Mempool::default();
         let payment = node.payment(0, "bob");
         let id = node.id(&payment);
         mempool.insert(&node.view(), node.checked(&payment), payment);
@@ -132,8 +136,7 @@ fn a_payment_that_was_lost_is_packed_again_before_newer_ones_that_queued_meanwhi
 
 #[test]
 fn a_payment_goes_to_every_other_packer_before_it_returns_to_one_that_lost_it() {
-    let (mut it, mut packers) = (WithPending::new(), Vec::new());
-    it.mempool.avoid_lanes([key(ME)].into());
+    let (mut it, mut packers) = (WithPending::without_lane(), Vec::new());
     while packers.len() < PEERS.len() {
         it.node.wait(30);
         it.close(Vec::new());
@@ -223,9 +226,7 @@ fn a_lane_waits_instead_of_sending_what_its_peers_would_drop() {
 
 impl WithPending {
     fn without_lane() -> WithPending {
-        let mut it = WithPending::new();
-        it.mempool.avoid_lanes([key(ME)].into());
-        it
+        WithPending::at(TestNode::watcher())
     }
 
     /// Hands off what is queued, and then lets one slot pass. Returns who was sent the payment meanwhile.
@@ -246,25 +247,6 @@ fn a_handoff_is_repeated_twice_before_it_goes_elsewhere() {
     let packers = Vec::from_iter(slots.flat_map(|_| it.packers_in_one_slot()));
     assert_eq!(packers[..3], [packers[0]; 3]);
     assert_ne!(packers[3], packers[0]);
-}
-
-/// A window of such ledgers takes 5 s, and a second packer needs as long as the first would have.
-#[test]
-fn a_lost_handoff_goes_elsewhere_in_time_though_ledgers_are_far_apart() {
-    let pace = Pace {
-        round_trip_ms: 0,
-        latency_ms: 1_000,
-        interval_ms: 5_000 / WINDOW,
-    };
-    let (mut it, mut packers) = (WithPending::without_lane(), BTreeSet::new());
-    for _ in 0..WINDOW {
-        it.mempool.hand_off(&mut it.node.cx(), false);
-        packers.extend(it.node.sent().into_iter().flat_map(|sent| sent.to));
-        it.node.wait(pace.interval_ms);
-        let ledger = it.node.close(Vec::new());
-        (it.mempool.on_ledger(&mut it.node.cx(), &ledger, pace)).unwrap();
-    }
-    assert_eq!(packers.len(), 2);
 }
 
 #[test]
@@ -295,7 +277,7 @@ fn has_room_after_the_word_of(voters: usize) -> bool {
     (it.mempool).insert(&it.node.view(), it.node.checked(&payment), payment);
     it.node.wait(2_000);
     for peer in &PEERS[..voters] {
-        it.mempool.on_have(&it.node.view(), &key(peer), &have);
+        it.mempool.on_have(&mut it.node.cx(), &key(peer), &have);
     }
     it.cut().is_some()
 }

@@ -70,7 +70,6 @@ impl Replica {
         self.consensus.on_link_down(&self.shared.view(), peer);
         self.liveness.on_link_down(peer);
         self.recovery.on_link_down(peer);
-        self.availability.on_link_down(peer);
         self.mempool.on_link_down(&self.shared.view(), peer);
     }
 
@@ -118,6 +117,7 @@ impl Replica {
             Message::WantProposal(_)
             | Message::WantBatches(_)
             | Message::WantOutlined(_)
+            | Message::WantAcknowledged(_)
             | Message::HistoryRequest(_)
             | Message::WantCommits(_)
             | Message::WantLaterEdits { .. }
@@ -130,12 +130,11 @@ impl Replica {
             | Message::Batch(_)
             | Message::Spread { .. }
             | Message::Forwarded(_)
-            | Message::Holding { .. }
-            | Message::HeldUp { .. }
             | Message::WantProposal(_)
             | Message::WantBatches(_)
             | Message::WantOutlined(_)
-            | Message::WantDirect { .. } => availability.on_message(cx, from, message)?,
+            | Message::WantAcknowledged(_)
+            | Message::Acknowledgement(_) => availability.on_message(cx, from, message)?,
             Message::Certificate { slot, certificate } => {
                 let me = cx.membership.validator();
                 let ours = me.and_then(|me| Envelope::certified(cx.key, me, slot, &certificate));
@@ -175,7 +174,6 @@ impl Replica {
 
             Message::Region(region) => self.shared.peers_mut().is_in(&from, region),
             Message::Have(batches) => mempool.on_have(cx, &from, &batches),
-            Message::LeavingOut => availability.on_leaving_out(cx, &from),
             Message::Handoff(payments) => {
                 // Another firm's node gets what any client would.
                 let submitter = match cx.membership.is_colleague(&from) {

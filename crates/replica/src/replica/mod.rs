@@ -70,7 +70,7 @@ impl Replica {
         if let Some(restart) = pending.find(|motion| !config.restarts.allow(&motion.edit)) {
             return Err(Halt::RestartNotInstalled(restart.id));
         }
-        let withdrawn = |it| withdrawn_restart(&config.restarts, it, &proposals, &batches);
+        let withdrawn = |it| withdrawn_restart(&state, &config.restarts, it, &proposals, &batches);
         if let Some(restart) = journal.as_ref().and_then(withdrawn) {
             return Err(Halt::RestartWithdrawn(restart));
         }
@@ -443,7 +443,6 @@ impl Replica {
         let passed_over = self
             .consensus
             .passed_over(view)
-            .chain(self.availability.passed_over())
             .chain(recovery.passed_over.iter().map(|(key, why)| (key, *why)));
         Status {
             name: membership.me.map(|me| roster.node(me).name.clone()),

@@ -40,6 +40,7 @@ impl Replica {
         self.step_lane()?;
         self.step_governance()?;
         self.end_rest_if_needed();
+        self.acknowledge()?;
         self.seals
             .gather_on_map_changes(&mut self.shared.context())?;
         self.step_exchange();
@@ -214,8 +215,11 @@ impl Replica {
         let cx = &mut self.shared.context();
         (self.consensus).on_queueing(self.availability.extra_wait_ms(cx));
         let has_batches = self.availability.has_honest_batches(cx);
-        let wants_ledgers = self.availability.wants_ledgers(cx)
-            || self.mempool.wants_ledgers(cx)
+        let wants_ledgers = self.availability.wants_ledgers(
+            cx,
+            self.consensus.is_idle(),
+            self.consensus.acknowledging_ms(),
+        ) || self.mempool.wants_ledgers(cx)
             || self.governance.wants_ledgers();
         self.consensus.plan(cx, has_batches, wants_ledgers);
         if let Some(LaterSeals { value, sealers }) =
@@ -250,9 +254,6 @@ impl Replica {
         let is_next = slot == self.consensus.open_slots().start;
         let value = is_next.then(|| self.decided_value()).flatten();
         let cx = &mut self.shared.context();
-        if let Some(failed) = self.consensus.take_failed_round(cx, slot) {
-            self.availability.on_failed_round(cx, failed);
-        }
         Ok(value.and_then(|value| self.availability.decided_body(cx, &value)))
     }
 
@@ -266,7 +267,7 @@ impl Replica {
     }
 
     fn pass_on_body_events(&mut self) {
-        for event in self.availability.take_events() {
+        for event in self.availability.take_events(&self.shared.view()) {
             self.consensus.on_body_event(&self.shared.view(), event);
         }
     }
@@ -316,12 +317,6 @@ impl Replica {
         let Some(request) = self.consensus.proposal_request(cx, slot) else {
             return Ok(false);
         };
-        // A batch that left only now, by way of forwarders, would arrive after the proposal and hold up every vote.
-        if !cx.spreads() {
-            let cuts = self.mempool.cut(cx);
-            self.publish(cuts)?;
-        }
-        let cx = &mut self.shared.context();
         let Some(value) = self.availability.propose(cx, request)? else {
             return Ok(false);
         };
@@ -352,11 +347,7 @@ impl Replica {
         let commit = self.consensus.proof_of(cx, &ledger.header);
         self.seals.keep_proof(cx, &ledger.header, commit)?;
         self.consensus.keep_acceptances(cx);
-        let body = self.availability.review_slot(cx, &ledger, arrived_ms);
-        self.consensus.review_slot(cx, &ledger, body);
-        let bad_lanes = self.availability.passed_over().map(|(lane, _)| *lane);
-        let ours = self.availability.is_left_out(cx).then_some(cx.key);
-        self.mempool.avoid_lanes(bad_lanes.chain(ours).collect());
+        self.consensus.review_slot(cx, &ledger, &checked);
         self.append(ledger, applied, Some(arrived_ms))?;
         let piggyback_ms = self.consensus.piggyback_ms();
         self.announce_tip(|seals, cx| seals.announce_agreed(cx, piggyback_ms))?;
@@ -420,7 +411,11 @@ impl Replica {
         let is_following = cx.can_follow_slots() && !self.recovery.is_replaying();
         if is_following
             && self.consensus.is_resting()
-            && (self.availability.wants_ledgers(cx) || self.mempool.wants_ledgers(cx))
+            && (self.availability.wants_ledgers(
+                cx,
+                self.consensus.is_idle(),
+                self.consensus.acknowledging_ms(),
+            ) || self.mempool.wants_ledgers(cx))
         {
             self.consensus.plan(cx, false, true);
             cx.wake_at(cx.now.steady_ms);
@@ -506,6 +501,21 @@ impl Replica {
             forecast,
         );
         self.publish(cuts)
+    }
+
+    fn acknowledge(&mut self) -> Result<(), Halt> {
+        let cx = &mut self.shared.context();
+        // A leader must not count on a node that cannot vote.
+        let may_vote = cx.membership.is_voter()
+            && self
+                .consensus
+                .is_voting(self.consensus.open_slots().end - 1)
+            && !self.recovery.is_replaying();
+        let turns = match may_vote {
+            true => self.consensus.coming_turns(cx),
+            false => Vec::new(),
+        };
+        (self.availability).acknowledge(cx, &turns, self.consensus.interval_ms())
     }
 
     fn step_governance(&mut self) -> Result<(), Halt> {

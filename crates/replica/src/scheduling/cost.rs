@@ -108,10 +108,10 @@ fn tariff(message: &Message) -> (Class, u64) {
     match message {
         Statement(_) | Certificate { .. } | Closed { .. } | Pong { .. } => (Class::Votes, 0),
         Due(_) | FarBehind | CanRun(_) | Region(_) | RoundTrips(_) => (Class::Votes, 0),
-        WantDirect { .. } | LeavingOut | HeldUp { .. } | Holding { .. } => (Class::Votes, 0),
         Overload(_) | Carrying { .. } => (Class::Votes, 0),
         Seals { .. } | HistoryReply(_) => (Class::Votes, 0),
         Have(batches) => (Class::Votes, batches.len() as u64 / 8),
+        Acknowledgement(it) => (Class::Votes, it.batches.len() as u64 / 8),
         Ping(_) => (Class::Votes, PACKET_US),
         Proposal(_) | Pledge(_) => (Class::Votes, SIGNATURE_US),
         Outline(it) => (Class::Votes, LOOK_UP_US + it.batches.len() as u64 / 8),
@@ -132,6 +132,7 @@ fn tariff(message: &Message) -> (Class, u64) {
         WantProposal(_)
         | WantBatches(_)
         | WantOutlined(_)
+        | WantAcknowledged(_)
         | WantSeals(_)
         | WantSnapshots { .. }
         | WantInstalled { .. } => (Class::Errands, PACKET_US + LOOK_UP_US),

@@ -97,9 +97,26 @@ impl TestNode {
         TestNode::of(&network_file(1, ALL_FIVE, ALL_FIVE))
     }
 
+    /// [`ME`] is the first firm's watcher, and has no link with that firm's validator.
+    pub fn watcher() -> TestNode {
+        let file = network_file(1, &format!("{ALL_FIVE}\nwatchers = 1"), ALL_FIVE);
+        TestNode::with_map(&file, |map| {
+            let nodes = &mut map.firms[0].nodes;
+            (nodes[0].key, nodes[1].key) = (nodes[1].key, nodes[0].key);
+        })
+    }
+
     pub fn of(file: &NetworkFile) -> TestNode {
+        TestNode::with_map(file, |_| ())
+    }
+
+    fn with_map(
+        file: &NetworkFile,
+        change: impl FnOnce(&mut trellis_ledger::trust::TrustMap),
+    ) -> TestNode {
         let outputs = vec![coin("alice"); 4];
-        let genesis = genesis(file, &outputs);
+        let mut genesis = genesis(file, &outputs);
+        change(&mut genesis.map);
         let now = Now {
             steady_ms: 10_000,
             wall_ms: FOUNDED_MS,
@@ -139,21 +156,6 @@ impl TestNode {
     pub fn restarted(self) -> TestNode {
         let state = self.view().state.clone();
         TestNode::start(state, self.store, self.now, None, Tuning::default())
-    }
-
-    /// Restarts as a node of a network that is large enough for forwarders.
-    pub fn with_forwarders(self) -> TestNode {
-        let tuning = Tuning {
-            spread_from_nodes: 0,
-            ..Tuning::default()
-        };
-        TestNode::start(
-            self.view().state.clone(),
-            self.store,
-            self.now,
-            None,
-            tuning,
-        )
     }
 
     /// Restarts with that setting.

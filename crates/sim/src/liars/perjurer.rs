@@ -1,9 +1,9 @@
-//! Abuses the words that carry no signature, and the short forms of history: it pledges what it has not accepted, reports
-//! hold-ups that never were, and serves runs of headers, bodies and commits that are well formed and false.
+//! Abuses the words that carry no signature, and the short forms of history: it pledges what it has not accepted, acknowledges
+//! batches in others' names, and serves runs of headers, bodies and commits that are well formed and false.
 
 use rand::RngExt;
 use trellis_ledger::{Commit, Hash, Header, PublicKey, Seal};
-use trellis_replica::{HeaderRun, HistoryReply, LedgerBody, Message, Pledge};
+use trellis_replica::{Acknowledgement, HeaderRun, HistoryReply, LedgerBody, Message, Pledge};
 use trellis_scp::Statement;
 
 use super::{Liar, Voice};
@@ -17,14 +17,14 @@ impl Liar for Perjurer {
     fn say(&mut self, voice: &mut Voice, to: &[PublicKey], mut message: Message) {
         match &mut message {
             Message::Statement(said) if said.node == voice.me() => match said.statement {
-                Statement::Prepare(ballot) => {
-                    pledge(voice, to, said.slot, Hash(ballot.value.0));
-                    report_a_hold_up(voice, to, said.slot);
-                }
+                Statement::Prepare(ballot) => pledge(voice, to, said.slot, Hash(ballot.value.0)),
                 // Its pledge is then all that its peers have, and they cannot pass that on.
                 Statement::Accept(_) if voice.rng.random_bool(0.5) => return,
                 _ => {}
             },
+            Message::Acknowledgement(word) if voice.rng.random_bool(0.1) => {
+                acknowledge_falsely(voice, to, word)
+            }
             Message::HistoryReply(reply) => alter_history(voice, reply),
             Message::Commits(commits) => commits.iter_mut().for_each(|it| alter_commit(voice, it)),
             _ => {}
@@ -45,16 +45,17 @@ fn pledge(voice: &mut Voice, to: &[PublicKey], slot: u64, value: Hash) {
     }
 }
 
-/// One of the numbers is nobody's.
-fn report_a_hold_up(voice: &mut Voice, to: &[PublicKey], slot: u64) {
-    let nobody = voice.roster().node_count() as u16;
-    let [proposer, lane] = [(); 2].map(|()| voice.rng.random_range(0..=nobody));
-    let report = Message::HeldUp {
-        slot,
-        proposer,
-        lane,
+/// Adds a batch that does not exist, and says the same in a peer's name, for any slot.
+fn acknowledge_falsely(voice: &mut Voice, to: &[PublicKey], word: &mut Acknowledgement) {
+    word.batches.push(voice.rng.random());
+    let peers = voice.peers();
+    let mut forgery = Acknowledgement {
+        voter: peers[voice.rng.random_range(0..peers.len())],
+        slot: [0, word.slot, word.slot, u64::MAX][voice.rng.random_range(0..4)],
+        ..word.clone()
     };
-    voice.send(to, report);
+    forgery.sign(&voice.network, &voice.key);
+    voice.send(to, Message::Acknowledgement(Box::new(forgery)));
 }
 
 /// It answers in the short forms, whichever were asked for.

@@ -3,6 +3,7 @@
 mod accounts;
 mod answers;
 mod chain;
+mod listing;
 mod maps;
 mod steps;
 mod votes;
@@ -12,6 +13,7 @@ use std::fmt;
 pub use accounts::{AccountModel, Fact, Obstacle, facts_of, growth_of, transfer_as_payment};
 pub use answers::Answers;
 pub use chain::ChainModel;
+pub use listing::Listings;
 pub use maps::{MOST_EDITED_NODES, Maps};
 pub use steps::{Rules, Steps};
 pub use votes::Votes;
@@ -35,6 +37,8 @@ pub enum Promise {
     Consistency,
     /// The trust map changes only by an edit that its firm signed and a quorum endorsed, and keeps its margins.
     Trust,
+    /// An honest leader lists only what a quorum has acknowledged, and no lane's behaviour gets it passed over.
+    Listing,
     /// Nothing but its own disk stops a node, and nothing makes it spin or send without bound.
     Survival,
     /// Once a quorum is whole again, it confirms payments.

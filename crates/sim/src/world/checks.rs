@@ -72,6 +72,7 @@ impl World {
         let Input::Message { from, message } = input else {
             return;
         };
+        (self.listings).on_received(&self.chain.network, at, from, message);
         match message {
             Message::RecoveryResponse(told) => {
                 // Only a responder that is held to the promises can be relied on to pass its word on unspoiled.

@@ -11,6 +11,7 @@ mod healing;
 mod inspect;
 mod join;
 mod lifecycle;
+mod listing;
 mod losses;
 mod margins;
 mod membership;
@@ -45,12 +46,12 @@ use crate::log::EventLog;
 use crate::machine::{Machine, Process};
 use crate::meter::{Meter, Readings};
 use crate::network::test_key;
-use crate::oracle::{Answers, ChainModel, Maps, Steps, Verdict, ensure};
+use crate::oracle::{Answers, ChainModel, Listings, Maps, Steps, Verdict, ensure};
 use crate::plan::{Conduct, Plan};
 use crate::rng::SeededRng;
 use crate::tally::{RarePath, Tally};
 
-/// A run that sends more than this over the average link is feeding on itself.
+/// A run that sends more than this over the average link is feeding on itself. Acknowledgements are counted apart.
 const MOST_MESSAGES_PER_LINK: u64 = 20_000;
 /// A plan of many ledgers gets at least what a calm network sends for those.
 const MESSAGES_PER_LINK_AND_LEDGER: u64 = 4;
@@ -96,6 +97,7 @@ pub struct World {
     maps: Maps,
     answers: Answers,
     steps: Steps,
+    listings: Listings,
     log: EventLog,
     tally: Tally,
     /// Every message that was sent, if someone wants them.
@@ -159,6 +161,7 @@ impl World {
             clients: Clients::new(),
             held_checks: BTreeMap::new(),
             attacks: BTreeMap::new(),
+            listings: Listings::default(),
             overheard: None,
             told: None,
             meter: None,
@@ -303,7 +306,9 @@ impl World {
             self.now_ms = at_ms;
             self.carry_out(event)?;
             ensure!(
-                self.tally.messages < most_messages,
+                (self.tally.messages - self.tally.acknowledgements)
+                    .max(self.tally.acknowledgements)
+                    < most_messages,
                 Survival,
                 "the nodes have sent {most_messages} messages"
             );

@@ -377,6 +377,7 @@ impl World {
             let Ok(decoded) = decoded else { return };
             message = decoded;
         }
+        self.listings.on_sent(&message);
         self.overheard
             .iter_mut()
             .for_each(|overheard| overheard.push(message.clone()));
@@ -390,6 +391,9 @@ impl World {
             &self.machines[from.machine],
         );
         self.tally.messages += to.len() as u64;
+        if let Message::Acknowledgement(_) = *message {
+            self.tally.acknowledgements += to.len() as u64;
+        }
         if self.meter.is_some() || self.capacity.is_some() {
             let parcel = Rc::new(Parcel::new(message.clone(), &sender.public));
             if let Some(meter) = &mut self.meter {

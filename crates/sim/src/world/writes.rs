@@ -86,6 +86,7 @@ impl World {
             Ok(effects) => effects,
             Err(halt) => return self.halted(at, halt, RarePath::CrashInTurn).map(|()| false),
         };
+        self.check_listings(at, &effects)?;
         self.check_effects(at, &effects)?;
         self.check_durability(at, &effects)?;
         let replica = &self.running(at).replica;

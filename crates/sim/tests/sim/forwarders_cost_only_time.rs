@@ -172,6 +172,11 @@ fn a_node_that_lacks_a_batch_of_an_outline_gets_that_batch_and_not_the_whole_pro
     play(in_two_regions(&[]), |world| {
         world.run_for(5_000)?;
         world.overhear();
+        // Otherwise a neighbour would supply the batch before any outline lists it.
+        world.begin(Fault::Deaf {
+            machines: vec![4],
+            to: Topic::Acknowledgements,
+        });
         // Not every moment of deafness costs it a batch.
         for _ in 0..5 {
             let deaf = world.begin(Fault::Deaf {

@@ -1,7 +1,5 @@
 //! One firm lies by hand, with all three of its validators, to use up the credit, the memory or the good name of the rest.
 
-use std::ops::Range;
-
 use trellis_ledger::trust::{Change, NamedQuorumSet, Node, Role};
 use trellis_ledger::{
     Batch, Hash, Output, PaymentBuilder, Proposal, PublicKey, SecretKey, Signature,
@@ -249,9 +247,8 @@ fn a_lane_that_is_kept_from_the_leader_alone_does_not_get_that_leader_passed_ove
     });
 }
 
-/// Only a slot that is due long after the last has payments that its leader must have seen.
 #[test]
-fn a_leader_that_pads_its_ledger_and_leaves_out_everyone_else_is_passed_over() {
+fn a_leader_that_pads_its_ledger_and_leaves_out_everyone_else_costs_them_one_ledger() {
     play(
         Plan {
             payment_gap_ms: Some(50),
@@ -266,7 +263,8 @@ fn a_leader_that_pads_its_ledger_and_leaves_out_everyone_else_is_passed_over() {
             world.close_ledgers(1)?;
             world.wait_for("its ledger", |it| it.tip_of(0) == Some(it.height()))?;
             assert_eq!(world.status(0).unwrap().tip.confirmed_count, 0);
-            assert!(passes_over(world, 0, leader));
+            world.close_ledgers(1)?;
+            assert!(world.header(world.height()).confirmed_count > 0);
             Ok(())
         },
     );
@@ -361,10 +359,6 @@ fn those_disks_last_beside_a_firm_that_sends_little() {
     assert_the_disks_last(1);
 }
 
-fn send_bad_signature(world: &mut World, number: u64) {
-    send_bad_signatures(world, number, 1);
-}
-
 fn send_bad_signatures(world: &mut World, number: u64, count: usize) {
     let unsigned = PaymentBuilder {
         signers: vec![key(0).public()],
@@ -381,146 +375,31 @@ fn send_bad_signatures(world: &mut World, number: u64, count: usize) {
     world.forge(LIARS[0], &HONEST, Message::Batch(batch.unwrap()));
 }
 
-/// The ledgers for which node 0 leaves the liar's lane out, from when it does.
-fn ledgers_out(world: &mut World) -> Result<Range<u64>, Broken> {
-    world.wait_for("the lane's ban", |world| passes_over(world, 0, LIARS[0]))?;
-    let from = world.applied_by(0).unwrap();
-    world.wait_for("the lane's return", |world| {
-        !passes_over(world, 0, LIARS[0])
-    })?;
-    Ok(from..world.applied_by(0).unwrap())
-}
-
 #[test]
-fn a_lane_that_lies_by_turns_is_out_for_longer_each_time_but_not_for_good() {
-    play(
-        Plan {
-            payment_gap_ms: None,
-            ..never_resting(plan())
-        },
-        |world| {
-            for (number, windows) in (0..).zip([2, 17, 77]) {
-                send_bad_signature(world, number);
-                // A spell ends with a window, so that all nodes take the lane back together.
-                let out = ledgers_out(world)?;
-                assert_eq!(
-                    out.end,
-                    out.start.next_multiple_of(WINDOW) + windows * WINDOW
-                );
-            }
-            Ok(())
-        },
-    );
-}
-
-#[test]
-fn a_lane_stays_out_while_it_goes_on_lying_and_is_soon_back_once_it_stops() {
-    play(
-        Plan {
-            payment_gap_ms: None,
-            ..never_resting(plan())
-        },
-        |world| {
-            send_bad_signature(world, 0);
-            world.wait_for("the lane's ban", |world| passes_over(world, 0, LIARS[0]))?;
-            for number in 1..60 {
-                send_bad_signature(world, number);
-                assert!(
-                    !world.run_until(250, |world| !passes_over(world, 0, LIARS[0]))?,
-                    "it was let in"
-                );
-            }
-            assert!(ledgers_out(world)?.count() as u64 <= 4 * WINDOW);
-            Ok(())
-        },
-    );
-}
-
-/// All that it sent meanwhile would be checked at once, signature by signature, and then put it out for longer.
-#[test]
-fn what_a_lane_sent_while_it_was_out_for_bad_signatures_is_not_listed_once_it_is_back() {
+fn no_batch_with_a_bad_signature_is_listed_and_the_lanes_next_good_one_is() {
     let plan = Plan {
         payment_gap_ms: None,
         ..never_resting(plan())
     };
     play(plan, |world| {
-        send_bad_signature(world, 0);
-        world.wait_for("the lane's ban", |world| passes_over(world, 0, LIARS[0]))?;
-        world.close_ledgers(WINDOW)?;
-        send_bad_signatures(world, 1, 65);
-        ledgers_out(world)?;
-        for _ in 0..4 * WINDOW {
-            world.close_ledgers(1)?;
-            assert!(!passes_over(world, 0, LIARS[0]), "it was checked");
-        }
-        Ok(())
-    });
-}
-
-/// Such batches are never checked while their lane is out, so to the others it looks mended, and is let back in.
-/// The spells are counted ledger by ledger, so these close one at a time.
-#[test]
-fn a_lane_whose_bad_batches_are_too_long_to_spot_check_is_out_for_longer_each_time() {
-    play(
-        Plan {
-            payment_gap_ms: None,
-            ..crawling(spaced(plan(), 500))
-        },
-        |world| {
-            let mut left_out = Vec::new();
-            for number in 0..120 {
-                send_bad_signatures(world, number, 65);
-                world.close_ledgers(1)?;
-                world.wait_for("its ledger", |it| it.tip_of(0) == Some(it.height()))?;
-                world.run_for(100)?;
-                left_out.push(passes_over(world, 0, LIARS[0]));
-            }
-            let spells: Vec<_> = left_out
-                .chunk_by(|a, b| a == b)
-                .map(|spell| (spell[0], spell.len()))
-                .collect();
-            assert_eq!(
-                spells,
-                [
-                    (true, 2),
-                    (false, 1),
-                    (true, 17),
-                    (false, 1),
-                    (true, 77),
-                    (false, 1),
-                    (true, 21)
-                ]
-            );
-            Ok(())
-        },
-    );
-}
-
-#[test]
-fn at_the_shipped_pace_such_a_lane_is_out_for_as_many_windows() {
-    let plan = Plan {
-        payment_gap_ms: None,
-        large_files: true,
-        // A ledger takes less than a check may wait, and the lane is to be caught in the very next one.
-        checks_gather: false,
-        ..never_resting(plan())
-    };
-    play(plan, |world| {
-        let mut left_out = Vec::new();
-        for number in 0..120 * WINDOW {
-            send_bad_signatures(world, number, 65);
-            let tip = world.tip_of(0);
-            world.wait_for("a ledger", |world| world.tip_of(0) > tip)?;
-            left_out.push(passes_over(world, 0, LIARS[0]));
-        }
-        // The first lie takes a moment to arrive, and a spell runs on to the end of a window.
-        let spells = left_out.chunk_by(|a, b| a == b).skip_while(|it| !it[0]);
-        let lengths = Vec::from_iter(spells.map(|it| it.len() as u64));
-        let [first, back, second, back_again, third, ..] = lengths[..] else {
-            panic!("{lengths:?}");
+        let listed = |world: &mut World| -> usize {
+            world
+                .overhear()
+                .iter()
+                .filter_map(proposal_in)
+                .map(|it| it.batches.len())
+                .sum()
         };
-        assert_eq!([first, second, third].map(|it| it / WINDOW), [2, 17, 77]);
-        assert_eq!([back, back_again], [1, 1]);
+        world.overhear();
+        for number in 0..20 * WINDOW {
+            send_bad_signatures(world, number, [1, 65][number as usize % 2]);
+            world.close_ledgers(1)?;
+        }
+        assert_eq!(listed(world), 0);
+        let good = junk(world, LIARS[0], 20 * WINDOW, 0);
+        world.forge(LIARS[0], &HONEST, Message::Batch(good));
+        world.close_ledgers(WINDOW)?;
+        assert!(listed(world) > 0);
         Ok(())
     });
 }

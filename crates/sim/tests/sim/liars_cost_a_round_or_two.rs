@@ -181,27 +181,15 @@ fn such_a_leader_cannot_keep_payments_waiting_for_a_second_on_links_of_300_ms() 
     );
 }
 
-/// On links this long, one of its turns is enough for that.
+/// Voters cannot see what a leader was told, so it keeps its turns. But no firm leads two slots in a row.
 #[test]
-fn such_a_leader_is_passed_over_once_it_has_kept_payments_waiting_for_a_second() {
-    play(one_liar_of_four(700, Lie::Censor), |world| {
-        let blamed_at = |world: &World, machine| {
-            let all = world.status(machine).unwrap().passed_over.into_iter();
-            Vec::from_iter(
-                all.filter(|(_, why)| why.contains("left out most"))
-                    .map(|it| it.0),
-            )
-        };
-        world.wait_for("the blame", |world| {
-            (1..4).all(|at| blamed_at(world, at) == ["f0-1"])
-        })?;
-        world.close_ledgers(2 * WINDOW)?;
-        for _ in 0..2 * WINDOW {
-            world.close_ledgers(1)?;
-            assert_ne!(world.leader_of(world.height() + 1, 1).unwrap(), 0);
-        }
-        Ok(())
-    });
+fn a_leader_that_lists_only_its_own_lane_costs_as_little_on_links_of_700_ms() {
+    let [calm_ms, censored_ms] =
+        [Lie::BadHistory, Lie::Censor].map(|lie| p99_ms_of_the_honest(one_liar_of_four(700, lie)));
+    assert!(
+        censored_ms <= calm_ms * 3 / 2,
+        "the p99 went from {calm_ms} to {censored_ms} ms"
+    );
 }
 
 /// These liars flood with each statement and keep the network from resting. So the better it copes, the more they send.

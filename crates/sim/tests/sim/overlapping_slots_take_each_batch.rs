@@ -131,7 +131,7 @@ fn a_batch_that_is_agreed_after_later_ones_of_its_lane_still_counts() {
     });
 }
 
-/// The pool and the log forget a batch after eight windows. Honest leaders pass over the lane of this one, and its author
+/// The pool and the log forget a batch after eight windows. Honest leaders do not list this one, which has a bad signature too, and its author
 /// proposes it just before that time, for a slot just after. Nobody could fetch it again.
 #[test]
 fn a_batch_that_was_voted_for_is_kept_until_its_slot_is_over() {
@@ -146,7 +146,7 @@ fn a_batch_that_was_voted_for_is_kept_until_its_slot_is_over() {
                 world.sound_payment().bytes().to_vec(),
             );
             *spoiled.last_mut().unwrap() ^= 1;
-            let batch = liars_batch(world, 1_000_000, payment.bytes());
+            let batch = liars_batch(world, 1_000_000, &[&payment.bytes()[..], &spoiled].concat());
             let sent_at = slot - 8 * WINDOW - WINDOW / 2;
             for tip in world.height()..slot - WINDOW {
                 world.wait_for("a ledger", |world| world.height() >= tip)?;

@@ -122,8 +122,6 @@ pub trait Scene {
     fn restart(&mut self, machines: impl IntoIterator<Item = usize>, disk: Aftermath);
     /// Its last durable ledger.
     fn tip_of(&self, machine: usize) -> Option<u64>;
-    /// Its last ledger, durable or not.
-    fn applied_by(&self, machine: usize) -> Option<u64>;
     fn is_at(&self, machine: usize, stage: Stage) -> bool;
     /// Who leads a round of `slot`, if that is open anywhere.
     fn leader_of(&self, slot: u64, round: u32) -> Option<usize>;
@@ -157,10 +155,6 @@ impl Scene for World {
 
     fn tip_of(&self, machine: usize) -> Option<u64> {
         self.history(machine).map(|history| history.tip())
-    }
-
-    fn applied_by(&self, machine: usize) -> Option<u64> {
-        Some(self.replica(machine)?.state().tip().sequence)
     }
 
     fn is_at(&self, machine: usize, stage: Stage) -> bool {

@@ -135,9 +135,9 @@ fn a_seed_that_was_retired_and_put_back_can_be_asked_for_the_ledgers_that_say_so
     node.links.follow(both);
     let began = Instant::now();
     loop {
-        node.send(&seed, Message::LeavingOut);
+        node.send(&seed, Message::Have(Vec::new()));
         node.send(&seed, Message::Ping(Default::default()));
-        if seed.next_message().1 == Message::LeavingOut {
+        if seed.next_message().1 == Message::Have(Vec::new()) {
             break;
         }
         assert!(
@@ -151,13 +151,7 @@ fn a_seed_that_was_retired_and_put_back_can_be_asked_for_the_ledgers_that_say_so
 fn a_seed_outside_the_map_is_asked_and_never_told() {
     let (node, mut seed, _) = node_that_saw_its_seed_retired();
     // These share a channel, so the first would arrive first.
-    node.send(
-        &seed,
-        Message::Holding {
-            slot: 1,
-            batches: Vec::new(),
-        },
-    );
+    node.send(&seed, Message::Have(Vec::new()));
     node.send(&seed, Message::Ping(Default::default()));
     assert_eq!(
         seed.next_message(),

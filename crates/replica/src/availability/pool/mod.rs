@@ -2,21 +2,18 @@
 //! that slot is over.
 
 mod fair_share;
-mod limits;
-mod reputation;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use trellis_ledger::{Batch, BatchRef, Checked, Hash, Ledger, PublicKey, State, check_authors};
-use trellis_quorum::NodeSet;
+use trellis_ledger::{Batch, BatchRef, Checked, Hash, PublicKey, State, check_authors};
 
-use self::limits::MIN_WEIGHT_BYTES;
-use self::reputation::LaneReputation;
+pub(super) use self::fair_share::share_out;
+use super::limits::MIN_WEIGHT_BYTES;
 use crate::LOOSE_BATCH_WINDOWS;
-use crate::context::{Context, View};
+use crate::message::ShortHash;
 
 /// What a batch counts as in budgets and shares.
-fn weight(batch: &Batch) -> u64 {
+pub(super) fn weight(batch: &Batch) -> u64 {
     (batch.size() as u64).max(MIN_WEIGHT_BYTES)
 }
 
@@ -33,19 +30,18 @@ pub(super) struct Held {
     pub batch: Batch,
     /// The checks of its payments, once they are done.
     pub checked: Option<Vec<Checked>>,
-    /// We leave its lane out of our proposals, so its payments are not checked unless a valid proposal lists it.
-    pub check_deferred: bool,
-    /// It came while its lane was out for bad signatures. We never list it, or all such would be checked at once when the lane
-    /// is back. Its author has handed any good payments in it to others.
-    pub is_shunned: bool,
+    /// Whether they found a bad signature, which no honest lane carries.
+    pub has_bad_payment: bool,
     /// Whether its author's signature is good. `None` while only its author's link vouches for it.
     pub authentic: Option<bool>,
     /// Whether its author has had us forward it.
     pub forwarded: bool,
     /// The tip when it went into the log.
     pub kept_at: u64,
-    /// When it reached us, unless we had to ask for it, or had it from our disk.
-    pub delivered_ms: Option<u64>,
+    /// When it reached us, or 0 if we had it from our disk.
+    pub arrived_ms: u64,
+    /// We had to ask for it, and no copy has come unasked since.
+    pub was_fetched: bool,
     /// The first open slot with a valid proposal that lists it.
     pub listed_in: Option<u64>,
 }
@@ -56,12 +52,12 @@ impl Held {
         Held {
             batch,
             checked: None,
-            check_deferred: false,
-            is_shunned: false,
+            has_bad_payment: false,
             authentic: None,
             forwarded: false,
             kept_at,
-            delivered_ms: None,
+            arrived_ms: 0,
+            was_fetched: false,
             listed_in: None,
         }
     }
@@ -70,6 +66,24 @@ impl Held {
     pub fn is_current(&self, state: &State) -> bool {
         state.tip().sequence < self.kept_until(state)
             && !state.is_stale(&self.batch.lane(), self.batch.number())
+    }
+
+    /// Whether every signature in it has been found good.
+    pub fn is_sound(&self) -> bool {
+        self.authentic == Some(true) && self.checked.is_some() && !self.has_bad_payment
+    }
+
+    /// Whether no earlier slot has listed it, and we will keep it until `slot` is over.
+    pub fn waits_for(&self, state: &State, slot: u64) -> bool {
+        self.listed_in.is_none_or(|it| it >= slot) && slot <= self.kept_until(state)
+    }
+
+    /// Whether we know of nothing that would keep it out of an honest proposal for good.
+    fn may_be_listed(&self, state: &State) -> bool {
+        self.authentic != Some(false)
+            && !self.has_bad_payment
+            && state.roster().validator(&self.batch.lane()).is_some()
+            && self.is_current(state)
     }
 
     /// The last slot for which the log brings it back.
@@ -89,15 +103,35 @@ pub(super) struct Listed<'a> {
     pub batch: &'a Batch,
     /// The log would forget it before its slot is over, so it must be appended again.
     pub needs_keeping: bool,
-    /// The check of its payments was deferred, and must begin now.
-    pub needs_checking: bool,
 }
 
 /// The pool, while every author's signature in it has been checked. A manifest that we propose or vote for must hold no
 /// batch that others could refuse, so only this can choose or validate one.
 pub(super) struct Authenticated<'a>(&'a Pool);
 
-impl Authenticated<'_> {
+impl<'a> Authenticated<'a> {
+    pub fn sound(self) -> impl Iterator<Item = &'a Held> {
+        self.0.held.values().filter(|held| held.is_sound())
+    }
+
+    /// For each firm, the batches that `slot` might list, oldest first.
+    pub fn waiting_by_firm(self, state: &State, slot: u64) -> Vec<Vec<&'a Held>> {
+        let roster = state.roster();
+        let mut queues = vec![Vec::new(); roster.map().firms.len()];
+        for held in self.0.held.values() {
+            if held.waits_for(state, slot)
+                && held.may_be_listed(state)
+                && let Some(author) = roster.validator(&held.batch.lane())
+            {
+                queues[roster.firm_index(author)].push(held);
+            }
+        }
+        for queue in &mut queues {
+            queue.sort_by_key(|held| (held.batch.number(), held.batch.lane()));
+        }
+        queues
+    }
+
     /// `manifest`'s fresh batches, if we hold them all and their authors did sign them.
     pub fn batches(&self, state: &State, manifest: &[BatchRef]) -> Option<Vec<Batch>> {
         let authentic = |hash| {
@@ -120,7 +154,6 @@ pub(super) struct Pool {
     bytes: u64,
     /// The bytes that were checked of each lane since they were last asked for.
     checked_bytes: BTreeMap<PublicKey, u64>,
-    reputation: LaneReputation,
     /// How many batches it has ever taken in.
     arrivals: u64,
 }
@@ -130,8 +163,15 @@ impl Pool {
         self.held.get(hash).map(|held| &held.batch)
     }
 
-    pub fn delivered_ms(&self, batch: &Batch) -> Option<u64> {
-        self.held.get(&batch.hash())?.delivered_ms
+    pub fn arrived_ms(&self, batch: &Batch) -> Option<u64> {
+        Some(self.held.get(&batch.hash())?.arrived_ms)
+    }
+
+    /// The whole hash of a batch that we hold.
+    pub fn find(&self, name: &ShortHash) -> Option<Hash> {
+        let least = Hash(std::array::from_fn(|at| name.get(at).copied().unwrap_or(0)));
+        let (hash, _) = self.held.range(least..).next()?;
+        hash.0.starts_with(name).then_some(*hash)
     }
 
     /// In the order of their hashes.
@@ -155,6 +195,10 @@ impl Pool {
         Lookup { held, missing }
     }
 
+    pub fn has_checked(&self, state: &State, manifest: &[BatchRef]) -> bool {
+        fresh(state, manifest).all(|it| self.held.get(it).is_some_and(|it| it.checked.is_some()))
+    }
+
     /// The checks of all of `manifest`'s payments in order, once they are all done.
     pub fn checks(&self, state: &State, manifest: &[BatchRef]) -> Option<Vec<Checked>> {
         let lists: Option<Vec<&[Checked]>> = fresh(state, manifest)
@@ -163,43 +207,12 @@ impl Pool {
         lists.map(|lists| lists.concat())
     }
 
-    /// The batches of good lanes that had reached us by `since_ms`, and that `ledger`, which `state` has applied, left out.
-    pub fn overlooked(
-        &self,
-        state: &State,
-        ledger: &Ledger,
-        since_ms: u64,
-    ) -> impl Iterator<Item = &Batch> {
-        // Only a batch's first window counts. Otherwise a lane that leaders rightly pass over would count against them.
-        let new_since = ledger
-            .header
-            .sequence
-            .saturating_sub(2 * state.window() - 1);
-        let waiting = self.held.values().filter(move |held| {
-            held.kept_at >= new_since
-                && held.delivered_ms.is_some_and(|at_ms| at_ms <= since_ms)
-                && !held.is_shunned
-                && !self.reputation.is_in_doubt(&held.batch.lane())
-                && held.is_current(state)
-        });
-        waiting.map(|held| &held.batch)
-    }
-
     /// The batches that a leader would list, and that no open slot has listed yet.
     pub fn unlisted(&self, state: &State) -> impl Iterator<Item = &Batch> {
         let unlisted = self.held.values().filter(|held| held.listed_in.is_none());
         unlisted
-            .filter(|held| self.may_list(state, held))
+            .filter(|held| held.may_be_listed(state))
             .map(|held| &held.batch)
-    }
-
-    fn may_list(&self, state: &State, held: &Held) -> bool {
-        let lane = held.batch.lane();
-        held.authentic != Some(false)
-            && !held.is_shunned
-            && !self.reputation.passes_over(&lane)
-            && state.roster().validator(&lane).is_some()
-            && held.is_current(state)
     }
 
     pub fn bytes_of(&self, lane: &PublicKey) -> u64 {
@@ -208,10 +221,7 @@ impl Pool {
 
     /// Of the batches whose checks are under way, or waiting their turn.
     pub fn unchecked_bytes(&self) -> u64 {
-        let unchecked = self
-            .held
-            .values()
-            .filter(|held| held.checked.is_none() && !held.check_deferred);
+        let unchecked = self.held.values().filter(|held| held.checked.is_none());
         unchecked.map(|held| held.batch.size() as u64).sum()
     }
 
@@ -219,6 +229,10 @@ impl Pool {
     /// many, so searching in each would take the processors that the network needs to recover.
     pub fn version(&self, state: &State) -> (u64, u64) {
         (state.tip().sequence, self.arrivals)
+    }
+
+    pub fn arrivals(&self) -> u64 {
+        self.arrivals
     }
 
     pub fn bytes(&self) -> u64 {
@@ -245,9 +259,7 @@ impl Pool {
         let Some(held) = self.held.get_mut(hash) else {
             return;
         };
-        if checked.iter().any(|payment| !payment.is_signed()) {
-            self.reputation.found_bad_signature(held.batch.lane());
-        }
+        held.has_bad_payment = !checked.iter().all(Checked::is_signed);
         *self.checked_bytes.entry(held.batch.lane()).or_default() += held.batch.size() as u64;
         held.checked = Some(checked);
     }
@@ -262,16 +274,8 @@ impl Pool {
         let verdicts = check_authors(network, unsure.iter().map(|held| &held.batch));
         for (held, authentic) in unsure.into_iter().zip(verdicts) {
             held.authentic = Some(authentic);
-            if !authentic {
-                self.reputation.found_bad_signature(held.batch.lane());
-            }
         }
         Authenticated(self)
-    }
-
-    /// Whether checking this batch can wait until a valid proposal lists it.
-    pub fn defers_check(&mut self, batch: &Batch) -> bool {
-        self.reputation.defers_check(batch)
     }
 
     /// Notes that a valid proposal for `slot` lists `hash`. Returns what must be done before we vote for it.
@@ -284,7 +288,6 @@ impl Pool {
         }
         Some(Listed {
             needs_keeping,
-            needs_checking: std::mem::take(&mut held.check_deferred),
             batch: &held.batch,
         })
     }
@@ -306,27 +309,5 @@ impl Pool {
         for held in self.held.values_mut() {
             held.listed_in.take_if(|slot| *slot <= state.tip().sequence);
         }
-    }
-
-    pub fn reputation(&self) -> &LaneReputation {
-        &self.reputation
-    }
-
-    /// Leaves `lanes` out at once, for as long as if they had been late again and again.
-    pub fn leave_out(&mut self, view: &View, lanes: NodeSet) {
-        for lane in lanes.iter() {
-            self.reputation.leave_out_as_late(view, view.key_of(lane));
-        }
-    }
-
-    /// Updates the lanes' reputations after a ledger, whose slot the `late` batches held up.
-    pub fn judge_lanes(&mut self, cx: &mut Context, late: &BTreeSet<Hash>) {
-        let lanes = late
-            .iter()
-            .filter_map(|hash| self.get(hash))
-            .map(Batch::lane);
-        // A lane cannot be expected to reach us without a link.
-        let lanes = lanes.filter(|lane| cx.peers.is_linked(lane)).collect();
-        self.reputation.judge(cx, lanes);
     }
 }

@@ -1,20 +1,18 @@
-//! A lane stays out of ledgers for a while after its author is mended. Its clients must be served meanwhile.
+//! A lane whose author has lied, and a watcher whose packers fail, must still serve their clients.
 //!
 //! Each of six firms needs five, so any two block. The first has three validators and a watcher.
 
 use trellis_ledger::trust::NamedQuorumSet;
 use trellis_ledger::{Batch, Payment};
-use trellis_replica::{Answer, Message};
+use trellis_replica::{Answer, Message, TryLater};
 use trellis_sim::network::test_key;
-use trellis_sim::{Aftermath, Broken, Fault, Graph, Plan, Topic, World};
+use trellis_sim::{Aftermath, Broken, Fault, Graph, Plan, World};
 
-use crate::stage::{Scene, WINDOW, apart, crash, far_apart, never_resting, play};
+use crate::stage::{Scene, WINDOW, apart, crash, crawling, far_apart, never_resting, play};
 
 /// The validator that the watcher hands its first payments to.
 const MENDED: usize = 0;
 const WATCHER: usize = 3;
-/// All the validators of the last firm.
-const ONE_FIRM: [usize; 3] = [8, 9, 10];
 const ANOTHER_FIRM: usize = 4;
 
 fn plan() -> Plan {
@@ -29,13 +27,12 @@ fn plan() -> Plan {
     })
 }
 
-/// Two lies, which keep a lane out for 17 windows. From then on its author is as honest as any.
+/// Two lies. From then on the lane's author is as honest as any.
 fn spoil_lane(world: &mut World) -> Result<(), Broken> {
     send_bad_signature(world, 1);
     world.close_ledgers(6 * WINDOW)?;
-    assert!(!is_passed_over(world));
     send_bad_signature(world, 2);
-    world.close_ledgers(3 * WINDOW)
+    world.close_ledgers(1)
 }
 
 fn send_bad_signature(world: &mut World, number: u64) {
@@ -101,74 +98,12 @@ fn assert_confirmed_soon_after(
     Ok(())
 }
 
-fn is_passed_over(world: &World) -> bool {
-    let mut all =
-        (0..world.machine_count()).flat_map(|machine| world.status(machine).unwrap().passed_over);
-    all.any(|(name, why)| name == "f0-1" && why.contains("lane"))
-}
-
 #[test]
-fn a_lane_that_is_left_out_hands_its_payments_on_until_it_is_taken_back() {
+fn a_lane_that_has_carried_bad_signatures_serves_its_clients_once_its_author_is_mended() {
     play(plan(), |world| {
         spoil_lane(world)?;
         let spoiled_at = world.height();
-        while is_passed_over(world) {
-            assert!(!uses_its_lane(world)?);
-            assert!(
-                world.height() < spoiled_at + 20 * WINDOW,
-                "the lane is never taken back"
-            );
-        }
-        assert!(
-            world.height() > spoiled_at + 12 * WINDOW,
-            "the lane was hardly left out"
-        );
-        world.close_ledgers(3 * WINDOW)?;
-        assert!(uses_its_lane(world)?);
-        Ok(())
-    });
-}
-
-#[test]
-fn a_watcher_hands_nothing_to_a_lane_that_is_left_out() {
-    play(plan(), |world| {
-        spoil_lane(world)?;
-        (0..5).try_for_each(|_| assert_confirms_promptly(world, WATCHER))?;
-        assert!(is_passed_over(world));
-        Ok(())
-    });
-}
-
-#[test]
-fn a_watchers_payments_are_not_lost_in_a_lane_that_has_yet_to_learn_that_it_is_back() {
-    play(plan(), |world| {
-        spoil_lane(world)?;
-        world.wait_for("the lane's return", |world| !is_passed_over(world))?;
-        // The watcher pays at once, since the lane might learn in the time that a confirmation takes.
-        let (before, own) = (batches_cut(world), pay(world, MENDED)?);
-        let height = world.height();
-        let is_no_rival = |it: &Payment| {
-            let mut inputs = it.view().inputs();
-            inputs.all(|input| own.view().inputs().all(|spent| spent != input))
-        };
-        let other = std::iter::repeat_with(|| world.sound_payment()).find(is_no_rival);
-        let other = submit(world, WATCHER, other.unwrap())?;
-        assert_confirmed_soon_after(world, WATCHER, &other, height)?;
-        assert_eq!(batches_cut(world), before, "the lane had learned already");
-        assert_confirmed_soon_after(world, MENDED, &own, height)
-    });
-}
-
-#[test]
-fn one_firm_cannot_talk_a_node_into_giving_up_its_lane_however_often_it_says_so() {
-    play(plan(), |world| {
-        for _ in 0..5 {
-            // A watcher's word counts for nothing, even beside theirs.
-            for liar in ONE_FIRM.into_iter().chain([WATCHER]).cycle().take(12) {
-                world.forge(liar, &[MENDED], Message::LeavingOut);
-            }
-            world.run_for(50)?;
-            world.close_ledgers(1)?;
+        while world.height() < spoiled_at + 20 * WINDOW {
             assert!(uses_its_lane(world)?);
         }
         Ok(())
@@ -176,38 +111,10 @@ fn one_firm_cannot_talk_a_node_into_giving_up_its_lane_however_often_it_says_so(
 }
 
 #[test]
-fn a_blocking_sets_word_moves_the_payments_that_wait_and_lapses_unless_it_is_repeated() {
+fn a_watcher_loses_no_time_to_a_lane_that_has_carried_bad_signatures() {
     play(plan(), |world| {
-        // Turns come slowly until the pace has been measured.
-        world.close_ledgers(WINDOW)?;
-        let loss = world.begin(Fault::Deaf {
-            machines: Vec::from_iter(1..world.machine_count()),
-            to: Topic::Batches,
-        });
-        let (before, waiting) = (batches_cut(world), pay(world, MENDED)?);
-        world.wait_for("its batch", |world| batches_cut(world) > before)?;
-        world.run_for(50)?;
-        world.end(loss);
-        assert_eq!(world.last_answer(MENDED, &waiting), Some(Answer::Pending));
-        for peer in ONE_FIRM.into_iter().chain([ANOTHER_FIRM]) {
-            world.forge(peer, &[MENDED], Message::LeavingOut);
-        }
-        world.run_for(50)?;
-        world.close_ledgers(1)?;
-        assert!(!uses_its_lane(world)?);
-        let answer = world.last_answer(MENDED, &waiting);
-        assert!(
-            matches!(answer, Some(Answer::Confirmed { .. })),
-            "{answer:?}"
-        );
-        world.close_ledgers(3 * WINDOW)?;
-        // What the other firm said before must not add up with this.
-        ONE_FIRM
-            .into_iter()
-            .for_each(|liar| world.forge(liar, &[MENDED], Message::LeavingOut));
-        world.run_for(50)?;
-        world.close_ledgers(1)?;
-        assert!(uses_its_lane(world)?);
+        spoil_lane(world)?;
+        (0..5).try_for_each(|_| assert_confirms_promptly(world, WATCHER))?;
         Ok(())
     });
 }
@@ -286,18 +193,25 @@ fn a_nearby_firm_that_drops_handoffs_gets_one_try_however_many_validators_it_has
     });
 }
 
-/// The links within a firm are good, so its validators need not know that the others' lanes are left out too.
+/// Slots crawl, as on starved machines, so two windows of them take longer than a payment may live.
 #[test]
-fn validators_whose_lanes_are_all_left_out_do_not_pass_a_payment_round() {
-    let mut plan = far_apart(plan());
-    (0..WATCHER).for_each(|from| plan.graph.one_way_ms[from][..WATCHER].fill(1));
-    play(plan, |world| {
-        world.close_ledgers(2 * WINDOW)?;
-        for peer in ONE_FIRM.into_iter().chain([ANOTHER_FIRM]) {
-            world.forge(peer, &[0, 1, 2], Message::LeavingOut);
-        }
-        world.run_for(50)?;
-        world.close_ledgers(1)?;
-        assert_confirms_promptly(world, MENDED)
+fn a_watcher_that_was_cut_off_hands_its_payments_on_as_soon_as_it_is_back() {
+    play(crawling(plan()), |world| {
+        let others = (0..world.machine_count()).filter(|it| *it != WATCHER);
+        let cut = world.begin(apart(WATCHER, others, false));
+        let payment = world.sound_payment();
+        world.submit(WATCHER, payment.clone());
+        let stalled = Some(Answer::TryLater(TryLater::Stalled));
+        world.wait_for("the stall", |it| {
+            it.last_answer(WATCHER, &payment) == stalled
+        })?;
+        world.end(cut);
+        world.close_ledgers(WINDOW / 2)?;
+        let answer = world.last_answer(WATCHER, &payment);
+        assert!(
+            matches!(answer, Some(Answer::Confirmed { .. })),
+            "{answer:?}"
+        );
+        Ok(())
     });
 }

@@ -1,0 +1,115 @@
+//! A leader's duty: listing only those batches that voters have [acknowledged](super::acknowledging).
+//!
+//! 1. A batch needs a quorum. So one that is withheld, late or badly signed is never listed, and delays only its own lane.
+//! 2. Beyond a base share for each firm, it needs nearly all the voters that are heard. Otherwise one firm's burst would go at
+//!    the pace of the quickest quorum, and the other voters' clients would wait behind it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use trellis_ledger::{Batch, BatchRef, PublicKey};
+use trellis_quorum::{NodeId, NodeSet};
+
+use super::Availability;
+use super::limits::{BASE_SHARE_BYTES, MAX_ACKNOWLEDGED, OUTLINE_WINDOWS};
+use super::outcomes::carries_a_restart;
+use super::pool::{Held, share_out, weight};
+use crate::bodies::COMING_LEADERS;
+use crate::context::{Class, Context, Relayed, View};
+use crate::message::{ShortHash, short_hash};
+use crate::{Acknowledgement, Message};
+
+/// What each voter has acknowledged for one slot.
+#[derive(Default)]
+pub(super) struct Acknowledged(BTreeMap<NodeId, BTreeSet<ShortHash>>);
+
+impl Acknowledged {
+    fn holders_of(&self, batch: &Batch) -> NodeSet {
+        let name = short_hash(&batch.hash());
+        let holders = self.0.iter().filter(|(_, held)| held.contains(&name));
+        holders.map(|(voter, _)| *voter).collect()
+    }
+
+    pub fn has_quorum(&self, view: &View, batch: &Batch) -> bool {
+        let holders = self.holders_of(batch) | view.membership.only_me();
+        view.membership.federation.holds_a_quorum(&holders)
+    }
+
+    /// Those of one firm's `waiting` batches, oldest first, that the two rules allow.
+    ///
+    /// A lane's later batches can make an earlier one stale, so they wait behind it. But after a window it is overdue, and
+    /// probably lost. One overdue batch also counts as within the share, however large, so that no minority can keep it out.
+    fn allowed<'a>(&self, view: &View, waiting: Vec<&'a Held>) -> Vec<&'a Batch> {
+        let (me, federation) = (view.membership.only_me(), &view.membership.federation);
+        let heard = NodeSet::from_iter(self.0.keys().copied());
+        let (mut allowed, mut bytes, mut stopped) = (Vec::new(), 0, BTreeSet::new());
+        for held in waiting {
+            let batch = &held.batch;
+            if stopped.contains(&batch.lane()) {
+                continue;
+            }
+            let holders = self.holders_of(batch) | me;
+            let is_overdue = view.tip() > held.kept_at + view.window();
+            let is_in_share = bytes + weight(batch) <= BASE_SHARE_BYTES || bytes == 0 && is_overdue;
+            if held.is_sound()
+                && federation.holds_a_quorum(&holders)
+                && (is_in_share || view.could_all_lie(heard - holders))
+            {
+                bytes += weight(batch);
+                allowed.push(batch);
+            } else if !is_overdue || federation.holds_a_quorum(&holders) {
+                stopped.insert(batch.lane());
+            }
+        }
+        allowed
+    }
+}
+
+impl Availability {
+    pub(super) fn on_acknowledgement(
+        &mut self,
+        cx: &mut Context,
+        from: &PublicKey,
+        word: Box<Acknowledgement>,
+    ) {
+        let voters = cx.membership.federation.voters();
+        let Some(voter) = (cx.roster().id(&word.voter)).filter(|it| voters.contains(*it)) else {
+            return;
+        };
+        let last = cx.tip() + cx.windows(OUTLINE_WINDOWS) + COMING_LEADERS as u64;
+        if !(cx.tip() + 1..=last).contains(&word.slot) {
+            return;
+        }
+        let of_slot = self.acknowledged.entry(word.slot).or_default();
+        let is_news = of_slot.0.get(&voter).is_none_or(|held| {
+            held.len() < MAX_ACKNOWLEDGED && word.batches.iter().any(|it| !held.contains(it))
+        });
+        let is_signed = |view: &View| word.is_signed(view.network);
+        if !is_news
+            || word.voter != *from
+                && !cx.check_relayed(from, &word.voter, Relayed::News(Class::Lanes), is_signed)
+        {
+            return;
+        }
+        let held = of_slot.0.entry(voter).or_default();
+        let room = MAX_ACKNOWLEDGED - held.len();
+        held.extend(word.batches.iter().take(room));
+        self.note_gaps(cx, voter, word.slot, &word.batches);
+        if word.signature.is_some() {
+            let (author, bytes) = (word.voter, size_of_val(&word.batches[..]));
+            cx.pass_on(from, &author, bytes, || Message::Acknowledgement(word));
+        }
+    }
+
+    /// The manifest of our proposal. It leaves out what earlier slots have listed.
+    pub(super) fn choose_batches(&mut self, cx: &mut Context, slot: u64) -> Vec<BatchRef> {
+        let holds_restarts_back = self.holds_restarts_back();
+        let acknowledged = self.acknowledged.entry(slot).or_default();
+        let pool = self.pool.authenticate(cx.network);
+        let firms = pool.waiting_by_firm(cx.state, slot).into_iter();
+        let allowed = Vec::from_iter(firms.map(|mut waiting| {
+            waiting.retain(|it| !(holds_restarts_back && carries_a_restart(&it.batch)));
+            acknowledged.allowed(cx, waiting)
+        }));
+        share_out(cx.state, allowed, cx.rng.next_u64())
+    }
+}
