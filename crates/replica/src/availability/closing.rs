@@ -37,7 +37,6 @@ impl Availability {
 
     /// Moves the window past a new tip, and drops the batches that it has used up.
     pub fn on_ledger(&mut self, view: &View) {
-        self.judge_early_batches(view);
         self.pool.sweep(view.state);
         self.slots.pop_first();
         // A batch that is stale now needs no check.

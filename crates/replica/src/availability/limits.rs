@@ -50,10 +50,6 @@ pub(super) const CHECKS_PER_INTERVAL: u64 = 4;
 pub(super) const LONGEST_CHECK_GAP_MS: u64 = 30;
 /// So much of each firm's batches in one proposal needs only a quorum. It is about 500 payments.
 pub(super) const BASE_SHARE_BYTES: u64 = 128 << 10;
-/// So much of them needs no acknowledgement yet...
-pub(super) const EARLY_BYTES: u64 = 64 << 10;
-/// ...unless within this many windows we have listed a batch of that lane which no quorum then acknowledged.
-pub(super) const LATE_LANE_WINDOWS: u64 = 64;
 /// A leader is told of this many of a lane's waiting batches, the oldest, so that no lane crowds out the others.
 pub(super) const ACKNOWLEDGED_PER_LANE: usize = 64;
 /// The most batches that one voter can acknowledge for one slot.

@@ -10,9 +10,7 @@ use trellis_ledger::{Batch, BatchRef, PublicKey};
 use trellis_quorum::{NodeId, NodeSet};
 
 use super::Availability;
-use super::limits::{
-    BASE_SHARE_BYTES, EARLY_BYTES, LATE_LANE_WINDOWS, MAX_ACKNOWLEDGED, OUTLINE_WINDOWS,
-};
+use super::limits::{BASE_SHARE_BYTES, MAX_ACKNOWLEDGED, OUTLINE_WINDOWS};
 use super::outcomes::carries_a_restart;
 use super::pool::{Held, share_out, weight};
 use crate::bodies::COMING_LEADERS;
@@ -40,12 +38,7 @@ impl Acknowledged {
     ///
     /// A lane's later batches can make an earlier one stale, so they wait behind it. But after a window it is overdue, and
     /// probably lost. One overdue batch also counts as within the share, however large, so that no minority can keep it out.
-    fn allowed<'a>(
-        &self,
-        view: &View,
-        early_from: &BTreeMap<PublicKey, u64>,
-        waiting: Vec<&'a Held>,
-    ) -> Vec<&'a Batch> {
+    fn allowed<'a>(&self, view: &View, waiting: Vec<&'a Held>) -> Vec<&'a Batch> {
         let (me, federation) = (view.membership.only_me(), &view.membership.federation);
         let heard = NodeSet::from_iter(self.0.keys().copied());
         let (mut allowed, mut bytes, mut stopped) = (Vec::new(), 0, BTreeSet::new());
@@ -57,15 +50,9 @@ impl Acknowledged {
             let holders = self.holders_of(batch) | me;
             let is_overdue = view.tip() > held.kept_at + view.window();
             let is_in_share = bytes + weight(batch) <= BASE_SHARE_BYTES || bytes == 0 && is_overdue;
-            let is_early = !is_overdue
-                && bytes + weight(batch) <= EARLY_BYTES
-                && early_from
-                    .get(&batch.lane())
-                    .is_some_and(|from| *from <= view.tip());
-            if is_early
-                || held.is_sound()
-                    && federation.holds_a_quorum(&holders)
-                    && (is_in_share || view.could_all_lie(heard - holders))
+            if held.is_sound()
+                && federation.holds_a_quorum(&holders)
+                && (is_in_share || view.could_all_lie(heard - holders))
             {
                 bytes += weight(batch);
                 allowed.push(batch);
@@ -113,33 +100,6 @@ impl Availability {
         }
     }
 
-    /// Notes whether a quorum has acknowledged each batch that we listed in the tip's slot.
-    pub(super) fn judge_early_batches(&mut self, view: &View) {
-        self.early_from.retain(|lane, _| view.chain.is_member(lane));
-        let (open, federation) = (&self.slots[&view.tip()], &view.membership.federation);
-        let Some((own, acknowledged)) = open
-            .proposed
-            .and_then(|it| open.bodies.get(&it))
-            .zip(self.acknowledged.get(&view.tip()))
-        else {
-            return;
-        };
-        for batch in own
-            .proposal
-            .manifest
-            .iter()
-            .filter_map(|it| self.pool.get(&it.hash))
-        {
-            self.early_from.entry(batch.lane()).or_insert(0);
-            if !federation
-                .holds_a_quorum(&(acknowledged.holders_of(batch) | view.membership.only_me()))
-            {
-                self.early_from
-                    .insert(batch.lane(), view.tip() + view.windows(LATE_LANE_WINDOWS));
-            }
-        }
-    }
-
     /// The manifest of our proposal. It leaves out what earlier slots have listed.
     pub(super) fn choose_batches(&mut self, cx: &mut Context, slot: u64) -> Vec<BatchRef> {
         let holds_restarts_back = self.holds_restarts_back();
@@ -148,7 +108,7 @@ impl Availability {
         let firms = pool.waiting_by_firm(cx.state, slot).into_iter();
         let allowed = Vec::from_iter(firms.map(|mut waiting| {
             waiting.retain(|it| !(holds_restarts_back && carries_a_restart(&it.batch)));
-            acknowledged.allowed(cx, &self.early_from, waiting)
+            acknowledged.allowed(cx, waiting)
         }));
         share_out(cx.state, allowed, cx.rng.next_u64())
     }

@@ -71,8 +71,6 @@ pub(crate) struct Availability {
     unweighed_bytes: usize,
     /// Whether a body may have become checked since consensus was last told.
     has_new_checks: bool,
-    /// For each lane that we have listed, the tip from which we list its batches early.
-    early_from: BTreeMap<PublicKey, u64>,
     acknowledging: Acknowledging,
     /// By slot.
     acknowledged: BTreeMap<u64, Acknowledged>,

@@ -183,10 +183,9 @@ impl Consensus {
             };
             self.expected_turns = (Some(view.tip()), unopened.map(turn).collect());
         }
-        let awaited = self
-            .slots
-            .iter()
-            .filter(|open| open.scp.accepted().is_none());
+        let awaited = self.slots.iter().filter(|open| {
+            open.scp.accepted().is_none() && (open.scp.requested() > 1 || !open.has_valid_body())
+        });
         let open = awaited.map(|open| {
             let (slot, leader) = (open.sequence, open.scp.leader_of(open.scp.requested()));
             (Turn { slot, leader }, open.has_begun(view))

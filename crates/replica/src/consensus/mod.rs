@@ -255,19 +255,14 @@ impl Consensus {
         }
     }
 
-    pub fn forecast(&self, view: &View) -> Forecast {
+    pub fn forecast(&self) -> Forecast {
         let awaited = self
             .slots
             .iter()
             .filter(|open| !open.schedule.is_resting && !open.has_valid_body());
         Forecast {
-            due_ms: awaited
-                .map(|open| {
-                    open.schedule
-                        .due_ms
-                        .saturating_sub(view.peers.one_way_ms(&view.key_of(open.leader())))
-                })
-                .collect(),
+            due_ms: awaited.map(|open| open.schedule.due_ms).collect(),
+            acknowledging_ms: self.acknowledging_ms(),
             interval_ms: self.interval_ms(),
             is_resting: self.is_resting(),
         }

@@ -63,7 +63,7 @@ impl Lane {
     /// once the oldest has waited long enough.
     fn cut_ms(&self, view: &View, forecast: &Forecast) -> u64 {
         let tuning = view.config.tuning;
-        let way_ms = tuning.cut_margin_ms;
+        let way_ms = forecast.acknowledging_ms + tuning.cut_margin_ms;
         let deadlines = forecast.due_ms.iter().map(|ms| ms.saturating_sub(way_ms));
         let next_ms = deadlines.filter(|at_ms| *at_ms >= self.oldest_ms).min();
         let longest_ms = match next_ms {

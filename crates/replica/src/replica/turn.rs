@@ -493,8 +493,7 @@ impl Replica {
     fn step_lane(&mut self) -> Result<(), Halt> {
         let cx = &mut self.shared.context();
         self.availability.step(cx)?;
-        let view = **cx;
-        let forecast = || self.consensus.forecast(&view);
+        let forecast = || self.consensus.forecast();
         let cuts = self.mempool.step(
             cx,
             self.liveness.is_stalled(),

@@ -9,9 +9,6 @@ use trellis_replica::{Message, Outline};
 
 use super::{Verdict, ensure};
 
-/// The most that a leader may list of one firm without acknowledgements.
-const EARLY_BATCHES: usize = 16;
-
 type Name = [u8; 16];
 
 #[derive(Default)]
@@ -60,7 +57,7 @@ impl Listings {
         });
         let (backed, listed) = (backed.count(), outline.batches.len());
         ensure!(
-            backed + EARLY_BATCHES * roster.map().firms.len() >= listed || hold_a_quorum(&[]),
+            backed >= listed || hold_a_quorum(&[]),
             Listing,
             "it lists {listed} batches in slot {slot}, and a quorum has acknowledged only {backed} of them"
         );
