@@ -2,7 +2,7 @@
 //!
 //! A driver makes one with `Replica::start(config, storage, recovered, now)`, and then takes turns:
 //!
-//! 1. `handle(now, input)` for each [`Input`] that has arrived, and `submit(now, payment, id)` for each payment
+//! 1. `handle(now, input)` for each [`Input`] that the [`Scheduler`] gives it, and `submit(now, payment, id)` for each payment
 //!    whose signatures it has checked;
 //! 2. `advance(now)` once, which runs the protocol, hands a write to the store if need be, and returns the [`Effect`]s
 //!    that may leave;
@@ -55,11 +55,12 @@ mod pledge;
 mod progress;
 mod rng;
 mod seal_book;
-mod token_bucket;
+
 mod vote_journal;
 mod writes;
 
 // What the driver and other nodes see.
+mod acknowledgement;
 mod answer;
 mod commits;
 mod config;
@@ -75,6 +76,7 @@ mod outline;
 mod recovery_response;
 mod status;
 mod storage;
+mod summary;
 
 // Work that runs apart from the replica.
 mod fetched;
@@ -90,6 +92,7 @@ mod scheduling;
 #[cfg(test)]
 mod test_node;
 
+pub use acknowledgement::Acknowledgement;
 pub use admission::Try;
 pub use answer::{Answer, TryLater};
 pub use chain::{OutputState, is_read_at_start};
@@ -118,11 +121,15 @@ pub use recall::{Recall, Recalled};
 pub use recovery_response::RecoveryResponse;
 pub use replica::Replica;
 pub use safety_check::{CheckTier, SafetyCheck, SafetyResult};
-pub use scheduling::{CheckQueue, Intake, ReadingRate, Urgency, WHOLE_SHARE, share_of_intake};
+pub use scheduling::{
+    CheckQueue, Class, Intake, ReadingRate, Scheduler, Shares, Source, Urgency, WHOLE_SHARE,
+    share_of_intake,
+};
 pub use status::{
     CatchUpStatus, Counters, SlotStatus, SnapshotProgress, Stage, Status, WrongClock,
 };
 pub use storage::{
     History, LOOSE_BATCH_WINDOWS, Missing, Recovered, Storage, StorageError, Write, Written,
 };
+pub use summary::{SlotSummary, Summary};
 pub use trellis_scp::Certificate;

@@ -8,9 +8,13 @@ use trellis_ledger::trust::SignedEdit;
 use trellis_ledger::{
     Batch, Commit, Domain, Hash, Header, Payment, Proposal, PublicKey, Seal, SecretKey, Signature,
 };
-use trellis_scp::{Certificate, Progress};
+use trellis_scp::Certificate;
 
-use crate::{Envelope, HistoryReply, HistoryRequest, Outline, Pledge, RecoveryResponse, ShortIds};
+pub(crate) use crate::acknowledgement::ShortHash;
+use crate::{
+    Acknowledgement, Envelope, HistoryReply, HistoryRequest, Outline, Pledge, RecoveryResponse,
+    ShortIds, Summary,
+};
 
 /// Only nodes with the same one can link, so raising it would stop a running network. A new version of the protocol
 /// instead adds kinds of message at the end of [`Message`], and sends them only once that version is in force.
@@ -24,9 +28,6 @@ pub(crate) const MAX_FORWARDED_BATCHES: usize = 32;
 
 /// The most snapshots of one [`SnapshotOffer`] that count.
 pub(crate) const MAX_OFFERED_SNAPSHOTS: usize = 2;
-
-/// Half of a batch's hash.
-pub type ShortHash = [u8; 16];
 
 pub(crate) fn short_hash(batch: &Hash) -> ShortHash {
     batch.0.as_chunks().0[0]
@@ -79,13 +80,8 @@ pub enum Message {
         slot: u64,
         certificate: Certificate,
     },
-    /// Asks for the certificates that would take the sender further, given its `progress` in the slots from `slot` on.
-    /// It also asks once for what the receiver holds there from `silent`, who do not repeat it themselves.
-    WantCertificates {
-        slot: u64,
-        progress: Vec<Progress>,
-        silent: Vec<PublicKey>,
-    },
+    /// What the sender holds in its open slots, for the receiver to send what it lacks.
+    Summary(Summary),
     /// The sender has applied this ledger. A watcher seals it only when asked.
     Closed {
         header: Header,
@@ -96,11 +92,11 @@ pub enum Message {
         header: Header,
         seals: Vec<Seal>,
     },
-    /// The sender's slot is overdue. It wants the receiver's statement or seal for that slot again, and for a while also whatever
-    /// the receiver hears from the nodes in `unheard`.
-    Waiting {
-        slot: u64,
-        unheard: Vec<PublicKey>,
+    /// `to` does not hear the receiver, so for a few seconds the sender passes on what the receiver says.
+    Carrying {
+        to: PublicKey,
+        /// As in the summary of `to`.
+        is_late: bool,
     },
     WantProposal(Hash),
     WantBatches(Vec<Hash>),
@@ -130,17 +126,6 @@ pub enum Message {
     HistoryReply(Box<HistoryReply>),
     /// A trust edit that a watcher took on, for a validator of its firm to pack.
     Edit(Box<SignedEdit>),
-    /// The receiver's batches have not been reaching the sender, which wants them with no forwarder up to this ledger.
-    WantDirect {
-        until: u64,
-    },
-    /// The sender would leave the receiver's lane out of a proposal.
-    LeavingOut,
-    /// The batches that the sender could vote for without fetching, for a leader who may have to take over the slot.
-    Holding {
-        slot: u64,
-        batches: Vec<ShortHash>,
-    },
     /// The sender's round trip to each voter in milliseconds, in the order of their numbers.
     RoundTrips(Vec<u16>),
     Overload(OverloadReport),
@@ -187,16 +172,13 @@ pub enum Message {
     LaterEdits(Vec<SignedEdit>),
     /// The sender's own, for those who need it and are behind with it.
     Pledge(Pledge),
-    /// In `slot`, the sender had to wait for a batch of `lane` that `proposer` listed. Both are numbers in the trust map.
-    /// If they are the same, the round of `proposer` ran out while the sender lacked what may be another firm's batches.
-    HeldUp {
-        slot: u64,
-        proposer: u16,
-        lane: u16,
-    },
-    /// The sender is a voter, has newly received these batches, and has found their payments well signed. It says nothing
+    /// The sender is a voter, has newly received these batches of the receiver's, and has found their payments well signed. It says nothing
     /// of the sender's disk.
     Have(Vec<ShortHash>),
+    /// For a coming leader, from a voter or from a node that carries its words.
+    Acknowledgement(Box<Acknowledgement>),
+    /// Asks for batches that the receiver has acknowledged.
+    WantAcknowledged(Vec<ShortHash>),
 }
 
 /// A node's word that it has installed a restart, and acts on no other.
@@ -229,7 +211,7 @@ impl Installed {
     }
 }
 
-/// Each batch is hashed as it is read, before any rate limit has counted it.
+/// Each batch is hashed as it is read, before anyone has been charged for it.
 fn read_forwarded<R: std::io::Read>(reader: &mut R) -> std::io::Result<Vec<Batch>> {
     let count = u32::deserialize_reader(reader)? as usize;
     if count > MAX_FORWARDED_BATCHES {
@@ -268,6 +250,12 @@ pub struct OverloadReport {
 #[error("undecodable message: {0}")]
 pub struct Undecodable(#[from] std::io::Error);
 
+impl From<Summary> for Message {
+    fn from(summary: Summary) -> Message {
+        Message::Summary(summary)
+    }
+}
+
 impl Message {
     pub fn channel(&self) -> Channel {
         match self {
@@ -284,19 +272,10 @@ impl Message {
     /// Whether it is about the newest slots, and so of no use to a node that is far behind.
     pub(crate) fn is_live(&self) -> bool {
         use Message::*;
-        matches!(self, Statement(_) | Certificate { .. } | Closed { .. })
-            || matches!(self, Proposal(_) | Outline(_) | Batch(_) | Forwarded(_))
-    }
-
-    /// Whether it asks us to look something up and send it. Reminders, pings and a start's questions are not among these.
-    pub(crate) fn asks_for_data(&self) -> bool {
-        use Message::*;
-        matches!(self, WantProposal(_) | WantBatches(_) | WantOutlined(_))
-            || matches!(self, WantSeals(_) | WantSeal(_) | WantCommits(_))
-            || matches!(
-                self,
-                HistoryRequest(_) | WantSnapshots { .. } | WantLaterEdits { .. }
-            )
+        matches!(
+            self,
+            Statement(_) | Certificate { .. } | Closed { .. } | Acknowledgement(_)
+        ) || matches!(self, Proposal(_) | Outline(_) | Batch(_) | Forwarded(_))
     }
 
     /// The batches that it carries on the lanes' channel.

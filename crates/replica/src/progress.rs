@@ -1,7 +1,5 @@
 //! What consensus reports about the open slots, for the components that time their work by it.
 
-use trellis_quorum::NodeId;
-
 /// Of the slot after the tip.
 #[derive(Clone, Copy)]
 pub(crate) struct SlotProgress {
@@ -9,6 +7,8 @@ pub(crate) struct SlotProgress {
     pub due_ms: u64,
     /// Whether it is decided and we hold the body, so that it needs nothing more from the network.
     pub is_decided: bool,
+    /// Whether a quorum has decided it, and only the body is missing.
+    pub lacks_only_body: bool,
     /// Whether we hold its commit certificate, and a peer has closed it. It is worked out only after a loss of memory.
     pub is_closed_elsewhere: bool,
 }
@@ -24,17 +24,13 @@ pub(crate) struct Pace {
     pub round_trip_ms: u64,
 }
 
-/// A proposal that a batch cut soon could still get into.
-#[derive(Clone, Copy)]
-pub(crate) struct ComingProposal {
-    pub due_ms: u64,
-    pub leader: NodeId,
-}
-
 /// What a lane times its batches by.
 pub(crate) struct Forecast {
-    /// It is empty while the network rests, and while the window is full.
-    pub proposals: Vec<ComingProposal>,
+    /// When the proposals are due that a batch cut soon could still get into. There are none while the network rests, and
+    /// while the window is full.
+    pub due_ms: Vec<u64>,
+    /// How long a batch takes to reach the voters and be checked, and their word to reach a leader.
+    pub acknowledging_ms: u64,
     /// The usual time between two of them.
     pub interval_ms: u64,
     /// Whether leaders are waiting for a batch before they propose.

@@ -62,6 +62,12 @@ pub enum Fault {
         loss_percent: u64,
         repeat_percent: u64,
     },
+    /// Packets on their way to these machines are lost. As in TCP, each is sent again after a timeout that doubles, and its
+    /// connection waits for it.
+    LosePackets {
+        machines: Vec<usize>,
+        percent: u64,
+    },
     /// All that these machines send arrives this much later.
     Delay {
         machines: Vec<usize>,
@@ -141,6 +147,8 @@ pub enum Topic {
     Ledgers,
     SnapshotParts,
     SkippedLedgers,
+    /// Voters' word to leaders and neighbours on which batches they hold.
+    Acknowledgements,
 }
 
 impl Topic {
@@ -154,7 +162,11 @@ impl Topic {
                 | Message::Forwarded(_)
                 | Message::Handoff(_),
             )
-            | (Topic::Fetches, Message::WantBatches(_) | Message::WantOutlined(_))
+            | (
+                Topic::Fetches,
+                Message::WantBatches(_) | Message::WantOutlined(_) | Message::WantAcknowledged(_),
+            )
+            | (Topic::Acknowledgements, Message::Acknowledgement(_))
             | (Topic::Proposals, Message::Proposal(_) | Message::Outline(_))
             | (Topic::Seals, Message::Closed { .. } | Message::Seals { .. })
             | (Topic::RecoveryResponses, Message::RecoveryResponse(_))

@@ -8,7 +8,7 @@ use super::Availability;
 use super::limits::{FIRM_POOL_LEDGERS, MAX_UNVERIFIED_BATCHES, POOL_LEDGERS};
 use super::pool::Held;
 use super::storing::{self, Payer};
-use crate::context::{Cause, Context, Cost, Relayed, Share, View};
+use crate::context::{Class, Context, Cost, Relayed, Share, View};
 use crate::message::MAX_WANTED_BATCHES;
 use crate::{Effect, Halt, Message, ShortIds};
 
@@ -19,12 +19,8 @@ enum Route {
     Direct,
     /// From a forwarder. Its signature has been checked.
     Forwarded,
-    /// From anyone else, in answer to a request or through a subscription.
+    /// From anyone else, in answer to a request or to a summary.
     Indirect,
-}
-
-fn hears(view: &View, lane: &PublicKey) -> bool {
-    (view.roster().id(lane)).is_some_and(|node| view.recently_heard().contains(node))
 }
 
 impl Availability {
@@ -82,7 +78,8 @@ impl Availability {
             self.unverified_since_ms = cx.now.steady_ms;
         }
         let is_worth_a_check = |batch: &Batch| {
-            cx.roster().validator(&batch.lane()).is_some() && !cx.has_forged(&from, &batch.lane())
+            cx.roster().validator(&batch.lane()).is_some()
+                && cx.has_credit(&batch.lane(), Class::Lanes)
         };
         let worthy = batches
             .into_iter()
@@ -103,8 +100,6 @@ impl Availability {
         for ((from, batch), is_signed) in forwarders.into_iter().zip(batches).zip(verdicts) {
             if is_signed {
                 self.receive(cx, &from, batch, Route::Forwarded, false)?;
-            } else {
-                cx.note_forgery(&from, &batch.lane());
             }
         }
         Ok(())
@@ -124,22 +119,25 @@ impl Availability {
         let payer = is_listed.then(|| self.payer_of_missing(&batch)).flatten();
         let asked_for = payer.is_some();
         // One that a relay brings before it is needed is as good as one from its author.
-        let delivered_ms = (route != Route::Indirect || !asked_for).then_some(cx.now.steady_ms);
+        let was_fetched =
+            route == Route::Indirect && (asked_for || self.neighbours.has_asked_for(&batch));
         let arrived_ms = match route {
             Route::Forwarded => self.unverified_since_ms,
             _ => cx.now.steady_ms,
         };
         if let Some(held) = self.pool.held_mut(&batch.hash()) {
-            if held.delivered_ms.is_none() && route != Route::Indirect {
+            if held.was_fetched && route != Route::Indirect {
                 self.transit.on_arrival(cx, from, &batch, arrived_ms);
                 // It was on its way after all, so our request for it was a waste.
                 self.budget.spend(1);
-                held.delivered_ms = delivered_ms;
+                self.neighbours.on_waste();
+                held.was_fetched = false;
             }
             return Ok(());
         }
         let lane = batch.lane();
-        let is_welcome = !cx.state.is_stale(&lane, batch.number())
+        // An outline needs even a batch that has become stale since we asked for it.
+        let is_welcome = (asked_for || !cx.state.is_stale(&lane, batch.number()))
             && cx.config.restarts.allow_batch(&batch)
             && batch.is_readable_under(cx.charter().protocol)
             && (asked_for
@@ -149,33 +147,36 @@ impl Availability {
         let is_signed = |view: &View| batch.is_signed_by_its_author(view.network);
         let is_vouched = |cx: &mut Context| match route {
             Route::Direct | Route::Forwarded => true,
-            // A liar can have its forgeries served by every honest holder, and a ledger may still need its true batches.
-            Route::Indirect if is_listed => is_signed(cx),
-            // Its author can send it itself, and then it is checked with others, at a tenth of the cost.
-            Route::Indirect if cx.is_busy() && hears(cx, &lane) => false,
-            Route::Indirect => cx.check_relayed(from, &lane, Relayed::Batch, is_signed),
+            // A ledger may need it, whatever its author owes.
+            Route::Indirect if is_listed || was_fetched => is_signed(cx),
+
+            Route::Indirect => {
+                cx.check_relayed(from, &lane, Relayed::News(Class::Lanes), is_signed)
+            }
         };
         if !is_welcome || !is_vouched(cx) {
             return Ok(());
         }
-        cx.counters.batches_fetched += u64::from(delivered_ms.is_none());
-        self.budget.on_arrival(delivered_ms.is_none());
+        // Its sender pays only for what is of no use. The author's share of the disk bounds the rest.
+        cx.refund(from, Cost::of_reading(batch.size()), Class::Lanes);
+        if route == Route::Forwarded {
+            cx.refund(from, Cost::FORWARDED, Class::Lanes);
+        }
+        cx.charge(&lane, Cost::BATCH, Class::Lanes);
+        cx.counters.batches_fetched += u64::from(was_fetched);
+        self.budget.on_arrival(was_fetched);
+        self.neighbours.on_arrival(&batch, was_fetched);
         if route != Route::Indirect {
             self.transit.on_arrival(cx, from, &batch, arrived_ms);
-            cx.relay(&lane, &lane, batch.size(), || Message::Batch(batch.clone()));
         }
+        cx.pass_on(from, &lane, batch.size(), || Message::Batch(batch.clone()));
         self.survey.count(cx, &batch);
-        self.report_hold_ups(cx, &batch);
         storing::keep_batch(cx, &batch, payer.unwrap_or(Payer::Author))?;
-        let check_deferred = self.pool.defers_check(&batch);
-        if !check_deferred {
-            cx.emit(Effect::Check(batch.clone()));
-        }
+        cx.emit(Effect::Check(batch.clone()));
         self.pool.insert(Held {
-            check_deferred,
-            is_shunned: self.pool.reputation().is_out_for_forging(&lane),
             authentic: (route != Route::Direct).then_some(true),
-            delivered_ms,
+            was_fetched,
+            arrived_ms: cx.now.steady_ms,
             ..Held::new(batch, cx.tip())
         });
         Ok(())
@@ -236,7 +237,7 @@ impl Availability {
         }
         for hash in hashes {
             if let Some(batch) = self.pool.get(hash).or(closed.get(hash).copied())
-                && cx.charge(&to, Cost::of_sending(batch.size()), Cause::Fetch)
+                && cx.charge(&to, Cost::of_sending(batch.size()), Class::Errands)
             {
                 cx.send(to, Message::Batch(batch.clone()));
             }

@@ -2,7 +2,7 @@
 
 use crate::backoff::Backoff;
 use crate::chain::LAST_WINDOWS;
-use crate::context::OVERDUE_MS;
+use crate::context::{OVERDUE_MS, PING_ALL_MS};
 
 // The pace.
 
@@ -16,8 +16,9 @@ pub(super) const LATENCY_SAMPLES: usize = 9;
 pub(super) const FEW_FIRMS: u32 = 2;
 /// A slot that comes to this round suggests that the step is too short. One failed round is more likely its leader's fault.
 pub(super) const HARD_WON_ROUND: u32 = 3;
-/// A peer's own statements in rounds up to this one cost it nothing of its rate limit.
+/// A signer pays nothing to have its statements passed on in rounds up to this one.
 pub(super) const LAST_FREE_ROUND: u32 = 16;
+
 /// A slot that takes this many times the most that its sample may count for has lacked a quorum.
 pub(super) const OUTAGE_FACTOR: u64 = 3;
 /// How often the round trip to our nearest slice is worked out anew. Pings come as often while a peer seems late.
@@ -31,6 +32,8 @@ pub(super) const MAX_STEP_MS: u64 = 6_000;
 pub(super) const MIN_INTERVAL_MS: u64 = 30;
 /// Nor further apart, however slow. The congestion window holds back a network that is slower still.
 pub(super) const MAX_INTERVAL_MS: u64 = 4_000;
+/// What a voter is taken to need to check a batch and acknowledge it.
+pub(super) const ACKNOWLEDGING_MS: u64 = 30;
 /// A proposal that has reached us is taken to have been made no longer ago than this, whatever its close time says.
 pub(super) const MAX_PROPOSAL_AGE_MS: u64 = 1_000;
 /// The lateness of ticks is averaged over about this many...
@@ -42,10 +45,9 @@ pub(super) const MOST_COUNTED_LATENESS_US: u64 = 20_000;
 
 /// We make way for a node that lags by this many windows, before it stops keeping what we say and must ask for it all.
 pub(super) const LAGGARD_WINDOWS: u64 = HEARD_WINDOWS - 1;
-/// A laggard that has closed nothing for this long is stuck, and slower ledgers would not help it. Finding a relay
-/// takes over half of that.
+/// A laggard that has closed nothing for this long is stuck, and slower ledgers would not help it.
 pub(super) const LAGGARD_STUCK_MS: u64 = 10_000;
-/// A laggard that has said nothing for this long is cut off, since one that is waiting sends reminders.
+/// A laggard that has said nothing for this long is cut off, since one that is waiting keeps asking.
 pub(super) const LAGGARD_SILENT_MS: u64 = 3_000;
 /// The time between ledgers while we make way for laggards: longer than a slot takes them, over any link and one relay.
 pub(super) const SLOWED_LEDGER_MS: u64 = 1_000;
@@ -62,8 +64,6 @@ pub(super) const LEADER_PENALTY: Backoff = Backoff {
     factor: 4,
     most: 65_536,
 };
-/// How many coming leaders get a batch straight from its author.
-pub(super) const COMING_LEADERS: usize = 3;
 
 // Repair.
 
@@ -72,12 +72,22 @@ pub(super) const COMING_LEADERS: usize = 3;
 pub(super) const HEARD_WINDOWS: u64 = LAST_WINDOWS + 1;
 /// Once we have dropped a key's statement for a slot that no ledger is near, we take no other far one for this long.
 pub(super) const FORGER_MEMORY_MS: u64 = 10_000;
-/// How long a missed slot gets to finish in lockstep before we send a reminder. More often would exceed rate limits.
-pub(super) const LOCKSTEP_REMINDER_MS: u64 = 25;
-/// How many peers are asked for certificates, and to relay. They are drawn afresh at each reminder.
-pub(super) const RELAYS_ASKED: usize = 2;
-/// A node whose link is needed for history asks for relays only from this reminder on. A liar can keep history slow for ever.
-pub(super) const REMINDERS_WITHOUT_RELAYS: u32 = 5;
+/// How long a missed slot gets to finish in lockstep before we ask for it. More often would exceed rate limits.
+pub(super) const LOCKSTEP_WAIT_MS: u64 = 25;
+/// A late slot has an exchange each step, but no more often than this. The gap doubles while they bring nothing.
+pub(super) const MIN_EXCHANGE_GAP_MS: u64 = 200;
+/// A late batch, or a carrier's offer, begins an exchange no sooner than this after the last.
+pub(super) const SEEKING_GAP_MS: u64 = 500;
+/// After this many exchanges in vain, we ping not only the quiet peers that we need, but all who might be partners.
+pub(super) const EXCHANGES_BEFORE_PROBING_ALL: u32 = 2;
+/// A quiet peer gets its round trip and this long to answer a ping.
+pub(super) const PROBE_MARGIN_MS: u64 = 150;
+/// A peer that has been quiet for this long has missed one of its own pings, and is probed though nothing is late.
+pub(super) const LONG_QUIET_MS: u64 = PING_ALL_MS + OVERDUE_MS;
+/// A partner is kept for this many windows after its last news. Every validator sends everyone a seal in each.
+pub(super) const ROUTE_WINDOWS: u64 = 2;
+/// While history needs our link, so many exchanges in a slot ask only for certificates. A liar can keep history slow for ever.
+pub(super) const EXCHANGES_THAT_SPARE_THE_LINK: u32 = 6;
 
 // A laggard that is waiting is heard from before it counts as silent.
 const _: () = assert!(OVERDUE_MS < LAGGARD_SILENT_MS);

@@ -10,10 +10,13 @@
 //! All that belongs to one slot is in [`OpenSlot`]. Of bodies, consensus knows only what [`crate::bodies`] carries.
 
 mod advice;
+mod answering;
 mod attestations;
 mod audience;
+mod behind;
 mod closing;
 mod congestion;
+mod exchange;
 mod heard;
 mod host;
 mod laggards;
@@ -21,12 +24,13 @@ mod leaders;
 mod limits;
 mod open_slot;
 mod pacing;
+mod partners;
 mod placement;
 mod pledges;
 mod proposals;
-mod reminders;
 mod reputation;
 mod restarts;
+mod silence;
 mod statements;
 #[cfg(test)]
 mod tests;
@@ -41,17 +45,19 @@ use trellis_scp::Paths;
 
 use self::advice::Advisers;
 use self::audience::FarAudience;
+use self::behind::Behind;
 use self::congestion::Congestion;
+use self::exchange::Exchange;
 use self::heard::{Forgers, Heard};
 use self::open_slot::OpenSlot;
 use self::pacing::Pacer;
 use self::placement::Placement;
 use self::pledges::Pledges;
-use self::reminders::Reminders;
 use self::reputation::Reputation;
 pub(crate) use self::restarts::withdrawn_restart;
+use crate::bodies::Turn;
 use crate::context::{Context, View};
-use crate::progress::{ComingProposal, Forecast, Pace, SlotProgress};
+use crate::progress::{Forecast, Pace, SlotProgress};
 use crate::vote_journal::VoteJournal;
 use crate::{JournalEntry, SlotStatus};
 
@@ -67,7 +73,8 @@ pub(crate) struct Consensus {
     advisers: Advisers,
     reputation: Reputation,
     placement: Placement,
-    reminders: Reminders,
+    behind: Behind,
+    exchange: Exchange,
     /// A whole slot has been decided since this time, so every voter that is well has been heard since.
     heard_since_ms: u64,
     /// When we last closed a slot that had lacked a quorum.
@@ -75,6 +82,8 @@ pub(crate) struct Consensus {
     far_audience: FarAudience,
     /// Those whose turns in the open slots have gone to the survivors of a restart.
     missing_leaders: NodeSet,
+    /// A tip, and the likely first leaders of the slots that open next. They are drawn once for each tip.
+    expected_turns: (Option<u64>, Vec<Turn>),
     /// The rare branches that SCP took in the slots that are over.
     paths: Paths,
 }
@@ -98,11 +107,13 @@ impl Consensus {
             advisers,
             reputation: Reputation::default(),
             placement: Placement::default(),
-            reminders: Reminders::new(view),
+            behind: Behind::default(),
+            exchange: Exchange::new(view),
             heard_since_ms: 0,
             outage_ended_ms: 0,
             far_audience: FarAudience::default(),
             missing_leaders: NodeSet::EMPTY,
+            expected_turns: (None, Vec::new()),
             paths: Paths::default(),
         };
         consensus.fill_window(view);
@@ -167,6 +178,8 @@ impl Consensus {
         SlotProgress {
             due_ms: self.first().schedule.due_ms,
             is_closed_elsewhere: false,
+            lacks_only_body: (self.externalized())
+                .is_some_and(|it| self.first().available(&it).is_none()),
             is_decided: decided.is_some_and(|value| self.first().available(&value).is_some()),
         }
     }
@@ -223,6 +236,16 @@ impl Consensus {
         }
     }
 
+    /// Whether no slot is under way either.
+    pub fn is_idle(&self) -> bool {
+        self.first().schedule.is_resting
+    }
+
+    /// How long a batch takes to reach the voters and be checked, and their word to reach a leader.
+    pub fn acknowledging_ms(&self) -> u64 {
+        self.congestion.round_trip_ms() + limits::ACKNOWLEDGING_MS
+    }
+
     /// How long what is not urgent may wait for our next statement. Unless the network rests, one comes in every interval.
     pub fn piggyback_ms(&self) -> u64 {
         if self.is_resting() {
@@ -237,14 +260,9 @@ impl Consensus {
             .slots
             .iter()
             .filter(|open| !open.schedule.is_resting && !open.has_valid_body());
-        let proposals = awaited
-            .map(|open| ComingProposal {
-                due_ms: open.schedule.due_ms,
-                leader: open.leader(),
-            })
-            .collect();
         Forecast {
-            proposals,
+            due_ms: awaited.map(|open| open.schedule.due_ms).collect(),
+            acknowledging_ms: self.acknowledging_ms(),
             interval_ms: self.interval_ms(),
             is_resting: self.is_resting(),
         }
@@ -279,15 +297,19 @@ impl Consensus {
         self.slot(slot).may_sign
     }
 
-    /// Those of `voters` that seem to be down, frozen, cut off from us, far behind or flooding.
+    /// Those of `voters` that seem to be down, frozen, cut off from us or far behind.
     fn absent(&self, view: &View, voters: NodeSet) -> NodeSet {
         let level = view.tip().saturating_sub(view.windows(2));
         let is_absent = |node: &_| {
             let key = &view.key_of(*node);
             let is_well = view.peers.has_reached(key, level)
                 && view.peers.was_heard_since(key, self.heard_since_ms);
-            !is_well && !self.reminders.is_relayed(view, key)
-                || view.peers.is_flooding(view.now, key)
+            // A partner also brings the last words of a node that has died.
+            let newest = self.journal.heard().get(key);
+            let is_relayed = self.exchange.is_relayed(view, key)
+                && newest
+                    .is_some_and(|it| it.frontier().saturating_add(view.window()) > view.tip());
+            !is_well && !is_relayed
         };
         let others = voters - view.membership.only_me();
         others.iter().filter(is_absent).collect()

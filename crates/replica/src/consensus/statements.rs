@@ -8,9 +8,10 @@ use trellis_scp::{Certificate, Kind, Output, Phase, QUICK_ROUNDS, Timing, Value}
 
 use super::Consensus;
 use super::host::Host;
-use super::limits::{HARD_WON_ROUND, LAST_FREE_ROUND, OUTAGE_FACTOR, OVERTIME_MS};
+use super::limits::LAST_FREE_ROUND;
+use super::limits::{HARD_WON_ROUND, OUTAGE_FACTOR, OVERTIME_MS};
 use super::open_slot::begin_scp;
-use crate::context::{Cause, Context, Cost, Relayed, View};
+use crate::context::{Class, Context, Cost, Relayed, View};
 use crate::seal_book::SealBook;
 use crate::writes::MAX_LEDGERS;
 use crate::{Envelope, Evidence, JournalEntry, Message, Position, Vote};
@@ -25,7 +26,7 @@ impl Consensus {
         if self.forgers.is_at_it_again(cx, &envelope) && !self.is_left_behind(cx) {
             let is_impossible = envelope.frontier() > cx.chain.furthest_possible_slot(cx.now);
             if is_impossible && envelope.node == *from {
-                cx.note_flood(from);
+                cx.charge(from, Cost::LIE, Class::Errands);
             }
             return;
         }
@@ -46,8 +47,8 @@ impl Consensus {
         let is_verified = is_relayed || envelope.statement.kind() == Kind::Attest;
         if is_verified {
             let relayed = match self.open_slots().contains(&slot) {
-                true => Relayed::Statement,
-                false => Relayed::DistantStatement,
+                true => Relayed::News(Class::Votes),
+                false => Relayed::Stale,
             };
             let is_signed = |view: &View| envelope.is_signed(view.network);
             if !cx.check_relayed(from, &envelope.node, relayed, is_signed) {
@@ -55,24 +56,30 @@ impl Consensus {
             }
         }
         if is_relayed {
-            self.reminders.note_relayed(envelope.frontier());
+            self.behind.note_relayed(envelope.frontier());
+            if is_news && slot > cx.tip() {
+                self.exchange.on_news(cx, *from, envelope.node);
+            }
             if is_newest {
-                (self.reminders).note_relayed_news(envelope.node, cx.now.steady_ms);
+                self.exchange.on_newest_relayed(cx, envelope.node);
             }
         }
         if let Some(evidence) = evidence {
             self.weigh_evidence(cx, from, evidence);
         }
-        // Only ever higher rounds can all be news, and honest nodes take ever longer over those. So they count toward the
-        // rate limit, beyond which a peer loses its relays. The statement itself is taken either way.
-        if is_news && !is_relayed && envelope.statement.round() > LAST_FREE_ROUND {
-            cx.charge(from, Cost::of_passing_on(1), Cause::Sender);
-        }
+
         if is_news {
             self.pacer.want(cx, slot);
-            let message = || Message::Statement(envelope.clone());
-            cx.relay(from, &envelope.node, 0, message);
+            // Askers pay for these, so a liar must pay more for its endless ones.
+            if (envelope.statement.round() <= LAST_FREE_ROUND
+                || cx.charge(&envelope.node, Cost::of_passing_on(1), Class::Errands))
+                && slot <= cx.chain.furthest_possible_slot(cx.now)
+            {
+                let message = || Message::Statement(envelope.clone());
+                cx.pass_on(from, &envelope.node, 0, message);
+            }
             if let Some(open) = self.find_mut(slot) {
+                open.time_vote(cx, node, &envelope.statement);
                 open.scp.receive(envelope.signed_by(node), is_verified);
             }
             self.heard.keep(cx, envelope.clone());
@@ -90,11 +97,10 @@ impl Consensus {
         certificate: Certificate,
     ) {
         let position = self.journal.next_position(slot);
-        let cost = Cost::of_checking(certificate.statements().count());
+        let signatures = certificate.statements().count();
         if let Some(open) = self.find_mut(slot)
             && open.scp.wants(&certificate)
-            && !cx.has_forged(from, from)
-            && cx.charge(from, cost, Cause::Sender)
+            && cx.charge(from, Cost::of_checking(signatures), Class::Votes)
         {
             let (view, proposals) = (**cx, &open.proposals);
             let host = &mut Host {
@@ -105,10 +111,15 @@ impl Consensus {
             };
             open.scp.receive_certificate(certificate.clone(), host);
             if open.scp.wants(&certificate) {
-                cx.note_forgery(from, from);
+                cx.charge(from, Cost::of_checking_singly(signatures), Class::Votes);
             }
             self.pacer.want(cx, slot);
         }
+    }
+
+    /// `by` has brought us a seal of `signer` that we lacked.
+    pub fn on_relayed_seal(&mut self, view: &View, by: PublicKey, signer: PublicKey) {
+        self.exchange.on_news(view, by, signer);
     }
 
     pub fn on_seal(&mut self, view: &View, header: &Header, seal: &Seal) {
@@ -130,7 +141,11 @@ impl Consensus {
         let is_news =
             evidence.is_contradiction() && !self.journal.evidence().contains_key(&evidence.liar());
         let holds = |view: &View| evidence.holds(view.network);
-        if is_news && cx.check_relayed(from, &evidence.liar(), Relayed::Proof, holds) {
+        // It has two signatures.
+        if is_news
+            && cx.charge(from, Cost::SIGNATURE, Class::Votes)
+            && cx.check_relayed(from, &evidence.liar(), Relayed::Proof, holds)
+        {
             tracing::warn!(liar = %evidence.liar(), slot = evidence.slot(), "a validator contradicted itself");
             self.journal
                 .record(JournalEntry::Evidence(Box::new(evidence)));
@@ -179,6 +194,7 @@ impl Consensus {
         if proposed.is_some_and(|it| cx.is_timely(&it.value)) {
             open.nominated_ms.get_or_insert(cx.now.steady_ms);
         }
+        open.waive_checks(cx);
         let had_accepted = open.scp.accepted().is_some();
         let (view, proposals) = (**cx, &open.proposals);
         let host = &mut Host {
@@ -226,7 +242,10 @@ impl Consensus {
 
     pub(super) fn timing(&self, view: &View, slot: u64) -> Timing {
         let open = self.slot(slot);
-        let (schedule, step_ms) = (&open.schedule, self.congestion.step_ms(view));
+        let (schedule, step_ms) = (
+            &open.schedule,
+            self.congestion.step_ms(view) * self.exchange.hops(),
+        );
         let start_ms =
             Some(schedule.due_ms).filter(|_| !schedule.is_resting && !schedule.is_held_back(view));
         let is_near = start_ms.is_some_and(|at_ms| at_ms <= view.now.steady_ms + step_ms);
@@ -391,7 +410,7 @@ impl Consensus {
     /// Shows a node that has just started what it last said in each slot, in case it has forgotten.
     pub fn show_own_statements(&self, cx: &mut Context, to: PublicKey) {
         for envelope in self.heard.statements_by(&to) {
-            if cx.charge(&to, Cost::of_passing_on(1), Cause::ThirdParty) {
+            if cx.charge(&to, Cost::of_passing_on(1), Class::Errands) {
                 cx.send(to, Message::Statement(envelope.clone()));
             }
         }
@@ -423,7 +442,6 @@ impl Consensus {
         self.placement = Default::default();
         self.far_audience = Default::default();
         self.congestion.on_map_change();
-        self.reputation.on_map_change();
         self.heard.forget_retired(|key| view.chain.is_member(key));
         self.journal
             .forget_retired(view.tip(), |key| view.chain.is_member(key));

@@ -1,13 +1,10 @@
-use std::collections::BTreeSet;
-
 use trellis_ledger::{Hash, Proposal};
-use trellis_quorum::{NodeId, NodeSet};
+use trellis_quorum::NodeSet;
 use trellis_scp::{Ballot, Certificate, Kind, Statement};
 
 use super::Consensus;
 use super::leaders::leaders;
-use super::reputation::Reputation;
-use crate::bodies::{BodyEvent, HoldUp};
+use crate::bodies::BodyEvent;
 use crate::seal_book::SealBook;
 use crate::test_node::{PEERS, TestNode, WINDOW, key, secret};
 use crate::vote_journal::VoteJournal;
@@ -154,18 +151,29 @@ fn no_firm_leads_two_slots_in_a_row_while_others_can() {
     assert!((1..200).all(|slot| first(slot) != first(slot + 1)));
 }
 
-/// It claims in every slot that another firm's batches held it up.
 #[test]
-fn a_leader_is_excused_no_more_often_than_a_lane_can_spoil_an_honest_ones_round() {
-    let (mut node, mut reputation) = (TestNode::new(), Reputation::default());
-    let (leader, mut excused) = (NodeId(1), BTreeSet::new());
-    for ledger in 0..100 * WINDOW {
-        if reputation.excuse(&node.view(), leader, &[HoldUp { leader, firm: None }]) {
-            excused.insert(ledger / WINDOW);
-        }
-        node.close(Vec::new());
-    }
-    assert_eq!(excused, BTreeSet::from([0, 4, 20, 84]));
+fn a_value_that_only_its_leader_has_voted_for_gets_no_vote_until_its_payments_are_checked() {
+    let mut voter = Voter::new(Some(Journal::default()));
+    let view = voter.node.view();
+    let leader_in = |slot| {
+        let leader = view.key_of(voter.consensus.slot(slot).leader());
+        Some((slot, PEERS.into_iter().find(|it| key(it) == leader)?))
+    };
+    let (slot, leader) = (1..=WINDOW).find_map(leader_in).unwrap();
+    let value = Proposal::sign(
+        &secret(leader),
+        view.state.slot(slot),
+        view.now.wall_ms,
+        Vec::new(),
+    )
+    .value;
+    let (hash, arrived_ms) = (value.hash(), view.now.steady_ms);
+    (voter.consensus).on_body_event(&view, BodyEvent::Proposed { value, arrived_ms });
+    voter.hear(leader, slot, hash);
+    voter.make_available(slot, hash);
+    assert_eq!(vote(&voter.step(slot), Kind::Prepare), None);
+    (voter.consensus).on_body_event(&voter.node.view(), BodyEvent::Checked { slot, hash });
+    assert!(vote(&voter.step(slot), Kind::Prepare).is_some());
 }
 
 /// A node that has just started has heard none of them, so each is newer than the last.
@@ -173,7 +181,7 @@ fn a_leader_is_excused_no_more_often_than_a_lane_can_spoil_an_honest_ones_round(
 fn a_liar_that_replays_old_statements_keeps_none_in_an_open_slot_from_a_busy_node() {
     let (mut node, [liar, relay, signer, _]) = (TestNode::new(), PEERS);
     (0..200).for_each(|_| drop(node.close(Vec::new())));
-    node.set_busy(Some(250));
+    node.set_busy(true);
     let journal = VoteJournal::new(Some(Journal::default()), WINDOW);
     let mut consensus = Consensus::new(&node.view(), journal);
     let value = trellis_scp::Value([1; 32]);
@@ -209,7 +217,7 @@ fn only_forged_certificates_count_against_their_sender_and_only_for_a_while() {
     for round in [9, 8, 7, 6, 5, 5, 5, 5] {
         assert!(is_taken(&mut voter, honest, network, round));
     }
-    for signed_for in [forged, forged, forged, network] {
+    for signed_for in std::iter::repeat_n(forged, 1_000).chain([network]) {
         assert!(!is_taken(&mut voter, liar, signed_for, 10));
     }
     assert!(is_taken(&mut voter, honest, network, 10));
@@ -228,12 +236,6 @@ impl Voter {
         self.node.close(Vec::new());
         self.consensus.forget_forgeries(&self.node.view());
     }
-
-    fn takes_for_flooding(&mut self, peer: &str) -> bool {
-        self.node.wait(1);
-        let view = self.node.view();
-        view.peers.is_flooding(view.now, &key(peer))
-    }
 }
 
 /// Each drop is a write of the journal. A slot that time allows just before a ledger closes is impossible just after.
@@ -250,8 +252,6 @@ fn a_liar_that_signs_only_for_slots_that_are_just_possible_is_not_dropped_anew_a
         drops += u32::from(was_kept && !is_kept);
     }
     assert_eq!(drops, 1);
-    // The key may have leaked, and its owner be that far ahead of us.
-    assert!(!voter.takes_for_flooding(liar));
 }
 
 /// The first true statement came before it could tell that it lags. The next may be all that exposes an old disk.
@@ -267,5 +267,4 @@ fn a_node_with_a_slow_clock_takes_an_honest_peer_for_a_forger_only_until_it_know
         voter.node.reach(peer, far);
     }
     assert!(voter.keeps(honest, far + 1));
-    assert!(!voter.takes_for_flooding(honest));
 }

@@ -164,7 +164,12 @@ impl<'a> View<'a> {
 
     /// The validators that can be relied on to pass a batch on.
     pub fn fit(&self) -> NodeSet {
-        (self.present() & self.recently_heard()) - self.peers.flooding(self.now)
+        self.present() & self.recently_heard()
+    }
+
+    /// Whether `nodes` belong to no more firms than the safety margin.
+    pub fn could_all_lie(&self, nodes: NodeSet) -> bool {
+        self.roster().parties().among(&nodes).len() <= self.charter().safety_margin as usize
     }
 
     /// Whether a blocking set is this many windows ahead. Liars alone cannot make it so.

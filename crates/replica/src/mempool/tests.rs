@@ -4,7 +4,7 @@ use trellis_ledger::{Amendment, Batch, Hash, JunkRules, PublicKey, Rejection, Si
 
 use super::Mempool;
 use super::limits::{LOST_MS, LOST_WINDOWS, PACING_BURST_MS};
-use crate::context::{Cause, Cost, Share};
+use crate::context::Share;
 use crate::message::short_hash;
 use crate::progress::Pace;
 use crate::test_node::{ALL_FIVE, ME, PEERS, TestNode, WINDOW, key, network_file};
@@ -25,7 +25,11 @@ struct WithPending {
 
 impl WithPending {
     fn new() -> WithPending {
-        let (node, mut mempool) = (TestNode::new(), Mempool::default());
+        WithPending::at(TestNode::new())
+    }
+
+    fn at(node: TestNode) -> WithPending {
+        let mut mempool = Mempool::default();
         let payment = node.payment(0, "bob");
         let id = node.id(&payment);
         mempool.insert(&node.view(), node.checked(&payment), payment);
@@ -132,8 +136,7 @@ fn a_payment_that_was_lost_is_packed_again_before_newer_ones_that_queued_meanwhi
 
 #[test]
 fn a_payment_goes_to_every_other_packer_before_it_returns_to_one_that_lost_it() {
-    let (mut it, mut packers) = (WithPending::new(), Vec::new());
-    it.mempool.avoid_lanes([key(ME)].into());
+    let (mut it, mut packers) = (WithPending::without_lane(), Vec::new());
     while packers.len() < PEERS.len() {
         it.node.wait(30);
         it.close(Vec::new());
@@ -223,9 +226,7 @@ fn a_lane_waits_instead_of_sending_what_its_peers_would_drop() {
 
 impl WithPending {
     fn without_lane() -> WithPending {
-        let mut it = WithPending::new();
-        it.mempool.avoid_lanes([key(ME)].into());
-        it
+        WithPending::at(TestNode::watcher())
     }
 
     /// Hands off what is queued, and then lets one slot pass. Returns who was sent the payment meanwhile.
@@ -246,42 +247,6 @@ fn a_handoff_is_repeated_twice_before_it_goes_elsewhere() {
     let packers = Vec::from_iter(slots.flat_map(|_| it.packers_in_one_slot()));
     assert_eq!(packers[..3], [packers[0]; 3]);
     assert_ne!(packers[3], packers[0]);
-}
-
-#[test]
-fn a_peer_that_floods_gets_no_handoff_and_no_batch_to_forward_but_no_third_party_can_make_it_seem_to()
- {
-    let mut it = WithPending::without_lane();
-    let packer = it.mempool.packer(&it.node.view()).unwrap();
-    for (cause, has_duties) in [(Cause::ThirdParty, true), (Cause::Sender, false)] {
-        while it.node.cx().charge(&packer, Cost::SIGNATURE, cause) {}
-        it.node.wait(1);
-        let view = it.node.view();
-        assert_eq!(it.mempool.packer(&view) == Some(packer), has_duties);
-        assert_eq!(
-            view.fit().contains(view.roster().id(&packer).unwrap()),
-            has_duties
-        );
-    }
-}
-
-/// A window of such ledgers takes 5 s, and a second packer needs as long as the first would have.
-#[test]
-fn a_lost_handoff_goes_elsewhere_in_time_though_ledgers_are_far_apart() {
-    let pace = Pace {
-        round_trip_ms: 0,
-        latency_ms: 1_000,
-        interval_ms: 5_000 / WINDOW,
-    };
-    let (mut it, mut packers) = (WithPending::without_lane(), BTreeSet::new());
-    for _ in 0..WINDOW {
-        it.mempool.hand_off(&mut it.node.cx(), false);
-        packers.extend(it.node.sent().into_iter().flat_map(|sent| sent.to));
-        it.node.wait(pace.interval_ms);
-        let ledger = it.node.close(Vec::new());
-        (it.mempool.on_ledger(&mut it.node.cx(), &ledger, pace)).unwrap();
-    }
-    assert_eq!(packers.len(), 2);
 }
 
 #[test]
@@ -312,7 +277,7 @@ fn has_room_after_the_word_of(voters: usize) -> bool {
     (it.mempool).insert(&it.node.view(), it.node.checked(&payment), payment);
     it.node.wait(2_000);
     for peer in &PEERS[..voters] {
-        it.mempool.on_have(&it.node.view(), &key(peer), &have);
+        it.mempool.on_have(&mut it.node.cx(), &key(peer), &have);
     }
     it.cut().is_some()
 }
@@ -328,7 +293,7 @@ fn a_batch_leaves_the_window_once_a_quorum_holds_it_and_no_sooner() {
 /// How many of three wide payments that another firm hands to a quiet lane leave within a second, while a slot is slow.
 fn handed_payments_cut(is_busy: bool) -> usize {
     let mut it = WithPending::new();
-    it.node.set_busy(is_busy.then_some(250));
+    it.node.set_busy(is_busy);
     it.cut().unwrap();
     it.close(Vec::new());
     it.node.wait(3_000);
@@ -354,18 +319,4 @@ fn a_busy_packer_does_not_hold_another_firms_payments_to_the_window_of_its_own_f
 #[test]
 fn a_packer_with_time_to_spare_does() {
     assert_eq!(handed_payments_cut(false), 1);
-}
-
-#[test]
-fn a_busy_node_checks_only_those_of_another_firms_payments_that_it_could_take_on() {
-    let WithPending {
-        mut node, mempool, ..
-    } = WithPending::new();
-    node.set_busy(Some(250));
-    let new = node.payment(1, "bob");
-    let [pending, rival, unknown] =
-        [(0, "bob"), (0, "carol"), (99, "bob")].map(|(input, payee)| node.payment(input, payee));
-    let handoff = vec![pending, rival, unknown, new.clone()];
-    let checked = mempool.check_handoff(&mut node.cx(), &key(PEERS[0]), handoff);
-    assert_eq!(checked, [(node.checked(&new), new)]);
 }

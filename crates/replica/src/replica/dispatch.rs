@@ -1,12 +1,11 @@
-//! Routing each input to the components that it concerns, once its sender's rate limit has allowed it.
+//! Routing each input to the components that it concerns, at its sender's cost.
 
-use trellis_ledger::{Header, Proposal, PublicKey, Seal};
+use trellis_ledger::{Header, PublicKey, Seal};
 use trellis_quorum::MAX_NODES;
 
 use super::Replica;
 use crate::admission::Submitter;
-use crate::chain::LAST_WINDOWS;
-use crate::context::{Cause, Cost, OVERDUE_MS};
+use crate::context::{Class, Cost, OVERDUE_MS};
 use crate::recall::ledgers_named_by;
 use crate::recovery::{Records, later_changes_of_keys};
 use crate::seals::Received;
@@ -29,6 +28,7 @@ impl Replica {
             Input::Message { .. } if self.shared.is_deaf() => {}
             Input::Message { from, message } => {
                 self.shared.peers_mut().heard_from(now, &from);
+                self.consensus.on_heard(&mut self.shared.context(), from);
                 self.on_message(from, message)?;
             }
             Input::LinkUp(peer) => self.on_link_up(peer),
@@ -67,26 +67,15 @@ impl Replica {
 
     fn on_link_down(&mut self, peer: &PublicKey) {
         self.shared.link_down(peer);
-        self.consensus.forget_pledges_of(peer);
+        self.consensus.on_link_down(&self.shared.view(), peer);
         self.liveness.on_link_down(peer);
         self.recovery.on_link_down(peer);
-        self.availability.on_link_down(peer);
         self.mempool.on_link_down(&self.shared.view(), peer);
     }
 
     fn on_message(&mut self, from: PublicKey, message: Message) -> Result<(), Halt> {
-        let cause = self.cause_of(&from, &message);
         let cx = &mut self.shared.context();
-        if !cx.charge(&from, Cost::of(&message), cause) {
-            return Ok(());
-        }
-        // A peer that floods gets only a trickle of answers. If it is honest, its bucket fills meanwhile.
-        let is_about_old_slots = matches!(message,
-            Message::Waiting { slot, .. } | Message::WantCertificates { slot, .. } if cx.chain.needs_recall(slot));
-        if (message.asks_for_data() || is_about_old_slots)
-            && cx.peers.is_flooding(cx.now, &from)
-            && !cx.can_spare(&from, Cost::SURCHARGE)
-        {
+        if !cx.charge(&from, Cost::of(&message), Class::of(&message)) {
             return Ok(());
         }
         let ledgers = match message {
@@ -96,9 +85,7 @@ impl Replica {
         if !ledgers.iter().any(|it| cx.chain.needs_recall(*it)) {
             return self.route(from, message);
         }
-        // A tip is free, but the read of an old one is not. It may be an answer that we are waiting for.
-        let is_unpaid = matches!(message, Message::Closed { .. });
-        if is_unpaid && !cx.charge(&from, Cost::SIGNATURE, Cause::Fetch) {
+        if !cx.charge(&from, Cost::RECALL, Class::Errands) {
             return Ok(());
         }
         cx.emit(Effect::Recall(Box::new(Recall {
@@ -130,16 +117,12 @@ impl Replica {
             Message::WantProposal(_)
             | Message::WantBatches(_)
             | Message::WantOutlined(_)
+            | Message::WantAcknowledged(_)
             | Message::HistoryRequest(_)
             | Message::WantCommits(_)
             | Message::WantLaterEdits { .. }
             | Message::WantSnapshots { .. }
                 if !seals.may_read(cx, &from) => {}
-
-            Message::RecoveryResponse(ref response)
-                if response.requester == cx.key
-                    && recovery.has_heard_quorum()
-                    && !cx.charge_for_rare_check(&from) => {}
 
             Message::Statement(envelope) => self.on_statement(&from, envelope),
             Message::Proposal(_)
@@ -147,12 +130,11 @@ impl Replica {
             | Message::Batch(_)
             | Message::Spread { .. }
             | Message::Forwarded(_)
-            | Message::Holding { .. }
-            | Message::HeldUp { .. }
             | Message::WantProposal(_)
             | Message::WantBatches(_)
             | Message::WantOutlined(_)
-            | Message::WantDirect { .. } => availability.on_message(cx, from, message)?,
+            | Message::WantAcknowledged(_)
+            | Message::Acknowledgement(_) => availability.on_message(cx, from, message)?,
             Message::Certificate { slot, certificate } => {
                 let me = cx.membership.validator();
                 let ours = me.and_then(|me| Envelope::certified(cx.key, me, slot, &certificate));
@@ -164,15 +146,8 @@ impl Replica {
             }
             Message::Pledge(pledge) => consensus.on_pledge(cx, from, &pledge),
             Message::RoundTrips(each) => consensus.on_round_trips(cx, &from, each),
-            Message::WantCertificates {
-                slot,
-                progress,
-                silent,
-            } => {
-                consensus.serve_certificates(cx, from, slot, &progress)?;
-                consensus.serve_statements(cx, from, slot, &silent);
-            }
-            Message::Waiting { slot, unheard } => self.on_waiting(from, slot, &unheard)?,
+            Message::Summary(summary) => self.on_summary(from, &summary)?,
+            Message::Carrying { to, is_late } => consensus.on_carrying(cx, from, to, is_late),
 
             Message::FarBehind => {
                 seals.send_tip(cx, from);
@@ -187,7 +162,9 @@ impl Replica {
             }
             Message::Seals { header, seals } => self.on_seals(&from, &header, &seals)?,
             Message::WantSeals(sequence) => seals.serve(cx, from, sequence)?,
-            Message::WantSeal(sequence) => seals.serve_own(cx, from, sequence)?,
+            Message::WantSeal(sequence) => {
+                seals.serve_own(cx, consensus.journal(), from, sequence)?
+            }
             Message::WantCommits(last) => seals.serve_commits(cx, from, last)?,
             Message::Commits(commits) => {
                 seals.on_commits(cx, &from, &commits)?;
@@ -197,7 +174,6 @@ impl Replica {
 
             Message::Region(region) => self.shared.peers_mut().is_in(&from, region),
             Message::Have(batches) => mempool.on_have(cx, &from, &batches),
-            Message::LeavingOut => availability.on_leaving_out(cx, &from),
             Message::Handoff(payments) => {
                 // Another firm's node gets what any client would.
                 let submitter = match cx.membership.is_colleague(&from) {
@@ -259,43 +235,10 @@ impl Replica {
         Ok(())
     }
 
-    fn cause_of(&self, from: &PublicKey, message: &Message) -> Cause {
-        let is_for_others = match message {
-            Message::RecoveryRequest { requester, .. } => requester != from,
-            Message::RecoveryResponse(response) => {
-                response.responder != *from || response.requester != self.shared.key()
-            }
-            Message::Proposal(Proposal { value, .. }) => value.proposer != *from,
-            Message::Batch(batch) => batch.lane() != *from,
-            Message::WantProposal(_) | Message::WantBatches(_) | Message::WantOutlined(_) => {
-                return Cause::Fetch;
-            }
-            Message::Forwarded(_)
-            | Message::WantSeals(_)
-            | Message::WantSeal(_)
-            | Message::WantCommits(_)
-            | Message::WantLaterEdits { .. }
-            | Message::WantSnapshots { .. } => true,
-            // A relay asks for late seals on a subscriber's behalf. But nobody asks for relays on another's.
-            Message::Waiting { slot, unheard } => {
-                unheard.is_empty() && self.shared.peers().has_reached(from, *slot)
-            }
-            _ => false,
-        };
-        match is_for_others {
-            true if self.availability.has_asked_for(message) => Cause::Fetch,
-            true => Cause::ThirdParty,
-            false => Cause::Sender,
-        }
-    }
-
     fn on_statement(&mut self, from: &PublicKey, envelope: Envelope) {
         if envelope.node == self.shared.key() {
             let cx = &mut self.shared.context();
-            let is_starting = !self.recovery.has_heard_quorum();
-            if cx.charge(from, Cost::SIGNATURE, Cause::Sender)
-                && (is_starting || cx.charge_for_rare_check(from))
-            {
+            if cx.charge(from, Cost::SIGNATURE, Class::Votes) {
                 let entries =
                     self.recovery
                         .on_own_statement(cx, self.consensus.journal(), &envelope);
@@ -326,6 +269,9 @@ impl Replica {
             match self.seals.receive(cx, from, header, hash, seal) {
                 Received::New => {
                     self.consensus.on_seal(cx, header, seal);
+                    if seal.signer != *from {
+                        self.consensus.on_relayed_seal(cx, *from, seal.signer);
+                    }
                     if seal.signer == cx.key {
                         let journal = self.consensus.journal();
                         let found = self.recovery.on_own_seal(cx, journal, header.sequence);
@@ -371,45 +317,6 @@ impl Replica {
         self.consensus
             .record(Some(JournalEntry::Fork(Box::new(fork))));
         Err(halt)
-    }
-
-    fn on_waiting(
-        &mut self,
-        from: PublicKey,
-        slot: u64,
-        unheard: &[PublicKey],
-    ) -> Result<(), Halt> {
-        let view = self.shared.view();
-        let is_near = slot >= view.tip().saturating_sub(view.windows(LAST_WINDOWS + 1));
-        let (now, window, peers) = (view.now, view.window_from(slot), self.shared.peers_mut());
-        peers.reached(&from, slot.saturating_sub(1));
-        if is_near {
-            peers.is_following(&from);
-        }
-        let for_others = unheard.is_empty() && peers.has_reached(&from, slot);
-        let slots = peers.grant_repeats(now, &from, window, for_others);
-        let cx = &mut self.shared.context();
-        let cost = match slots.is_empty() {
-            // It has only just had its answer, and its relays hold for long. Honest nodes seldom ask again so soon.
-            true => Cost::of_asking_again(unheard.len()),
-            false => Cost::of_passing_on(2 * slots.clone().count().saturating_sub(1)),
-        };
-        if !cx.charge(&from, cost, Cause::Sender) {
-            return Ok(());
-        }
-        if unheard.is_empty() {
-            self.consensus.on_activity(cx, slot);
-        }
-        (self.seals).on_waiting(cx, self.consensus.journal(), from, slots.clone())?;
-        self.consensus.repeat_to(cx, from, slots.clone());
-        self.consensus.repeat_pledge(cx, from, slot);
-        if self
-            .consensus
-            .relay_unheard(cx, from, slots.clone(), unheard)
-        {
-            self.seals.relay_unheard(cx, from, slots, unheard)?;
-        }
-        Ok(())
     }
 
     fn on_history(&mut self, from: PublicKey, reply: Box<HistoryReply>) -> Result<(), Halt> {

@@ -1,8 +1,9 @@
 //! The router: the one place that knows every component, and passes what one returns to those that need it.
 //!
-//! This file has the start, and what clients and operators may ask. `dispatch` routes inputs, `turn` runs the
-//! components in order, and `release` lets their effects out.
+//! This file has the start, and what clients and operators may ask. `dispatch` routes inputs, `answering` answers
+//! summaries, `turn` runs the components in order, and `release` lets their effects out.
 
+mod answering;
 mod dispatch;
 mod release;
 mod turn;
@@ -19,7 +20,7 @@ use crate::availability::Availability;
 use crate::chain::OutputState;
 use crate::clock_monitor::ClockMonitor;
 use crate::consensus::{Consensus, withdrawn_restart};
-use crate::context::{BUSY_LATENESS_US, Shared, View};
+use crate::context::{Shared, View};
 use crate::governance::{EditNotTaken, Governance};
 use crate::liveness::Liveness;
 use crate::mempool::Mempool;
@@ -29,7 +30,7 @@ use crate::seals::Seals;
 use crate::vote_journal::VoteJournal;
 use crate::{
     Answer, Config, Counters, Effect, Envelope, Evidence, Halt, Listened, Message, Now, Recovered,
-    Stage, Status, Storage, TryLater, Vote,
+    Shares, Stage, Status, Storage, TryLater, Vote,
 };
 
 pub struct Replica {
@@ -69,7 +70,7 @@ impl Replica {
         if let Some(restart) = pending.find(|motion| !config.restarts.allow(&motion.edit)) {
             return Err(Halt::RestartNotInstalled(restart.id));
         }
-        let withdrawn = |it| withdrawn_restart(&config.restarts, it, &proposals, &batches);
+        let withdrawn = |it| withdrawn_restart(&state, &config.restarts, it, &proposals, &batches);
         if let Some(restart) = journal.as_ref().and_then(withdrawn) {
             return Err(Halt::RestartWithdrawn(restart));
         }
@@ -360,9 +361,8 @@ impl Replica {
     pub fn note_tick(&mut self, late: Duration) {
         if !self.tick().is_zero() {
             self.consensus.on_tick(late);
+            self.shared.set_lateness(self.consensus.lateness_us());
         }
-        let is_busy = !self.tick().is_zero() && self.consensus.lateness_us() >= BUSY_LATENESS_US;
-        (self.shared).set_busy(is_busy.then(|| self.consensus.interval_ms()));
     }
 
     /// Call it before each turn. Without it, a node whose turns come late cannot tell its peers' silence from its own deafness.
@@ -393,10 +393,9 @@ impl Replica {
         self.shared.counters()
     }
 
-    /// The peers that have lately gone over their rate limit.
-    pub fn flooding(&self) -> trellis_quorum::NodeSet {
-        let view = self.shared.view();
-        view.peers.flooding(view.now)
+    /// For the [`crate::Scheduler`], which decides by them what [`Replica::handle`] gets next.
+    pub fn shares(&mut self, now: Now) -> &mut Shares {
+        self.shared.shares(now)
     }
 
     /// SCP's state in a slot that is open, for a simulated liar to watch.
@@ -444,7 +443,6 @@ impl Replica {
         let passed_over = self
             .consensus
             .passed_over(view)
-            .chain(self.availability.passed_over())
             .chain(recovery.passed_over.iter().map(|(key, why)| (key, *why)));
         Status {
             name: membership.me.map(|me| roster.node(me).name.clone()),
@@ -476,6 +474,8 @@ impl Replica {
                 .collect(),
             wrong_clocks: self.clock_monitor.wrong_clocks(view),
             pending_payments: self.mempool.pending_count() as u64,
+            relayed_validators: (self.consensus.heard_through_relays(view) - view.recently_heard())
+                .len() as u64,
             is_disk_slow: self.shared.writes().is_slow(now),
             write_wait_ms: self.shared.writes().wait_ms(now),
             counters: self.counters(),

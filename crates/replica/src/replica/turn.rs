@@ -40,9 +40,10 @@ impl Replica {
         self.step_lane()?;
         self.step_governance()?;
         self.end_rest_if_needed();
+        self.acknowledge()?;
         self.seals
             .gather_on_map_changes(&mut self.shared.context())?;
-        self.step_reminders();
+        self.step_exchange();
         self.consensus.measure_slice(&self.shared.view());
         if self.clock_monitor.step(&mut self.shared.context()) {
             self.consensus
@@ -114,7 +115,7 @@ impl Replica {
             let cx = &mut self.shared.context();
             if self.recovery.stop_trailing_if_due(cx) {
                 // The network may be waiting for our vote.
-                self.consensus.remind(cx);
+                self.consensus.rejoin(cx, self.seals.book());
             }
             let is_left_behind = self.consensus.is_left_behind(cx);
             let records = Records {
@@ -189,7 +190,8 @@ impl Replica {
         self.announce_tip(Seals::announce_tip)?;
         if is_level {
             // What was said in the slot that we have reached went by while we were not listening.
-            self.consensus.remind(&mut self.shared.context());
+            self.consensus
+                .rejoin(&mut self.shared.context(), self.seals.book());
         }
         Ok(())
     }
@@ -213,8 +215,11 @@ impl Replica {
         let cx = &mut self.shared.context();
         (self.consensus).on_queueing(self.availability.extra_wait_ms(cx));
         let has_batches = self.availability.has_honest_batches(cx);
-        let wants_ledgers = self.availability.wants_ledgers(cx)
-            || self.mempool.wants_ledgers(cx)
+        let wants_ledgers = self.availability.wants_ledgers(
+            cx,
+            self.consensus.is_idle(),
+            self.consensus.acknowledging_ms(),
+        ) || self.mempool.wants_ledgers(cx)
             || self.governance.wants_ledgers();
         self.consensus.plan(cx, has_batches, wants_ledgers);
         if let Some(LaterSeals { value, sealers }) =
@@ -249,9 +254,6 @@ impl Replica {
         let is_next = slot == self.consensus.open_slots().start;
         let value = is_next.then(|| self.decided_value()).flatten();
         let cx = &mut self.shared.context();
-        if let Some(failed) = self.consensus.take_failed_round(cx, slot) {
-            self.availability.on_failed_round(cx, failed);
-        }
         Ok(value.and_then(|value| self.availability.decided_body(cx, &value)))
     }
 
@@ -265,7 +267,7 @@ impl Replica {
     }
 
     fn pass_on_body_events(&mut self) {
-        for event in self.availability.take_events() {
+        for event in self.availability.take_events(&self.shared.view()) {
             self.consensus.on_body_event(&self.shared.view(), event);
         }
     }
@@ -315,12 +317,6 @@ impl Replica {
         let Some(request) = self.consensus.proposal_request(cx, slot) else {
             return Ok(false);
         };
-        // A batch that left only now, by way of forwarders, would arrive after the proposal and hold up every vote.
-        if !cx.spreads() {
-            let cuts = self.mempool.cut(cx);
-            self.publish(cuts)?;
-        }
-        let cx = &mut self.shared.context();
         let Some(value) = self.availability.propose(cx, request)? else {
             return Ok(false);
         };
@@ -351,11 +347,7 @@ impl Replica {
         let commit = self.consensus.proof_of(cx, &ledger.header);
         self.seals.keep_proof(cx, &ledger.header, commit)?;
         self.consensus.keep_acceptances(cx);
-        let body = self.availability.review_slot(cx, &ledger, arrived_ms);
-        self.consensus.review_slot(cx, &ledger, body);
-        let bad_lanes = self.availability.passed_over().map(|(lane, _)| *lane);
-        let ours = self.availability.is_left_out(cx).then_some(cx.key);
-        self.mempool.avoid_lanes(bad_lanes.chain(ours).collect());
+        self.consensus.review_slot(cx, &ledger, &checked);
         self.append(ledger, applied, Some(arrived_ms))?;
         let piggyback_ms = self.consensus.piggyback_ms();
         self.announce_tip(|seals, cx| seals.announce_agreed(cx, piggyback_ms))?;
@@ -392,11 +384,12 @@ impl Replica {
         self.liveness.on_ledger(cx, &ledger);
         self.recovery.on_ledger(&ledger.header);
         self.availability.on_ledger(cx);
-        if self.mempool.on_ledger(cx, &ledger, self.consensus.pace())? {
-            self.consensus.ask_for_relays(cx);
+        let is_lost = self.mempool.on_ledger(cx, &ledger, self.consensus.pace())?;
+        let late = (self.availability).late_batches(cx, self.consensus.batch_patience_ms(cx));
+        if is_lost || !late.is_empty() {
+            self.consensus.seek_partners(cx, late);
         }
         let opened = self.consensus.on_ledger(cx, &ledger);
-        (cx.subscriptions()).follow_pace(self.consensus.interval_ms());
         cx.emit(Effect::Closed(ledger));
         self.pass_on_body_events();
         opened.for_each(|slot| self.restart_scp(slot));
@@ -418,26 +411,34 @@ impl Replica {
         let is_following = cx.can_follow_slots() && !self.recovery.is_replaying();
         if is_following
             && self.consensus.is_resting()
-            && (self.availability.wants_ledgers(cx) || self.mempool.wants_ledgers(cx))
+            && (self.availability.wants_ledgers(
+                cx,
+                self.consensus.is_idle(),
+                self.consensus.acknowledging_ms(),
+            ) || self.mempool.wants_ledgers(cx))
         {
             self.consensus.plan(cx, false, true);
             cx.wake_at(cx.now.steady_ms);
         }
     }
 
-    fn step_reminders(&mut self) {
+    fn step_exchange(&mut self) {
         let in_lockstep = self.recovery.is_in_lockstep();
         let cx = &mut self.shared.context();
         let is_trailing = self.recovery.declines_live_messages(cx) && !in_lockstep;
         let needs_link = self.recovery.needs_link_for_history(cx);
         (self.consensus).decline_live_messages(cx, in_lockstep, is_trailing, needs_link);
-        if !self.recovery.is_replaying()
+        if cx.membership.me.is_some()
+            && !self.recovery.is_replaying()
             && !is_trailing
             && !self.slot_progress().is_decided
             && !self.recovery.needs_link_for_headers(&self.shared.view())
         {
-            self.consensus
-                .remind_if_overdue(&mut self.shared.context(), in_lockstep);
+            self.consensus.exchange_if_due(
+                &mut self.shared.context(),
+                self.seals.book(),
+                in_lockstep,
+            );
         }
     }
 
@@ -453,13 +454,16 @@ impl Replica {
     }
 
     fn step_liveness(&mut self) -> Result<(), Halt> {
+        let carried_to = self.shared.context().carried_to();
         let view = &self.shared.view();
+        let relayed = self.consensus.heard_through_relays(view);
         let signs = Signs {
             has_clients: self.mempool.pending_count() > 0,
             due_ms: self.slot_progress().due_ms,
             interval_ms: self.consensus.interval_ms(),
             // A copy of what we hear directly anyway does not show that its author hears us.
-            heard_through_relays: self.consensus.heard_through_relays(view) - view.recently_heard(),
+            heard_through_relays: relayed - view.recently_heard(),
+            relayed_both_ways: relayed & carried_to,
         };
         // Until we serve, clients are turned away as it is.
         if !self.recovery.is_serving(view) {
@@ -470,13 +474,13 @@ impl Replica {
             match event {
                 Stall::Found => self.mempool.turn_clients_away(cx),
                 Stall::SeekWayAround => {
-                    // Relays would add to the history that waits on our link. The empty batch adds next to nothing, and
+                    // Copies would add to the history that waits on our link. The empty batch adds next to nothing, and
                     // is the only way for a node that declines live messages to learn that its payments get through.
                     if !self.recovery.declines_live_messages(cx) {
                         if self.recovery.needs_link_for_history(cx) {
                             continue;
                         }
-                        self.consensus.ask_for_relays(cx);
+                        self.consensus.seek_partners(cx, Vec::new());
                     }
                     let cut = self.mempool.carry(cx, Vec::new());
                     self.publish(cut)?;
@@ -497,6 +501,21 @@ impl Replica {
             forecast,
         );
         self.publish(cuts)
+    }
+
+    fn acknowledge(&mut self) -> Result<(), Halt> {
+        let cx = &mut self.shared.context();
+        // A leader must not count on a node that cannot vote.
+        let may_vote = cx.membership.is_voter()
+            && self
+                .consensus
+                .is_voting(self.consensus.open_slots().end - 1)
+            && !self.recovery.is_replaying();
+        let turns = match may_vote {
+            true => self.consensus.coming_turns(cx),
+            false => Vec::new(),
+        };
+        (self.availability).acknowledge(cx, &turns, self.consensus.interval_ms())
     }
 
     fn step_governance(&mut self) -> Result<(), Halt> {

@@ -103,7 +103,8 @@ impl World {
         }
         for Write { route, parcels } in self.running(at).read.take().unwrap_or_default() {
             for parcel in parcels {
-                self.deliver(route.from, route.to, parcel.message.clone());
+                let place = self.capacity().connections.place(route, &parcel);
+                self.deliver(route.from, route.to, parcel.message.clone(), Some(place));
             }
         }
         true
@@ -121,7 +122,9 @@ impl World {
             work.parallel_us += moving.parallel_us;
         }
         let inbox = self.running(at).inbox.iter();
-        let payments = inbox.filter(|it| matches!(it, Arrival::Payment(_))).count() as u64;
+        let payments = inbox
+            .filter(|it| matches!(it.arrival, Arrival::Payment(_)))
+            .count() as u64;
         if payments > 0 {
             work.parallel_us += cost::REQUEST_US + cost::checks_us(payments);
         }
@@ -277,8 +280,16 @@ impl World {
         }
         let (pair, first) = ((from.machine, to.machine), &write.parcels[0].message);
         let lags = self.faults.values();
-        let lags = lags.filter(|fault| matches!(fault, Fault::Lag { .. } | Fault::Delay { .. }));
-        match self.links.delays(&mut self.rng, lags, pair, first) {
+        let lags = lags.filter(|fault| {
+            matches!(
+                fault,
+                Fault::Lag { .. } | Fault::Delay { .. } | Fault::LosePackets { .. }
+            )
+        });
+        match self
+            .links
+            .delays(&mut self.rng, lags, pair, first, self.now_ms)
+        {
             [Some(delay_ms), _] => self.events.add(
                 self.now_ms + delay_ms,
                 Event::Enter(Direction::Down, Box::new(write)),
@@ -301,7 +312,7 @@ impl World {
         // A machine that is fetching its genesis has no turns.
         self.capacity().connections.lose(&write);
         for parcel in write.parcels {
-            self.deliver(from, to, parcel.message.clone());
+            self.deliver(from, to, parcel.message.clone(), None);
         }
     }
 

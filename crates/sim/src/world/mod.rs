@@ -11,9 +11,11 @@ mod healing;
 mod inspect;
 mod join;
 mod lifecycle;
+mod listing;
 mod losses;
 mod margins;
 mod membership;
+mod paths;
 mod payments;
 mod power_cuts;
 mod signing;
@@ -44,13 +46,15 @@ use crate::log::EventLog;
 use crate::machine::{Machine, Process};
 use crate::meter::{Meter, Readings};
 use crate::network::test_key;
-use crate::oracle::{Answers, ChainModel, Maps, Steps, Verdict, ensure};
+use crate::oracle::{Answers, ChainModel, Listings, Maps, Steps, Verdict, ensure};
 use crate::plan::{Conduct, Plan};
 use crate::rng::SeededRng;
 use crate::tally::{RarePath, Tally};
 
-/// A run that sends more than this over the average link is feeding on itself.
+/// A run that sends more than this over the average link is feeding on itself. Acknowledgements are counted apart.
 const MOST_MESSAGES_PER_LINK: u64 = 20_000;
+/// A plan of many ledgers gets at least what a calm network sends for those.
+const MESSAGES_PER_LINK_AND_LEDGER: u64 = 4;
 
 /// It is given the effects that leave with it.
 type HeldCheck = Box<dyn FnOnce(&mut World, &[Effect]) -> Verdict + Send>;
@@ -93,6 +97,7 @@ pub struct World {
     maps: Maps,
     answers: Answers,
     steps: Steps,
+    listings: Listings,
     log: EventLog,
     tally: Tally,
     /// Every message that was sent, if someone wants them.
@@ -156,6 +161,7 @@ impl World {
             clients: Clients::new(),
             held_checks: BTreeMap::new(),
             attacks: BTreeMap::new(),
+            listings: Listings::default(),
             overheard: None,
             told: None,
             meter: None,
@@ -282,7 +288,12 @@ impl World {
         mut done: impl FnMut(&World) -> bool,
     ) -> Result<bool, crate::Broken> {
         let limit_ms = self.now_ms + most_ms;
-        let most_messages = MOST_MESSAGES_PER_LINK * (self.machines.len() as u64).pow(2);
+        let per_link = MOST_MESSAGES_PER_LINK.max(
+            self.plan
+                .ledgers
+                .saturating_mul(MESSAGES_PER_LINK_AND_LEDGER),
+        );
+        let most_messages = per_link * (self.machines.len() as u64).pow(2);
         while !done(self) {
             // What was sent outside a turn, or had waited for room in a socket, leaves now.
             if (self.capacity.as_ref()).is_some_and(|it| it.connections.has_unflushed()) {
@@ -295,7 +306,9 @@ impl World {
             self.now_ms = at_ms;
             self.carry_out(event)?;
             ensure!(
-                self.tally.messages < most_messages,
+                (self.tally.messages - self.tally.acknowledgements)
+                    .max(self.tally.acknowledgements)
+                    < most_messages,
                 Survival,
                 "the nodes have sent {most_messages} messages"
             );
@@ -328,7 +341,7 @@ impl World {
                     .attributed_to(incarnation.machine, |it| it.serve(incarnation, to, request));
             }
             Event::Join(incarnation) => self.ask_for_genesis(incarnation),
-            Event::Deliver { from, to, message } => self.deliver(from, to, message),
+            Event::Deliver { from, to, message } => self.deliver(from, to, message, None),
             Event::Enter(direction, write) => self.enter_pipe(direction, *write),
             Event::Drain(machine, direction) => self.drain(machine, direction),
             Event::Checked(incarnation) => self.run_checker(incarnation),

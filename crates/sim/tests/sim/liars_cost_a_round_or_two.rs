@@ -181,42 +181,31 @@ fn such_a_leader_cannot_keep_payments_waiting_for_a_second_on_links_of_300_ms() 
     );
 }
 
-/// On links this long, one of its turns is enough for that.
+/// Voters cannot see what a leader was told, so it keeps its turns. But no firm leads two slots in a row.
 #[test]
-fn such_a_leader_is_passed_over_once_it_has_kept_payments_waiting_for_a_second() {
-    play(one_liar_of_four(700, Lie::Censor), |world| {
-        let blamed_at = |world: &World, machine| {
-            let all = world.status(machine).unwrap().passed_over.into_iter();
-            Vec::from_iter(
-                all.filter(|(_, why)| why.contains("left out most"))
-                    .map(|it| it.0),
-            )
-        };
-        world.wait_for("the blame", |world| {
-            (1..4).all(|at| blamed_at(world, at) == ["f0-1"])
-        })?;
-        world.close_ledgers(2 * WINDOW)?;
-        for _ in 0..2 * WINDOW {
-            world.close_ledgers(1)?;
-            assert_ne!(world.leader_of(world.height() + 1, 1).unwrap(), 0);
-        }
-        Ok(())
-    });
+fn a_leader_that_lists_only_its_own_lane_costs_as_little_on_links_of_700_ms() {
+    let [calm_ms, censored_ms] =
+        [Lie::BadHistory, Lie::Censor].map(|lie| p99_ms_of_the_honest(one_liar_of_four(700, lie)));
+    assert!(
+        censored_ms <= calm_ms * 3 / 2,
+        "the p99 went from {calm_ms} to {censored_ms} ms"
+    );
 }
 
+/// These liars flood with each statement and keep the network from resting. So the better it copes, the more they send.
 #[test]
-fn liars_who_claim_to_hear_nobody_share_one_budget_of_relaying() {
+fn liars_who_claim_to_hear_nobody_add_little_to_what_honest_nodes_send_for_a_ledger() {
     let messages = |lies: bool| {
         let liars = Vec::from_iter((0..9).map(|node| (node, Lie::Flood)).filter(|_| lies));
         let mut world = World::new(spaced(with_liars(0, Graph::flat(27, 40), &liars), 500));
         world.run_for(2_000).unwrap();
-        let before = world.tally().messages;
+        let height = world.height();
+        world.start_meter();
         world.run_for(5_000).unwrap();
-        world.tally().messages - before
+        sent_by(&world.read_meter(), 9..40) / (world.height() - height)
     };
     let (calm, flooded) = (messages(false), messages(true));
-    // It is 7 times, the flood itself included, and would be 18 times if each liar had all that it asks for.
-    assert!(flooded < 10 * calm, "{flooded} messages against {calm}");
+    assert!(2 * flooded < 3 * calm, "{flooded} messages against {calm}");
 }
 
 /// These liars flood with each statement, so at this pace their own messages would drown all that the honest nodes add.
