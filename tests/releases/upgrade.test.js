@@ -104,6 +104,10 @@ test("a backup from before the upgrade, and empty books, come to the base and to
     await start(firm);
     assert.deepEqual(await since(), expected);
     await assertSameAnswers(firm, ({ path }) => /(bob|cal|eve|fay)\/(balances|controls)/.test(path));
+    // The base has no history, so a statement from before it would have the wrong opening balance.
+    for (const path of ["customers/ann/statement.xml?asset=USD&first_day=2020-01-01&last_day=2099-01-01", "days/2020-01-01/positions"]) {
+      assert.match((await firm.send("GET", `/v1/${path}`)).body.message, /lack the history from before the upgrade/);
+    }
     for (const { question, answer } of saved.answers.filter(({ question }) => question.firm === firm.name && question.key)) {
       const { body } = await firm.send("POST", question.path, question.body, { key: question.key });
       for (const field of ["id", "status", "ledger", "ledger_payment", "code", "unpaid"]) assert.equal(body[field], answer[field], question.key);
