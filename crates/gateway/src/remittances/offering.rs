@@ -96,12 +96,19 @@ impl Remittances {
                         .offer_or_cancel(plan.clone(), transfer, payer.clone()),
                 );
             }
+            Ok(())
         };
-        let (placed, ()) = tokio::join!(self.orders.place(it, placement, Some(tell)), offer_each);
+        let place = async {
+            match self.orders.place(it, placement, Some(tell)).await {
+                Err(error) if error == ApiError::withdrawn() => Ok(None),
+                placed => placed.map(Some),
+            }
+        };
+        // An append in flight keeps `tell` for as long as no ledger closes, and `try_later` must not wait for that.
+        let (placed, ()) = tokio::try_join!(place, offer_each)?;
         let answered = match placed {
-            Ok(answered) => self.await_result(it, answered).await?,
-            Err(error) if error == ApiError::withdrawn() => None,
-            Err(error) => return Err(error),
+            Some(answered) => self.await_result(it, answered).await?,
+            None => None,
         };
         match (answered, plan.objection.lock().clone()) {
             (None, Some(Objection::Other(error))) if error.retry => Err(error),
