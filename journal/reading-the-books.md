@@ -56,3 +56,10 @@ The first runs found three faults:
 
 A search by payee, firm or id on the ledger still decodes every row in its range, at 2 to 9 µs each. Columns for those would bring it near the status's figure, but would add
 about 150 bytes to each payment's row. That was not tried. Nor was it measured whether the gateway or the receiver limits the webhooks. 12,000 payments a second within a firm would need 24,000.
+
+## What a stall showed
+
+The back office's test stops every node, and then sends a refund. It found two faults in remittances, and failed until each was mended.
+
+- The request got no reply for as long as the stall lasted, 101 s in that run. It waited for a channel that its append in flight held open. It now gets `try_later` at its deadline.
+- The first retry after the stall found the stale transfer, saw it cancelled, and said `partner_unavailable` without having asked the partner. It now makes one attempt of its own.
