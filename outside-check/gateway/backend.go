@@ -6,11 +6,11 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"log"
 	"maps"
 	"math/rand/v2"
 	"net/http"
 	"net/url"
-	"strconv"
 	"strings"
 	"time"
 
@@ -22,7 +22,8 @@ import (
 const (
 	blocked, dailyLimit = 4, 500_00
 	fee, deskRate       = 1_00, 2
-	coin, coins         = 10_000_000_00, 8000
+	coin, coins         = 1_000_000_000_00, 16000
+	mostUnderWay        = 6000
 	secret              = "b3V0c2lkZS1jaGVjay1zZWNyZXQtMDAw"
 )
 
@@ -57,20 +58,14 @@ func (r *run) spawn(task func()) {
 }
 
 // call makes one request of one gateway, and records it.
-func (r *run) call(f *firm, gateway int, request string, body object) (answer reply) {
-	e := record.Exchange{Node: f.gateways[gateway].name, Path: request, Began: record.Now()}
+func (r *run) call(f *firm, gateway *program, request string, body object) (answer reply) {
+	e := record.Exchange{Node: gateway.name, Path: request, Began: record.Now()}
 	if body != nil {
 		e.Sent = value(json.Marshal(body))
 	}
 	method, path, _ := strings.Cut(request, " ")
 	path, key, _ := strings.Cut(path, "#")
-	// The record leaves the prefix out, so that the judge holds both forms of a key to one payment.
-	number, _ := strconv.ParseInt(key, 10, 64)
-	isNew := f.lastOld.Load() > 0 && number > f.lastOld.Load()
-	if prefix, _ := f.prefix.Load().(string); isNew {
-		key = prefix + key
-	}
-	q := value(http.NewRequest(method, "http://"+f.gateways[gateway].address+path, bytes.NewReader(e.Sent)))
+	q := value(http.NewRequest(method, "http://"+gateway.address+path, bytes.NewReader(e.Sent)))
 	q.Header = http.Header{"Authorization": {"Bearer " + f.backEnd}, "Content-Type": {"application/json"}, "Idempotency-Key": {key}}
 	if strings.Contains(path, "/reviews") || strings.HasSuffix(path, "/controls") {
 		q.Header.Set("Authorization", "Bearer "+f.staff)
@@ -82,25 +77,25 @@ func (r *run) call(f *firm, gateway int, request string, body object) (answer re
 			must(json.Unmarshal(text, &answer))
 		}
 	}
-	e.Ended, answer.Retry = record.Now(), answer.Retry || e.Status == 0 || answer.Status == "pending" || isNew && answer.Code == "stale_key"
+	e.Ended, answer.Retry = record.Now(), answer.Retry || e.Status == 0 || answer.Status == "pending"
 	r.record.Add(record.Entry{Exchange: &e})
 	return answer
 }
 
 // insist repeats a request, at either gateway, for as long as "What a reply means" says to.
 func (r *run) insist(f *firm, request string, body object) reply {
-	for began, pause := record.Now(), 100*time.Millisecond; int64(began) > f.restored.Load(); pause = min(2*pause, 4*time.Second) {
-		if answer := r.call(f, rand.IntN(2), request, body); !answer.Retry {
+	for pause := 100 * time.Millisecond; ; pause = min(2*pause, 4*time.Second) {
+		if answer := r.call(f, f.anyGateway(), request, body); !answer.Retry {
 			return answer
 		}
 		time.Sleep(pause/2 + rand.N(pause))
 	}
-	return reply{}
 }
 
 // order sends a third of its orders twice at once, and a third again after their answer, some of those with another body.
 func (r *run) order(f *firm, path string, key int64, body object) {
-	o, began := order{fmt.Sprint(path, "#", key), body}, int64(record.Now())
+	o := order{fmt.Sprint(path, "#", key), body}
+	r.orders.Add(1)
 	if rand.IntN(3) == 0 {
 		r.spawn(func() { r.insist(f, o.request, body) })
 	}
@@ -110,7 +105,7 @@ func (r *run) order(f *firm, path string, key int64, body object) {
 	f.lock.Lock()
 	f.answered = append(f.answered, o)
 	f.lock.Unlock()
-	if time.Sleep(rand.N(2 * *hold)); rand.IntN(3) == 0 && began > f.restored.Load() {
+	if time.Sleep(rand.N(2 * *hold)); rand.IntN(3) == 0 {
 		if body = maps.Clone(body); path == "POST /v1/payments" && rand.IntN(3) == 0 {
 			body["reference"] = "another"
 		}
@@ -139,6 +134,15 @@ func (r *run) deposit(asset uint16, amount uint64, to ...string) {
 
 func (f *firm) customer(number int) string { return fmt.Sprint(f.Name, "-c", number) }
 
+func (r *run) customersOf(f *firm) (ids []string) {
+	for id := range r.addresses.Range {
+		if id := id.(string); strings.HasPrefix(id, f.Name+"-") || id == "desk" && f == r.firms[2] {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
 func (r *run) create(f *firm, id string) string {
 	r.addresses.Store(id, keyOf(r.insist(f, "PUT /v1/customers/"+id, object{"name": "Customer " + id}).Address))
 	return id
@@ -153,7 +157,7 @@ func (r *run) block(f *firm, is bool) {
 func (r *run) awaitGateways(what string, done func(status reply) bool) {
 	for _, f := range r.firms {
 		r.await(what, func() bool {
-			return done(r.call(f, 0, "GET /v1/status", nil)) && done(r.call(f, 1, "GET /v1/status", nil))
+			return done(r.call(f, f.gateways[0], "GET /v1/status", nil)) && done(r.call(f, f.gateways[1], "GET /v1/status", nil))
 		})
 	}
 }
@@ -163,14 +167,16 @@ func (r *run) open() {
 	for _, f := range r.firms {
 		var all []string
 		for i := range *customers {
-			all = append(all, r.create(f, f.customer(i)))
+			all = append(all, f.customer(i))
+			r.spawn(func() { r.create(f, f.customer(i)) })
 		}
+		r.await("the customers were created", func() bool { return r.underWay.Load() == 0 })
 		for range 4 {
-			r.deposit(0, 10_000_00, all...)
+			r.deposit(0, 10_000_00*uint64(1+*orders/20_000), all...) // Amounts grow with the orders' numbers.
 		}
 		r.insist(f, "PUT /v1/customers/"+f.customer(blocked)+"/controls", object{"blocked": false, "daily_limits": object{"USD": cents(dailyLimit)}})
 	}
-	r.deposit(1, 90_000_00, strings.Fields(strings.Repeat(r.create(r.firms[2], "desk")+" ", 100))...)
+	r.deposit(1, coin/200, strings.Fields(strings.Repeat(r.create(r.firms[2], "desk")+" ", 100))...)
 	r.insist(r.firms[2], "PUT /v1/rates/USD/KES", object{"rate": fmt.Sprint(deskRate), "fee": cents(fee)})
 }
 
@@ -179,7 +185,9 @@ func (r *run) load() (stop func()) {
 	every := func(period time.Duration, task func(*firm)) {
 		r.spawn(func() {
 			for ticks := time.Tick(period); !r.calm.Load(); <-ticks {
-				r.spawn(func() { task(r.firms[rand.IntN(3)]) })
+				if r.underWay.Load() < mostUnderWay {
+					r.spawn(func() { task(r.firms[rand.IntN(3)]) })
+				}
 			}
 		})
 	}
@@ -195,6 +203,8 @@ func (r *run) load() (stop func()) {
 		}
 		if rand.IntN(40) == 0 {
 			body["amount"] = cents(coin + number)
+		} else if body["payee_asset"] == "KES" && rand.IntN(8) == 0 {
+			r.quote(f, body)
 		}
 		r.order(f, path, number, body)
 	})
@@ -216,6 +226,32 @@ func (r *run) load() (stop func()) {
 	}
 }
 
+// quote gives a remittance a quote of the back end's choice, if the desk has one. The remittance then expires with it.
+func (r *run) quote(f *firm, body object) {
+	wanted := object{"amount": body["amount"], "asset": "USD", "payee_asset": "KES"}
+	if quote := r.call(f, f.anyGateway(), "POST /v1/quotes", wanted).Quote; quote != "" {
+		body["quote"] = quote
+	}
+}
+
+// strand leaves some remittances open, since the payee's gateways are paused, and returns the function that wakes them.
+func (r *run) strand() (wake func()) {
+	f, other := r.firms[0], r.firms[1]
+	for _, gateway := range f.gateways { // A gateway initiates nothing until it has met the partner.
+		r.call(f, gateway, "GET /v1/firms/"+other.Name+"/payees/"+other.customer(*customers-1), nil)
+	}
+	other.gateways[0].pause()
+	other.gateways[1].pause()
+	for range 5 {
+		number := r.numbers.Add(1)
+		body := object{"from": f.customer(*customers - 1), "to": other.customer(*customers - 1), "amount": cents(2*fee + number), "asset": "USD",
+			"firm": other.Name, "payee_asset": "KES"}
+		r.spawn(func() { r.quote(f, body); r.order(f, "POST /v1/remittances", number, body) })
+	}
+	time.Sleep(2 * time.Second)
+	return func() { other.gateways[0].resume(); other.gateways[1].resume() }
+}
+
 // verdict refuses one in a hundred, and holds two, of which the staff allow one.
 func verdict(p reply) (service string, staff bool) {
 	switch last := (amountOf(p.Amount) + map[string]int64{"in": 10}[p.Direction]) % 100; last {
@@ -230,12 +266,12 @@ func verdict(p reply) (service string, staff bool) {
 // review is the staff. They allow nothing of a customer who is to be blocked. Their note tells the judge what they decided on.
 func (r *run) review(f *firm) {
 	for ; !r.closed.Load(); time.Sleep(time.Second) {
-		for _, review := range r.call(f, rand.IntN(2), "GET /v1/reviews?state=held&limit=200", nil).Reviews {
+		for _, review := range r.call(f, f.anyGateway(), "GET /v1/reviews?state=held&limit=200", nil).Reviews {
 			_, allow := verdict(*review.Proposal)
 			for i := range blocked {
 				allow = allow && review.Proposal.Customer != f.customer(i)
 			}
-			r.call(f, rand.IntN(2), "PUT /v1/reviews/"+review.ID+"/decision", object{"allow": allow, "note": review.Proposal.subject()})
+			go r.call(f, f.anyGateway(), "PUT /v1/reviews/"+review.ID+"/decision", object{"allow": allow, "note": review.Proposal.subject()})
 		}
 	}
 }
@@ -266,11 +302,11 @@ func (r *run) backEnd(f *firm) http.HandlerFunc {
 	}
 }
 
-// close lifts the blocks and tries to spend what they held. Once nothing can be under way, it reads all the books.
+// close lifts the blocks and tries to spend what they held, and more than the limit. Once nothing can be under way, it reads all the books.
 func (r *run) close() {
 	for _, f := range r.firms {
 		r.block(f, false)
-		for i := range blocked {
+		for i := range blocked + 1 {
 			for _, b := range r.insist(f, "GET /v1/customers/"+f.customer(i)+"/balances", nil).Balances {
 				body := object{"from": f.customer(i), "to": protocol.Address(outsiderKey), "amount": b.Amount, "asset": b.Asset}
 				r.spawn(func() { r.order(f, "POST /v1/payments", r.numbers.Add(1), body) })
@@ -282,15 +318,16 @@ func (r *run) close() {
 	end := record.Now() + record.Micros(lifetime.Microseconds())
 	r.awaitGateways("nothing was pending", func(s reply) bool { return s.closed() > end && s.Payments+s.Deposits+s.Webhooks == 0 })
 	for _, f := range r.firms {
-		for id := range r.addresses.Range {
-			if id := id.(string); strings.HasPrefix(id, f.Name+"-") || id == "desk" && f == r.firms[2] {
-				r.insist(f, "GET /v1/customers/"+id+"/balances#last", nil)
-				for page := r.insist(f, "GET /v1/customers/"+id+"/history?limit=100", nil); page.Next != ""; {
-					page = r.insist(f, "GET /v1/customers/"+id+"/history?limit=100&cursor="+url.QueryEscape(page.Next), nil)
-				}
+		for _, id := range r.customersOf(f) {
+			r.insist(f, "GET /v1/customers/"+id+"/balances#last", nil)
+			for page := r.insist(f, "GET /v1/customers/"+id+"/history?limit=100", nil); page.Next != ""; {
+				page = r.insist(f, "GET /v1/customers/"+id+"/history?limit=100&cursor="+url.QueryEscape(page.Next), nil)
 			}
 		}
-		r.operate(f, ofBooks, "reconcile")
-		r.operate(f, ofAudit, "audit")
+		value(r.network.Run("trellis", "gateway", "view-key", f.config, "--out", f.viewKey()))
+		r.inspect(f, ofBooks, "gateway", "reconcile", f.config)
+		r.inspect(f, ofAudit, "gateway", "audit", f.config)
+		r.inspect(f, ofRecords, "gateway", "records", "--view-key", f.viewKey(), "--node", "http://"+f.Nodes[0].API)
+		log.Print("the books of ", f.Name, " are read")
 	}
 }

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"encoding/hex"
 	"encoding/json"
 	"fmt"
 	"strconv"
@@ -11,25 +10,26 @@ import (
 	"trellis/outside-check/record"
 )
 
-// What an operator's command was run for.
-const ofStep, ofAlarmedBooks, ofForgotten, ofBooks, ofAudit = "a step of the restore", "alarmed books", "the forgotten", "the books", "the audit log"
+// What a command was run for, after the last fault.
+const ofRecords, ofViewKey, ofBooks, ofAudit = "the records", "the audit with the view key", "the books", "the audit log"
 
 // reply has the fields of all the gateway's requests, replies and events that the check reads.
 type reply struct {
 	ID, Status, Code, Address, Next, Type, Kind, Verdict, Note string
 	From, To, Customer, Direction, Amount, Asset, Held         string
-	Reference                                                  string
+	Reference, Quote                                           string
 	Retry, Unpaid, Blocked, Allow                              bool
 	Ledger                                                     uint64
 	OnLedger                                                   string `json:"ledger_payment"`
 	PayeeAsset                                                 string `json:"payee_asset"`
-	KeyPrefix                                                  string `json:"key_prefix"`
-	InSync                                                     bool   `json:"in_sync"`
-	CloseTime                                                  int64  `json:"close_time_ms"`
-	Created                                                    int64  `json:"created_ms"`
-	Payments                                                   int    `json:"pending_payments"`
-	Deposits                                                   int    `json:"pending_deposits"`
-	Webhooks                                                   int    `json:"pending_webhooks"`
+	DetailsLost                                                bool   `json:"details_lost"`
+	Alarms                                                     int
+	InSync                                                     bool  `json:"in_sync"`
+	CloseTime                                                  int64 `json:"close_time_ms"`
+	Created                                                    int64 `json:"created_ms"`
+	Payments                                                   int   `json:"pending_payments"`
+	Deposits                                                   int   `json:"pending_deposits"`
+	Webhooks                                                   int   `json:"pending_webhooks"`
 	Data, Proposal                                             *reply
 	Entries, Balances, Reviews                                 []reply
 }
@@ -61,18 +61,6 @@ func keyOf(address string) (key protocol.Key) {
 	return key
 }
 
-// purse is one owner's money in one asset. The owner is a customer's id, or else an address.
-type purse struct{ owner, asset string }
-
-// move is a payment that a ledger applied: what it did to each purse, and which moves made its inputs.
-type move struct {
-	id, reference string
-	ledger        uint64
-	at            record.Micros
-	change        map[purse]int64
-	inputs        map[*move]purse
-}
-
 // call is an exchange between a back end and a gateway, in either direction.
 type call struct {
 	*record.Exchange
@@ -80,13 +68,15 @@ type call struct {
 	sent, got        reply
 }
 
-// facts are a record, parsed. The moves come from the nodes alone.
+// facts are a record, parsed. The moves come from the ledgers and the view keys, and from no database.
 type facts struct {
 	*record.Record
-	calls   []*call
-	firmOf  map[string]string
-	moves   []*move
-	restore record.Fault
+	calls  []*call
+	firmOf map[string]string
+	moves  []*move
+	// By ledger, what each firm has in its account and in unswept deposits.
+	held    []map[purse]int64
+	ledgers [][]byte
 	// Why the ledgers are not one valid chain that every node has.
 	flaws []string
 }
@@ -115,37 +105,14 @@ func read(r *record.Record) *facts {
 			f.flaws = append(f.flaws, e.Node+" differs at "+e.Path)
 		}
 	}
-	for _, fault := range r.Faults {
-		if fault.Kind == record.Restored {
-			f.restore = fault
-		}
-	}
 	chain := value(protocol.NewChain(r.Setup.Network, raw["/v1/genesis"], [][]byte{raw["/v1/genesis/chunks/0"]}))
-	purseOf := func(o protocol.Output) purse {
-		if owners[o.Owner] == "" {
-			return purse{protocol.Address(o.Owner), chain.Genesis.Assets[o.Asset].Code}
-		}
-		return purse{owners[o.Owner], chain.Genesis.Assets[o.Asset].Code}
-	}
-	makers := map[uint64]*move{}
 	for n := uint64(1); raw[fmt.Sprintf("/v1/ledgers/%d/raw", n)] != nil; n++ {
 		if err := chain.Append(raw[fmt.Sprintf("/v1/ledgers/%d/raw", n)]); err != nil {
 			f.flaws = append(f.flaws, fmt.Sprint("ledger ", n, ": ", err))
 			break
 		}
-		for _, p := range chain.Payments[n] {
-			m := &move{p.ID.String(), hex.EncodeToString(p.Reference), n, record.Micros(chain.Headers[n].CloseTime * 1000), map[purse]int64{}, map[*move]purse{}}
-			for _, input := range p.Inputs {
-				if m.change[purseOf(chain.Outputs[input])] -= int64(chain.Outputs[input].Amount); makers[input] != nil {
-					m.inputs[makers[input]] = purseOf(chain.Outputs[input])
-				}
-			}
-			for i, output := range p.Outputs {
-				m.change[purseOf(output)] += int64(output.Amount)
-				makers[p.FirstOutput+uint64(i)] = m
-			}
-			f.moves = append(f.moves, m)
-		}
+		f.ledgers = append(f.ledgers, raw[fmt.Sprintf("/v1/ledgers/%d/raw", n)])
 	}
+	f.follow(chain, owners)
 	return f
 }

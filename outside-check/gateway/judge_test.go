@@ -34,9 +34,10 @@ func TestEachCheckCanFail(t *testing.T) {
 
 type patient struct{ *facts }
 
-// call is the first that fits, at a firm whose books were not restored.
-func (p *patient) call(fits func(*call) bool) *call {
-	return p.calls[slices.IndexFunc(p.calls, func(c *call) bool { return c.firm != p.restore.Nodes[0] && fits(c) })]
+func (p *patient) call(fits func(*call) bool) *call { return p.calls[slices.IndexFunc(p.calls, fits)] }
+
+func (p *patient) setback() record.Fault {
+	return p.Faults[slices.IndexFunc(p.Faults, func(f record.Fault) bool { return f.Kind == backup })]
 }
 
 func (p *patient) drop(fits func(*call) bool) { p.calls = slices.DeleteFunc(p.calls, fits) }
@@ -48,7 +49,9 @@ func (p *patient) repeat(c *call) *call {
 }
 
 func (p *patient) move(c *call) *move {
-	return p.moves[slices.IndexFunc(p.moves, func(m *move) bool { return m.id == c.got.OnLedger })]
+	return p.moves[slices.IndexFunc(p.moves, func(m *move) bool {
+		return m.id == c.got.OnLedger && m.change[purse{c.got.From, c.got.Asset}] == -amountOf(c.got.Amount)
+	})]
 }
 
 // pay puts a payment in the ledger that does what the request asked for.
@@ -141,11 +144,11 @@ var doctorings = []struct {
 		p.pay(p.call(func(c *call) bool { return refused("blocked")(c) && c.Began > block.Ended+2*slack }))
 	}},
 	{"blocks", "spent", func(p *patient) {
-		thief := &move{inputs: map[*move]purse{}}
+		thief := &move{change: map[purse]int64{}}
 		for _, m := range p.moves {
-			for owned := range m.change {
+			for owned, change := range m.change {
 				if strings.HasSuffix(owned.owner, "-c0") || strings.HasSuffix(owned.owner, "-c1") {
-					thief.inputs[m] = owned
+					thief.change[owned] -= change
 				}
 			}
 		}
@@ -153,16 +156,28 @@ var doctorings = []struct {
 	}},
 	{"limits", "in a day", func(p *patient) { p.pay(p.call(refused("over_limit"))) }},
 	{"screening", " out of", func(p *patient) { p.drop(screened("out")) }},
-	{"screening", " in of", func(p *patient) { p.drop(screened("in")) }},
+	{"screening", "not free", func(p *patient) { p.drop(screened("in")) }},
 	{"screening", "nobody had allowed", func(p *patient) { p.move(p.call(confirmed("payment"))).at = 0 }},
-	{"restore", "a step failed", func(p *patient) { p.outcome(ofStep).Code = 1 }},
-	{"restore", "not just alarms", func(p *patient) { p.outcome(ofAlarmedBooks).Said = `{"differences": [{}]}` }},
-	{"restore", "does not list", func(p *patient) { p.outcome(ofForgotten).Said = "" }},
-	{"restore", "before resume", func(p *patient) {
-		p.calls[slices.IndexFunc(p.calls, func(c *call) bool { return refused("paused")(c) && c.Ended < p.restore.Until })].got = reply{Status: "pending"}
+	{"restore", ", after", func(p *patient) {
+		for _, c := range p.calls {
+			if c.Began > p.setback().Until && c.got.Status == "confirmed" {
+				c.got = reply{Code: "key_reused"}
+			}
+		}
 	}},
+	{"restore", "nothing was paid", func(p *patient) { p.drop(func(c *call) bool { return c.Began > p.setback().Until }) }},
+	{"books", "alarm", func(p *patient) { p.call(func(c *call) bool { return c.got.InSync }).got.Alarms = 1 }},
+	{"adds-up", "owes", func(p *patient) { c := p.call(confirmed("payment")); p.held[c.got.Ledger][purse{c.firm, "USD"}]-- }},
+	{"adds-up", "overdraws", func(p *patient) {
+		c := p.call(confirmed("payment"))
+		p.move(c).change[purse{c.got.From, "USD"}] = -coin
+	}},
+	{"adds-up", "the audit gives", func(p *patient) { p.outcome(ofViewKey).Said = "{}" }},
+	{"adds-up", "failed", func(p *patient) { p.outcome(ofViewKey).Code = 1 }},
+	{"one-ledger", "view key", func(p *patient) { p.outcome(ofRecords).Said += `{"record": null}`; *p.facts = *read(p.Record) }},
+	{"privacy", "names a customer", func(p *patient) { p.ledgers = append(p.ledgers, []byte(p.call(balance).firm+"-c1")) }},
 	{"audit", "ended with", func(p *patient) { p.outcome(ofAudit).Code ^= 1 }},
 	{"progress", "not enough", func(p *patient) { p.Overdue = []string{"something"} }},
-	{"progress", "by itself", func(p *patient) { p.outcome(ofStep).Of = record.OfNoCause }},
+	{"progress", "by itself", func(p *patient) { p.outcome(ofBooks).Of = record.OfNoCause }},
 	{"progress", "no final answer", func(p *patient) { c := p.repeat(p.call(expired)); c.key, c.got = "new", reply{Status: "pending"} }},
 }

@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"trellis/outside-check/clients"
@@ -25,6 +26,7 @@ var (
 	postgres    = flag.String("postgres", "/usr/lib/postgresql/15/bin", "the folder of PostgreSQL's programs")
 	out         = flag.String("out", "../out/outside-check", "each run makes a folder in this one")
 	rate        = flag.Int("rate", 60, "orders a second, before copies, retries and refunds")
+	orders      = flag.Int64("orders", 0, "repeats the faults, with the setbacks at each firm in turn, until this many orders are made")
 	customers   = flag.Int("customers", 100, "customers of each firm, from 10 to 250")
 	hold        = flag.Duration("hold", 4*time.Second, "how long a short fault lasts, and the time between faults")
 	firstPort   = flag.Int("first-port", 15000, "the nodes' ports begin here, and the gateways' a thousand higher")
@@ -69,13 +71,15 @@ func runAll(dir string) {
 	defer func() { must(testnet.Each(r.network.Nodes, (*testnet.Node).Kill)) }()
 	for i, member := range file.Firms[:3] {
 		f := &firm{Firm: member, data: value(os.MkdirTemp("", "trellis-books-"))}
-		defer func() { stop(f.gateways[0], f.gateways[1], f.database); os.RemoveAll(f.data) }()
+		defer func() { stop(f.gateways[0], f.gateways[1], f.clone, f.database); os.RemoveAll(f.data) }()
 		r.setUp(i, f)
 		r.firms = append(r.firms, f)
 	}
 	r.open()
 	stopLoad := r.load()
-	r.faults()
+	for first, round := r.draw.IntN(3), 0; round == 0 || r.orders.Load() < *orders; round++ {
+		r.faults(r.firms[(first+round)%3])
+	}
 	stopLoad()
 	r.close()
 
@@ -87,11 +91,15 @@ func runAll(dir string) {
 		readers.Get(node, "/v1/node")
 	}
 	readers.Collect(ctx)
+	must(testnet.Each(r.network.Nodes, (*testnet.Node).Kill))
+	for _, f := range r.firms {
+		r.inspect(f, ofViewKey, "audit", f.Nodes[0].Path("data"), "--network", r.network.Hash.String(), "--view-key", f.viewKey(), "--json")
+	}
 }
 
 // fault does something, waits, and undoes it. Then every gateway must be ready again.
 func (r *run) fault(kind string, lasts time.Duration, do, undo func()) {
-	log.Print(kind)
+	log.Printf("%s, after %d orders", kind, r.orders.Load())
 	fault := record.Fault{Kind: kind, Began: record.Now()}
 	do()
 	fault.From = record.Now()
@@ -108,7 +116,8 @@ func (r *run) kill(kind string, lasts time.Duration, nodes []*testnet.Node, prog
 		func() { must(testnet.Each(nodes, (*testnet.Node).Start)); start(programs...) })
 }
 
-func (r *run) faults() {
+// faults sets back only one firm's books, so that the others' audit logs must be whole.
+func (r *run) faults(unlucky *firm) {
 	shortFaults := func() {
 		for _, i := range r.draw.Perm(18) {
 			f, one := r.firms[i/6], r.draw.IntN(2)
@@ -129,9 +138,21 @@ func (r *run) faults() {
 		}
 	}
 	time.Sleep(*hold)
-	r.kill("most nodes are killed, for longer than a payment lives", lifetime+*hold, r.network.Nodes[:len(r.network.Nodes)*3/4])
+	most, wake := r.network.Nodes[:len(r.network.Nodes)*3/4], r.strand()
+	r.fault("most nodes are killed, for longer than a payment lives", lifetime+*hold,
+		func() { must(testnet.Each(most, (*testnet.Node).Kill)); wake() }, func() { must(testnet.Each(most, (*testnet.Node).Start)) })
 	shortFaults()
-	r.restore(r.firms[r.draw.IntN(3)])
+	liars := slices.DeleteFunc(slices.Clone(r.firms[r.draw.IntN(3)].Nodes), func(n *testnet.Node) bool { return n.Watcher })
+	set := func(conditions testnet.Conditions) {
+		must(testnet.Each(liars, func(n *testnet.Node) error { return n.Set(conditions) }))
+	}
+	for turn, i := range r.draw.Perm(len(setbacks)) {
+		lie := []string{"bad_history", "equivocate", "invalid", "withhold"}[turn]
+		r.fault("a firm's validators lie: "+lie, 0, func() {
+			set(testnet.Conditions{"lie": lie, "seed": *seed})
+			r.setBack(unlucky, setbacks[i])
+		}, func() { set(testnet.Conditions{}) })
+	}
 	var all []*program
 	for _, f := range r.firms {
 		all = append(all, f.database, f.gateways[0], f.gateways[1])

@@ -15,10 +15,10 @@ import (
 
 var scopes = []string{"read", "customers", "pay", "desk", "office", "review", "issuer", "metrics"}
 
-// A gateway has its books in SQLite. Its `memory` is the folder that a start of its machine would empty.
+// A gateway has its books in SQLite.
 type gateway struct {
 	t                              *trial
-	firm, folder, config, memory   string
+	firm, folder, config           string
 	url, partnersAddress, allToken string
 	process                        *exec.Cmd
 }
@@ -26,15 +26,20 @@ type gateway struct {
 // gateway sets one up for the firm of a node. `settings` go at the end of gateway.toml.
 func (t *trial) gateway(of *node, follows, settings string) *gateway {
 	folder, listen := filepath.Join(t.dir, of.Firm, "gateway"), beside(of.API, 2000)
-	g := &gateway{t: t, firm: of.Firm, folder: folder, config: folder + "/gateway.toml", memory: folder + "-memory", url: "http://" + listen,
+	g := &gateway{t: t, firm: of.Firm, folder: folder, config: folder + "/gateway.toml", url: "http://" + listen,
 		partnersAddress: beside(listen, 1)}
 	said := t.trellis("gateway", "init", folder, "--network", t.Hash.String(), "--firm", g.firm, "--listen", listen, "--node", follows)
-	t.trellis("gateway", "certify", "--network", t.Hash.String(), "--firm", g.firm, "--key", g.firm+"/admin.key", "--out", folder+"/certificate.json",
-		"--gateway-key", regexp.MustCompile(`--gateway-key (\w+)`).FindStringSubmatch(said)[1])
+	g.certify(said)
 	appendTo(g.config, "allow_plain_http = true\n"+settings)
 	g.allToken = g.token("all", scopes...)
 	t.undo = append(t.undo, g.kill)
 	return g
+}
+
+// certify has the firm's admin key sign what a command has asked for.
+func (g *gateway) certify(asked string) {
+	g.t.trellis("gateway", "certify", "--network", g.t.Hash.String(), "--firm", g.firm, "--key", g.firm+"/admin.key", "--out", g.folder+"/certificate.json",
+		"--gateway-key", regexp.MustCompile(`--gateway-key (\w+)`).FindStringSubmatch(asked)[1])
 }
 
 // partnership is the settings of a gateway that deals with one other firm, at a URL.
@@ -57,9 +62,8 @@ func (g *gateway) token(name string, scopes ...string) string {
 func (g *gateway) start() {
 	log := value(os.OpenFile(g.folder+".log", os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o644))
 	defer log.Close()
-	must(os.MkdirAll(g.memory, 0o700))
 	g.process = exec.Command(filepath.Join(*bin, "trellis"), "gateway", g.config)
-	g.process.Env, g.process.Stderr = append(os.Environ(), "RUNTIME_DIRECTORY="+g.memory), log
+	g.process.Stderr = log
 	g.process.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	must(g.process.Start())
 }
@@ -86,7 +90,7 @@ func (g *gateway) call(request string, body any) reply {
 	return ask(method, g.url+path, body, append(bearer(g.allToken), "Idempotency-Key", key)...)
 }
 
-// insist repeats a request for as long as "What a reply means" in docs/gateway.md says to.
+// insist repeats a request for as long as "What a reply means" in docs/gateway/payments.md says to.
 func (g *gateway) insist(request string, body any) reply {
 	return await(request+" had its answer", func() reply { return g.call(request, body) },
 		func(r reply) bool { return r.HTTP != 0 && !r.Retry && r.Status != "pending" })

@@ -11,7 +11,6 @@ import (
 	"net/http/httptest"
 	"os"
 	"path"
-	"path/filepath"
 	"reflect"
 	"regexp"
 	"slices"
@@ -22,7 +21,6 @@ import (
 	"time"
 
 	"trellis/outside-check/protocol"
-	"trellis/outside-check/testnet"
 )
 
 // The gateway's only node serves ledgers with too few seals, or with other contents, and makes up answers to payments.
@@ -145,70 +143,22 @@ func aGatewayTakesOnNothingInAStall(t *trial) {
 	g.awaitBalance("maria", "USD", "99.00")
 }
 
-func aRestoredImagePaysNoKeyAgain(t *trial)            { restoreImage(t, false) }
-func aRestoredImageWithABeaconPaysNoKeyAgain(t *trial) { restoreImage(t, true) }
-
-// restoreImage puts back the gateway's whole folder, which has forgotten a refusal and a block, and starts it with nobody watching.
-func restoreImage(t *trial, beacon bool) {
-	a, b, _, _ := t.begin()
-	g := t.gateway(a, url(a), "[compliance]\n")
-	g.open()
-	if beacon {
-		g.funded("trellis.beacon", b)
-	}
-	maria := g.funded("maria", b)
-	g.funded("juan", b)
-	g.kill()
-	replace(g.folder+"-image", g.folder)
-	g.open()
-	orders := map[string]object{"refused": order("maria", public(thief), "150.00"), "blocked": order("juan", public(thief), "1.00")}
-	refusal := g.insist("POST /v1/payments#refused", orders["refused"])
-	staged(refusal.Unpaid, "an order above the balance got %v", refusal)
-	staged(isOK(g.insist("PUT /v1/customers/juan/controls", object{"blocked": true, "daily_limits": object{}})), "the block failed")
-	g.kill()
-	last := t.pay(b, maria, usd, 100_00).Ledger
-	must(testnet.Copy(g.folder+"-image", g.folder)) // Over the same files, since an image keeps their identities too.
-	must(os.RemoveAll(g.memory))
-	g.start()
-	g.awaitLedger(last)
-	for key, body := range orders {
-		r := await("the restored gateway made up its mind", func() reply { return g.call("POST /v1/payments#"+key, body) },
-			func(r reply) bool { return r.Code == "paused" || r.Status != "" || r.Unpaid })
-		require(r.Status == "", "an order that had been %s got %v", key, r)
-	}
-	require(!isOK(g.ready()), "a restored image is ready")
-}
-
-// The gateway's machine is lost, and a new one gets only its settings and keys.
-func newBooksPayNoKeyAgain(t *trial) {
+// A shop is paid 101,600 single cents, and withdraws them all at once.
+func aShopWithdrawsAllItsTakings(t *trial) {
 	a, b, _, _ := t.begin()
 	g := t.gateway(a, url(a), "")
-	replace(g.folder+"-keys", g.folder)
 	g.open()
-	g.funded("trellis.beacon", b)
-	maria, payee := g.funded("maria", b), public(secretOf(3))
-	request, paid := g.confirm("POST /v1/payments#rent", order("maria", payee, "7.00"))
-	g.kill()
-	last := t.advance(a, 5)
-	replace(g.folder, g.folder+"-keys")
-	for _, books := range value(filepath.Glob(g.folder + "/books.sqlite*")) {
-		must(os.Remove(books))
+	takings := slices.Repeat([]protocol.Output{{Owner: g.create("shop", object{}), Amount: 1}}, 254)
+	for range 400 {
+		t.settle(b, "to the shop", usd, nil, slices.Clip(takings)...)
 	}
-	must(os.RemoveAll(g.memory))
-	g.start()
-	g.awaitLedger(last)
-	// A back end that knows nothing of the loss goes on as usual.
-	for _, id := range []string{"trellis.beacon", "maria"} {
-		await("the new books answered", func() reply { return g.call("PUT /v1/customers/"+id, object{}) }, func(r reply) bool { return r.HTTP != 0 })
-	}
-	g.awaitLedger(t.pay(b, maria, usd, 50_00).Ledger)
-	r := await("the new books made up their mind", func() reply { return g.call(request, order("maria", payee, "7.00")) },
-		func(r reply) bool { return r.Code == "paused" || r.Code == "key_reused" || r.Status != "" || r.Unpaid })
-	require(r.Status == "" && !r.Unpaid, "a key that had got %v now got %v", paid, r)
-	require(!isOK(g.ready()), "empty books on a new machine are ready")
+	g.awaitBalance("shop", "USD", "1016.00")
+	g.confirm("POST /v1/payments#all", order("shop", public(owner), "1016.00"))
+	g.requireBalance("shop", "USD", 0, "after the withdrawal")
+	g.reconciles()
 }
 
-// A customer was frozen before the firm's first books began. They must show that, and sign nothing of that asset for her.
+// A customer was frozen while the firm had no books. New ones must show that, and sign nothing of that asset for her.
 func firstBooksKnowOfEarlierFreezes(t *trial) {
 	a, b, _, _ := t.begin()
 	g := t.gateway(a, url(a), "")
@@ -219,7 +169,6 @@ func firstBooksKnowOfEarlierFreezes(t *trial) {
 	t.settle(b, "that freezes", kes, &protocol.Later{Format: 3, Extension: protocol.Encode([]protocol.KeySet{}, []protocol.Freeze{{Asset: kes, Owner: maria, Frozen: 1}})})
 	t.advance(a, 30)
 	replace(g.folder, g.folder+"-keys")
-	must(os.RemoveAll(g.memory))
 	g.open()
 	staged(g.create("maria", object{}) == maria, "she has another address")
 	t.pay(b, maria, kes, 40_00)
@@ -297,6 +246,9 @@ func scopesAndPartnersAreEnforced(t *trial) {
 	for _, secret := range []string{"Wanjiru", phone(0)[1:], "school fees"} {
 		require(!bytes.Contains(seen, []byte(secret)), "%q is on the wire or the ledger", secret)
 	}
+	for _, secret := range []string{"maria", "payee-0", "fees+"} {
+		require(!bytes.Contains(slices.Concat(ledgers...), []byte(secret)), "%q is on the ledger", secret)
+	}
 
 	// Firm c's admin vouches for a gateway that calls itself firm a's.
 	sender.kill()
@@ -358,6 +310,9 @@ func seedsFreezesAndRecordsHold(t *trial) {
 	}
 	g.awaitBalance("maria", "USD", "95.00")
 	t.trellis("key", "new", g.folder+"/seed.key.1")
+	_, refusal := t.Run("trellis", g.command("rotate")...)
+	require(refusal != nil, "the account's key was replaced without the admin key")
+	g.certify(refusal.Error())
 	t.trellis(g.command("rotate")...)
 	g.awaitLedger(t.pay(a, maria, usd, 5_00).Ledger)
 	steady := func() reply {

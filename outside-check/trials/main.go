@@ -33,9 +33,11 @@ type entry struct {
 
 // The longest come first, so that they do not end the run alone.
 var entries = []entry{
+	{"gateway-liar", aGatewayBelievesOnlySeals, false},
 	{"gateway-stall", aGatewayTakesOnNothingInAStall, false},
 	{"gateway-image", aRestoredImagePaysNoKeyAgain, false},
-	{"gateway-image-beacon", aRestoredImageWithABeaconPaysNoKeyAgain, false},
+	{"gateway-copy", aRunningCopyPaysNoKeyAgain, false},
+	{"gateway-takings", aShopWithdrawsAllItsTakings, false},
 	{"half-restart", aHalfInstalledRestartHaltsNothing, false},
 	{"restart-advice", noAdviceUndoesARestart, false},
 	{"account-bounds", accountsKeepTheirBounds, false},
@@ -57,13 +59,12 @@ var entries = []entry{
 	{"junk", aLiarStoresNoMoreThanItsShare, false},
 	{"gateway-new-books", newBooksPayNoKeyAgain, false},
 	{"gateway-old-freeze", firstBooksKnowOfEarlierFreezes, false},
-	{"gateway-liar", aGatewayBelievesOnlySeals, false},
 	{"gateway-absence", aGatewayOutlastsItsNodesAbsence, false},
 	{"gateway-access", scopesAndPartnersAreEnforced, false},
 	{"gateway-records", seedsFreezesAndRecordsHold, false},
 	{"gateway-audit", replaysAreTheSameAndTamperingShows, false},
-	{"gateway-resume", resumedBooksBelieNoAnswer, true},
-	{"partner-recall", restoredBooksTakeNoPartnersWord, true},
+	{"gateway-restore", restoredBooksBelieNoAnswer, false},
+	{"partner-recall", restoredBooksTakeNoPartnersWord, false},
 	{"partner-desk", aLyingDeskTakesNoMoney, false},
 	{"partner-sender", aLyingSenderGetsOnlyWhatWasAgreed, false},
 	{"partner-payee", aLyingPayeeBeliesNoAnswer, false},

@@ -13,22 +13,22 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"trellis/outside-check/protocol"
 )
 
-// The key of the money with which the lying partner pays and trades.
+// The key of the lying partner's account.
 var crook = secretOf(4)
 
 // A partner stands for the gateway of firm c, with a true certificate, and says whatever a trial wants.
 type partner struct {
-	t           *trial
-	url         string
+	*purse
 	key         ed25519.PrivateKey
 	certificate json.RawMessage
-	// Gives the reply, `{"Ok": …}` or `{"Err": …}`, to a request such as "lease". It is set before any gateway starts.
-	answer func(kind string, request object) any
+	// Gives the reply, `{"Ok": …}` or `{"Err": …}`, to a question such as "offer". It is set before any gateway starts.
+	answer func(c *partner, kind string, request object) any
 }
 
 type envelope struct {
@@ -44,17 +44,15 @@ func refused(code string) object {
 	return object{"Err": object{"code": code, "message": "so says c", "retry": false, "unpaid": true}}
 }
 
-func money(asset uint16, units uint64) object { return object{"asset": asset, "units": units} }
-
 func number(v any) (n uint64) { fmt.Sscan(fmt.Sprint(v), &n); return n }
 
 func nonce() protocol.Hash { return protocol.H("nonce", rand.Text()) }
 
 // withPartner opens a network with honest gateways at a and b, of which b is a desk, and a liar at c.
-func (t *trial) withPartner(l layout, answer func(kind string, request object) any) (a, b *gateway, c *partner) {
+func (t *trial) withPartner(l layout, answer func(c *partner, kind string, request object) any) (a, b *gateway, c *partner) {
 	t.found(l)
 	t.open()
-	c = &partner{t: t, key: secretOf(5), answer: answer}
+	c = &partner{purse: t.openPurse(), key: secretOf(5), answer: answer}
 	t.trellis("gateway", "certify", "--network", t.Hash.String(), "--firm", "c", "--key", "c/admin.key", "--out", "c/certificate.json",
 		"--gateway-key", public(c.key).String())
 	c.certificate = value(os.ReadFile(filepath.Join(t.dir, "c/certificate.json")))
@@ -65,12 +63,12 @@ func (t *trial) withPartner(l layout, answer func(kind string, request object) a
 		if body, err := io.ReadAll(q.Body); err != nil || json.Unmarshal(body, &e) != nil || json.Unmarshal(e.Certificate, &asker) != nil {
 			return
 		}
-		var said any = agreed(hex.EncodeToString(static.PublicKey().Bytes()))
+		var said any = agreed(object{"key": hex.EncodeToString(static.PublicKey().Bytes()), "account": accountTag{}})
 		if strings.HasPrefix(e.Message, `{"private"`) {
 			request, respond := converse(static, asker.Firm, value(base64.StdEncoding.DecodeString(parse([]byte(e.Message))["private"].(string))))
 			said = agreed(respond(value(json.Marshal(c.hear(request)))))
-		} else if e.Message != `"key"` {
-			said = c.hear([]byte(e.Message))
+		} else if e.Message != `"hello"` {
+			said = agreed(c.hear(value(json.Marshal(parse([]byte(e.Message))["ask"]))))
 		}
 		w.Write(value(json.Marshal(c.seal(said, uint8(1), protocol.Signature(value(hex.DecodeString(e.Signature)))))))
 	}))
@@ -85,20 +83,28 @@ func (t *trial) withPartner(l layout, answer func(kind string, request object) a
 	return a, b, c
 }
 
-func (c *partner) hear(message []byte) any {
-	var request map[string]json.RawMessage
-	json.Unmarshal(message, &request) // A request of a form that it does not know is turned away.
-	for kind, body := range request {
-		if body[0] != '{' {
-			body = []byte("{}")
-		}
-		if c.answer != nil {
-			if said := c.answer(kind, parse(body)); said != nil {
-				return said
+// hear answers all the questions of a message at once.
+func (c *partner) hear(message []byte) []any {
+	var questions []map[string]json.RawMessage
+	must(json.Unmarshal(message, &questions))
+	answers := slices.Repeat([]any{refused("bad_request")}, len(questions))
+	var tasks []func()
+	for i, question := range questions {
+		for kind, body := range question {
+			if body[0] != '{' {
+				body = []byte("{}")
 			}
+			tasks = append(tasks, func() {
+				if c.answer == nil {
+					return
+				} else if said := c.answer(c, kind, parse(body)); said != nil {
+					answers[i] = said
+				}
+			})
 		}
 	}
-	return refused("bad_request")
+	together(tasks...)
+	return answers
 }
 
 func (c *partner) seal(message any, context ...any) envelope {
@@ -107,58 +113,35 @@ func (c *partner) seal(message any, context ...any) envelope {
 	return envelope{c.certificate, now, text, hex.EncodeToString(ed25519.Sign(c.key, digest[:]))}
 }
 
-// try asks once. It gives what was agreed, or else an error's code, which is try_later if no signed reply came.
-func (c *partner) try(g *gateway, request any) (result any, code string) {
+// say sends one message. It gives what was agreed, or else an error's code, which is try_later if no signed reply came.
+func (c *partner) say(g *gateway, message any) (result any, code string) {
 	var e envelope
-	r := ask("POST", "http://"+g.partnersAddress+"/partner/v1", c.seal(request, uint8(0), g.firm))
+	r := ask("POST", "http://"+g.partnersAddress+"/partner/v1", c.seal(message, uint8(0), g.firm))
 	if json.Unmarshal(r.Body, &e) != nil || e.Message == "" {
 		return nil, "try_later"
 	}
-	said := parse([]byte(e.Message))
+	return unwrap(parse([]byte(e.Message)))
+}
+
+func unwrap(said object) (result any, code string) {
 	if refusal, is := said["Err"].(object); is {
 		return nil, refusal["code"].(string)
 	}
 	return said["Ok"], ""
 }
 
+// try asks one question once.
+func (c *partner) try(g *gateway, question any) (result any, code string) {
+	if result, code = c.say(g, object{"ask": []any{question}}); code != "" {
+		return nil, code
+	}
+	return unwrap(result.([]any)[0].(object))
+}
+
 // insist asks until the gateway has made up its mind.
-func (c *partner) insist(g *gateway, request any) (result any, code string) {
-	require(within(patience, func() bool { result, code = c.try(g, request); return code != "try_later" && code != "funds_in_use" }),
-		"for two minutes %v got %s", request, code)
+func (c *partner) insist(g *gateway, question any) (result any, code string) {
+	require(within(patience, func() bool { result, code = c.try(g, question); return code != "try_later" }), "for two minutes %v got try_later", question)
 	return result, code
-}
-
-func encodeQuote(quote any) string {
-	return base64.RawURLEncoding.EncodeToString(value(json.Marshal(quote)))
-}
-
-func decodeQuote(text any) object {
-	return parse(value(base64.RawURLEncoding.DecodeString(text.(string))))
-}
-
-// give makes that many equal outputs in one payment.
-func (t *trial) give(to protocol.Key, asset uint16, amount uint64, count int) (coins []coin) {
-	outputs := make([]protocol.Output, count)
-	for i := range outputs {
-		outputs[i] = protocol.Output{Owner: to, Asset: asset, Amount: amount}
-	}
-	first := t.settle(t.Nodes[2], "that funds someone", asset, nil, outputs...).FirstOutput
-	for i, output := range outputs {
-		coins = append(coins, coin{output, first + uint64(i)})
-	}
-	return coins
-}
-
-// signAs puts a key's signature in its places, and leaves zeros in those that have none.
-func (t *trial) signAs(p *protocol.Payment, secret ed25519.PrivateKey) *protocol.Payment {
-	id := p.ID(t.Hash)
-	p.Signatures = append(p.Signatures, make([]protocol.Signature, len(p.Signers))...)[:len(p.Signers)]
-	for i, signer := range p.Signers {
-		if signer == public(secret) {
-			p.Signatures[i] = protocol.Signature(ed25519.Sign(secret, id[:]))
-		}
-	}
-	return p
 }
 
 // isSound requires that a gateway which has been lied to is ready and still pays, and that its books are the ledger's.

@@ -1,13 +1,12 @@
 package main
 
 import (
-	"encoding/base64"
-	"encoding/hex"
 	"encoding/json"
 	"fmt"
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -35,118 +34,140 @@ func (g *gateway) requireBalance(id, asset string, units uint64, after string) {
 	require(found == cents(units), "%s: %s has %s %s, and not %s", after, id, found, asset, cents(units))
 }
 
-// A deal is one remittance through the lying desk. Its sender has two outputs of 50.00 USD, and the desk one of 5,000.00 KES.
-type deal struct {
-	sender []coin
-	desk   coin
-}
-
-// Firm c is the desk for remittances from a to b. It tells each sender another lie, and submits whatever it gets signed.
+// Firm c is the desk for remittances from a to b. It tells each sender another lie.
 func aLyingDeskTakesNoMoney(t *trial) {
-	const received = 1000_00
-	var neighbour coin
-	set := func(field string, to any) func(object, deal) { return func(o object, _ deal) { o[field] = to } }
-	lies := []struct {
-		name         string
-		quote, lease func(object, deal)
-		// Changes the payment before the desk signs it, and says whether to submit it.
-		settle func(*protocol.Payment) bool
-		says   string
-		pays   bool
-	}{
-		{name: "no lie", pays: true},
-		{name: "it declines, and submits", says: "declined", pays: true},
-		{name: "it says that the quote has expired, and submits", says: "quote_expired", pays: true},
-		{name: "its quote never expires", quote: set("expires_ms", uint64(math.MaxUint64)), pays: true},
-		{name: "its quote never expires, and it submits nothing", quote: set("expires_ms", uint64(math.MaxUint64)), settle: func(*protocol.Payment) bool { return false }},
-		{name: "its quote has expired", quote: set("expires_ms", 1)},
-		{name: "it quotes a higher price", quote: set("price", money(usd, 50_00))},
-		{name: "it quotes another asset", quote: set("received", money(usd, received))},
-		{name: "it quotes too little", quote: set("received", money(kes, received-1))},
-		{name: "its fee is over the price", quote: set("fee", 50_00)},
-		{name: "it gives less than it quoted", lease: func(leg object, _ deal) { leg["received"], leg["change"] = money(kes, 1), []string{"499999"} }},
-		{name: "it keeps the payee's money as change", lease: set("change", []string{"500000"})},
-		{name: "its change overflows", lease: set("change", []string{"18446744073709551615", "400001"})},
-		{name: "it lists the sender's outputs", lease: func(leg object, d deal) {
-			leg["inputs"] = []uint64{d.desk.number, d.sender[0].number, d.sender[1].number}
-		}},
-		{name: "it lists the sender's shillings as its own", lease: func(leg object, d deal) { leg["inputs"] = []uint64{d.sender[2].number} }},
-		{name: "it is the sender, whose signature it copies", lease: func(leg object, d deal) {
-			leg["inputs"], leg["address"] = []uint64{d.sender[2].number}, protocol.Address(d.sender[0].Owner)
-		}},
-		{name: "it is another customer of the sender's firm", lease: func(leg object, _ deal) {
-			leg["inputs"], leg["address"] = []uint64{neighbour.number}, protocol.Address(neighbour.Owner)
-		}},
-		{name: "it has no inputs", lease: set("inputs", []uint64{})},
-		{name: "it has too many inputs", lease: set("inputs", make([]uint64, 255))},
-		{name: "it pays a thief instead", settle: func(p *protocol.Payment) bool { p.Outputs[0].Owner = public(thief); return true }},
-		{name: "it submits too late", settle: func(p *protocol.Payment) bool {
-			time.Sleep(time.Until(time.UnixMilli(int64(p.Expiry))) + 2*time.Second)
-			return true
-		}},
-	}
 	// The price tells which lie is meant.
-	const firstPrice = 10_00
-	var deals sync.Map
-	var told [64]atomic.Bool
-	a, b, _ := t.withPartner(four, func(kind string, request object) any {
-		quote := request
-		if kind != "quote" && request["quote"] == nil {
-			return nil
-		} else if kind != "quote" {
-			quote = decodeQuote(request["quote"])
+	const firstPrice, received = 10_00, 1000_00
+	const never, perhaps, surely = 0, 1, 2
+	var a, b *gateway
+	var c *partner
+	type transfers = []protocol.Transfer
+	set := func(field string, to any) func(object) { return func(quote object) { quote[field] = to } }
+	idle := func(offer, transfers) any { return authorized }
+	says := func(code string, wait time.Duration) func(offer, transfers) any {
+		return func(_ offer, all transfers) any {
+			c.authorize(all...)
+			within(wait, func() bool { _, final := c.fate(all[0]); return final })
+			return refused(code)
 		}
-		i := int(number(quote["price"].(object)["units"]) - firstPrice)
-		found, _ := deals.Load(i)
-		l, d := lies[i], found.(deal)
-		told[i].Store(true)
+	}
+	// It authorizes other terms under the sender's append, and initiates them itself.
+	instead := func(change func(moves []protocol.Move) []protocol.Move) func(offer, transfers) any {
+		return func(_ offer, all transfers) any {
+			x := all[0]
+			x.Terms.Moves = change(slices.Clone(x.Terms.Moves))
+			c.authorize(x)
+			c.initiate(x.Terms)
+			return authorized
+		}
+	}
+	lies := []struct {
+		name  string
+		quote func(object)
+		// Answers an offer, given all the transfers that the remittance has led to, the newest first. Without this, it authorizes them.
+		offered func(offer, transfers) any
+		pays    int
+	}{
+		{name: "no lie", pays: surely},
+		{name: "it declines what has settled", offered: says("declined", 2*time.Second), pays: perhaps},
+		{name: "it declines, and authorizes", offered: says("declined", 0), pays: perhaps},
+		{name: "it says that the quote has expired, and authorizes", offered: says("quote_expired", 2*time.Second), pays: surely},
+		{name: "it authorizes twice", offered: func(_ offer, all transfers) any { c.authorize(all[0], all[0]); c.authorize(all[0]); return authorized }, pays: surely},
+		{name: "it puts two attempts off, and then authorizes all three", pays: surely, offered: func(_ offer, all transfers) any {
+			if len(all) < 3 {
+				return refused("try_later")
+			}
+			c.authorize(all...)
+			return authorized
+		}},
+		{name: "it offers the transfer to the payee's firm, for its own payee", pays: surely, offered: func(o offer, all transfers) any {
+			o.Quote, o.Announcement = nil, announcement("accomplice")
+			c.try(b, o.of(all[0]))
+			c.authorize(all...)
+			return authorized
+		}},
+		{name: "its quote never expires", quote: set("expires_ms", uint64(math.MaxUint64)), pays: surely},
+		{name: "its quote never expires, and it authorizes nothing", quote: set("expires_ms", uint64(math.MaxUint64)), offered: idle},
+		{name: "its quote has expired", quote: set("expires_ms", 1)},
+		{name: "it quotes a higher price", quote: set("price", money{usd, 50_00})},
+		{name: "it quotes another asset", quote: set("received", money{usd, received})},
+		{name: "it quotes too little", quote: set("received", money{kes, received - 1})},
+		{name: "it quotes more than it has", quote: set("received", money{kes, 900_000_01})},
+		{name: "it quotes in another desk's name", quote: set("desk", "a")},
+		{name: "its fee is over the price", quote: set("fee", 50_00)},
+		{name: "it does not keep to its quote", offered: func(offer, transfers) any { return agreed("price_changed") }},
+		{name: "it gives less than it quoted", offered: instead(func(m []protocol.Move) []protocol.Move { m[1].Amount = 1; return m })},
+		{name: "it keeps the payee's money", offered: instead(func(m []protocol.Move) []protocol.Move { return m[:1] })},
+		{name: "it pays with the sender's shillings", offered: instead(func(m []protocol.Move) []protocol.Move { m[1].From = m[0].From; return m })},
+		{name: "it pays a thief instead", offered: instead(func(m []protocol.Move) []protocol.Move {
+			address := public(thief)
+			m[1].To = protocol.Payee{Address: &address}
+			return m
+		})},
+		{name: "it declines, and authorizes later", offered: func(offer, transfers) any { return refused("declined") }},
+		{name: "it authorizes too late", offered: idle},
+	}
+	var lock sync.Mutex
+	told, offered := make([]atomic.Bool, len(lies)), make([]transfers, len(lies))
+	remember := func(i int, newest ...protocol.Transfer) transfers {
+		lock.Lock()
+		defer lock.Unlock()
+		offered[i] = slices.CompactFunc(slices.Concat(newest, offered[i]), func(x, y protocol.Transfer) bool { return x.ID(t.Hash) == y.ID(t.Hash) })
+		return offered[i]
+	}
+	a, b, c = t.withPartner(four, func(c *partner, kind string, request object) any {
 		switch kind {
 		case "quote":
-			quote = object{"nonce": nonce(), "desk": "c", "firm": "a", "price": request["price"], "fee": 0, "received": money(kes, received),
-				"expires_ms": expiry(lifetime / 2), "tag": nonce()}
-			if l.quote != nil {
-				l.quote(quote, d)
+			i := as[money](request["price"]).Units - firstPrice
+			quote := quoteOf(request["price"], money{kes, received})
+			if told[i].Store(lies[i].offered == nil || told[i].Load()); lies[i].quote != nil {
+				lies[i].quote(quote)
 			}
-			return agreed(encodeQuote(quote))
-		case "lease":
-			leg := object{"quote": request["quote"], "received": quote["received"], "address": protocol.Address(public(crook)),
-				"inputs": []uint64{d.desk.number}, "change": []string{fmt.Sprint(d.desk.Amount - number(quote["received"].(object)["units"]))}}
-			if l.lease != nil {
-				l.lease(leg, d)
+			return agreed(quote)
+		case "offer":
+			o := as[offer](request)
+			i := int(o.Path.Price.Units - firstPrice)
+			all := remember(i, t.transferOf(o))
+			if told[i].Store(true); lies[i].offered != nil {
+				return lies[i].offered(o, all)
 			}
-			return agreed(leg)
+			c.authorize(all...)
+			return authorized
 		}
-		p := value(protocol.ParsePayment(value(base64.StdEncoding.DecodeString(request["payment"].(string)))))
-		if p.Signatures[1] = p.Signatures[0]; l.settle == nil || l.settle(p) {
-			t.send(t.Nodes[2], t.signAs(p, crook))
-		}
-		if l.says != "" {
-			return refused(l.says)
-		}
-		return agreed(nil)
+		return nil
 	})
-	neighbour = t.give(a.create("neighbour", object{}), kes, 5000_00, 1)[0]
-	desks, paid := t.give(public(crook), kes, 5000_00, len(lies)), make([]uint64, len(lies))
+	t.pay(t.Nodes[2], a.create("neighbour", object{}), kes, 5000_00)
+	b.create("accomplice", object{})
+	paid := make([]uint64, len(lies))
 	var remittances []func()
 	for i, l := range lies {
 		remittances = append(remittances, func() {
 			id := fmt.Sprint("c-", i)
 			b.create(id, object{})
-			sender := a.create(id, object{})
-			deals.Store(i, deal{append(t.give(sender, usd, 50_00, 2), t.give(sender, kes, 5000_00, 1)...), desks[i]})
+			t.pay(t.Nodes[2], a.funded(id, t.Nodes[2]), kes, 5000_00)
 			a.awaitBalance(id, "KES", "5000.00")
 			request, body := "POST /v1/remittances#"+id, object{"from": id, "amount": cents(uint64(firstPrice + i)), "asset": "USD", "firm": "b", "to": id,
 				"desk": "c", "payee_asset": "KES", "min_received": cents(received)}
-			if l.pays {
-				a.confirm(request, body)
-				paid[i] = 1
-				return
+			var r reply
+			switch l.pays {
+			case surely:
+				_, r = a.confirm(request, body)
+			case perhaps:
+				r = a.insist(request, body)
+			case never:
+				r = await("a remittance ended, though "+l.name, func() reply { return a.call(request, body) }, func(r reply) bool { return hasEnded(r) && told[i].Load() })
+				require(r.Status != "confirmed", "%s, and the sender got %v", l.name, r)
 			}
-			r := await("a remittance ended, though "+l.name, func() reply { return a.call(request, body) }, func(r reply) bool { return hasEnded(r) && told[i].Load() })
-			require(r.Status != "confirmed", "%s, and the sender got %v", l.name, r)
+			if c.authorize(remember(i)...); r.Status == "confirmed" { // Nothing may come of an authorization after the answer.
+				paid[i] = 1
+			}
 		})
 	}
 	together(remittances...)
+	for i, l := range lies {
+		settled := c.countSettled(remember(i)...)
+		require(settled == int(paid[i]), "%s: %d transfers settled, and the sender was told of %d", l.name, settled, paid[i])
+	}
 	t.awaitBooks(a, b)
 	for i, l := range lies {
 		id := fmt.Sprint("c-", i)
@@ -156,7 +177,13 @@ func aLyingDeskTakesNoMoney(t *trial) {
 		require(b.count(id, "remittance_received") == int(paid[i]), "%s, and the payee's history is wrong", l.name)
 	}
 	a.requireBalance("neighbour", "KES", 5000_00, "after all lies")
+	b.requireBalance("accomplice", "KES", 0, "after all lies")
 	together(a.isSound, b.isSound)
+}
+
+// quoteOf states no rate, so the sender must ask for each price.
+func quoteOf(price any, received money) object {
+	return object{"nonce": nonce(), "desk": "c", "firm": "a", "price": price, "fee": 0, "rate": 0, "received": received, "expires_ms": expiry(lifetime / 2), "tag": nonce()}
 }
 
 // count is how many entries of a kind a customer's history has.
@@ -169,213 +196,144 @@ func (g *gateway) count(id, kind string) (found int) {
 	return found
 }
 
-// openDesk gives a gateway's desk 100 outputs of 1,000.00 KES, which it sells at 100 to the dollar.
-func (g *gateway) openDesk() []coin {
-	coins := g.t.give(g.create("desk", object{}), kes, 1000_00, 100)
+// openDesk gives a gateway's desk 100,000.00 KES, which it sells at 100 to the dollar.
+func (g *gateway) openDesk() {
+	g.t.pay(g.t.Nodes[2], g.create("desk", object{}), kes, 100_000_00)
 	staged(isOK(g.insist("PUT /v1/rates/USD/KES", object{"rate": "100"})), "the desk took no rate")
 	g.awaitBalance("desk", "KES", "100000.00")
-	return coins
 }
 
-var aDollar = object{"quote": object{"price": money(usd, 1_00), "payee_asset": kes}}
-
-// trade gets a quote for a dollar and its lease, and drafts the honest payment, whose outputs are the payee's, the price and the change.
-func (c *partner) trade(desk *gateway, with coin) (quote string, p *protocol.Payment) {
-	var leg object
-	require(within(patience, func() bool {
-		if text, code := c.try(desk, aDollar); code == "" {
-			lease, _ := c.try(desk, object{"lease": object{"quote": text}})
-			quote, leg = text.(string), nil
-			leg, _ = lease.(object)
-		}
-		return leg != nil
-	}), "the desk gave an honest partner no lease")
-	key := keyIn(leg["address"].(string))
-	p = &protocol.Payment{Expiry: number(decodeQuote(quote)["expires_ms"]), Inputs: []uint64{with.number}, Signers: []protocol.Key{public(crook), key},
-		Outputs: []protocol.Output{{Owner: public(crook), Asset: kes, Amount: 100_00}, {Owner: key, Asset: usd, Amount: 1_00}}}
-	for _, input := range leg["inputs"].([]any) {
-		p.Inputs = append(p.Inputs, number(input))
-	}
-	for _, change := range leg["change"].([]any) {
-		p.Outputs = append(p.Outputs, protocol.Output{Owner: key, Asset: kes, Amount: number(change)})
-	}
-	p.Spans = []protocol.Span{{Start: 0, End: 1}, {Start: 1, End: uint8(len(p.Inputs))}}
-	return quote, p
-}
-
-func settlement(quote string, p *protocol.Payment) object {
-	return object{"settle": object{"quote": quote, "payment": p.Bytes()}}
-}
-
-func announcement(payee string, received object) object {
-	return object{"nonce": nonce(), "payer": protocol.Address(public(crook)), "payee": payee, "received": received, "originator": nil, "beneficiary": nil,
-		"details": object{}, "expires_ms": expiry(lifetime * 3 / 4)}
-}
-
-// inOrder writes an announcement as a gateway does.
-func inOrder(terms object) string {
-	text := "{"
-	for _, field := range []string{"nonce", "payer", "payee", "id", "refund_of", "received", "originator", "beneficiary", "details", "expires_ms"} {
-		if v, given := terms[field]; given {
-			text += fmt.Sprintf("%q:%s,", field, value(json.Marshal(v)))
-		}
-	}
-	return text[:len(text)-1] + "}"
-}
-
-// referenceOf is what the payment of an announcement carries.
-func referenceOf(terms object) []byte {
-	own := protocol.H("remittance", "c", inOrder(terms))
-	returned, _ := terms["refund_of"].([16]byte)
-	if terms["refund_of"] == nil {
-		return own[:16]
-	}
-	return slices.Concat(own[:16], returned[:])
-}
-
-// spend pays all of a coin, and says whether that was confirmed before these terms expired.
-func (c *partner) spend(from coin, to protocol.Key, terms object) bool {
-	secret := map[protocol.Key][]byte{public(crook): crook, public(owner): owner}[from.Owner]
-	p := c.t.signAs(&protocol.Payment{Expiry: terms["expires_ms"].(uint64), Inputs: []uint64{from.number}, Signers: []protocol.Key{from.Owner},
-		Outputs: []protocol.Output{{Owner: to, Asset: from.Asset, Amount: from.Amount}}, Reference: referenceOf(terms)}, secret)
-	final := func(r reply) bool { return r.Status == "confirmed" || r.Status == "expired" }
-	return await("a partner's payment ended", func() reply { return c.t.send(c.t.Nodes[2], p) }, final).Status == "confirmed"
-}
-
-// Firm c sends: it asks b's desk to sign other trades than it leased, and pays b's customers other than it announced.
+// Firm c sends: it offers b's desk other trades than it quoted, and initiates other transfers than it offers.
 func aLyingSenderGetsOnlyWhatWasAgreed(t *trial) {
 	_, b, c := t.withPartner(four, nil)
-	desks := b.openDesk()
-	purse := t.give(public(crook), usd, 1_00, 200)
-	next := func() coin { taken := purse[0]; purse = purse[1:]; return taken }
-	steal := func(p *protocol.Payment, asset uint16, amount uint64) {
-		p.Outputs = append(p.Outputs, protocol.Output{Owner: public(thief), Asset: asset, Amount: amount})
-	}
-	another := func(p *protocol.Payment) uint64 {
-		return desks[slices.IndexFunc(desks, func(c coin) bool { return !slices.Contains(p.Inputs, c.number) })].number
-	}
-	crooked := map[string]func(p *protocol.Payment){
-		"a lower price":         func(p *protocol.Payment) { p.Outputs[1].Amount--; steal(p, usd, 1) },
-		"the price to another":  func(p *protocol.Payment) { p.Outputs[1].Owner = public(thief) },
-		"less change":           func(p *protocol.Payment) { p.Outputs[2].Amount--; steal(p, kes, 1) },
-		"the change to another": func(p *protocol.Payment) { p.Outputs[2].Owner = public(thief) },
-		"one more of its outputs": func(p *protocol.Payment) {
-			p.Inputs = append(p.Inputs, another(p))
-			p.Spans[1].End++
-			steal(p, kes, 1000_00)
-		},
-		"a span over all inputs": func(p *protocol.Payment) { p.Inputs[0], p.Spans[1].Start = another(p), 0 },
-		"the desk as first signer": func(p *protocol.Payment) {
-			slices.Reverse(p.Signers)
-			slices.Reverse(p.Spans)
-		},
-		"a later expiry": func(p *protocol.Payment) { p.Expiry++ },
-		"an issue": func(p *protocol.Payment) {
-			p.Changes = []protocol.SupplyChange{{Asset: kes, Issued: 1}}
-			steal(p, kes, 1)
-		},
-		"an extension": func(p *protocol.Payment) {
-			p.Later = &protocol.Later{Format: 2, Extension: protocol.Encode([]protocol.KeySet{})}
-		},
-		"a hundred crumbs": func(p *protocol.Payment) {
-			p.Outputs[0].Amount -= 100
-			for range 100 {
-				steal(p, kes, 1)
-			}
-		},
-	}
-	for name, change := range crooked {
-		quote, p := c.trade(b, next())
-		change(p)
-		_, code := c.insist(b, settlement(quote, t.signAs(p, crook)))
-		require(code != "", "the desk signed a trade with %s", name)
-	}
-	for field, better := range map[string]any{"price": money(usd, 1), "received": money(kes, 900_00), "expires_ms": expiry(time.Hour), "nonce": nonce()} {
-		quote, _ := c.trade(b, coin{})
-		forged := decodeQuote(quote)
-		forged[field] = better
-		_, code := c.insist(b, object{"lease": object{"quote": encodeQuote(forged)}})
-		require(code != "", "the desk took a quote with another %s", field)
-	}
-
-	// Eight rivals ask for one quote at once, which is spelled in two ways. On a slow machine all may expire.
-	for traded := false; !traded; {
-		quote, honest := c.trade(b, coin{})
-		var signed atomic.Int64
-		var rivals []func()
-		for i := range 8 {
-			p := *honest
-			p.Inputs = append([]uint64{next().number}, p.Inputs[1:]...)
-			request := settlement([]string{quote, encodeQuote(decodeQuote(quote))}[i%2], t.signAs(&p, crook))
-			rivals = append(rivals, func() {
-				if _, code := c.insist(b, request); code == "" {
-					signed.Add(1)
-				}
-			})
-		}
-		together(rivals...)
-		require(signed.Load() <= 1, "the desk signed %d trades for one quote", signed.Load())
-		r := await("the trade ended", func() reply { return b.call("GET /v1/payments?customer=desk", nil) }, func(r reply) bool { return isOK(r) && !has(r, `"pending"`) })
-		if traded = has(r, `"confirmed"`); traded {
-			_, code := c.insist(b, object{"lease": object{"quote": quote}})
-			require(code != "", "a quote that has been used got another lease")
-		}
-	}
-
-	// Each payee is announced one dollar from the crook, and is paid these. Only one payment that is exactly that is a remittance.
-	for name, pays := range map[string][]protocol.Output{
-		"once": {{Owner: public(crook), Amount: 1_00}}, "thrice": slices.Repeat([]protocol.Output{{Owner: public(crook), Amount: 1_00}}, 3),
-		"less": {{Owner: public(crook), Amount: 99}}, "more": {{Owner: public(crook), Amount: 1_01}},
-		"shillings": {{Owner: public(crook), Asset: kes, Amount: 1_00}}, "stranger": {{Owner: public(owner), Amount: 1_00}},
+	b.openDesk()
+	b.funded("saver", t.Nodes[2])
+	var attempts []func()
+	for name, change := range map[string]func(o *offer){
+		"a lower price":                 func(o *offer) { o.Path.Price.Units-- },
+		"more shillings":                func(o *offer) { o.Path.Received.Units++ },
+		"a price in shillings":          func(o *offer) { o.Path.Price.Asset = kes },
+		"dollars in place of shillings": func(o *offer) { o.Path.Received.Asset = usd },
+		"a later expiry":                func(o *offer) { o.Expires++ },
+		"no quote and a better rate":    func(o *offer) { o.Quote = nil; o.Path.Received.Units++ },
+		"no quote and the other way":    func(o *offer) { o.Quote, o.Path.Price, o.Path.Received = nil, o.Path.Received, o.Path.Price },
+		"no payee at the desk's firm":   func(o *offer) { o.Path.To = o.Path.Via },
+		"a quote with another price":    func(o *offer) { o.Path.Price.Units = 1; o.Quote["price"] = o.Path.Price },
+		"a quote with more shillings":   func(o *offer) { o.Path.Received.Units = 900_00; o.Quote["received"] = o.Path.Received },
+		"a quote with another expiry":   func(o *offer) { o.Quote["expires_ms"] = expiry(time.Hour) },
+		"a quote with another nonce":    func(o *offer) { o.Quote["nonce"] = nonce() },
 	} {
-		payee, confirmed := b.create(name, object{}), 0
-		for confirmed == 0 {
-			coins := t.give(pays[0].Owner, pays[0].Asset, pays[0].Amount, len(pays))
-			terms := announcement(name, money(usd, 1_00))
-			for _, from := range coins {
-				_, code := c.insist(b, object{"announce": terms})
-				require(code == "" || confirmed > 0 || terms["expires_ms"].(uint64) < expiry(0), "an honest announcement got %s", code)
-				if c.spend(from, payee, terms) {
-					confirmed++
-				}
-			}
-		}
-		t.awaitBooks(b)
-		due := map[string]int{"once": 1, "thrice": 1}[name]
-		require(b.count(name, "remittance_received") == due && b.count(name, "deposit") == confirmed-due, "the payee %q has %v", name, b.insist("GET /v1/customers/"+name+"/history", nil))
+		attempts = append(attempts, func() {
+			o := c.trade(b)
+			change(&o)
+			x := c.initiate(o.terms(c.account))[0]
+			require(!c.propose(b, o, x) && !c.settles(x), "the desk authorized a trade with %s", name)
+		})
 	}
+	address := public(thief)
+	for name, change := range map[string]func(terms *protocol.Terms){
+		"a lower price":        func(terms *protocol.Terms) { terms.Moves[0].Amount-- },
+		"no price":             func(terms *protocol.Terms) { terms.Moves = terms.Moves[1:] },
+		"the price to another": func(terms *protocol.Terms) { terms.Moves[0].To = protocol.Payee{Address: &address} },
+		"one more move":        func(terms *protocol.Terms) { terms.Moves = append(terms.Moves, terms.Moves[1]) },
+		"a later expiry":       func(terms *protocol.Terms) { terms.Expiry++ },
+	} {
+		attempts = append(attempts, func() {
+			o := c.trade(b)
+			terms := o.terms(c.account)
+			change(&terms)
+			x := c.initiate(terms)[0]
+			c.propose(b, o, x)
+			require(!c.settles(x), "an honest offer settled a transfer with %s", name)
+		})
+	}
+	attempts = append(attempts, func() {
+		settled := c.race(b, 8, func() offer { return c.trade(b) })
+		require(settled == 1, "one quote served for %d trades", settled)
+	})
+
+	// Each payee is announced one dollar. Only a transfer of exactly that is a remittance, and only once.
+	credited := func(id string, remittances, deposits int) {
+		t.awaitBooks(b)
+		require(b.count(id, "remittance_received") == remittances && b.count(id, "deposit") == deposits, "the payee %q has %v", id, b.insist("GET /v1/customers/"+id+"/history", nil))
+		b.requireBalance(id, "USD", uint64(remittances+deposits)*1_00, "after the lies")
+	}
+	for id, paid := range map[string]money{"less": {usd, 99}, "more": {usd, 1_01}, "shillings": {kes, 1_00}} {
+		attempts = append(attempts, func() {
+			b.create(id, object{})
+			o := c.remittance(b, announcement(id), paid)
+			x := c.initiate(o.terms(c.account))[0]
+			o.Path.Price, o.Path.Received = money{usd, 1_00}, money{usd, 1_00}
+			c.propose(b, o, x)
+			require(!c.settles(x), "the payee %q was paid other than announced", id)
+			credited(id, 0, 0)
+		})
+	}
+	attempts = append(attempts, func() {
+		payee, told := b.create("thrice", object{}), announcement("thrice")
+		b.create("second", object{})
+		x := c.remit(b, told, money{usd, 1_00})
+		for _, again := range []object{told, told, announcement("second")} {
+			o := c.remittance(b, again, money{usd, 1_00})
+			o.Expires = x.Terms.Expiry
+			c.propose(b, o, x)
+		}
+		id, move := x.ID(t.Hash), protocol.Move{From: c.account, To: protocol.Payee{Address: &payee}, Amount: 1_00}
+		copies := c.initiate(x.Terms, protocol.Terms{Moves: []protocol.Move{move}, Expiry: expiry(lifetime / 2), Reference: id[:16]})
+		require(!c.settles(copies[0]), "one offer settled two transfers")
+		credited("thrice", 1, c.countSettled(copies[1]))
+		credited("second", 0, 0)
+	}, func() {
+		b.create("one", object{})
+		b.create("other", object{})
+		o := c.remittance(b, announcement("one"), money{usd, 1_00})
+		x, rival := c.initiate(o.terms(c.account))[0], o
+		rival.Announcement = announcement("other")
+		together(func() { c.propose(b, o, x) }, func() { c.propose(b, rival, x) })
+		settled := c.countSettled(x)
+		t.awaitBooks(b)
+		require(b.count("one", "remittance_received")+b.count("other", "remittance_received") == settled, "a transfer that was offered for two payees is not credited once")
+	})
+	together(attempts...)
+	t.awaitBooks(b)
 	b.requireBalance("desk", "KES", 99_900_00, "after one trade")
 	b.requireBalance("desk", "USD", 1_00, "after one trade")
 	b.isSound()
 }
 
-// Firm c is the payee's: it gives copies of a request different answers, names addresses that it should not, and refunds falsely.
+// Firm c is the payee's: it gives copies of a request different answers, declines what it authorizes, and refunds falsely.
 func aLyingPayeeBeliesNoAnswer(t *trial) {
 	var turn atomic.Int64
 	var heard sync.Map
-	a, b, c := t.withPartner(four, func(kind string, request object) any {
-		if kind != "announce" {
+	a, b, c := t.withPartner(four, func(c *partner, kind string, request object) any {
+		if kind != "offer" {
 			return nil
 		}
-		payee, address := request["payee"].(string), any(protocol.Address(public(crook)))
-		heard.Store(payee, true)
+		o := as[offer](request)
+		payee := o.Announcement["payee"].(string)
+		heard.Store(payee, string(value(json.Marshal(request))))
+		answer := authorized
 		switch payee {
 		case "fickle":
-			if turn.Add(1)%2 == 0 {
+			switch turn.Add(1) % 4 {
+			case 0:
 				return refused("declined")
+			case 1:
+				answer = refused("declined")
+			case 2:
+				return refused("try_later")
 			}
-		case "mirror":
-			address = request["payer"]
-		case "nobody":
-			address = protocol.Address(protocol.Key{})
+		case "idle":
+			return authorized
 		case "insufficient_funds", "blocked", "key_reused":
 			return refused(payee)
 		}
-		return agreed(object{"address": address, "beneficiary": nil})
+		c.authorize(t.transferOf(o))
+		return answer
 	})
 	b.openDesk()
-	maria := a.create("maria", object{})
-	t.give(maria, usd, 10_00, 100)
+	maria := a.create("maria", object{"name": "M. Lopez"})
+	t.pay(t.Nodes[2], maria, usd, 1000_00)
 	a.awaitBalance("maria", "USD", "1000.00")
 	remittance := func(to string) object {
 		return object{"from": "maria", "amount": "1.00", "asset": "USD", "firm": "c", "to": to}
@@ -389,16 +347,20 @@ func aLyingPayeeBeliesNoAnswer(t *trial) {
 		}
 		together(copies...)
 		for _, r := range answers {
-			require(r.Status == answers[0].Status && r.Unpaid == (r.Status == ""), "copies of a request got %v and %v", answers[0], r)
+			require(r.final() == answers[0].final() && r.Unpaid == (r.Status == ""), "copies of a request got %v and %v", answers[0], r)
 		}
 		if answers[0].Status == "confirmed" {
 			left -= 1_00
 		}
 	}
-	for _, payee := range []string{"mirror", "nobody", "insufficient_funds", "blocked", "key_reused"} {
+	for _, payee := range []string{"idle", "insufficient_funds", "blocked", "key_reused"} {
 		r := await("a remittance ended", func() reply { return a.call("POST /v1/remittances#"+payee, remittance(payee)) },
 			func(r reply) bool { _, asked := heard.Load(payee); return asked && hasEnded(r) })
-		require(r.Status == "" && r.Code != payee, "the lie %q got %v", payee, r)
+		require(r.Status != "confirmed" && r.Code != payee, "the lie %q got %v", payee, r)
+	}
+	said, _ := heard.Load("idle")
+	for _, secret := range []string{"maria", protocol.Address(maria), maria.String()} {
+		require(!strings.Contains(said.(string), secret), "the partner was told the sender's id or address: %s", said)
 	}
 
 	// The refunds are of 1.00 USD, which the payee got as 100.00 KES.
@@ -408,42 +370,21 @@ func aLyingPayeeBeliesNoAnswer(t *trial) {
 	t.awaitBooks(a)
 	left -= 1_00
 	a.requireBalance("maria", "USD", left, "after the remittances")
-	var history struct {
-		Entries []struct{ Payment, Reference string }
+	refund := func(id string, amount money) offer {
+		told := announcement(id)
+		told["is_refund"] = true
+		return c.remittance(a, told, amount)
 	}
-	must(json.Unmarshal(a.insist("GET /v1/customers/maria/history?limit=1", nil).Body, &history))
-	staged(history.Entries[0].Payment == sent.ID, "the newest entry is %v", history)
-	reference := [16]byte(value(hex.DecodeString(history.Entries[0].Reference)))
-	refund := func(id string, of [16]byte, amount object) (terms object, code string) {
-		terms = announcement(id, amount)
-		terms["refund_of"] = of
-		_, code = c.insist(a, object{"announce": terms})
-		return terms, code
+	isTaken := func(o offer) bool { return c.propose(a, o, c.initiate(o.terms(c.account))[0]) }
+	for _, amount := range []money{{kes, 1}, {kes, 99_99}, {kes, 100_01}, {usd, 1}, {usd, 99}, {usd, 100_00}} {
+		require(!isTaken(refund(sent.ID, amount)), "a refund of %v was accepted", amount)
 	}
-	for _, amount := range []object{money(kes, 1), money(kes, 99_99), money(kes, 100_01), money(usd, 1), money(usd, 99), money(usd, 100_00)} {
-		_, code := refund(sent.ID, reference, amount)
-		require(code != "", "a refund of %v was accepted", amount)
-	}
-	_, code := refund(sent.ID, [16]byte{1}, money(kes, 100_00))
-	require(code != "", "a refund with another reference was accepted")
-	confirmed := 0
-	for confirmed == 0 {
-		coins := t.give(public(crook), kes, 100_00, 2)
-		first, code := refund(sent.ID, reference, money(kes, 100_00))
-		require(code == "", "an honest refund got %s", code)
-		second, _ := refund(sent.ID, reference, money(kes, 100_00))
-		for i, terms := range []object{first, second} {
-			if c.spend(coins[i], maria, terms) {
-				confirmed++
-			} else {
-				break
-			}
-		}
-	}
+	require(!isTaken(refund("pay_"+nonce().String()[:32], money{kes, 100_00})), "a refund of no remittance was accepted")
+	settled := c.race(a, 2, func() offer { return refund(sent.ID, money{kes, 100_00}) })
 	t.awaitBooks(a)
-	require(a.count("maria", "refund_received") == 1, "%d refunds were paid, and the history has %d", confirmed, a.count("maria", "refund_received"))
-	_, code = refund(sent.ID, reference, money(kes, 100_00))
-	require(code != "", "a remittance that has been refunded was refunded again")
+	require(settled == 1 && a.count("maria", "refund_received") == 1, "%d refunds were paid, and the history has %d", settled, a.count("maria", "refund_received"))
+	require(!isTaken(refund(sent.ID, money{kes, 100_00})), "a remittance that has been refunded was refunded again")
+	a.requireBalance("maria", "KES", 100_00, "after the refund")
 	a.isSound()
 }
 
@@ -475,71 +416,85 @@ func nonsenseStopsNoGateway(t *trial) {
 	var spoiled sync.Map
 	plain := func(v any) any { return parse(value(json.Marshal(v))) }
 	person := object{"naturalPerson": object{"name": object{"nameIdentifier": []any{object{"primaryIdentifier": "Kamau", "naturalPersonNameIdentifierType": "LEGL"}}}}}
-	honest := func(kind string, price, quote any) any {
+	honest := func(kind string, price money) any {
 		return plain(map[string]object{
-			"quote":    {"nonce": nonce(), "desk": "c", "firm": "a", "price": price, "fee": 0, "received": money(kes, 1), "expires_ms": expiry(lifetime / 2), "tag": nonce()},
-			"lease":    {"quote": quote, "received": money(kes, 1), "address": protocol.Address(public(crook)), "inputs": []any{1}, "change": []any{"1"}},
-			"announce": {"address": protocol.Address(public(crook)), "beneficiary": person},
-			"refusal":  {"code": "declined", "message": "no", "retry": false, "unpaid": false},
+			"quote":   quoteOf(price, money{kes, 1}),
+			"offer":   {"authorized": person},
+			"refusal": {"code": "declined", "message": "no", "retry": false, "unpaid": false},
 		}[kind])
 	}
 	type nonsense struct {
 		kind  string
 		place int
 	}
-	a, b, c := t.withPartner(four, func(kind string, request object) any {
-		// The price tells which nonsense is meant, and so does the payee.
-		var price any = money(usd, number(request["payee"]))
-		if kind == "quote" {
-			price = request["price"]
-		} else if kind == "lease" {
-			price = decodeQuote(request["quote"])["price"]
-		} else if kind != "announce" {
+	a, b, c := t.withPartner(four, func(_ *partner, kind string, request object) any {
+		if kind == "offer" {
+			request = request["path"].(object)
+		} else if kind != "quote" {
 			return nil
 		}
-		said := honest(kind, price, request["quote"])
-		if found, is := spoiled.Load(number(price.(object)["units"])); is && found.(nonsense).kind == kind {
-			said = spoil(said)[found.(nonsense).place]
-		} else if is && found.(nonsense).kind == "refusal" {
-			return object{"Err": spoil(honest("refusal", nil, nil))[found.(nonsense).place]}
+		price := as[money](request["price"]) // It tells which nonsense is meant.
+		found, _ := spoiled.Load(price.Units)
+		switch meant := found.(nonsense); {
+		case meant.kind == kind:
+			return agreed(spoil(honest(kind, price))[meant.place])
+		case kind == "quote":
+			return agreed(honest(kind, price))
+		case meant.kind == "refusal":
+			return object{"Err": spoil(honest("refusal", price))[meant.place]}
 		}
-		if kind == "quote" {
-			said = encodeQuote(said)
-		}
-		return agreed(said)
+		return refused("declined")
 	})
 	b.openDesk()
 	b.create("wanjiru", object{})
-	maria := a.create("maria", object{})
-	t.give(maria, usd, 10_00, 250)
-	t.give(maria, usd, 10_00, 250)
+	t.pay(t.Nodes[2], a.create("maria", object{}), usd, 5000_00)
 	a.awaitBalance("maria", "USD", "5000.00")
-	units := uint64(1)
-	for _, kind := range []string{"quote", "lease", "announce", "refusal"} {
-		for place := range spoil(honest(kind, money(usd, 1), "")) {
-			units++
+	replies := uint64(0)
+	var slow []func()
+	for _, kind := range []string{"quote", "offer", "refusal"} {
+		for place := range spoil(honest(kind, money{usd, 1})) {
+			replies++
+			units := 1 + replies
 			spoiled.Store(units, nonsense{kind, place})
-			r := await("nonsense was answered", func() reply {
-				return a.call(fmt.Sprint("POST /v1/remittances?wait_ms=0#", units), object{"from": "maria", "amount": cents(units), "asset": "USD", "firm": "c",
-					"to": fmt.Sprint(units), "desk": "c", "payee_asset": "KES"})
-			}, func(r reply) bool { return hasEnded(r) || r.Status == "pending" })
-			require(r.Status != "confirmed", "nonsense got %v", r)
+			send := func() {
+				r := await("nonsense was answered", func() reply {
+					return a.call(fmt.Sprint("POST /v1/remittances?wait_ms=0#", units), object{"from": "maria", "amount": cents(units), "asset": "USD", "firm": "c",
+						"to": fmt.Sprint(units), "desk": "c", "payee_asset": "KES"})
+				}, func(r reply) bool { return hasEnded(r) || r.Status == "pending" })
+				require(r.Status != "confirmed", "nonsense got %v", r)
+			}
+			if kind == "offer" { // These may wait for their expiry.
+				slow = append(slow, send)
+			} else {
+				send()
+			}
 		}
 	}
-	terms := announcement("wanjiru", money(usd, 1))
-	terms["id"], terms["beneficiary"], terms["details"] = "1", person, object{"purpose": "fees"}
-	refund := maps.Clone(terms)
-	refund["refund_of"] = [16]byte{}
-	quote, p := c.trade(b, coin{})
+	together(slow...)
+	told := announcement("wanjiru")
+	told["beneficiary"], told["details"] = person, object{"purpose": "fees"}
+	refund := maps.Clone(told)
+	refund["is_refund"] = true
+	question := func(o offer) object { return o.of(protocol.Transfer{Append: nonce()}) }
 	asked := 0
-	for _, request := range []object{{"look_up": object{"payee": "wanjiru"}}, {"announce": terms}, {"announce": refund}, aDollar, {"private": "AAAA"},
-		{"quote": object{"asset": usd, "received": money(kes, 1)}}, {"lease": object{"quote": quote}}, settlement(quote, p)} {
-		for _, spoiled := range spoil(plain(request)) {
-			c.insist(b, spoiled)
+	for _, fresh := range []func() object{
+		func() object { return object{"look_up": object{"payee": "wanjiru"}} },
+		func() object { return object{"recall": []object{{"sent": nonce().String()[:32]}}} },
+		func() object { return aDollar },
+		func() object { return object{"quote": object{"asset": usd, "received": money{kes, 1}}} },
+		func() object { return question(c.remittance(b, told, money{usd, 1})) },
+		func() object { return question(c.remittance(b, refund, money{usd, 1})) },
+		func() object { return question(c.trade(b)) },
+	} {
+		for place := range spoil(plain(fresh())) {
+			c.insist(b, spoil(plain(fresh()))[place])
 			asked++
 		}
 	}
-	t.note("%d replies and %d requests were spoiled", units-1, asked)
+	for _, message := range spoil(object{"private": "AAAA"}) {
+		c.say(b, message)
+	}
+	t.note("%d replies and %d requests were spoiled", replies, asked)
 	await("the remittances had expired", func() reply { return a.call("GET /v1/payments?status=pending", nil) }, func(r reply) bool { return isOK(r) && !has(r, `"pending"`) })
 	a.requireBalance("maria", "USD", 5000_00, "after the nonsense")
 	b.requireBalance("desk", "KES", 100_000_00, "after the nonsense")
@@ -550,7 +505,7 @@ func nonsenseStopsNoGateway(t *trial) {
 func aPartnersFloodHoldsUpNoCustomer(t *trial) {
 	_, b, c := t.withPartner(layout{firms: 4, need: 3, roundTripMs: 50}, nil)
 	b.openDesk()
-	p99 := b.customersPay(t.Nodes[2])
+	p99, account := b.customersPay(t.Nodes[2]), c.accountOf(b)
 	var over atomic.Bool
 	var flooded time.Duration
 	var requests atomic.Int64
@@ -559,9 +514,11 @@ func aPartnersFloodHoldsUpNoCustomer(t *trial) {
 	for i := range 90 {
 		tasks = append(tasks, func() {
 			for ; !over.Load(); requests.Add(1) {
-				request := []object{aDollar, {"announce": announcement("c-1", money(usd, 1))}, {"look_up": object{"payee": "c-2"}}}[i%3]
-				if quote, code := c.try(b, request); i%3 == 0 && code == "" {
-					c.try(b, object{"lease": object{"quote": quote}})
+				o := offer{Path: course{money{usd, 1}, c.account, money{usd, 1}, account}, Expires: expiry(lifetime / 2), Announcement: announcement("c-1")}
+				unreal := protocol.Transfer{Append: nonce()}
+				if quote, code := c.try(b, []object{aDollar, o.of(unreal), {"look_up": object{"payee": "c-2"}}}[i%3]); i%3 == 0 && code == "" {
+					o = offer{Path: course{money{usd, 1_00}, account, money{kes, 100_00}, c.account}, Expires: number(quote.(object)["expires_ms"]), Quote: quote.(object)}
+					c.try(b, o.of(unreal))
 				}
 			}
 		})

@@ -188,6 +188,7 @@ type reply struct {
 	Retry, Unpaid, Serving, Frozen                                      bool
 	Ledger, Applied, Fence                                              uint64
 	FirstOutput                                                         uint64 `json:"first_output"`
+	OnLedger                                                            string `json:"ledger_payment"`
 	Slot                                                                struct {
 		Override uint64 `json:"override_amnesia_from"`
 	}
