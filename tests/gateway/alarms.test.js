@@ -1,8 +1,7 @@
 // Someone else has the firm's seed, and spends a deposit before the gateway can sweep it.
 
 import assert from "node:assert/strict";
-import { createHash, createHmac } from "node:crypto";
-import { readFile, writeFile } from "node:fs/promises";
+import { writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 
@@ -10,22 +9,12 @@ import { SCREENS, isFitForAll, launchBrowser, openOffice } from "./browser.js";
 import { DirectPayer } from "./direct_payer.js";
 import { Firm, http } from "./firms.js";
 import { Site, eventually, sqliteFile, startNetwork, trellis } from "./processes.js";
+import { customerSecret } from "./seeds.js";
 import { whileStopped } from "./setbacks.js";
 
 let site, network, firm;
 
-/** By SLIP-10, at the path that the guide gives. */
-async function keyOf(customer) {
-  const [seed, digest] = [(await readFile(join(firm.dir, "seed.key"), "utf8")).trim(), createHash("sha256").update(customer).digest()];
-  let key = createHmac("sha512", "ed25519 seed").update(Buffer.from(seed, "hex")).digest();
-  for (const index of [5_526_092, 0, ...[0, 4, 8, 12].map((at) => digest.readUInt32BE(at))]) {
-    const data = Buffer.concat([Buffer.alloc(1), key.subarray(0, 32), Buffer.alloc(4)]);
-    data.writeInt32BE(index | 0x8000_0000, 33);
-    key = createHmac("sha512", key.subarray(32)).update(data).digest();
-  }
-  return new DirectPayer(network.nodes[0].api, network.hash, key.toString("hex", 0, 32));
-}
-
+const keyOf = (customer) => new DirectPayer(network.nodes[0].api, network.hash, customerSecret(firm.dir, customer));
 const alarms = async () => (await firm.call("GET", "/v1/status")).alarms;
 const failure = (...command) => trellis(...command).then(assert.fail, (error) => error);
 
@@ -36,10 +25,10 @@ before(async () => {
   await firm.setUp([]);
   await firm.addCustomer("ann");
   await whileStopped(firm, async () => {
-    const thief = await keyOf("ann");
+    const thief = keyOf("ann");
     await firm.deposit(thief.address, "7", "USD");
     const { number } = await eventually("it is indexed", async () => (await http(`${thief.node}/v1/addresses/${thief.address}/outputs`)).body.outputs[0]);
-    await thief.pay(number, [[(await keyOf("never-created")).owner, 700]]);
+    await thief.pay(number, [[keyOf("never-created").owner, 700]]);
   });
   await firm.ready();
 });

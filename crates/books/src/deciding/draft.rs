@@ -11,6 +11,7 @@ use super::flight::Flight;
 use super::refusals::Refusals;
 use super::request::Decision;
 use super::reserved::{Ahead, Budget, Reserved, Subject};
+use super::uncredited::Uncredited;
 use crate::books::{Books, RowsNeeded};
 use crate::envelope::{draft_append, padded_length};
 use crate::keys::AccountKeys;
@@ -30,6 +31,7 @@ pub struct Draft<'a> {
     pub expiry_ms: u64,
     pub clock_ms: u64,
     pub least_amounts: &'a [u64],
+    pub uncredited: &'a Uncredited,
     refusals: &'a mut Refusals,
     ahead: &'a Ahead,
     pub reserved: Reserved,
@@ -66,6 +68,7 @@ impl<'a> Draft<'a> {
         least_amounts: &'a [u64],
         refusals: &'a mut Refusals,
         ahead: &'a Ahead,
+        uncredited: &'a Uncredited,
     ) -> Draft<'a> {
         Draft {
             books,
@@ -73,6 +76,7 @@ impl<'a> Draft<'a> {
             expiry_ms,
             clock_ms: 0,
             least_amounts,
+            uncredited,
             refusals,
             ahead,
             reserved: Reserved::default(),

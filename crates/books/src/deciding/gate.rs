@@ -177,10 +177,10 @@ fn check_funds(
         !balance.frozen.is_empty() || account.is_some_and(|it| it.frozen.contains(&asset));
     decline_if(is_frozen, Reason::Frozen)?;
     let own = balance.amount - balance.under_review + i128::from(unlocked);
-    decline_if(
-        own + balance.screening < amount.into(),
-        Reason::InsufficientFunds,
-    )?;
+    if own + balance.screening < amount.into() {
+        wait_unless(!draft.uncredited.may_add(draft.books, customer, asset))?;
+        return Err(Decision::Declined(Reason::InsufficientFunds));
+    }
     let free = own - balance.held - balance.unswept;
     draft.await_room(&Budget::Balance(customer.clone(), asset), free, amount)
 }

@@ -14,8 +14,10 @@ mod request;
 mod reserved;
 mod shares;
 mod tracking;
+mod uncredited;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use trellis_ledger::Hash;
 use trellis_ledger::accounts::ShortId;
@@ -28,6 +30,7 @@ pub use self::refusals::{REFUSAL_WINDOW_MS, REFUSALS_PER_FIRM, REFUSALS_PER_PAYE
 pub use self::request::{Change, Decision, Freezing, Placement, Request};
 use self::reserved::Ahead;
 pub use self::shares::OPEN_PER_PARTNER;
+pub use self::uncredited::Uncredited;
 use crate::books::{Books, RowsNeeded};
 use crate::keys::AccountKeys;
 use crate::values::Text;
@@ -47,6 +50,7 @@ pub struct Writer {
     pub least_amounts: Vec<u64>,
     /// The machine's time, which only says how long the network has rested since the last posted ledger.
     pub clock_ms: u64,
+    pub uncredited: Arc<Uncredited>,
     flights: Vec<Flight>,
     ahead: Ahead,
     refusals: Refusals,
@@ -72,6 +76,7 @@ impl Writer {
             refusals: Refusals::default(),
             blocks: BTreeMap::new(),
             clock_ms: 0,
+            uncredited: Arc::default(),
             flights: Vec::new(),
             ahead: Ahead::default(),
         }
@@ -103,6 +108,7 @@ impl Writer {
             &self.least_amounts,
             &mut refusals,
             &self.ahead,
+            &self.uncredited,
         );
         draft.clock_ms = self.clock_ms;
         let owed = self.blocks.values().map(|(request, _)| request);

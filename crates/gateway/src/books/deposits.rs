@@ -2,7 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::Arc;
 
+use tokio::sync::watch;
+use trellis_books::Uncredited;
 use trellis_books::records::Deposit;
 use trellis_books::rows::{Address, Balance, Deposits};
 use trellis_ledger::PublicKey;
@@ -22,6 +25,14 @@ pub struct Unswept {
 }
 
 impl Books {
+    pub(crate) fn uncredited(&self) -> watch::Receiver<Arc<Uncredited>> {
+        self.progress.uncredited.subscribe()
+    }
+
+    pub(crate) fn note_uncredited(&self, change: impl FnOnce(&mut Uncredited)) {
+        (self.progress.uncredited).send_modify(|it| change(Arc::make_mut(it)));
+    }
+
     /// The first page of those whose outputs have these numbers, unless there are none.
     pub(crate) async fn unswept(&self, numbers: Range<u64>) -> Result<Option<Unswept>> {
         let mut session = self.database.even_if_behind().read().await?;

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
-use trellis_books::Reader;
 use trellis_books::rows::Head;
+use trellis_books::{Reader, Uncredited};
 use trellis_ledger::Rulebook;
 use trellis_ledger::trust::{Roster, TrustMap};
 
@@ -45,13 +45,19 @@ pub struct Progress {
     pub postings: watch::Sender<Arc<Head>>,
     /// The last ledger of books that cannot post the next, and why not.
     pub stop: Mutex<Option<(u64, String)>>,
+    pub uncredited: watch::Sender<Arc<Uncredited>>,
 }
 
 impl Progress {
     pub fn new(head: Head) -> Progress {
+        let uncredited = Uncredited {
+            unsearched: Some(0),
+            ..Uncredited::default()
+        };
         Progress {
             postings: watch::Sender::new(head.into()),
             stop: Mutex::default(),
+            uncredited: watch::Sender::new(uncredited.into()),
         }
     }
 }

@@ -100,16 +100,21 @@ impl Writing {
     }
 
     pub(super) async fn run(mut self, mut queue: mpsc::UnboundedReceiver<Job>) -> Infallible {
-        let mut postings = self.books.postings();
+        let (mut postings, mut uncredited) = (self.books.postings(), self.books.uncredited());
         loop {
             let is_busy = self.is_busy();
             tokio::select! {
                 () = async {}, if self.has_backlog && !self.due.is_empty() => {}
                 Some(job) = queue.recv() => self.due.push_back(job),
                 _ = postings.changed(), if is_busy => {}
+                _ = uncredited.changed(), if is_busy => {}
                 () = sleep(RECHECK) => if !self.is_busy() { continue },
             }
             postings.mark_unchanged();
+            let latest = uncredited.borrow_and_update().clone();
+            if !Arc::ptr_eq(&latest, &self.writer.uncredited) {
+                (self.writer.uncredited, self.parked_at) = (latest, None);
+            }
             self.due
                 .extend(std::iter::from_fn(|| queue.try_recv().ok()));
             self.due.retain(is_wanted);

@@ -1,93 +1,164 @@
 //! Customers' outputs in the genesis. No ledger shows them, so posting credits them when they are swept.
 
 use std::convert::Infallible;
+use std::time::Duration;
 
-use futures_util::future::join_all;
+use futures_util::StreamExt;
+use futures_util::future::{join_all, select_all};
+use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
-use trellis_books::Money;
 use trellis_books::rows::Address;
+use trellis_books::{Money, Text};
 use trellis_client::Client;
 use trellis_client::api::OutputStatus;
-use trellis_ledger::{GENESIS_CHUNK_OUTPUTS, Genesis, Output, PublicKey};
+use trellis_ledger::{AssetId, GENESIS_CHUNK_OUTPUTS, Genesis, Output, PublicKey};
 
 use super::{RETRY_GAP, Sweeper};
 use crate::http::REPLY_TIME;
 
-/// The start of each output's owner, with its number, in order. That takes 16 bytes for an output.
-type Index = Vec<([u8; 8], u64)>;
+const OUTPUTS_AT_ONCE: usize = 64;
+/// How long a node has to give a chunk before the next is asked too.
+const HEAD_START: Duration = Duration::from_millis(250);
 
-fn start_of(owner: &PublicKey) -> [u8; 8] {
+/// The start of each output's owner, with its asset and number, in order. That takes 16 bytes for an output.
+type Index = Vec<([u8; 6], AssetId, u64)>;
+
+fn start_of(owner: &PublicKey) -> [u8; 6] {
     owner.0.as_chunks().0[0]
+}
+
+/// An output that seems to be a customer's.
+struct Claim {
+    holder: Address,
+    asset: AssetId,
+    number: u64,
+}
+
+impl Claim {
+    fn key(&self) -> (Text, AssetId, u64) {
+        (self.holder.customer.clone(), self.asset, self.number)
+    }
+}
+
+/// What the nodes say of one. A lie about it only makes a sweep fail, or a refusal wait.
+struct Heard {
+    /// A ledger by which it was spent, if some answered and none of those shows it.
+    spent_by: Option<u64>,
+    is_from_all: bool,
 }
 
 impl Sweeper {
     pub async fn run_for_genesis(self, nodes: Vec<Client>) -> Infallible {
         let index = read_index(self.books.genesis(), &nodes).await;
-        let (mut postings, mut serial, mut claimed) = (self.books.postings(), 0, Vec::new());
-        while !index.is_empty() {
-            let has_grown = timeout(RETRY_GAP, postings.wait_for(|head| head.addresses > serial))
-                .await
-                .is_ok();
-            if has_grown {
-                let Ok(page) = self.books.addresses_from(serial).await else {
-                    sleep(RETRY_GAP).await;
-                    continue;
-                };
-                serial += page.len() as u64;
-                for holder in page {
-                    let start = start_of(&holder.address);
-                    let from = &index[index.partition_point(|it| it.0 < start)..];
-                    let its = from.iter().take_while(|it| it.0 == start);
-                    claimed.extend(its.map(|(_, number)| (holder.clone(), *number)));
-                }
-            }
-            for (holder, number) in std::mem::take(&mut claimed) {
-                if !self.sweep_unless_gone(&holder, number, &nodes).await {
-                    claimed.push((holder, number));
-                }
-            }
+        let (found, claims) = mpsc::unbounded_channel();
+        tokio::select! {
+            never = self.search(index, found) => never,
+            never = self.sweep_claims(claims, &nodes) => never,
         }
-        std::future::pending().await
     }
 
-    /// Returns whether all nodes say that there is nothing to sweep. A lie about the output only makes a payment that fails.
-    async fn sweep_unless_gone(&self, holder: &Address, number: u64, nodes: &[Client]) -> bool {
-        let ask = async |node: &Client| match timeout(RETRY_GAP, node.output(number)).await {
-            Ok(Ok(reply)) => match reply.status {
+    async fn search(&self, index: Index, found: mpsc::UnboundedSender<Claim>) -> Infallible {
+        let (mut postings, mut serial) = (self.books.postings(), 0);
+        loop {
+            let _ = postings.wait_for(|head| head.addresses > serial).await;
+            let Ok(page) = self.books.addresses_from(serial).await else {
+                sleep(RETRY_GAP / 4).await;
+                continue;
+            };
+            serial += page.len() as u64;
+            let mut claims = Vec::new();
+            for holder in page {
+                let start = start_of(&holder.address);
+                let from = &index[index.partition_point(|it| it.0 < start)..];
+                let its = from.iter().take_while(|it| it.0 == start);
+                claims.extend(its.map(|&(_, asset, number)| Claim {
+                    holder: holder.clone(),
+                    asset,
+                    number,
+                }));
+            }
+            self.books.note_uncredited(|it| {
+                it.unsearched = Some(serial);
+                it.outputs.extend(claims.iter().map(|it| (it.key(), None)));
+            });
+            claims.into_iter().for_each(|it| _ = found.send(it));
+        }
+    }
+
+    async fn sweep_claims(
+        &self,
+        mut found: mpsc::UnboundedReceiver<Claim>,
+        nodes: &[Client],
+    ) -> Infallible {
+        let mut claims = Vec::new();
+        loop {
+            let _ = timeout(RETRY_GAP, found.recv_many(&mut claims, usize::MAX)).await;
+            if claims.is_empty() {
+                continue;
+            }
+            let asked = futures_util::stream::iter(std::mem::take(&mut claims))
+                .map(|claim| async move { (self.sweep_unless_gone(&claim, nodes).await, claim) });
+            let asked: Vec<_> = asked.buffer_unordered(OUTPUTS_AT_ONCE).collect().await;
+            self.books.note_uncredited(|it| {
+                for (heard, claim) in asked {
+                    // The first ledger stays, since the books are always a little behind the nodes' newest.
+                    let spent_by = it.outputs.entry(claim.key()).or_default();
+                    *spent_by = heard
+                        .spent_by
+                        .map(|ledger| spent_by.unwrap_or(ledger).min(ledger));
+                    if heard.spent_by.is_none() || !heard.is_from_all {
+                        claims.push(claim);
+                    }
+                }
+            });
+        }
+    }
+
+    async fn sweep_unless_gone(&self, claim: &Claim, nodes: &[Client]) -> Heard {
+        let Claim { holder, number, .. } = claim;
+        let ask = async |node: &Client| {
+            let reply = timeout(RETRY_GAP, node.output(*number)).await.ok()?.ok()?;
+            Some(match reply.status {
                 OutputStatus::Unspent { output } if output.owner.0 == holder.address => {
                     let money = Money {
                         asset: output.asset,
                         amount: output.amount.0,
                     };
-                    if let Some(sweep) = self.sign(holder, &[(number, money)]) {
+                    if let Some(sweep) = self.sign(holder, &[(*number, money)]) {
                         self.submitter.send(sweep, 0);
                     }
-                    false
+                    None
                 }
-                _ => true,
-            },
-            _ => false,
+                _ => Some(reply.as_of),
+            })
         };
-        !join_all(nodes.iter().map(ask)).await.contains(&false)
+        let answers = Vec::from_iter(join_all(nodes.iter().map(ask)).await.into_iter().flatten());
+        Heard {
+            is_from_all: answers.len() == nodes.len(),
+            spent_by: Option::<Vec<u64>>::from_iter(answers).and_then(|it| it.into_iter().max()),
+        }
     }
 }
 
 async fn read_index(genesis: &Genesis, nodes: &[Client]) -> Index {
-    let (mut index, mut place) = (Index::new(), 0);
+    let mut index = Index::new();
     for (chunk, hash) in (0..).zip(&genesis.chunks) {
-        let bytes = loop {
-            match timeout(REPLY_TIME, nodes[place].genesis_chunk(chunk)).await {
-                Ok(Ok(bytes)) if Genesis::chunk_hash(&bytes) == *hash => break bytes,
-                _ => place = (place + 1) % nodes.len(),
-            }
-            sleep(RETRY_GAP / 4).await;
-        };
+        let mut reads = Vec::new();
+        for (place, node) in (0..).zip(nodes) {
+            reads.push(Box::pin(async move {
+                sleep(HEAD_START * place).await;
+                loop {
+                    match timeout(REPLY_TIME, node.genesis_chunk(chunk)).await {
+                        Ok(Ok(bytes)) if Genesis::chunk_hash(&bytes) == *hash => break bytes,
+                        _ => sleep(RETRY_GAP / 4).await,
+                    }
+                }
+            }));
+        }
+        let (bytes, ..) = select_all(reads).await;
         let outputs = bytes.as_chunks().0.iter().map(Output::from_bytes);
-        index.extend(
-            outputs
-                .map(|it| start_of(&it.owner))
-                .zip(chunk * GENESIS_CHUNK_OUTPUTS..),
-        );
+        let numbered = outputs.zip(chunk * GENESIS_CHUNK_OUTPUTS..);
+        index.extend(numbered.map(|(it, number)| (start_of(&it.owner), it.asset, number)));
     }
     index.sort_unstable();
     index
