@@ -165,6 +165,21 @@ describe("books that have gone back", { concurrency: 5 }, () => {
     await firm.receiver.expect("remittance.received", ({ customer }) => customer === "present");
   });
 
+  test("a token that cannot take a number from a customer cannot take one that was lost either", async (context) => {
+    const { firm } = await open(context, sqliteFile);
+    const [phone, unused] = ["+254700000001", "+254700000002"];
+    const goBack = await SETBACKS["a backup"](firm);
+    await Promise.all([firm.addCustomer("ann", { phone }), firm.addCustomer("bob", { name: "Bob" })]);
+    await goBack();
+    await firm.ready();
+    const put = async (id, details) => (await firm.send("PUT", `/v1/customers/${id}`, details, { token: firm.tokensWithout.pay })).body.code ?? "done";
+    // A name alone would leave ann without a number, and so free it.
+    const tried = [await put("thief", { phone }), await put("bob", { phone }), await put("ann", { phone: null }), await put("ann", { name: "Ann" }), await put("cleo", { name: "Cleo" })];
+    assert.deepEqual(tried, ["try_later", "forbidden", "forbidden", "forbidden", "done"]);
+    await Promise.all([firm.addCustomer("ann", { phone }), firm.addCustomer("bob", { name: "Bob" })]);
+    assert.deepEqual([await put("thief", { phone }), await put("cleo", { phone: unused })], ["phone_taken", "done"]);
+  });
+
   test("a remittance's details come back from its sender, and without them it is still a remittance", async (context) => {
     const { firm, partner } = await open(context, startPostgres);
     await Promise.all([partner.addCustomer("eve", { name: "Eve" }, { USD: "3" }), firm.addCustomer("bea", { name: "Bea" })]);

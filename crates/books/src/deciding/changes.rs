@@ -100,6 +100,7 @@ pub fn change(draft: &mut Draft, change: &Change, since: u64) -> Decided {
             Change::Customer {
                 profile,
                 phone: Some(phone),
+                may_take_phone,
             },
         ) => {
             let holder = draft.books.tables.holder_of(phone);
@@ -107,6 +108,8 @@ pub fn change(draft: &mut Draft, change: &Change, since: u64) -> Decided {
                 draft.await_changes(&Subject::Customer(other))?;
                 return Err(Decision::PhoneTaken);
             }
+            let is_in_doubt = draft.books.tables.may_have_lost(phone);
+            stop_if(is_in_doubt && !may_take_phone, Decision::PhoneInDoubt)?;
             item.subjects.push(Subject::Phone(phone.clone()));
         }
         _ => {}

@@ -72,6 +72,8 @@ pub enum Change {
     Customer {
         profile: Profile,
         phone: Option<Text>,
+        /// Whether it may be one that a customer whose details were lost could have.
+        may_take_phone: bool,
     },
     Controls(Controls),
     Erasure(Text),
@@ -149,6 +151,7 @@ impl From<Profile> for Change {
         Change::Customer {
             profile,
             phone: None,
+            may_take_phone: false,
         }
     }
 }

@@ -78,6 +78,7 @@ fn give_number(customer: &str) -> Change {
     Change::Customer {
         profile,
         phone: Some(text(NUMBER)),
+        may_take_phone: true,
     }
 }
 

@@ -40,18 +40,25 @@ impl Orders {
             if before.is_some() && before != after && !may_take_phone {
                 return Err(ErrorCode::Forbidden.because("changing or removing a phone number redirects money, so it also needs the scope \"pay\""));
             }
+            if known.contact.is_none() && contact.is_some() && !may_take_phone {
+                return Err(ErrorCode::Forbidden.because("this customer's details were lost in a restore and may hold a phone number, so replacing them also needs the scope \"pay\""));
+            }
             let phone = after
                 .filter(|_| before != after)
                 .map(id_or_phone)
                 .transpose()?;
-            self.check_free(&id, phone.clone()).await?;
+            self.check_free(&id, phone.clone(), may_take_phone).await?;
             let mut profile = self.profile(&id, known, &contact).await?;
             profile.accepts_remittances = details
                 .accepts_remittances
                 .unwrap_or(profile.accepts_remittances);
             let (shown, change) = (
                 show_customer(&profile, contact),
-                Change::Customer { profile, phone },
+                Change::Customer {
+                    profile,
+                    phone,
+                    may_take_phone,
+                },
             );
             match self.ask(Request::Change { change, since }).await? {
                 Decision::Done => return Ok(shown),
@@ -83,14 +90,17 @@ impl Orders {
     }
 
     /// The writer has the last word. This only keeps the details of a request that will fail out of the database.
-    async fn check_free(&self, id: &Text, phone: Option<Text>) -> Reply<()> {
+    async fn check_free(&self, id: &Text, phone: Option<Text>, may_take: bool) -> Reply<()> {
         let Some(phone) = phone else { return Ok(()) };
-        match self
-            .books
-            .look(move |rows| rows.tables.holder_of(&phone))
-            .await?
-        {
-            Some(holder) if holder != *id => Err(unrecorded(Decision::PhoneTaken)),
+        let found = (self.books).look(move |rows| {
+            (
+                rows.tables.holder_of(&phone),
+                rows.tables.may_have_lost(&phone),
+            )
+        });
+        match found.await? {
+            (Some(holder), _) if holder != *id => Err(unrecorded(Decision::PhoneTaken)),
+            (_, true) if !may_take => Err(unrecorded(Decision::PhoneInDoubt)),
             _ => Ok(()),
         }
     }
