@@ -6,6 +6,7 @@ use tokio::sync::watch;
 use trellis_books::rows::{Head, Stage};
 
 use super::looking::read_head;
+use super::network::read_proven;
 use super::tables::decode;
 use super::{Books, Trust};
 use crate::clock::now_ms;
@@ -81,6 +82,13 @@ impl Books {
         let trust = self.reload_rulebook(&mut session).await?;
         self.announce(&head);
         Ok((head, trust))
+    }
+
+    /// The same for a reader that does not exclude postings, and so must leave memory alone.
+    pub(crate) async fn place(&self) -> Result<(Head, Trust)> {
+        let mut session = self.database.even_if_behind().rows().await?;
+        let head = read_head(&mut session).await?;
+        Ok((head, read_proven(&mut session).await?.0))
     }
 
     /// `head` must have been committed.

@@ -12,6 +12,7 @@ mod chain;
 mod download;
 mod error;
 mod ledgers;
+mod other_chain;
 mod search;
 #[cfg(test)]
 mod tests;
@@ -41,7 +42,7 @@ use self::search::{Found, Search};
 use self::waiting::Waiting;
 use crate::books::{Books, Trust};
 use crate::clock::Pulse;
-use crate::database;
+use crate::database::{self, Needed};
 use crate::metrics::Metrics;
 
 /// Seals reach a node a little after it has closed a ledger.
@@ -90,7 +91,12 @@ impl Follower {
         let (follower, mut tasks) = (Arc::new(self), JoinSet::new());
         for (place, node) in nodes.into_iter().enumerate() {
             let follower = follower.clone();
-            tasks.spawn(async move { follower.read(place, &node).await });
+            tasks.spawn(async move {
+                tokio::select! {
+                    never = follower.read(place, &node) => never,
+                    never = follower.watch_for_other_chain(&node) => never,
+                }
+            });
         }
         tasks.spawn(async move { follower.keep_pulse().await });
         let Some(Err(failure)) = tasks.join_next().await else {
@@ -119,6 +125,32 @@ impl Follower {
                     sleep(PAUSE_AFTER_FAILURE).await;
                 }
             }
+        }
+    }
+
+    /// Only while nobody is answered anyway, as after the start that brings a restart's file. So no node can stop books that
+    /// ledgers still come for.
+    async fn watch_for_other_chain(&self, node: &Client) -> Infallible {
+        let is_waiting = || self.books.database.freshness().needed() == Needed::Unknown;
+        loop {
+            sleep(10 * PAUSE_AFTER_FAILURE).await;
+            if is_waiting()
+                && let Ok((Head { last, .. }, trust)) = self.books.place().await
+                && let asked =
+                    other_chain::is_shown_by(node, self.first_reader(), &trust, last.sequence)
+                && let Ok(Ok(true)) = timeout(QUIET_TIME, asked).await
+                && is_waiting()
+            {
+                self.stop(last.sequence, Stop::OtherChain(last.sequence))
+                    .await;
+            }
+        }
+    }
+
+    fn first_reader(&self) -> trust::Follower {
+        trust::Follower {
+            restarts: self.restarts.clone(),
+            ..trust::Follower::from_genesis(self.books.genesis(), self.books.firm())
         }
     }
 
@@ -184,10 +216,7 @@ impl Follower {
     ) -> Result<Chain, FollowError> {
         let (firm, restarts) = (self.books.firm(), self.restarts.clone());
         if trust.ledger > last {
-            let mut reader = trust::Follower {
-                restarts: restarts.clone(),
-                ..trust::Follower::from_genesis(self.books.genesis(), firm)
-            };
+            let mut reader = self.first_reader();
             node.follow_trust_map(&mut reader, last).await?;
             trust = Trust {
                 ledger: reader.sequence,

@@ -1,0 +1,91 @@
+// docs/gateway/running.md: after a restart of the network that gave up ledgers, a gateway is paused until its books are rebuilt.
+// Here the firms that stay come back with old disks.
+
+import assert from "node:assert/strict";
+import { cpSync, renameSync } from "node:fs";
+import { describe, test } from "node:test";
+
+import { Firms, allNeed, eventually } from "./firms.js";
+
+const STAYING = ["a-1", "b-1"];
+
+/** Returns the function that restarts the network from this moment. */
+async function backUp(it) {
+  const data = (name) => it.path(`${it.nodes[name].dir}/data`);
+  await it.stop(...STAYING);
+  for (const name of STAYING) cpSync(data(name), it.path(`backup-${name}`), { recursive: true });
+  it.start(...STAYING);
+  await it.untilVoting(...STAYING);
+  cpSync(it.path("wallet"), it.path("backup-wallet"), { recursive: true });
+  return async () => {
+    await it.kill(...STAYING, "c-1", "d-1");
+    for (const name of STAYING) {
+      it.remove(name, "data");
+      renameSync(it.path(`backup-${name}`), data(name));
+    }
+    renameSync(it.path("wallet"), it.path("lost-wallet"));
+    renameSync(it.path("backup-wallet"), it.path("wallet"));
+    it.start(...STAYING);
+    const restart = await it.planRestart("restart.json", ["a", "b"], ["c", "d"]);
+    await it.installRestart(restart, STAYING);
+    for (const name of STAYING) {
+      let slot;
+      await eventually("it names the slot to vote from", async () => (slot = (await it.info(name)).slot?.override_amnesia_from));
+      it.configure(name, (config) => `override_amnesia_from = ${slot}\n${config}`);
+    }
+    await it.stop(...STAYING);
+    it.start(...STAYING);
+    await it.untilVoting(...STAYING);
+    await it.ok(`recover install ${restart} gw`);
+    await it.stop("gateway");
+    it.start("gateway");
+  };
+}
+
+async function changeTheMap(it) {
+  const admin = (await it.ok("key new d/next.key")).trim();
+  await it.propose("d", `--rotate-admin ${admin} --key d/next.key`);
+}
+
+async function loseLedgersAndRebuild(t, block, meanwhile) {
+  const it = await Firms.found(t, block, allNeed(3, ["a", "b", "c", "d"]));
+  const gateway = await it.openGateway("a", STAYING);
+  await Promise.all([gateway.addCustomer("shop"), gateway.deposit(10)]);
+  await eventually("the deposit is credited", gateway.balance);
+  const kept = await gateway.pay("kept", "maria", "shop", "1");
+  const restart = await backUp(it);
+  await meanwhile?.(it);
+  const lost = await gateway.pay("lost", "maria", "shop", "2");
+  await gateway.addCustomer("late");
+  const { ledger } = await it.pay(100);
+  await eventually("the books have every ledger", async () => (await gateway.call("/v1/status")).ledger >= ledger);
+  assert.deepEqual([kept.status, lost.status, await gateway.balance()], ["confirmed", "confirmed", "7.00"]);
+
+  await restart();
+  const answersNothing = async () => {
+    const reads = [`/v1/payments/${lost.id}`, "/v1/customers/late", "/v1/customers/maria/balances", "/v1/customers/shop/history"];
+    const orders = [gateway.order("lost", "maria", "shop", "2"), gateway.order("new", "shop", "maria", "3")];
+    for (const reply of await Promise.all([...reads.map((route) => gateway.call(route)), ...orders])) {
+      assert.equal(reply.retry, true, JSON.stringify(reply));
+    }
+  };
+  await eventually("the gateway listens", async () => (await gateway.call("/ready")).code);
+  await answersNothing();
+  while ((await it.pay()).ledger <= lost.ledger);
+  await eventually("the gateway is paused", async () => (await gateway.call("/ready")).code === "paused");
+  assert.match(it.log("gateway"), /trellis gateway rebuild/);
+  assert.ok((await it.info("a-1")).applied < ledger, "the new chain must still be the shorter one");
+  await answersNothing();
+
+  await it.stop("gateway");
+  const listed = (await it.ok("gateway rebuild gw/gateway.toml")).trim().split("\n").map((line) => JSON.parse(line));
+  assert.deepEqual(listed.map(({ payment, customer }) => payment ?? customer.id), [lost.id, "late"]);
+  it.start("gateway");
+  assert.deepEqual([await gateway.pay("kept", "maria", "shop", "1"), await gateway.balance()], [kept, "9.00"]);
+  assert.deepEqual([(await gateway.pay("lost", "maria", "shop", "2")).status, await gateway.balance()], ["confirmed", "7.00"]);
+}
+
+describe("a gateway whose ledgers were given up stops, lists what is lost, and pays again once rebuilt", { concurrency: true }, () => {
+  test("if they held only payments", (t) => loseLedgersAndRebuild(t, 27));
+  test("if they changed the trust map", (t) => loseLedgersAndRebuild(t, 28, changeTheMap));
+});
