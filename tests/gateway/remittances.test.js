@@ -139,3 +139,22 @@ test("a sender gets a desk's money only by the trade that it was quoted", async 
   await liar.cheat("none", south, south.gateways[0], () => {});
   await eventually("the fair trade settles", async () => (assert.deepEqual(await holdings(), [[KES, "110"]]), true));
 });
+
+test("a remittance is refunded once, though its payee's firm and then its sender's have changed their seeds", async () => {
+  await Promise.all([north.addCustomer("gus", { name: "Gus" }, { USD: "3" }), east.addCustomer("hal", { name: "Hal" })]);
+  const send = async () => {
+    const payment = await remit(north, east, { from: "gus", to: "hal" });
+    const { reference } = await entryOf(east, "hal", payment);
+    return () => east.settle(`/v1/remittances/${reference}/refund`, {}).then(async ({ code, status }) => {
+      if (!code) await north.receiver.expect("refund.received", (it) => it.refund_of === payment.id && it.customer === "gus");
+      return code ?? status;
+    });
+  };
+  const [first, second, third] = [await send(), await send(), await send()];
+  assert.equal(await first(), "confirmed");
+  await east.changeSeed();
+  assert.deepEqual([await first(), await second()], ["already_refunded", "confirmed"]);
+  await north.changeSeed();
+  assert.deepEqual([await second(), await third()], ["already_refunded", "confirmed"]);
+  assert.deepEqual([await north.balances("gus"), await east.balances("hal")], [{ USD: "3.00" }, {}]);
+});

@@ -23,7 +23,7 @@ export const u64 = (number) => Buffer.from(new BigUint64Array([BigInt(number)]).
 export const hex = (string) => Buffer.from(string, "hex");
 export const keyOf = (address) => Buffer.from(bech32m.decodeToBytes(address).bytes);
 export const randomHex = (length) => randomBytes(length).toString("hex");
-const [u16, u32] = [2, 4].map((length) => (number) => u64(number).subarray(0, length));
+export const [u16, u32] = [2, 4].map((length) => (number) => u64(number).subarray(0, length));
 const text = (string) => bytes(u32(Buffer.byteLength(string)), string);
 const list = (items) => bytes(u32(items.length), ...items);
 const encodeMoves = (moves) => list(moves.map(([from, to, { asset, units }]) => bytes(hex(from), [0], hex(to), u16(asset), u64(units))));
@@ -80,11 +80,11 @@ export class Rival {
     return Promise.any(this.nodes.map(ask));
   }
 
-  /** Signs one, and does not send it. */
-  async append(steps) {
+  /** Signs one, and does not send it. `records` begins with its length. */
+  async append(steps, records = list([])) {
     const { basis } = await this.state();
     const names = this.#appends.slice(-NAMES).sort(Buffer.compare);
-    const append = this.#act(bytes([0], u64(basis.count), hex(basis.hash), list(names), list(steps), list([]), [0], randomBytes(32), list([])));
+    const append = this.#act(bytes([0], u64(basis.count), hex(basis.hash), list(names), list(steps), list([]), [0], randomBytes(32), records));
     this.#appends.push(hex(append.id).subarray(0, 8));
     return append;
   }
