@@ -224,12 +224,10 @@ fn undecided(draft: &mut Draft, key: &Key) -> Result<Option<Review>, Decision> {
         let is_another = review.key().is_none_or(|it| it.request != key.request);
         stop_if(is_another, Decision::KeyReused)?;
         stop_if(review.is_open(), Decision::Held)?;
-    } else {
-        stop_if(
-            !key.text.as_str().starts_with(tables.key_prefix()),
-            Decision::StaleKey,
-        )?;
     }
+    // Also with a review, since the lost books may have ended that, and paid.
+    let is_stale = !key.text.as_str().starts_with(tables.key_prefix());
+    stop_if(is_stale, Decision::StaleKey)?;
     draft.await_changes(&Subject::Key(key.id))?;
     Ok(review)
 }

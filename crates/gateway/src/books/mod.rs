@@ -55,7 +55,7 @@ pub use self::remittances::{
 };
 pub use self::reports::ByAsset;
 pub use self::review_queue::{LONGEST_PAUSE_MS, ReviewWork};
-pub use self::reviews::{BLOCKED, UNSCREENED};
+pub use self::reviews::{BLOCKED, FOUND_AGAIN, UNSCREENED};
 pub use self::search::{PaymentFilter, PaymentPage};
 pub use self::statement::{Line, Period, Statement};
 pub use self::webhooks::{ReplayRequest, Replayed, Webhook, WebhookPage};

@@ -22,6 +22,8 @@ use crate::model::{
 
 pub const UNSCREENED: &str = "The screening service has not answered.";
 pub const BLOCKED: &str = "The customer was blocked when it arrived.";
+pub const FOUND_AGAIN: &str =
+    "The books may have been restored, so it may have been held or refused before.";
 const LOST: &str = "This text was lost in a restore.";
 
 impl Books {
@@ -164,7 +166,7 @@ fn show_review(row: &records::Review, proposal: Proposal, texts: &HashMap<Hash, 
             ) => BLOCKED.into(),
             (None, _) => UNSCREENED.into(),
         },
-        found_again: false,
+        found_again: row.reason.is_some_and(|it| text(it) == FOUND_AGAIN),
         proposal,
         token: row.key().map(|key| key.token.to_string()),
         idempotency_key: row.key().map(|key| key.text.to_string()),

@@ -103,7 +103,7 @@ pub struct Review {
     pub state: ReviewState,
     /// Why it had to wait.
     pub reason: String,
-    /// Always false, since a restore loses no verdict.
+    /// Only for a credit of books that were restored before their upgrade to an account. No later restore loses a verdict.
     pub found_again: bool,
     pub proposal: Proposal,
     /// The name of the token that asked for the payment. That token cannot allow it.

@@ -53,9 +53,24 @@ impl Orders {
             Duration::ZERO,
         )?;
         let is_true = asked.id() == review.id && row.key() == Some(&asked.key);
+        if is_true && self.awaits_back_end(&row).await? {
+            return Err(
+                ErrorCode::BadRequest.because("only the back end may send that request again")
+            );
+        }
         is_true
             .then_some(())
             .ok_or_else(|| ErrorCode::BadRequest.because("the books lack that review's request"))
+    }
+
+    /// A base says so of a payment that books from before the account may have made and lost.
+    async fn awaits_back_end(&self, row: &records::Review) -> Reply<bool> {
+        let records::Reviewed::Order { details, .. } = row.of else {
+            return Ok(false);
+        };
+        let held = self.books.details(details).await?.unwrap_or_default();
+        Ok(serde_json::from_str(&held)
+            .is_ok_and(|it: serde_json::Value| it["awaits_back_end"] == true))
     }
 
     /// `None` unless the screening service gives a verdict.

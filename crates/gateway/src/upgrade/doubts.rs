@@ -65,7 +65,7 @@ pub async fn settle(
         let prefix = format!("after-{}.", hex::encode(rand::random::<[u8; 12]>()));
         session
             .execute(
-                "UPDATE old_progress SET key_prefix = $1",
+                "UPDATE old_progress SET has_lost = 1, key_prefix = $1",
                 vec![prefix.as_str().into()],
             )
             .await?;

@@ -25,21 +25,28 @@ impl Told {
     }
 }
 
+pub fn subject_of(kind: &str, payment: &Payment) -> String {
+    format!("{kind} {} {}", payment.id, payment.ledger_payment)
+}
+
 impl Tail<'_> {
     pub fn report(&mut self, kind: &str, subject: &str, time_ms: u64, data: impl Serialize) {
         if self.upgrade.network.config.webhook.is_some() {
             self.added.events.push(Event {
-                id: self
-                    .upgrade
-                    .seeds
-                    .first()
-                    .id("evt", "event", subject.as_bytes()),
+                id: self.event_id(subject),
                 body: json!({ "type": kind, "timestamp": timestamp(time_ms), "data": data })
                     .to_string(),
                 attempts: 0,
                 due_ms: time_ms,
             });
         }
+    }
+
+    pub fn event_id(&self, subject: &str) -> String {
+        self.upgrade
+            .seeds
+            .first()
+            .id("evt", "event", subject.as_bytes())
     }
 
     pub fn report_entry(&mut self, entry: &Entry, announced: Option<&Announcement>) {
@@ -87,10 +94,7 @@ impl Tail<'_> {
             _ => ("payment.expired", row.expires_ms.min(self.close_time_ms)),
         };
         let (row, assets) = (row.clone(), &self.assets);
-        let (subject, told) = (
-            format!("{kind} {} {}", row.id, row.ledger_payment),
-            Told::read(row.particulars.as_ref()),
-        );
+        let (subject, told) = (subject_of(kind, &row), Told::read(row.particulars.as_ref()));
         let shown = model::Payment {
             id: row.id,
             idempotency_key: row.idempotency_key,

@@ -11,23 +11,28 @@ use trellis_books::{DAY_MS, Money, Text};
 use trellis_client::api::Address;
 use trellis_ledger::{Hash, encode};
 
-use super::events::Told;
-use super::rows::{self, Announcement, Holder, Payment, all, id, label, text};
+use super::events::{Told, subject_of};
+use super::losses::Losses;
+use super::rows::{self, Announcement, Payment, all, id, label, text};
 use super::tail::Tail;
 use crate::books::{Contact, DetailsRow};
 use crate::database::{Result, Session};
-use crate::model::{Amounts, Particulars, PaymentKind};
+use crate::model::{Amounts, EntryKind, Particulars, PaymentKind};
 use crate::policy::first_policy;
 
 const CUSTOMERS: &str = "SELECT * FROM old_customers LEFT JOIN old_controls ON customer = id";
 const RECEIVED: &str = "SELECT paid.*, particulars,
     (SELECT MAX(review) FROM old_entries AS it WHERE (it.customer, it.ledger, it.reference, it.firm) = (paid.customer, paid.ledger, paid.reference, paid.firm)) AS review
     FROM old_announcements AS paid LEFT JOIN old_particulars USING (reference) WHERE ledger IS NOT NULL";
+/// The old program counted them toward limits only as it resumed.
+const UNKNOWN_SPENDS: &str = "SELECT customer, asset, amount, close_time_ms, reference,
+    COALESCE(ledger > (SELECT doubted_ledger FROM old_progress), false) AS is_uncounted FROM old_entries WHERE kind = 'unknown_spend'";
 
 pub struct Export<'a> {
     pub tail: &'a Tail<'a>,
     pub items: Vec<Carried>,
     pub details: Vec<DetailsRow>,
+    pub losses: Losses,
 }
 
 impl<'a> Export<'a> {
@@ -37,20 +42,18 @@ impl<'a> Export<'a> {
             tail,
             items,
             details: Vec::new(),
+            losses: Losses::read(session).await?,
         };
-        for customer in all(session, CUSTOMERS).await? {
+        let mut others = BTreeMap::from_iter(&tail.holders);
+        for customer in all::<rows::Customer>(session, CUSTOMERS).await? {
+            others.remove(&customer.holder.address.0);
             export.add_customer(customer)?;
         }
-        for Holder {
-            id,
-            address: Address(address),
-            seed,
-        } in all(session, "SELECT * FROM old_former_addresses").await?
-        {
+        for (&address, holder) in others {
             export.items.push(Carried::FormerAddress {
-                customer: text(&id)?,
+                customer: text(&holder.id)?,
                 address,
-                seed,
+                seed: holder.seed,
             });
         }
         export.add_money()?;
@@ -80,6 +83,7 @@ impl<'a> Export<'a> {
         }
         export.add_reviews(session).await?;
         export.add_spending(session).await?;
+        export.add_unknown_spends(session).await?;
         export.add_settings(session).await?;
         Ok(export)
     }
@@ -171,6 +175,11 @@ impl<'a> Export<'a> {
     }
 
     fn add_payment(&mut self, row: Payment) -> Result<()> {
+        if row.ledger.is_none() && self.losses.void.contains(&row.id) {
+            let webhook = self.tail.event_id(&subject_of("payment.expired", &row));
+            self.losses.void.insert(webhook);
+            return Ok(());
+        }
         let (payment, payer) = (id(&row.id)?, text(&row.customer)?);
         let (paid, received) = (
             row.paid.into(),
@@ -240,6 +249,9 @@ impl<'a> Export<'a> {
     }
 
     fn add_refusal(&mut self, row: rows::Refusal) -> Result<()> {
+        if self.losses.void.contains(&row.id) {
+            return Ok(());
+        }
         let id = id(&row.id)?;
         let refusal = Refusal {
             key: Key {
@@ -309,6 +321,48 @@ impl<'a> Export<'a> {
                         money,
                     },
                 });
+        }
+        Ok(())
+    }
+
+    /// What lost books paid. The ledger shows which were refunds, and not which token asked, so they count for every one.
+    async fn add_unknown_spends(&mut self, session: &mut Session) -> Result<()> {
+        let tail = self.tail;
+        let (day, rules) = (
+            tail.close_time_ms / DAY_MS,
+            &tail.upgrade.network.config.compliance,
+        );
+        let added = tail
+            .added
+            .entries
+            .iter()
+            .filter(|it| it.kind == EntryKind::UnknownSpend);
+        let known = all::<rows::UnknownSpend>(session, UNKNOWN_SPENDS).await?;
+        for it in known.into_iter().chain(added.map(Into::into)) {
+            if let Some(Ok(returned)) = it.reference.get(32..).map(id) {
+                self.items.push(Carried::Claim(Claim::RefundSent(returned)));
+            }
+            if it.is_uncounted
+                && it.close_time_ms / DAY_MS == day
+                && let Ok(amount) = u64::try_from(-it.amount)
+            {
+                let (customer, money) = (
+                    text(&it.customer)?,
+                    Money {
+                        asset: it.asset,
+                        amount,
+                    },
+                );
+                self.items.push(Carried::CustomerSpent {
+                    customer,
+                    day,
+                    money,
+                });
+                for name in rules.iter().flat_map(|it| it.token_daily_limits.keys()) {
+                    let token = label(Some(name));
+                    self.items.push(Carried::TokenSpent { token, day, money });
+                }
+            }
         }
         Ok(())
     }

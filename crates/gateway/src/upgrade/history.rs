@@ -41,6 +41,13 @@ pub async fn convert(session: &mut Session, tail: &Tail<'_>, ledger: u64) -> Res
     insert(session, "personal_details", &export.details).await?;
     insert(session, "posted_entries", &tail.added.entries).await?;
     insert(session, "webhooks", &tail.added.events).await?;
+    let webhook = Key {
+        table: "webhooks",
+        column: "id",
+    };
+    session
+        .delete(webhook, Vec::from_iter(&export.losses.void))
+        .await?;
     hide_payees(session, &export).await?;
     add_up_days(session).await
 }

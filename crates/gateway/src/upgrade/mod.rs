@@ -16,6 +16,7 @@ mod doubts;
 mod events;
 mod export;
 mod history;
+mod losses;
 mod reviews;
 mod rows;
 mod schema;
@@ -121,6 +122,8 @@ impl Upgrade<'_> {
         while tail.ledger < base.ledger {
             tail.advance().await?;
         }
+        // Not before, since an old gateway that still runs would write to those new tables that have old names.
+        session.migrate().await?;
         history::convert(&mut session, &tail, base.ledger).await?;
         schema::drop_old_tables(&mut session).await?;
         Ok(session.commit().await?)

@@ -9,7 +9,7 @@ use trellis_client::api::Address;
 use super::export::Export;
 use super::rows::{self, Announcement, Entry, all, id, label, text, unexpected};
 use super::tail::Tail;
-use crate::books::{BLOCKED, UNSCREENED};
+use crate::books::{BLOCKED, FOUND_AGAIN, UNSCREENED};
 use crate::database::{Result, Session};
 use crate::model::{self, Direction, EntryKind, Proposal, ReviewState, name_of};
 
@@ -90,16 +90,28 @@ impl Export<'_> {
                 decided_ms: row.decided_ms,
                 note: row.note,
             };
-            let of = match row.request_hash {
-                Some(request) => self.held_order(&review, request, &customers)?,
-                None => self.credit(&review)?,
+            let Some(request) = row.request_hash else {
+                self.add_credit(review)?;
+                continue;
             };
+            let of = self.held_order(&review, request, row.resends == 0, &customers)?;
             self.add_review(&review, of)?;
         }
         tail.added
             .reviews
             .iter()
-            .try_for_each(|it| self.add_review(it, self.credit(it)?))
+            .try_for_each(|it| self.add_credit(it.clone()))
+    }
+
+    fn add_credit(&mut self, mut review: model::Review) -> Result<()> {
+        let of = self.credit(&review)?;
+        if self.losses.are_any
+            && (review.state == ReviewState::Screening || self.losses.void.contains(&review.id))
+        {
+            (review.state, review.reason) = (ReviewState::Held, FOUND_AGAIN.into());
+            (review.decided_by, review.decided_ms, review.note) = (None, None, None);
+        }
+        self.add_review(&review, of)
     }
 
     fn add_review(&mut self, old: &model::Review, of: Reviewed) -> Result<()> {
@@ -136,6 +148,7 @@ impl Export<'_> {
         &mut self,
         old: &model::Review,
         request: trellis_ledger::Hash,
+        awaits_back_end: bool,
         customers: &HashSet<&str>,
     ) -> Result<Reviewed> {
         let proposal = &old.proposal;
@@ -147,7 +160,7 @@ impl Export<'_> {
         let payee = holder
             .map(|it| it.id.as_str())
             .or(named.filter(|it| customers.contains(it)));
-        let held = json!({ "kind": proposal.kind, "request": proposal.subject });
+        let held = json!({ "kind": proposal.kind, "request": proposal.subject, "awaits_back_end": awaits_back_end });
         Ok(Reviewed::Order {
             key: Key {
                 id: id(&old.id)?,

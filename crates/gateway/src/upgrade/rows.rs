@@ -146,6 +146,32 @@ pub struct Entry {
     pub review: Option<String>,
 }
 
+#[derive(sqlx::FromRow)]
+pub struct UnknownSpend {
+    pub customer: String,
+    #[sqlx(try_from = "Cell")]
+    pub asset: AssetId,
+    #[sqlx(try_from = "Cell")]
+    pub amount: i128,
+    #[sqlx(try_from = "Cell")]
+    pub close_time_ms: u64,
+    pub reference: String,
+    pub is_uncounted: bool,
+}
+
+impl From<&Entry> for UnknownSpend {
+    fn from(entry: &Entry) -> UnknownSpend {
+        UnknownSpend {
+            customer: entry.customer.clone(),
+            asset: entry.asset,
+            amount: entry.amount,
+            close_time_ms: entry.close_time_ms,
+            reference: entry.reference.clone(),
+            is_uncounted: true,
+        }
+    }
+}
+
 #[derive(Clone, sqlx::FromRow)]
 pub struct Review {
     pub id: String,
@@ -157,6 +183,8 @@ pub struct Review {
     pub idempotency_key: Option<String>,
     #[sqlx(try_from = "Cell")]
     pub request_hash: Option<Hash>,
+    /// 0 for a payment that lost books may have made.
+    pub resends: i64,
     #[sqlx(try_from = "Cell")]
     pub opened_ms: u64,
     pub decided_by: Option<String>,

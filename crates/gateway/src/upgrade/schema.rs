@@ -20,7 +20,7 @@ pub async fn lock(database: &Database) -> Result<Session> {
     setup_transaction(database).await?.without_haste().await
 }
 
-/// It also makes the new tables. An old program does not know their migrations, and so refuses the database.
+/// From then on an old program finds no table.
 pub async fn set_aside(session: &mut Session) -> Result<()> {
     if !session.has_table("ledger_days").await? {
         return Ok(());
@@ -38,7 +38,7 @@ pub async fn set_aside(session: &mut Session) -> Result<()> {
     for sql in Vec::from_iter(views.chain(tables).chain([consent])) {
         session.execute(&sql, vec![]).await?;
     }
-    session.migrate().await
+    Ok(())
 }
 
 /// They have personal details, which an erasure would miss.

@@ -17,7 +17,6 @@ use crate::follower::Ledgers;
 use crate::model::{EntryKind, PaymentKind, PaymentStatus, Review};
 use crate::money::{AssetName, Assets};
 
-const HOLDERS: &str = "SELECT id, address, seed FROM old_customers UNION ALL SELECT id, address, seed FROM old_former_addresses";
 const OUTPUTS: &str = "SELECT number, asset, amount, review, held_by, COALESCE(former.address, present.address) AS address FROM old_outputs AS kept
     JOIN old_customers AS present ON present.id = customer
     LEFT JOIN old_former_addresses AS former ON former.id = customer AND former.seed = kept.seed";
@@ -119,11 +118,7 @@ impl<'a> Tail<'a> {
             assets: Assets::new(all(session, "SELECT * FROM old_assets ORDER BY asset").await?),
             ledger,
             close_time_ms: 0,
-            holders: all(session, HOLDERS)
-                .await?
-                .into_iter()
-                .map(|it: Holder| (it.address.0, it))
-                .collect(),
+            holders: read_holders(session, upgrade).await?,
             locked: outputs.iter().filter_map(|it| it.review.clone()).collect(),
             outputs: outputs.into_iter().map(|it| (it.number, it)).collect(),
             swept: BTreeMap::new(),
@@ -398,6 +393,25 @@ impl<'a> Tail<'a> {
             .map(Into::into)
             .map_err(unexpected)
     }
+}
+
+/// Also under the seeds that a customer has not been moved to, since later books may have moved its money there.
+async fn read_holders(
+    session: &mut Session,
+    upgrade: &Upgrade<'_>,
+) -> database::Result<HashMap<PublicKey, Holder>> {
+    let mut holders: Vec<Holder> = all(session, "SELECT * FROM old_former_addresses").await?;
+    let seeds = upgrade.seeds.all();
+    for present in all::<Holder>(session, "SELECT id, address, seed FROM old_customers").await? {
+        let later = (0..).zip(&seeds).filter(|(seed, _)| *seed > present.seed);
+        holders.extend(later.map(|(seed, keys)| Holder {
+            id: present.id.clone(),
+            address: Address(keys.customer(&present.id).public()),
+            seed,
+        }));
+        holders.push(present);
+    }
+    Ok(holders.into_iter().map(|it| (it.address.0, it)).collect())
 }
 
 fn entry_kind(kind: PaymentKind) -> EntryKind {
