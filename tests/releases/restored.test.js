@@ -4,12 +4,12 @@
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { readFile } from "node:fs/promises";
+import { readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 
 import { TRELLIS } from "../devnet.js";
-import { clearOfMidnight, eventually } from "../gateway/processes.js";
+import { clearOfMidnight, eventually, trellis } from "../gateway/processes.js";
 import { moveToAccounts, openSavedFirms, prepareUpgrade, start, unpack, upgrade } from "./upgrading.js";
 import { openNetwork, openSite } from "./world.js";
 
@@ -36,7 +36,13 @@ before(async () => {
   network = await openNetwork(site);
   ({ north, east, south } = await openSavedFirms(site, network, saved));
   await moveToAccounts(network);
+  // A backup lacks the customers who came after it.
+  const [{ address: forgotten }] = await north.database.query("SELECT address FROM customers WHERE id = 'gus'");
+  await network.issue(forgotten, "21", "USD");
   await north.database.execute(`
+    DELETE FROM inquiries WHERE customer = 'gus';
+    DELETE FROM former_addresses WHERE id = 'gus';
+    DELETE FROM customers WHERE id = 'gus';
     UPDATE reviews SET resends = 0 WHERE idempotency_key = 'waiting';
     UPDATE entries SET kind = 'unknown_spend', payment = NULL WHERE kind = 'refund_sent';
     DELETE FROM payments WHERE kind = 'refund'`);
@@ -89,6 +95,16 @@ test("a credit that the lost books may have refused waits for a person", async (
 
 test("money at an address under a seed that the backup had not reached is its customer's", async () => {
   assert.deepEqual(await east.balances("gus"), { USD: "17.00" });
+});
+
+test("a customer whom the backup lacks gets its money once, by an import that sweeps", async () => {
+  const file = join(site.folder, "customers.csv");
+  await writeFile(file, "id\ngus\nbob\n");
+  await trellis("gateway", "import", north.config, file);
+  await assert.rejects(trellis("gateway", "reconcile", north.config));
+  for (let times = 0; times < 2; times++) await trellis("gateway", "import", north.config, file, "--sweep");
+  assert.deepEqual(await north.balances("gus"), { USD: "21.00" });
+  assert.equal((await north.reconcile()).exitCode, 0);
 });
 
 test("what the lost books paid today counts toward the limits of its customer and of every token", async () => {

@@ -58,7 +58,13 @@ enum Command {
         scopes: Vec<Scope>,
     },
     /// Create or change customers from CSV with the columns id, phone, name and accepts_remittances, and print their addresses
-    Import { config: PathBuf, file: PathBuf },
+    Import {
+        config: PathBuf,
+        file: PathBuf,
+        /// Also credit the money that reached their addresses before the books had them. It needs a node with indexes
+        #[arg(long)]
+        sweep: bool,
+    },
     /// Check a day's totals, and every customer's balances, against the ledger. Exits with 1 if any differ
     Reconcile {
         config: PathBuf,
@@ -134,9 +140,14 @@ pub fn run(args: Args) -> Result<ExitCode> {
             name,
             scopes,
         }) => add_token(&config, &name, &scopes)?,
-        Some(Command::Import { config, file }) => block_on(customers::import(
+        Some(Command::Import {
+            config,
+            file,
+            sweep,
+        }) => block_on(customers::import(
             &Config::load(&config)?,
             &file,
+            sweep,
             &operator(),
         ))?,
         Some(Command::Reconcile {

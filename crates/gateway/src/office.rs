@@ -41,7 +41,7 @@ pub enum Coverage<'a> {
 
 pub struct Office {
     pub(crate) books: Arc<Books>,
-    nodes: Nodes,
+    pub(crate) nodes: Nodes,
 }
 
 impl Office {

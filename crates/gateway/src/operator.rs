@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::StreamExt;
 use tokio::time::{Instant, sleep, timeout};
 use trellis_books::records::Setting;
 use trellis_books::{Change, Request};
@@ -13,14 +14,17 @@ use trellis_ledger::{Amendment, PublicKey};
 
 use crate::config::Config;
 use crate::error::{ErrorCode, Reply, SetupError};
-use crate::model::CustomerDetails;
+use crate::model::{CustomerDetails, id_or_phone};
 use crate::office::Office;
 use crate::orders::Orders;
 use crate::rotation::Rotation;
 use crate::service::Engine;
+use crate::submitter::Submitter;
+use crate::sweeper::Sweeper;
 
 /// A command gives up if the books get no ledger for this long, beyond the network's own gap between ledgers.
 const PATIENCE: Duration = Duration::from_secs(30);
+const SWEPT_AT_ONCE: usize = 256;
 const POLL: Duration = Duration::from_millis(20);
 
 pub struct Operator {
@@ -55,6 +59,30 @@ impl Operator {
         let orders = Arc::new(Orders::new(books.clone(), intake.clone(), None));
         let saved = orders.put_customers(customers).await?;
         Ok(Vec::from_iter(saved.iter().map(|it| it.address.0)))
+    }
+
+    /// Credits what reached these customers' addresses before the books had them. One that fails holds up no other.
+    pub async fn sweep(&self, customers: impl Iterator<Item = &str>) -> Reply<()> {
+        let Engine { books, nodes, .. } = &self.engine;
+        let sweeper = Sweeper {
+            books: books.clone(),
+            submitter: Submitter::new(nodes),
+        };
+        let empty = async |id| {
+            sweeper
+                .empty_addresses(id_or_phone(id)?, &self.office.nodes)
+                .await
+        };
+        let emptied = futures_util::stream::iter(customers).map(empty);
+        let ledgers: Vec<_> = emptied.buffer_unordered(SWEPT_AT_ONCE).collect().await;
+        let last = Reply::<Vec<u64>>::from_iter(ledgers)?.into_iter().max();
+        let mut postings = books.postings();
+        let _ = timeout(
+            PATIENCE,
+            postings.wait_for(|head| Some(head.last.sequence) >= last),
+        )
+        .await;
+        Ok(())
     }
 
     pub async fn phone_owners(&self, phones: Vec<&String>) -> Reply<HashMap<String, String>> {

@@ -20,7 +20,7 @@ struct Listed {
     details: CustomerDetails,
 }
 
-pub async fn import(config: &Config, file: &Path, user: &str) -> Result<()> {
+pub async fn import(config: &Config, file: &Path, sweep: bool, user: &str) -> Result<()> {
     let refused = || format!("nothing was imported from {}", file.display());
     let customers = read_customers(file).with_context(refused)?;
     let operator = Operator::start(config).await?;
@@ -44,6 +44,12 @@ pub async fn import(config: &Config, file: &Path, user: &str) -> Result<()> {
         let printed = part.iter().zip(addresses);
         let printed = printed.map(|(it, key)| format!("{},{}\n", it.id, key.address()));
         print!("{}", String::from_iter(printed));
+    }
+    if sweep {
+        let swept = operator.sweep(customers.iter().map(|it| it.id.as_str()));
+        swept
+            .await
+            .context("all were imported, and it is safe to run this again")?;
     }
     Ok(())
 }

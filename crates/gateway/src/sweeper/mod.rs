@@ -4,6 +4,7 @@
 //! takes the first.
 
 mod genesis;
+mod older;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
