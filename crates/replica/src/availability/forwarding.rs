@@ -15,7 +15,7 @@ use crate::message::MAX_FORWARDED_BATCHES;
 pub(super) struct Forwarding(Vec<(Batch, NodeSet)>);
 
 impl Forwarding {
-    /// The author pays for the copies out of its rate limit, and can have no more made than a group needs.
+    /// The author pays for it out of its share of errands, and can have no more made than a group needs.
     pub fn push(&mut self, cx: &mut Context, batch: Batch, to: &[u16]) {
         let to: NodeSet = to
             .iter()

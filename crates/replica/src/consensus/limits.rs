@@ -72,7 +72,7 @@ pub(super) const LEADER_PENALTY: Backoff = Backoff {
 pub(super) const HEARD_WINDOWS: u64 = LAST_WINDOWS + 1;
 /// Once we have dropped a key's statement for a slot that no ledger is near, we take no other far one for this long.
 pub(super) const FORGER_MEMORY_MS: u64 = 10_000;
-/// How long a missed slot gets to finish in lockstep before we ask for it. More often would exceed rate limits.
+/// How long a missed slot gets to finish in lockstep before we ask for it. More often would use up our share at peers.
 pub(super) const LOCKSTEP_WAIT_MS: u64 = 25;
 /// A late slot has an exchange each step, but no more often than this. The gap doubles while they bring nothing.
 pub(super) const MIN_EXCHANGE_GAP_MS: u64 = 200;

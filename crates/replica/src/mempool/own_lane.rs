@@ -135,7 +135,7 @@ impl Mempool {
         }
         let is_full = lane.bytes >= cx.config.tuning.cut_bytes;
         let gathered_ms = lane.oldest_ms + GATHER_MS;
-        // Even a full queue gathers, or a very busy lane would cut more batches than its peers' rate limits take.
+        // Even a full queue gathers, or a very busy lane would cut more batches than its share at its peers pays for.
         let at_ms = match self.has_lane(cx) {
             true if is_full => lane.cut_ms(cx, &forecast()).min(gathered_ms),
             true => lane.cut_ms(cx, &forecast()),

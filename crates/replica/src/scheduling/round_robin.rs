@@ -52,6 +52,11 @@ impl<T> RoundRobin<T> {
         queue
     }
 
+    /// Those that have something queued.
+    pub fn nodes(&self) -> impl Iterator<Item = PublicKey> {
+        self.0.iter().flat_map(|it| &it.1).map(|it| it.0)
+    }
+
     /// The next item of the next firm that has credit.
     pub fn pop(&mut self, has_credit: impl Fn(Firm) -> bool) -> Option<(Firm, T)> {
         let place = self.0.iter().position(|it| has_credit(it.0))?;

@@ -78,6 +78,15 @@ impl<T> Scheduler<T> {
         }
     }
 
+    /// The peers whose messages are queued.
+    pub fn waiting(&self) -> impl Iterator<Item = Source> {
+        Class::ALL.into_iter().flat_map(|class| {
+            self.peers[class as usize]
+                .nodes()
+                .map(move |node| Source::Peer(node, class))
+        })
+    }
+
     /// `None` once all that is left must wait for a round, for which the replica then wakes.
     pub fn pop(&mut self, shares: &Shares) -> Option<T> {
         let mut of_peers = |class| {

@@ -43,6 +43,8 @@ pub enum Promise {
     Survival,
     /// Once a quorum is whole again, it confirms payments.
     Progress,
+    /// No firm waits for what others send, and no payment is refused while there is room for it.
+    Fairness,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -6,6 +6,7 @@ mod attacks;
 mod capacity;
 mod checks;
 mod edits;
+mod fairness;
 mod faults;
 mod healing;
 mod inspect;
@@ -105,6 +106,7 @@ pub struct World {
     /// Every answer to a client, with its time, if someone wants them.
     told: Option<Vec<(u64, Hash, Answer)>>,
     meter: Option<Meter>,
+    fairness: fairness::Fairness,
     /// Folds in the time, place and outcome of every turn.
     fingerprint: u64,
 }
@@ -165,6 +167,7 @@ impl World {
             overheard: None,
             told: None,
             meter: None,
+            fairness: Default::default(),
             chain,
             maps,
         };

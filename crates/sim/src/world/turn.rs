@@ -171,6 +171,7 @@ impl World {
                 return self.halted(at, halt, RarePath::CrashInTurn);
             }
         }
+        self.check_service(at)?;
         let effects = match self.running(at).replica.advance(now) {
             Ok(effects) => effects,
             Err(halt) => return self.halted(at, halt, RarePath::CrashInTurn),
@@ -199,6 +200,7 @@ impl World {
         self.begin_steps(incarnation, free_ms);
         if has_hardware {
             self.end_turn(incarnation);
+            self.note_shortage(at);
         } else if self.plan.ticks {
             let process = self.running(at);
             process.next_tick_ms = now_ms + process.replica.tick().as_millis() as u64;
@@ -251,6 +253,7 @@ impl World {
                     Ok(answer) => answer,
                     Err(halt) => return Ok(Err(halt)),
                 };
+                self.check_refusal(answer)?;
                 if answer == Answer::Pending {
                     self.running(at).owed.insert(id);
                 }

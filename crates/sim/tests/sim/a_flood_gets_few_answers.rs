@@ -71,3 +71,12 @@ fn a_peer_that_asks_again_and_again_for_everything_gets_no_more_than_it_pays_for
         "{asked} messages against {calm}"
     );
 }
+
+/// The control for that oracle.
+#[test]
+#[should_panic(expected = "whose firm is within its share")]
+fn the_oracle_of_fair_service_fires_if_a_flood_is_called_modest() {
+    let mut world = started();
+    world.demand_fair_service(&[0, LIAR]);
+    flood(&mut world, 2, 5_000);
+}

@@ -349,3 +349,13 @@ fn an_honest_firm_that_rushes_gets_its_whole_share_and_has_no_batch_dropped() {
         Ok(())
     });
 }
+
+/// The control for that oracle: here only the ledgers are full.
+#[test]
+#[should_panic(expected = "though all processors and links have room")]
+fn the_oracle_of_room_fires_on_a_refusal_by_idle_machines() {
+    play(plan(), |world| {
+        world.demand_that_room_is_used();
+        Clients::new(world)?.send(world, 75, 16, 0).map(drop)
+    });
+}

@@ -7,6 +7,7 @@ use crate::small_network::Run;
 
 /// The p99 of the payments that are made in 20 s of `fault`, which comes without warning. None may need a second try.
 fn p99_ms_under(mut run: Run, fault: impl FnOnce(Vec<usize>) -> Fault) -> u64 {
+    run.world.demand_that_room_is_used();
     run.world.begin(fault(run.machines().collect()));
     let (before, due_ms) = (run.retries, run.pass(20));
     run.pass(5);
