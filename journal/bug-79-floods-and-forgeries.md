@@ -1,4 +1,6 @@
-# Bug 79: floods and bad signatures stayed within the limits (mended in part)
+# Bug 79: floods and bad signatures stayed within the limits
+
+**Ended by [one scheduler](one-scheduler.md),** which replaced most of the rules below. Both tests that were expected to fail now pass.
 
 ## How it showed
 
