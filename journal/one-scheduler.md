@@ -50,7 +50,10 @@ So those targets are missed, and recovery is slower. The last row is probably th
 - **We thought that prices alone would do.** They did not: nine flooders still drew 18 times the calm traffic, because errands fill links as well. So errands have a smaller share, a copy costs a whole packet,
   and two fines remain, for a dropped errand and for signing in an impossible slot.
 - **The old limits hid a loop.** A false tip draws a request for seals, whose answer brings another tip. It ran 500,000 messages in 16 s, until the tip paid for the checks that it can cause.
-- **Order matters in one place.** A start must read a peer's seal before the response that followed it. So a firm's errands wait while its votes do.
+- **Order matters in one place.** A start must read a peer's seal before the response that followed it. So a node's errands wait while its votes do.
+- **Fines first fell on the whole firm.** On real processes, a validator that flooded then kept its firm's wiped watcher from catching up for 33 s. They now fall on the node.
+- **The end of a link overtook that peer's waiting messages,** so an old process's tip could pass for the new one's. Its votes and batches now go first, and its errands are dropped.
+- **The oracle of fair service found a fault at once.** In an overload, a watcher's handoffs to another firm used up its own validators' share for batches. Packing is now an errand.
 - **Another order within a turn changes every seed.** It showed that a slow disk counted as well between two writes, which is mended.
 
 ## What is left

@@ -26,7 +26,7 @@ impl Consensus {
         if self.forgers.is_at_it_again(cx, &envelope) && !self.is_left_behind(cx) {
             let is_impossible = envelope.frontier() > cx.chain.furthest_possible_slot(cx.now);
             if is_impossible && envelope.node == *from {
-                cx.charge(from, Cost::LIE, Class::Errands);
+                cx.fine(from, Cost::LIE);
             }
             return;
         }

@@ -22,6 +22,11 @@ impl Context<'_> {
         *peer == self.view.key || shares.charge(shares.firm_of(peer), class, cost)
     }
 
+    /// It must be for something that nobody else can have made `peer` send.
+    pub fn fine(&mut self, peer: &PublicKey, cost: Cost) {
+        self.outbox.shares.fine(peer, cost);
+    }
+
     /// For work that has turned out to be someone else's, or that we wanted.
     pub fn refund(&mut self, peer: &PublicKey, cost: Cost, class: Class) {
         let shares = &mut self.outbox.shares;
@@ -32,6 +37,7 @@ impl Context<'_> {
     pub fn has_credit(&self, peer: &PublicKey, class: Class) -> bool {
         let shares = &self.outbox.shares;
         shares.has_credit(shares.firm_of(peer), class)
+            && !(class == Class::Errands && shares.owes_fines(peer))
     }
 
     /// Runs `is_signed` on something of `signer` that `from` has passed on, if it can be paid for. A check that fails is

@@ -174,7 +174,10 @@ fn signed_ones(
     payments: Vec<Payment>,
 ) -> Vec<(Checked, Payment)> {
     let (mut signed, mut rest) = (Vec::new(), payments.into_iter().peekable());
-    while rest.peek().is_some() {
+    // To pack for another firm is an errand, so that its watcher cannot use up what its validators' batches need.
+    while rest.peek().is_some()
+        && (cx.membership.is_colleague(from) || cx.has_credit(from, Class::Errands))
+    {
         let (mut group, mut signatures) = (Vec::new(), 0);
         while let Some(payment) = rest.next_if(|_| signatures < HANDOFF_GROUP_SIGNATURES) {
             signatures += payment.view().weight() as usize;
@@ -196,7 +199,7 @@ fn signed_ones(
         if cx.membership.is_colleague(from) {
             cx.refund(from, Cost::of_checking(signatures), Class::Lanes);
         } else {
-            cx.charge(from, Cost::of_packing(signatures, bytes), Class::Lanes);
+            cx.charge(from, Cost::of_packing(signatures, bytes), Class::Errands);
         }
     }
     signed

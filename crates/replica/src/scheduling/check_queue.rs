@@ -92,7 +92,7 @@ impl CheckQueue {
         while !self.batches.is_empty() {
             if let Some((firm, batch)) = self
                 .batches
-                .pop(|it| self.debts.of(it) < QUANTUM_SIGNATURES)
+                .pop(|it, _| self.debts.of(it) < QUANTUM_SIGNATURES)
             {
                 self.debts
                     .charge(firm, batch.payments().map(|it| it.weight()).sum());

@@ -90,7 +90,7 @@ impl Cost {
 
     /// Another firm's payments go from our lane to every node, and come out of our share of links and ledgers.
     pub fn of_packing(signatures: usize, bytes: usize) -> Cost {
-        Cost::of_passing_on(signatures.max(bytes / PACKED_BYTES))
+        Cost(signatures.max(bytes / PACKED_BYTES) as u64 * PACKET_US)
     }
 
     pub fn of_a_copy(bytes: usize) -> Cost {

@@ -52,16 +52,38 @@ impl<T> RoundRobin<T> {
         queue
     }
 
+    /// Takes out all that a node has queued.
+    pub fn remove(&mut self, node: &PublicKey) -> Vec<T> {
+        let mut items = Vec::new();
+        self.0.retain_mut(|(_, nodes)| {
+            let place = nodes.iter().position(|it| it.0 == *node);
+            items.extend(
+                place
+                    .and_then(|it| nodes.remove(it))
+                    .into_iter()
+                    .flat_map(|it| it.1),
+            );
+            !nodes.is_empty()
+        });
+        items
+    }
+
     /// Those that have something queued.
     pub fn nodes(&self) -> impl Iterator<Item = PublicKey> {
         self.0.iter().flat_map(|it| &it.1).map(|it| it.0)
     }
 
-    /// The next item of the next firm that has credit.
-    pub fn pop(&mut self, has_credit: impl Fn(Firm) -> bool) -> Option<(Firm, T)> {
-        let place = self.0.iter().position(|it| has_credit(it.0))?;
+    /// The next item of the next firm, from the first of its nodes that may be served.
+    pub fn pop(&mut self, may_serve: impl Fn(Firm, &PublicKey) -> bool) -> Option<(Firm, T)> {
+        let (place, turn) = self
+            .0
+            .iter()
+            .enumerate()
+            .find_map(|(place, (firm, nodes))| {
+                Some((place, nodes.iter().position(|it| may_serve(*firm, &it.0))?))
+            })?;
         let (firm, mut nodes) = self.0.remove(place)?;
-        let (node, mut queue) = nodes.pop_front()?;
+        let (node, mut queue) = nodes.remove(turn)?;
         let item = queue.pop_front()?;
         nodes.extend((!queue.is_empty()).then_some((node, queue)));
         self.0.extend((!nodes.is_empty()).then_some((firm, nodes)));
@@ -109,8 +131,8 @@ mod tests {
         for (firm, node) in [(1, 11), (1, 11), (1, 12), (3, 31), (2, 21), (2, 21)] {
             queues.push(Firm(key(firm)), key(node), node);
         }
-        let served = std::iter::from_fn(|| Some(queues.pop(|it| it != Firm(key(3)))?.1));
+        let served = std::iter::from_fn(|| Some(queues.pop(|it, _| it != Firm(key(3)))?.1));
         assert_eq!(Vec::from_iter(served), [11, 21, 12, 21, 11]);
-        assert_eq!(queues.pop(|_| true), Some((Firm(key(3)), 31)));
+        assert_eq!(queues.pop(|_, _| true), Some((Firm(key(3)), 31)));
     }
 }

@@ -22,6 +22,7 @@ const MAX_WAITING_ERRANDS: usize = MAX_WAITING_MESSAGES / 2;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Source {
     Own,
+    LinkDown(PublicKey),
     Peer(PublicKey, Class),
     Payments,
     Read,
@@ -31,6 +32,7 @@ impl Source {
     pub fn of(input: &Input) -> Source {
         match input {
             Input::Message { from, message } => Source::Peer(*from, Class::of(message)),
+            Input::LinkDown(peer) => Source::LinkDown(*peer),
             _ => Source::Own,
         }
     }
@@ -61,6 +63,12 @@ impl<T> Scheduler<T> {
     pub fn push(&mut self, shares: &mut Shares, source: Source, item: T) {
         match source {
             Source::Own => self.own.push_back(item),
+            // What came on an old link must not pass for the word of a process that has since started, perhaps on an old disk.
+            Source::LinkDown(node) => {
+                let [votes, lanes, _errands] = self.peers.each_mut().map(|it| it.remove(&node));
+                self.own
+                    .extend(votes.into_iter().chain(lanes).chain([item]));
+            }
             Source::Payments => self.payments.push_back(item),
             Source::Read => self.reads.push_back(item),
             Source::Peer(node, class) => {
@@ -68,11 +76,12 @@ impl<T> Scheduler<T> {
                 let queue = self.peers[class as usize].push(firm, node, item);
                 if class == Class::Errands
                     && queue.len() > MAX_WAITING_ERRANDS
-                    && !shares.has_credit(firm, Class::Errands)
+                    && (!shares.has_credit(firm, Class::Errands) || shares.owes_fines(&node))
+                    && shares.has_credit(firm, Class::Votes)
                     && shares.charge(firm, Class::Votes, Cost::MESSAGE)
                 {
                     queue.pop_front();
-                    shares.charge(firm, Class::Errands, Cost::DROPPED);
+                    shares.fine(&node, Cost::DROPPED);
                 }
             }
         }
@@ -90,10 +99,14 @@ impl<T> Scheduler<T> {
     /// `None` once all that is left must wait for a round, for which the replica then wakes.
     pub fn pop(&mut self, shares: &Shares) -> Option<T> {
         let mut of_peers = |class| {
-            let next = self.peers[class as usize].pop(|firm| {
-                // A start counts on reading a peer's seal before the response that followed it.
+            // A start counts on reading a peer's seal before the response that followed it.
+            let behind = Vec::from_iter(
+                (self.peers[Class::Votes as usize].nodes()).take_while(|_| class == Class::Errands),
+            );
+            let next = self.peers[class as usize].pop(|firm, node| {
                 shares.has_credit(firm, class)
-                    && (class != Class::Errands || shares.has_credit(firm, Class::Votes))
+                    && !(class == Class::Errands
+                        && (behind.contains(node) || shares.owes_fines(node)))
             });
             next.map(|(_, item)| item)
         };

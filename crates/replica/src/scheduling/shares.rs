@@ -34,6 +34,8 @@ pub struct Shares {
     roster: Arc<Roster>,
     /// By class, in microseconds of this machine.
     debts: [Debts; 3],
+    /// By node, so that one which floods cannot shut its firm's other nodes out.
+    fines: Debts,
     round: u64,
     slowdown: u64,
 }
@@ -43,6 +45,7 @@ impl Shares {
         Shares {
             roster,
             debts: Default::default(),
+            fines: Debts::default(),
             round: 0,
             slowdown: 1,
         }
@@ -61,6 +64,7 @@ impl Shares {
     pub(crate) fn step(&mut self, now_ms: u64, are_needed: impl Fn(NodeSet) -> bool) {
         let rounds = (now_ms / ROUND_MS).saturating_sub(self.round);
         self.round += rounds;
+        self.fines.grant(rounds.saturating_mul(QUANTUM_US));
         for class in Class::ALL.into_iter().filter(|_| rounds > 0) {
             let waiting = self.overdrawn_in(class);
             let is_hurried = !waiting.is_empty() && are_needed(waiting);
@@ -71,7 +75,11 @@ impl Shares {
 
     /// When the next round begins, if any firm is waiting for one.
     pub(crate) fn next_round_ms(&self) -> Option<u64> {
-        let is_awaited = self.debts.iter().any(|it| it.highest() >= CREDIT_US);
+        let is_awaited = self
+            .debts
+            .iter()
+            .chain([&self.fines])
+            .any(|it| it.highest() >= CREDIT_US);
         is_awaited.then_some((self.round + 1) * ROUND_MS)
     }
 
@@ -111,6 +119,18 @@ impl Shares {
     pub(crate) fn refund(&mut self, firm: Firm, class: Class, cost: Cost) {
         let price = self.price(class, cost);
         self.debts[class as usize].refund(firm, price);
+    }
+
+    /// While a node owes too much in fines, its errands wait.
+    pub(crate) fn fine(&mut self, node: &PublicKey, cost: Cost) {
+        let (alone, price) = (Firm::of(None, node), self.price(Class::Errands, cost));
+        if self.fines.of(alone) < MOST_DEBT_US {
+            self.fines.charge(alone, price);
+        }
+    }
+
+    pub(crate) fn owes_fines(&self, node: &PublicKey) -> bool {
+        self.fines.of(Firm::of(None, node)) >= CREDIT_US
     }
 
     fn price(&self, class: Class, cost: Cost) -> u64 {

@@ -23,9 +23,12 @@ fn flood(world: &mut World, seconds: u64, per_second: u64) {
     }
 }
 
-fn replies_to_the_liar(world: &mut World) -> u64 {
+fn replies_to(machine: usize, world: &mut World) -> u64 {
     let readings = world.read_meter();
-    let received = readings.labels.iter().zip(&readings.traffic[LIAR].labelled);
+    let received = readings
+        .labels
+        .iter()
+        .zip(&readings.traffic[machine].labelled);
     let replies = received.filter(|(label, _)| label.starts_with("HistoryReply"));
     replies.map(|(_, count)| count).sum()
 }
@@ -36,7 +39,7 @@ fn a_peer_that_floods_gets_next_to_no_answers_until_it_has_stopped() {
     flood(&mut world, 2, 5_000);
     world.start_meter();
     flood(&mut world, 5, 5_000);
-    let replies = replies_to_the_liar(&mut world);
+    let replies = replies_to(LIAR, &mut world);
     assert!(replies < 50, "{replies} replies");
     assert!(world.held_back_by(0).is_empty(), "its votes waited");
 
@@ -44,7 +47,7 @@ fn a_peer_that_floods_gets_next_to_no_answers_until_it_has_stopped() {
     world.read_meter();
     flood(&mut world, 1, 1_000);
     world.run_for(1_000).unwrap();
-    assert_eq!(replies_to_the_liar(&mut world), 1_000);
+    assert_eq!(replies_to(LIAR, &mut world), 1_000);
 }
 
 /// The liar asks for everything in each millisecond, which would be 800,000 copies. It can pay for 1,000 a second, and 4,000 at once.
@@ -79,4 +82,22 @@ fn the_oracle_of_fair_service_fires_if_a_flood_is_called_modest() {
     let mut world = started();
     world.demand_fair_service(&[0, LIAR]);
     flood(&mut world, 2, 5_000);
+}
+
+#[test]
+fn a_node_that_floods_costs_its_colleague_no_answers() {
+    const COLLEAGUE: usize = 7;
+    let trusts =
+        trellis_ledger::trust::NamedQuorumSet::of_firms(5, (0..7).map(|firm| format!("f{firm}")));
+    let graph = Graph::new("flat", [1, 1, 1, 1, 1, 1, 2].map(|it| (it, trusts.clone())));
+    let mut world = World::new(with_liars(0, graph, &[(6, Lie::BadHistory)]));
+    world.close_ledgers(3).unwrap();
+    flood(&mut world, 2, 5_000);
+    world.start_meter();
+    for _ in 0..5 {
+        let request = Message::HistoryRequest(HistoryRequest::Headers { from: u64::MAX });
+        world.forge(COLLEAGUE, &[0], request);
+        flood(&mut world, 1, 5_000);
+    }
+    assert_eq!(replies_to(COLLEAGUE, &mut world), 5);
 }
