@@ -146,3 +146,30 @@ fn a_liar_that_keeps_offering_to_carry_does_not_put_off_the_repair_of_a_slot() {
         Ok(())
     });
 }
+
+/// All the nodes are needed, and stand in a line. The one at its end restarts.
+fn assert_serves_at_the_end_of_a_line(nodes: usize) {
+    play(Plan::calm(0, Graph::flat(nodes as _, nodes)), |world| {
+        let pairs = (0..nodes).flat_map(|a| (0..nodes).map(move |b| (a, b)));
+        let pairs = pairs.filter(|(a, b)| a.abs_diff(*b) > 1).collect();
+        world.begin(Fault::Cut {
+            pairs,
+            noticed: true,
+        });
+        world.restart([0], Aftermath::Synced);
+        let serves = |world: &World| world.replica(0).is_some_and(|it| it.is_serving());
+        assert!(world.run_until(30_000, serves)?, "it does not serve");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_node_starts_though_one_that_it_needs_is_two_links_away() {
+    assert_serves_at_the_end_of_a_line(3);
+}
+
+#[test]
+#[should_panic(expected = "it does not serve")] // Expected to fail: bug 163.
+fn a_node_starts_though_one_that_it_needs_is_three_links_away() {
+    assert_serves_at_the_end_of_a_line(4);
+}
