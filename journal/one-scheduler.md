@@ -53,7 +53,7 @@ So those targets are missed, and recovery is slower. The last row is probably th
 - **Order matters in one place.** A start must read a peer's seal before the response that followed it. So a node's errands wait while its votes do.
 - **Fines first fell on the whole firm.** On real processes, a validator that flooded then kept its firm's wiped watcher from catching up for 33 s. They now fall on the node.
 - **The end of a link overtook that peer's waiting messages,** so an old process's tip could pass for the new one's. Its votes and batches now go first, and its errands are dropped.
-- **The oracle of fair service found a fault at once.** In an overload, a watcher's handoffs to another firm used up its own validators' share for batches. Packing is now an errand.
+- **The oracle of fair service found a fault at once.** In an overload, a watcher's handoffs to another firm used up its own validators' share for batches. Packing is now charged to the node alone. As an errand that is dropped, it left a weak packer at 6.0 s.
 - **Another order within a turn changes every seed.** It showed that a slow disk counted as well between two writes, which is mended.
 
 ## What is left
@@ -71,6 +71,7 @@ and then 1,000. The first row is from before acknowledged batches, which raised 
 | The backlog's part of the window | Confirmed a second meanwhile | p99 from 5 s after | Confirmed a second then |
 | --- | --- | --- | --- |
 | The controller | 3,151; 1,151 | 4.4 s; 12.7 s | 3,332; 4,598 |
+| The controller, as it is now | 3,013; 2,167 | 4.1 s; 12.8 s | |
 | Half | 2,971; 2,730 | 4.5 s; 4.0 s | 3,227; 2,848 |
 | 35%, as in that commit | 2,946; 2,807 | 2.6 s; 2.4 s | 2,698; 2,393 |
 | A quarter | 2,946; 2,807 | 2.1 s; 2.0 s | 2,218; 1,724 |

@@ -22,6 +22,11 @@ impl Context<'_> {
         *peer == self.view.key || shares.charge(shares.firm_of(peer), class, cost)
     }
 
+    /// Only that node pays, so that a watcher cannot use up what its validators' batches need.
+    pub fn charge_packing(&mut self, peer: &PublicKey, cost: Cost) -> bool {
+        self.outbox.shares.charge_packing(peer, cost)
+    }
+
     /// It must be for something that nobody else can have made `peer` send.
     pub fn fine(&mut self, peer: &PublicKey, cost: Cost) {
         self.outbox.shares.fine(peer, cost);
@@ -36,8 +41,7 @@ impl Context<'_> {
     /// Whether the scheduler would serve `peer` now. Work for it that does not wait in its queue must ask this first.
     pub fn has_credit(&self, peer: &PublicKey, class: Class) -> bool {
         let shares = &self.outbox.shares;
-        shares.has_credit(shares.firm_of(peer), class)
-            && !(class == Class::Errands && shares.owes_fines(peer))
+        shares.has_credit(shares.firm_of(peer), class) && !shares.holds_back(peer, class)
     }
 
     /// Runs `is_signed` on something of `signer` that `from` has passed on, if it can be paid for. A check that fails is

@@ -174,20 +174,19 @@ fn signed_ones(
     payments: Vec<Payment>,
 ) -> Vec<(Checked, Payment)> {
     let (mut signed, mut rest) = (Vec::new(), payments.into_iter().peekable());
-    // To pack for another firm is an errand, so that its watcher cannot use up what its validators' batches need.
-    while rest.peek().is_some()
-        && (cx.membership.is_colleague(from) || cx.has_credit(from, Class::Errands))
-    {
+    while rest.peek().is_some() {
         let (mut group, mut signatures) = (Vec::new(), 0);
         while let Some(payment) = rest.next_if(|_| signatures < HANDOFF_GROUP_SIGNATURES) {
             signatures += payment.view().weight() as usize;
             group.push(payment);
         }
-        if !cx.charge(from, Cost::of_checking(signatures), Class::Lanes) {
+        let bytes = group.iter().map(|it| it.bytes().len()).sum();
+        let may_pack = cx.membership.is_colleague(from)
+            || cx.charge_packing(from, Cost::of_packing(signatures, bytes));
+        if !may_pack || !cx.charge(from, Cost::of_checking(signatures), Class::Lanes) {
             break;
         }
         let views: Vec<PaymentView> = group.iter().map(Payment::view).collect();
-        let bytes = views.iter().map(|it| it.bytes().len()).sum();
         let checked = check_payments(cx.network, &views);
         let is_spoiled = checked.iter().any(|it| !it.is_signed());
         signed.extend((checked.into_iter().zip(group)).filter(|(it, _)| it.is_signed()));
@@ -198,8 +197,6 @@ fn signed_ones(
         // Our own firm may hand us all its clients' payments.
         if cx.membership.is_colleague(from) {
             cx.refund(from, Cost::of_checking(signatures), Class::Lanes);
-        } else {
-            cx.charge(from, Cost::of_packing(signatures, bytes), Class::Errands);
         }
     }
     signed

@@ -90,7 +90,10 @@ impl Cost {
 
     /// Another firm's payments go from our lane to every node, and come out of our share of links and ledgers.
     pub fn of_packing(signatures: usize, bytes: usize) -> Cost {
-        Cost(signatures.max(bytes / PACKED_BYTES) as u64 * PACKET_US)
+        Cost(
+            Cost::of_checking(signatures).0
+                + Cost::of_passing_on(signatures.max(bytes / PACKED_BYTES)).0,
+        )
     }
 
     pub fn of_a_copy(bytes: usize) -> Cost {

@@ -76,7 +76,7 @@ impl<T> Scheduler<T> {
                 let queue = self.peers[class as usize].push(firm, node, item);
                 if class == Class::Errands
                     && queue.len() > MAX_WAITING_ERRANDS
-                    && (!shares.has_credit(firm, Class::Errands) || shares.owes_fines(&node))
+                    && (!shares.has_credit(firm, Class::Errands) || shares.holds_back(&node, class))
                     && shares.has_credit(firm, Class::Votes)
                     && shares.charge(firm, Class::Votes, Cost::MESSAGE)
                 {
@@ -105,8 +105,8 @@ impl<T> Scheduler<T> {
             );
             let next = self.peers[class as usize].pop(|firm, node| {
                 shares.has_credit(firm, class)
-                    && !(class == Class::Errands
-                        && (behind.contains(node) || shares.owes_fines(node)))
+                    && !(class == Class::Errands && behind.contains(node))
+                    && !shares.holds_back(node, class)
             });
             next.map(|(_, item)| item)
         };

@@ -121,16 +121,25 @@ impl Shares {
         self.debts[class as usize].refund(firm, price);
     }
 
+    pub(crate) fn charge_packing(&mut self, node: &PublicKey, cost: Cost) -> bool {
+        self.charge(Firm::of(None, node), Class::Lanes, cost)
+    }
+
+    /// Whether a node's messages must wait for a debt of its own, whatever credit its firm has.
+    pub(crate) fn holds_back(&self, node: &PublicKey, class: Class) -> bool {
+        match class {
+            Class::Votes => false,
+            Class::Lanes => !self.has_credit(Firm::of(None, node), class),
+            Class::Errands => self.fines.of(Firm::of(None, node)) >= CREDIT_US,
+        }
+    }
+
     /// While a node owes too much in fines, its errands wait.
     pub(crate) fn fine(&mut self, node: &PublicKey, cost: Cost) {
         let (alone, price) = (Firm::of(None, node), self.price(Class::Errands, cost));
         if self.fines.of(alone) < MOST_DEBT_US {
             self.fines.charge(alone, price);
         }
-    }
-
-    pub(crate) fn owes_fines(&self, node: &PublicKey) -> bool {
-        self.fines.of(Firm::of(None, node)) >= CREDIT_US
     }
 
     fn price(&self, class: Class, cost: Cost) -> u64 {
