@@ -4,6 +4,7 @@ use trellis_ledger::PublicKey;
 
 use super::Replica;
 use crate::chain::LAST_WINDOWS;
+use crate::context::{Class, Cost};
 use crate::summary::Gap;
 use crate::{Halt, Summary};
 
@@ -26,7 +27,9 @@ impl Replica {
         }
         if summary.is_bare() {
             for slot in window.clone() {
-                (self.seals).serve_own(cx, self.consensus.journal(), asker, slot)?;
+                if slot > cx.tip() || cx.charge(&asker, Cost::of_a_copy(0), Class::Errands) {
+                    (self.seals).serve_own(cx, self.consensus.journal(), asker, slot)?;
+                }
             }
             self.consensus.repeat_to(cx, asker, window);
         } else {

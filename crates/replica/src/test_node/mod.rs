@@ -3,6 +3,7 @@
 //! The network has the firms `a` to `e`, each with one validator that needs four of the five. So two peers block a node,
 //! and one does not. The node under test is [`ME`], and it has a link to each of [`PEERS`].
 
+mod a_links_end_overtakes_nothing;
 mod old_ledgers_are_read_elsewhere;
 mod store;
 

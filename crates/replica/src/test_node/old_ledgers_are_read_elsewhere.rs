@@ -16,7 +16,7 @@ fn replies_to(message: impl Fn(trellis_ledger::Header) -> Message) -> Vec<Messag
 }
 
 /// A replica on the node's store, with a link to the first peer.
-fn replica_of(node: &TestNode) -> Replica {
+pub(super) fn replica_of(node: &TestNode) -> Replica {
     let recovered = Recovered {
         state: node.view().state.clone(),
         batches: Vec::new(),

@@ -1,6 +1,7 @@
 //! A peer that asks for more than its firm's share is answered no faster than that, and hardly at all once its queue overflows.
 
-use trellis_replica::{HistoryRequest, Message};
+use trellis_ledger::PublicKey;
+use trellis_replica::{HistoryRequest, Message, Summary};
 use trellis_sim::liars::{Lie, ask_for_everything};
 use trellis_sim::{Graph, World};
 
@@ -50,9 +51,8 @@ fn a_peer_that_floods_gets_next_to_no_answers_until_it_has_stopped() {
     assert_eq!(replies_to(LIAR, &mut world), 1_000);
 }
 
-/// The liar asks for everything in each millisecond, which would be 800,000 copies. It can pay for 1,000 a second, and 4,000 at once.
-#[test]
-fn a_peer_that_asks_again_and_again_for_everything_gets_no_more_than_it_pays_for() {
+/// The liar sends a `request` for ten seconds, one in each `gap_ms`. Returns how many more messages node 0 then sends.
+fn answers_to(gap_ms: u64, request: impl Fn(u64, &[PublicKey]) -> Message) -> u64 {
     let [calm, asked] = [false, true].map(|asks| {
         let plan = with_liars(0, Graph::flat(5, 7), &[(6, Lie::BadHistory)]);
         let mut world = World::new(never_resting(plan));
@@ -60,19 +60,33 @@ fn a_peer_that_asks_again_and_again_for_everything_gets_no_more_than_it_pays_for
         let keys = world.map().firms.iter().map(|firm| firm.nodes[0].key);
         let unheard = Vec::from_iter(keys.cycle().take(70));
         world.start_meter();
-        for _ in 0..10_000 {
+        for _ in 0..10_000 / gap_ms {
             if asks {
-                let request = ask_for_everything(world.height() - 10, &unheard);
-                world.forge(LIAR, &[0], request);
+                world.forge(LIAR, &[0], request(world.height() - 10, &unheard));
             }
-            world.run_for(1).unwrap();
+            world.run_for(gap_ms).unwrap();
         }
         sent_by(&world.read_meter(), 0..1)
     });
-    assert!(
-        (calm + 1..calm + 7_000).contains(&asked),
-        "{asked} messages against {calm}"
-    );
+    asked.saturating_sub(calm)
+}
+
+/// It asks for 800,000 copies.
+#[test]
+fn a_peer_that_asks_again_and_again_for_everything_gets_no_more_than_it_pays_for() {
+    let answers = answers_to(1, ask_for_everything);
+    assert!((1..7_000).contains(&answers), "{answers} answers");
+}
+
+/// It can pay for 1,000 copies a second, and 4,000 at once.
+#[test]
+fn nor_does_one_that_asks_too_slowly_to_be_fined() {
+    for gap_ms in [5, 15, 50] {
+        let bare = answers_to(gap_ms, |slot, _| Summary::bare(slot).into());
+        for answers in [bare, answers_to(gap_ms, ask_for_everything)] {
+            assert!((1..14_000).contains(&answers), "{answers} answers");
+        }
+    }
 }
 
 /// The control for that oracle.

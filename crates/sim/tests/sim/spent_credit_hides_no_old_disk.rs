@@ -1,16 +1,25 @@
 //! A liar can have a responder pass on so much that its credit with a starting node is nearly spent. Whatever is left
-//! then, a response that counts towards the height must also have been read for the statement that it shows.
+//! then, a response that counts towards the height must also have been read for the statement that it shows, and
+//! after the seal that came before it.
 
-use trellis_ledger::Signature;
+use trellis_ledger::{Seal, Signature};
 use trellis_replica::{Envelope, Message, RecoveryResponse};
 use trellis_scp::{Statement, Value};
 use trellis_sim::network::test_key;
 use trellis_sim::{Aftermath, Fault, Graph, Plan};
 
-use crate::stage::{Scene, crash, play};
+use crate::stage::{Scene, WINDOW, crash, play};
 
-/// Whether node 0 is free to vote after the one response that it lacks, which comes behind `pings` pings.
-fn votes_after(pings: usize, shows_a_forgotten_statement: bool) -> bool {
+/// What the responder has of node 0 that node 0 has forgotten.
+#[derive(Clone, Copy, PartialEq)]
+enum Shown {
+    Nothing,
+    Statement,
+    Seal,
+}
+
+/// Whether node 0 is ever free to vote after the one response that it lacks, which comes behind `pings` pings.
+fn votes_after(pings: usize, shown: Shown) -> bool {
     let mut votes = false;
     play(
         Plan {
@@ -47,13 +56,21 @@ fn votes_after(pings: usize, shows_a_forgotten_statement: bool) -> bool {
                 nonce,
                 height: Some(height),
                 starting: false,
-                heard: shows_a_forgotten_statement.then_some(forgotten),
+                heard: (shown == Shown::Statement).then_some(forgotten),
                 signature: Signature([0; 64]),
             };
             // All of it is taken in at one instant, so that no credit is earned in between.
             let pause = world.begin(Fault::Pause(0));
             (0..pings).for_each(|_| world.forge(1, &[0], Message::Ping(Default::default())));
             world.run_for(50)?;
+            if shown == Shown::Seal {
+                let mut header = world.header(height).clone();
+                header.sequence += 2 * WINDOW;
+                let seals = vec![Seal::sign(&network, &requester, &header)];
+                world.waive_promises();
+                world.forge(1, &[0], Message::Seals { header, seals });
+                world.run_for(50)?;
+            }
             world.forge(
                 1,
                 &[0],
@@ -61,23 +78,28 @@ fn votes_after(pings: usize, shows_a_forgotten_statement: bool) -> bool {
             );
             world.run_for(50)?;
             world.end(pause);
-            world.run_for(500)?;
-            votes = world.replica(0).unwrap().may_vote();
+            votes = world.run_until(3_000, |it| it.replica(0).unwrap().may_vote())?;
             Ok(())
         },
     );
     votes
 }
 
+/// A peer's votes wait from its 6,667th ping on. Work would be broken off at twice that debt.
+fn assert_is_read_first(shown: Shown) {
+    for pings in (6_664..=6_670).chain(13_331..=13_337) {
+        assert!(votes_after(pings, Shown::Nothing), "it is not read at all");
+        assert!(!votes_after(pings, shown), "after {pings} pings");
+    }
+}
+
 #[test]
 fn no_response_counts_while_the_statement_that_it_shows_goes_unread() {
-    // Its messages wait from the 6,667th ping on, and work is broken off at twice that debt.
-    let pings = (6_664..=6_670).chain(13_331..=13_337);
-    assert!(
-        votes_after(6_670, false) && !votes_after(13_331, false),
-        "the credit ends elsewhere"
-    );
-    for pings in pings {
-        assert!(!votes_after(pings, true), "after {pings} pings");
-    }
+    assert_is_read_first(Shown::Statement);
+}
+
+/// The two wait in different queues.
+#[test]
+fn no_response_overtakes_the_seal_that_came_before_it() {
+    assert_is_read_first(Shown::Seal);
 }
