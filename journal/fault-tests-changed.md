@@ -366,3 +366,45 @@ Tests that were only added to, or that only follow a changed interface with the 
 | The simulator's model of the chain, and the lab's `sound_run` | They allow format 4 from protocol 2, and never let a transfer's bytes be called rejected. | The rest is added. | The same reader: as strict under protocol 1, and stricter on supplies. A refusal for a conflict no longer counts as the rare path of a rejection. |
 | The outside check's run, `spans.go`, and its test helpers | Accounts run beside the payments. Errands skip what has no input or signature, and actions no longer count as joint payments. | No limit or timing changed. | The same reader: as strict. Account errands share the cap on errands under way, and the draw of past payments, so plain payments are asked about a little less often. |
 | The gateway's `Fixture::new`, the pinned types, the API tests' network, and the lab's pollers | Helpers were split, one more crate is pinned, and the pollers name no ledger. | No assertion changed. | The same reader: as strict, and the last is stricter. |
+
+## With exchanges, the scheduler and acknowledged batches
+
+A reader who wrote none of the changes judged them from their diffs against `7f913fb3`. The three tests that the reader put back or added here have yet to be checked by another.
+
+| Test | What changed | Verdict |
+| --- | --- | --- |
+| `spent_credit_hides_no_old_disk` | The counts of pings moved to where credit now ends. | **Was weaker, and is restored.** At half of the counts the response was never read, and nothing tested the new order of a seal and a response. Each count now has a control, and a new test fails if the response overtakes the seal. |
+| `forgotten_votes_fork_nothing` | Cuts begin later, and two nodes miss prepare votes for 5 s. | As strict. The control has the same staging, and must still fork. |
+| `two_lying_leaders_…_within_two_seconds` | It was marked as expected to fail. | Restored. See [bug 162](bug-162-two-liars-lead-three-rounds.md). |
+| The guard of 20,000 messages a link | It is four for each planned ledger if that is more, and acknowledgements get as many again. | **Weaker.** It allows twice as many in most plans, and eight times in the longest. It still stops a run that feeds on itself, but later. |
+| `…asks_again_and_again…` | It asks each millisecond. | **Was weaker, and is restored.** Fines for the full queue hid the price of answers. A twin asks more slowly, and found [a fault](bug-166-a-liar-spends-what-repair-needs.md). |
+| `…gets_a_trickle_of_answers…` | It floods five times as fast, and no longer wants at least one answer. | **Weaker:** nothing bounds the answers at the old rate. Stricter afterwards, and the flooder's votes must not wait. |
+| Forged certificates, proposals and relayed statements | 1,000 are sent where 3 sufficed. "Soon not checked" became "not taken". | **Weaker.** A share of the time is the bound now. And nothing shows any more that forgeries cost an honest relay nothing else: its firm pays for their checks. |
+| Tests of rate limits, bans, the status of flooding, subscriptions and reminders | Deleted. | Gone with their mechanisms. The oracle of fair service replaces "not taken for a flooder". No test bounds a firm's own handoffs, or the disk reads for old summaries. |
+| `liars_who_claim_to_hear_nobody…` | It counts honest nodes' messages for each ledger, under 1.5 times. It counted all, under 10 times. | As strict on relaying. It no longer sees that liars keep the network from resting, which is why the old form failed, at 13 times. |
+| `an_equivocating_leader_is_outlived_and_caught` | Three chances in place of one. | **Weaker** on being caught, and as strict on being outlived. |
+| Two tests of a leader that leaves batches out | "Passed over" became "costs one ledger", and a p99 within 1.5 times. | **Weaker, as the promise is:** such a leader keeps its turns. |
+| Tests of lanes that are left out, of excuses, of `LeavingOut` and of a validator's handoffs | Deleted or turned round. | Gone with their mechanisms. Their successors are stricter: no withheld or badly signed batch is listed at all, and a mended lane serves at once. |
+| Two tests of `cut_off_nodes…`; an outage in a third round; proposals kept back; a change of pace; a batch that an outline lists; a batch that was voted for | Their staging waits, cuts or spoils something more. | As strict. Each still reaches its case, and no assertion changed. |
+| Liars and tests that sent `Waiting`, `WantCertificates` or `HeldUp` | They send summaries or false acknowledgements. | As strict. |
+| Links that stay cut in drawn runs | Odd seeds leave only a tree, among nodes that have started. | Stricter for those nodes. **Weaker** for a node that is still starting, which meets cuts only in even seeds. The exception was made after seeds 93 and 121 failed, and 121 was not traced to bug 163. |
+| The marks of bugs 79, 80, 81, 111 and 148 | Some were removed. | Stricter. But the victim's test of bug 81 first passed only because its liar answers no pings. |
+
+## With the gateway's books on an account
+
+The same reader, by reading alone.
+
+| Test | What changed | Verdict |
+| --- | --- | --- |
+| `check.js`, `campaign.js` and both campaigns | Customers' entries are worked out from the answers and the firms' transfers. There are six setbacks in place of three restores, and payments within firms. | Stricter on restores: no key is given up, and no webhook or position is excused. As strict on money. Sizes, seeds and the nine tenths are the same. The ledger no longer shows whose money moved, and the check opens no records. |
+| `differsOnlyInDetails` | After a setback, answers and webhooks are compared without six personal fields. | **Weaker.** A field may change as well as vanish, even for a key that the backup had. `to` is one of them. Only balances would show a wrong payee. |
+| `holds.js` | "Spent while held" went. A refused credit gets one try at the end. | **Weaker:** under faults, nobody tries to spend a credit before its review. `crates/books` and `restores.test.js` do. Stricter for refused ones. |
+| `freezes.js` | "Spent while frozen" went. | **Weaker, as the promise is.** A payment that races a freeze may be confirmed in any ledger. One that is sent after the gateway shows the freeze must still be refused. |
+| `restores` and `clones`, for `beacons`, `reboots`, `predecessors`, `hidden_pasts`, `images` and `snapshots` | They demand the first answer with no operator, where those demanded `paused`. | Stricter, and the rest is gone with beacons, witnesses and `resume`. No clone is asked for a read while ledgers are hidden from it. |
+| The marked tests of bugs 126 to 131 and 152 | They moved, or lost their marks. | As strict: a standby that lags loses more than bug 126's did. Bug 127's setting no longer matters. |
+| `poison.test.js` (bug 60) | A real gateway sends 500 at a time, with the limit on requests raised. Emptied books then post them again. | **Weaker.** No ledger has more than about 500, long details are in no record, and the last payment is to its own payer. Announcing ahead is gone, but no test here fills one ledger from a hostile partner. |
+| `seals.test.js`, "a node's word" | `try_later` in place of `expired`. | As strict. The false word moves nothing, and the key then pays once. |
+| "The database refuses wrong books" | Reconciliation must find 4 wrong rows, where constraints refused 18. | **Weaker:** found afterwards, and no longer refused. |
+| The 33 files of `books/tests` | Deleted. | Gone with the old books. They were not compared with their successors one by one. One promise went with them: that a flood of deposits holds up no payment. |
+| The back office during a stall | A block and a refund are "not decided yet". | Weaker, as the promise is. `decisions.test.js` shows that such a block holds all the same. |
+| `floods`, `lifetimes`, `new_assets`, `lies_cost_little`, `outages`, `requests`, `files`, `devnet`, `operating`, `releases/saved`, and the rest of `compliance` and `books` | Other tables, payees or codes. Cases of announcements, a partner's address and an index went. | As strict, or gone with their mechanisms. `floods` is four times as large. |
