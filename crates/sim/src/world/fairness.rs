@@ -12,14 +12,6 @@ const FULL_US: u64 = 50_000;
 /// Refusals may outlast a shortage by this long.
 const AFTERMATH_MS: u64 = 10_000;
 
-#[derive(Default)]
-pub(super) struct Fairness {
-    /// The machines of the firms that keep within their shares.
-    modest: Vec<usize>,
-    /// If refusals are judged, until when they are excused.
-    excused_until_ms: Option<u64>,
-}
-
 impl World {
     /// A firm within its share waits a bounded time, whatever the others send. From now on, each of these machines must handle
     /// every message of the others in the turn for which it was read, and hold none of them back.

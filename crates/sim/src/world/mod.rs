@@ -57,6 +57,15 @@ const MOST_MESSAGES_PER_LINK: u64 = 20_000;
 /// A plan of many ledgers gets at least what a calm network sends for those.
 const MESSAGES_PER_LINK_AND_LEDGER: u64 = 4;
 
+/// What a scenario has asked the oracles of [`fairness`] for.
+#[derive(Default)]
+struct Fairness {
+    /// The machines of the firms that keep within their shares.
+    modest: Vec<usize>,
+    /// If refusals are judged, until when they are excused.
+    excused_until_ms: Option<u64>,
+}
+
 /// It is given the effects that leave with it.
 type HeldCheck = Box<dyn FnOnce(&mut World, &[Effect]) -> Verdict + Send>;
 
@@ -106,7 +115,7 @@ pub struct World {
     /// Every answer to a client, with its time, if someone wants them.
     told: Option<Vec<(u64, Hash, Answer)>>,
     meter: Option<Meter>,
-    fairness: fairness::Fairness,
+    fairness: Fairness,
     /// Folds in the time, place and outcome of every turn.
     fingerprint: u64,
 }
