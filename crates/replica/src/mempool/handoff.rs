@@ -180,11 +180,13 @@ fn signed_ones(
             signatures += payment.view().weight() as usize;
             group.push(payment);
         }
-        if !cx.charge(from, Cost::of_checking(signatures), Class::Lanes) {
+        let bytes = group.iter().map(|it| it.bytes().len()).sum();
+        let may_pack = cx.membership.is_colleague(from)
+            || cx.charge_packing(from, Cost::of_packing(signatures, bytes));
+        if !may_pack || !cx.charge(from, Cost::of_checking(signatures), Class::Lanes) {
             break;
         }
         let views: Vec<PaymentView> = group.iter().map(Payment::view).collect();
-        let bytes = views.iter().map(|it| it.bytes().len()).sum();
         let checked = check_payments(cx.network, &views);
         let is_spoiled = checked.iter().any(|it| !it.is_signed());
         signed.extend((checked.into_iter().zip(group)).filter(|(it, _)| it.is_signed()));
@@ -195,8 +197,6 @@ fn signed_ones(
         // Our own firm may hand us all its clients' payments.
         if cx.membership.is_colleague(from) {
             cx.refund(from, Cost::of_checking(signatures), Class::Lanes);
-        } else {
-            cx.charge(from, Cost::of_packing(signatures, bytes), Class::Lanes);
         }
     }
     signed
