@@ -11,9 +11,9 @@ two marks that books keep for good once they have resumed, so the second and thi
 | --- | --- |
 | A key with a review was exempt from the prefix. A payment that was held in the backup, and made by the lost books, **was made again** when an officer allowed it | The prefix holds for every key |
 | The column `resends` was dropped. A review that said "it is paid only when it is sent again" was paid by the gateway itself | The held request carries that mark |
-| A refund that only an `unknown_spend` remembered could be sent again | Such entries become claims in the base |
+| A refund that only an `unknown_spend` remembered could be sent again, and one that only a deposit remembered was accepted again | Such entries become claims in the base |
 | Decisions that had been withheld became final, so a key that the lost books had paid could be called `unpaid` or `expired` | They are left out, with their webhooks, and the key is stale |
-| A credit that the lost books had refused was screened anew, and a withheld `review.allowed` was sent | It waits for a person |
+| A credit that the lost books had held or refused was screened anew, or not at all, and a withheld `review.allowed` was sent | It waits for a person |
 | Money that the lost books had moved to the next seed was in nobody's balance, and nothing swept it | The upgrade follows each customer's address under every seed at hand |
 | What the lost books had paid that day counted toward no limit | It counts for its customer and for every token |
 

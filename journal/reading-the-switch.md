@@ -8,19 +8,17 @@ change a final answer, lose stored data, get around a control, or leak a custome
 | Part | Found |
 | --- | --- |
 | `upgrade`, most of `account`, and the posting of a base, beside the old program's tables, gate, `resume`, refunds and deferred deposits | [Bugs 170 to 172](bug-170-to-172-upgrading-restored-books.md) |
-| `deciding`, `posting` and `reader` in `crates/books`; `intake`, twins' flights, the sweeper, `rotation`, `policy`, the reviewer and most of `orders` | Nothing |
+| `deciding`, `posting` and `reader` in `crates/books`; `intake`, twins' flights, the sweeper, `rotation`, `policy`, the reviewer and most of `orders` | Nothing new |
 | `remittances`, `partner_api` but for its allowance, offers, recalls and the link to a partner | Nothing |
 
 What worked was to take each column of the old tables, and ask who reads it now. Nobody read `resends` or `doubted_ledger`, and `withheld` was read for one of its three purposes.
 
 ## Seen, and left as it is
 
-None of these has a test.
+Neither has a test.
 
-- Books that were restored before their upgrade have a refund that they *received* as a deposit. The base does not mark its remittance as refunded, so the partner could refund it again, with its own money.
-- Without a screening service, such books do not hold a credit that came during a block which they have lost.
+- If the first sign of a loss comes during the sweep, as from an old copy that still pays, a firm with no screening service does not hold the credits since its backup.
 - The upgrade has the whole base in memory, and first builds it after the sweep. A row that it cannot convert would stop it when the old program no longer runs. No such row was found.
-- While a customer's details are lost, a token without the scope `pay` can give it another phone number, since the books do not know that it had one.
 
 ## What was not read
 

@@ -4,7 +4,7 @@
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { readFile, writeFile } from "node:fs/promises";
+import { appendFile, readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 
@@ -13,7 +13,7 @@ import { clearOfMidnight, eventually, trellis } from "../gateway/processes.js";
 import { moveToAccounts, openSavedFirms, prepareUpgrade, start, unpack, upgrade } from "./upgrading.js";
 import { openNetwork, openSite } from "./world.js";
 
-let site, saved, network, north, east, south, unreleased;
+let site, saved, network, north, east, south, unreleased, oldWrite;
 
 const asked = (firm, key) => saved.answers.find(({ question }) => question.firm === firm.name && question.key === key);
 const outcome = ({ status, code }) => status ?? code;
@@ -43,6 +43,8 @@ before(async () => {
     DELETE FROM inquiries WHERE customer = 'gus';
     DELETE FROM former_addresses WHERE id = 'gus';
     DELETE FROM customers WHERE id = 'gus';
+    UPDATE entries SET kind = 'deposit', firm = NULL WHERE kind = 'refund_received';
+    DELETE FROM announcements WHERE refund_of IS NOT NULL;
     UPDATE reviews SET resends = 0 WHERE idempotency_key = 'waiting';
     UPDATE entries SET kind = 'unknown_spend', payment = NULL WHERE kind = 'refund_sent';
     DELETE FROM payments WHERE kind = 'refund'`);
@@ -54,7 +56,8 @@ before(async () => {
     UPDATE progress SET has_lost = 1, doubted_ledger = 0;
     UPDATE customers SET seed = 0, address = (SELECT address FROM former_addresses WHERE id = 'gus') WHERE id = 'gus';
     DELETE FROM former_addresses WHERE id = 'gus';
-    UPDATE entries SET kind = 'unknown_spend', payment = NULL, close_time_ms = ${Date.now()} WHERE kind = 'refund_sent' OR amount = '-10100';
+    UPDATE entries SET kind = 'unknown_spend', payment = NULL, reference = '', close_time_ms = ${Date.now()} WHERE kind = 'refund_sent' OR amount = '-10100';
+    DELETE FROM payments WHERE kind = 'refund';
     DELETE FROM spending;
     INSERT INTO controls (customer, blocked, daily_limits) VALUES ('eve', 0, '{"USD":"7"}');
     UPDATE payments SET status = 'pending', ledger = NULL WHERE idempotency_key = 'to-a-wallet';
@@ -63,6 +66,10 @@ before(async () => {
     INSERT INTO withheld (id, outcome) VALUES ('${unreleased.id}', '{"review":"${unreleased.review}","outputs":[]}')`);
   await network.issue(address, "17", "USD");
   for (const firm of [north, east, south]) await prepareUpgrade(firm);
+  const child = spawn(TRELLIS, ["gateway", "upgrade", north.config, "--newest-books"]);
+  child.stderr.on("data", (text) => text.includes("set aside") && child.kill("SIGKILL"));
+  await once(child, "close");
+  oldWrite = await north.database.execute("INSERT INTO audit VALUES (1, 0, 'gateway', 'found the log cut short', '{}', '')").then(() => "written", String);
   await Promise.all([north, east].map((firm) => upgrade(firm, "--newest-books").then(() => start(firm))));
 });
 after(() => site?.close());
@@ -113,12 +120,24 @@ test("what the lost books paid today counts toward the limits of its customer an
   assert.deepEqual([await pay("eve", "2"), await pay("ann", "1", east.tokensWithout.desk), await pay("eve", "1")], ["over_limit", "over_limit", "confirmed"]);
 });
 
-test("an old gateway that was left running can add nothing to the audit log during the upgrade", async () => {
-  const child = spawn(TRELLIS, ["gateway", "upgrade", south.config, "--newest-books"]);
-  child.stderr.on("data", (text) => text.includes("set aside") && child.kill("SIGKILL"));
-  await once(child, "close");
-  await assert.rejects(south.database.execute("INSERT INTO audit VALUES (1, 0, 'gateway', 'found the log cut short', '{}', '')"), /no such table/);
-  await upgrade(south);
+test("a refund that restored books took for a deposit is not accepted again", async () => {
+  const { key_prefix } = await east.call("GET", "/v1/status");
+  await east.call("PUT", "/v1/customers/eve/controls", { blocked: false, daily_limits: {} });
+  assert.equal(await sendAgain(east, `${key_prefix}funds`, { path: "/v1/payments", body: { from: "ann", to: "eve", amount: "6", asset: "USD" } }), "confirmed");
+  const { message } = await east.settle(asked(east, "refund").question.path, {}, { key: `${key_prefix}refund` });
+  assert.match(message ?? "it was paid", /has been refunded/);
+});
+
+test("an old gateway that was left running can add nothing to the audit log during the upgrade", () => {
+  assert.match(oldWrite, /relation "audit" does not exist/);
+});
+
+test("without a screening service, a credit waits too, since it may have come during a block that was lost", async () => {
+  const [{ address }] = await south.database.query("SELECT address FROM customers");
+  await network.issue(address, "19", "USD");
+  await appendFile(south.config, "\n[compliance]\n");
+  await writeFile(join(south.dir, "last-ledger.decisions"), "1000000");
+  await upgrade(south, "--newest-books");
   await start(south);
-  assert.equal((await south.reconcile()).exitCode, 0);
+  assert.equal((await held(south, "19.00"))?.found_again, true);
 });

@@ -27,6 +27,13 @@ const RECEIVED: &str = "SELECT paid.*, particulars,
 /// The old program counted them toward limits only as it resumed.
 const UNKNOWN_SPENDS: &str = "SELECT customer, asset, amount, close_time_ms, reference,
     COALESCE(ledger > (SELECT doubted_ledger FROM old_progress), false) AS is_uncounted FROM old_entries WHERE kind = 'unknown_spend'";
+/// Restored books entered a refund as a deposit. Anyone can copy its reference, so the money must fit too.
+const RETURNED: &str = "SELECT paid.id FROM old_entries AS back
+    JOIN old_entries AS sent ON (sent.customer, sent.kind, sent.reference) = (back.customer, 'remittance_sent', substr(back.reference, 33))
+    JOIN old_payments AS paid ON paid.id = sent.payment
+    WHERE back.kind = 'deposit' AND length(back.reference) = 64 AND CASE back.asset
+        WHEN paid.received_asset THEN back.amount = paid.received_amount
+        WHEN paid.asset THEN 10 * abs(back.amount - paid.amount) <= paid.amount + 0 END";
 
 pub struct Export<'a> {
     pub tail: &'a Tail<'a>,
@@ -80,6 +87,10 @@ impl<'a> Export<'a> {
             export
                 .items
                 .push(Carried::Claim(Claim::RefundSent(id(&reference)?)));
+        }
+        for (payment,) in all::<(String,)>(session, RETURNED).await? {
+            let claim = Claim::RefundReceived(id(&payment)?);
+            export.items.push(Carried::Claim(claim));
         }
         export.add_reviews(session).await?;
         export.add_spending(session).await?;

@@ -28,6 +28,7 @@ use trellis_client::Client;
 pub use self::context::IfInDoubt;
 use self::context::Upgrade;
 use self::export::Export;
+use self::losses::Losses;
 use self::tail::Tail;
 use crate::account::{self, BaseWriter, Beginning, Network};
 use crate::clock::now_ms;
@@ -95,12 +96,19 @@ impl Upgrade<'_> {
         doubts::check_owner(&mut session, self).await?;
         let mut tail = Tail::load(&mut session, self).await?;
         if found.is_none() {
-            while tail.close_time_ms < self.began_ms
-                || tail.ledger <= self.opening.head.last.sequence
-            {
-                tail.advance().await?;
+            loop {
+                while tail.close_time_ms < self.began_ms
+                    || tail.ledger <= self.opening.head.last.sequence
+                {
+                    tail.advance().await?;
+                }
+                doubts::settle(&mut session, self, &tail, if_in_doubt).await?;
+                if tail.has_lost == Losses::read(&mut session).await?.are_any {
+                    break;
+                }
+                // The credits that it has passed need reviews after all.
+                tail = Tail::load(&mut session, self).await?;
             }
-            doubts::settle(&mut session, self, &tail, if_in_doubt).await?;
         }
         session.commit().await?;
         tracing::info!("the old tables are set aside");

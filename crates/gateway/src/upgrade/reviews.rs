@@ -17,13 +17,15 @@ impl Tail<'_> {
     /// Opens a credit's review, if it needs one.
     pub fn quarantine(&mut self, entry: &mut Entry, announced: Option<&Announcement>) {
         let until_ms = self.blocked_until_ms.get(&entry.customer);
-        let screens = self.upgrade.network.config.screens() && entry.kind != EntryKind::Exchange;
+        let config = self.upgrade.network.config;
+        let may_have_been_held = self.has_lost && config.compliance.is_some();
+        let screens = config.screens() && entry.kind != EntryKind::Exchange;
         let (state, reason) = match until_ms {
             _ if entry.amount < 0 => return,
             Some(until_ms) if entry.close_time_ms <= until_ms.unsigned_abs() => {
                 (ReviewState::Held, BLOCKED)
             }
-            _ if screens => (ReviewState::Screening, UNSCREENED),
+            _ if screens || may_have_been_held => (ReviewState::Screening, UNSCREENED),
             _ => return,
         };
         let id = match entry.kind {

@@ -6,6 +6,7 @@ use trellis_client::api::Address;
 use trellis_ledger::{AssetId, Hash, PaymentView, PublicKey};
 
 use super::context::Upgrade;
+use super::losses::Losses;
 use super::rows::{
     self, Amount, Announcement, Entry, Event, Holder, Output, Payment, Pending, all, unexpected,
 };
@@ -53,6 +54,8 @@ pub struct Tail<'a> {
     pub unpaid: HashMap<String, Announcement>,
     refunded: HashSet<String>,
     pub added: Added,
+    /// Whether the books were known to have lost something when this was loaded.
+    pub has_lost: bool,
     /// The first, and its ledger.
     pub unknown_spend: Option<(u64, Hash)>,
 }
@@ -137,6 +140,7 @@ impl<'a> Tail<'a> {
                 .map(|(id,)| id)
                 .collect(),
             added: Added::default(),
+            has_lost: Losses::read(session).await?.are_any,
             unknown_spend: None,
             ledgers: Ledgers::after(network.config, network.nodes, ledger, trust),
         })
