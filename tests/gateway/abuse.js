@@ -41,6 +41,17 @@ class Attacker extends Rival {
     return { ...offer, place: 1, expires_ms: offer.quote.expires_ms };
   }
 
+  /** Cents, 254 in a payment. `payee` gives the address for each. */
+  async shower(payee, { coins = 250, rounds = 8 } = {}) {
+    const keys = range(NAMES).map((place) => keyOf(payee(place)));
+    let outputs = 0;
+    const dust = () => range(254).map(() => [keys[outputs++ % NAMES], USD, 1]);
+    await Promise.all((await this.coins(coins, 254 * rounds + 1)).map(async (coin) => {
+      for (let left = 254 * (rounds - 1) + 1; left > 0; left -= 254) coin = await this.pay(coin, [[this.key, USD, left], ...dust()]);
+    }));
+    return { outputs };
+  }
+
   payment(inputs, outputs) {
     const made = outputs.flatMap(([owner, asset, amount]) => [owner, [asset, 0], u64(amount)]);
     const body = bytes([1, inputs.length, outputs.length, 0, 1, 0], u64(Date.now() + 8_000), ...inputs.map(u64), ...made, this.key);
@@ -171,11 +182,15 @@ const ATTACKS = {
   },
   /** 508,000 such outputs, as fast as the network takes them. */
   async burst(rival) {
-    const [dust, rounds] = [Array(254).fill([keyOf(rival.victim), USD, 1]), 8];
-    await Promise.all((await rival.coins(250, 254 * rounds + 1)).map(async (coin) => {
-      for (let left = 254 * (rounds - 1) + 1; left > 0; left -= 254) coin = await rival.pay(coin, [[rival.key, USD, left], ...dust]);
-    }));
-    return { outputs: 250 * 254 * rounds };
+    return rival.shower(() => rival.victim);
+  },
+  /** As many, to 10,000 customers in turn. */
+  async spray(rival) {
+    return rival.shower((place) => rival.staff[place % NAMES]);
+  },
+  /** A wallet pays each of 10,000 customers once. */
+  async payroll(rival) {
+    return rival.shower((place) => rival.staff[place % NAMES], { coins: Math.ceil(NAMES / 254), rounds: 1 });
   },
 };
 
@@ -214,7 +229,7 @@ async function setUp(site, options) {
   const setting = { ...rival.setting, deskUrl: partnerUrl, deskAccount: await rival.linkTo("south", partnerUrl).account(), backEndPort: url };
   await network.wallet("issue", "mint", rival.address, "100000000", "USD");
   setting.north = { url: north.gateways[0].url, token: north.token, pest: north.customers.get("pest") };
-  Object.assign(setting, { victim: south.customers.get("pest"), dust: +options.dust });
+  Object.assign(setting, { victim: south.customers.get("pest"), staff: range(NAMES).map((number) => south.customers.get(`c${number}`)), dust: +options.dust });
   return { firms: { north, south }, setting };
 }
 
