@@ -77,8 +77,11 @@ impl Sweeper {
                     number,
                 }));
             }
+            let posted = postings.borrow().last.sequence;
             self.books.note_uncredited(|it| {
                 it.unsearched = Some(serial);
+                it.outputs
+                    .retain(|_, spent| spent.is_none_or(|by| by > posted));
                 it.outputs.extend(claims.iter().map(|it| (it.key(), None)));
             });
             claims.into_iter().for_each(|it| _ = found.send(it));
@@ -155,7 +158,16 @@ async fn read_index(genesis: &Genesis, nodes: &[Client]) -> Index {
                 }
             }));
         }
-        let (bytes, ..) = select_all(reads).await;
+        let mut first = select_all(reads);
+        let bytes = loop {
+            match timeout(REPLY_TIME, &mut first).await {
+                Ok((bytes, ..)) => break bytes,
+                Err(_) => tracing::warn!(
+                    chunk,
+                    "no node gives this chunk of the genesis, so payments that lack funds get try_later"
+                ),
+            }
+        };
         let outputs = bytes.as_chunks().0.iter().map(Output::from_bytes);
         let numbered = outputs.zip(chunk * GENESIS_CHUNK_OUTPUTS..);
         index.extend(numbered.map(|(it, number)| (start_of(&it.owner), it.asset, number)));
