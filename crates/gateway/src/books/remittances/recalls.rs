@@ -120,19 +120,20 @@ pub(super) async fn note_lost(
 }
 
 impl Books {
+    pub async fn has_recalls(&self) -> Result<bool> {
+        let (mut session, sql) = (self.database.read().await?, "SELECT 1 FROM recalls LIMIT 1");
+        Ok(session.first::<()>(sql, vec![]).await?.is_some())
+    }
+
     /// Those of `transfers` whose details are worth waiting for. That is only called if any details are missing.
     pub async fn being_recalled(
         &self,
         transfers: impl FnOnce() -> Vec<Hash>,
     ) -> Result<HashSet<Hash>> {
-        let mut session = self.database.read().await?;
-        if session
-            .first::<()>("SELECT 1 FROM recalls LIMIT 1", vec![])
-            .await?
-            .is_none()
-        {
+        if !self.has_recalls().await? {
             return Ok(HashSet::new());
         }
+        let mut session = self.database.read().await?;
         let (transfers, reference) = (transfers(), |transfer: &Hash| Id::of(*transfer).to_string());
         let by_reference = Key {
             column: "reference",

@@ -1,5 +1,7 @@
 //! Which webhooks to send next, and what became of them.
 
+use std::collections::HashMap;
+
 use serde_json::{Value, json};
 use trellis_books::records::{Cursor, Setting, SettingName};
 use trellis_books::rows::Events;
@@ -64,28 +66,35 @@ impl Books {
             );
         }
         session.commit().await?;
-        self.write_bodies(&mut leased).await?;
+        // In this order, or details that came between the two would be neither in a body nor waited for.
         self.await_details(&mut leased, now_ms).await?;
+        self.write_bodies(&mut leased).await?;
         Ok(leased)
     }
 
     /// Puts off those about remittances whose details a partner is being asked for.
     async fn await_details(&self, leased: &mut Vec<Webhook>, now_ms: u64) -> Result<()> {
-        let transfer = |it: &Webhook| {
-            let body: Value = serde_json::from_str(it.body.as_ref()?).ok()?;
-            body["data"]["ledger_payment"].as_str()?.parse().ok()
-        };
-        if leased.is_empty() {
+        if leased.is_empty() || !self.has_recalls().await? {
             return Ok(());
         }
+        let mut drafts = leased.clone();
+        self.write_bodies(&mut drafts).await?;
+        let transfer = |it: Webhook| {
+            let body: Value = serde_json::from_str(&it.body?).ok()?;
+            Some((
+                it.id,
+                body["data"]["ledger_payment"].as_str()?.parse().ok()?,
+            ))
+        };
+        let transfers = HashMap::<_, _>::from_iter(drafts.into_iter().filter_map(transfer));
         let awaited = self
-            .being_recalled(|| leased.iter().filter_map(transfer).collect())
+            .being_recalled(|| transfers.values().copied().collect())
             .await?;
         if awaited.is_empty() {
             return Ok(());
         }
         let early = leased.extract_if(.., |it| {
-            transfer(it).is_some_and(|id| awaited.contains(&id))
+            transfers.get(&it.id).is_some_and(|id| awaited.contains(id))
         });
         let rows = Vec::from_iter(
             early.map(|it| json!({ "id": it.id, "due_ms": now_ms + DETAILS_PAUSE_MS })),

@@ -1,6 +1,6 @@
-# Bugs 180 to 182: three gaps of the gateway on accounts
+# Bugs 180 to 184: gaps of the gateway on accounts
 
-None was released. Each has a test on real processes that failed without its mend.
+None was released. Each but the last, which is open, has a test on real processes that failed without its mend.
 
 ## 180: funds of the genesis were refused
 
@@ -24,7 +24,13 @@ It does that only while it waits for its first ledger. Otherwise a node of a cha
 Still open: if the lost ledgers changed the map, a new chain that has not reached that ledger looks like a node that lags. And a gateway that is left running without the file
 cannot prove the new chain, so it goes on answering reads, as in any stall.
 
-## Deposits to many customers
+## 183: a webhook lacked details that had just come back
+
+A webhook waits while a partner is asked for its remittance's details. But its body was written before that check. If the details came between the two, it went at once with
+`details_lost`. The test of a restored firm failed in four of five runs on a busy machine. The body is now written after the check, and so twice while any details are being asked for.
+
+## 184, open: deposits to many customers hold up other payments
 
 Deferring deposits went with the old books, since every copy must now post a ledger alike. In one run at a machine load of 120, 508,000 outputs to one customer took others' p99 from 117 to 295 ms.
 Spread over 10,000 customers they took it from 130 ms to 13.7 s, and memory grew by 218 MB. The likely cause is an entry and an event for each output. That is not mended.
+Only a clock shows it, so it has no test. `node gateway/abuse.js payroll burst spray` measures it, and exits with 1.
