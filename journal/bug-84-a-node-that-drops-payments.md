@@ -1,6 +1,6 @@
 # Bug 84: a node that dropped payments cost each of a gateway's 3.7 s
 
-**Ended** by [the gateway's engine](the-gateways-engine.md), which sends each append to two nodes. Before that it was mended only where the network confirms quickly: see [the last part](#what-is-still-open).
+**Ended** by [the gateway's engine](the-gateways-engine.md), which sends each append to two nodes. Before that it was mended only where the network confirms quickly: see [below](#what-the-hedges-left-open).
 
 **How it showed.** The first of `nodes` answered `pending` to every payment, and dropped it. Each waited to be sent again.
 

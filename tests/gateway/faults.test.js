@@ -76,18 +76,18 @@ for (const name of ["north", "east"]) {
     const [balance, entry] = [change("posted_balances", ""), change("posted_entries", "AND amount = '10000000'")];
     // Each is done with a sign, and undone with the other. The last keeps all totals, and the two tables, in agreement.
     const doctors = [
-      [["balance differs"], (sign) => balance("c1", sign)],
-      [["history differs"], (sign) => entry("c1", sign)],
-      [["balance differs", "history differs"], (sign) => [balance, entry].map((row) => row("c1", sign) + row("c2", -sign)).join("")],
+      [["balance differs"], "balances now", (sign) => balance("c1", sign)],
+      [["history differs"], "c1", (sign) => entry("c1", sign)],
+      [["balance differs", "history differs"], "c1", (sign) => [balance, entry].map((row) => row("c1", sign) + row("c2", -sign)).join("")],
     ];
-    for (const [rules, doctor] of doctors) {
+    for (const [rules, named, doctor] of doctors) {
       await firm.database.execute(doctor(1));
       const books = await readBooks(firm);
       await firm.database.execute(doctor(-1));
       const doctored = { ...evidence, firms: { ...evidence.firms, [name]: { ...evidence.firms[name], books } } };
       assert.deepEqual(rulesBroken(doctored), new Set([...rules, "reconciliation fails"]));
       assert.equal(books.reconciliation.exitCode, 1);
-      assert.ok(books.reconciliation.differences.some(({ customer }) => customer === "c1"));
+      assert.ok(books.reconciliation.differences.some(({ customer, what }) => (customer ?? what) === named), JSON.stringify(books.reconciliation.differences));
     }
     assert.equal((await firm.reconcile()).exitCode, 0);
   });

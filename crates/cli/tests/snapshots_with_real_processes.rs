@@ -14,6 +14,8 @@ use issuer::{final_answer, pay};
 const NODES: [&str; 4] = ["a/a-1", "b/b-1", "c/c-1", "d/d-1"];
 const WATCHER: &str = "a/a-w1";
 const EVERY_LEDGERS: u64 = 10;
+/// A node seeks a snapshot from peers that are three windows of 12 slots ahead, and may first close one window by their certificates.
+const FAR_LEDGERS: u64 = 48;
 
 fn found() -> Consortium {
     // These tests count ledgers by the dozen, which the default pace would outrun.
@@ -32,9 +34,9 @@ fn found() -> Consortium {
     it
 }
 
-/// Until the nodes that are up have made two snapshots since now.
+/// Until the nodes that are up have made two snapshots that are far from now.
 fn await_snapshots(it: &Consortium) {
-    let target = it.status(NODES[0])["applied"].as_u64().unwrap() + EVERY_LEDGERS;
+    let target = it.status(NODES[0])["applied"].as_u64().unwrap() + FAR_LEDGERS;
     for node in &NODES[..3] {
         it.until(node, "made two snapshots", |status| {
             status["snapshots"][1].as_u64() > Some(target)
