@@ -30,6 +30,19 @@ The median time until a payment was proposed rose from 0.23 to 0.6 s. Voters hav
 runs of 15 s still include that learning. It then failed two of the scenarios that the strict form passes: one of bug 81's, and the one that wants no withheld batch listed. It is also worse with slow disks.
 So the strict form is in. Its cost at full size is high, and that is a reason to take the early form up again.
 
+## Four mends that it called for
+
+The added delay took three scenarios over their limits of 5 s, and slow disks were over theirs already. Each figure is for that change alone.
+
+| Scenario | Change | Before, s | After, s |
+| --- | --- | --- | --- |
+| Every link gains 300 ms, and only a watcher has clients | Voters ping each other while rounds fail in three slots. With no clients they had not, so five rounds in a row were too short | 6.3 | 3.9 |
+| Every sync takes 200 ms, six seeds | The step counts a slow write twice | 4.6 to 6.1 | 4.6 to 4.9 |
+| [A shortage of bandwidth](bug-80-slow-after-a-shortage-of-bandwidth.md), four seeds | A handoff that has not come back in a batch is lost after a time, and not only after two windows | 3.9 to 5.3 | 3.6 to 4.5 |
+| Three needed firms lose one packet in twenty | Leaders are told sooner while slots are slower than the pace allows for | 5.1 | Under 5 |
+
+Shorter intervals on slow disks gained nothing: 4.6 to 6.1 s.
+
 ## What went
 
 | Mechanism | Its constants |
@@ -51,7 +64,7 @@ So the strict form is in. Its cost at full size is high, and that is a reason to
 - **That the measure of queueing on links could go.** Without it, a sudden shortage of bandwidth failed six rounds of one slot, and nothing was confirmed for over 4 s. It blames nobody, and stays.
 - **That a failed forwarder costs only a fetch.** Its group can block a quorum, and then no proposal shows what is missing. So neighbours get acknowledgements too.
 - **That every node should spread late batches.** They then gave a liar's batches the quorum that it had kept from them. Only an author names its own.
-- **That only a late nomination need count as slow.** A leader that held back its vote to commit took the p99 from 362 to 575 ms. That counts too, but among distant firms a lane can still make it seem so:
-  `waits_under_load` with `--lie Frame` breaks the oracle at seed 1.
+- **That only a late nomination need count as slow.** A leader that held back its vote to commit took the p99 from 362 to 575 ms. That counts too. At first a lane could make it seem so,
+  which the oracle found with `--lie Frame`, so the leader is allowed a round trip more.
 - **That it matters much when a lane cuts.** With a lead of anything from half a round trip to one and a quarter, the p99 was 0.88 to 0.90 s. Eight checks an interval, in place of four, gained nothing.
 - **That one message could serve authors and leaders.** An author's can wait for a packet. A leader's cannot, is for one slot, and may need a signature.

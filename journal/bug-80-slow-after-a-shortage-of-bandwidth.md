@@ -85,4 +85,4 @@ Since the window [goes by arrivals](window-of-arrivals.md), four seeds on links 
 
 With [acknowledged batches](acknowledged-batches.md), those four seeds gave 5.0, 9.5, 6.1 and 3.1 s. The watcher was sending 1 to 2.5 MB a second of handoffs into a link of 0.94.
 No window bounded them, and it repeated payments that it had already seen in a batch. With its handoffs held to the lane window, the seeds gave 3.7, 3.7, 2.8 and 6.8 s.
-Since it repeats only what has not come back, all four are under 5 s, and the test is no longer expected to fail. The wary wait is gone. Real processes were not run again.
+It now also repeats only what has not come back, and gives that to another packer after about 2 s. The seeds give 3.6 to 4.5 s, and the test is no longer expected to fail. The wary wait is gone. Real processes were not run again.

@@ -60,10 +60,11 @@ impl Consensus {
         // Trouble in the network would have slowed the slots that overlap it too.
         let mut later_ms = self.slots.iter().skip(1).filter_map(|it| it.took_ms);
         let is_alone = view.window() == 1 || later_ms.any(|ms| !self.congestion.is_slow(view, ms));
-        // Only voters hear the votes to prepare.
+        // The last vote to prepare may be this much longer on its way through the leader. Only voters hear those.
+        let round_trip_ms = 2 * view.peers.one_way_ms(&view.key_of(open.leader()));
         is_alone
             && view.membership.is_voter()
-            && open.leader_committed_ms > Some(open.prepared_ms + slack_ms)
+            && open.leader_committed_ms > Some(open.prepared_ms + round_trip_ms + slack_ms)
     }
 
     /// Moves the window past a new tip. Returns the slots that this opens, for [`Consensus::restart_scp`].

@@ -18,7 +18,7 @@ use trellis_quorum::NodeSet;
 
 use super::limits::{
     AVERAGED_TICKS, FEW_FIRMS, FIRST_LATENCY_MS, LATENCY_SAMPLES, MAX_INTERVAL_MS, MAX_STEP_MS,
-    MIN_INTERVAL_MS, MOST_COUNTED_LATENESS_US, SLICE_MEASURE_MS,
+    MIN_INTERVAL_MS, MOST_COUNTED_LATENESS_US, QUICK_WRITE_MS, SLICE_MEASURE_MS,
 };
 use crate::context::View;
 
@@ -204,7 +204,9 @@ impl Congestion {
     fn step_for(&self, view: &View, latency_ms: u64, spread_ms: u64) -> u64 {
         let margin_ms = view.config.tuning.timeout_margin_ms.max(spread_ms);
         // Each delay includes a write. If our disk has become slow, others' may have too, and slots would show that too late.
-        let two_delays_ms = (latency_ms / 2).max(self.round_trip_ms + 2 * view.write_ms);
+        // On a slow disk each also waits for the write before it.
+        let writes_ms = 2 * (view.write_ms + view.write_ms.saturating_sub(QUICK_WRITE_MS));
+        let two_delays_ms = (latency_ms / 2).max(self.round_trip_ms + writes_ms);
         // The margin is there to cover a needed peer that is only a little further off than most.
         let two_delays_ms = match self.slice_round_trip_ms {
             ms if ms > two_delays_ms + margin_ms => ms,

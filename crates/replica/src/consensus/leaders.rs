@@ -193,6 +193,9 @@ impl Consensus {
         let (mut turns, mut before, interval_ms) = (Vec::new(), 0, self.interval_ms());
         for (turn, has_begun) in open.chain(self.expected_turns.1.iter().map(|it| (*it, false))) {
             let notice_ms = view.peers.one_way_ms(&view.key_of(turn.leader)) + interval_ms / 2;
+            // When slots take longer than the pace allows for, so may our word.
+            let notice_ms =
+                notice_ms.max(self.congestion.latency_ms().saturating_sub(3 * interval_ms));
             if has_begun || before < COMING_LEADERS as u64 && before * interval_ms < notice_ms {
                 turns.push(turn);
             }

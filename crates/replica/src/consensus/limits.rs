@@ -23,6 +23,12 @@ pub(super) const LAST_FREE_ROUND: u32 = 16;
 pub(super) const OUTAGE_FACTOR: u64 = 3;
 /// How often the round trip to our nearest slice is worked out anew. Pings come as often while a peer seems late.
 pub(super) const SLICE_MEASURE_MS: u64 = 100;
+/// Writes that take no longer than this seldom wait for each other.
+pub(super) const QUICK_WRITE_MS: u64 = 50;
+/// While rounds have failed in this many open slots...
+pub(super) const FAILING_SLOTS: usize = 3;
+/// ...a voter pings the others this often.
+pub(super) const FAILING_PING_MS: u64 = 500;
 /// How long a round may outlast its steps while it waits for slow nodes that it needs. It is bounded because
 /// votes may have been lost, and a new round sends new ones.
 pub(super) const OVERTIME_MS: u64 = 2_000;

@@ -21,7 +21,7 @@ pub(super) struct OpenSlot {
     pub schedule: Schedule,
     /// When we first held both a nomination and the proposal that it names, and our clock allowed that.
     pub nominated_ms: Option<u64>,
-    /// When the last vote to prepare came, or the leader could have answered our own.
+    /// When the last vote to prepare came, or our own became possible.
     pub prepared_ms: u64,
     /// When the first leader's vote to commit came.
     pub leader_committed_ms: Option<u64>,
@@ -64,7 +64,7 @@ impl OpenSlot {
 
     pub fn time_vote(&mut self, view: &View, voter: NodeId, statement: &Statement) {
         match statement {
-            Statement::Prepare(_) => self.prepared_ms = self.prepared_ms.max(view.now.steady_ms),
+            Statement::Prepare(_) => self.prepared_ms = view.now.steady_ms,
             Statement::Commit(_) if voter == self.scp.leader_of(1) => {
                 self.leader_committed_ms.get_or_insert(view.now.steady_ms);
             }

@@ -90,8 +90,7 @@ impl Consensus {
                     && let Some(it) = open.proposals.get_mut(&hash)
                 {
                     if open.scp.nominated().is_some() {
-                        let round_trip_ms = 2 * view.peers.one_way_ms(&it.value.proposer);
-                        open.prepared_ms = view.now.steady_ms + round_trip_ms;
+                        open.prepared_ms = view.now.steady_ms;
                     }
                     it.is_available = true;
                     it.has_right_outcome |= !view.may_change_map_in(slot)

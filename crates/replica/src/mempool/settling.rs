@@ -92,6 +92,10 @@ impl Mempool {
                     entry.payment.view().expiry_ms() <= view.state.tip().close_time_ms
                 }
                 Location::Batch(number) => is_stale(number) || is_lost,
+                // A congested packer drops what it is handed, and slow ledgers would take long to show that.
+                Location::HandedTo(_) if !entry.has_arrived => {
+                    is_lost || view.now.steady_ms >= entry.moved_ms + self.window.patience_ms()
+                }
                 Location::HandedTo(_) => is_lost,
                 // A ledger shows that we are no longer cut off.
                 Location::Aside => true,

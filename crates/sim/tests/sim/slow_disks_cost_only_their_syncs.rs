@@ -45,7 +45,6 @@ fn payments_take_under_three_seconds_while_every_sync_takes_100_ms() {
 }
 
 #[test]
-#[should_panic(expected = "p99")] // Expected to fail: bug 146.
 fn payments_take_under_five_seconds_while_every_sync_takes_200_ms() {
     holds(200, 1_000, 5_000);
 }
