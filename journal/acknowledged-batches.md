@@ -41,6 +41,7 @@ The added delay took three scenarios over their limits of 5 s, and slow disks we
 | [A shortage of bandwidth](bug-80-slow-after-a-shortage-of-bandwidth.md), four seeds | A handoff that has not come back in a batch is lost after a time, and not only after two windows | 3.9 to 5.3 | 3.6 to 4.5 |
 | Three needed firms lose one packet in twenty | Leaders are told sooner while slots are slower than the pace allows for | 5.1 | Under 5 |
 
+On links that were too thin, those pings cut the payments confirmed in the worst 4 s to 93. With none while batches queue, it is 1,765.
 Shorter intervals on slow disks gained nothing: 4.6 to 6.1 s.
 
 ## What went

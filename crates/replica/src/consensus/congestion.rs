@@ -155,6 +155,10 @@ impl Congestion {
         self.queue_ms = extra_wait_ms;
     }
 
+    pub fn are_links_full(&self) -> bool {
+        self.queue_ms > 0
+    }
+
     pub fn lateness_us(&self) -> u64 {
         self.lateness_us
     }

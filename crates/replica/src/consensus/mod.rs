@@ -201,12 +201,14 @@ impl Consensus {
     }
 
     /// Rounds that fail in several slots at once suggest that links have become slow. Only pings can show that before a slot ends.
+    /// On full links they would only measure our own queues.
     fn ping_if_rounds_fail(&mut self, cx: &mut Context) {
         let is_failing = |open: &&OpenSlot| {
             open.has_begun(cx) && open.scp.requested() > 1 && open.scp.accepted().is_none()
         };
         if cx.now.steady_ms >= self.next_ping_ms
             && cx.membership.is_voter()
+            && !self.congestion.are_links_full()
             && self.slots.iter().filter(is_failing).count() >= FAILING_SLOTS
         {
             self.next_ping_ms = cx.now.steady_ms + FAILING_PING_MS;

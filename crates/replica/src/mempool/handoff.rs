@@ -55,11 +55,12 @@ impl Mempool {
         view.membership.is_validator()
     }
 
-    /// The validator that gets our next handoff. The nearest take turns at it. Our own firm's come first.
+    /// The validator that gets our next handoff. The nearest take turns at it. Those that we hear come first, and of those our own firm's.
     pub(super) fn packer(&self, view: &View) -> Option<PublicKey> {
-        let packers = &self.packers;
+        let (packers, heard) = (&self.packers, view.recently_heard());
         let rank = |key: PublicKey| {
             let class = (
+                (view.roster().id(&key)).is_none_or(|it| !heard.contains(it)),
                 packers.backoff.get(&key),
                 !view.membership.is_colleague(&key),
             );
