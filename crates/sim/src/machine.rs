@@ -123,6 +123,8 @@ pub struct Record {
     pub nonce: Option<Hash>,
     /// The last ledger that it has closed on its present disk.
     pub closed: u64,
+    /// The same, as it was before its last start.
+    pub closed_before_start: u64,
     /// The last ledger that it has ever closed, and that it has ever shown to clients.
     pub ever_closed: u64,
     pub ever_served: u64,

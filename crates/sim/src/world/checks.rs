@@ -53,6 +53,7 @@ impl World {
         let votes = recovered.journal.iter().flat_map(|it| it.votes.values());
         self.check_recovered_statements(at, votes)?;
         let record = &mut self.machines[at].record;
+        record.closed_before_start = record.closed;
         (record.closed, record.ever_closed) = (tip.sequence, record.ever_closed.max(tip.sequence));
         Ok(())
     }
@@ -198,7 +199,11 @@ impl World {
     /// Whoever closes a ledger that changes the map and names its header has a proof of it on disk, by `proof/readers.py`.
     fn check_proof_of_change(&self, at: usize, ledger: &Ledger) -> Verdict {
         let (header, sequence) = (&ledger.header, ledger.header.sequence);
-        if ledger.proposal.value.outcome != Some(header.outcome()) {
+        // Damage may have taken the proof from a log that still has the ledger.
+        let machine = &self.machines[at];
+        let is_from_damaged_log =
+            machine.fault_state.damaged && sequence <= machine.record.closed_before_start;
+        if is_from_damaged_log || ledger.proposal.value.outcome != Some(header.outcome()) {
             return Ok(());
         }
         ensure!(
