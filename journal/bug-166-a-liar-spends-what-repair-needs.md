@@ -4,7 +4,7 @@ Someone who wrote none of it read repair by exchange, the scheduler and acknowle
 
 ## Open
 
-Both have tests in `liars_cannot_spend_what_repair_needs.rs`, which are expected to fail. Neither can change a result.
+Both have tests in `liars_cannot_spend_what_repair_needs.rs`. The second is expected to fail. The first has passed since `1ebdb2c8`, although its cause was not mended. Neither can change a result.
 
 - **An asker pays for whatever its partner passes on.** A liar keeps silent to a node, which then asks for the liar's words. The liar sends the partner 2,000 acknowledgements a second, and the asker's credit there is gone.
   Where every quorum needs that node and it has one link left, the longest wait went from 0.7 s to between 7.4 and 8.2 s, in three seeds. A cap on acknowledgements would not do, since small batches are passed on in the same way.

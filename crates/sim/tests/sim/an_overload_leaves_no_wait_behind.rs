@@ -49,7 +49,7 @@ fn three_times_the_capacity_costs_no_speed_and_new_payments_are_prompt_five_seco
 }
 
 #[test]
-#[should_panic(expected = "the p99 was")] // Expected to fail: bug 147.
+#[should_panic(expected = "it holds back")] // Expected to fail: bug 175.
 fn ten_times_the_capacity_costs_no_speed_and_new_payments_are_prompt_five_seconds_later() {
     assert_recovers(1, 10, 4);
 }

@@ -15,7 +15,6 @@ fn plan() -> Plan {
 
 /// Node 0 hears node 2 only through node 1. The liar keeps silent to it, so it asks for the liar's words too, and pays for them.
 #[test]
-#[should_panic(expected = "beside the flood")] // Expected to fail: bug 166.
 fn payments_are_prompt_while_a_liar_floods_the_partner_of_a_needed_node() {
     let mut plan = never_resting(far_apart(plan()));
     plan.ledgers = 100_000;
