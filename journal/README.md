@@ -43,13 +43,15 @@ An entry tells of the code as it was then. [The book](../docs/introduction.md) t
 | [one-owner-for-batches](one-owner-for-batches.md) | One component owns spreading and fetching. Requests wait a measured round trip and have a budget, so that fetching cannot multiply traffic |
 | [forwarders](forwarders.md) | Send whole batches through forwarders in each measured region, and proposals as outlines. Erasure coding lost |
 | [cutting-batches](cutting-batches.md) | Cut a batch just in time to reach the next leader, and not on a fixed timer |
-| [handing-on](handing-on.md) | A validator whose batches are being left out hands its clients' payments to another, and does not refuse them |
 | [one-rule-for-overload](one-rule-for-overload.md) | Replace five triggers by one rule: when the queueing delay stays above 1 s, admit only the rate that holds it at 0.7 s |
 | [lane-window](lane-window.md) | Give each lane a window on what it has in flight, beside admission control, for links that are too thin |
 | [late-batches](late-batches.md) | Lengthen timeouts by the batches' measured delay, so that a late batch is not taken for a lost one |
 | [after-a-shortage](after-a-shortage.md) | Ask later for batches while a backlog drains, never send directly to most nodes, and double timeouts by the round, so that full links empty again |
 | [waste-on-thin-links](waste-on-thin-links.md) | Queue no second copy of an answer, and send no live messages to a node that is far behind |
 | [window-of-arrivals](window-of-arrivals.md) | A lane's window bounds only what has been sent and has not arrived, so slow slots mean larger ledgers and not fewer payments |
+| [repair-by-exchange](repair-by-exchange.md) | A node whose slot is one step late exchanges summaries with two peers, in place of relays and their subscriptions |
+| [one-scheduler](one-scheduler.md) | Serve peers by deficit round robin over firms, in place of budgets before one queue. The admission controller stays |
+| [acknowledged-batches](acknowledged-batches.md) | A leader lists only what a quorum has acknowledged, so no lane needs blame. Listing early gained 160 ms, and lost |
 
 ## Payments and wallets
 
@@ -115,15 +117,18 @@ An entry tells of the code as it was then. [The book](../docs/introduction.md) t
 
 | Entry | The decision |
 | --- | --- |
-| [gateway-books](gateway-books.md) | Keep the books in SQL, in large batches under one lock for signing and one for posting, so that two gateways need no leader |
-| [gateway-restores](gateway-restores.md) | Have the database check amounts and references, and stop paying at any sign that the books were restored |
-| [gateway-remittances](gateway-remittances.md) | A remittance is one payment, which the sender signs first and the desk signs last and submits, so that a dead sender cannot tie up the desk |
-| [gateway-holds](gateway-holds.md) | Check every payment at one gate in the transaction that signs it, and every credit in the transaction that enters it, so that no route can go around a hold |
 | [gateway-formats](gateway-formats.md) | Write IVMS101 and camt.053 here and check them with others' validators, since the libraries round amounts. Keep webhooks that were taken, for replays |
 | [gateway-partners-shares](gateway-partners-shares.md) | Give each partner a bounded share of the gateway, and let the desk sign only for inputs and change that it chose |
 | [gateway-strangers-and-slow-nodes](gateway-strangers-and-slow-nodes.md) | Share the node's hardened HTTP server, and take each ledger from whichever node proves it first |
 | [gateway-measurements](gateway-measurements.md) | No decision: what one gateway carries, and 100,000 remittances under random kills |
-| [books-on-accounts](books-on-accounts.md) | Every decision is an encrypted record in the firm's account, and only posting changes the books. It is built but not yet served, and the entry lists what the switch needs |
+| [books-on-accounts](books-on-accounts.md) | Every decision is an encrypted record in the firm's account, and only posting changes the books |
+| [the-switch-to-accounts](the-switch-to-accounts.md) | No decision: what went, what was wanted and reached, and what the campaigns found |
+| [the-gateways-engine](the-gateways-engine.md) | Twins both write, and take turns through their database. No read is answered from books that are behind |
+| [decisions-on-accounts](decisions-on-accounts.md) | Every rule of the API is checked behind the writer |
+| [remittances-in-one-ledger](remittances-in-one-ledger.md) | The sender initiates a transfer and offers it at the same moment |
+| [reading-the-books](reading-the-books.md) | Reports and webhooks come from the posted tables alone |
+| [migrating-to-accounts](migrating-to-accounts.md) | Sweep the old outputs, and then write the old books to the log as its base |
+| [reading-the-switch](reading-the-switch.md) | No decision: what an independent reading found, and what it left unread |
 
 ## Testing and documents
 
@@ -302,6 +307,15 @@ One file for each bug that was found in version 0.1.0 or since: how it showed, i
 | [159](bug-159-a-rival-seal-hid-a-proof.md) | A liar's seal on a rival header kept a new validator out |
 | [160](bug-160-a-vote-that-only-the-log-had.md) | A vote that only the log had |
 | [161](bug-161-a-watchers-payments-expired.md) | Payments that a watcher had taken on expired, though it was back in time |
+| [162](bug-162-two-liars-lead-three-rounds.md) | Two liars lead three rounds in a row |
+| [163](bug-163-a-start-reaches-two-links.md) | A start reaches only two links far |
+| [164](bug-164-a-twin-without-the-new-seed.md) | A twin without the new seed skipped its firm's own records |
+| [165](bug-165-new-connections-to-a-partner.md) | Long remittances to one partner stop for good |
+| [166](bug-166-a-liar-spends-what-repair-needs.md) | A liar spends what repair needs |
+| [170 to 172](bug-170-to-172-upgrading-restored-books.md) | The upgrade dropped the guards of restored books |
+| [175 and 176](bug-175-176-watchers-handoffs.md) | An overdrawn share, and an answer that is owed |
+| [177](bug-177-damage-takes-a-proof.md) | A damaged log can keep a change of the map, and lose its proof |
+| [180 to 184](bug-180-to-184-gaps-of-the-new-gateway.md) | Gaps of the gateway on accounts |
 
 ## Superseded
 
@@ -319,6 +333,11 @@ These describe mechanisms that are gone.
 | [spreading-batches](spreading-batches.md) | Send one copy of a batch to each firm | [forwarders](forwarders.md) |
 | [overload](overload.md) | Ration each lane by what the last ledger took from it | [one-rule-for-overload](one-rule-for-overload.md) |
 | [one-turn-one-sync](one-turn-one-sync.md) | The replica syncs once a turn, and blocks while it does | [writes-as-effects](writes-as-effects.md) |
+| [handing-on](handing-on.md) | A validator whose batches are being left out hands its clients' payments to another, and does not refuse them | [acknowledged-batches](acknowledged-batches.md) |
+| [gateway-books](gateway-books.md) | Keep the books in SQL, in large batches under one lock for signing and one for posting, so that two gateways need no leader | [the-gateways-engine](the-gateways-engine.md) |
+| [gateway-restores](gateway-restores.md) | Have the database check amounts and references, and stop paying at any sign that the books were restored | [books-on-accounts](books-on-accounts.md) |
+| [gateway-remittances](gateway-remittances.md) | A remittance is one payment, which the sender signs first and the desk signs last and submits, so that a dead sender cannot tie up the desk | [remittances-in-one-ledger](remittances-in-one-ledger.md) |
+| [gateway-holds](gateway-holds.md) | Check every payment at one gate in the transaction that signs it, and every credit in the transaction that enters it, so that no route can go around a hold | [decisions-on-accounts](decisions-on-accounts.md) |
 
 Some other entries are superseded in part. The pace, timeouts and choice of leaders in [overlapping-slots](overlapping-slots.md), [cheap-slots](cheap-slots.md) and
 [what-the-window-broke](what-the-window-broke.md) gave way to [congestion-collapse](congestion-collapse.md) and [leaders-from-the-ledger](leaders-from-the-ledger.md). Versions 2 and 3 of the protocol in
