@@ -408,3 +408,17 @@ The same reader, by reading alone.
 | The 33 files of `books/tests` | Deleted. | Gone with the old books. They were not compared with their successors one by one. One promise went with them: that a flood of deposits holds up no payment. |
 | The back office during a stall | A block and a refund are "not decided yet". | Weaker, as the promise is. `decisions.test.js` shows that such a block holds all the same. |
 | `floods`, `lifetimes`, `new_assets`, `lies_cost_little`, `outages`, `requests`, `files`, `devnet`, `operating`, `releases/saved`, and the rest of `compliance` and `books` | Other tables, payees or codes. Cases of announcements, a partner's address and an index went. | As strict, or gone with their mechanisms. `floods` is four times as large. |
+
+## The last changes before the switch landed
+
+By the outside checker, who wrote none of these, and by reading alone.
+
+| Test | What changed | Verdict |
+| --- | --- | --- |
+| `snapshots_with_real_processes` | A node misses over 48 ledgers, where it missed over 10. | As strict in what it asserts, but its staging changed after a failure. No real process now returns from a gap between those. |
+| `check.js`, "refused wrongly" | A remittance that the payee's firm should refuse may expire instead. | **Weaker.** It still may not be paid. But any number may expire, so this rule would pass a firm that never declines. |
+| `faults.test.js`, a doctored balance | Reconciliation must name `balances now`, where it had to name the customer. | **Weaker.** The fault is still found, but the operator is not told whose balance it is. |
+| `a_closed_link_keeps_its_rate_limit` | The flooder that keeps its link stops after 14.3 s, even if not all its bytes were read. | As strict: the bound on gaps is the same, and the flood lasts as long as its rounds did. It no longer shows that the node reads on in the end. |
+| The simulator's oracle of proofs of a change of the map | It excuses a ledger that a damaged disk had closed before the node's last start. | **Weaker, and loosened in place of a mend** after seed 2002 failed. It excuses any such ledger, whatever the damage hit. [Bug 177](bug-177-damage-takes-a-proof.md) has no test that is expected to fail. |
+
+The port of `outside-check/` to accounts is that checker's own, and nobody else has judged it.

@@ -5,6 +5,80 @@ and a checker in Go, written from the documents, `--help` and `/openapi.json`. T
 `trellis-lab node` that takes faults on standard input, which `docs/lab.md` now describes.
 [PROMISES.md](../outside-check/PROMISES.md) lists the promises, and those that it cannot see.
 
+## The verdicts after the switch to accounts, 8 January 2027
+
+This checks the gateway on its account, repair by exchange, the scheduler and acknowledged batches. It was done by a model that wrote none of the programs' code.
+**A1 is broken by the new [bug 190](bug-190-a-lagging-copy-denies-a-remittance.md). L2, L4 and L19 are still broken, and G16 now is.**
+Within the margins, no run forked, lost a confirmed payment, paid a key twice, changed a final answer or left a wrong balance.
+
+**No run had the last commit.** The gateway has had several mends since `be8ac896`, and only four scenarios ran on the node's last change of behaviour, `1ebdb2c8`.
+The runs had 4 to 12 cores of a machine whose load was mostly 60 to 150. All data was in memory.
+
+| Check | Commit | Seed | Result |
+| --- | --- | --- | --- |
+| Through the gateways, on `quick`: 201,139 keys | A working copy of about `0ecd7037`, with the earlier node | 1908919968 | 17 of 18 held. `progress` broke for 11 keys: bug 190 |
+| The same on `small`: 40,675 keys | `be8ac896` | 4257077371 | 17 of 18 held. One key met bug 190 |
+| The 17 trials of gateways and partners | Builds from about `d8979ba6` to `0ecd7037` | | All held, two of them after a mend |
+| The trials of floods at a gateway | `be8ac896` | | Both held |
+| An outsider's harness, early | `68d37549`, without acknowledged batches | 578855 | 32 of 37 runs held |
+| The same | The nodes of `be8ac896` | 450986 | 22 of 24 held, and 1 goes beyond the margins |
+| The same | `162eb8b7` | 364997 | 23 of 25 held |
+| The same | `1ebdb2c8` | 505719 | 2 of 4 held. The others were starved, and held with cores to spare |
+| The outside check on `small`: 130,689 payments | `162eb8b7` | 3508914231 | All 35 held, by that commit's replay. A later replay was tried first by mistake, and failed at the accounts' new field |
+| `overload`, `old-seals`, `half-batches` and `laggard` | `162eb8b7` | | All held |
+
+**The large run** had three firms, each with two gateways on PostgreSQL and 100 customers. It confirmed 47,459 payments within a firm, 8,519 to a wallet, 45,356 remittances, 48,758 more with an exchange, and 12,014 refunds.
+It had 38,533 refusals, 489 expiries and 15,974 deposits. Of its 84 faults, 12 set books back beside lying validators: at each firm a dump was restored, a standby promoted, the database emptied, and a copy of a gateway run on old books.
+The others killed or paused gateways, databases and nodes, or were those lies and back ends that refused calls. No operator's command ran, and the back end sent only lost names again. Lost keys were asked again 11,331 times, and always got their first answer.
+Gateways were ready within 3.3 s of the end of each setback, but an emptied database took 16, 55 and 60 s.
+
+Its limits: **no partner lied in it,** only in the trials. The standby had no log after its base backup, and took over the primary's address. No seed changed, nobody was frozen, and no customer had a phone number.
+It made about 175 orders a second, where 300 were asked for. The judge trusts `trellis gateway records` to decrypt.
+
+| Ids | What they promise | Verdict | On |
+| --- | --- | --- | --- |
+| S1 to S15 | No fork, confirmed payments last, outputs are spent once, reads and final answers are true, and the bytes are the protocol's | Held | `162eb8b7`; four scenarios on `1ebdb2c8` |
+| S16, S27 | An honest node never contradicts itself, and notices lost votes | Held | `be8ac896` |
+| S17, S18, S19, S24, S25 | Receipts, trust edits, spending anywhere, and submissions | Held. Bug 177 was not aimed at | `162eb8b7` |
+| S20, S22, S26 | Damage, restarts and clocks | Held, in one scenario each. `-mishaps` was not run | `be8ac896` |
+| S21 | A node stops at a fork, and refuses another's folder | The first held. The second was not checked | `be8ac896` |
+| S23 | Archives and pruning | **Not checked** | |
+| L1 | Five seconds, at 6,000 a second on 130 validators | In part: held at that rate in a trial's small network | `162eb8b7` |
+| L2 | The same while nodes crash, lag or lie | **Broken: bug 146.** At 500 ms a sync the p99 is 13.5 s, and was 10.6. At 200 ms it was 5.1 s, and 4.4 s on `1ebdb2c8`, where all four lies held too (slowest 1.1 s). Bugs 148 and 166 were not aimed at | `162eb8b7` |
+| L3 | The same after a blackout | Held at a light load. Not checked at 6,000 a second | `162eb8b7` |
+| L4 | An honest quorum always goes on | **Broken: bug 46.** Held through relays. Bug 163 was not aimed at | `be8ac896`; relays on `162eb8b7` |
+| L5, L6 | Every payment gets a final answer, and none is lost from its lane | Held. Bug 161 did not show in four runs | `1ebdb2c8` |
+| L7 | A node resyncs fast | In part: held on thin links. A long absence was not checked | `162eb8b7` |
+| L8, L9, L10 | It verifies what it fetches, slows nobody, and recovers from a lost disk | Held | `162eb8b7` |
+| L11, L12, L21 | A cut-off or overloaded node says so in time, and keeps its payments | Held. An overload held no client over 1.9 s | `162eb8b7` |
+| L13, L14, L15, L16, L22 | Nothing crashes a node, edits take effect, an idle network rests, reads go on in a stall, and only members link | Held | `162eb8b7` |
+| L17, L18 | Upgrades; tokens and bounds | **Not checked** here. CI has trials of L18, and of an old program that stops | |
+| L19 | Closes do not stall | **Broken: bug 146,** by a gap of 8.0 s at 500 ms a sync | `162eb8b7` |
+| L20 | No central operator | Held without one firm. A firm's own quorum set is left to CI's trial | `162eb8b7` |
+| W1, W2 | A wallet pays once for a key, and gets a true answer | Held for the Rust wallet. The SDK was not checked | The nodes of `be8ac896` |
+| W3, W4 | A wallet accepts and signs only what it should | **Not checked** here. CI has their trials | |
+| G1, G2, G4 to G7, G11 to G14 | Once for a key, deposits, remittances, webhooks, true answers and books, the gate, reviews, refunds and the audit log | Held, through all four setbacks | `be8ac896` |
+| G3, G9, G10 | Only seals are believed, nothing new in a stall, and scopes and partners | Held | About `d8979ba6` |
+| G8 | Restored books stop paying | Gone. A1 replaces it | |
+| G15 | Seeds, freezes and IVMS101 | Held | `be8ac896` |
+| G16 | Floods hold up no customer | **Broken: [bug 184](bug-180-to-184-gaps-of-the-new-gateway.md),** which was not tried again. Held for strangers with dust to one customer (p99 259 to 272 ms), and for a partner (259 to 282 ms) | `be8ac896` |
+| A1 | Every earlier answer after a restore, failover or copy, with no operator | **Broken: bug 190,** for refunds at a copy that lags. Otherwise held | `be8ac896` |
+| A2, A3 | Transfers settle whole and once, and balances add up | Held, after every ledger | `be8ac896` |
+| A4 | Rivals and partners learn no customer | In part: no id or name is in a ledger, and an offer has no id or address of its sender. No attempt was made to link payments | `be8ac896`; offers about `d8979ba6` |
+| A5 | Erased details stay gone | In part: a name and a number that were removed are in no reply of a restored image. Rows were not read, and no route erases a customer | About `d8979ba6` |
+| A6 | A whole balance can be spent at once | Held, for 101,600 outputs | About `d8979ba6` |
+
+**Every other run that did not hold:**
+
+| Run | What happened | Afterwards |
+| --- | --- | --- |
+| `lies_and_lost_disks`, early | L4: a wiped watcher confirmed nothing for 33 s while its firm's validator flooded. The same seed held on `7f913fb3` | A flooder's fines fell on its whole firm. Mended in `943d1396`, and held with both later seeds |
+| `all_disks_200_ms`, early and on `162eb8b7` | L2: the p99 was 6.3 and 5.1 s, against 4.3 s on `7f913fb3` | See L2 above. It is one run, and 0.3 s from the limit at its slowest |
+| `liars` and `all_disks_200_ms`, on `1ebdb2c8` | L2, with eight scenarios on four cores. The harness itself sent its load 6.3 and 3.5 s late, and beside the liars no gap between ledgers passed 0.5 s | Repeated once, with the same seed and the cores to themselves. The load was under 0.1 s late, and both held |
+| `names_fail`, `names_move`, early | They ran side by side by mistake, and share a hosts file | The first held without the other on `162eb8b7`. The second was not run again |
+| `gateway-restore`, `partner-recall` | A restored payee's firm never asked for a remittance's lost details | Mended by `fb486258`, and held |
+| Four small runs through the gateways | No verdict. Two had a stale or broken build, one was stopped in a slow audit, and one reached no expiry | The schedule now leaves remittances open in its stall. The next run held all 18, and is the specimen |
+
 ## A verdict for every promise, 8 January 2027
 
 This checks protocol 2, the rollback margin, attestations, one pace, the lane window and writes that do not block the replica. It was done by a model that wrote none of the programs' code.

@@ -1,0 +1,14 @@
+# Bug 190: a copy of a gateway that lags denies a remittance (open)
+
+**How it showed.** In [the outside check](outside-check.md), a copy of a gateway served from books of its own, beside the firm's other two. The back end heard of a remittance by webhook, and asked for its refund.
+The copy had not yet posted that ledger, and answered 404 `not_found` with `retry: false`. So the back end gave the key up. That befell 11 keys of 201,139 in one run, and 1 of 40,675 on `be8ac896`.
+One decision on a review got 404 from a copy too.
+
+No money moves wrongly, and the key is not used up. But a refund that was wanted may not be made, and a key that one gateway has confirmed gets an error from its copy. That breaks promise A1.
+No gateway that shared the firm's database did this, and none after a restore or a failover.
+
+**The cause.** `Remittances::refund` looks the remittance up in the gateway's own books, and answers before the writer is asked. So no append shows that those books are behind.
+
+**A possible mend,** not tried: say `not_found` only once the books have a ledger that closed after the request came, and `try_later` until then.
+
+**The test.** `go run -C outside-check ./gateway -rate 100` fails under `progress` whenever it meets this.
