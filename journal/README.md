@@ -316,6 +316,7 @@ One file for each bug that was found in version 0.1.0 or since: how it showed, i
 | [175 and 176](bug-175-176-watchers-handoffs.md) | An overdrawn share, and an answer that is owed |
 | [177](bug-177-damage-takes-a-proof.md) | A damaged log can keep a change of the map, and lose its proof |
 | [180 to 184](bug-180-to-184-gaps-of-the-new-gateway.md) | Gaps of the gateway on accounts |
+| [190](bug-190-a-lagging-copy-denies-a-remittance.md) | A copy of a gateway that lagged denied a remittance |
 
 ## Superseded
 

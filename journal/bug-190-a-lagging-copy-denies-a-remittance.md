@@ -1,4 +1,4 @@
-# Bug 190: a copy of a gateway that lags denies a remittance (open)
+# Bug 190: a copy of a gateway that lags denies a remittance
 
 **How it showed.** In [the outside check](outside-check.md), a copy of a gateway served from books of its own, beside the firm's other two. The back end heard of a remittance by webhook, and asked for its refund.
 The copy had not yet posted that ledger, and answered 404 `not_found` with `retry: false`. So the back end gave the key up. That befell 11 keys of 201,139 in one run, and 1 of 40,675 on `be8ac896`.
@@ -9,6 +9,7 @@ No gateway that shared the firm's database did this, and none after a restore or
 
 **The cause.** `Remittances::refund` looks the remittance up in the gateway's own books, and answers before the writer is asked. So no append shows that those books are behind.
 
-**A possible mend,** not tried: say `not_found` only once the books have a ledger that closed after the request came, and `try_later` until then.
+**The mend.** A refund gets `not_found` only once the books have a ledger that closed after the request came, and `try_later` if none comes in 10 s. On a resting network, a wrong reference therefore takes up to 8 s to be refused.
+The trial `gateway-stale-refund` failed before that. The campaign was not run again.
 
-**The test.** `go run -C outside-check ./gateway -rate 100` fails under `progress` whenever it meets this.
+**What is left.** A decision on a review can still get 404 from a copy that lags, and so can any read. Neither has a test.

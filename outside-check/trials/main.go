@@ -37,6 +37,7 @@ var entries = []entry{
 	{"gateway-stall", aGatewayTakesOnNothingInAStall, false},
 	{"gateway-image", aRestoredImagePaysNoKeyAgain, false},
 	{"gateway-copy", aRunningCopyPaysNoKeyAgain, false},
+	{"gateway-stale-refund", aCopyThatLagsDeniesNoRemittance, false},
 	{"gateway-takings", aShopWithdrawsAllItsTakings, false},
 	{"half-restart", aHalfInstalledRestartHaltsNothing, false},
 	{"restart-advice", noAdviceUndoesARestart, false},

@@ -22,6 +22,17 @@ func (g *gateway) takeImage() (restore func()) {
 	}
 }
 
+// clone starts a copy of the gateway of node `of`, with books of its own. It listens beside another node.
+func (g *gateway) clone(of, at *node, follows string) *gateway {
+	g.takeImage()
+	clone := &gateway{t: g.t, firm: g.firm, folder: g.folder + "-image", config: g.folder + "-image/gateway.toml", url: "http://" + beside(at.API, 2000), allToken: g.allToken}
+	moved := strings.NewReplacer(beside(of.API, 2000), beside(at.API, 2000), beside(of.API, 2001), beside(at.API, 2001), url(of), follows)
+	must(os.WriteFile(clone.config, []byte(moved.Replace(string(value(os.ReadFile(clone.config))))), 0o600))
+	g.t.undo = append(g.t.undo, clone.kill)
+	clone.open()
+	return clone
+}
+
 // final is all of a final answer that may never change.
 func (r reply) final() string {
 	return fmt.Sprintln(r.Status, r.Code, r.Unpaid, r.ID, r.Ledger, r.OnLedger)
@@ -115,12 +126,7 @@ func aRunningCopyPaysNoKeyAgain(t *trial) {
 	g.open()
 	g.funded("maria", b)
 	g.create("juan", object{})
-	g.takeImage()
-	clone := &gateway{t: t, firm: g.firm, folder: g.folder + "-image", config: g.folder + "-image/gateway.toml", url: "http://" + beside(b.API, 2000), allToken: g.allToken}
-	moved := strings.NewReplacer(beside(a.API, 2000), beside(b.API, 2000), a.API, b.API)
-	must(os.WriteFile(clone.config, []byte(moved.Replace(string(value(os.ReadFile(clone.config))))), 0o600))
-	t.undo = append(t.undo, clone.kill)
-	clone.open()
+	clone := g.clone(a, b, url(b))
 	var confirmed atomic.Uint64
 	var orders []func()
 	for key := range 40 {
@@ -145,6 +151,23 @@ func aRunningCopyPaysNoKeyAgain(t *trial) {
 		each.requireBalance("maria", "USD", 100_00-5_00*confirmed.Load(), "beside a copy")
 		each.reconciles()
 	}
+}
+
+// A copy of the gateway gets no ledgers for a moment, in which a remittance comes and is refunded. It gets that request too.
+func aCopyThatLagsDeniesNoRemittance(t *trial) {
+	a, b, _ := t.withPartner(four, nil)
+	a.create("juan", object{})
+	b.funded("wanjiru", t.Nodes[2])
+	f := t.front(url(t.Nodes[3]))
+	clone := a.clone(t.Nodes[0], t.Nodes[3], f.url)
+	f.tell(lie{rewrite: func(string, []byte) []byte { return nil }})
+	_, sent := b.confirm("POST /v1/remittances#gift", object{"from": "wanjiru", "amount": "25", "asset": "USD", "firm": "a", "to": "juan"})
+	a.awaitLedger(sent.Ledger)
+	refund := a.paid("POST /v1/remittances/"+sent.OnLedger[:32]+"/refund#back", object{})
+	r := clone.call(refund.request, refund.body)
+	require(r.Retry || r.final() == refund.final(), "a copy that lags denies a refund that was confirmed: %v", r)
+	f.tell(lie{})
+	clone.repeats(refund)
 }
 
 // The books lose keys that were refused and that paid, and a remittance. The back end sends all again.

@@ -42,14 +42,18 @@ impl Books {
     /// were ready before they looked say that there is none, since others may have yet to post it.
     pub async fn received_remittance(&self, reference: &str) -> Reply<(Received, Id)> {
         check_text("a reference", reference)?;
-        let (readiness, reference) = (self.check_ready().await, read_id(reference));
-        let found = self.look(move |rows| rows.tables.received.get(&reference?).cloned());
-        if let Some(received) = found.await?
+        let reference = read_id(reference);
+        let find = || self.look(move |rows| rows.tables.received.get(&reference?).cloned());
+        let mut found = find().await?;
+        if found.is_none() && reference.is_some() {
+            self.await_the_present().await?;
+            found = find().await?;
+        }
+        if let Some(received) = found
             && let Source::Remittance { senders_id } = received.credit.source
         {
             return Ok((received, senders_id));
         }
-        readiness?;
         Err(ErrorCode::NotFound.because("no remittance has been received with that reference"))
     }
 }
