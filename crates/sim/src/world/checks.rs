@@ -201,8 +201,9 @@ impl World {
         let (header, sequence) = (&ledger.header, ledger.header.sequence);
         // Damage may have taken the proof from a log that still has the ledger.
         let machine = &self.machines[at];
-        let is_from_damaged_log =
-            machine.fault_state.damaged && sequence <= machine.record.closed_before_start;
+        let is_from_damaged_log = self.excuses_damaged_proofs
+            && machine.fault_state.damaged
+            && sequence <= machine.record.closed_before_start;
         if is_from_damaged_log || ledger.proposal.value.outcome != Some(header.outcome()) {
             return Ok(());
         }

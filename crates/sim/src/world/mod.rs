@@ -116,6 +116,8 @@ pub struct World {
     told: Option<Vec<(u64, Hash, Answer)>>,
     meter: Option<Meter>,
     fairness: Fairness,
+    /// Whether a damaged log may lose the proof of a change of the map. It is on until bug 177 is mended.
+    pub excuses_damaged_proofs: bool,
     /// Folds in the time, place and outcome of every turn.
     fingerprint: u64,
 }
@@ -177,6 +179,7 @@ impl World {
             told: None,
             meter: None,
             fairness: Default::default(),
+            excuses_damaged_proofs: true,
             chain,
             maps,
         };
