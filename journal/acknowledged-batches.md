@@ -24,7 +24,8 @@ These are p99s in milliseconds from `waits_under_load`, on `small.toml` at 1,000
 On `meridian.toml` at 2,000 a second, one seed of a draft of the strict form took the calm p99 from 792 to 1,043. The early form was not measured there.
 
 On real processes, with `meridian.toml` at 6,000 a second on 32 cores, a draft of the strict form had p99s of 1.85, 2.41 and 1.77 s. In turn with it, `5c0b2fb9` had 2.68, 1.15 and 1.18 s.
-The median time until a payment was proposed rose from 0.23 to 0.6 s. Voters have since been made to check at least every 30 ms, in place of 100, and the first mistake below was mended. It was not run again.
+The median time until a payment was proposed rose from 0.23 to 0.6 s. Voters have since been made to check at least every 30 ms, in place of 100, and the first mistake below was mended. Three runs of the final form, in turn with `5c0b2fb9`, broke no promise, but their p99s were not kept.
+In two, over 4% of ledgers took a second ballot, where none did before. A validator got about 470 messages a ledger in place of 360, and one calm run refused a payment as `overloaded`.
 
 **The early form gains 160 ms, and these liars did not take that back.** But it trusts a lane that it has never seen. Once it wanted a good batch first, its calm p99s were 805, 807, 803 and 787, perhaps because
 runs of 15 s still include that learning. It then failed two of the scenarios that the strict form passes: one of bug 81's, and the one that wants no withheld batch listed. It is also worse with slow disks.

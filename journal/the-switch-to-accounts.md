@@ -35,3 +35,8 @@ The directed tests of restores passed at their first run, but for a misleading e
 - **[Bug 164](bug-164-a-twin-without-the-new-seed.md),** in which a twin skipped its own firm's records.
 - **A change of seed made a tenth of all remittances expire,** since it ends an account's open transfers, and a stalled partner had left many open. A transfer that lapses before its expiry now leaves its key undecided.
 - **Two copies of one request got different answers,** since only the copy that made the offer waited for the payee's name.
+
+## The first whole run of the tests
+
+On `480479e7`, 23 of 25 steps passed. The linter found an unused name, and two tests of the gateway failed by their own faults. One did not undo its doctoring of the books.
+In the other, `pg_restore` lost six deadlocks in a row to busy gateways, so the restore never happened. It now ends the sessions that block it. Nobody else has judged those two changes.

@@ -73,7 +73,7 @@ for (const name of ["north", "east"]) {
   test(`the check and the gateway's own reconciliation fail on ${name}'s doctored books`, async () => {
     const firm = world.firms.find((firm) => firm.name === name);
     const change = (table, which) => (customer, units) => `UPDATE ${table} SET amount = amount + (${units}) WHERE customer = '${customer}' AND asset = 0 ${which};`;
-    const [balance, entry] = [change("posted_balances", ""), change("posted_entries", "AND amount = '10000000'")];
+    const [balance, entry] = [change("posted_balances", ""), change("posted_entries", "AND kind = 'transfer_received' AND counterparty = 'treasury'")];
     // Each is done with a sign, and undone with the other. The last keeps all totals, and the two tables, in agreement.
     const doctors = [
       [["balance differs"], "balances now", (sign) => balance("c1", sign)],

@@ -221,13 +221,16 @@ export async function startPostgres(site, name, settings = [], { standbyOf, port
   /** Makes a backup, and returns the function that restores it. */
   const dump = async () => {
     await run(join(bin, "pg_dump"), ["-Fc", "-f", `${data}.dump`, location]);
-    // Beside a running gateway, PostgreSQL may end a deadlock by undoing the restore, which has then not happened.
-    const restore = (triesLeft) =>
-      run(join(bin, "pg_restore"), ["--clean", "--single-transaction", "-d", location, `${data}.dump`]).catch((error) => {
-        if (triesLeft > 0 && /deadlock detected/.test(error.stderr)) return restore(triesLeft - 1);
-        throw error;
-      });
-    return () => restore(5);
+    return async () => {
+      let isOver = false;
+      const patient = { env: { ...process.env, PGOPTIONS: "-c deadlock_timeout=60s" } };
+      const restoring = run(join(bin, "pg_restore"), ["--clean", "--single-transaction", "-d", location, `${data}.dump`], patient).finally(() => (isOver = true));
+      // Busy gateways deadlock with it, and PostgreSQL would undo the restore. So whatever blocks it is ended.
+      const clearTheWay = async () => {
+        for (; !isOver; await sleep(200)) await execute("SELECT pg_terminate_backend(unnest(pg_blocking_pids(pid))) FROM pg_stat_activity WHERE application_name = 'pg_restore'");
+      };
+      await Promise.all([restoring, clearTheWay()]);
+    };
   };
   const empty = () => execute("SET client_min_messages = warning; DROP SCHEMA public CASCADE; CREATE SCHEMA public");
   return { name, location, port, execute, query, dump, empty, start, kill: () => server.kill(), server };

@@ -121,7 +121,7 @@ export class Rival {
   seal(context, content) {
     const [message, sent_ms] = [JSON.stringify(content), Date.now()];
     const signature = this.sign("gateway-message", text(this.name), context, u64(sent_ms), text(message)).toString("hex");
-    const { account, ...certificate } = this.certificate;
+    const { account: _, ...certificate } = this.certificate;
     return { certificate, sent_ms, message, signature };
   }
 
