@@ -46,90 +46,60 @@ mod recovery;
 mod seals;
 
 // What components are given.
-mod backoff;
-mod bodies;
+mod common;
 mod context;
-mod disk;
-mod peers;
-mod pledge;
-mod progress;
-mod rng;
-mod seal_book;
-
-mod vote_journal;
-mod writes;
 
 // What the driver and other nodes see.
-mod acknowledgement;
-mod answer;
-mod commits;
-mod config;
-mod envelope;
-mod evidence;
-mod gate;
-mod halt;
-mod io;
-mod journal;
-mod message;
-mod now;
-mod outline;
-mod recovery_response;
-mod status;
-mod storage;
-mod summary;
-
-// Work that runs apart from the replica.
-mod fetched;
-mod funding;
-mod header_run;
-mod history;
-mod joining;
-mod map_history;
-mod recall;
-mod safety_check;
+mod durable;
+mod interface;
+mod jobs;
 mod scheduling;
+mod wire;
+
+mod basics;
 
 #[cfg(test)]
 mod test_node;
 
-pub use acknowledgement::Acknowledgement;
 pub use admission::Try;
-pub use answer::{Answer, TryLater};
+pub use basics::now::Now;
 pub use chain::{OutputState, is_read_at_start};
-pub use config::{Config, Tuning};
-pub use envelope::{Envelope, Position};
-pub use evidence::Evidence;
-pub use fetched::Fetched;
-pub use funding::mark_funded;
-pub use gate::{Gate, WriteNumber};
-pub use governance::EditNotTaken;
-pub use halt::Halt;
-pub use header_run::HeaderRun;
-pub use history::{HistoryReply, HistoryRequest, LedgerBody, serve};
-pub use io::{Effect, Input, Listened, SLOW_REPLY_MS};
-pub use joining::Joining;
-pub use journal::{Fork, Journal, JournalEntry, Loss, Vote};
-pub use map_history::MapHistory;
-pub use message::{
-    Channel, Installed, Message, OverloadReport, Ping, Region, SnapshotOffer, Undecodable,
-    WIRE_VERSION,
+pub use durable::gate::{Gate, WriteNumber};
+pub use durable::journal_entries::{Fork, Journal, JournalEntry, Loss, Vote};
+pub use durable::storage::{
+    History, LOOSE_BATCH_WINDOWS, Missing, Recovered, Storage, StorageError, Write, Written,
 };
-pub use now::Now;
-pub use outline::{Outline, ShortIds};
-pub use pledge::Pledge;
-pub use recall::{Recall, Recalled};
-pub use recovery_response::RecoveryResponse;
+pub use governance::EditNotTaken;
+pub use interface::answer::{Answer, TryLater};
+pub use interface::config::{Config, Tuning};
+pub use interface::halt::Halt;
+pub use interface::io::{Effect, Input, Listened, SLOW_REPLY_MS};
+pub use interface::joining::Joining;
+pub use interface::status::{
+    CatchUpStatus, Counters, SlotStatus, SnapshotProgress, Stage, Status, WrongClock,
+};
+pub use jobs::fetched::Fetched;
+pub use jobs::funding::mark_funded;
+pub use jobs::map_history::MapHistory;
+pub use jobs::recall::{Recall, Recalled};
+pub use jobs::safety_check::{CheckTier, SafetyCheck, SafetyResult};
+pub use jobs::serving_history::serve;
 pub use replica::Replica;
-pub use safety_check::{CheckTier, SafetyCheck, SafetyResult};
 pub use scheduling::{
     CheckQueue, Class, Intake, ReadingRate, Scheduler, Shares, Source, Urgency, WHOLE_SHARE,
     share_of_intake,
 };
-pub use status::{
-    CatchUpStatus, Counters, SlotStatus, SnapshotProgress, Stage, Status, WrongClock,
-};
-pub use storage::{
-    History, LOOSE_BATCH_WINDOWS, Missing, Recovered, Storage, StorageError, Write, Written,
-};
-pub use summary::{SlotSummary, Summary};
 pub use trellis_scp::Certificate;
+pub use wire::acknowledgement::Acknowledgement;
+pub use wire::envelope::{Envelope, Position};
+pub use wire::evidence::Evidence;
+pub use wire::header_run::HeaderRun;
+pub use wire::history::{HistoryReply, HistoryRequest, LedgerBody};
+pub use wire::message::{
+    Channel, Installed, Message, OverloadReport, Ping, Region, SnapshotOffer, Undecodable,
+    WIRE_VERSION,
+};
+pub use wire::outline::{Outline, ShortIds};
+pub use wire::pledge::Pledge;
+pub use wire::recovery_response::RecoveryResponse;
+pub use wire::summary::{SlotSummary, Summary};

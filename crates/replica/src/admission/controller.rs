@@ -12,8 +12,8 @@ use super::meter::Meter;
 use super::queues::{CeilingQueue, CheckQueue};
 use super::reports::Reports;
 use super::shares::{fair_rate, node_rate, scaled};
+use crate::common::progress::Pace;
 use crate::context::{Context, View};
-use crate::progress::Pace;
 
 /// What has happened since the last sample, in bytes.
 pub(super) struct Sample {

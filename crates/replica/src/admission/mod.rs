@@ -23,8 +23,8 @@ use self::backlog::{Backlog, Checks};
 use self::controller::{Controller, Sample, ledger_gap_ms};
 use self::limits::{FULL_PERCENT, JUST_STARTED_MS, SAMPLE_MS, TOO_FAR_BEHIND_WINDOWS, TOO_OLD_MS};
 use self::quota::Quota;
+use crate::common::progress::Pace;
 use crate::context::{Context, View};
-use crate::progress::Pace;
 use crate::{OverloadReport, TryLater};
 
 /// What a client says of a payment that it sends. It matters only in an overload, and after a long stall.

@@ -14,9 +14,9 @@ use super::limits::{
     ACKNOWLEDGED_PER_LANE, CHECKS_PER_INTERVAL, HAVE_WAIT_MS, LONGEST_CHECK_GAP_MS,
     MAX_ACKNOWLEDGED,
 };
-use crate::bodies::Turn;
+use crate::common::bodies::Turn;
 use crate::context::{Context, View};
-use crate::message::{ShortHash, short_hash};
+use crate::wire::message::{ShortHash, short_hash};
 use crate::{Acknowledgement, Effect, Halt, Message};
 
 #[derive(Default)]

@@ -14,7 +14,7 @@ use super::limits::{LAST_CLOSE_TIME_MS, MAX_PROPOSALS_PER_PROPOSER};
 use super::outcomes::{Foreseen, foresee};
 use super::pool::{Lookup, Pool};
 use super::storing::{self, Payer};
-use crate::bodies::{BodyEvent, ProposalRequest, Want};
+use crate::common::bodies::{BodyEvent, ProposalRequest, Want};
 use crate::context::{Context, View};
 use crate::{Effect, Halt, Message, Outline};
 

@@ -12,13 +12,13 @@ use super::Availability;
 use super::limits::{ATTEMPTS_BEFORE_HISTORY, GRACE_MS, MAX_FETCH_WAIT_MS};
 use super::neighbours::neighbours;
 use super::storing::Payer;
-use crate::backoff::Backoff;
-use crate::bodies::Want;
+use crate::basics::backoff::Backoff;
+use crate::basics::rng::{first_u64, mix};
 use crate::chain::LAST_WINDOWS;
+use crate::common::bodies::Want;
+use crate::context::peers::NEAR_MS;
 use crate::context::{Context, View};
-use crate::message::MAX_WANTED_BATCHES;
-use crate::peers::NEAR_MS;
-use crate::rng::{first_u64, mix};
+use crate::wire::message::MAX_WANTED_BATCHES;
 use crate::{Effect, HistoryRequest, Message};
 
 /// Our requests for what one value lacks.

@@ -8,7 +8,7 @@ use trellis_quorum::{NodeId, NodeSet};
 use super::spreading::largest_group;
 use crate::Message;
 use crate::context::{Class, Context, Cost};
-use crate::message::MAX_FORWARDED_BATCHES;
+use crate::wire::message::MAX_FORWARDED_BATCHES;
 
 /// The batches that came in this turn, each with whom it is for.
 #[derive(Default)]

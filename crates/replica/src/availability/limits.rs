@@ -2,7 +2,7 @@
 
 use trellis_ledger::MAX_MANIFEST_BATCHES;
 
-use crate::peers::NEAR_MS;
+use crate::context::peers::NEAR_MS;
 
 // Proposals and their bodies.
 

@@ -13,9 +13,9 @@ use super::Availability;
 use super::limits::{BASE_SHARE_BYTES, MAX_ACKNOWLEDGED, OUTLINE_WINDOWS};
 use super::outcomes::carries_a_restart;
 use super::pool::{Held, share_out, weight};
-use crate::bodies::COMING_LEADERS;
+use crate::common::bodies::COMING_LEADERS;
 use crate::context::{Class, Context, Relayed, View};
-use crate::message::{ShortHash, short_hash};
+use crate::wire::message::{ShortHash, short_hash};
 use crate::{Acknowledgement, Message};
 
 /// What each voter has acknowledged for one slot.

@@ -4,7 +4,7 @@
 //! consensus, and waits in the pool. A proposal then lists by hash those that a quorum has acknowledged, so
 //! a quorum can vote for it at once. Whatever another node lacks, it fetches.
 //!
-//! Consensus sees none of this. The two exchange only the values in [`crate::bodies`].
+//! Consensus sees none of this. The two exchange only the values in [`crate::common::bodies`].
 
 mod acknowledging;
 mod bodies;
@@ -44,7 +44,7 @@ use self::pool::{Held, Pool};
 use self::region::Survey;
 use self::storing::Payer;
 use self::transit::Transit;
-use crate::bodies::BodyEvent;
+use crate::common::bodies::BodyEvent;
 use crate::context::{Context, View};
 use crate::{Effect, Halt, HistoryReply, LOOSE_BATCH_WINDOWS, Message};
 

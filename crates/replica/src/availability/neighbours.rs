@@ -13,7 +13,7 @@ use super::budget::Budget;
 use super::limits::{GRACE_MS, MAX_GAPS};
 use crate::Message;
 use crate::context::{Context, View};
-use crate::message::{MAX_WANTED_BATCHES, ShortHash, short_hash};
+use crate::wire::message::{MAX_WANTED_BATCHES, ShortHash, short_hash};
 
 /// Proposals and batches are sent to everyone. So one that was lost on its way to us is most likely held next door, a few
 /// milliseconds away, long before any vote says who has it. These are two of `fit` there that are unlikely to have

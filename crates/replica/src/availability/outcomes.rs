@@ -10,7 +10,7 @@ use super::Availability;
 use super::closing::Decided;
 use super::pool::Pool;
 use crate::Halt;
-use crate::bodies::BodyEvent;
+use crate::common::bodies::BodyEvent;
 use crate::context::Context;
 
 /// What a proposal would do.

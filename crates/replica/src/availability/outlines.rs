@@ -8,10 +8,10 @@ use trellis_ledger::{Batch, BatchRef, Hash, MAX_MANIFEST_BATCHES, Proposal, Publ
 use super::Availability;
 use super::limits::OUTLINE_WINDOWS;
 use super::pool::Pool;
-use crate::bodies::BodyEvent;
+use crate::common::bodies::BodyEvent;
 use crate::context::{Context, View};
-use crate::message::MAX_WANTED_BATCHES;
-use crate::outline::Draft;
+use crate::wire::message::MAX_WANTED_BATCHES;
+use crate::wire::outline::Draft;
 use crate::{Outline, ShortIds};
 
 /// By slot and proposer. Each gets one, and `None` marks one that is done with. With more, a leader could go on getting

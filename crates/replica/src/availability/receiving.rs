@@ -9,7 +9,7 @@ use super::limits::{FIRM_POOL_LEDGERS, MAX_UNVERIFIED_BATCHES, POOL_LEDGERS};
 use super::pool::Held;
 use super::storing::{self, Payer};
 use crate::context::{Class, Context, Cost, Relayed, Share, View};
-use crate::message::MAX_WANTED_BATCHES;
+use crate::wire::message::MAX_WANTED_BATCHES;
 use crate::{Effect, Halt, Message, ShortIds};
 
 /// How a batch came to us.

@@ -11,8 +11,8 @@ use trellis_quorum::NodeSet;
 
 use super::limits::{AVERAGED_SURVEYS, BUSY_LANE_DIVISOR, FARTHEST_ANCHOR_MS, SURVEY_MS};
 use super::spreading::largest_group;
+use crate::context::peers::NEAR_MS;
 use crate::context::{Context, View};
-use crate::peers::NEAR_MS;
 use crate::{Message, Region};
 
 #[derive(Default)]

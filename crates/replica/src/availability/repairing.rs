@@ -8,8 +8,8 @@ use trellis_ledger::{Batch, Hash, PublicKey};
 use super::Availability;
 use crate::Message;
 use crate::context::{Class, Context, Cost, View};
-use crate::message::MAX_WANTED_BATCHES;
-use crate::summary::Author;
+use crate::wire::message::MAX_WANTED_BATCHES;
+use crate::wire::summary::Author;
 
 /// As many as one request may name. A ledger takes a lane's batches in order.
 fn earliest<'a>(batches: impl Iterator<Item = &'a Batch>) -> impl Iterator<Item = &'a Batch> {

@@ -8,9 +8,9 @@ use trellis_ledger::{Batch, Hash};
 use trellis_quorum::{NodeId, NodeSet};
 
 use super::limits::{DUTY_MS, LARGE_BATCH_BYTES};
+use crate::basics::rng::{first_u64, mix};
+use crate::context::peers::NEAR_MS;
 use crate::context::{Context, View};
-use crate::peers::NEAR_MS;
-use crate::rng::{first_u64, mix};
 use crate::{Message, Region};
 
 /// With groups of the square root of the network's size, authors and forwarders send about as many copies of a batch.

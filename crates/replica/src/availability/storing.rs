@@ -9,7 +9,7 @@
 use trellis_ledger::{Batch, Proposal, PublicKey};
 
 use crate::Halt;
-use crate::bodies::Want;
+use crate::common::bodies::Want;
 use crate::context::{Context, Share, View};
 
 #[derive(Clone, Copy)]

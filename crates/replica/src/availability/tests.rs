@@ -3,7 +3,7 @@ use trellis_quorum::NodeSet;
 
 use super::Availability;
 use super::limits::{DRAINED_MS, LATE_MS, MAX_FETCH_WAIT_MS};
-use crate::bodies::{BodyEvent, Want};
+use crate::common::bodies::{BodyEvent, Want};
 use crate::test_node::{ALL_FIVE, PEERS, TestNode, WINDOW, key, network_file, secret};
 use crate::{HistoryRequest, Message, Outline};
 

@@ -21,8 +21,8 @@ use trellis_ledger::{
 use self::clock::LedgerClock;
 use self::confirmations::RecentConfirmations;
 use self::limits::{LAST_BYTES, MARGIN_WINDOWS, RECENT_LEDGERS, SHORTEST_LEDGER_MS};
-use crate::disk::Disk;
-use crate::recall::Record;
+use crate::durable::disk::Disk;
+use crate::jobs::recall::Record;
 use crate::{Answer, Certificate, History, MapHistory, Now, StorageError, TryLater};
 
 pub use confirmations::is_read_at_start;

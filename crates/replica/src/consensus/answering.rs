@@ -4,9 +4,9 @@ use trellis_ledger::PublicKey;
 use trellis_scp::{Claim, Kind};
 
 use super::Consensus;
+use crate::common::seal_book::SealBook;
 use crate::context::{Class, Context, Cost};
-use crate::seal_book::SealBook;
-use crate::summary::{Author, Gap, Mark};
+use crate::wire::summary::{Author, Gap, Mark};
 use crate::{Envelope, Halt, Message};
 
 impl Consensus {

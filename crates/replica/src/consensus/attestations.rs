@@ -10,9 +10,9 @@ use trellis_quorum::NodeSet;
 use trellis_scp::{Signed, Statement, Value};
 
 use super::Consensus;
-use crate::commits;
+use crate::common::commits;
+use crate::common::seal_book::SealBook;
 use crate::context::View;
-use crate::seal_book::SealBook;
 
 impl Consensus {
     /// The value that we have accepted in the slot after the tip, if we have yet to find out whether it changes the map.

@@ -16,10 +16,10 @@ use super::limits::{
 use super::open_slot::OpenSlot;
 use super::partners::Partners;
 use super::silence::Silence;
-use crate::backoff::Backoff;
+use crate::basics::backoff::Backoff;
+use crate::common::seal_book::SealBook;
 use crate::context::{Context, OVERDUE_MS, View};
-use crate::seal_book::SealBook;
-use crate::summary::{Mark, SlotSummary, Summary};
+use crate::wire::summary::{Mark, SlotSummary, Summary};
 
 pub(super) struct Exchange {
     silence: Silence,

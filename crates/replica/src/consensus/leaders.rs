@@ -9,9 +9,9 @@ use trellis_quorum::{MAX_NODES, NodeId, NodeSet};
 
 use super::Consensus;
 use super::open_slot::OpenSlot;
-use crate::bodies::{COMING_LEADERS, Turn};
+use crate::basics::rng::first_u64;
+use crate::common::bodies::{COMING_LEADERS, Turn};
 use crate::context::{Context, View};
-use crate::rng::first_u64;
 
 const SCHEDULE: Domain = Domain::new("trellis/leaders");
 

@@ -1,6 +1,6 @@
 //! The limits and timers of consensus. Those that an operator may change are in [`crate::Tuning`].
 
-use crate::backoff::Backoff;
+use crate::basics::backoff::Backoff;
 use crate::chain::LAST_WINDOWS;
 use crate::context::{OVERDUE_MS, PING_ALL_MS};
 

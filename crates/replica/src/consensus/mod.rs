@@ -7,7 +7,7 @@
 //! Up to a *window* of slots is open at once. Each is an instance of SCP of its own, and they may be decided in any
 //! order, but they are applied in sequence.
 //!
-//! All that belongs to one slot is in [`OpenSlot`]. Of bodies, consensus knows only what [`crate::bodies`] carries.
+//! All that belongs to one slot is in [`OpenSlot`]. Of bodies, consensus knows only what [`crate::common::bodies`] carries.
 
 mod advice;
 mod answering;
@@ -56,10 +56,10 @@ use self::placement::Placement;
 use self::pledges::Pledges;
 use self::reputation::Reputation;
 pub(crate) use self::restarts::withdrawn_restart;
-use crate::bodies::Turn;
+use crate::common::bodies::Turn;
+use crate::common::progress::{Forecast, Pace, SlotProgress};
 use crate::context::{Context, View};
-use crate::progress::{Forecast, Pace, SlotProgress};
-use crate::vote_journal::VoteJournal;
+use crate::durable::vote_journal::VoteJournal;
 use crate::{JournalEntry, SlotStatus};
 
 pub(crate) struct Consensus {

@@ -11,7 +11,7 @@ use super::limits::OVERTIME_MS;
 use super::pacing::Schedule;
 use super::proposals::Proposed;
 use crate::context::{Context, View};
-use crate::vote_journal::VoteJournal;
+use crate::durable::vote_journal::VoteJournal;
 
 pub(super) struct OpenSlot {
     pub sequence: u64,

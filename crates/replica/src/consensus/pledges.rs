@@ -15,7 +15,7 @@ use trellis_scp::{Slot, Value};
 
 use super::Consensus;
 use crate::context::{Class, Context, Cost, View};
-use crate::pledge::MAX_PLEDGED_SLOTS;
+use crate::wire::pledge::MAX_PLEDGED_SLOTS;
 use crate::{JournalEntry, Message, Pledge};
 
 /// What peers have pledged in the slots after our tip. Only its link vouches for a pledge, so none is relayed.

@@ -6,8 +6,8 @@ use trellis_scp::QUICK_ROUNDS;
 use super::Consensus;
 use super::open_slot::OpenSlot;
 use super::pacing::proposed_ms;
-use crate::bodies::{BodyEvent, ProposalRequest, Want};
 use crate::chain::LAST_WINDOWS;
+use crate::common::bodies::{BodyEvent, ProposalRequest, Want};
 use crate::context::{Context, View};
 
 pub(super) struct Proposed {

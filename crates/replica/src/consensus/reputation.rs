@@ -7,7 +7,7 @@ use trellis_ledger::PublicKey;
 use trellis_quorum::{NodeId, NodeSet};
 
 use super::limits::{ADVICE_DELAY_WINDOWS, LEADER_PENALTY};
-use crate::backoff::Penalties;
+use crate::basics::backoff::Penalties;
 use crate::context::View;
 
 #[derive(Default)]

@@ -11,9 +11,9 @@ use super::host::Host;
 use super::limits::LAST_FREE_ROUND;
 use super::limits::{HARD_WON_ROUND, OUTAGE_FACTOR, OVERTIME_MS};
 use super::open_slot::begin_scp;
+use crate::common::seal_book::SealBook;
+use crate::context::writes::MAX_LEDGERS;
 use crate::context::{Class, Context, Cost, Relayed, View};
-use crate::seal_book::SealBook;
-use crate::writes::MAX_LEDGERS;
 use crate::{Envelope, Evidence, JournalEntry, Message, Position, Vote};
 
 impl Consensus {

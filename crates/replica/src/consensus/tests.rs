@@ -4,10 +4,10 @@ use trellis_scp::{Ballot, Certificate, Kind, Statement};
 
 use super::Consensus;
 use super::leaders::leaders;
-use crate::bodies::BodyEvent;
-use crate::seal_book::SealBook;
+use crate::common::bodies::BodyEvent;
+use crate::common::seal_book::SealBook;
+use crate::durable::vote_journal::VoteJournal;
 use crate::test_node::{PEERS, TestNode, WINDOW, key, secret};
-use crate::vote_journal::VoteJournal;
 use crate::{Envelope, Journal, JournalEntry, Message};
 
 /// Consensus at the genesis.

@@ -2,33 +2,32 @@
 //!
 //! Nothing that is queued leaves the replica before the end of the turn, and most of it waits for that turn's write.
 
-mod carrying;
-mod charging;
-mod disk_shares;
 mod limits;
-mod piggyback;
+pub(crate) mod peers;
+mod policies;
 mod shared;
 #[cfg(test)]
 mod tests;
 mod view;
+pub(crate) mod writes;
 
 use std::ops::Deref;
 
 use trellis_ledger::PublicKey;
 use trellis_quorum::NodeSet;
 
-use self::carrying::Carrying;
-use self::disk_shares::DiskShares;
-use self::piggyback::Piggyback;
-use crate::disk::Disk;
-use crate::rng::SeededRng;
+use self::policies::carrying::Carrying;
+use self::policies::disk_shares::DiskShares;
+use self::policies::piggyback::Piggyback;
+use crate::basics::rng::SeededRng;
+use crate::durable::disk::Disk;
 use crate::scheduling::Shares;
 use crate::{Counters, Effect, Message};
 
 pub(crate) use crate::scheduling::{Class, Cost};
-pub(crate) use charging::Relayed;
-pub(crate) use disk_shares::Share;
 pub(crate) use limits::{OVERDUE_MS, PING_ALL_MS};
+pub(crate) use policies::charging::Relayed;
+pub(crate) use policies::disk_shares::Share;
 pub(crate) use shared::Shared;
 pub(crate) use view::View;
 

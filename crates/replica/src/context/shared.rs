@@ -5,19 +5,19 @@ use std::sync::Arc;
 
 use trellis_ledger::{Applied, Batch, Checked, Ledger, Proposal, PublicKey, State, Summary};
 
-use super::carrying::Carrying;
-use super::disk_shares::DiskShares;
 use super::limits::{BUSY_LATENESS_US, IDLE_MS};
-use super::piggyback::Piggyback;
+use super::policies::carrying::Carrying;
+use super::policies::disk_shares::DiskShares;
+use super::policies::piggyback::Piggyback;
 use super::view::View;
 use super::{Context, Outbox};
+use crate::basics::rng::SeededRng;
 use crate::chain::Chain;
-use crate::disk::{Disk, DiskState};
-use crate::peers::Peers;
-use crate::recall::Record;
-use crate::rng::SeededRng;
+use crate::context::peers::Peers;
+use crate::context::writes::Writes;
+use crate::durable::disk::{Disk, DiskState};
+use crate::jobs::recall::Record;
 use crate::scheduling::Shares;
-use crate::writes::Writes;
 use crate::{
     Certificate, Config, Counters, Effect, Halt, JournalEntry, Now, Storage, StorageError, Write,
 };

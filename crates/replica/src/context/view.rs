@@ -8,7 +8,7 @@ use trellis_quorum::{NodeId, NodeSet};
 
 use super::limits::{PING_ALL_MS, UNHEARD_MS};
 use crate::chain::{Chain, Membership};
-use crate::peers::Peers;
+use crate::context::peers::Peers;
 use crate::{Config, Message, Now, Ping};
 
 #[derive(Clone, Copy)]

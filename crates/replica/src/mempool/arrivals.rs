@@ -13,9 +13,9 @@ use super::Mempool;
 use super::limits::{ACKNOWLEDGING_MS, BUSY_CHECKS_MS, CHECKING_MS, MOST_LAG_MS, QUEUE_MS};
 use super::pending::{Location, Pending};
 use crate::Message;
+use crate::common::progress::Pace;
 use crate::context::{Context, View};
-use crate::message::{ShortHash, short_hash};
-use crate::progress::Pace;
+use crate::wire::message::{ShortHash, short_hash};
 
 #[derive(Default)]
 pub(super) struct Flights {

@@ -11,8 +11,8 @@ use super::limits::{
     BYTES_PER_PACKER, HANDOFF_GROUP_SIGNATURES, NEAREST_PACKERS, PACKER_BACKOFF_WINDOWS,
 };
 use super::pending::Location;
+use crate::common::progress::Pace;
 use crate::context::{Class, Context, Cost, Share, View};
-use crate::progress::Pace;
 use crate::{Answer, Message, TryLater};
 
 #[derive(Default)]

@@ -16,8 +16,8 @@ use super::limits::{
 use super::pending::Location;
 use super::slow_start::first_allowance;
 use super::window::Backlog;
+use crate::common::progress::{Forecast, Pace};
 use crate::context::{Context, View};
-use crate::progress::{Forecast, Pace};
 use crate::{Message, Now};
 
 /// A batch of our own lane, which has yet to be kept and sent.

@@ -9,8 +9,8 @@ use super::limits::{LOST_CROWDED_WINDOWS, LOST_MS, LOST_WINDOWS};
 use super::pending::{Location, Spender};
 use super::trace::trace_slowest;
 use super::window::Backlog;
+use crate::common::progress::Pace;
 use crate::context::{Context, View};
-use crate::progress::Pace;
 use crate::{Answer, Effect, Halt, TryLater};
 
 /// What a ledger has meant for the pending payments.

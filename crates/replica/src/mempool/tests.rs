@@ -4,10 +4,10 @@ use trellis_ledger::{Amendment, Batch, Hash, JunkRules, PublicKey, Rejection, Si
 
 use super::Mempool;
 use super::limits::{LOST_MS, LOST_WINDOWS, PACING_BURST_MS};
+use crate::common::progress::Pace;
 use crate::context::Share;
-use crate::message::short_hash;
-use crate::progress::Pace;
 use crate::test_node::{ALL_FIVE, ME, PEERS, TestNode, WINDOW, key, network_file};
+use crate::wire::message::short_hash;
 use crate::{Answer, Effect, TryLater};
 
 pub(super) const PACE: Pace = Pace {

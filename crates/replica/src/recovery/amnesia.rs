@@ -3,7 +3,7 @@
 use super::Recovery;
 use super::overriding::fresh_override;
 use crate::context::{Context, View};
-use crate::vote_journal::VoteJournal;
+use crate::durable::vote_journal::VoteJournal;
 use crate::{Envelope, JournalEntry};
 
 impl Recovery {

@@ -11,9 +11,9 @@ use super::limits::{
     WINDOW_BYTES, WINDOW_REQUESTS,
 };
 use super::sources::Sources;
-use crate::history::MAX_LEDGERS;
-use crate::peers::Peers;
-use crate::rng::SeededRng;
+use crate::basics::rng::SeededRng;
+use crate::context::peers::Peers;
+use crate::wire::history::MAX_LEDGERS;
 use crate::{Fetched, HistoryRequest, Now};
 
 struct Request {

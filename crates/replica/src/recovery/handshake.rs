@@ -12,9 +12,9 @@ use trellis_quorum::{MAX_NODES, NodeSet};
 
 use super::Recovery;
 use super::limits::{ASK_AGAIN_MS, LINKS_UP_MS, MAX_HANDSHAKE_WAIT_MS};
+use crate::common::seal_book::SealBook;
 use crate::context::{Class, Context, Cost, View};
-use crate::seal_book::SealBook;
-use crate::vote_journal::VoteJournal;
+use crate::durable::vote_journal::VoteJournal;
 use crate::{Envelope, Halt, JournalEntry, Message, Now, RecoveryResponse};
 
 /// What we keep of a [`RecoveryResponse`].

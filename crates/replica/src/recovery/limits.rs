@@ -2,7 +2,7 @@
 
 use trellis_ledger::{GENESIS_CHUNK_OUTPUTS, OUTPUT_BYTES};
 
-use crate::backoff::Backoff;
+use crate::basics::backoff::Backoff;
 use crate::chain::LAST_WINDOWS;
 use crate::context::OVERDUE_MS;
 

@@ -34,9 +34,9 @@ use self::handshake::Handshake;
 use self::repair::Repair;
 use self::snapshot::SnapshotSync;
 use self::sources::Sources;
+use crate::common::progress::SlotProgress;
 use crate::context::{Context, View};
-use crate::progress::SlotProgress;
-use crate::vote_journal::VoteJournal;
+use crate::durable::vote_journal::VoteJournal;
 use crate::{CatchUpStatus, Effect, Halt, HistoryReply, HistoryRequest, JournalEntry, Message};
 
 pub(crate) use catch_up::{

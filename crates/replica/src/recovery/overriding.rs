@@ -10,9 +10,9 @@ use trellis_ledger::{Hash, Header};
 use super::Recovery;
 use super::limits::{FAR_WINDOWS, OVERRIDE_ADVICE_MS, PROOF_GRACE_MS};
 use super::proof::{Records, include_an_honest_node};
+use crate::common::progress::SlotProgress;
 use crate::context::View;
-use crate::progress::SlotProgress;
-use crate::vote_journal::VoteJournal;
+use crate::durable::vote_journal::VoteJournal;
 use crate::{JournalEntry, Loss};
 
 /// What the operator of a stuck node with amnesia is told.

@@ -19,9 +19,9 @@ use trellis_quorum::NodeSet;
 
 use super::Recovery;
 use crate::chain::Membership;
+use crate::common::seal_book::SealBook;
 use crate::context::{Class, Context, Cost, View};
-use crate::seal_book::SealBook;
-use crate::vote_journal::VoteJournal;
+use crate::durable::vote_journal::VoteJournal;
 use crate::{Fork, Halt};
 
 /// What a proof is drawn from. Other components own both, and the router lends them.

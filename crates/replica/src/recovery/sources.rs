@@ -13,9 +13,9 @@ use super::limits::{
     REQUEST_TIMEOUT_MS, REST_MS, SLOW_SOURCE_MS, WARM_MS,
 };
 use crate::Now;
-use crate::backoff::Penalties;
-use crate::peers::Peers;
-use crate::rng::SeededRng;
+use crate::basics::backoff::Penalties;
+use crate::basics::rng::SeededRng;
+use crate::context::peers::Peers;
 
 struct Absence {
     since_ms: u64,

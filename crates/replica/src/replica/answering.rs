@@ -5,7 +5,7 @@ use trellis_ledger::PublicKey;
 use super::Replica;
 use crate::chain::LAST_WINDOWS;
 use crate::context::{Class, Cost};
-use crate::summary::Gap;
+use crate::wire::summary::Gap;
 use crate::{Halt, Summary};
 
 impl Replica {

@@ -6,7 +6,7 @@ use trellis_quorum::MAX_NODES;
 use super::Replica;
 use crate::admission::Submitter;
 use crate::context::{Class, Cost, OVERDUE_MS};
-use crate::recall::ledgers_named_by;
+use crate::jobs::recall::ledgers_named_by;
 use crate::recovery::{Records, later_changes_of_keys};
 use crate::seals::Received;
 use crate::{

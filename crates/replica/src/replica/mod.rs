@@ -19,15 +19,15 @@ use crate::admission::{Admission, Health, Submitter, Try};
 use crate::availability::Availability;
 use crate::chain::OutputState;
 use crate::clock_monitor::ClockMonitor;
+use crate::common::progress::SlotProgress;
 use crate::consensus::{Consensus, withdrawn_restart};
 use crate::context::{Shared, View};
+use crate::durable::vote_journal::VoteJournal;
 use crate::governance::{EditNotTaken, Governance};
 use crate::liveness::Liveness;
 use crate::mempool::Mempool;
-use crate::progress::SlotProgress;
 use crate::recovery::{Advice, Records, Recovery};
 use crate::seals::Seals;
-use crate::vote_journal::VoteJournal;
 use crate::{
     Answer, Config, Counters, Effect, Envelope, Evidence, Halt, Listened, Message, Now, Recovered,
     Shares, Stage, Status, Storage, TryLater, Vote,

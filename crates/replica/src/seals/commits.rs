@@ -6,7 +6,7 @@ use trellis_ledger::trust::Roster;
 use trellis_ledger::{MAX_WINDOW, PublicKey};
 
 use super::Seals;
-use crate::commits::in_the_log;
+use crate::common::commits::in_the_log;
 use crate::context::{Context, View};
 use crate::{Halt, Message};
 

@@ -1,6 +1,6 @@
 //! The limits and timers for seals.
 
-use crate::seal_book::MAX_WANTED_LEDGERS;
+use crate::common::seal_book::MAX_WANTED_LEDGERS;
 
 /// Seals trickle in, and go to the log together this often.
 pub(super) const SAVE_INTERVAL_MS: u64 = 1_000;

@@ -17,7 +17,7 @@ use trellis_quorum::NodeSet;
 
 use super::Seals;
 use super::limits::{GATHERING_INTERVAL_MS, GATHERING_WINDOWS, MAX_GATHERED_CHANGES};
-use crate::commits;
+use crate::common::commits;
 use crate::context::{Context, View};
 use crate::{Effect, Halt, Message};
 

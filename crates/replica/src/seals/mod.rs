@@ -18,8 +18,8 @@ use trellis_ledger::{Hash, Header, PublicKey, Seal};
 
 use self::limits::{RECEIPT_REQUEST_GAP_MS, SAVE_INTERVAL_MS};
 use self::map_changes::MapChanges;
+use crate::common::seal_book::{KEPT_WINDOWS, SealBook};
 use crate::context::{Class, Context, Cost, Relayed, View};
-use crate::seal_book::{KEPT_WINDOWS, SealBook};
 use crate::{Evidence, Halt, Message};
 
 pub(crate) struct Seals {

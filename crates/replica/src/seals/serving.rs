@@ -7,8 +7,8 @@ use trellis_quorum::NodeSet;
 
 use super::Seals;
 use crate::context::{Class, Context, Cost, View};
-use crate::summary::{Gap, Mark};
-use crate::vote_journal::VoteJournal;
+use crate::durable::vote_journal::VoteJournal;
+use crate::wire::summary::{Gap, Mark};
 use crate::{Halt, Message};
 
 impl Seals {

@@ -3,7 +3,7 @@ use std::collections::BTreeMap;
 use crate::OverloadReport;
 use crate::admission::limits::{JUST_STARTED_MS, MAX_SEVERE_MS, MIN_RATE, SAMPLE_MS, TARGET_MS};
 use crate::admission::{Admission, Health, Submitter, Try};
-use crate::progress::Pace;
+use crate::common::progress::Pace;
 use crate::test_node::{PEERS, TestNode, key};
 
 const PAYMENT_BYTES: u64 = 256;

@@ -1,7 +1,7 @@
 use crate::admission::Try;
 use crate::admission::quota::Quota;
 use crate::admission::shares::{fair_rate, node_rate};
-use crate::rng::SeededRng;
+use crate::basics::rng::SeededRng;
 
 const WHOLE: u64 = 30_000_000;
 

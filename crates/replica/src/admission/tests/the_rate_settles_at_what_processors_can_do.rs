@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use crate::admission::limits::{INTERVAL_MS, SAMPLE_MS};
 use crate::admission::meter::Meter;
 use crate::admission::queues::CheckQueue;
-use crate::rng::SeededRng;
+use crate::basics::rng::SeededRng;
 
 /// The bytes that the processors check in a sample, on average.
 const SPEED: u64 = 500_000;

@@ -10,7 +10,7 @@ use trellis_ledger::{Batch, BatchRef, Checked, Hash, PublicKey, State, check_aut
 pub(super) use self::fair_share::share_out;
 use super::limits::MIN_WEIGHT_BYTES;
 use crate::LOOSE_BATCH_WINDOWS;
-use crate::message::ShortHash;
+use crate::wire::message::ShortHash;
 
 /// What a batch counts as in budgets and shares.
 pub(super) fn weight(batch: &Batch) -> u64 {

@@ -10,13 +10,14 @@ use trellis_ledger::{Commit, Header, MAX_WINDOW, PublicKey};
 use trellis_quorum::NodeSet;
 
 use super::UnprovedRun;
+use crate::common::commits;
+use crate::common::seal_book::SealBook;
 use crate::context::{Context, View};
-use crate::history::MAX_HEADERS;
 use crate::recovery::Recovery;
 use crate::recovery::limits::{HEADERS_TIMEOUT_MS, MAX_RUN_HEADERS};
 use crate::recovery::proof::{Records, include_an_honest_node};
-use crate::seal_book::SealBook;
-use crate::{Halt, HistoryRequest, Message, commits};
+use crate::wire::history::MAX_HEADERS;
+use crate::{Halt, HistoryRequest, Message};
 
 /// A header of the run that a quorum's verified votes show to be true.
 #[derive(Clone, Copy)]

@@ -7,14 +7,14 @@ use trellis_quorum::NodeSet;
 
 use super::{Beginning, UnprovedRun};
 use crate::Message;
+use crate::common::progress::SlotProgress;
+use crate::common::seal_book::SealBook;
 use crate::context::{Context, View};
-use crate::history::MAX_HEADERS;
-use crate::progress::SlotProgress;
 use crate::recovery::Recovery;
 use crate::recovery::downloads::Downloads;
 use crate::recovery::limits::{FAR_WINDOWS, HEADERS_TIMEOUT_MS, SLOT_PATIENCE_MS};
 use crate::recovery::proof::Records;
-use crate::seal_book::SealBook;
+use crate::wire::history::MAX_HEADERS;
 
 /// Peers should be asked for their seals on the ledger of this sequence.
 pub(crate) struct SealsWanted(pub u64);

@@ -13,10 +13,10 @@ use trellis_ledger::{Hash, PublicKey};
 use trellis_quorum::{MAX_NODES, NodeSet};
 
 use super::newer_set::is_satisfied;
+use crate::common::seal_book::SealBook;
 use crate::context::{Class, Context, Cost, View};
 use crate::recovery::Recovery;
 use crate::recovery::limits::MAX_LATER_EDITS;
-use crate::seal_book::SealBook;
 use crate::{Effect, Halt, Message};
 
 /// What goes with a run that a quorum has sealed, but not one that satisfies us.

@@ -12,12 +12,12 @@ use trellis_ledger::{Hash, Ledger};
 use trellis_quorum::NodeSet;
 
 use super::UnprovedRun;
+use crate::common::seal_book::SealBook;
 use crate::context::{Context, View};
 use crate::recovery::Recovery;
 use crate::recovery::downloads::Downloads;
 use crate::recovery::limits::FAR_WINDOWS;
 use crate::recovery::proof::Records;
-use crate::seal_book::SealBook;
 
 /// What goes with a run of headers that we follow without a proof.
 #[derive(Default)]

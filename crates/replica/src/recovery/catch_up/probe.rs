@@ -7,10 +7,10 @@
 use trellis_ledger::{Header, PublicKey};
 
 use crate::context::{Context, View};
-use crate::history::MAX_HEADERS;
 use crate::recovery::limits::{
     BYTES_PER_PAYMENT, PROBE_EVERY_MS, PROBE_HEADERS, QUICK_PROBES, VOTE_BYTES, WIDE_BYTES_PER_MS,
 };
+use crate::wire::history::MAX_HEADERS;
 
 /// About what a link must carry for live messages, going by the last ledgers.
 pub(super) fn needed_bytes_per_ms(view: &View) -> u64 {

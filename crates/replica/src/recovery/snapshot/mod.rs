@@ -20,7 +20,7 @@ use self::search::Search;
 use super::Recovery;
 use super::limits::{BETWEEN_SNAPSHOTS_MS, FAR_WINDOWS, SNAPSHOT_ASK_MS, SNAPSHOT_STALL_MS};
 use crate::context::{Context, View};
-use crate::vote_journal::VoteJournal;
+use crate::durable::vote_journal::VoteJournal;
 use crate::{CatchUpStatus, Halt, Message, SnapshotOffer};
 
 #[derive(Default)]

@@ -13,11 +13,11 @@ use trellis_quorum::{MAX_NODES, NodeSet};
 
 use crate::chain::Membership;
 use crate::context::{Context, View};
-use crate::history::MAX_MAP_CHANGES;
-use crate::message::MAX_OFFERED_SNAPSHOTS;
+use crate::durable::vote_journal::VoteJournal;
 use crate::recovery::limits::{FAR_WINDOWS, SNAPSHOT_ASK_MS, SNAPSHOT_STALL_MS};
 use crate::recovery::proof::convinces;
-use crate::vote_journal::VoteJournal;
+use crate::wire::history::MAX_MAP_CHANGES;
+use crate::wire::message::MAX_OFFERED_SNAPSHOTS;
 use crate::{Effect, Halt, HistoryRequest, Message, Now};
 
 /// A trust map that is later than our tip's, and proved.

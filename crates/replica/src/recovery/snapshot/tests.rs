@@ -3,9 +3,9 @@ use trellis_ledger::trust::{Change, MapChange, NamedQuorumSet, Node, Role, Trust
 use trellis_ledger::{Hash, Header, PublicKey, Seal};
 
 use super::search::Search;
+use crate::durable::vote_journal::VoteJournal;
 use crate::recovery::limits::{FAR_WINDOWS, SNAPSHOT_ASK_MS, SNAPSHOT_STALL_MS};
 use crate::test_node::{PEERS, Sent, TestNode, WINDOW, key, secret};
-use crate::vote_journal::VoteJournal;
 use crate::{Effect, HistoryRequest, Journal, Message};
 
 /// With the node itself, they are the four of five that it needs, but they are no quorum without it.

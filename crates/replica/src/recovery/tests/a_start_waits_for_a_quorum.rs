@@ -5,8 +5,8 @@ use trellis_scp::Statement;
 
 use super::Recovery;
 use super::limits::{ASK_AGAIN_MS, LINKS_UP_MS, MAX_HANDSHAKE_WAIT_MS};
+use crate::durable::vote_journal::VoteJournal;
 use crate::test_node::{ALL_FIVE, ME, PEERS, TestNode, WINDOW, key, network_file, secret};
-use crate::vote_journal::VoteJournal;
 use crate::{Envelope, Journal, Message, RecoveryResponse};
 
 /// A node that has just started.

@@ -1,11 +1,11 @@
 //! A node waits longer for history while bytes keep coming. Liars that drip their replies must gain little by that.
 
 use super::{Records, Recovery};
+use crate::common::progress::SlotProgress;
+use crate::common::seal_book::SealBook;
 use crate::context::PING_ALL_MS;
-use crate::progress::SlotProgress;
-use crate::seal_book::SealBook;
+use crate::durable::vote_journal::VoteJournal;
 use crate::test_node::{ALL_FIVE, PEERS, TestNode, WINDOW, key, network_file};
-use crate::vote_journal::VoteJournal;
 use crate::{Effect, HistoryRequest, Journal, Message};
 
 /// How long a node waits for headers from each of the first seven peers that it asks. They happen to be of these firms,

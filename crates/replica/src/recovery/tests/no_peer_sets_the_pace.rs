@@ -5,8 +5,8 @@ use trellis_ledger::{Hash, Header, Ledger, Proposal, PublicKey, Results, SecretK
 
 use super::downloads::Downloads;
 use super::sources::Sources;
-use crate::peers::Peers;
-use crate::rng::SeededRng;
+use crate::basics::rng::SeededRng;
+use crate::context::peers::Peers;
 use crate::{HistoryRequest, Now};
 
 const LEDGERS: u64 = 600;

@@ -4,10 +4,10 @@ use trellis_ledger::trust::{Change, NamedQuorumSet};
 use trellis_ledger::{Hash, Header, Seal};
 
 use super::{Records, Recovery};
-use crate::progress::SlotProgress;
-use crate::seal_book::SealBook;
+use crate::common::progress::SlotProgress;
+use crate::common::seal_book::SealBook;
+use crate::durable::vote_journal::VoteJournal;
 use crate::test_node::{ALL_FIVE, PEERS, TestNode, WINDOW, key, network_file, secret};
-use crate::vote_journal::VoteJournal;
 use crate::{Journal, JournalEntry};
 
 /// A node at ledger 2, and the header of a ledger 3 that it has not seen agreed.

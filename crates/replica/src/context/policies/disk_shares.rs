@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 
 use trellis_ledger::PublicKey;
 
-use super::View;
-use super::limits::{HANDOFF_CREDIT_MS, OWN_RATE_PERCENT, SHARE_CREDIT_MS};
+use crate::context::View;
+use crate::context::limits::{HANDOFF_CREDIT_MS, OWN_RATE_PERCENT, SHARE_CREDIT_MS};
 
 /// The ways in which a firm can have us store something. Each has its own account, so that what others can cause in one
 /// does not hold up the firm in another.

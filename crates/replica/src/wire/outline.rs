@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use borsh::{BorshDeserialize, BorshSerialize};
 use trellis_ledger::{BatchRef, Hash, Proposal, Value};
 
-use crate::rng::{first_u64, mix};
+use crate::basics::rng::{first_u64, mix};
 
 /// Names a batch within one outline.
 pub type ShortId = u32;

@@ -2,7 +2,7 @@
 
 use trellis_ledger::PublicKey;
 
-use super::{Class, Context, Cost, View};
+use crate::context::{Class, Context, Cost, View};
 
 /// What a peer has passed on, under another node's signature. It decides who pays for a check that passes.
 #[derive(Clone, Copy)]

@@ -10,7 +10,7 @@ use trellis_quorum::NodeSet;
 use crate::{Channel, Message};
 
 #[derive(Default)]
-pub(super) struct Piggyback {
+pub(in crate::context) struct Piggyback {
     /// Oldest first.
     held: Vec<(NodeSet, Message)>,
     /// By when each set of nodes must be sent all that is held for it.

@@ -9,12 +9,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use trellis_ledger::PublicKey;
 use trellis_quorum::NodeSet;
 
-use super::limits::{CARRYING_NOTICE_MS, SUMMARY_STANDS_MS};
-use super::{Class, Context, Cost};
 use crate::Message;
+use crate::context::limits::{CARRYING_NOTICE_MS, SUMMARY_STANDS_MS};
+use crate::context::{Class, Context, Cost};
 
 #[derive(Default)]
-pub(super) struct Carrying {
+pub(in crate::context) struct Carrying {
     /// For each asker, until when its last summary stands, and whom it does not hear.
     askers: BTreeMap<PublicKey, (u64, BTreeSet<PublicKey>)>,
     /// For each node that does not hear us, who carries our words to it, and until when.

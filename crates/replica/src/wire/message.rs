@@ -10,7 +10,7 @@ use trellis_ledger::{
 };
 use trellis_scp::Certificate;
 
-pub(crate) use crate::acknowledgement::ShortHash;
+pub(crate) use crate::wire::acknowledgement::ShortHash;
 use crate::{
     Acknowledgement, Envelope, HistoryReply, HistoryRequest, Outline, Pledge, RecoveryResponse,
     ShortIds, Summary,

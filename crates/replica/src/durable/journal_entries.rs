@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use trellis_ledger::{Hash, Header, MAX_WINDOW, PublicKey, Seal};
 use trellis_scp::Saved;
 
-use crate::pledge::MAX_PLEDGED_SLOTS;
+use crate::wire::pledge::MAX_PLEDGED_SLOTS;
 use crate::{Envelope, Evidence, Pledge};
 
 /// The newest statement that this node signed in a slot, and what SCP needs to go on from it.

@@ -9,7 +9,7 @@ use trellis_ledger::{Hash, Header, PublicKey};
 use trellis_quorum::NodeId;
 use trellis_scp::{Certificate, Kind, Signed};
 
-use crate::pledge::MAX_PLEDGED_SLOTS;
+use crate::wire::pledge::MAX_PLEDGED_SLOTS;
 use crate::{Envelope, Evidence, Journal, JournalEntry, Loss, Position, Vote};
 
 /// Evidence is worth keeping after its liar has changed keys, but only against this many such keys.
