@@ -2,13 +2,13 @@
 
 use trellis_ledger::AssetId;
 
-use crate::records::{Grant, Policy, Received, Review, Rules, Setting, SettingName};
+use crate::records::{Grant, Key, Policy, Received, Review, Rules, Setting, SettingName};
 use crate::rows::{
     Address, Answered, Balance, BaseSeen, ChunkSeen, Claimed, Customer, Deposits, Head, InForce,
-    Phone, TokenSpending, Transfer,
+    Payout, PayoutPart, PayoutRow, Phone, TokenSpending, Transfer,
 };
 use crate::table::{AnyTable, Table};
-use crate::values::Text;
+use crate::values::{Id, Text};
 
 /// The rules read rows that are not in memory, so their outcome is void. [`Table::load`] each table's [`Table::wanted`], and
 /// call again.
@@ -52,6 +52,8 @@ tables! {
     received: Received,
     claims: Claimed,
     reviews: Review,
+    payouts: Payout,
+    payout_parts: PayoutPart,
     token_spending: TokenSpending,
     settings: InForce,
     bases: BaseSeen,
@@ -105,6 +107,25 @@ impl Tables {
                 .is_some_and(|it| it.profile.details == Some(*hash))
         });
         found.map(|(id, _)| id.clone())
+    }
+
+    /// `None` unless the payout has a row with that number.
+    pub fn payout_row(&mut self, payout: Id, row: u32) -> Option<PayoutRow> {
+        let (part, place) = PayoutPart::place_of(row);
+        let found = self.payout_parts.get(&(payout, part));
+        let found = found
+            .and_then(|it| it.rows.get(place))
+            .unwrap_or(&PayoutRow::NEW);
+        let payout = self.payouts.get(&payout)?;
+        (1..=payout.order.rows)
+            .contains(&row)
+            .then(|| found.in_round(payout.round))
+    }
+
+    /// Whether the key is that of a row whose payout has had its second approver.
+    pub(crate) fn is_approved_row(&mut self, key: &Key) -> bool {
+        let payout = key.payout_row().and_then(|it| self.payouts.get(&it.payout));
+        payout.is_some_and(|it| it.approved_by.is_some())
     }
 
     pub fn key_prefix(&mut self) -> &str {

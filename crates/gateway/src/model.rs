@@ -4,6 +4,7 @@
 
 mod compliance;
 mod fields;
+mod payouts;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -16,6 +17,7 @@ use trellis_ledger::Hash;
 use utoipa::ToSchema;
 
 pub use self::compliance::*;
+pub use self::payouts::*;
 use crate::error::{ApiError, ErrorCode};
 use crate::ivms101::{Ivms101, Person};
 pub use crate::typed::is_phone;

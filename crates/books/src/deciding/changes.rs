@@ -47,6 +47,7 @@ pub fn verdict(draft: &mut Draft, verdict: &Verdict) -> Decided {
         draft.await_changes(&Subject::Setting(SettingName::Policy))?;
         match &verdict.by {
             Some(token) => stop_if(*token == key.token, Decision::OwnOrder)?,
+            None if draft.books.tables.is_approved_row(key) => {}
             None => gate::check_approval(draft, review.money)?,
         }
     }

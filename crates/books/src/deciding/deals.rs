@@ -5,6 +5,7 @@ use trellis_ledger::accounts::{MAX_APPEND_FREEZES, Step, Terms, Transfer};
 
 use super::draft::{Decided, Draft, Item, decline_if, stop_if, wait_unless};
 use super::gate::{self, Clearance, Passed};
+use super::payouts;
 use super::request::{Decision, Placement};
 use super::reserved::Subject;
 use crate::records::{
@@ -31,6 +32,9 @@ fn refuse_if_declined(draft: &mut Draft, order: &Order, decided: Decided) -> Dec
     let Err(Decision::Declined(reason)) = decided else {
         return decided;
     };
+    if payouts::stops_all_rows(draft, order, reason) {
+        return decided;
+    }
     let refusal = Refusal {
         key: order.key.clone(),
         reason,
@@ -227,7 +231,7 @@ fn undecided(draft: &mut Draft, key: &Key) -> Result<Option<Review>, Decision> {
     }
     // Also with a review, since the lost books may have ended that, and paid.
     let is_stale = !key.text.as_str().starts_with(tables.key_prefix());
-    stop_if(is_stale, Decision::StaleKey)?;
+    stop_if(is_stale && key.payout_row().is_none(), Decision::StaleKey)?;
     draft.await_changes(&Subject::Key(key.id))?;
     Ok(review)
 }

@@ -101,7 +101,10 @@ fn check_clearance(draft: &mut Draft, deal: &Deal, clearance: Clearance) -> Deci
         screens && clearance == Clearance::Nobody,
         Decision::Unscreened,
     )?;
-    (deal.order.iter()).try_for_each(|it| check_approval(draft, it.paid))
+    match &deal.order {
+        Some(it) if !draft.books.tables.is_approved_row(&it.key) => check_approval(draft, it.paid),
+        _ => Ok(()),
+    }
 }
 
 /// The suspense customer has no row. The firm pays from it to give money to its owner.

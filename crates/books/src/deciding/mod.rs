@@ -9,6 +9,7 @@ mod deals;
 mod draft;
 mod flight;
 mod gate;
+mod payouts;
 mod refusals;
 mod request;
 mod reserved;
@@ -23,11 +24,11 @@ use trellis_ledger::Hash;
 use trellis_ledger::accounts::ShortId;
 
 pub use self::deals::AUTHORIZATION_MS;
-use self::draft::Draft;
+use self::draft::{Decided, Draft};
 pub use self::flight::Flight;
 use self::refusals::Refusals;
 pub use self::refusals::{REFUSAL_WINDOW_MS, REFUSALS_PER_FIRM, REFUSALS_PER_PAYER};
-pub use self::request::{Change, Decision, Freezing, Placement, Request};
+pub use self::request::{Change, Decision, Freezing, PayoutPlacement, Placement, Request};
 use self::reserved::Ahead;
 pub use self::shares::OPEN_PER_PARTNER;
 pub use self::uncredited::Uncredited;
@@ -178,7 +179,12 @@ fn decide_all<'a>(
 }
 
 fn decide(draft: &mut Draft, request: &Request) -> Decision {
-    let decided = match request {
+    let decided = payouts::guard_row(draft, request.key(), |draft| record(draft, request));
+    decided.err().unwrap_or(Decision::Recorded)
+}
+
+fn record(draft: &mut Draft, request: &Request) -> Decided {
+    match request {
         Request::Base(chunk) => changes::base(draft, chunk),
         _ if !draft.is_live() => Err(Decision::Wait),
         Request::Order(placement) => deals::order(draft, placement),
@@ -193,8 +199,9 @@ fn decide(draft: &mut Draft, request: &Request) -> Decision {
         Request::Cancel(cancellation) => deals::cancel(draft, cancellation),
         Request::Refuse { refusal, payer } => deals::refuse(draft, refusal, payer),
         Request::Hold(hold) => changes::hold(draft, hold),
+        Request::Payout(placement) => payouts::order(draft, placement),
+        Request::Steer { steering, version } => payouts::steer(draft, steering, *version),
         Request::Verdict(verdict) => changes::verdict(draft, verdict),
         Request::Change { change, since } => changes::change(draft, change, *since),
-    };
-    decided.err().unwrap_or(Decision::Recorded)
+    }
 }

@@ -1,11 +1,11 @@
 //! What a gateway asks its writer for, once it has checked the request's form.
 
 use trellis_ledger::accounts::{Terms, Transfer};
-use trellis_ledger::{PublicKey, SecretKey};
+use trellis_ledger::{Hash, PublicKey, SecretKey};
 
 use crate::records::{
-    Cancellation, Chunk, Controls, Credit, Hold, Order, Profile, Reason, Refusal, Setting, Trade,
-    Verdict,
+    Cancellation, Chunk, Controls, Credit, Hold, Key, Order, PayoutOrder, Profile, Reason, Refusal,
+    Setting, Steering, Trade, Verdict,
 };
 use crate::values::{Id, Text};
 
@@ -33,6 +33,12 @@ pub enum Request {
     },
     Hold(Hold),
     Verdict(Verdict),
+    Payout(Box<PayoutPlacement>),
+    /// With a `version`, it is `Overtaken` unless the payout still has that.
+    Steer {
+        steering: Steering,
+        version: Option<u32>,
+    },
     /// `since` is the books' last ledger when the request came. It is never `Done`: answer it once its append is posted.
     Change {
         change: Change,
@@ -54,6 +60,15 @@ pub struct Placement {
     /// The phone numbers in its request, each with the customer that it was taken for.
     pub named: Vec<(Text, Option<Text>)>,
     pub freeze: Option<Freezing>,
+}
+
+#[derive(Clone, Debug)]
+pub struct PayoutPlacement {
+    pub order: PayoutOrder,
+    /// A payee within the firm who is no customer, with the details that say so. The payout is then refused.
+    pub stranger: Option<(Text, Hash)>,
+    /// If it would be ordered, it is only [`Decision::Cleared`]. So the rows of one that is refused need never be stored.
+    pub is_trial: bool,
 }
 
 /// What an issuer's order needs beside its record.
@@ -105,6 +120,8 @@ pub enum Decision {
     StaleKey,
     /// The token that would allow an order is the one that asked for it.
     OwnOrder,
+    /// Its payout is not running, or its row has gone on to another attempt.
+    Stopped,
     /// Its token has been revoked, though the books that let it in may not have known.
     Revoked,
     /// It would be refused or held, and the budget for recording that is used up.
@@ -123,10 +140,15 @@ pub enum Decision {
 impl Request {
     /// The id of the payment whose idempotency key it is about.
     pub fn payment(&self) -> Option<Id> {
+        self.key().map(|it| it.id)
+    }
+
+    pub(super) fn key(&self) -> Option<&Key> {
         match self {
-            Request::Order(it) | Request::Clear(it) => Some(it.order.key.id),
-            Request::Refuse { refusal, .. } => Some(refusal.key.id),
-            Request::Hold(hold) => Some(hold.key.id),
+            Request::Order(it) | Request::Clear(it) => Some(&it.order.key),
+            Request::Payout(it) => Some(&it.order.key),
+            Request::Refuse { refusal, .. } => Some(&refusal.key),
+            Request::Hold(hold) => Some(&hold.key),
             _ => None,
         }
     }

@@ -21,6 +21,7 @@ pub enum Subject {
     Transfer(Hash),
     Cancellation(Hash),
     Review(Text),
+    Payout(Id),
     Setting(SettingName),
 }
 
@@ -32,6 +33,8 @@ pub enum Budget {
     CustomerLimit(Text, AssetId, u64),
     TokenLimit(Text, AssetId, u64),
     Open(Share),
+    /// It has no bound, but a fence waits until none is taken.
+    PayoutRows(Id),
 }
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -62,7 +65,7 @@ impl Reserved {
         }
     }
 
-    fn take(&mut self, budget: Budget, amount: u64) {
+    pub fn take(&mut self, budget: Budget, amount: u64) {
         *self.budgets.entry(budget).or_default() += i128::from(amount);
     }
 }

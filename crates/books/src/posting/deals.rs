@@ -62,6 +62,7 @@ impl Posting<'_> {
     }
 
     pub(super) fn answer(&mut self, id: Id, answer: Answer) {
+        self.follow_answer(&answer);
         let changed = self.ledger;
         self.tables.answers.put(Answered {
             id,
@@ -192,7 +193,10 @@ impl Posting<'_> {
                     details,
                 }),
             ),
-            None => self.tables.answers.remove(&key.id),
+            None => {
+                self.follow_withdrawal(key);
+                self.tables.answers.remove(&key.id);
+            }
         }
     }
 

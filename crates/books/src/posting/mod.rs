@@ -8,6 +8,7 @@ mod base;
 mod customers;
 mod deals;
 mod deposits;
+mod payouts;
 mod reviews;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -271,6 +272,8 @@ impl Posting<'_> {
             }
             Record::Refusal(refusal) => self.refuse(refusal),
             Record::Hold(hold) => self.hold(hold),
+            Record::Payout(order) => self.open_payout(order),
+            Record::Steering(steering) => self.steer(steering),
             Record::Verdict(verdict) => self.give_verdict(verdict),
             Record::Setting(setting) => {
                 self.put_setting(setting);

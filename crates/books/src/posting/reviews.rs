@@ -104,6 +104,7 @@ impl Posting<'_> {
 
     pub(super) fn add_review(&mut self, review: Review) {
         self.lock(&review, 1);
+        self.follow_review(&review);
         self.tables.reviews.put(review);
     }
 

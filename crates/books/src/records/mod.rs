@@ -7,6 +7,7 @@ mod base;
 mod customers;
 mod deals;
 mod outcomes;
+mod payouts;
 mod reviews;
 mod settings;
 
@@ -21,6 +22,7 @@ pub use self::deals::{
 pub use self::outcomes::{
     Answer, Cancellation, Keyless, Progress, Reason, Received, Refusal, Status,
 };
+pub use self::payouts::{MAX_PAYOUT_ROWS, PauseCause, PayoutAction, PayoutOrder, RowKey, Steering};
 pub use self::reviews::{Hold, Review, ReviewState, Reviewed, Verdict};
 pub use self::settings::{Cursor, Grant, Policy, Rules, Setting, SettingName};
 use crate::values::Text;
@@ -42,4 +44,6 @@ pub enum Record {
     Hold(Hold),
     Verdict(Verdict),
     Setting(Setting),
+    Payout(PayoutOrder),
+    Steering(Steering),
 }

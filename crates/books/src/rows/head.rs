@@ -27,6 +27,8 @@ pub struct Head {
     pub addresses: u64,
     /// The close time of the base's ledger, if the base had any balances. The log has no history before that.
     pub carried_ms: Option<u64>,
+    /// How many payouts a gateway has work to do for, so that it need not ask the database while there are none.
+    pub busy_payouts: i64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -116,6 +118,7 @@ impl Head {
             open: BTreeMap::new(),
             addresses: 0,
             carried_ms: None,
+            busy_payouts: 0,
         }
     }
 

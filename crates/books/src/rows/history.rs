@@ -5,6 +5,7 @@ use serde::Serialize;
 use trellis_ledger::{AssetId, Domain, Hash, PublicKey};
 
 use super::head::Link;
+use super::payouts::Payout;
 use crate::records::{Controls, Cursor, Review};
 use crate::values::{Id, Text};
 
@@ -73,6 +74,8 @@ pub enum Event {
     Payment(Id),
     Review(Box<Review>),
     Controls(Controls),
+    /// Its status has changed.
+    Payout(Box<Payout>),
     Freeze {
         customer: Text,
         address: PublicKey,

@@ -8,6 +8,7 @@ mod deposits_are_credited_once;
 mod network;
 mod nothing_gets_around_the_gate;
 mod only_a_result_ends_a_transfer;
+mod payouts_pay_each_row_once;
 mod records_are_secret_and_provable;
 mod rules_hold_at_every_copy;
 mod scene;

@@ -630,6 +630,8 @@ impl Gateway {
             all(&it.received),
             all(&it.claims),
             all(&it.reviews),
+            all(&it.payouts),
+            all(&it.payout_parts),
             all(&it.token_spending),
             all(&it.settings),
             all(&it.bases),

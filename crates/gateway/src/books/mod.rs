@@ -20,6 +20,7 @@ mod network;
 mod opening;
 mod paging;
 mod payments;
+mod payouts;
 mod posting;
 mod progress;
 mod rebuilding;

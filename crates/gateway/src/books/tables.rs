@@ -49,7 +49,7 @@ pub trait Stored: Row<Key: BorshSerialize> {
 /// Runs `$action(session, table)` on each. The pattern has no `..`, so a new table cannot be left out.
 macro_rules! on_each_table {
     ($action:path, $session:expr, $tables:expr) => {
-        on_each_table!($action, $session, $tables, customers, addresses, balances, deposits, answers, transfers, received, claims, reviews, token_spending, settings, bases, chunks)
+        on_each_table!($action, $session, $tables, customers, addresses, balances, deposits, answers, transfers, received, claims, reviews, payouts, payout_parts, token_spending, settings, bases, chunks)
     };
     ($action:path, $session:expr, $tables:expr, $($name:ident),+) => {{
         let Tables { phones: _, $($name),+ } = $tables;

@@ -93,6 +93,7 @@ impl Books {
             Event::Controls(controls) => {
                 Vec::from_iter(controls.daily_limits.iter().map(|it| it.asset))
             }
+            Event::Payout(payout) => vec![payout.order.total.asset],
             Event::Freeze { asset, .. } => vec![*asset],
             _ => Vec::new(),
         });
@@ -105,6 +106,10 @@ impl Books {
                     entries.push((it, (customer.clone(), it.ledger, *place)))
                 }
                 Event::Payment(id) => _ = payments.insert(format!("pay_{id}"), (*id, it)),
+                Event::Payout(payout) => {
+                    let payout = self.show_payout(payout);
+                    bodies.extend([it.told_as(payout.status.event(), payout)]);
+                }
                 Event::Review(review) => reviews.push((it, (**review).clone())),
                 Event::Controls(controls) => {
                     bodies.extend([it.told_as("controls.changed", self.change(controls))])

@@ -1,0 +1,179 @@
+//! Payouts in the database: their tables, their lists, and the leases by which twins share the work.
+
+use std::collections::HashSet;
+
+use serde::Serialize;
+use serde_json::json;
+use trellis_books::Id;
+use trellis_books::rows::{Payout, PayoutPart, PayoutStatus};
+
+use super::Books;
+use super::paging::{Conditions, end_page};
+use super::tables::{Stored, decode};
+use crate::clock::now_ms;
+use crate::database::Result;
+use crate::error::Reply;
+use crate::model::{self, PayoutCounts, PayoutDelay, PayoutPage, name_of};
+
+/// A lease that has not been renewed for this long is free.
+const LEASE_MS: u64 = 3_000;
+
+impl Stored for Payout {
+    const TABLE: &str = "posted_payouts";
+    const CHANGING: &[&str] = &["status", "is_busy"];
+
+    fn columns(&self) -> impl Serialize {
+        json!({
+            "customer": self.order.payer, "created_ms": self.created_ms,
+            "status": model::PayoutStatus::from(self.status()), "is_busy": u8::from(self.is_busy()),
+        })
+    }
+}
+
+impl Stored for PayoutPart {
+    const TABLE: &str = "posted_payout_parts";
+}
+
+#[derive(sqlx::FromRow)]
+struct Listed {
+    id: String,
+    body: String,
+    created_ms: i64,
+}
+
+impl Books {
+    /// All that follows from the ledger.
+    pub fn show_payout(&self, payout: &Payout) -> model::Payout {
+        let (order, counts, assets) = (&payout.order, payout.counts, self.assets());
+        let (waiting, held, cancelled) = match payout.status() {
+            PayoutStatus::Cancelled => (0, 0, payout.waiting() + counts.held),
+            _ => (payout.waiting(), counts.held, 0),
+        };
+        model::Payout {
+            id: format!("po_{}", payout.id()),
+            idempotency_key: order.key.text.to_string(),
+            status: payout.status().into(),
+            version: payout.version,
+            from: order.payer.to_string(),
+            amount: assets.format(order.total.asset, order.total.amount),
+            paid_amount: assets.format(order.total.asset, payout.paid),
+            asset: assets.code(order.total.asset),
+            rows: PayoutCounts {
+                total: order.rows,
+                waiting,
+                held,
+                pending: counts.pending,
+                paid: counts.paid,
+                failed: counts.failed,
+                cancelled,
+            },
+            ordered_by: order.key.token.to_string(),
+            approved_by: payout.approved_by.as_ref().map(ToString::to_string),
+            needs_approval: order.needs_approval,
+            pause_cause: payout.pause.map(Into::into),
+            created_ms: payout.created_ms,
+            delays: Vec::new(),
+            details_lost: false,
+        }
+    }
+
+    /// The same, with whether this database has their rows.
+    pub async fn show_payouts(&self, payouts: &[Payout]) -> Result<Vec<model::Payout>> {
+        let mut session = self.database.read().await?;
+        let (assets, hashes): (_, Vec<_>) = payouts
+            .iter()
+            .map(|it| (it.order.total.asset, it.order.details))
+            .unzip();
+        self.load_names(&mut session, assets).await?;
+        let kept = self.details_of(&mut session, hashes).await?;
+        let show = |it: &Payout| model::Payout {
+            details_lost: !kept.contains_key(&it.order.details),
+            ..self.show_payout(it)
+        };
+        Ok(payouts.iter().map(show).collect())
+    }
+
+    pub async fn payouts(
+        &self,
+        customer: Option<&str>,
+        status: Option<model::PayoutStatus>,
+        cursor: Option<&str>,
+        limit: usize,
+    ) -> Reply<PayoutPage> {
+        let mut conditions = Conditions::default();
+        if let Some(customer) = customer {
+            conditions.add("customer = ?", customer);
+        }
+        if let Some(status) = status {
+            conditions.add("status = ?", name_of(status).as_str());
+        }
+        let (sql, params) = conditions.page((Payout::TABLE, "created_ms"), cursor, limit)?;
+        let mut listed: Vec<Listed> = self.database.read().await?.query(&sql, params).await?;
+        let next = end_page(&mut listed, limit, |it| {
+            (it.created_ms.unsigned_abs(), &it.id)
+        });
+        let found = listed.iter().map(|it| decode(&it.body));
+        let found = found.collect::<Result<Vec<_>>>()?;
+        Ok(PayoutPage {
+            payouts: self.show_payouts(&found).await?,
+            next,
+        })
+    }
+
+    /// The oldest of those that a gateway has work to do for.
+    pub async fn busy_payouts(&self, most: u64) -> Result<Vec<Payout>> {
+        let sql = "SELECT body FROM posted_payouts WHERE is_busy = 1 ORDER BY created_ms LIMIT $1";
+        let bodies: Vec<(String,)> = self
+            .database
+            .read()
+            .await?
+            .query(sql, vec![most.into()])
+            .await?;
+        bodies.iter().map(|(body,)| decode(body)).collect()
+    }
+
+    /// Takes or renews the leases of those `wanted` that no other gateway holds, and returns their ids.
+    pub async fn lease_payouts(
+        &self,
+        holder: Id,
+        mut wanted: Vec<(Id, Vec<PayoutDelay>)>,
+    ) -> Result<HashSet<Id>> {
+        // Twins that write the same rows in two orders would wait for each other.
+        wanted.sort_by_key(|(id, _)| *id);
+        let row = |(id, delays): &(Id, _)| json!({ "id": id, "holder": holder, "renewed_ms": now_ms(), "delays": json!(delays).to_string() });
+        let sql = format!(
+            "INSERT INTO payout_leases SELECT id, holder, renewed_ms, delays FROM given WHERE true
+             ON CONFLICT (id) DO UPDATE SET holder = excluded.holder, renewed_ms = excluded.renewed_ms, delays = excluded.delays
+             WHERE payout_leases.holder = excluded.holder OR abs(payout_leases.renewed_ms - excluded.renewed_ms) > {LEASE_MS}
+             RETURNING id"
+        );
+        let (mut session, rows) = (
+            self.database.write().await?,
+            Vec::from_iter(wanted.iter().map(row)),
+        );
+        let held: Vec<(String,)> = session
+            .query_given("payout_leases", &rows, &sql, vec![])
+            .await?;
+        Ok(held
+            .iter()
+            .filter_map(|(id,)| hex::FromHex::from_hex(id).ok().map(Id))
+            .collect())
+    }
+
+    /// As the holder of its lease last saw them.
+    pub async fn payout_delays(&self, id: Id) -> Result<Vec<PayoutDelay>> {
+        let (sql, id) = (
+            "SELECT delays FROM payout_leases WHERE id = $1",
+            id.to_string(),
+        );
+        let found: Option<(String,)> = self
+            .database
+            .read()
+            .await?
+            .first(sql, vec![id.as_str().into()])
+            .await?;
+        Ok(found
+            .and_then(|(it,)| serde_json::from_str(&it).ok())
+            .unwrap_or_default())
+    }
+}
