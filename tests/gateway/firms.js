@@ -39,6 +39,8 @@ export class Receiver {
   events = new Map();
   /** Deliveries with a bad signature, or that differ from an earlier one with the same id. */
   faults = [];
+  /** The ids in each batch that came. It gets the worst of its events' statuses. */
+  batches = [];
   answer = () => 204;
   /** The screening service: gives the body of its reply to each question, or a status to fail with. */
   screen = () => ({ verdict: "allow" });
@@ -56,10 +58,14 @@ export class Receiver {
           const answer = await this.screen(event);
           return void reply.writeHead(typeof answer === "number" ? answer : 200).end(JSON.stringify(answer));
         }
-        const first = this.events.get(id) ?? event;
-        if (JSON.stringify(first) !== JSON.stringify(event) && !this.mayDiffer(first, event)) throw new Error(`${id} has changed`);
-        reply.statusCode = this.answer(event);
-        if (reply.statusCode < 300 && call.url === "/events") this.events.set(id, first);
+        const told = event.type === "batch" ? event.data.map(({ id, ...one }) => [id, one]) : [[id, event]];
+        if (event.type === "batch") this.batches.push(told.map(([id]) => id));
+        for (const [id, event] of told) {
+          const first = this.events.get(id) ?? event;
+          if (JSON.stringify(first) !== JSON.stringify(event) && !this.mayDiffer(first, event)) throw new Error(`${id} has changed`);
+        }
+        reply.statusCode = Math.max(...told.map(([, event]) => this.answer(event)));
+        if (reply.statusCode < 300 && call.url === "/events") for (const [id, event] of told) this.events.set(id, this.events.get(id) ?? event);
       } catch (error) {
         this.faults.push(error.message);
         reply.statusCode = 400;
@@ -84,7 +90,7 @@ export class Firm {
   #seed = 0;
 
   /** Options: `gateways` (how many share the database), `nodes` (URLs), `remittances` and `compliance` (more lines of TOML), `screens`,
-   * `webhook` (another receiver), `certifiedBy` (a firm), `seedOf` (another `Firm`) and `folder`. */
+   * `webhook` (another receiver), `batchSize`, `certifiedBy` (a firm), `seedOf` (another `Firm`) and `folder`. */
   constructor(site, network, name, database, options = {}) {
     const folder = options.folder ?? name;
     Object.assign(this, { site, network, name, database, options, dir: join(site.folder, folder) });
@@ -120,7 +126,7 @@ export class Firm {
 [webhook]
 url = "${webhook.url}/events"
 secret = "${webhook.secret}"
-
+${options.batchSize ? `batch_size = ${options.batchSize}` : ""}
 [remittances]
 listen = "127.0.0.1:${first.port + 1}"
 certificate_file = "certificate.json"

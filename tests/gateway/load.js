@@ -2,7 +2,7 @@
 //
 //   node gateway/load.js --customers 1000000 --rates 1400,2800,5600 --seconds 60
 //
-// With --exchange they are remittances to a second firm, through the desk of a third.
+// With --exchange they are remittances to a second firm, through the desk of a third. With --batch-size 0 each webhook has its own call.
 //
 // Load is open-loop, and a wait counts from when its payment was due. Beside it, payments that are signed here go
 // straight to the same node. The difference between the two is what the gateway adds.
@@ -88,7 +88,7 @@ async function measure(site, options) {
   const port = site.ports(1);
   await onThread("receiver", { port });
   const webhook = { url: `http://127.0.0.1:${port}`, secret: `whsec_${btoa("a secret for a test of load")}` };
-  const create = async (name) => new Firm(site, network, name, await open(name), { webhook, remittances: 'default_desk = "south"\ndesk_customer = "desk"' });
+  const create = async (name) => new Firm(site, network, name, await open(name), { webhook, batchSize: +options["batch-size"], remittances: 'default_desk = "south"\ndesk_customer = "desk"' });
   const firms = await Promise.all((options.exchange ? ["north", "east", "south"] : ["north"]).map(create));
   await Promise.all(firms.map((one) => one.setUp(firms)));
   const [[firm, , desk], [{ database }]] = [firms, firms];
@@ -146,7 +146,7 @@ async function measure(site, options) {
 if (isMainThread) {
   const text = (fallback) => ({ type: "string", default: fallback });
   const flags = { exchange: { type: "boolean" }, sqlite: { type: "boolean" }, reconcile: { type: "boolean" } };
-  const { values } = parseArgs({ options: { customers: text("1000000"), rates: text("1400"), seconds: text("60"), "ledger-ms": text("0"), ...flags } });
+  const { values } = parseArgs({ options: { customers: text("1000000"), rates: text("1400"), seconds: text("60"), "ledger-ms": text("0"), "batch-size": text("500"), ...flags } });
   const site = await Site.open();
   await measure(site, values).finally(() => site.close());
 } else {

@@ -65,8 +65,9 @@ describe("webhooks", { concurrency: true }, () => {
       const { receiver } = firm;
       await pay(firm, 1);
       receiver.answer = (event) => (summary(event) === "transfer.received 2.00" ? 500 : 204);
-      const { ledger } = await pay(firm, 2);
-      await eventually("the log says so", async () => (await marks(firm)).some((mark) => mark.ledger >= ledger && mark.index > 0));
+      await pay(firm, 2);
+      const { ledger } = await pay(firm, 3);
+      await eventually("the log says so", async () => (await marks(firm)).some(({ before, but }) => before.ledger > ledger && but.length === 1));
       const taken = new Map(receiver.events);
       await whileStopped(firm, async () => {
         await firm.database.empty();
@@ -89,6 +90,34 @@ describe("webhooks", { concurrency: true }, () => {
       assert.deepEqual([...(await replay({ since_id: ids[2] })).keys()].sort(), ids.slice(2));
       assert.equal((await firm.send("POST", "/v1/webhooks/replay", { since_id: ids[0], since_ms: 0 })).status, 400);
       assert.equal((await firm.send("POST", "/v1/webhooks/replay", { since_id: "evt_0" })).status, 404);
+    });
+
+    test(`come in batches if the back end asks, where one that it refuses holds back no other, and each can be listed and replayed, on ${kind}`, async () => {
+      const firm = await open("north", `batches-${kind}`, { batchSize: 8, ...(kind === "SQLite" ? {} : { database: await startPostgres(site, "batches-postgres") }) });
+      const [{ receiver }, { events, batches, faults }] = [firm, firm.receiver];
+      receiver.answer = (event) => (summary(event) === "transfer.received 20.00" ? 422 : 204);
+      await Promise.all(Array.from({ length: 40 }, (_, amount) => pay(firm, 1 + amount)));
+      await eventually("only that one is left", async () => events.size === 80 && (await pending(firm)) === 1);
+      receiver.answer = () => 204;
+      await allTaken(firm);
+      assert.deepEqual([events.size, Math.max(...batches.map((ids) => ids.length)), faults], [81, 8, []]);
+      assert.deepEqual(batches, batches.map((ids) => ids.toSorted()));
+
+      const listed = [];
+      for (let query = ""; query !== undefined; ) {
+        const { webhooks, next } = await firm.call("GET", `/v1/webhooks?limit=3${query}`);
+        listed.push(...webhooks.map(({ id, body }) => [id, body]));
+        query = next ? `&cursor=${next}` : undefined;
+      }
+      assert.deepEqual([listed.length, new Map(listed)], [81, events]);
+
+      const [ids, within] = [[...events.keys()].sort(), batches.findLast((batch) => batch.length === 8)[3]];
+      for (const [request, expected] of [[{ id: within }, [within]], [{ since_id: ids[50] }, ids.slice(50)], [{ since_ms: 0 }, ids]]) {
+        batches.length = 0;
+        const { count } = await firm.call("POST", "/v1/webhooks/replay", request);
+        await allTaken(firm);
+        assert.deepEqual([count, batches.flat().sort(), faults], [expected.length, expected, []]);
+      }
     });
   }
 

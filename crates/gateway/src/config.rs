@@ -23,6 +23,7 @@ pub const CERTIFICATE: &str = "certificate.json";
 pub const CONFIG: &str = "gateway.toml";
 /// Standard Webhooks asks for this much. Whoever guesses a secret can tell the back end of money that never came.
 const LEAST_SECRET_BYTES: usize = 24;
+pub const MAX_BATCH_SIZE: usize = 500;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -78,6 +79,8 @@ pub struct Webhook {
     pub url: String,
     /// `whsec_` and base64, as Standard Webhooks has it.
     pub secret: String,
+    /// Asks for batches, each of up to this many events. Without it, each event has a call to itself.
+    pub batch_size: Option<usize>,
 }
 
 impl Webhook {
@@ -320,6 +323,12 @@ impl Config {
         if self.webhook.iter().any(|hook| !hook.has_strong_secret()) {
             return refuse(format!(
                 "the webhook's secret must be whsec_ and the base64 of {LEAST_SECRET_BYTES} or more random bytes"
+            ));
+        }
+        let mut batch_sizes = self.webhook.iter().filter_map(|hook| hook.batch_size);
+        if batch_sizes.any(|size| !(1..=MAX_BATCH_SIZE).contains(&size)) {
+            return refuse(format!(
+                "the webhook's `batch_size` must be from 1 to {MAX_BATCH_SIZE}"
             ));
         }
         let is_misspelt = |name: &&String| matches!(name.split_once('.'), Some(("originator" | "beneficiary", element)) if !Person::ELEMENTS.contains(&element));

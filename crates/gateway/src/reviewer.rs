@@ -132,7 +132,7 @@ impl Reviewer {
         let transfer = review.proposal.subject["ledger_payment"]
             .as_str()
             .and_then(|it| it.parse().ok());
-        let awaited = self.books.being_recalled(|| Vec::from_iter(transfer)).await;
+        let awaited = self.books.being_recalled(Vec::from_iter(transfer)).await;
         !awaited.is_ok_and(|it| it.is_empty())
     }
 

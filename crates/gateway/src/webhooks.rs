@@ -1,10 +1,11 @@
 //! Calls the firm's own back end, by the Standard Webhooks convention.
 //!
-//! Each event arrives at least once, always with the same `webhook-id`. Calls start in the order of their events, but many are
+//! Each event arrives at least once, always with the same id, alone or in a batch. Calls start in the order of their events, but many are
 //! under way at once, and one that fails holds up no other.
 
 mod delivery;
 mod failure;
+mod round;
 
 use reqwest::StatusCode;
 use reqwest::header::CONTENT_TYPE;
@@ -23,6 +24,7 @@ pub struct Webhooks {
     http: reqwest::Client,
     signer: standardwebhooks::Webhook,
     url: String,
+    batch_size: Option<usize>,
     screening_url: Option<String>,
     failed_events: FailureLog,
     failed_questions: FailureLog,
@@ -41,6 +43,7 @@ impl Webhooks {
             http,
             signer,
             url: config.url.clone(),
+            batch_size: config.batch_size,
             screening_url,
             failed_events: FailureLog::default(),
             failed_questions: FailureLog::default(),

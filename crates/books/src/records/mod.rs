@@ -24,7 +24,7 @@ pub use self::outcomes::{
 };
 pub use self::payouts::{MAX_PAYOUT_ROWS, PauseCause, PayoutAction, PayoutOrder, RowKey, Steering};
 pub use self::reviews::{Hold, Review, ReviewState, Reviewed, Verdict};
-pub use self::settings::{Cursor, Grant, Policy, Rules, Setting, SettingName};
+pub use self::settings::{Cursor, DeliveryMark, Grant, Policy, Rules, Setting, SettingName};
 use crate::values::Text;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]

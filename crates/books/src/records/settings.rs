@@ -22,8 +22,7 @@ pub enum Setting {
         #[serde(serialize_with = "as_digits")]
         fee: u64,
     },
-    /// Every webhook before this one has been taken.
-    Delivered(Cursor),
+    Delivered(DeliveryMark),
     /// An operator has seen the alarms up to this ledger.
     AlarmsSeen(u64),
     /// What new idempotency keys must begin with. Only a base has it, from books that had lost keys in a restore.
@@ -91,6 +90,20 @@ pub struct Cursor {
     pub index: u32,
 }
 
+/// The back end has taken every webhook `before` one, `but` for a few that it may keep refusing.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct DeliveryMark {
+    pub before: Cursor,
+    /// Each is the first and the last of consecutive events.
+    pub but: Vec<(Cursor, Cursor)>,
+}
+
+impl DeliveryMark {
+    pub fn covers(&self, event: Cursor) -> bool {
+        event < self.before && !self.but.iter().any(|it| (it.0..=it.1).contains(&event))
+    }
+}
+
 impl Policy {
     /// Whether it differs from `other` only by lacking tokens or partners.
     pub fn is_within(&self, other: &Policy) -> bool {
@@ -116,7 +129,7 @@ impl Setting {
         match (self, present) {
             (Setting::Policy(new), Setting::Policy(old)) => new.revision < old.revision,
             (Setting::AlarmsSeen(new), Setting::AlarmsSeen(old)) => new < old,
-            (Setting::Delivered(new), Setting::Delivered(old)) => new < old,
+            (Setting::Delivered(new), Setting::Delivered(old)) => new.before < old.before,
             _ => false,
         }
     }

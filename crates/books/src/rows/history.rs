@@ -150,9 +150,15 @@ impl Events {
         let chain = hex::encode(&EVENT.hash_of(&(account, self.ledger.hash)).0[..8]);
         let ledger = self.ledger.sequence;
         (0..).zip(&self.events).map(move |(index, event)| {
-            let id = format!("evt_{ledger:010x}{index:06x}{chain}");
+            let id = event_id(ledger, index, &chain);
             (Cursor { ledger, index }, id, event)
         })
+    }
+
+    /// The `webhook-id` of the event that comes `steps` after this one, in the same ledger.
+    pub fn id_after(id: &str, steps: u32) -> Option<String> {
+        let Cursor { ledger, index } = Events::cursor_of(id)?;
+        Some(event_id(ledger, index + steps, id.get(20..)?))
     }
 
     /// Where the event with this `webhook-id` is.
@@ -163,4 +169,8 @@ impl Events {
             index: u32::from_str_radix(digits.get(10..16)?, 16).ok()?,
         })
     }
+}
+
+fn event_id(ledger: u64, index: u32, chain: &str) -> String {
+    format!("evt_{ledger:010x}{index:06x}{chain}")
 }

@@ -7,9 +7,11 @@ CREATE TABLE posted_days (day BIGINT NOT NULL, asset BIGINT NOT NULL, opening NU
 CREATE TABLE webhook_cursor (id BIGINT PRIMARY KEY CHECK (id = 0), ledger BIGINT NOT NULL, place BIGINT NOT NULL, is_passing BIGINT NOT NULL);
 INSERT INTO webhook_cursor VALUES (0, 0, 0, 1);
 
--- Each is due, or was taken, or is being replayed and so is both. Only those from before the upgrade to accounts have a body.
+-- A row stands for consecutive `events` of one ledger, from `id` on. They are due, or were taken, or are being replayed and so
+-- are both. Only a webhook from before the upgrade to accounts has a body, and it has a row to itself.
 CREATE TABLE webhooks (
     id TEXT COLLATE "C" PRIMARY KEY, body TEXT, attempts BIGINT NOT NULL CHECK (attempts >= 0), due_ms BIGINT, taken_ms BIGINT,
+    events BIGINT NOT NULL DEFAULT 1 CHECK (events > 0),
     CHECK (due_ms IS NOT NULL OR taken_ms IS NOT NULL)
 );
 CREATE INDEX webhooks_by_due ON webhooks (due_ms) WHERE due_ms IS NOT NULL;

@@ -7,6 +7,7 @@ INSERT INTO webhook_cursor VALUES (0, 0, 0, 1);
 
 CREATE TABLE webhooks (
     id TEXT PRIMARY KEY, body TEXT, attempts INTEGER NOT NULL CHECK (attempts >= 0), due_ms INTEGER, taken_ms INTEGER,
+    events INTEGER NOT NULL DEFAULT 1 CHECK (events > 0),
     CHECK (due_ms IS NOT NULL OR taken_ms IS NOT NULL)
 ) STRICT;
 CREATE INDEX webhooks_by_due ON webhooks (due_ms) WHERE due_ms IS NOT NULL;

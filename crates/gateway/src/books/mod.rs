@@ -59,7 +59,7 @@ pub use self::review_queue::{LONGEST_PAUSE_MS, ReviewWork};
 pub use self::reviews::{BLOCKED, FOUND_AGAIN, UNSCREENED};
 pub use self::search::{PaymentFilter, PaymentPage};
 pub use self::statement::{Line, Period, Statement};
-pub use self::webhooks::{ReplayRequest, Replayed, Webhook, WebhookPage};
+pub use self::webhooks::{Body, Fate, Happenings, ReplayRequest, Replayed, Run, WebhookPage};
 use crate::database::Database;
 use crate::keys::Keys;
 use crate::seeds::Seeds;

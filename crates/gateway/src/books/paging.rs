@@ -58,7 +58,7 @@ pub(super) fn end_page<T>(
     Some(format!("{time_ms}-{id}"))
 }
 
-fn parse_cursor(cursor: &str) -> Result<(u64, &str), ApiError> {
+pub(super) fn parse_cursor(cursor: &str) -> Result<(u64, &str), ApiError> {
     check_text("a cursor", cursor)?;
     let parts = cursor.split_once('-');
     let parts = parts.and_then(|(time, id)| Some((time.parse::<i64>().ok()?.unsigned_abs(), id)));

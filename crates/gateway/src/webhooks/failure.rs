@@ -4,6 +4,7 @@ use std::error::Error;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use reqwest::StatusCode;
 use reqwest::header::{HeaderValue, RETRY_AFTER};
 use tokio::time::Instant;
 
@@ -14,6 +15,8 @@ pub struct Failure {
     reason: String,
     /// How long the back end asked to be left alone.
     pub retry_after: Duration,
+    /// Whether it might take a part of the batch.
+    pub wants_less: bool,
 }
 
 impl Failure {
@@ -21,6 +24,7 @@ impl Failure {
         Failure {
             reason,
             retry_after: Duration::ZERO,
+            wants_less: false,
         }
     }
 
@@ -29,6 +33,10 @@ impl Failure {
         Failure {
             reason: format!("it answered {}", reply.status()),
             retry_after: asked.unwrap_or_default(),
+            wants_less: matches!(
+                reply.status(),
+                StatusCode::PAYLOAD_TOO_LARGE | StatusCode::UNPROCESSABLE_ENTITY
+            ),
         }
     }
 }

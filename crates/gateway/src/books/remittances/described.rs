@@ -23,7 +23,7 @@ impl Described {
             Ok(vec![(); payees.len()])
         };
         let read = async |books: Arc<Books>, transfers: Vec<Hash>| {
-            let awaited = books.being_recalled(|| transfers.clone()).await?;
+            let awaited = books.being_recalled(transfers.clone()).await?;
             Ok(transfers.iter().map(|it| awaited.contains(it)).collect())
         };
         let (writer, reader) = (books.clone(), books.clone());

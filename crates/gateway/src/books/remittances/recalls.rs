@@ -119,37 +119,29 @@ pub(super) async fn note_lost(
     Ok(())
 }
 
-impl Books {
-    pub async fn has_recalls(&self) -> Result<bool> {
-        let (mut session, sql) = (self.database.read().await?, "SELECT 1 FROM recalls LIMIT 1");
-        Ok(session.first::<()>(sql, vec![]).await?.is_some())
-    }
+/// Those of `transfers` whose details are worth waiting for.
+pub async fn being_recalled(session: &mut Session, transfers: Vec<Hash>) -> Result<HashSet<Hash>> {
+    let reference = |transfer: &Hash| Id::of(*transfer).to_string();
+    let by_reference = Key {
+        column: "reference",
+        ..RECALL
+    };
+    let lost: Vec<Lost> = session
+        .select(by_reference, transfers.iter().map(reference).collect())
+        .await?;
+    let recent = lost
+        .into_iter()
+        .filter(|it| it.noted_ms.abs_diff(now_ms()) < AWAITED_MS);
+    let recent = HashSet::<_>::from_iter(recent.map(|it| it.reference));
+    Ok(transfers
+        .into_iter()
+        .filter(|it| recent.contains(&reference(it)))
+        .collect())
+}
 
-    /// Those of `transfers` whose details are worth waiting for. That is only called if any details are missing.
-    pub async fn being_recalled(
-        &self,
-        transfers: impl FnOnce() -> Vec<Hash>,
-    ) -> Result<HashSet<Hash>> {
-        if !self.has_recalls().await? {
-            return Ok(HashSet::new());
-        }
-        let mut session = self.database.read().await?;
-        let (transfers, reference) = (transfers(), |transfer: &Hash| Id::of(*transfer).to_string());
-        let by_reference = Key {
-            column: "reference",
-            ..RECALL
-        };
-        let lost: Vec<Lost> = session
-            .select(by_reference, transfers.iter().map(reference).collect())
-            .await?;
-        let recent = lost
-            .into_iter()
-            .filter(|it| it.noted_ms.abs_diff(now_ms()) < AWAITED_MS);
-        let recent = HashSet::<_>::from_iter(recent.map(|it| it.reference));
-        Ok(transfers
-            .into_iter()
-            .filter(|it| recent.contains(&reference(it)))
-            .collect())
+impl Books {
+    pub async fn being_recalled(&self, transfers: Vec<Hash>) -> Result<HashSet<Hash>> {
+        being_recalled(&mut self.database.read().await?, transfers).await
     }
 
     /// Up to `most` of those that it is time to ask `firm` for.

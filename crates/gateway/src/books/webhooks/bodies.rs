@@ -1,15 +1,17 @@
 //! From a posted event to the body of its webhook, which is the same in every copy of the books that has its personal details.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap};
 
 use serde::Serialize;
 use serde_json::json;
-use trellis_books::records::Controls;
+use trellis_books::records::{Controls, Cursor};
 use trellis_books::rows::{Answered, Event, Events};
 use trellis_client::api::Address;
+use trellis_ledger::{Hash, PublicKey};
 
-use super::Webhook;
+use super::Run;
 use crate::books::Books;
+use crate::books::remittances::being_recalled;
 use crate::books::tables::{decode, find};
 use crate::clock::timestamp;
 use crate::database::{Key, Result, Session};
@@ -20,11 +22,52 @@ const LEDGER: Key = Key {
     column: "ledger",
 };
 
+/// What there is to send for one event.
+pub enum Body {
+    Whole(String),
+    /// It lacks details that a partner is being asked for.
+    Early(String),
+    /// The books do not have its event, as when the database has just gone back.
+    Missing,
+}
+
+/// The events of some ledgers, by their numbers.
+pub struct Happenings(HashMap<u64, Events>);
+
+impl Body {
+    pub(super) fn text(self) -> Option<String> {
+        match self {
+            Body::Whole(text) | Body::Early(text) => Some(text),
+            Body::Missing => None,
+        }
+    }
+}
+
 struct Happened<'a> {
     id: String,
     ledger: u64,
     time_ms: u64,
     event: &'a Event,
+}
+
+impl Happenings {
+    fn find(&self, id: String) -> Option<Happened<'_>> {
+        let Cursor { ledger, index } = Events::cursor_of(&id)?;
+        let events = self.0.get(&ledger)?;
+        Some(Happened {
+            id,
+            ledger,
+            time_ms: events.close_time_ms,
+            event: events.events.get(index as usize)?,
+        })
+    }
+
+    /// A ledger of the same number on another chain has other ids.
+    fn has(&self, run: &Run, account: &PublicKey) -> Option<bool> {
+        let Cursor { ledger, index } = Events::cursor_of(&run.id)?;
+        let (_, first, _) = self.0.get(&ledger)?.numbered(account).next()?;
+        Some(Events::id_after(&first, index)? == run.id)
+    }
 }
 
 impl Happened<'_> {
@@ -41,53 +84,56 @@ impl Happened<'_> {
 }
 
 impl Books {
-    /// Leaves out any whose event the books do not have, as after a restart of the network that gave up its ledger.
-    pub(super) async fn write_bodies(&self, webhooks: &mut Vec<Webhook>) -> Result<()> {
-        let ids = HashSet::<&String>::from_iter(
-            webhooks
-                .iter()
-                .filter(|it| it.body.is_none())
-                .map(|it| &it.id),
-        );
-        if ids.is_empty() {
-            return Ok(());
-        }
-        let ledgers = BTreeSet::from_iter(
-            ids.iter()
-                .filter_map(|id| Some(Events::cursor_of(id)?.ledger)),
-        );
-        let (mut session, account) = (self.database.read().await?, self.address());
-        let rows: Vec<(String,)> = session
+    pub async fn happenings(&self, runs: &[Run]) -> Result<Happenings> {
+        let posted = runs.iter().filter(|it| it.body.is_none());
+        let ledgers =
+            BTreeSet::from_iter(posted.filter_map(|it| Some(Events::cursor_of(&it.id)?.ledger)));
+        let rows: Vec<(String,)> = (self.database.read().await?)
             .query_by("SELECT body", LEDGER, Vec::from_iter(ledgers), "")
             .await?;
-        let ledgers: Vec<Events> = rows
-            .iter()
-            .map(|(body,)| decode(body))
-            .collect::<Result<_>>()?;
-        let mut happened = Vec::new();
-        for it in &ledgers {
-            let (ledger, time_ms) = (it.ledger.sequence, it.close_time_ms);
-            let wanted = it.numbered(&account).filter(|(_, id, _)| ids.contains(id));
-            happened.extend(wanted.map(|(_, id, event)| Happened {
-                id,
-                ledger,
-                time_ms,
-                event,
-            }));
-        }
-        let mut bodies = self.tell(&mut session, &happened).await?;
-        webhooks.retain_mut(|it| {
-            it.body = it.body.take().or_else(|| bodies.remove(&it.id));
-            it.body.is_some()
-        });
-        Ok(())
+        let read = |(body,): &(String,)| decode(body).map(|it: Events| (it.ledger.sequence, it));
+        rows.iter().map(read).collect::<Result<_>>().map(Happenings)
     }
 
-    /// A few queries, however many events there are.
+    /// For each event of each of the `runs`.
+    pub async fn write_bodies(
+        &self,
+        runs: &[Run],
+        happenings: &Happenings,
+    ) -> Result<Vec<Vec<Body>>> {
+        let ids = Vec::from_iter(
+            runs.iter()
+                .map(|run| Vec::from_iter((0..run.events as usize).map(|place| run.id_at(place)))),
+        );
+        let posted = (runs.iter().zip(&ids))
+            .filter(|(run, _)| happenings.has(run, &self.address()) == Some(true));
+        let happened = posted
+            .flat_map(|(_, ids)| ids)
+            .filter_map(|id| happenings.find(id.clone()));
+        let (happened, mut lacking) = (Vec::from_iter(happened), HashMap::new());
+        // In one read, or details that came between the two would be neither in a body nor waited for.
+        let mut session = self.database.read().await?;
+        let mut texts = self.tell(&mut session, &happened, &mut lacking).await?;
+        let awaited = being_recalled(&mut session, lacking.values().copied().collect()).await?;
+        let mut body = |run: &Run, id: &String| match run.body.clone().or_else(|| texts.remove(id))
+        {
+            None => Body::Missing,
+            Some(text) if lacking.get(id).is_some_and(|it| awaited.contains(it)) => {
+                Body::Early(text)
+            }
+            Some(text) => Body::Whole(text),
+        };
+        let bodies =
+            |(run, ids): (&Run, &Vec<String>)| ids.iter().map(|id| body(run, id)).collect();
+        Ok(runs.iter().zip(&ids).map(bodies).collect())
+    }
+
+    /// A few queries, however many events there are. `lacking` gets the transfer of each whose details are not whole.
     async fn tell(
         &self,
         session: &mut Session,
         happened: &[Happened<'_>],
+        lacking: &mut HashMap<String, Hash>,
     ) -> Result<HashMap<String, String>> {
         let assets = happened.iter().flat_map(|it| match it.event {
             Event::Controls(controls) => {
@@ -144,6 +190,8 @@ impl Books {
             .into_iter()
             .zip(about)
         {
+            let lost = entry.iter().filter(|entry| entry.details_lost);
+            lacking.extend(lost.map(|entry| (it.id.clone(), entry.ledger_payment)));
             bodies.extend(entry.map(|entry| it.told_as(kind_of(entry.kind), entry)));
         }
         let answers: Vec<Answered> =
@@ -156,6 +204,9 @@ impl Books {
                 // The database has just gone back.
                 PaymentStatus::Pending => continue,
             };
+            if payment.details_lost || payment.ivms101.iter().any(|it| it.beneficiary.is_none()) {
+                lacking.insert(it.id.clone(), payment.ledger_payment);
+            }
             bodies.extend([it.told_as(kind, payment)]);
         }
         let (about, reviews): (Vec<_>, Vec<_>) = reviews.into_iter().unzip();

@@ -7,9 +7,11 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 use utoipa::ToSchema;
 
-use super::{ROWS_AT_ONCE, TABLE, Webhook};
+use super::cursor::lock_cursor;
+use super::{Body, ROWS_AT_ONCE, RUN, Run};
 use crate::books::Books;
-use crate::books::paging::{Conditions, end_page};
+use crate::books::paging::{Conditions, end_page, parse_cursor};
+use crate::database::Session;
 use crate::error::{ApiError, ErrorCode};
 use crate::model::check_text;
 
@@ -56,77 +58,99 @@ impl Books {
         cursor: Option<&str>,
         limit: usize,
     ) -> Result<WebhookPage, ApiError> {
-        let (mut rows, next) = self.taken(Conditions::default(), cursor, limit).await?;
-        self.write_bodies(&mut rows).await?;
-        let show = |row: Webhook| TakenWebhook {
-            body: serde_json::from_str(&row.body.unwrap_or_default()).unwrap_or_default(),
-            id: row.id,
-            taken_ms: row.taken_ms.unwrap_or_default(),
+        let mut session = self.database.read().await?;
+        let runs = taken(&mut session, Conditions::default(), cursor, limit).await?;
+        drop(session);
+        // The page before may have ended within a run.
+        let shown = cursor.map(parse_cursor).transpose()?;
+        let events = runs.iter().flat_map(|run| {
+            (0..run.events as usize)
+                .rev()
+                .map(|place| run.part(place, 1))
+        });
+        let events = events.filter(|it| shown.is_none_or(|last| place_in_list(it) < last));
+        let mut events = Vec::from_iter(events.take(limit + 1));
+        let next = end_page(&mut events, limit, place_in_list);
+        let bodies = self
+            .write_bodies(&events, &self.happenings(&events).await?)
+            .await?;
+        let show = |(event, body): (Run, Body)| {
+            Some(TakenWebhook {
+                body: serde_json::from_str(&body.text()?).unwrap_or_default(),
+                id: event.id,
+                taken_ms: event.taken_ms?,
+            })
         };
-        let webhooks = rows.into_iter().map(show).collect();
+        let webhooks = events
+            .into_iter()
+            .zip(bodies.into_iter().flatten())
+            .filter_map(show)
+            .collect();
         Ok(WebhookPage { webhooks, next })
     }
 
     /// Puts webhooks back in the queue. One that is taken again meanwhile becomes the newest, and this goes from new to
     /// old, so it meets none twice.
     pub async fn replay(&self, request: &ReplayRequest, now_ms: u64) -> Result<Replayed, ApiError> {
-        let (mut count, mut cursor) = (0, None);
-        if let Some(id) = request.id.as_ref().or(request.since_id.as_ref()) {
-            request.conditions()?;
-            self.check_taken(id, request.since_id.is_some()).await?;
-        }
+        let (mut count, mut cursor) = (0, None::<String>);
         loop {
-            let (rows, next) = self
-                .taken(request.conditions()?, cursor.as_deref(), ROWS_AT_ONCE)
-                .await?;
-            let due = Vec::from_iter(
-                rows.iter()
-                    .map(|it| json!({ "id": it.id, "due_ms": now_ms })),
-            );
+            let conditions = request.conditions()?;
+            let mut session = self.database.transaction().await?;
+            lock_cursor(&mut session).await?;
+            if let (Some(id), None) = (request.id.as_ref().or(request.since_id.as_ref()), &cursor) {
+                single_out(&mut session, id, request.since_id.is_some()).await?;
+            }
+            let mut runs = taken(&mut session, conditions, cursor.as_deref(), ROWS_AT_ONCE).await?;
+            cursor = end_page(&mut runs, ROWS_AT_ONCE, place_in_list);
+            let due = runs
+                .iter()
+                .map(|it| json!({ "id": it.id, "due_ms": now_ms }));
             let sql = "UPDATE webhooks SET attempts = 0, due_ms = given.due_ms FROM given WHERE webhooks.id = given.id";
-            self.database
-                .write()
-                .await?
-                .execute_given(TABLE, &due, sql)
+            session
+                .execute_given(RUN.table, &Vec::from_iter(due), sql)
                 .await?;
-            (count, cursor) = (count + rows.len() as u64, next);
+            session.commit().await?;
+            count += runs.iter().map(|it| u64::from(it.events)).sum::<u64>();
             if cursor.is_none() {
                 return Ok(Replayed { count });
             }
         }
     }
+}
 
-    async fn check_taken(&self, id: &str, needs_order: bool) -> Result<(), ApiError> {
-        check_text("an id", id)?;
-        let sql = "SELECT * FROM webhooks WHERE id = $1 AND taken_ms IS NOT NULL";
-        match self
-            .database
-            .read()
-            .await?
-            .first::<Webhook>(sql, vec![id.into()])
-            .await?
-        {
-            None => Err(ErrorCode::NotFound
-                .because("no webhook with that id was taken in the last 30 days")),
-            Some(it) if needs_order && it.body.is_some() => Err(ErrorCode::BadRequest
-                .because("ids from before the upgrade to accounts have no order; give since_ms")),
-            Some(_) => Ok(()),
-        }
+/// Gives the webhook `id` a row to itself.
+async fn single_out(session: &mut Session, id: &str, needs_order: bool) -> Result<(), ApiError> {
+    check_text("an id", id)?;
+    let sql = "SELECT * FROM webhooks WHERE id <= $1 AND (id = $1 OR body IS NULL) ORDER BY id DESC LIMIT 1";
+    let run = session.first::<Run>(sql, vec![id.into()]).await?;
+    let unknown =
+        || ErrorCode::NotFound.because("no webhook with that id was taken in the last 30 days");
+    let run = run.filter(|it| it.taken_ms.is_some()).ok_or_else(unknown)?;
+    let are_it = Vec::from_iter((0..run.events as usize).map(|place| run.id_at(place) == id));
+    if !are_it.contains(&true) {
+        return Err(unknown());
+    } else if needs_order && run.body.is_some() {
+        return Err(ErrorCode::BadRequest
+            .because("ids from before the upgrade to accounts have no order; give since_ms"));
     }
+    let parts = Vec::from_iter(run.split_by(&are_it).map(|(part, _)| part));
+    session.delete(RUN, vec![&run.id]).await?;
+    Ok(session.insert(RUN.table, &parts).await?)
+}
 
-    async fn taken(
-        &self,
-        conditions: Conditions,
-        cursor: Option<&str>,
-        limit: usize,
-    ) -> Result<(Vec<Webhook>, Option<String>), ApiError> {
-        let (sql, params) = conditions.page((TABLE, "taken_ms"), cursor, limit)?;
-        let mut rows: Vec<Webhook> = self.database.read().await?.query(&sql, params).await?;
-        let next = end_page(&mut rows, limit, |row| {
-            (row.taken_ms.unwrap_or_default(), &row.id)
-        });
-        Ok((rows, next))
-    }
+/// With one run more than `limit`, if there is one.
+async fn taken(
+    session: &mut Session,
+    conditions: Conditions,
+    cursor: Option<&str>,
+    limit: usize,
+) -> Result<Vec<Run>, ApiError> {
+    let (sql, params) = conditions.page((RUN.table, "taken_ms"), cursor, limit)?;
+    Ok(session.query(&sql, params).await?)
+}
+
+fn place_in_list(run: &Run) -> (u64, &str) {
+    (run.taken_ms.unwrap_or_default(), &run.id)
 }
 
 impl ReplayRequest {

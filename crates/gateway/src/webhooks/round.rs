@@ -1,0 +1,204 @@
+//! One round of delivery: writing the bodies of leased events, starting their calls in order, and noting how those end.
+//!
+//! The next round begins once this one's calls have started, so a slow reply delays no later event.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::{StreamExt, stream};
+use sha2::{Digest, Sha256};
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, timeout_at};
+
+use super::Webhooks;
+use crate::books::{Body, Books, Fate, Happenings, Run};
+use crate::clock::{millis, now_ms, timestamp};
+use crate::config::MAX_BATCH_SIZE;
+use crate::database;
+use crate::metrics::Metrics;
+
+const CALLS_AT_ONCE: usize = 64;
+/// Each takes a thread and a connection to the database.
+const WRITERS_AT_ONCE: usize = 6;
+/// A round starts its calls within this time of its first, and gives back the events that it has not come to. No call is cut
+/// short, or a back end that answers in time could be sent the same events for ever.
+const STARTING_TIME: Duration = Duration::from_secs(1);
+/// The pause doubles with each failure (exponential backoff).
+pub const FIRST_PAUSE: Duration = Duration::from_secs(1);
+pub const LONGEST_PAUSE: Duration = Duration::from_secs(600);
+const DETAILS_PAUSE_MS: u64 = 100;
+
+pub struct Courier {
+    webhooks: Arc<Webhooks>,
+    books: Arc<Books>,
+    metrics: Arc<Metrics>,
+    lines: Arc<Semaphore>,
+}
+
+/// An event on its way.
+struct Letter {
+    /// Of its run in the round, and of itself in that run.
+    place: (usize, usize),
+    id: String,
+    text: String,
+}
+
+struct Round {
+    runs: Vec<(Run, Vec<Fate>)>,
+    calls: JoinSet<Vec<((usize, usize), Fate)>>,
+}
+
+impl Courier {
+    pub fn new(webhooks: Arc<Webhooks>, books: Arc<Books>, metrics: Arc<Metrics>) -> Arc<Courier> {
+        Arc::new(Courier {
+            webhooks,
+            books,
+            metrics,
+            lines: Semaphore::new(CALLS_AT_ONCE).into(),
+        })
+    }
+
+    /// The `leased` runs are this gateway's until `until_ms`.
+    pub async fn start_round(
+        self: &Arc<Self>,
+        leased: Vec<Run>,
+        until_ms: u64,
+    ) -> database::Result<()> {
+        let untried = Fate::Untried { due_ms: now_ms() };
+        let mut round = Round {
+            runs: Vec::from_iter(
+                leased
+                    .iter()
+                    .map(|it| (it.clone(), vec![untried; it.events as usize])),
+            ),
+            calls: JoinSet::new(),
+        };
+        let has_started_all = self.start_calls(&mut round, leased, until_ms).await;
+        let finishing = tokio::spawn(self.clone().finish(round));
+        // What is given back must go ahead of later events.
+        if !matches!(has_started_all, Ok(true)) {
+            finishing.await.expect("no round panics");
+        }
+        has_started_all.map(drop)
+    }
+
+    /// Says whether it has come to every event.
+    async fn start_calls(
+        self: &Arc<Self>,
+        round: &mut Round,
+        leased: Vec<Run>,
+        until_ms: u64,
+    ) -> database::Result<bool> {
+        let happenings = Arc::new(self.books.happenings(&leased).await?);
+        let write = async |books: Arc<Books>, runs: Vec<Run>, happenings: Arc<Happenings>| {
+            books.write_bodies(&runs, &happenings).await
+        };
+        let mut written = stream::iter(in_groups(leased))
+            .map(|runs| tokio::spawn(write(self.books.clone(), runs, happenings.clone())))
+            .buffered(WRITERS_AT_ONCE);
+        let (mut runs, mut last_start) = (round.runs.iter_mut().enumerate(), None);
+        while let Some(group) = written.next().await {
+            let last_start = *last_start.get_or_insert_with(|| Instant::now() + STARTING_TIME);
+            for (bodies, (number, (run, fates))) in
+                group.expect("no writer panics")?.into_iter().zip(&mut runs)
+            {
+                let mut letters = Vec::new();
+                for (place, body) in bodies.into_iter().enumerate() {
+                    match body {
+                        Body::Whole(text) => letters.push(Letter {
+                            place: (number, place),
+                            id: run.id_at(place),
+                            text,
+                        }),
+                        Body::Early(_) => {
+                            fates[place] = Fate::Untried {
+                                due_ms: now_ms() + DETAILS_PAUSE_MS,
+                            }
+                        }
+                        Body::Missing => fates[place] = Fate::Untried { due_ms: until_ms },
+                    }
+                }
+                let mut letters = letters.into_iter();
+                while letters.len() > 0 {
+                    let line = timeout_at(last_start, self.lines.clone().acquire_owned()).await;
+                    if Instant::now() >= last_start {
+                        return Ok(false);
+                    }
+                    let call = Vec::from_iter(
+                        letters.by_ref().take(self.webhooks.batch_size.unwrap_or(1)),
+                    );
+                    let (courier, attempts) = (self.clone(), run.attempts);
+                    round.calls.spawn(async move {
+                        let _line = line;
+                        courier.call(call, attempts).await
+                    });
+                }
+            }
+        }
+        Ok(true)
+    }
+
+    /// The client gives up after `REPLY_TIME`.
+    async fn call(&self, mut letters: Vec<Letter>, attempts: u32) -> Vec<((usize, usize), Fate)> {
+        let (webhooks, count) = (&self.webhooks, letters.len());
+        let (id, body) = match webhooks.batch_size {
+            Some(_) => batch(&letters),
+            None => (letters[0].id.clone(), std::mem::take(&mut letters[0].text)),
+        };
+        let Err(failure) = webhooks.post(&webhooks.url, &id, body).await else {
+            self.metrics.webhooks_taken.inc_by(count as u64);
+            return letters.iter().map(|it| (it.place, Fate::Taken)).collect();
+        };
+        self.metrics.webhooks_failed.inc_by(count as u64);
+        (webhooks.failed_events).note("a webhook was not taken", &letters[0].id, &failure);
+        let pause = FIRST_PAUSE.saturating_mul(2_u32.saturating_pow(attempts.saturating_sub(1)));
+        let due_ms = now_ms() + millis(pause.max(failure.retry_after).min(LONGEST_PAUSE));
+        // Events that are due at different times are different runs, and so never share a batch again.
+        let fate = |(number, it): (usize, &Letter)| {
+            let due_ms = due_ms + u64::from(failure.wants_less && 2 * number >= count);
+            (it.place, Fate::Failed { due_ms })
+        };
+        letters.iter().enumerate().map(fate).collect()
+    }
+
+    async fn finish(self: Arc<Self>, Round { mut runs, calls }: Round) {
+        for ((run, place), fate) in calls.join_all().await.into_iter().flatten() {
+            runs[run].1[place] = fate;
+        }
+        if let Err(error) = self.books.finish_webhooks(&runs, now_ms()).await {
+            tracing::warn!(%error, "cannot note which webhooks were taken, so they will come again");
+        }
+    }
+}
+
+/// Short runs share their queries.
+fn in_groups(runs: Vec<Run>) -> Vec<Vec<Run>> {
+    let (mut groups, mut events) = (Vec::<Vec<Run>>::new(), 0);
+    for run in runs {
+        events += run.events as usize;
+        match groups.last_mut() {
+            Some(group) if events <= MAX_BATCH_SIZE => group.push(run),
+            _ => {
+                events = run.events as usize;
+                groups.push(vec![run]);
+            }
+        }
+    }
+    groups
+}
+
+/// Its id and its body. The id follows from its events' ids, so a back end that drops calls with a known id loses none.
+fn batch(letters: &[Letter]) -> (String, String) {
+    let (mut ids, time) = (Sha256::new(), timestamp(now_ms()));
+    let mut body = format!(r#"{{"type":"batch","timestamp":"{time}","data":["#);
+    for Letter { id, text, .. } in letters {
+        ids.update(id);
+        body.extend([r#"{"id":""#, id, r#"","#, text.trim_start_matches('{'), ","]);
+    }
+    body.pop();
+    (
+        format!("batch_{}", hex::encode(&ids.finalize()[..16])),
+        body + "]}",
+    )
+}
