@@ -11,6 +11,7 @@ use tokio::time::Instant;
 
 use crate::behind::Behind;
 use crate::clock::{Clock, unix_ms};
+use crate::gateways::Scheme;
 use crate::measure::signature_floor_us;
 use crate::plan::{Host, Options, Plan, Setting};
 use crate::report::BadInput;
@@ -28,7 +29,7 @@ pub struct Arguments {
     /// Where the report and the nodes' logs and data go
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
-    /// Use the ports from this one up, two for each node, rather than any that are free
+    /// Use the ports from this one up, two for each node and four for each gateway, rather than any that are free
     #[arg(long, value_name = "PORT")]
     base_port: Option<u16>,
     /// Keep the nodes' data after a pass too, and write out the whole record
@@ -53,7 +54,7 @@ pub fn run(
         setting.network.nodes.len(),
         setting.network.file.firms.len(),
     );
-    let ports = Ports::claim(nodes, base_port).context(BadInput)?;
+    let ports = Ports::claim(setting.port_count(), base_port).context(BadInput)?;
     setting.plan.base_port = ports.base;
     setting.plan.hosts = vec![Host {
         name: "127.0.0.1".into(),
@@ -87,11 +88,18 @@ pub fn run(
             summary.misses.push(format!("{error:#}"));
             return Ok(None);
         }
+        let scheme = match &setting.workload.gateways {
+            Some(gateways) => Some(
+                Scheme::open(&setting, gateways, site.genesis.hash(), &site.folder, &logs).await?,
+            ),
+            None => None,
+        };
         eprintln!("running for {:.0} s", setting.workload.duration_s());
         let record = play(
             &setting,
             &site,
             &supervisor,
+            scheme,
             Clock::starting_at(unix_ms() + LEAD_MS),
             &mut summary,
         )

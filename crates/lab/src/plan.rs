@@ -48,6 +48,10 @@ pub struct Options {
     /// An older trellis-lab, which nodes run until their `upgrade`
     #[arg(long, value_name = "FILE")]
     pub old_program: Option<PathBuf>,
+    /// The trellis that gateways run [default: the one beside this program]
+    #[arg(long, value_name = "FILE")]
+    #[serde(default)]
+    pub gateway_program: Option<PathBuf>,
     /// Replaces the workload's seed
     #[arg(long, value_name = "N")]
     pub seed: Option<u64>,
@@ -176,6 +180,9 @@ impl Setting {
             .as_ref()
             .map(|behind| behind.arrange(&network, &mut workload))
             .transpose()?;
+        for firm in workload.gateways.iter().flat_map(|it| &it.firms) {
+            firm_called(&network, &firm.name)?;
+        }
         let mut node_arguments = node_arguments(&plan, &network)?;
         for (node, arguments) in node_arguments.iter_mut().enumerate() {
             let is_late = latecomer.is_some_and(|latecomer| latecomer.node == node);
@@ -279,6 +286,21 @@ impl Setting {
         format!("http://{}:{}", self.host_of(node), self.link_port(node) + 1)
     }
 
+    pub fn port_count(&self) -> u16 {
+        let gateways = self
+            .workload
+            .gateways
+            .as_ref()
+            .map_or(0, |it| it.firms.len());
+        (2 * self.network.nodes.len() + 4 * gateways) as u16
+    }
+
+    /// Where the gateway at this place in the workload listens for its back end and its partners, and then where its two databases do.
+    pub fn gateway_addresses(&self, place: usize) -> [SocketAddr; 4] {
+        let first = self.link_port(self.network.nodes.len()) + 4 * place as u16;
+        [0, 1, 2, 3].map(|it| (Ipv4Addr::LOCALHOST, first + it).into())
+    }
+
     /// Where the node listens for peers, and for clients. Only a run on loopback keeps to loopback.
     pub fn listen_at(&self, node: usize) -> (SocketAddr, SocketAddr) {
         let loopback = self.host_of(node).parse().ok().filter(IpAddr::is_loopback);
@@ -304,8 +326,12 @@ impl Setting {
         Slice(before(host)..if is_last { 1.0 } else { before(host + 1) })
     }
 
-    /// For each firm, the share of all traffic that one of its load hosts carries.
+    /// For each firm, the share of all traffic that one of its load hosts carries in wallets' payments.
     pub fn carried(&self) -> EntryShares {
+        if self.workload.gateways.is_some() {
+            let (firms, phases) = (self.network.file.firms.len(), self.workload.phases.len());
+            return EntryShares(vec![vec![0.0; firms]; phases]);
+        }
         self.shares.divided(|firm| carriers(&self.plan.hosts, firm))
     }
 
@@ -353,6 +379,11 @@ fn node_arguments(plan: &Plan, network: &Network) -> anyhow::Result<Vec<Vec<Stri
         }
     }
     Ok(arguments)
+}
+
+pub fn firm_called(network: &Network, name: &str) -> anyhow::Result<usize> {
+    let place = network.file.firms.iter().position(|firm| firm.name == name);
+    place.with_context(|| format!("the network has no firm called {name}"))
 }
 
 pub fn read_plan(path: &Path) -> anyhow::Result<Setting> {

@@ -24,8 +24,16 @@ pub enum Promise {
     Conservation,
     /// A ledger applies just those of its payments that the rules allow.
     Rules,
-    /// No "rejected" or "expired" is wrong.
+    /// No final answer is wrong.
     FinalAnswers,
+    /// A gateway decides an idempotency key once.
+    PaidOnce,
+    /// An order moves just what it says, from its payer to its payee in one ledger, or nothing.
+    AsOrdered,
+    /// A customer's balance is what the ledgers make it, and all of a firm's add up to its account's.
+    Balances,
+    /// Every event reaches the webhook, under one id, and nothing else does.
+    Webhooks,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

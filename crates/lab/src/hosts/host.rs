@@ -127,7 +127,7 @@ pub fn run(
                         .map(|error| error.to_string()),
                 );
             }
-            play(&setting, &site, &supervisor, clock, &mut summary).await?;
+            play(&setting, &site, &supervisor, None, clock, &mut summary).await?;
             copy_log_tails(&logs, out)?;
             summary.write(out)?;
             done = true;

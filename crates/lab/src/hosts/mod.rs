@@ -118,6 +118,10 @@ fn plan(
         behind,
         ..Plan::new(options)?
     })?;
+    if setting.workload.gateways.is_some() {
+        let error = anyhow::anyhow!("gateways run on one machine only; use `trellis-lab run`");
+        return Err(error.context(BadInput));
+    }
     let network = setting.network.clone();
     u16::try_from(usize::from(base_port) + 2 * network.nodes.len())
         .context("--base-port is too high")

@@ -55,7 +55,7 @@ pub struct Crowd {
 }
 
 impl Crowd {
-    fn new(popularity: Popularity, wallets: u32) -> Crowd {
+    pub fn new(popularity: Popularity, wallets: u32) -> Crowd {
         Crowd {
             popularity,
             zipf: Zipf::new(wallets.into(), popularity.zipf).expect(CHECKED),
@@ -76,7 +76,7 @@ impl Crowd {
 pub struct Count(Option<Poisson<f64>>);
 
 impl Count {
-    fn new(mean: f64) -> Count {
+    pub fn new(mean: f64) -> Count {
         Count(Poisson::new(mean).ok())
     }
 

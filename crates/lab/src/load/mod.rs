@@ -27,7 +27,7 @@ pub use arrivals::arrivals;
 pub use client::GIVE_UP_AFTER;
 pub use entry::EntryShares;
 pub use line::Habits;
-pub use mix::Mix;
+pub use mix::{Count, Crowd, Mix, Weighted};
 pub use order::{Mint, Order, Signed};
 pub use spender::{Spender, Void};
 

@@ -1,5 +1,7 @@
 //! A histogram of waits. It rounds only upward: to the millisecond, and by under 0.1% above two seconds.
 
+use std::collections::BTreeMap;
+
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use hdrhistogram::Histogram;
@@ -7,6 +9,9 @@ use hdrhistogram::serialization::{Deserializer, Serializer, V2Serializer};
 use serde::{Deserialize, Serialize};
 
 use crate::clock::Micros;
+
+/// The worst 30 seconds are looked for in steps of this many.
+pub const SLICE_S: u64 = 5;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(into = "String", try_from = "String")]
@@ -66,4 +71,19 @@ impl TryFrom<String> for Latencies {
         histogram.auto(true);
         Ok(Latencies(histogram))
     }
+}
+
+/// From the waits of each [`SLICE_S`] seconds, by its number.
+pub fn worst_30s_p99_s(slices: &BTreeMap<u64, Latencies>) -> f64 {
+    let ends = slices.keys().min().zip(slices.keys().max());
+    let ((&first, &last), width) = (ends.unwrap_or((&0, &0)), 30 / SLICE_S);
+    let window = |from| {
+        slices
+            .range(from..from + width)
+            .map(|it| it.1)
+            .sum::<Latencies>()
+    };
+    (first..=first.max((last + 1).saturating_sub(width)))
+        .map(|from| window(from).quantile_s(0.99))
+        .fold(0.0, f64::max)
 }

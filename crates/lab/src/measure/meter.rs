@@ -203,13 +203,27 @@ pub fn cpu_s(pid: u32) -> Option<f64> {
     Some(parse_stat(&fs::read_to_string(format!("/proc/{pid}/stat")).ok()?)?.1)
 }
 
-/// The name, and the sum of fields 14 and 15, of a `stat` file as proc(5) gives it.
+/// Likewise, with that of its children, running or ended.
+pub fn family_cpu_s(pid: u32) -> Option<f64> {
+    let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    let children = fs::read_to_string(format!("/proc/{pid}/task/{pid}/children")).ok()?;
+    let running = children
+        .split_whitespace()
+        .filter_map(|it| cpu_s(it.parse().ok()?));
+    Some(sum_of_times(&stat, 4)?.1 + running.sum::<f64>())
+}
+
 fn parse_stat(stat: &str) -> Option<(&str, f64)> {
+    sum_of_times(stat, 2)
+}
+
+/// The name, and the sum of so many fields from the 14th on, of a `stat` file as proc(5) gives it.
+fn sum_of_times(stat: &str, fields: usize) -> Option<(&str, f64)> {
     let (name, rest) = stat.split_once('(')?.1.rsplit_once(')')?;
     let ticks: Option<f64> = rest
         .split_whitespace()
         .skip(11)
-        .take(2)
+        .take(fields)
         .map(|field| field.parse::<f64>().ok())
         .sum();
     Some((
@@ -230,7 +244,7 @@ pub fn disk_mb(folder: &Path) -> f64 {
     entries.map(size_mb).sum()
 }
 
-fn anonymous_mb(pid: u32) -> Option<f64> {
+pub fn anonymous_mb(pid: u32) -> Option<f64> {
     let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
     let kib: f64 = status
         .split_once("RssAnon:")?

@@ -7,7 +7,7 @@ mod slowest;
 mod tally;
 
 pub use floor::signature_floor_us;
-pub use latencies::Latencies;
-pub use meter::{Count, Meter, Sample, Usage, cpu_s, disk_mb};
+pub use latencies::{Latencies, SLICE_S, worst_30s_p99_s};
+pub use meter::{Count, Meter, Sample, Usage, anonymous_mb, cpu_s, disk_mb, family_cpu_s};
 pub use slowest::SlowPayment;
-pub use tally::{Heard, PhaseTally, SLICE_S, TICK, Tally, Tick};
+pub use tally::{Heard, PhaseTally, TICK, Tally, Tick};

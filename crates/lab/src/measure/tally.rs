@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use trellis_client::api::Delay;
 
-use super::Latencies;
+use super::{Latencies, SLICE_S};
 use crate::clock::{Micros, SECOND, micros};
 use crate::columns::{self, Row};
 use crate::load::GIVE_UP_AFTER;
@@ -14,8 +14,6 @@ use crate::workload::Workload;
 use trellis_sim::network::Network;
 
 pub const TICK: Micros = SECOND / 10;
-/// The worst 30 seconds are looked for in steps of this many.
-pub const SLICE_S: u64 = 5;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Tally {

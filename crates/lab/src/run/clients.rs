@@ -11,6 +11,7 @@ use super::summary::{ClientSummary, LedgerDigest};
 use super::watch::{Watch, impatient_client};
 use crate::check::{self, Evidence, Findings};
 use crate::clock::{Clock, micros, seconds};
+use crate::gateways::Scheme;
 use crate::load::{Habits, Load, Mint, Spender};
 use crate::measure::{SlowPayment, Tally, cpu_s};
 use crate::plan::Setting;
@@ -53,6 +54,7 @@ pub async fn carry(
     setting: &Setting,
     genesis: &Genesis,
     load: Load,
+    scheme: Option<Scheme<'_>>,
     clock: Clock,
 ) -> anyhow::Result<(ClientSummary, Record)> {
     let watched: Vec<usize> = load
@@ -80,9 +82,15 @@ pub async fn carry(
     std::thread::Builder::new()
         .name("dispatcher".into())
         .spawn(move || _ = done.send(run()))?;
+    let mut gateways = None;
+    if let Some(mut scheme) = scheme {
+        scheme.play(clock).await?;
+        gateways = Some(scheme.judge(clock).await);
+    }
     let (mut record, void) = outcome.await??;
     let mut summary = ClientSummary {
         cpu_s: own_cpu_s() - cpu_before_s,
+        gateways,
         ..ClientSummary::default()
     };
     summary

@@ -25,6 +25,7 @@ pub use supervisor::Supervisor;
 
 use crate::catch_up::await_arrival;
 use crate::clock::Clock;
+use crate::gateways::Scheme;
 use crate::plan::Setting;
 use crate::record::Record;
 
@@ -33,6 +34,7 @@ pub async fn play(
     setting: &Setting,
     site: &Site,
     supervisor: &Supervisor,
+    scheme: Option<Scheme<'_>>,
     clock: Clock,
     summary: &mut Summary,
 ) -> anyhow::Result<Option<Record>> {
@@ -41,9 +43,15 @@ pub async fn play(
         if setting.plan.hosts[host].firms.is_empty() || from_s.is_some() {
             return Ok(None);
         }
-        carry(setting, &site.genesis, load_of(setting, host, site), clock)
-            .await
-            .map(Some)
+        carry(
+            setting,
+            &site.genesis,
+            load_of(setting, host, site),
+            scheme,
+            clock,
+        )
+        .await
+        .map(Some)
     };
     let edits = async {
         let is_the_editor = from_s.is_none()
@@ -77,19 +85,21 @@ pub async fn play(
             .await,
         )
     };
-    let (troubles, usage, clients, arrival, edits) = tokio::join!(
-        supervisor.inject_faults(clock, from_s.unwrap_or(0.0)),
-        supervisor.measure(clock, setting.measured_s()),
-        clients,
-        arrival,
-        edits
-    );
+    let rest = async {
+        Ok(tokio::join!(
+            supervisor.inject_faults(clock, from_s.unwrap_or(0.0)),
+            supervisor.measure(clock, setting.measured_s()),
+            arrival,
+            edits
+        ))
+    };
+    let (clients, (troubles, usage, arrival, edits)) = tokio::try_join!(clients, rest)?;
     summary.arrival = arrival;
     let (outcomes, misses) = edits?;
     summary.trust_edits = outcomes;
     summary.misses.extend(misses);
     let record;
-    (summary.clients, record) = clients?.unzip();
+    (summary.clients, record) = clients.unzip();
     (summary.start_unix_ms, summary.troubles, summary.usage) =
         (clock.start_unix_ms, troubles, usage);
     for (first, last) in summary

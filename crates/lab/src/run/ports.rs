@@ -17,9 +17,8 @@ pub struct Ports {
 }
 
 impl Ports {
-    /// Two for each node, from `base` if that is given.
-    pub fn claim(nodes: usize, base: Option<u16>) -> anyhow::Result<Ports> {
-        let count = 2 * nodes as u16;
+    /// From `base`, if that is given.
+    pub fn claim(count: u16, base: Option<u16>) -> anyhow::Result<Ports> {
         if let Some(base) = base {
             return Ports::at(base, count)
                 .with_context(|| format!("the {count} ports from {base} are not all free"));

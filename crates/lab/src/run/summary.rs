@@ -18,6 +18,7 @@ use super::supervisor::Troubles;
 use crate::catch_up::Arrival;
 use crate::check::{Closed, Findings, Sighting};
 use crate::columns::{self, Row};
+use crate::gateways;
 use crate::measure::{SlowPayment, Tally, Usage};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -56,6 +57,7 @@ pub struct ClientSummary {
     pub slowest: Vec<SlowPayment>,
     /// Of the whole process, while the load ran.
     pub cpu_s: f64,
+    pub gateways: Option<gateways::Outcome>,
 }
 
 impl ClientSummary {

@@ -23,6 +23,7 @@ use self::phases::PhaseFigures;
 use crate::catch_up;
 use crate::check::{CatchUp, Findings, Promise, Timeline};
 use crate::faults::Episode;
+use crate::gateways;
 use crate::measure::{Heard, SlowPayment, TICK, Tally, Tick};
 use crate::plan::{Options, Setting};
 use crate::report::Report;
@@ -42,6 +43,9 @@ pub struct Fields {
     pub validators: usize,
     pub wallets: u32,
     pub phases: Vec<PhaseFigures>,
+    pub gateways: Option<gateways::Figures>,
+    /// The mean number that all nodes together kept busy.
+    pub node_cores: f64,
     pub slowest: Vec<SlowPayment>,
     pub faults_done: usize,
     pub faults_skipped: usize,
@@ -131,7 +135,18 @@ pub fn judge(
 
     let tally = &clients.tally;
     let observations = Observations::new(&hosts, &clients);
-    let phases = phases::figures(setting, tally, &observations, &mut findings);
+    let (phases, gateways) = match clients.gateways.clone() {
+        None => (
+            phases::figures(setting, tally, &observations, &mut findings),
+            None,
+        ),
+        Some(outcome) => {
+            findings.absorb(outcome.findings);
+            (Vec::new(), Some(outcome.figures))
+        }
+    };
+    let nodes = hosts.iter().flat_map(|host| host.usage.values());
+    let gateway_faults = setting.workload.gateways.iter().flat_map(|it| &it.faults);
     let arrival = hosts
         .iter()
         .find_map(|host| host.arrival)
@@ -153,7 +168,8 @@ pub fn judge(
         start_unix_ms,
         validators: network.validators().count(),
         wallets: setting.wallets.count,
-        faults_done: setting.schedule.episodes.iter().filter(is_done).count(),
+        faults_done: setting.schedule.episodes.iter().filter(is_done).count()
+            + gateway_faults.count(),
         faults_skipped: setting.schedule.skipped.len(),
         skipped: setting.schedule.skipped.clone(),
         outside_faults: outside.len(),
@@ -175,6 +191,8 @@ pub fn judge(
                 / phases.iter().map(|phase| phase.due).sum::<u64>().max(1) as f64,
         },
         phases,
+        gateways,
+        node_cores: nodes.map(|it| it.cpu_s()).sum::<f64>() / setting.measured_s(),
         slowest: clients.slowest.clone(),
         answers: tally.answers.clone(),
         by_ledger: by_ledger(setting, &clients, &closed_s),

@@ -8,12 +8,11 @@ use super::congestion::{Congestion, Observations, usual_p99_s};
 use super::fairness;
 use crate::check::Findings;
 use crate::clock::{SECOND, seconds};
-use crate::measure::{Latencies, PhaseTally, SLICE_S, TICK, Tally};
+use crate::measure::{Latencies, PhaseTally, SLICE_S, TICK, Tally, worst_30s_p99_s};
 use crate::plan::Setting;
 use crate::workload::{Phase, Workload};
 use trellis_sim::network::Network;
 
-const WINDOW_S: u64 = 30;
 const STALL_TICKS: u64 = 10 * SECOND / TICK;
 
 #[derive(Clone, Debug, Serialize)]
@@ -110,17 +109,6 @@ impl PhaseFigures {
             (network.file.firms[usize::from(*firm)].name.clone(), figures)
         };
         let firms: BTreeMap<String, FirmFigures> = tally.firms.iter().map(of_firm).collect();
-        let (slices, width) = (
-            (phase.duration_s / SLICE_S as f64).ceil() as u64,
-            WINDOW_S / SLICE_S,
-        );
-        let window = |first| {
-            tally
-                .slices
-                .range(first..first + width)
-                .map(|(_, waits)| waits)
-                .sum::<Latencies>()
-        };
         let names = network.file.firms.iter().map(|firm| firm.name.clone());
         PhaseFigures {
             name: phase.name.clone(),
@@ -134,9 +122,7 @@ impl PhaseFigures {
             p99_s_by_time: (tally.slices.iter())
                 .map(|(slice, waits)| (slice * SLICE_S, waits.quantile_s(0.99)))
                 .collect(),
-            worst_30s_p99_s: (0..=slices.saturating_sub(width))
-                .map(|first| window(first).quantile_s(0.99))
-                .fold(0.0, f64::max),
+            worst_30s_p99_s: worst_30s_p99_s(&tally.slices),
             congestion: Congestion::default(),
             before_proposal: Quantiles::of(&tally.before_proposal),
             after_proposal: Quantiles::of(&tally.after_proposal),

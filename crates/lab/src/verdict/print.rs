@@ -19,10 +19,8 @@ pub fn print(
     let Fields {
         options,
         validators,
-        wallets,
         ledgers,
         seed,
-        load,
         findings,
         ..
     } = fields;
@@ -36,17 +34,16 @@ pub fn print(
         "scale: rate {}, wallets {}, time {}",
         scale.rate, scale.wallets, scale.time
     );
-    println!("{validators} validators, {wallets} wallets, {ledgers} ledgers\n");
-    print_phases(fields);
-    print_congestion(fields);
-    print_parts_of_waits(fields);
-    println!("\nthe slowest payments, from their first try:");
-    fields.slowest.iter().for_each(SlowPayment::print);
-    print_costs(&fields.costs);
-    println!(
-        "the load: {:.0} µs of CPU a payment; late by {:.3} s at p99, {:.3} s at most",
-        load.cpu_us_per_payment, load.late_p99_s, load.late_max_s
-    );
+    match &fields.gateways {
+        None => print_wallets(fields),
+        Some(gateways) => {
+            println!(
+                "{validators} validators, {ledgers} ledgers; all nodes took {:.2} cores",
+                fields.node_cores
+            );
+            gateways.print();
+        }
+    }
     println!(
         "faults: {} done, {} skipped, {} from outside",
         fields.faults_done, fields.faults_skipped, fields.outside_faults
@@ -83,6 +80,27 @@ pub fn print(
     println!(
         "\n{}, with {violations} violations",
         if *passed { "PASSED" } else { "FAILED" }
+    );
+}
+
+fn print_wallets(fields: &Fields) {
+    let Fields {
+        validators,
+        wallets,
+        ledgers,
+        load,
+        ..
+    } = fields;
+    println!("{validators} validators, {wallets} wallets, {ledgers} ledgers\n");
+    print_phases(fields);
+    print_congestion(fields);
+    print_parts_of_waits(fields);
+    println!("\nthe slowest payments, from their first try:");
+    fields.slowest.iter().for_each(SlowPayment::print);
+    print_costs(&fields.costs);
+    println!(
+        "the load: {:.0} µs of CPU a payment; late by {:.3} s at p99, {:.3} s at most",
+        load.cpu_us_per_payment, load.late_p99_s, load.late_max_s
     );
 }
 

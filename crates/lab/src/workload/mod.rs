@@ -1,6 +1,7 @@
-//! A workload file, as `workloads/README.md` defines it: wallets, phases of traffic, and faults.
+//! A workload file, as `workloads/README.md` defines it: wallets or gateways, phases of traffic, and faults.
 
 mod fault;
+mod gateways;
 mod phase;
 mod ranges;
 mod scale;
@@ -16,6 +17,7 @@ use anyhow::{Context, ensure};
 use serde::Deserialize;
 
 pub use fault::{Action, DiskFate, Expected, Fault, LieMode};
+pub use gateways::{GatewayAction, GatewayFault, Gateways, OrderKind};
 pub use phase::{Burst, Phase};
 use ranges::{check_positive, check_weights};
 pub use scale::Scale;
@@ -26,11 +28,13 @@ pub use traffic::{Entry, Flaw, Popularity, Shape, Traffic};
 pub struct Workload {
     pub seed: u64,
     pub wallets: Wallets,
+    /// If there are any, all the traffic is orders to them, and the wallets only fund their customers.
+    pub gateways: Option<Gateways>,
     pub phases: Vec<Phase>,
     pub faults: Vec<Fault>,
 }
 
-#[derive(Clone, Debug, Deserialize)]
+#[derive(Clone, Debug, Default, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Wallets {
     pub count: u32,
@@ -42,12 +46,26 @@ pub struct Wallets {
     pub assets: BTreeMap<String, f64>,
 }
 
+impl Wallets {
+    /// Half have each asset, and one can fund 254 customers, so these are plenty.
+    fn to_fund(gateways: &Gateways) -> Wallets {
+        let customers = gateways.firms.iter().map(|firm| firm.customers / 100);
+        Wallets {
+            count: 100 + customers.sum::<u32>(),
+            outputs: 1,
+            assets: [("KES".into(), 1.0), ("USD".into(), 1.0)].into(),
+            ..Wallets::default()
+        }
+    }
+}
+
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct File {
     #[serde(default)]
     seed: u64,
-    wallets: Wallets,
+    wallets: Option<Wallets>,
+    gateways: Option<Gateways>,
     #[serde(default)]
     traffic: toml::Table,
     phase: Vec<phase::PhaseEntry>,
@@ -61,13 +79,18 @@ impl Workload {
         let File {
             seed,
             wallets,
+            gateways,
             traffic,
             phase,
             fault,
         } = toml::from_str(text)?;
+        ensure!(
+            wallets.is_some() != gateways.is_some(),
+            "a workload needs either [wallets] or [gateways]"
+        );
         let phases = phase
             .into_iter()
-            .map(|entry| entry.over(&traffic))
+            .map(|entry| entry.over(&traffic, gateways.is_some()))
             .collect::<anyhow::Result<_>>()?;
         let faults = (fault.into_iter().zip(1..))
             .map(|(entry, number)| {
@@ -78,7 +101,8 @@ impl Workload {
             .collect::<anyhow::Result<_>>()?;
         let mut workload = Workload {
             seed,
-            wallets,
+            wallets: wallets.unwrap_or_default(),
+            gateways,
             phases,
             faults,
         };
@@ -117,6 +141,10 @@ impl Workload {
         let scaled = |count: u32| (f64::from(count) * scale.wallets).round() as u32;
         wallets.businesses = scaled(wallets.businesses).max(largest_hot);
         wallets.count = scaled(wallets.count).max(largest_hot);
+        if let Some(gateways) = &mut self.gateways {
+            gateways.scale_by(scale, largest_hot.max(2));
+            *wallets = Wallets::to_fund(gateways);
+        }
 
         for phase in &mut self.phases {
             phase.duration_s *= scale.time;
@@ -164,6 +192,10 @@ impl Workload {
             *count >= 2 && count >= businesses,
             "[wallets] needs a count of at least 2, and of at least businesses"
         );
+        if let Some(gateways) = &self.gateways {
+            let hot = self.phases.iter().map(|phase| phase.traffic.senders.hot);
+            (gateways.check(self.duration_s(), hot.max().unwrap_or(0))).context("in [gateways]")?;
+        }
         check_weights("[wallets] assets", assets.values().copied())
     }
 }

@@ -4,7 +4,7 @@ use anyhow::Context;
 use serde::Deserialize;
 
 use super::Traffic;
-use super::ranges::{check_amount, check_positive};
+use super::ranges::{check_amount, check_positive, check_use};
 
 /// `T` is the phase's traffic; in the file, only the keys that it replaces.
 #[derive(Clone, Debug, Deserialize)]
@@ -18,6 +18,8 @@ pub struct Phase<T: Default = Traffic> {
     #[serde(default)]
     pub traffic: T,
     pub p99_s: Option<f64>,
+    /// Replaces `p99_s` for remittances with an exchange.
+    pub exchange_p99_s: Option<f64>,
     pub min_rate: Option<f64>,
     pub min_fair_share: Option<f64>,
     pub max_refused: Option<f64>,
@@ -39,7 +41,7 @@ pub struct Burst {
 
 impl PhaseEntry {
     /// The phase, with the keys that it does not replace taken from `common`.
-    pub(super) fn over(self, common: &toml::Table) -> anyhow::Result<Phase> {
+    pub(super) fn over(self, common: &toml::Table, has_gateways: bool) -> anyhow::Result<Phase> {
         let Phase {
             name,
             duration_s,
@@ -48,6 +50,7 @@ impl PhaseEntry {
             burst,
             traffic,
             p99_s,
+            exchange_p99_s,
             min_rate,
             min_fair_share,
             max_refused,
@@ -58,6 +61,7 @@ impl PhaseEntry {
         let mut keys = common.clone();
         keys.extend(traffic);
         let place = format!("in phase {name:?}");
+        Traffic::check_keys(&keys, has_gateways).context(place.clone())?;
         let traffic = keys
             .try_into()
             .with_context(|| format!("in the traffic of phase {name:?}"))?;
@@ -69,6 +73,7 @@ impl PhaseEntry {
             burst,
             traffic,
             p99_s,
+            exchange_p99_s,
             min_rate,
             min_fair_share,
             max_refused,
@@ -76,7 +81,7 @@ impl PhaseEntry {
             max_message_growth,
             may_stall,
         };
-        phase.check().context(place)?;
+        phase.check(has_gateways).context(place)?;
         Ok(phase)
     }
 }
@@ -99,12 +104,25 @@ impl Phase {
             .max(self.burst.map_or(0.0, |burst| burst.rate))
     }
 
-    fn check(&self) -> anyhow::Result<()> {
+    fn check(&self, has_gateways: bool) -> anyhow::Result<()> {
+        for (name, bound, is_for_gateways) in [
+            ("exchange_p99_s", self.exchange_p99_s, true),
+            ("min_rate", self.min_rate, false),
+            ("min_fair_share", self.min_fair_share, false),
+            ("max_refused", self.max_refused, false),
+            ("p99_back_s", self.p99_back_s, false),
+            ("max_message_growth", self.max_message_growth, false),
+        ] {
+            if bound.is_some() {
+                check_use(name, is_for_gateways, has_gateways)?;
+            }
+        }
         check_positive("duration_s", self.duration_s)?;
         check_amount("rate", self.rate)?;
         for (name, amount) in [
             ("rate_to", self.rate_to),
             ("p99_s", self.p99_s),
+            ("exchange_p99_s", self.exchange_p99_s),
             ("min_rate", self.min_rate),
             ("p99_back_s", self.p99_back_s),
             ("max_message_growth", self.max_message_growth),

@@ -39,3 +39,21 @@ pub(super) fn check_share(name: &str, share: f64) -> anyhow::Result<()> {
     );
     Ok(())
 }
+
+/// A key that would have no effect is an error.
+pub(super) fn check_use(
+    key: &str,
+    is_for_gateways: bool,
+    has_gateways: bool,
+) -> anyhow::Result<()> {
+    let table = if is_for_gateways {
+        "gateways"
+    } else {
+        "wallets"
+    };
+    ensure!(
+        is_for_gateways == has_gateways,
+        "{key} is only for a workload with [{table}]"
+    );
+    Ok(())
+}

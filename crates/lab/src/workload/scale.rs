@@ -7,7 +7,7 @@ pub struct Scale {
     /// Multiplies every rate, and min_rate
     #[arg(long, default_value_t = 1.0, value_name = "X")]
     pub rate: f64,
-    /// Multiplies the number of wallets and of businesses
+    /// Multiplies the number of wallets and of businesses, or of gateways' customers
     #[arg(long, default_value_t = 1.0, value_name = "X")]
     pub wallets: f64,
     /// Multiplies the length of phases and the times of faults, but no bound or client timer

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use anyhow::ensure;
 use serde::{Deserialize, Serialize};
 
-use super::Selector;
-use super::ranges::{check_amount, check_positive, check_share, check_weights};
+use super::ranges::{check_amount, check_positive, check_share, check_use, check_weights};
+use super::{OrderKind, Selector};
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -22,6 +22,8 @@ pub struct Traffic {
     pub status_reads: f64,
     pub invalid: BTreeMap<Flaw, f64>,
     pub retry_s: f64,
+    pub orders: BTreeMap<OrderKind, f64>,
+    pub balance_reads: f64,
 }
 
 /// With chance `hot_share` one of the first `hot` wallets; otherwise Zipf by wallet number.
@@ -106,11 +108,21 @@ impl Default for Traffic {
             status_reads: 0.0,
             invalid: BTreeMap::new(),
             retry_s: 5.0,
+            orders: BTreeMap::from([(OrderKind::Within, 1.0)]),
+            balance_reads: 0.0,
         }
     }
 }
 
 impl Traffic {
+    pub(super) fn check_keys(keys: &toml::Table, has_gateways: bool) -> anyhow::Result<()> {
+        keys.keys().try_for_each(|key| match key.as_str() {
+            "senders" | "receivers" | "duplicate" | "status_reads" => Ok(()),
+            "orders" | "balance_reads" => check_use(key, true, has_gateways),
+            _ => check_use(key, false, has_gateways),
+        })
+    }
+
     pub(super) fn check(&self) -> anyhow::Result<()> {
         let Traffic {
             senders,
@@ -136,6 +148,8 @@ impl Traffic {
             );
         }
         check_weights("shapes", self.shapes.values().copied())?;
+        check_weights("orders", self.orders.values().copied())?;
+        check_amount("balance_reads", self.balance_reads)?;
         check_share("chain_confirmed", self.chain_confirmed)?;
         check_share("chain_pending", self.chain_pending)?;
         check_share(

@@ -69,7 +69,7 @@ fn from_a_kept_disk_and_again_after_that_is_damaged() {
         .links
         .listen
         .map(|address| address.port());
-    let _ports = Ports::claim(15, base_port).unwrap();
+    let _ports = Ports::claim(30, base_port).unwrap();
     let store = site.join(LATECOMER).join("data/store");
     let mut log = fs::read(store.join("log-00000001")).unwrap();
     log[100_000..200_000].fill(0);

@@ -67,7 +67,7 @@ fn sleep_until(unix_s: u64) {
 fn a_plan_for_several_hosts_is_carried_out_and_checked_through_a_loss_of_power() {
     let (folder, ports) = (
         tempfile::tempdir().unwrap(),
-        Ports::claim(15, None).unwrap(),
+        Ports::claim(30, None).unwrap(),
     );
     let folder = folder.path();
     let traffic = include_str!("../../../../workloads/smoke.toml")

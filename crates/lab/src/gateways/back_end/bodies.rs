@@ -1,0 +1,134 @@
+//! The JSON that a back end writes and reads, as `docs/gateway/` describes it. It shares no type with the gateway.
+
+use serde::Deserialize;
+
+use super::api::{Call, Failure};
+use crate::gateways::record::{Credit, Event, Fate, Paid};
+use crate::gateways::script::Order;
+use crate::gateways::terms::{
+    Customer, Firm, Holdings, OrderNumber, decimal, key_of, money, order_with_key,
+};
+use crate::workload::OrderKind;
+
+/// The payee is named by its phone number. `firms` are the names of all.
+pub fn request(number: OrderNumber, order: &Order, firms: &[String]) -> Call {
+    let (from, to, amount) = (order.payer.id(), order.payee.phone(), decimal(order.cents));
+    let firm = &firms[usize::from(order.payee.firm)];
+    let (path, rest) = match order.kind {
+        OrderKind::Within | OrderKind::Refusal => ("/v1/payments", String::new()),
+        OrderKind::Remittance => ("/v1/remittances", format!(r#","firm":"{firm}""#)),
+        OrderKind::Exchange => (
+            "/v1/remittances",
+            format!(r#","firm":"{firm}","payee_asset":"KES""#),
+        ),
+    };
+    let body =
+        format!(r#"{{"from":"{from}","to":"{to}","amount":"{amount}","asset":"USD"{rest}}}"#);
+    Call::post(path, Some(key_of(number)), body)
+}
+
+/// A `Payment` or an `Entry`, with the fields that the lab checks.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+pub struct Data<'a> {
+    pub id: &'a str,
+    pub status: &'a str,
+    idempotency_key: Option<&'a str>,
+    from: &'a str,
+    customer: &'a str,
+    amount: &'a str,
+    asset: &'a str,
+    received_amount: &'a str,
+    received_asset: &'a str,
+    ledger: Option<u64>,
+}
+
+#[derive(Deserialize)]
+pub struct Envelope<'a, T> {
+    /// Only an event in a batch has it.
+    pub id: Option<&'a str>,
+    #[serde(rename = "type")]
+    kind: &'a str,
+    pub data: T,
+}
+
+#[derive(Deserialize)]
+pub struct Balances<'a> {
+    #[serde(borrow)]
+    balances: Vec<Data<'a>>,
+}
+
+#[derive(Debug, Deserialize)]
+pub struct Status {
+    pub ledger: u64,
+    pub in_sync: bool,
+    pub alarms: u64,
+    pub pending_payments: u64,
+    pub pending_deposits: u64,
+    pub pending_webhooks: u64,
+}
+
+impl Data<'_> {
+    pub fn fate(&self, firm: Firm) -> Option<Fate> {
+        match self.status {
+            "confirmed" => self.paid(firm).map(Fate::Paid),
+            "expired" => Some(Fate::Expired),
+            _ => None,
+        }
+    }
+
+    fn paid(&self, firm: Firm) -> Option<Paid> {
+        Some(Paid {
+            ledger: self.ledger?,
+            payer: Customer::with_id(firm, self.from)?,
+            paid: money(self.amount, self.asset)?,
+            received: money(self.received_amount, self.received_asset)?,
+        })
+    }
+
+    fn credit(&self, firm: Firm) -> Option<Credit> {
+        Some(Credit {
+            ledger: self.ledger?,
+            payee: Customer::with_id(firm, self.customer)?,
+            money: money(self.amount, self.asset)?,
+        })
+    }
+}
+
+impl Envelope<'_, Data<'_>> {
+    pub fn event(&self, firm: Firm) -> Option<Event> {
+        let data = &self.data;
+        match (self.kind, data.idempotency_key) {
+            ("payment.confirmed" | "payment.expired", Some(key)) => {
+                Some(Event::Ended(order_with_key(key)?, data.fate(firm)?))
+            }
+            ("payment.confirmed", None) => data.paid(firm).map(Event::Traded),
+            ("payment.expired", None) => Some(Event::NotTraded),
+            ("transfer.received" | "remittance.received", _) => {
+                data.credit(firm).map(Event::Received)
+            }
+            ("deposit.received", _) => data.credit(firm).map(Event::Deposited),
+            _ => None,
+        }
+    }
+}
+
+impl Balances<'_> {
+    pub fn holdings(&self) -> Option<Holdings> {
+        let mut holdings = Holdings::default();
+        for balance in &self.balances {
+            let money = money(balance.amount, balance.asset)?;
+            holdings[usize::from(money.asset)] = money.amount.try_into().ok()?;
+        }
+        Some(holdings)
+    }
+}
+
+impl Failure {
+    pub fn fate(&self) -> Option<Fate> {
+        self.unpaid.then_some(match self.code.as_str() {
+            "insufficient_funds" => Fate::InsufficientFunds,
+            _ => Fate::Refused,
+        })
+    }
+}

@@ -1,0 +1,137 @@
+//! A firm's own programs, as careful as `docs/gateway/payments.md` asks: they send orders, take webhooks, and record all that they hear.
+
+mod api;
+mod bodies;
+mod ordering;
+mod receiver;
+
+use std::net::SocketAddr;
+use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use tokio::time::sleep;
+
+pub use self::api::Call;
+pub use self::bodies::Status;
+
+use self::api::{Api, Failure};
+use self::receiver::Mood;
+use super::record::{Fate, Record};
+use super::terms::{Firm, WEBHOOK_SECRET};
+use crate::clock::{Clock, Micros, SECOND};
+
+/// From when an order was due.
+pub const GIVE_UP_AFTER: Micros = 30 * SECOND;
+/// A back end has only so many workers. Further requests queue for one, and that counts in their waits.
+const AT_ONCE: usize = 40_000;
+/// Between tries. It doubles each time.
+const FIRST_PAUSE: Duration = Duration::from_millis(250);
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+const NONSENSE_KEPT: usize = 100;
+
+pub struct BackEnd {
+    pub firm: Firm,
+    pub api: Api,
+    pub mood: Mutex<Mood>,
+    pub record: Mutex<Record>,
+    /// It is set when the run starts. What is heard before that is heard at 0.
+    pub clock: OnceLock<Clock>,
+    /// The names of all.
+    firms: Vec<String>,
+    /// A connection belongs to the threads that first use it, so those of the lab's own looks are kept apart.
+    monitor: Api,
+    workers: Semaphore,
+    known_ledger: AtomicU64,
+    verifier: standardwebhooks::Webhook,
+}
+
+impl BackEnd {
+    pub fn new(
+        firm: Firm,
+        firms: Vec<String>,
+        address: SocketAddr,
+        token: &str,
+    ) -> anyhow::Result<Arc<BackEnd>> {
+        Ok(Arc::new(BackEnd {
+            firm,
+            api: Api::new(address, token)?,
+            monitor: Api::new(address, token)?,
+            mood: Mutex::default(),
+            record: Mutex::default(),
+            clock: OnceLock::new(),
+            firms,
+            workers: Semaphore::new(AT_ONCE),
+            known_ledger: AtomicU64::new(0),
+            verifier: standardwebhooks::Webhook::new(WEBHOOK_SECRET)?,
+        }))
+    }
+
+    pub fn name(&self) -> &str {
+        &self.firms[usize::from(self.firm)]
+    }
+
+    pub async fn status(&self) -> anyhow::Result<Status> {
+        Ok(serde_json::from_slice(
+            &self.monitor.send(&Call::get("/v1/status")).await?,
+        )?)
+    }
+
+    pub async fn metrics(&self) -> Result<bytes::Bytes, Failure> {
+        self.monitor.send(&Call::get("/metrics")).await
+    }
+
+    /// Tries for as long as the gateway says `retry`, or says nothing.
+    pub async fn insist<T, Attempt: Future<Output = Result<T, Failure>>>(
+        &self,
+        attempt: impl Fn() -> Attempt,
+    ) -> Result<T, Failure> {
+        let (_worker, mut pause) = (self.workers.acquire().await, FIRST_PAUSE);
+        loop {
+            // In a box, so that an order takes little memory while it queues.
+            match Box::pin(attempt())
+                .await
+                .inspect_err(|it| self.note_failure(it))
+            {
+                Err(Failure { retry: true, .. }) => {
+                    sleep(pause.mul_f64(rand::random_range(0.5..1.0))).await
+                }
+                outcome => return outcome,
+            }
+            pause = LONGEST_PAUSE.min(2 * pause);
+        }
+    }
+
+    fn now(&self) -> Micros {
+        self.clock.get().map_or(0, Clock::now)
+    }
+
+    fn note_failure(&self, failure: &Failure) {
+        if !failure.retry && !failure.unpaid {
+            self.note_nonsense("an error", failure.to_string().as_bytes());
+        } else if failure.fate() != Some(Fate::InsufficientFunds) {
+            // Without the words that are numbers or ids, there are few causes.
+            let is_plain = |word: &&str| {
+                !word.contains(char::is_numeric) || self.firms.iter().any(|it| word.starts_with(it))
+            };
+            let words = Vec::from_iter(failure.message.split(' ').filter(is_plain));
+            let cause = format!("{} {}: {}", self.name(), failure.code, words.join(" "));
+            *self.record.lock().failures.entry(cause).or_default() += 1;
+        }
+    }
+
+    fn note_nonsense(&self, what: &str, body: &[u8]) {
+        let (nonsense, body) = (
+            &mut self.record.lock().nonsense,
+            String::from_utf8_lossy(body),
+        );
+        if nonsense.len() < NONSENSE_KEPT {
+            nonsense.push(format!(
+                "{} gave {what} that makes no sense: {body:.1000}",
+                self.name()
+            ));
+        }
+    }
+}

@@ -1,0 +1,88 @@
+//! One order, from when it is due until its back end has nothing more to ask about it.
+
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use tokio::time::{sleep, timeout_at};
+
+use super::api::{Call, Failure};
+use super::bodies::{Balances, Data, request};
+use super::{BackEnd, GIVE_UP_AFTER};
+use crate::clock::Clock;
+use crate::gateways::record::{Answer, BalanceRead, Fate};
+use crate::gateways::script::Order;
+use crate::gateways::terms::{Customer, OrderNumber};
+
+/// Copies and status checks come this long after the answer, so that some have a fault in between.
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
+
+impl BackEnd {
+    pub async fn carry_out(&self, number: OrderNumber, order: Order, clock: Clock) {
+        let errand = async {
+            let call = request(number, &order, &self.firms);
+            let id = self.learn_fate(number, &call).await;
+            for _ in 0..order.balance_reads {
+                self.read_balances(order.payer).await;
+            }
+            if order.duplicates > 0 || order.status_reads > 0 {
+                sleep(ASK_AGAIN_AFTER).await;
+            }
+            for _ in 0..order.duplicates {
+                self.learn_fate(number, &call).await;
+            }
+            for id in (0..order.status_reads).flat_map(|_| &id) {
+                self.learn_fate(number, &Call::get(format!("/v1/payments/{id}")))
+                    .await;
+            }
+        };
+        _ = timeout_at(clock.instant(order.due + GIVE_UP_AFTER), errand).await;
+    }
+
+    /// Asks until the answer is final, and records it. Returns the payment's id, unless it was refused.
+    async fn learn_fate(&self, order: OrderNumber, call: &Call) -> Option<String> {
+        let outcome = self.insist(|| async {
+            let body = self.api.send(call).await?;
+            let payment: Data = serde_json::from_slice(&body).unwrap_or_default();
+            if payment.status == "pending" {
+                return Err(Failure::passing("pending", "it is not settled yet"));
+            }
+            let fate = payment.fate(self.firm);
+            if fate.is_none() {
+                self.note_nonsense("an answer", &body);
+            }
+            Ok((fate, Some(payment.id.to_owned())))
+        });
+        let (fate, id) = outcome
+            .await
+            .unwrap_or_else(|failure| (failure.fate(), None));
+        let (fate, heard) = (fate?, self.now());
+        if let Fate::Paid(paid) = fate {
+            self.known_ledger.fetch_max(paid.ledger, Ordering::Relaxed);
+        }
+        self.record
+            .lock()
+            .answers
+            .push(Answer { order, heard, fate });
+        id
+    }
+
+    async fn read_balances(&self, customer: Customer) {
+        let (due, known_ledger) = (self.now(), self.known_ledger.load(Ordering::Relaxed));
+        let call = Call::get(format!("/v1/customers/{}/balances", customer.id()));
+        let Ok(body) = self.insist(|| self.api.send(&call)).await else {
+            return;
+        };
+        let balances = serde_json::from_slice::<Balances>(&body).ok();
+        let Some(holdings) = balances.and_then(|it| it.holdings()) else {
+            return self.note_nonsense("a balance", &body);
+        };
+        let read = BalanceRead {
+            customer,
+            known_ledger,
+            due,
+            heard: self.now(),
+            holdings,
+        };
+        self.record.lock().balance_reads.push(read);
+    }
+}

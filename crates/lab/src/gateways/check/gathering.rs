@@ -1,0 +1,160 @@
+//! After the run: waits for the gateways to come to rest, and then reads their books and the ledgers.
+
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use futures_util::future::try_join_all;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use trellis_books::{AccountView, Reader};
+use trellis_client::wallet::Nodes;
+
+use super::log::facts;
+use super::promises::{Closing, Evidence};
+use super::replay::Replay;
+use crate::clock::Clock;
+use crate::gateways::back_end::BackEnd;
+use crate::gateways::patience::eventually;
+use crate::gateways::premises::Premises;
+use crate::gateways::record::Credit;
+use crate::gateways::terms::{Customer, Firm, Holdings, asset_called};
+
+const LEDGERS_AT_ONCE: usize = 16;
+/// A reader's filter of addresses only finds deposits, and the lab knows its own.
+const ADDRESSES: usize = 1 << 10;
+/// An order that was given up may still be on its way into a ledger.
+const TRIES: usize = 5;
+
+pub struct Gathering<'a> {
+    pub premises: &'a [Premises],
+    pub back_ends: &'a [Arc<BackEnd>],
+    pub nodes: &'a Nodes,
+}
+
+impl Gathering<'_> {
+    /// Waits until every gateway has the ledger that is now the newest, which it returns, and has nothing left to do.
+    pub async fn await_rest(&self) -> anyhow::Result<u64> {
+        let newest = self
+            .nodes
+            .ask(async |node| node.latest_ledger().await)
+            .await?
+            .header
+            .sequence;
+        for back_end in self.back_ends {
+            let is_at_rest = eventually(|| async {
+                let status = back_end.status().await?;
+                let pending =
+                    status.pending_payments + status.pending_deposits + status.pending_webhooks;
+                ensure!(
+                    status.in_sync && status.ledger >= newest && pending + status.alarms == 0,
+                    "{status:?}"
+                );
+                Ok(())
+            });
+            let name = back_end.name();
+            is_at_rest
+                .await
+                .with_context(|| format!("the gateway of {name} did not come to rest"))?;
+        }
+        Ok(newest)
+    }
+
+    pub async fn gather(&self, deposits: &[Credit], clock: Clock) -> anyhow::Result<Evidence> {
+        let views = try_join_all(self.premises.iter().map(|it| it.gateway.view_key())).await?;
+        let mut readers = Vec::from_iter(views.iter().map(|view| view.reader(ADDRESSES)));
+        let mut evidence = Evidence {
+            replay: Replay::after(deposits),
+            ..Evidence::default()
+        };
+        for _ in 0..TRIES {
+            let rest = self.await_rest().await;
+            let closing = self.closing(&views).await?;
+            // The books and the accounts were read at some ledger before this one.
+            let newest =
+                try_join_all(self.back_ends.iter().map(|it| eventually(|| it.status()))).await?;
+            let newest = newest.iter().map(|it| it.ledger).max().unwrap_or(0);
+            self.read_ledgers(newest, &mut readers, &mut evidence, clock)
+                .await?;
+            match rest {
+                Ok(ledger) if evidence.replay.last_busy > ledger => continue,
+                Ok(_) => evidence.closing = Some(closing),
+                Err(error) => evidence.replay.findings.miss(format!("{error:#}")),
+            }
+            return Ok(evidence);
+        }
+        evidence
+            .replay
+            .findings
+            .miss("the gateways went on deciding after the last order");
+        Ok(evidence)
+    }
+
+    async fn read_ledgers(
+        &self,
+        last: u64,
+        readers: &mut [Reader],
+        evidence: &mut Evidence,
+        clock: Clock,
+    ) -> anyhow::Result<()> {
+        let download = |sequence| {
+            eventually(move || async move {
+                Ok(self
+                    .nodes
+                    .ask(move |node| async move { node.ledger(sequence).await })
+                    .await?)
+            })
+        };
+        let first = evidence.proposed.len() as u64 + 1;
+        let mut ledgers = stream::iter(first..=last)
+            .map(download)
+            .buffered(LEDGERS_AT_ONCE);
+        while let Some(ledger) = ledgers.try_next().await? {
+            let (sequence, close_time_ms) = (ledger.header.sequence, ledger.header.close_time_ms);
+            evidence.proposed.insert(
+                sequence,
+                close_time_ms.saturating_sub(clock.start_unix_ms) * 1_000,
+            );
+            for (firm, reader) in (0..).zip(&mut *readers) {
+                let facts = facts(firm, reader, &ledger)
+                    .with_context(|| format!("in ledger {sequence}"))?;
+                facts
+                    .into_iter()
+                    .for_each(|fact| evidence.replay.apply(sequence, firm, fact));
+            }
+        }
+        Ok(())
+    }
+
+    async fn closing(&self, views: &[AccountView]) -> anyhow::Result<Closing> {
+        let mut closing = Closing::default();
+        for ((firm, premises), view) in (0..).zip(self.premises).zip(views) {
+            let rows = premises
+                .database
+                .query("SELECT customer, asset, amount FROM balances")
+                .await?;
+            for row in rows.lines() {
+                let (customer, asset, amount) = balance(firm, row)
+                    .with_context(|| format!("{} has the balance {row}", premises.name))?;
+                closing.customers.entry(customer).or_default()[asset] = amount;
+            }
+            let (address, mut holdings) = (view.account, Holdings::default());
+            let reply = self
+                .nodes
+                .ask(move |node| async move { node.account(&address).await });
+            for balance in reply.await?.account.balances {
+                holdings[usize::from(balance.asset)] = balance.amount.0.try_into()?;
+            }
+            closing.accounts.push(holdings);
+        }
+        Ok(closing)
+    }
+}
+
+fn balance(firm: Firm, row: &str) -> Option<(Customer, usize, i64)> {
+    let mut cells = row.split('|');
+    let customer = Customer::with_id(firm, cells.next()?)?;
+    Some((
+        customer,
+        asset_called(cells.next()?)?.into(),
+        cells.next()?.parse().ok()?,
+    ))
+}

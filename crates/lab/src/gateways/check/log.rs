@@ -1,0 +1,101 @@
+//! The firms' logs, read from the ledgers with their view keys, in the lab's own terms.
+
+use anyhow::Context;
+use trellis_books::records::{self, Reason, Record};
+use trellis_books::{Logged, Reader, Text};
+use trellis_ledger::accounts::Outcome;
+use trellis_ledger::{Hash, Ledger};
+
+use crate::gateways::record::Fate;
+use crate::gateways::terms::{Customer, Firm, Money, OrderNumber, order_with_key};
+
+#[derive(Clone, Debug)]
+pub enum Fact {
+    /// It takes effect at once, or else when its transfer settles.
+    Deal(Option<Hash>, Deal),
+    Refusal(OrderNumber, Fate),
+    /// If this ends the transfer, its orders are refused for good.
+    Cancellation(Hash, Fate),
+    Result(Hash, Outcome),
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Deal {
+    pub order: Option<(OrderNumber, Swap)>,
+    pub trade: Option<Swap>,
+    pub credit: Option<(Customer, Money)>,
+}
+
+/// What a customer gives, and what its payee gets for that. A desk is its own payee.
+#[derive(Clone, Copy, Debug)]
+pub struct Swap {
+    pub customer: Customer,
+    pub gives: Money,
+    pub gets: Money,
+}
+
+pub fn facts(firm: Firm, reader: &mut Reader, ledger: &Ledger) -> anyhow::Result<Vec<Fact>> {
+    let (extract, mut facts) = (reader.read(ledger), Vec::new());
+    for line in extract.lines() {
+        match line.logged {
+            Logged::Result { transfer, outcome } => facts.push(Fact::Result(transfer, outcome)),
+            Logged::Record {
+                transfer, record, ..
+            } => {
+                let record = record.context("the view key does not open an append")?;
+                let fact = fact_of(firm, transfer, record);
+                facts.extend(fact.with_context(|| format!("nobody asked for {record:?}"))?);
+            }
+        }
+    }
+    Ok(facts)
+}
+
+fn fact_of(firm: Firm, transfer: Option<Hash>, record: &Record) -> anyhow::Result<Option<Fact>> {
+    let fate = |reason| match reason {
+        Reason::InsufficientFunds => Fate::InsufficientFunds,
+        _ => Fate::Refused,
+    };
+    Ok(match record {
+        Record::Deal(deal) => Some(Fact::Deal(transfer, deal_of(firm, deal)?)),
+        Record::Refusal(it) => Some(Fact::Refusal(number_of(&it.key)?, fate(it.reason))),
+        Record::Cancellation(it) => it
+            .reason
+            .map(|reason| Fact::Cancellation(it.transfer, fate(reason))),
+        _ => None,
+    })
+}
+
+fn number_of(key: &records::Key) -> anyhow::Result<OrderNumber> {
+    order_with_key(key.text.as_str()).context("its key is not the lab's")
+}
+
+fn deal_of(firm: Firm, recorded: &records::Deal) -> anyhow::Result<Deal> {
+    let customer =
+        |id: &Text| Customer::with_id(firm, id.as_str()).context("its customer is not the lab's");
+    let money = |trellis_books::Money { asset, amount }| Money { asset, amount };
+    let swap = |id, gives, gets| {
+        customer(id).map(|customer| Swap {
+            customer,
+            gives: money(gives),
+            gets: money(gets),
+        })
+    };
+    let mut deal = Deal::default();
+    if let Some(order) = &recorded.order {
+        deal.order = Some((
+            number_of(&order.key)?,
+            swap(&order.payer, order.paid, order.received)?,
+        ));
+        if let Some(payee) = order.payee() {
+            deal.credit = Some((customer(payee)?, money(order.received)));
+        }
+    }
+    if let Some(trade) = &recorded.trade {
+        deal.trade = Some(swap(&trade.customer, trade.gives, trade.gets)?);
+    }
+    if let Some(credit) = &recorded.credit {
+        deal.credit = Some((customer(&credit.customer)?, money(credit.money)));
+    }
+    Ok(deal)
+}

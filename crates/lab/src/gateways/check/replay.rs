@@ -1,0 +1,139 @@
+//! What the firms' logs add up to. It shares no rule with a gateway's posting, so a mistake there cannot hide itself.
+
+use std::collections::HashMap;
+
+use trellis_ledger::Hash;
+use trellis_ledger::accounts::Outcome;
+
+use super::log::{Deal, Fact, Swap};
+use crate::check::{Findings, Promise};
+use crate::gateways::record::{Credit, Event, Fate, Paid};
+use crate::gateways::terms::{Customer, Firm, Holdings, Money, OrderNumber};
+
+#[derive(Clone, Default)]
+pub struct Replay {
+    /// Of the orders that are decided for good.
+    pub fates: HashMap<OrderNumber, Fate>,
+    /// Each with the firm whose back end must hear of it.
+    pub events: Vec<(Firm, Event)>,
+    /// What each customer held after each ledger that changed that.
+    pub histories: HashMap<Customer, Vec<(u64, Holdings)>>,
+    /// The last ledger that had any fact.
+    pub last_busy: u64,
+    pub findings: Findings,
+    open: HashMap<(Firm, Hash), Transfer>,
+}
+
+#[derive(Clone, Default)]
+struct Transfer {
+    deals: Vec<Deal>,
+    if_cancelled: Option<Fate>,
+}
+
+impl Replay {
+    /// `deposits` must all be from before the first order.
+    pub fn after(deposits: &[Credit]) -> Replay {
+        let mut replay = Replay::default();
+        for &deposit in deposits {
+            replay.change(deposit.ledger, deposit.payee, deposit.money, 1);
+            replay
+                .events
+                .push((deposit.payee.firm, Event::Deposited(deposit)));
+        }
+        replay
+    }
+
+    pub fn holdings(&self) -> impl Iterator<Item = (Customer, Holdings)> {
+        (self.histories.iter())
+            .filter_map(|(customer, history)| Some((*customer, history.last()?.1)))
+    }
+
+    pub fn apply(&mut self, ledger: u64, firm: Firm, fact: Fact) {
+        self.last_busy = ledger;
+        match fact {
+            Fact::Deal(None, deal) => self.settle(ledger, firm, deal),
+            Fact::Deal(Some(id), deal) => self.open.entry((firm, id)).or_default().deals.push(deal),
+            Fact::Refusal(order, fate) => self.decide(order, fate),
+            Fact::Cancellation(id, fate) => {
+                if let Some(transfer) = self.open.get_mut(&(firm, id)) {
+                    transfer.if_cancelled = Some(fate);
+                }
+            }
+            Fact::Result(id, Outcome::Repeated) => {
+                self.open.get_mut(&(firm, id)).map(|it| it.deals.pop());
+            }
+            Fact::Result(id, outcome) => {
+                let Transfer {
+                    deals,
+                    if_cancelled,
+                } = self.open.remove(&(firm, id)).unwrap_or_default();
+                for deal in deals {
+                    match (outcome, deal.order) {
+                        (Outcome::Settled, _) => self.settle(ledger, firm, deal),
+                        (_, None) => {}
+                        (Outcome::Cancelled, Some((order, _))) => if_cancelled
+                            .into_iter()
+                            .for_each(|fate| self.decide(order, fate)),
+                        (_, Some((order, _))) => self.end(firm, order, Fate::Expired),
+                    }
+                }
+            }
+        }
+    }
+
+    fn settle(&mut self, ledger: u64, firm: Firm, deal: Deal) {
+        let paid = |it: Swap| Paid {
+            ledger,
+            payer: it.customer,
+            paid: it.gives,
+            received: it.gets,
+        };
+        if let Some((order, swap)) = deal.order {
+            self.change(ledger, swap.customer, swap.gives, -1);
+            self.end(firm, order, Fate::Paid(paid(swap)));
+        }
+        if let Some(trade) = deal.trade {
+            self.change(ledger, trade.customer, trade.gives, -1);
+            self.change(ledger, trade.customer, trade.gets, 1);
+            self.events.push((firm, Event::Traded(paid(trade))));
+        }
+        if let Some((payee, money)) = deal.credit {
+            self.change(ledger, payee, money, 1);
+            self.events.push((
+                firm,
+                Event::Received(Credit {
+                    ledger,
+                    payee,
+                    money,
+                }),
+            ));
+        }
+    }
+
+    /// Unlike a refusal, this has a webhook.
+    fn end(&mut self, firm: Firm, order: OrderNumber, fate: Fate) {
+        self.decide(order, fate);
+        self.events.push((firm, Event::Ended(order, fate)));
+    }
+
+    fn decide(&mut self, order: OrderNumber, fate: Fate) {
+        if let Some(earlier) = self.fates.insert(order, fate) {
+            let what =
+                format!("the ledger has order {order} as {earlier:?}, and again as {fate:?}");
+            self.findings.violate(Promise::PaidOnce, what);
+        }
+    }
+
+    fn change(&mut self, ledger: u64, customer: Customer, money: Money, sign: i64) {
+        let history = self.histories.entry(customer).or_default();
+        let mut holdings = history.last().map_or_else(Holdings::default, |it| it.1);
+        let balance = &mut holdings[usize::from(money.asset)];
+        *balance += sign * money.amount as i64;
+        if *balance < 0 && sign < 0 {
+            let what = format!("ledger {ledger} overdraws {customer:?}");
+            self.findings.violate(Promise::Balances, what);
+        }
+        history.pop_if(|it| it.0 == ledger);
+        history.push((ledger, holdings));
+    }
+}

@@ -1,0 +1,90 @@
+//! Carries out the faults of gateways, their databases, their webhooks' receivers and their links.
+
+use std::time::Duration;
+
+use rustix::process::Signal;
+
+use super::back_end::BackEnd;
+use super::premises::{Premises, Weather};
+use super::terms::Firm;
+use crate::clock::{Clock, micros};
+use crate::workload::{GatewayAction, GatewayFault};
+
+pub struct Target<'a> {
+    pub firm: Firm,
+    pub back_end: &'a BackEnd,
+    /// Of all firms.
+    pub premises: &'a [Premises],
+}
+
+impl Target<'_> {
+    pub async fn suffer(&self, fault: &GatewayFault, clock: Clock) -> anyhow::Result<()> {
+        let Premises {
+            gateway, database, ..
+        } = &self.premises[usize::from(self.firm)];
+        if let Some(lost_s) = fault.action.lost_s().filter(|it| *it > 0.0) {
+            clock.until(micros(fault.at_s - lost_s)).await;
+            database.cut_off_standby().await?;
+        }
+        clock.until(micros(fault.at_s)).await;
+        let end = clock.until(micros(fault.at_s + fault.for_s));
+        let mood = &self.back_end.mood;
+        match fault.action {
+            GatewayAction::Kill {} => {
+                gateway.server.lock().kill();
+                end.await;
+                gateway.start()?;
+            }
+            GatewayAction::Pause {} => {
+                gateway.server.lock().signal(Signal::STOP);
+                end.await;
+                gateway.server.lock().signal(Signal::CONT);
+            }
+            GatewayAction::Failover { .. } => {
+                database.kill_primary();
+                end.await;
+                database.promote_standby().await?;
+            }
+            GatewayAction::Restore { .. } => {
+                gateway.server.lock().kill();
+                database.kill_primary();
+                database.promote_standby().await?;
+                end.await;
+                gateway.start()?;
+            }
+            GatewayAction::FailWebhooks {} => {
+                mood.lock().failures += 1;
+                end.await;
+                mood.lock().failures -= 1;
+            }
+            GatewayAction::SlowWebhooks { delay_ms } => {
+                mood.lock().delay += Duration::from_millis(delay_ms);
+                end.await;
+                mood.lock().delay -= Duration::from_millis(delay_ms);
+            }
+            GatewayAction::CutPartners {} => {
+                self.change_links(|link| link.cuts += 1);
+                end.await;
+                self.change_links(|link| link.cuts -= 1);
+            }
+            GatewayAction::LagPartners { delay_ms } => {
+                self.change_links(|link| link.lag += Duration::from_millis(delay_ms));
+                end.await;
+                self.change_links(|link| link.lag -= Duration::from_millis(delay_ms));
+            }
+        }
+        Ok(())
+    }
+
+    /// Both those that the firm calls by, and those that it is called by.
+    fn change_links(&self, change: impl Fn(&mut Weather)) {
+        let outward = self.premises[usize::from(self.firm)].links.values();
+        let inward = self
+            .premises
+            .iter()
+            .filter_map(|it| it.links.get(&self.firm));
+        outward
+            .chain(inward)
+            .for_each(|link| link.weather.send_modify(&change));
+    }
+}

@@ -1,0 +1,93 @@
+//! Customers, keys and money: as numbers in the lab, and as texts at a gateway.
+
+use trellis_ledger::AssetId;
+
+use crate::workload::Gateways;
+
+pub const WEBHOOK_SECRET: &str = "whsec_bm8gc2VjcmV0OiBpdCBpcyB0aGUgbGFiLnMgb3du";
+
+/// By [`AssetId`].
+pub const ASSETS: [&str; 2] = ["KES", "USD"];
+pub const KES: AssetId = 0;
+pub const USD: AssetId = 1;
+pub const SHILLINGS_A_DOLLAR: u64 = 129;
+
+/// Multiplying by it scatters the busiest customers over a database's indexes, as real ones are.
+const SCATTER: u32 = 0x9e37_79b1;
+const GATHER: u32 = 0x0e8b_2f51;
+const _: () = assert!(SCATTER.wrapping_mul(GATHER) == 1);
+
+/// A firm's place among the workload's gateways.
+pub type Firm = u16;
+/// An order's place in the script.
+pub type OrderNumber = u32;
+/// By [`AssetId`], in cents.
+pub type Holdings = [i64; ASSETS.len()];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Customer {
+    pub firm: Firm,
+    pub number: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Money {
+    pub asset: AssetId,
+    /// In cents.
+    pub amount: u64,
+}
+
+impl Customer {
+    pub fn id(self) -> String {
+        format!("c{:08x}", self.number.wrapping_mul(SCATTER))
+    }
+
+    pub fn phone(self) -> String {
+        format!("+1{:010}", self.number.wrapping_mul(SCATTER))
+    }
+
+    pub fn with_id(firm: Firm, id: &str) -> Option<Customer> {
+        let scattered = u32::from_str_radix(id.strip_prefix('c')?, 16).ok()?;
+        let number = scattered.wrapping_mul(GATHER);
+        Some(Customer { firm, number })
+    }
+}
+
+/// As long as a UUID.
+pub fn key_of(order: OrderNumber) -> String {
+    format!("{:08x}-{order:027}", order.wrapping_mul(SCATTER))
+}
+
+pub fn order_with_key(key: &str) -> Option<OrderNumber> {
+    key.split_once('-')?.1.parse().ok()
+}
+
+pub fn decimal(cents: u64) -> String {
+    format!("{}.{:02}", cents / 100, cents % 100)
+}
+
+pub fn asset_called(code: &str) -> Option<AssetId> {
+    (0..)
+        .zip(ASSETS)
+        .find_map(|(id, it)| (it == code).then_some(id))
+}
+
+pub fn money(amount: &str, asset: &str) -> Option<Money> {
+    let (whole, cents) = amount.split_once('.').filter(|it| it.1.len() == 2)?;
+    let whole = whole.parse::<u64>().ok()?.checked_mul(100)?;
+    Some(Money {
+        asset: asset_called(asset)?,
+        amount: whole.checked_add(cents.parse().ok()?)?,
+    })
+}
+
+/// The desk trades with the money of a customer who comes after all its others.
+pub fn desk_customer(gateways: &Gateways) -> Customer {
+    let place = gateways
+        .place_of(&gateways.desk)
+        .expect("the workload was checked when it was read");
+    Customer {
+        firm: place as Firm,
+        number: gateways.firms[place].customers,
+    }
+}
