@@ -4,6 +4,7 @@
 //! sees as a table called `given`. So a transaction takes the same few round trips for a thousand payments as for one.
 
 mod cell;
+mod columns;
 mod error;
 mod freshness;
 mod link;
@@ -23,6 +24,7 @@ use sqlx::{AssertSqlSafe, Connection, FromRow, PgConnection, SqliteConnection};
 
 pub(crate) use self::cell::read_as;
 pub use self::cell::{Cell, WrongCell};
+pub use self::columns::Columns;
 pub use self::error::{DatabaseError, Result};
 pub use self::freshness::{Freshness, Needed};
 use self::link::{Hosts, Link, in_time};
@@ -401,8 +403,7 @@ impl Session {
 
     /// `sql` must be made of this program's own text. Whatever comes from outside goes in `params`.
     pub async fn query<T: Row>(&mut self, sql: &str, params: Vec<Param>) -> Result<Vec<T>> {
-        // A pooler would not keep a prepared statement from one transaction to the next.
-        let is_kept = self.either(false, true);
+        let is_kept = self.keeps_statements();
         on_either!(&mut self.link, link => {
             let mut query = sqlx::query_as(AssertSqlSafe(sql)).persistent(is_kept);
             for param in params {
@@ -536,6 +537,36 @@ impl Session {
             "INSERT INTO {table} ({columns}) SELECT {columns} FROM given WHERE true {conflict}"
         );
         self.execute_given(table, rows, &sql).await
+    }
+
+    /// The same as [`Session::upsert`], in a transaction, at half the cost.
+    pub async fn upsert_columns(
+        &mut self,
+        table: &str,
+        rows: Columns,
+        conflict: &str,
+    ) -> Result<()> {
+        let insert = format!("INSERT INTO {table} ({})", rows.names());
+        let is_kept = self.keeps_statements();
+        macro_rules! send {
+            ($link:ident, $sources:expr) => {
+                for (source, arguments) in $sources.map_err(sqlx::Error::Encode)? {
+                    let sql = AssertSqlSafe(format!("{insert} {source} {conflict}"));
+                    let query = sqlx::query_with(sql, arguments).persistent(is_kept);
+                    guarded!($link, self.time_limit, query.execute($link.connection()))?;
+                }
+            };
+        }
+        match &mut self.link {
+            Either::Postgres(link) => send!(link, rows.for_postgres()),
+            Either::Sqlite(link) => send!(link, rows.for_sqlite()),
+        }
+        Ok(())
+    }
+
+    /// A pooler would not keep a prepared statement from one transaction to the next.
+    fn keeps_statements(&self) -> bool {
+        self.either(false, true)
     }
 
     /// After an error here, the transaction may or may not have been committed.

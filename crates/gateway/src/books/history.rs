@@ -1,82 +1,67 @@
 //! Writes what posting never reads again: entries, events, alarms and each day's holdings.
 
-use serde::Serialize;
-use serde_json::json;
-use trellis_books::rows::{Counterparty, Entry, EntryKind};
-use trellis_books::{Id, Posted, Text};
-use trellis_ledger::{AssetId, Hash};
+use trellis_books::Posted;
+use trellis_books::rows::{Counterparty, Entry};
 
 use super::tables::{ROWS_IN_A_STATEMENT, encode};
-use crate::database::{Result, Session};
+use crate::database::{Columns, Result, Session};
+use crate::model::name_of;
 
-#[derive(Serialize)]
-struct EntryRow<'a> {
-    customer: &'a Text,
-    ledger: u64,
-    place: u32,
-    close_time_ms: u64,
-    asset: AssetId,
-    amount: i128,
-    kind: EntryKind,
-    ledger_payment: Hash,
-    payment: Option<Id>,
-    counterparty: Option<String>,
-    firm: Option<&'a Text>,
-    reference: String,
-    review: &'a Option<Text>,
-    details: Option<Hash>,
-}
-
-fn entry_row(entry: &Entry) -> EntryRow<'_> {
+fn add_entry(row: &mut Columns, entry: &Entry) {
     let (counterparty, firm) = match &entry.counterparty {
         Some(Counterparty::Customer(id)) => (Some(id.to_string()), None),
         Some(Counterparty::Address(owner)) => (Some(owner.address()), None),
         Some(Counterparty::Firm(firm)) => (None, Some(firm)),
         None => (None, None),
     };
-    EntryRow {
-        customer: &entry.customer,
-        ledger: entry.ledger,
-        place: entry.place,
-        close_time_ms: entry.close_time_ms,
-        asset: entry.asset,
-        amount: entry.amount,
-        kind: entry.kind,
-        ledger_payment: entry.ledger_payment,
-        payment: entry.payment,
-        counterparty,
-        firm,
-        reference: hex::encode(&entry.reference),
-        review: &entry.review,
-        details: entry.details,
-    }
+    row.text("customer", &entry.customer)
+        .integer("ledger", entry.ledger)
+        .integer("place", entry.place)
+        .integer("close_time_ms", entry.close_time_ms)
+        .integer("asset", entry.asset)
+        .amount("amount", entry.amount)
+        .text("kind", name_of(entry.kind))
+        .text("ledger_payment", entry.ledger_payment)
+        .optional_text("payment", entry.payment)
+        .optional_text("counterparty", counterparty)
+        .optional_text("firm", firm)
+        .text("reference", hex::encode(&entry.reference))
+        .optional_text("review", entry.review.as_ref())
+        .optional_text("details", entry.details);
 }
 
 pub async fn write(session: &mut Session, posted: &Posted) -> Result<()> {
     for part in posted.entries.chunks(ROWS_IN_A_STATEMENT) {
+        let mut entries = Columns::default();
+        part.iter().for_each(|it| add_entry(entries.row(), it));
         session
-            .insert(
-                "posted_entries",
-                &Vec::from_iter(part.iter().map(entry_row)),
-            )
+            .upsert_columns("posted_entries", entries, "")
             .await?;
     }
-    let events = (posted.events.iter()).map(
-        |it| json!({ "ledger": it.ledger.sequence, "events": it.events.len(), "body": encode(it) }),
-    );
-    session
-        .insert("posted_events", &Vec::from_iter(events))
-        .await?;
-    let days = posted.days.iter().map(|((day, asset), it)| {
-        json!({ "day": day, "asset": asset, "opening": it.opening.to_string(), "closing": it.closing.to_string() })
-    });
+    let [mut events, mut days, mut alarms] = [(); 3].map(|()| Columns::default());
+    for it in &posted.events {
+        events
+            .row()
+            .integer("ledger", it.ledger.sequence)
+            .integer("events", it.events.len() as u64)
+            .text("body", encode(it));
+    }
+    for ((day, asset), it) in &posted.days {
+        days.row()
+            .integer("day", *day)
+            .integer("asset", *asset)
+            .amount("opening", it.opening)
+            .amount("closing", it.closing);
+    }
+    for it in &posted.alarms {
+        alarms
+            .row()
+            .integer("ledger", it.ledger)
+            .integer("place", it.place)
+            .text("body", encode(it));
+    }
     let later = "ON CONFLICT (day, asset) DO UPDATE SET closing = excluded.closing";
-    session
-        .upsert("posted_days", &Vec::from_iter(days), later)
-        .await?;
-    let alarms = (posted.alarms.iter())
-        .map(|it| json!({ "ledger": it.ledger, "place": it.place, "body": encode(it) }));
-    session
-        .insert("posted_alarms", &Vec::from_iter(alarms))
-        .await
+    session.upsert_columns("posted_events", events, "").await?;
+    session.upsert_columns("posted_days", days, later).await?;
+    session.upsert_columns("posted_alarms", alarms, "").await
 }

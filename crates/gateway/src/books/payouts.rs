@@ -2,7 +2,6 @@
 
 use std::collections::HashSet;
 
-use serde::Serialize;
 use serde_json::json;
 use trellis_books::Id;
 use trellis_books::rows::{Payout, PayoutPart, PayoutStatus};
@@ -11,7 +10,7 @@ use super::Books;
 use super::paging::{Conditions, end_page};
 use super::tables::{Stored, decode};
 use crate::clock::now_ms;
-use crate::database::Result;
+use crate::database::{Columns, Result};
 use crate::error::Reply;
 use crate::model::{self, PayoutCounts, PayoutDelay, PayoutPage, name_of};
 
@@ -22,11 +21,11 @@ impl Stored for Payout {
     const TABLE: &str = "posted_payouts";
     const CHANGING: &[&str] = &["status", "is_busy"];
 
-    fn columns(&self) -> impl Serialize {
-        json!({
-            "customer": self.order.payer, "created_ms": self.created_ms,
-            "status": model::PayoutStatus::from(self.status()), "is_busy": u8::from(self.is_busy()),
-        })
+    fn columns(&self, row: &mut Columns) {
+        row.text("customer", &self.order.payer)
+            .integer("created_ms", self.created_ms)
+            .text("status", name_of(model::PayoutStatus::from(self.status())))
+            .integer("is_busy", self.is_busy());
     }
 }
 

@@ -2,7 +2,6 @@
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use borsh::{BorshDeserialize, BorshSerialize};
-use serde::Serialize;
 use trellis_books::records::{Answer, Received, Review, ReviewState, Setting, SettingName, Status};
 use trellis_books::rows::{
     Address, Answered, Balance, BaseSeen, ChunkSeen, Claimed, Customer, Deposits, InForce,
@@ -12,7 +11,8 @@ use trellis_books::{Row, Table, Tables, Text};
 use trellis_ledger::AssetId;
 
 use super::details;
-use crate::database::{DatabaseError, Key, Result, Session};
+use crate::database::{Columns, DatabaseError, Key, Result, Session};
+use crate::model::name_of;
 
 /// So that no statement is huge, and none is long in coming.
 pub const ROWS_IN_A_STATEMENT: usize = 8_192;
@@ -29,11 +29,6 @@ pub fn decode<T: BorshDeserialize>(body: &str) -> Result<T> {
     })
 }
 
-/// A record can hold any number, and none may stop posting.
-fn within_bigint(number: u64) -> u64 {
-    number.min(i64::MAX as u64)
-}
-
 pub trait Stored: Row<Key: BorshSerialize> {
     const TABLE: &str;
     /// The fields of `columns` that can change.
@@ -43,7 +38,8 @@ pub trait Stored: Row<Key: BorshSerialize> {
         hex::encode(trellis_ledger::encode(key))
     }
 
-    fn columns(&self) -> impl Serialize {}
+    /// Adds those beside `id` and `body`.
+    fn columns(&self, _row: &mut Columns) {}
 }
 
 /// Runs `$action(session, table)` on each. The pattern has no `..`, so a new table cannot be left out.
@@ -128,33 +124,14 @@ pub async fn setting(session: &mut Session, name: SettingName) -> Result<Option<
     Ok(found.map(|it| it.setting))
 }
 
-#[derive(Serialize)]
-struct Written<C> {
-    id: String,
-    body: String,
-    #[serde(flatten)]
-    columns: C,
-}
-
 async fn write_table<R: Stored>(session: &mut Session, table: &mut Table<R>) -> Result<()> {
     let (mut new, mut changed, mut deleted) = (Vec::new(), Vec::new(), Vec::new());
     for change in table.changes() {
-        let id = R::id(change.key);
-        let Some(row) = change.row else {
-            deleted.push(id);
-            continue;
-        };
-        let written = Written {
-            id,
-            body: encode(row),
-            columns: row.columns(),
-        };
-        if change.is_new {
-            &mut new
-        } else {
-            &mut changed
+        match change.row {
+            Some(row) if change.is_new => new.push((change.key, row)),
+            Some(row) => changed.push((change.key, row)),
+            None => deleted.push(R::id(change.key)),
         }
-        .push(written);
     }
     let columns = ["body"].iter().chain(R::CHANGING);
     let sets = Vec::from_iter(columns.map(|name| format!("{name} = excluded.{name}"))).join(", ");
@@ -163,7 +140,16 @@ async fn write_table<R: Stored>(session: &mut Session, table: &mut Table<R>) -> 
         (changed, format!("ON CONFLICT (id) DO UPDATE SET {sets}")),
     ] {
         for part in rows.chunks(ROWS_IN_A_STATEMENT) {
-            session.upsert(R::TABLE, part, &conflict).await?;
+            let mut columns = Columns::default();
+            for (key, row) in part {
+                row.columns(
+                    columns
+                        .row()
+                        .text("id", R::id(key))
+                        .text("body", encode(row)),
+                );
+            }
+            session.upsert_columns(R::TABLE, columns, &conflict).await?;
         }
     }
     for part in deleted.chunks(ROWS_IN_A_STATEMENT) {
@@ -187,8 +173,10 @@ impl Stored for Address {
         address.address()
     }
 
-    fn columns(&self) -> impl Serialize {
-        serde_json::json!({ "serial": self.serial, "customer": self.customer, "seed": self.seed })
+    fn columns(&self, row: &mut Columns) {
+        row.integer("serial", self.serial)
+            .text("customer", &self.customer)
+            .integer("seed", self.seed);
     }
 }
 
@@ -200,27 +188,11 @@ impl Stored for Balance {
         format!("{customer} {asset}")
     }
 
-    fn columns(&self) -> impl Serialize {
-        #[derive(Serialize)]
-        struct Columns<'a> {
-            customer: &'a Text,
-            asset: AssetId,
-            amount: i128,
-            held: i128,
-        }
-        let &Balance {
-            ref customer,
-            asset,
-            amount,
-            held,
-            ..
-        } = self;
-        Columns {
-            customer,
-            asset,
-            amount,
-            held,
-        }
+    fn columns(&self, row: &mut Columns) {
+        row.text("customer", &self.customer)
+            .integer("asset", self.asset)
+            .amount("amount", self.amount)
+            .amount("held", self.held);
     }
 }
 
@@ -228,8 +200,8 @@ impl Stored for Deposits {
     const TABLE: &str = "posted_deposits";
     const CHANGING: &[&str] = &["outputs"];
 
-    fn columns(&self) -> impl Serialize {
-        serde_json::json!({ "outputs": self.unswept.len() })
+    fn columns(&self, row: &mut Columns) {
+        row.integer("outputs", self.unswept.len() as u64);
     }
 
     /// The oldest sorts first.
@@ -242,14 +214,7 @@ impl Stored for Answered {
     const TABLE: &str = "posted_answers";
     const CHANGING: &[&str] = &["changed", "customer", "created_ms", "status"];
 
-    fn columns(&self) -> impl Serialize {
-        #[derive(Serialize)]
-        struct Columns<'a> {
-            changed: u64,
-            customer: Option<&'a Text>,
-            created_ms: Option<u64>,
-            status: Option<&'static str>,
-        }
+    fn columns(&self, row: &mut Columns) {
         let (customer, progress) = match &self.answer {
             Answer::Refused(_) => None,
             Answer::Order(order, progress) => Some((&order.payer, progress)),
@@ -257,16 +222,15 @@ impl Stored for Answered {
             Answer::Trade(trade, progress) => Some((&trade.customer, progress)),
         }
         .unzip();
-        Columns {
-            changed: self.changed,
-            customer,
-            created_ms: progress.map(|it| within_bigint(it.created_ms)),
-            status: progress.map(|it| match it.status {
-                Status::Pending => "pending",
-                Status::Confirmed { .. } => "confirmed",
-                Status::Expired => "expired",
-            }),
-        }
+        let status = progress.map(|it| match it.status {
+            Status::Pending => "pending",
+            Status::Confirmed { .. } => "confirmed",
+            Status::Expired => "expired",
+        });
+        row.integer("changed", self.changed)
+            .optional_text("customer", customer)
+            .optional_integer("created_ms", progress.map(|it| it.created_ms))
+            .optional_text("status", status);
     }
 }
 
@@ -278,16 +242,9 @@ impl Stored for Review {
         id.to_string()
     }
 
-    fn columns(&self) -> impl Serialize {
-        #[derive(Serialize)]
-        struct Columns {
-            state: ReviewState,
-            opened_ms: u64,
-        }
-        Columns {
-            state: self.state,
-            opened_ms: within_bigint(self.opened_ms),
-        }
+    fn columns(&self, row: &mut Columns) {
+        row.text("state", name_of(self.state))
+            .integer("opened_ms", self.opened_ms);
     }
 }
 
