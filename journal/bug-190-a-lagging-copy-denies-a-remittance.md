@@ -12,4 +12,6 @@ No gateway that shared the firm's database did this, and none after a restore or
 **The mend.** A refund gets `not_found` only once the books have a ledger that closed after the request came, and `try_later` if none comes in 10 s. On a resting network, a wrong reference therefore takes up to 8 s to be refused.
 The trial `gateway-stale-refund` failed before that. The campaign was not run again.
 
-**What is left.** A decision on a review can still get 404 from a copy that lags, and so can any read. Neither has a test.
+A decision on a review, a block and an erasure now go by the same rule, `find_in_the_present`. `clones.test.js` has the first two.
+
+**What is left.** A read at a copy on another database shows an earlier ledger, as one at any replica does. Making each miss wait for a ledger would slow the common question of whether a customer exists.

@@ -49,8 +49,8 @@ describe("a clone of a running gateway", { concurrency: true }, () => {
     return liar;
   }
 
-  async function open(folder, funds, nodes) {
-    const firm = new Firm(site, network, "north", sqliteFile(site, folder), { folder, compliance: "# Blocks alone." });
+  async function open(folder, funds, nodes, compliance = "# Blocks alone.") {
+    const firm = new Firm(site, network, "north", sqliteFile(site, folder), { folder, compliance });
     await firm.setUp([]);
     await Promise.all([firm.addCustomer("shop"), firm.addCustomer("ann", {}, { USD: funds })]);
     const clone = await cloneOf(firm, `${folder}-clone`, nodes);
@@ -87,6 +87,19 @@ describe("a clone of a running gateway", { concurrency: true }, () => {
       return { ...ORDER, amount: "8" };
     };
     assert.deepEqual(await decidesNothingAgain("paid", topUp), ["confirmed", { USD: "8.00" }, { USD: "8.00" }]);
+  });
+
+  test("denies neither a customer nor a review that it has not heard of", async () => {
+    const liar = await openLiar();
+    const { firm, clone } = await open("denying", "9", [liar.url], 'approval_above = { USD = "5" }');
+    liar.hide((await clone.call("GET", "/v1/status")).ledger);
+    await firm.addCustomer("new");
+    assert.equal((await firm.send("POST", "/v1/payments", { ...ORDER, amount: "6" }, { key: "large" })).body.code, "held");
+    const [{ id }] = (await firm.call("GET", "/v1/reviews")).reviews;
+    const ask = () => Promise.all([clone.send("PUT", "/v1/customers/new/controls", { blocked: true }), clone.send("PUT", `/v1/reviews/${id}/decision`, { allow: false })]);
+    assert.deepEqual((await ask()).map(({ body }) => body.code), ["try_later", "try_later"]);
+    liar.show();
+    assert.deepEqual((await ask()).map(({ status }) => status), [200, 200]);
   });
 
   test("that gets the same keys at the same time gives the same answers, and overdraws nobody", async () => {

@@ -13,7 +13,7 @@ import { Webhook } from "standardwebhooks";
 import { TRELLIS } from "../devnet.js";
 import { Process, eventually, trellis } from "./processes.js";
 
-export const SCOPES = ["read", "customers", "pay", "desk", "office", "review", "issuer", "metrics"];
+export const SCOPES = ["read", "customers", "pay", "desk", "office", "review", "issuer", "metrics", "erase"];
 // A node closes a connection that has been idle for 10 s, and a request that is sent just then is lost.
 const agent = new Agent({ keepAlive: true, maxFreeSockets: 10_000, timeout: 5_000 });
 
@@ -133,7 +133,7 @@ certificate_file = "certificate.json"
 ${options.remittances ?? ""}
 
 [remittances.partners]
-${partners.map((firm) => `${firm.name} = ${JSON.stringify(firm.gateways.map(({ partnerUrl }) => partnerUrl))}`).join("\n")}
+${partners.map((firm) => `${firm.name.includes(".") ? JSON.stringify(firm.name) : firm.name} = ${JSON.stringify(firm.gateways.map(({ partnerUrl }) => partnerUrl))}`).join("\n")}
 `);
     const token = async (name, scopes) => (await trellis("gateway", "token", this.config, name, ...scopes)).trim();
     this.token = await token("all", SCOPES);
@@ -148,7 +148,7 @@ ${partners.map((firm) => `${firm.name} = ${JSON.stringify(firm.gateways.map(({ p
   }
 
   /** Writes the gateways' certificate, and returns it. */
-  async certify(gatewayKey, by = this.name) {
+  async certify(gatewayKey, by = this.name.split(".").at(-1)) {
     const [admin, file] = [join(this.network.dir, `admin/${by}.key`), join(this.dir, "certificate.json")];
     await trellis("gateway", "certify", "--network", this.network.hash, "--firm", this.name, "--gateway-key", gatewayKey, "--key", admin, "--out", file);
     return JSON.parse(await readFile(file));

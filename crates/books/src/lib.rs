@@ -45,7 +45,7 @@ pub use envelope::{Unreadable, sign_append};
 pub use keys::{AccountKeys, ViewKey};
 pub use posting::{Posted, Stop, post};
 pub use reader::{Extract, Reader};
-pub use receipt::{RecordReceipt, RecordReceiptError};
+pub use receipt::{BookReceipt, BookReceiptError, RecordProof};
 pub use table::{Row, RowChange, Table};
 pub use values::{BadText, DAY_MS, Id, MAX_TEXT_BYTES, Money, Text};
 pub use view::AccountView;

@@ -7,6 +7,7 @@ mod motion;
 mod office;
 mod rebuild;
 mod sheet;
+mod wind_up;
 
 use std::fs::OpenOptions;
 use std::io::{self, IsTerminal, Write};
@@ -53,7 +54,7 @@ enum Command {
         config: PathBuf,
         /// Who it is for
         name: String,
-        /// Some of: read, customers, pay, desk, office, review, issuer, metrics
+        /// Some of: read, customers, pay, desk, office, review, issuer, metrics, erase
         #[arg(required = true)]
         scopes: Vec<Scope>,
     },
@@ -103,6 +104,8 @@ enum Command {
         #[arg(long)]
         newest_books: bool,
     },
+    /// Pay each customer's whole balance to an address, from CSV with the columns id and address. Exits with 1 if any money is left
+    WindUp(wind_up::Args),
     /// Move SQLite books into an empty PostgreSQL database. Stop the gateway first
     Move {
         config: PathBuf,
@@ -117,7 +120,7 @@ struct InitArgs {
     /// The hash of the genesis, from a source that you trust
     #[arg(long)]
     network: Hash,
-    /// Your firm's name in the trust map
+    /// Your firm's name in the trust map, or NAME.SPONSOR if a member sponsors it
     #[arg(long)]
     firm: String,
     /// A node's API. Give several; reconciling needs one with indexes
@@ -186,6 +189,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
                 "The account has the key of seed {seed}, and every customer has its address under that seed.
 Restart each gateway with the new certificate, so that it deals with partners under that seed too."
             );
+        }
+        Some(Command::WindUp(args)) => {
+            return as_operator(&args.config, async |it| wind_up::run(it, &args).await);
         }
         Some(Command::Move { config, to }) => {
             in_office(&config, async |_| {
@@ -291,6 +297,7 @@ fn upgrade(path: &Path, newest_books: bool) -> Result<()> {
 }
 
 fn init(args: InitArgs) -> Result<()> {
+    trellis_gateway::firm_name::check(&args.firm)?;
     let mut config = Config::new(args.network, &args.firm, args.nodes, args.listen);
     config.database = args.database.unwrap_or(config.database);
     config.check_database(&args.dir)?;

@@ -16,6 +16,7 @@ use trellis_ledger::trust::Restarts;
 
 use crate::SetupError;
 use crate::database::location;
+use crate::firm_name;
 use crate::ivms101::Person;
 use crate::model::Amounts;
 
@@ -38,8 +39,10 @@ pub struct Config {
     pub modified_ms: u64,
     /// The hash of the genesis.
     pub network: Hash,
-    /// The gateway believes a ledger once it is sealed by a quorum that this firm relies on.
+    /// See [`firm_name`].
     pub firm: String,
+    /// See [`Config::trusted_firm`].
+    pub relies_on: Option<String>,
     pub nodes: Vec<String>,
     /// The restarts of the network that are installed beside the file.
     #[serde(skip)]
@@ -172,10 +175,12 @@ pub enum Scope {
     /// Freeze and thaw, as an asset's issuer.
     Issuer,
     Metrics,
+    /// Erase customers' personal details, also from the audit log.
+    Erase,
 }
 
 impl Scope {
-    pub const ALL: [Scope; 8] = [
+    pub const ALL: [Scope; 9] = [
         Scope::Read,
         Scope::Customers,
         Scope::Pay,
@@ -184,6 +189,7 @@ impl Scope {
         Scope::Review,
         Scope::Issuer,
         Scope::Metrics,
+        Scope::Erase,
     ];
 }
 
@@ -229,6 +235,7 @@ impl Config {
             restarts: Restarts::default(),
             network,
             firm: firm.into(),
+            relies_on: None,
             nodes,
             node_token: None,
             ca_file: None,
@@ -259,6 +266,15 @@ impl Config {
             .map_err(|error| SetupError::Config(error.to_string()))?;
         config.check()?;
         Ok(config)
+    }
+
+    pub fn sponsor(&self) -> &str {
+        firm_name::sponsor_of(&self.firm)
+    }
+
+    /// The gateway believes a ledger once it is sealed by a quorum that this member relies on.
+    pub fn trusted_firm(&self) -> &str {
+        self.relies_on.as_deref().unwrap_or(self.sponsor())
     }
 
     /// It has the mandate for the account, so a gateway needs it even without partners.
@@ -315,6 +331,7 @@ impl Config {
         if self.nodes.is_empty() {
             return refuse("`nodes` needs the URL of at least one node".into());
         }
+        firm_name::check(&self.firm).or_else(|error| refuse(error.to_string()))?;
         location::check(&self.database)?;
         let mut names = BTreeSet::new();
         if let Some(Token { name, .. }) = self.tokens.iter().find(|it| !names.insert(&it.name)) {

@@ -29,7 +29,7 @@ const POLL: Duration = Duration::from_millis(20);
 
 pub struct Operator {
     config: Config,
-    engine: Engine,
+    pub(crate) engine: Engine,
     pub office: Office,
 }
 

@@ -25,6 +25,7 @@ use crate::orders::Orders;
 use crate::partner_api::{Authorizer, Desk, PartnerServer, Payees};
 use crate::partners::{Identity, Partners};
 use crate::policy::InForce;
+use crate::receipts::Receipts;
 use crate::remittances::{Counterparts, Remittances, keep_details};
 use crate::reviewer::Reviewer;
 use crate::rotation::Rotation;
@@ -51,7 +52,7 @@ impl Engine {
         let (metrics, mut tasks) = (Arc::new(Metrics::new()), JoinSet::new());
         let submitter = Submitter::new(&nodes);
         let (intake, writing) = Intake::new(books.clone(), submitter.clone(), metrics.clone());
-        let follower = Follower::new(books.clone(), config.restarts.clone(), metrics.clone());
+        let follower = Follower::new(books.clone(), config, metrics.clone());
         let sweeper = Sweeper {
             books: books.clone(),
             submitter,
@@ -84,7 +85,7 @@ pub async fn view_account(config: &Config) -> Result<(AccountView, Vec<Client>),
         .await?
         .survey()
         .await?;
-    let found = survey.account(&config.firm, seeds.first().account_tag());
+    let found = survey.account(config.sponsor(), seeds.first().account_tag());
     let why = "the nodes show no account of this gateway; start it once first";
     let view = AccountView {
         network: config.network,
@@ -200,6 +201,7 @@ async fn add_services(config: &Config, engine: &mut Engine) -> Result<(), SetupE
         orders: orders.clone(),
     };
     tasks.spawn(reviewer.run());
+    tasks.spawn(books.clone().finish_erasures());
     tasks.spawn(Rotation::new(config, books, intake, nodes).run());
 
     let api = Api {
@@ -209,6 +211,7 @@ async fn add_services(config: &Config, engine: &mut Engine) -> Result<(), SetupE
         policy: policy.clone(),
         books: books.clone(),
         office: Office::new(books.clone(), Nodes::new(nodes.clone())?),
+        receipts: Receipts::new(config, books.clone(), Nodes::new(nodes.clone())?),
         intake: intake.clone(),
         probe: Probe::default(),
         metrics: metrics.clone(),

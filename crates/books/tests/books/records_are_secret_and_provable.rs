@@ -62,7 +62,7 @@ fn a_view_key_alone_rebuilds_the_books_and_anothers_opens_nothing() {
     };
     supervisor.catch_up(&it.net).unwrap();
     assert!(supervisor.contents() == it.at(NORTH).contents());
-    let made = RecordReceipt::make(receipt(&it, &append), &EAST.keys(0).view, 0);
+    let made = RecordProof::make(&receipt(&it, &append), &EAST.keys(0).view, 0);
     assert_eq!(made, Err(Unreadable::Ciphertext.into()));
 }
 
@@ -73,22 +73,25 @@ fn a_records_receipt_proves_that_record_to_someone_with_no_key() {
         panic!("it is not paid")
     };
     assert_eq!(progress.ledger_payment, it.net.id(&append));
-    let made =
-        RecordReceipt::make(receipt(&it, &append), &NORTH.keys(0).view, progress.record).unwrap();
-    let given: RecordReceipt = serde_json::from_value(json!(made)).unwrap();
-    let verify =
-        |receipt: &RecordReceipt| receipt.verify(&it.net.hash, it.net.state.roster(), MEMBER);
-    let (account, record) = verify(&given).unwrap();
+    let of_append = receipt(&it, &append);
+    let mut made = json!(of_append);
+    made["record"] =
+        json!(RecordProof::make(&of_append, &NORTH.keys(0).view, progress.record).unwrap());
+    let given: BookReceipt = serde_json::from_value(made).unwrap();
+    let verify = |receipt: &BookReceipt| {
+        receipt.verify(&mut trellis_ledger::Verifier::new(&it.net.genesis, MEMBER))
+    };
+    let (account, record) = verify(&given).unwrap().unwrap();
     assert!(
         account == it.net.address(NORTH)
             && matches!(record, Record::Deal(deal) if deal.order == Some(order))
     );
 
-    let edits: [fn(&mut RecordReceipt); 4] = [
-        |it| *it.record.last_mut().unwrap() ^= 1,
-        |it| it.salt = Hash::default(),
-        |it| it.index = 0,
-        |it| it.append.seals.clear(),
+    let edits: [fn(&mut BookReceipt); 4] = [
+        |it| *it.record.as_mut().unwrap().bytes.last_mut().unwrap() ^= 1,
+        |it| it.record.as_mut().unwrap().salt = Hash::default(),
+        |it| it.record.as_mut().unwrap().index = 0,
+        |it| it.proof.receipt.seals.clear(),
     ];
     for edit in edits {
         let mut altered = given.clone();

@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use anyhow::Result;
 use serde::Serialize;
 use trellis_gateway::config::CERTIFICATE;
-use trellis_gateway::{Applicant, Authority, Certificate};
+use trellis_gateway::{Applicant, Authority, Certificate, firm_name};
 use trellis_ledger::Hash;
 use trellis_ledger::accounts::{AccountOrigin, Mandate};
 
@@ -18,12 +18,13 @@ use crate::signer::Signer;
 pub struct Args {
     #[arg(long)]
     pub network: Hash,
+    /// Your own, or NAME.SPONSOR for a firm that you sponsor
     #[arg(long)]
     pub firm: String,
     /// As the gateway printed it. To renew a certificate, its own `gateway_key` is enough
     #[arg(long)]
     pub gateway_key: Applicant,
-    /// The firm's admin key
+    /// The admin key of the firm, or of its sponsor
     #[arg(long, value_name = "FILE")]
     pub key: String,
     /// How long partners believe it. The account does not expire
@@ -44,6 +45,7 @@ struct File {
 }
 
 pub fn write(args: &Args) -> Result<()> {
+    firm_name::check(&args.firm)?;
     let (admin, gateway_key) = (Signer::open(&args.key)?, args.gateway_key.gateway_key);
     let expiry =
         SystemTime::now().duration_since(UNIX_EPOCH)? + Duration::from_secs(86_400) * args.days;
@@ -70,7 +72,7 @@ fn authority(args: &Args, admin: &Signer) -> Result<Option<Authority>> {
         return Ok(None);
     };
     let origin = AccountOrigin {
-        sponsor: args.firm.clone(),
+        sponsor: firm_name::sponsor_of(&args.firm).into(),
         admission: args.admission,
         tag: asked.tag,
     };

@@ -3,8 +3,10 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use serde_json::json;
-use trellis_client::wallet::{Proof, Verifier};
+use serde_json::{Value, json};
+use trellis_books::BookReceipt;
+use trellis_books::records::{Record, Route};
+use trellis_client::wallet::Verifier;
 use trellis_ledger::accounts::Payee;
 use trellis_ledger::{Hash, Rulebook};
 
@@ -57,7 +59,10 @@ pub async fn fetch(home: &Home, args: &ReceiptArgs) -> Result<Reply> {
         .learn_of(outputs.map(|output| output.asset))
         .await?;
     let reply = judge(
-        &proof,
+        &BookReceipt {
+            proof,
+            record: None,
+        },
         &connection.rulebook,
         &mut connection.verifier(firm)?,
     )?;
@@ -87,8 +92,9 @@ pub async fn verify(home: &Home, args: &VerifyArgs) -> Result<Reply> {
     Ok(reply)
 }
 
-fn judge(proof: &Proof, rulebook: &Rulebook, verifier: &mut Verifier) -> Result<Reply> {
-    if let Err(error) = verifier.verify(proof) {
+fn judge(given: &BookReceipt, rulebook: &Rulebook, verifier: &mut Verifier) -> Result<Reply> {
+    let (proof, recorded) = (&given.proof, given.verify(verifier));
+    if let Err(error) = recorded {
         let json = json!({ "valid": false, "reason": error.to_string() });
         return Ok(Reply {
             text: format!("NOT valid: {error}"),
@@ -130,8 +136,31 @@ fn judge(proof: &Proof, rulebook: &Rulebook, verifier: &mut Verifier) -> Result<
     if !reference.is_empty() {
         text += &format!("\nreference: {}", reference.escape_debug());
     }
-    Reply::new(
-        text,
-        json!({ "valid": true, "id": id, "ledger": ledger, "firm": firm, "map_after": map_after, "outputs": outputs, "moves": moves, "reference": reference }),
-    )
+    let mut json = json!({ "valid": true, "id": id, "ledger": ledger, "firm": firm, "map_after": map_after, "outputs": outputs, "moves": moves, "reference": reference });
+    if let Ok(Some((account, record))) = recorded
+        && let Some((lines, fields)) = describe(account.address(), &record, rulebook)
+    {
+        text += &lines;
+        json["within_firm"] = fields;
+    }
+    Reply::new(text, json)
+}
+
+/// Only a payment within a firm is made by its record alone.
+fn describe(account: String, record: &Record, rulebook: &Rulebook) -> Option<(String, Value)> {
+    let Record::Deal(deal) = record else {
+        return None;
+    };
+    let order = (deal.order.as_ref()).filter(|_| deal.route == Route::WithinFirm)?;
+    let credited = deal.credit.as_ref().map(|it| &it.customer);
+    let (from, to) = (order.payer.as_str(), order.payee().or(credited)?.as_str());
+    let money = Money::new(rulebook, order.received.asset, order.received.amount);
+    let reference = readable(&order.reference);
+    let mut text =
+        format!("\n{money:>24} to {to:?} from {from:?}, in the books of the account {account}");
+    if !reference.is_empty() {
+        text += &format!("\nreference: {}", reference.escape_debug());
+    }
+    let fields = json!({ "account": account, "from": from, "to": to, "money": money, "reference": reference });
+    Some((text, fields))
 }

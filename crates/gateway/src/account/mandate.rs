@@ -129,7 +129,7 @@ impl Authority {
             let name = asked.beginning.account_name(&asked.tag);
             let address = origin.address(&config.network);
             let digest = Mandate::digest(&address, &name, asked.serial, &asked.key);
-            (&origin.sponsor, origin.tag) == (&config.firm, asked.tag)
+            (&*origin.sponsor, origin.tag) == (config.sponsor(), asked.tag)
                 && mandate.admin.verifies(&digest, &mandate.signature)
         };
         let found = file.account.zip(applicant.account.as_ref()).filter(grants);

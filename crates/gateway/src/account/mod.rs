@@ -49,7 +49,7 @@ pub async fn find_or_open(
     let (config, applicant) = (network.config, Applicant::new(seeds, beginning, 0));
     loop {
         let survey = network.survey().await?;
-        if let Some(account) = survey.account(&config.firm, seeds.first().account_tag()) {
+        if let Some(account) = survey.account(config.sponsor(), seeds.first().account_tag()) {
             return Ok(account.clone());
         } else if survey.rulebook.charter.protocol < ACCOUNTS_PROTOCOL {
             return Err(SetupError::NoAccounts);
@@ -71,7 +71,7 @@ pub async fn replace_key(network: &Network<'_>, seeds: &Seeds) -> Result<(), Set
     let (config, next) = (network.config, seeds.last().account().signing.clone());
     loop {
         let survey = network.survey().await?;
-        let Some(found) = survey.account(&config.firm, seeds.first().account_tag()) else {
+        let Some(found) = survey.account(config.sponsor(), seeds.first().account_tag()) else {
             let why = "the nodes show no account of this gateway; start it once first";
             return Err(SetupError::Config(why.into()));
         };
@@ -121,7 +121,7 @@ fn authority(
     survey: &Survey,
     applicant: &Applicant,
 ) -> Result<Authority, SetupError> {
-    let name = &config.firm;
+    let name = config.sponsor();
     let unknown = || SetupError::Config(format!("the trust map has no firm called {name:?}"));
     let firm = survey.map.firm(name).ok_or_else(unknown)?;
     match Authority::read(config, applicant)? {

@@ -10,7 +10,9 @@ use crate::http::InBody;
 use crate::model::{Customer, CustomerDetails};
 
 pub fn routes() -> Routes {
-    Routes::new().routes(routes!(put_customer, get_customer))
+    Routes::new()
+        .routes(routes!(put_customer, get_customer))
+        .routes(routes!(erase_customer))
 }
 
 /// Create a customer, or change the details that are given
@@ -47,4 +49,21 @@ pub async fn get_customer(
 ) -> Reply<Customer> {
     caller.needs(Scope::Read)?;
     Ok(Json(find(&api, &name).await?))
+}
+
+/// Erase a customer's personal details
+///
+/// Its name, its phone number and the details of its payments go for good, also from the audit log and from any backup that is
+/// restored later. Its id, money and history stay. Scope: `erase`.
+#[utoipa::path(post, path = "/v1/customers/{customer}/erasure", tag = "customers",
+    params(("customer" = String, Path, description = "Its id")),
+    responses((status = 200, description = "What is left of the customer", body = Customer)))]
+pub async fn erase_customer(
+    api: Shared,
+    caller: Caller,
+    InPath(id): InPath<String>,
+) -> Reply<Customer> {
+    caller.needs(Scope::Erase)?;
+    api.orders.erase(&id).await?;
+    Ok(Json(find(&api, &id).await?))
 }

@@ -13,6 +13,7 @@ mod pages;
 mod parameters;
 mod payments;
 mod probe;
+mod receipts;
 mod record_pages;
 mod records;
 mod remittances;
@@ -58,6 +59,7 @@ fn documented() -> Routes {
     Routes::with_openapi(<Frame as utoipa::OpenApi>::openapi())
         .merge(customers::routes())
         .merge(payments::routes())
+        .merge(receipts::routes())
         .merge(compliance::routes())
         .merge(records::routes())
         .merge(office::routes())

@@ -15,6 +15,7 @@ use crate::model::Customer;
 use crate::office::Office;
 use crate::orders::Orders;
 use crate::policy::InForce;
+use crate::receipts::Receipts;
 use crate::remittances::Remittances;
 
 pub struct Api {
@@ -25,6 +26,7 @@ pub struct Api {
     pub orders: Arc<Orders>,
     pub remittances: Arc<Remittances>,
     pub office: Office,
+    pub receipts: Receipts,
     pub probe: Probe,
     pub metrics: Arc<Metrics>,
 }

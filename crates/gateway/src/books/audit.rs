@@ -101,7 +101,7 @@ impl Books {
                         head.0 + 1,
                         sequence - 1
                     ));
-                } else if entry.hash != self.audit_log.chain.hash(&head.1, &entry) {
+                } else if !self.audit_log.chain.is_true(&head.1, &entry) {
                     problems.push(format!("Entry {sequence} has been altered."));
                 } else if (&*entry.actor, &*entry.action) == (GATEWAY, CUT_SHORT) {
                     problems.push(format!(

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use serde_json::{Value, json};
+use serde_json::{Map, Value, json};
 use trellis_ledger::Hash;
 
 use super::batcher::Batcher;
@@ -18,6 +18,7 @@ use crate::model::AuditEntry;
 pub const ENTRIES_AT_ONCE: u64 = 2_000;
 pub const GATEWAY: &str = "gateway";
 pub const CUT_SHORT: &str = "found the log cut short";
+const REDACTION: &str = "redaction";
 
 pub fn unchained(actor: &str, action: &str, detail: &Value) -> AuditEntry {
     AuditEntry {
@@ -103,10 +104,32 @@ impl Chain {
     /// The last of `entries`, if there are any and they are an unbroken chain from `anchor`.
     pub fn follow(&self, anchor: Anchor, entries: &[AuditEntry]) -> Option<Anchor> {
         let link = |(_, before): Anchor, entry: &AuditEntry| {
-            (entry.hash == self.hash(&before, entry)).then_some((entry.sequence, entry.hash))
+            self.is_true(&before, entry)
+                .then_some((entry.sequence, entry.hash))
         };
         let reached = entries.iter().try_fold(anchor, link);
         reached.filter(|_| !entries.is_empty())
+    }
+
+    /// Whether the entry follows `before`, and is as it was written or as an erasure left it.
+    pub fn is_true(&self, before: &Hash, entry: &AuditEntry) -> bool {
+        entry.hash == self.hash(before, entry) || {
+            let mut vouched = entry.clone();
+            self.vouch_for_redaction(before, &mut vouched);
+            vouched.detail == entry.detail
+        }
+    }
+
+    /// A redacted entry keeps its hash, on which the later ones rest. So its new text gets a tag of its own.
+    pub fn vouch_for_redaction(&self, before: &Hash, entry: &mut AuditEntry) {
+        let mut fields: Map<String, Value> =
+            serde_json::from_str(&entry.detail).unwrap_or_default();
+        fields.remove(REDACTION);
+        entry.detail = json!(fields).to_string();
+        let covered = [self.hash(before, entry).0, entry.hash.0].concat();
+        let tag = self.keys.tag("audit redaction", &covered);
+        fields.insert(REDACTION.into(), json!(tag));
+        entry.detail = json!(fields).to_string();
     }
 
     pub fn hash(&self, before: &Hash, entry: &AuditEntry) -> Hash {

@@ -10,7 +10,7 @@ use trellis_ledger::Hash;
 use super::Books;
 use super::details::{self, Contact, DetailsRow};
 use crate::database::{Result, Session};
-use crate::error::{ApiError, Reply};
+use crate::error::{ApiError, ErrorCode, Reply};
 use crate::model::{Controls, Customer, check_id, check_id_or_phone, id_or_phone, is_phone};
 use crate::typed::readings;
 
@@ -127,6 +127,16 @@ impl Books {
             ))
         });
         found.await?
+    }
+
+    /// The same for a request that changes it.
+    pub async fn existing_customer(&self, name: &str) -> Reply<(u64, rows::Customer)> {
+        let find = || async {
+            let (ledger, row) = self.customer_row(id_or_phone(name)?).await?;
+            let unknown = || ErrorCode::NotFound.because(format!("there is no customer {name}"));
+            Ok((ledger, row.ok_or_else(unknown)?))
+        };
+        self.find_in_the_present(find).await
     }
 
     /// The customer whom a person means by an id or a phone number that they have typed into a search.

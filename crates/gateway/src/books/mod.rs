@@ -3,6 +3,7 @@
 //! [`trellis_books`] has every rule, and this only loads the rows that those ask for and writes what they change. A posting
 //! takes a few statements for each table, however many payments it has.
 
+mod absence;
 mod alarms;
 mod audit;
 mod audit_chain;
@@ -12,6 +13,7 @@ mod customers;
 mod deposits;
 mod details;
 mod entries;
+mod erasures;
 mod flights;
 mod history;
 mod looking;

@@ -55,6 +55,7 @@ impl Books {
                 return Ok(Err(stop));
             }
         };
+        super::erasures::begin(&mut session, &posted.erased).await?;
         tables::write(&mut session, &mut rows.tables).await?;
         history::write(&mut session, &posted).await?;
         super::remittances::follow(&mut session, &posted, self.firm()).await?;

@@ -138,10 +138,12 @@ impl Books {
         );
         let may_be_more =
             !(sought.hashes.is_empty() && sought.addresses.is_empty() && sought.details.is_empty())
-                || sought
-                    .texts
-                    .iter()
-                    .any(|it| self.roster().map().firm(it).is_some())
+                || sought.texts.iter().any(|it| {
+                    self.roster()
+                        .map()
+                        .firm(crate::firm_name::sponsor_of(it))
+                        .is_some()
+                })
                 || !find::<Customer>(session, &names).await?.is_empty();
         let ids = sought
             .texts

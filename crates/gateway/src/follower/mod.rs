@@ -42,6 +42,7 @@ use self::search::{Found, Search};
 use self::waiting::Waiting;
 use crate::books::{Books, Trust};
 use crate::clock::Pulse;
+use crate::config::Config;
 use crate::database::{self, Needed};
 use crate::metrics::Metrics;
 
@@ -65,6 +66,7 @@ struct Run {
 
 pub struct Follower {
     books: Arc<Books>,
+    trusted_firm: String,
     restarts: Restarts,
     metrics: Arc<Metrics>,
     /// The books' last ledger, as far as is known. Whoever posts holds the lock, and waits for no node meanwhile.
@@ -75,11 +77,12 @@ pub struct Follower {
 
 impl Follower {
     /// From now on nobody is answered from books that are behind, so it must be run.
-    pub fn new(books: Arc<Books>, restarts: Restarts, metrics: Arc<Metrics>) -> Follower {
+    pub fn new(books: Arc<Books>, config: &Config, metrics: Arc<Metrics>) -> Follower {
         books.database.freshness().beat();
         Follower {
             books,
-            restarts,
+            trusted_firm: config.trusted_firm().into(),
+            restarts: config.restarts.clone(),
             metrics,
             announced: Mutex::new(0),
             leader: AtomicUsize::new(0),
@@ -150,7 +153,7 @@ impl Follower {
     fn first_reader(&self) -> trust::Follower {
         trust::Follower {
             restarts: self.restarts.clone(),
-            ..trust::Follower::from_genesis(self.books.genesis(), self.books.firm())
+            ..trust::Follower::from_genesis(self.books.genesis(), &self.trusted_firm)
         }
     }
 
@@ -214,7 +217,7 @@ impl Follower {
         mut trust: Trust,
         node: &Client,
     ) -> Result<Chain, FollowError> {
-        let (firm, restarts) = (self.books.firm(), self.restarts.clone());
+        let (firm, restarts) = (&self.trusted_firm, self.restarts.clone());
         if trust.ledger > last {
             let mut reader = self.first_reader();
             node.follow_trust_map(&mut reader, last).await?;

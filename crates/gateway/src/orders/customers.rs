@@ -164,9 +164,7 @@ impl Orders {
         self.books.needs_compliance()?;
         let mut first_read = None;
         for _ in 0..2 {
-            let (ledger, row) = self.books.customer_row(id_or_phone(id)?).await?;
-            let row = row
-                .ok_or_else(|| ErrorCode::NotFound.because(format!("there is no customer {id}")))?;
+            let (ledger, row) = self.books.existing_customer(id).await?;
             let controls = wanted(&self.books.show_controls(&row.controls))?;
             let record = self
                 .books

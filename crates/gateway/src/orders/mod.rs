@@ -6,6 +6,7 @@
 
 mod answers;
 mod customers;
+mod erasing;
 mod ordering;
 mod payments;
 mod reviews;

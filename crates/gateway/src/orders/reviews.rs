@@ -23,7 +23,8 @@ impl Orders {
         note.iter()
             .try_for_each(|note| check_text("a note", note))?;
         let state = if allow { Allowed } else { Refused };
-        let row = self.books.review_row(id).await?;
+        let find = || self.books.review_row(id);
+        let row = self.books.find_in_the_present(find).await?;
         let decision = self.give_verdict(&row, state, Some(token), note).await?;
         if !matches!(decision, Decision::Done | Decision::Overtaken) {
             return Err(unrecorded(decision));

@@ -14,6 +14,7 @@ use crate::books::Books;
 use crate::clock::now_ms;
 use crate::config::read_file;
 use crate::error::SetupError;
+use crate::firm_name::sponsor_of;
 use crate::keys::Keys;
 
 const CERTIFICATE: Domain = Domain::new("trellis/gateway-certificate");
@@ -58,7 +59,8 @@ impl Certificate {
         map: &TrustMap,
         now_ms: u64,
     ) -> Result<(), Impostor> {
-        let admin = map.firm(&self.firm).ok_or(Impostor::NoMember)?.admin;
+        let admin = map.firm(sponsor_of(&self.firm));
+        let admin = admin.ok_or(Impostor::NoMember)?.admin;
         let digest = Certificate::digest(network, &self.firm, self.gateway_key, self.expires_ms);
         if !admin.verifies(&digest, &self.signature) {
             Err(Impostor::NotCertified)
@@ -73,7 +75,7 @@ impl Certificate {
 /// Why a message is not taken to be from the firm that it names.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Impostor {
-    #[error("the certificate's firm is not in the trust map")]
+    #[error("the certificate's firm, or its sponsor, is not in the trust map")]
     NoMember,
     #[error("the certificate is not signed by the admin key that the trust map has for its firm")]
     NotCertified,

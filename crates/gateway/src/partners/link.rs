@@ -16,6 +16,7 @@ use super::privacy::{Conversation, Unreadable};
 use crate::books::Books;
 use crate::clock::now_ms;
 use crate::error::{ApiError, ErrorCode};
+use crate::firm_name::sponsor_of;
 
 /// A gateway that leaves a request unanswered for this long may have hung, so later ones go to its twin first.
 const SLOW_TIME: Duration = Duration::from_secs(1);
@@ -86,7 +87,7 @@ impl Link {
 
     /// It is used no longer than its certificate holds, so revoking a stolen gateway also ends its reading.
     pub async fn greeting(&self) -> Reply<Greeting> {
-        let admin = (self.books.roster().map().firm(&self.firm)).map(|it| it.admin);
+        let admin = (self.books.roster().map().firm(sponsor_of(&self.firm))).map(|it| it.admin);
         let known =
             || (*self.greeted.lock()).filter(|it| it.admin == admin && it.expires_ms >= now_ms());
         if let Some(known) = known() {

@@ -10,6 +10,7 @@ use trellis_ledger::{Hash, PublicKey};
 use super::quote::DeskQuote;
 use crate::books::Books;
 use crate::error::ApiError;
+use crate::firm_name::sponsor_of;
 use crate::ivms101::{Ivms101, Person};
 use crate::model::{Details, Particulars, check_details, check_id_or_phone};
 use crate::money::Money;
@@ -32,7 +33,7 @@ impl AccountTag {
 
     pub fn address(self, network: &Hash, firm: &str) -> PublicKey {
         let origin = AccountOrigin {
-            sponsor: firm.into(),
+            sponsor: sponsor_of(firm).into(),
             admission: self.admission,
             tag: self.tag,
         };

@@ -298,7 +298,7 @@ fn check_nodes(firm: &Firm) -> Result<(), MapError> {
     Ok(())
 }
 
-pub(crate) fn is_name(name: &str) -> bool {
+pub fn is_name(name: &str) -> bool {
     (1..=32).contains(&name.len())
         && name
             .bytes()

@@ -1,0 +1,140 @@
+//! Finishing an erasure. Its posting deletes the customer's own rows, but names and phone numbers are also in two logs that have no
+//! index by customer: the audit log, and whom partners asked about. Those are gone through here, a page at a time, so that no
+//! payment waits. A restored database posts the erasure again, and so does this again too.
+
+mod redaction;
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde_json::json;
+use tokio::time::sleep;
+use trellis_books::Text;
+use trellis_ledger::Hash;
+
+use self::redaction::Subject;
+use super::Books;
+use super::audit_chain::page_after;
+use crate::database::{Cell, Result, Session};
+
+const POLL: Duration = Duration::from_secs(1);
+/// SQLite has one writer, so postings get their turn in between.
+const PAUSE_BETWEEN_PAGES: Duration = Duration::from_millis(10);
+
+#[derive(sqlx::FromRow)]
+struct Unfinished {
+    customer: String,
+    #[sqlx(try_from = "Cell")]
+    ledger: u64,
+    /// Those that it is known to have had, with spaces between.
+    phones: String,
+    #[sqlx(try_from = "Cell")]
+    done_entry: u64,
+    #[sqlx(try_from = "Cell")]
+    last_entry: u64,
+}
+
+/// Call it while the customers' details are still there.
+pub async fn begin(session: &mut Session, erased: &[(Text, u64)]) -> Result<()> {
+    let row = |(customer, ledger): &(Text, u64)| json!({ "customer": customer, "ledger": ledger });
+    let sql = "INSERT INTO erasures SELECT customer, ledger,
+        COALESCE((SELECT string_agg(phone, ' ') FROM personal_details AS kept WHERE kept.customer = given.customer), ''),
+        0, (SELECT COALESCE(MAX(sequence), 0) FROM audit) FROM given WHERE true ON CONFLICT DO NOTHING";
+    let rows = Vec::from_iter(erased.iter().map(row));
+    session.execute_given("erasures", &rows, sql).await
+}
+
+impl Books {
+    pub async fn is_being_erased(&self, customer: &Text) -> Result<bool> {
+        let sql = "SELECT 1 FROM erasures WHERE customer = $1";
+        let mut session = self.database.read().await?;
+        let found = session.first::<()>(sql, vec![customer.as_str().into()]);
+        Ok(found.await?.is_some())
+    }
+
+    pub(crate) async fn finish_erasures(self: Arc<Self>) -> Infallible {
+        loop {
+            match self.advance_erasures().await {
+                Ok(true) => sleep(PAUSE_BETWEEN_PAGES).await,
+                Ok(false) => sleep(POLL).await,
+                Err(error) => {
+                    tracing::debug!(%error, "cannot go on with erasures yet");
+                    sleep(POLL).await;
+                }
+            }
+        }
+    }
+
+    /// Returns whether there was anything to do.
+    async fn advance_erasures(&self) -> Result<bool> {
+        let all = "SELECT * FROM erasures ORDER BY ledger LIMIT 1000";
+        let any = self.database.read().await?.first::<()>(all, vec![]).await?;
+        if any.is_none() {
+            return Ok(false);
+        }
+        let mut session = self.database.transaction().await?.without_haste().await?;
+        let lock = session.either("SELECT 1 FROM pg_advisory_xact_lock(5526094)", "SELECT 1");
+        session.execute(lock, vec![]).await?;
+        let mut unfinished: Vec<Unfinished> = session.query(all, vec![]).await?;
+        self.redact_page(&mut session, &mut unfinished).await?;
+        for it in &unfinished {
+            it.save(&mut session).await?;
+        }
+        session.commit().await.map(|()| true)
+    }
+
+    /// The page that the least advanced of them needs.
+    async fn redact_page(&self, session: &mut Session, all: &mut [Unfinished]) -> Result<()> {
+        let after = all.iter().map(|it| it.done_entry).min().unwrap_or_default();
+        // It begins with the entry before, whose hash the next one covers.
+        let page = page_after(session, after.saturating_sub(1)).await?;
+        let end = page.last().map(|it| it.sequence).filter(|it| *it > after);
+        let subject = |it: &Unfinished| Subject::new(self.firm(), &it.customer, &it.phones);
+        let mut subjects = Vec::from_iter(all.iter().map(subject));
+        let (chain, mut before) = (&self.audit_log.chain, Hash::default());
+        for entry in page {
+            let mut redacted = entry.clone();
+            for (it, subject) in all.iter().zip(&mut subjects) {
+                if (it.done_entry + 1..=it.last_entry).contains(&entry.sequence) {
+                    subject.redact(&mut redacted);
+                }
+            }
+            if (&redacted.action, &redacted.detail) != (&entry.action, &entry.detail) {
+                // Or else an erasure would make a forged entry pass.
+                if chain.is_true(&before, &entry) {
+                    chain.vouch_for_redaction(&before, &mut redacted);
+                }
+                let sql = "UPDATE audit SET action = $2, detail = $3 WHERE sequence = $1";
+                let [action, detail] = [&redacted.action, &redacted.detail].map(|it| it.as_str());
+                let params = vec![entry.sequence.into(), action.into(), detail.into()];
+                session.execute(sql, params).await?;
+            }
+            before = entry.hash;
+        }
+        for (it, subject) in all.iter_mut().zip(subjects) {
+            it.phones = subject.phones();
+            it.done_entry = it.done_entry.max(end.unwrap_or(it.last_entry));
+        }
+        Ok(())
+    }
+}
+
+impl Unfinished {
+    async fn save(&self, session: &mut Session) -> Result<()> {
+        let mut params = vec![self.customer.as_str().into(), self.ledger.into()];
+        if self.done_entry < self.last_entry {
+            params.extend([self.phones.as_str().into(), self.done_entry.into()]);
+            let sql = "UPDATE erasures SET phones = $3, done_entry = $4 WHERE customer = $1 AND ledger = $2";
+            return session.execute(sql, params).await;
+        }
+        for phone in self.phones.split(' ') {
+            let sql =
+                "DELETE FROM inquiries WHERE customer = $1 OR (customer IS NULL AND payee = $2)";
+            let names = vec![self.customer.as_str().into(), phone.into()];
+            session.execute(sql, names).await?;
+        }
+        let sql = "DELETE FROM erasures WHERE customer = $1 AND ledger = $2";
+        session.execute(sql, params).await
+    }
+}

@@ -1,0 +1,105 @@
+//! Taking one customer's personal details out of an entry of the audit log. Who did what, when and for how much stays.
+
+use std::collections::BTreeSet;
+
+use serde_json::Value;
+
+use crate::model::{AuditEntry, is_phone};
+
+const ERASED: &str = "(erased)";
+/// The fields that name one of the firm's customers.
+const PARTIES: [&str; 6] = ["id", "customer", "from", "to", "payee", "owner"];
+/// The fields that describe one.
+const PERSONAL: [&str; 5] = ["name", "phone", "note", "details", "ivms101"];
+
+pub struct Subject {
+    firm: String,
+    id: String,
+    /// A number is given to a customer before any request names it by that, so going through the log in order finds them all.
+    phones: BTreeSet<String>,
+}
+
+impl Subject {
+    pub fn new(firm: &str, id: &str, phones: &str) -> Subject {
+        Subject {
+            firm: firm.into(),
+            id: id.into(),
+            phones: phones.split_whitespace().map(String::from).collect(),
+        }
+    }
+
+    pub fn phones(self) -> String {
+        Vec::from_iter(self.phones).join(" ")
+    }
+
+    pub fn redact(&mut self, entry: &mut AuditEntry) {
+        let mut path = Vec::from_iter(entry.action.split('/').map(String::from));
+        let decoded = |it: &str| {
+            percent_encoding::percent_decode_str(it)
+                .decode_utf8_lossy()
+                .into_owned()
+        };
+        let is_about = matches!(&path[..], [_, _, kind, name, ..] if kind == "customers" && self.is_named(&decoded(name)));
+        if is_about {
+            path[3].clone_from(&self.id);
+            entry.action = path.join("/");
+        }
+        // A client may escape any character.
+        let signs = self
+            .phones
+            .iter()
+            .map(|it| it.trim_start_matches('+'))
+            .chain([&*self.id, "\\u"]);
+        let is_mentioned = signs.into_iter().any(|it| entry.detail.contains(it));
+        if (is_about || is_mentioned)
+            && let Some(detail) = self.redact_text(&entry.detail, is_about)
+        {
+            entry.detail = detail;
+        }
+    }
+
+    fn is_named(&self, name: &str) -> bool {
+        name == self.id || self.phones.contains(name)
+    }
+
+    /// `None` if it stays as it is.
+    fn redact_text(&mut self, text: &str, is_about: bool) -> Option<String> {
+        let Ok(original) = serde_json::from_str::<Value>(text) else {
+            let is_mentioned = text.split('"').any(|it| self.is_named(it));
+            return (!text.is_empty() && (is_about || is_mentioned)).then(|| ERASED.into());
+        };
+        let mut value = original.clone();
+        self.redact_value(&mut value, is_about);
+        (value != original).then(|| value.to_string())
+    }
+
+    fn redact_value(&mut self, value: &mut Value, mut is_about: bool) {
+        let fields = match value {
+            Value::Object(fields) => fields,
+            Value::Array(all) => return all.iter_mut().for_each(|it| self.redact_value(it, false)),
+            _ => return,
+        };
+        let goes_abroad = fields.get("firm").is_some_and(|it| *it != self.firm);
+        for (field, value) in fields.iter_mut() {
+            let is_party = PARTIES.contains(&&**field) && !(goes_abroad && field == "to");
+            if is_party && value.as_str().is_some_and(|it| self.is_named(it)) {
+                is_about = true;
+                // The number may have been another customer's by then, so the id cannot take its place.
+                if *value != self.id {
+                    *value = ERASED.into();
+                }
+            }
+        }
+        for (field, value) in fields.iter_mut().filter(|(_, it)| !it.is_null()) {
+            if is_about && PERSONAL.contains(&&**field) {
+                let phone = value.as_str().filter(|it| field == "phone" && is_phone(it));
+                self.phones.extend(phone.map(String::from));
+                *value = ERASED.into();
+            } else if let ("body", Value::String(body)) = (&**field, &mut *value) {
+                *body = self.redact_text(body, is_about).unwrap_or(body.clone());
+            } else {
+                self.redact_value(value, false);
+            }
+        }
+    }
+}

@@ -1,0 +1,114 @@
+//! Paying a failed firm's customers out. It takes the seeds, and neither the firm's database nor its nodes.
+//!
+//! Each payment is an ordinary order for a whole balance. So a second run finds nothing to pay twice, and the rules in force hold.
+
+use std::time::Duration;
+
+use futures_util::{Stream, StreamExt, stream};
+
+use crate::config::{Config, Scope};
+use crate::error::{ApiError, ErrorCode, Reply, SetupError};
+use crate::model::{Balance, Payment, PaymentRequest};
+use crate::operator::Operator;
+use crate::orders::Orders;
+
+const CUSTOMERS_AT_ONCE: usize = 2_000;
+const WAIT: Duration = Duration::from_secs(60);
+
+pub struct WindingUp<'a> {
+    operator: &'a Operator,
+    orders: Orders,
+    token: &'a str,
+}
+
+/// A customer's id, and the address that is to get its money.
+pub struct Claimant {
+    pub id: String,
+    pub address: String,
+}
+
+pub struct PaidOut<'a> {
+    pub claimant: &'a Claimant,
+    pub balance: Balance,
+    pub outcome: Result<Payment, ApiError>,
+}
+
+impl<'a> WindingUp<'a> {
+    /// Puts the file's tokens and rules in force, as a gateway's start does.
+    pub async fn begin(
+        operator: &'a Operator,
+        config: &Config,
+        token: &'a str,
+    ) -> Result<WindingUp<'a>, SetupError> {
+        let mut tokens = config.tokens.iter();
+        if !tokens.any(|it| it.name == token && it.scopes.contains(&Scope::Pay)) {
+            let why = format!("it has no token called {token} with the scope `pay`");
+            return Err(SetupError::file(&config.path, why));
+        }
+        let engine = &operator.engine;
+        engine.policy.record_file(&engine.intake).await?;
+        Ok(WindingUp {
+            orders: Orders::new(engine.books.clone(), engine.intake.clone(), None),
+            operator,
+            token,
+        })
+    }
+
+    /// The place of the first claimant that cannot be paid, and why.
+    pub async fn find_mistake(&self, claimants: &[Claimant]) -> Option<(usize, ApiError)> {
+        let checks = stream::iter(claimants).map(|it| self.check(it));
+        let checked: Vec<_> = checks.buffered(CUSTOMERS_AT_ONCE).collect().await;
+        (checked.into_iter().enumerate()).find_map(|(place, it)| Some((place, it.err()?)))
+    }
+
+    async fn check(&self, Claimant { id, address }: &Claimant) -> Reply<()> {
+        let books = &self.operator.engine.books;
+        crate::model::check_id(id)?;
+        let key = trellis_ledger::PublicKey::from_payees_address(address);
+        let key = key.map_err(|error| ErrorCode::BadRequest.because(error))?;
+        let is_ours = books.look(move |rows| rows.tables.addresses.get(&key).is_some());
+        if is_ours.await? || key == books.address() {
+            return Err(ErrorCode::BadRequest.because("that address is one of this firm's own"));
+        }
+        let unknown = || ErrorCode::UnknownCustomer.because(format!("there is no customer {id}"));
+        books.customer(id).await?.map(drop).ok_or_else(unknown)
+    }
+
+    /// In the claimants' order.
+    pub fn pay(
+        &'a self,
+        claimants: &'a [Claimant],
+    ) -> impl Stream<Item = Reply<Vec<PaidOut<'a>>>> + 'a {
+        let payments = stream::iter(claimants).map(|it| self.pay_one(it));
+        payments.buffered(CUSTOMERS_AT_ONCE)
+    }
+
+    async fn pay_one(&self, claimant: &'a Claimant) -> Reply<Vec<PaidOut<'a>>> {
+        let mut paid = Vec::new();
+        for balance in self.operator.office.balances(&claimant.id).await? {
+            let request = PaymentRequest {
+                from: claimant.id.clone(),
+                to: claimant.address.clone(),
+                amount: balance.amount.clone(),
+                asset: balance.asset.clone(),
+                reference: None,
+            };
+            let key = format!("wind-up-{:032x}", rand::random::<u128>());
+            paid.push(PaidOut {
+                outcome: self.orders.pay(self.token, &key, &request, WAIT).await,
+                claimant,
+                balance,
+            });
+        }
+        Ok(paid)
+    }
+
+    /// What all customers together are still owed, as `12.50 USD`.
+    pub async fn still_owed(&self) -> Reply<Vec<String>> {
+        let books = &self.operator.engine.books;
+        let (totals, assets) = (books.look(|it| it.head.totals.clone()), books.assets());
+        let owed = totals.await?.into_iter().filter(|(_, it)| it.balances != 0);
+        let amounts = owed.map(|(id, it)| [assets.format(id, it.balances), assets.code(id)]);
+        Ok(amounts.map(|it| it.join(" ")).collect())
+    }
+}

@@ -1,0 +1,80 @@
+// An erased customer's details are in no row and no reply, also after a restore.
+
+import assert from "node:assert/strict";
+import { after, before, describe, test } from "node:test";
+
+import { Firm } from "./firms.js";
+import { Site, eventually, sqliteFile, startNetwork, startPostgres } from "./processes.js";
+import { whileStopped } from "./setbacks.js";
+
+const ANN = /Ann Ames|Ann Abbot|12025550101|12025550102|her rent/;
+const TABLES = {
+  sqlite: "SELECT name FROM sqlite_schema WHERE type = 'table'",
+  postgres: "SELECT tablename AS name FROM pg_tables WHERE schemaname = 'public'",
+};
+const usd = (from, to, amount, more) => ({ from, to, amount, asset: "USD", ...more });
+
+for (const kind of Object.keys(TABLES)) {
+  describe(`an erasure on ${kind}`, () => {
+    let site, north, east, restore;
+    const tablesWith = async (pattern) => {
+      const found = [];
+      for (const { name } of await north.database.query(TABLES[kind])) {
+        if (pattern.test(JSON.stringify(await north.database.query(`SELECT * FROM ${name}`)))) found.push(name);
+      }
+      return found.sort();
+    };
+
+    before(async () => {
+      site = await Site.open();
+      const network = await startNetwork(site);
+      const database = kind === "sqlite" ? sqliteFile(site, "north") : await startPostgres(site, "north-postgres");
+      north = new Firm(site, network, "north", database, { compliance: "# The audit log alone." });
+      east = new Firm(site, network, "east", sqliteFile(site, "east"));
+      await Promise.all([north.setUp([east]), east.setUp([north])]);
+      await north.importCustomers(["ann,+12025550101,Ann Ames", "bea,+12025550109,Bea Best"]);
+      await Promise.all([north.addCustomer("bea", {}, { USD: "50" }), east.addCustomer("eve", {}, { USD: "50" })]);
+      await north.settle("/v1/payments", usd("bea", "+12025550101", "9"));
+      await north.call("PUT", "/v1/customers/ann", { phone: "+12025550102", name: "Ann Abbot" });
+      // More entries than an erasure reads at once.
+      await Promise.all(Array.from({ length: 20 }, async () => {
+        for (let count = 0; count < 55; count++) await north.send("POST", "/v1/payments", {});
+      }));
+      await north.send("POST", "/v1/payments", usd("bea", "+12025550101", "nonsense"), { key: "late" });
+      await north.call("PUT", "/v1/customers/%2B12025550102/controls", { blocked: false });
+      await north.settle("/v1/remittances", usd("+12025550102", "eve", "2", { firm: "east", details: { purpose: "her rent" } }), { key: "rent" });
+      await east.settle("/v1/remittances", usd("eve", "+12025550102", "1", { firm: "north" }));
+      await north.receiver.expect("remittance.received", () => true);
+      restore = await north.database.dump();
+    });
+    after(() => site?.close());
+
+    test("leaves the customer's money, keys and history, and other customers' details", async () => {
+      assert.deepEqual(await tablesWith(ANN), ["audit", "inquiries", "personal_details"]);
+      const { name, phone } = await north.call("POST", "/v1/customers/ann/erasure");
+      assert.deepEqual([name ?? null, phone ?? null, await tablesWith(ANN)], [null, null, []]);
+      const history = await north.call("GET", "/v1/customers/ann/history");
+      assert.doesNotMatch(JSON.stringify([history, await north.call("GET", "/v1/payments")]), ANN);
+      assert.deepEqual([history.entries.length, await north.balances("ann"), await tablesWith(/Bea Best/)], [3, { USD: "8.00" }, ["audit", "personal_details"]]);
+      assert.equal((await north.settle("/v1/payments", usd("ann", "bea", "1"), { key: "rent" })).code, "key_reused");
+      assert.deepEqual((await north.call("GET", "/v1/audit/check")).problems, []);
+    });
+
+    test("is no cover for another change to the audit log", async () => {
+      const [{ sequence }] = await north.database.query("SELECT sequence FROM audit WHERE action = 'POST /v1/remittances'");
+      await north.database.execute(`UPDATE audit SET detail = replace(detail, 'east', 'west') WHERE sequence = ${sequence}`);
+      assert.deepEqual((await north.call("GET", "/v1/audit/check")).problems, [`Entry ${sequence} has been altered.`]);
+    });
+
+    test("is made again in a restored backup, and does not vouch for an entry that was forged there", async () => {
+      await whileStopped(north, async () => {
+        await restore();
+        await north.database.execute("UPDATE audit SET detail = replace(detail, 'east', 'west') WHERE action = 'POST /v1/remittances'");
+        assert.notDeepEqual(await tablesWith(ANN), []);
+      });
+      await north.ready();
+      await eventually("the details are gone again", async () => (await tablesWith(ANN)).length === 0);
+      assert.equal((await north.call("GET", "/v1/audit/check")).problems.filter((it) => /altered/.test(it)).length, 1);
+    });
+  });
+}
