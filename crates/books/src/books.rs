@@ -2,10 +2,12 @@
 
 use trellis_ledger::AssetId;
 
-use crate::records::{Grant, Key, Policy, Received, Review, Rules, Setting, SettingName};
+use crate::records::{
+    Answer, Claim, Grant, Key, Order, Policy, Received, Review, Rules, Setting, SettingName, Status,
+};
 use crate::rows::{
     Address, Answered, Balance, BaseSeen, ChunkSeen, Claimed, Customer, Deposits, Head, InForce,
-    Payout, PayoutPart, PayoutRow, Phone, TokenSpending, Transfer,
+    Intended, Payout, PayoutPart, PayoutRow, Phone, Refused, TokenSpending, Transfer,
 };
 use crate::table::{AnyTable, Table};
 use crate::values::{Id, Text};
@@ -58,6 +60,8 @@ tables! {
     settings: InForce,
     bases: BaseSeen,
     chunks: ChunkSeen,
+    intents: Intended,
+    refusals: Refused,
 }
 
 impl Books {
@@ -91,6 +95,26 @@ impl Tables {
     pub fn balance(&mut self, customer: &Text, asset: AssetId) -> Balance {
         let found = self.balances.get(&(customer.clone(), asset)).cloned();
         found.unwrap_or_else(|| Balance::empty(customer, asset))
+    }
+
+    pub fn confirmed_order(&mut self, id: Id) -> Option<&Order> {
+        match &self.answers.get(&id)?.answer {
+            Answer::Order(order, it) if matches!(it.status, Status::Confirmed { .. }) => {
+                Some(order)
+            }
+            _ => None,
+        }
+    }
+
+    /// How much of the claim deals may still use. A refund's is counted in what the payment's payee got.
+    pub fn left_of(&mut self, claim: Claim) -> u64 {
+        let whole = match claim {
+            Claim::Quote(_) => Some(1),
+            Claim::RefundSent(it) => self.received.get(&it).map(|it| it.credit.money.amount),
+            Claim::RefundReceived(it) => self.confirmed_order(it).map(|it| it.received.amount),
+        };
+        let used = self.claims.get(&claim).map_or(0, |it| it.used);
+        whole.unwrap_or(0).saturating_sub(used)
     }
 
     /// Whether the number may be a customer's, though the details at hand give it to nobody.

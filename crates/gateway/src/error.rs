@@ -61,6 +61,12 @@ pub enum ErrorCode {
     NotIssuer,
     AlreadyRefunded,
     AlreadyDecided,
+    /// The payment request has been paid, or the hold captured.
+    AlreadyPaid,
+    /// The payment request or the hold has been cancelled or voided, or has expired.
+    NoLongerOpen,
+    /// It is not the payment request's amount, or is more than the hold has, or more than is left to refund.
+    WrongAmount,
     /// The desk does not make this exchange.
     NoQuote,
     /// The payee would get less than `min_received`.
@@ -90,6 +96,7 @@ impl ErrorCode {
             MethodNotAllowed => 405,
             KeyReused | StaleKey | PhoneTaken | FundsInUse | Held | AlreadyDecided => 409,
             Frozen | NotIssuer | Blocked | OverLimit | AlreadyRefunded => 422,
+            AlreadyPaid | NoLongerOpen | WrongAmount => 422,
             UnknownCustomer | UnknownFirm | UnknownPayee | InsufficientFunds | TooFragmented
             | BelowLeastAmount | Declined | NoQuote | RateTooLow | QuoteExpired | QuoteUsed => 422,
             PartnerUnavailable | TryLater | Paused => 503,
@@ -159,7 +166,10 @@ reasons! {
     OverLimit: "it would pass the daily limit of the payer or of the token",
     Frozen: "the asset's issuer has frozen the payer",
     NotIssuer: "the asset is not freezable, or no customer's key is enough to freeze it",
-    AlreadyRefunded: "that remittance has been refunded",
+    AlreadyRefunded: "that payment has been refunded in full",
+    AlreadyPaid: "that payment request has been paid, or that hold captured",
+    NoLongerOpen: "that payment request or hold has expired, or was cancelled or voided",
+    WrongAmount: "the amount must be just that of a payment request, and no more than a hold has or than is left to refund",
     NoQuote: "the desk does not make this exchange",
     RateTooLow: "the payee would get less than min_received",
     QuoteExpired: "the quote has expired; get another",
@@ -168,6 +178,7 @@ reasons! {
     RefusedByScreening: "the screening service refused it",
     RefusedInReview: "it was refused in review",
     NotAsReviewed: "a phone number in it has changed hands since it was held",
+    RefundedOnlyWhole: "a remittance that was refused in review can only be refunded whole",
 }
 
 impl ApiError {

@@ -23,6 +23,7 @@
 //! | `camt053` | Writes a customer's statement as an ISO 20022 message |
 //! | `webhooks` | Delivers events, and asks the screening service |
 //! | `reviewer` | Moves along the payments and credits that are held |
+//! | `expiry` | Records that payment requests and holds have expired |
 //! | `office` | Reconciles the books with the ledger |
 //! | `account` | Finds the account from the seeds, opens it, and writes its base |
 //! | `policy` | Records the tokens, rules and partners of `gateway.toml`, and says which are in force |
@@ -42,6 +43,7 @@ mod clock;
 pub mod config;
 mod database;
 mod error;
+mod expiry;
 pub mod firm_name;
 mod follower;
 mod http;

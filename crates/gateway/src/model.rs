@@ -4,6 +4,7 @@
 
 mod compliance;
 mod fields;
+mod merchants;
 mod payouts;
 
 use std::collections::BTreeMap;
@@ -17,6 +18,7 @@ use trellis_ledger::Hash;
 use utoipa::ToSchema;
 
 pub use self::compliance::*;
+pub use self::merchants::*;
 pub use self::payouts::*;
 use crate::error::{ApiError, ErrorCode};
 use crate::ivms101::{Ivms101, Person};
@@ -75,6 +77,9 @@ pub struct Balance {
     pub amount: String,
     /// The part that pending payments spend.
     pub held: String,
+    /// The part that holds have reserved. Present only while there are any.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub on_hold: Option<String>,
     /// The part that cannot be spent, because the credits that brought it wait for a review or were refused.
     pub under_review: String,
     /// Present only while the asset's issuer has frozen the customer, who then can spend none of it.
@@ -125,7 +130,7 @@ pub struct Entry {
     pub firm: Option<String>,
     /// In hexadecimal.
     pub reference: String,
-    /// For a refund received, the id of the remittance that it returns.
+    /// For a refund received, the id of the payment that it returns.
     pub refund_of: Option<String>,
     /// If this is not null, the credit cannot be spent unless that review has been allowed.
     pub review: Option<String>,
@@ -198,6 +203,9 @@ pub struct RemittanceRequest {
     #[serde(default, deserialize_with = "fields::each_once")]
     #[schema(value_type = BTreeMap<String, String>)]
     pub details: Details,
+    /// The payment request that `to` names. Only the gateway sets it.
+    #[serde(skip)]
+    pub pays_request: Option<trellis_books::Id>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -205,8 +213,12 @@ pub struct RemittanceRequest {
 pub enum PaymentKind {
     Payment,
     Remittance,
-    /// Returns a remittance that was received.
+    /// Returns all or part of a payment that was received.
     Refund,
+    /// Pays money that a hold had reserved.
+    Capture,
+    /// Only in a review: it would reserve money, and pay none yet.
+    Hold,
     /// The desk's side of another firm's remittance.
     Exchange,
     /// No longer given.
@@ -261,8 +273,14 @@ pub struct Payment {
     /// What the payee gets; for an exchange, what the desk gets.
     pub received_amount: String,
     pub received_asset: String,
-    /// For a refund, the reference of the remittance that it returns.
+    /// For a refund, the reference of the remittance that it returns, or the id of the payment within the firm.
     pub refund_of: Option<String>,
+    /// The id of the payment request that it pays.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub payment_request: Option<String>,
+    /// The id of the hold that it captures.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub hold: Option<String>,
     /// Its id on the ledger, by which any node gives a receipt.
     pub ledger_payment: Hash,
     /// The ledger that applied it.

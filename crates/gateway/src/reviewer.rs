@@ -15,7 +15,7 @@ use crate::clock::{millis, now_ms};
 use crate::database;
 use crate::error::{ErrorCode, Reply};
 use crate::http::REPLY_TIME;
-use crate::model::{Payment, PaymentKind, PaymentStatus, Review, ReviewState, Screening};
+use crate::model::{PaymentKind, PaymentStatus, Review, ReviewState, Screening};
 use crate::orders::Orders;
 use crate::remittances::Remittances;
 
@@ -111,7 +111,7 @@ impl Reviewer {
             (state, _) if state != work.state => true,
             (_, Some(answer)) => self.orders.note_screening(&review.id, answer).await.is_ok(),
             (ReviewState::Allowed, _) => match self.send_again(&review).await {
-                Ok(payment) => payment.status != PaymentStatus::Pending,
+                Ok(is_final) => is_final,
                 Err(error) => !error.retry,
             },
             _ if is_whole(&review) || review.proposal.subject.is_null() => false,
@@ -137,8 +137,8 @@ impl Reviewer {
     }
 
     /// Sends the request of a payment that was held, just as its back end could. If a restore has lost the request, this ends
-    /// in `bad_request`, and the payment waits for the back end.
-    async fn send_again(&self, review: &Review) -> Reply<Payment> {
+    /// in `bad_request`, and the payment waits for the back end. Returns whether its answer is final.
+    async fn send_again(&self, review: &Review) -> Reply<bool> {
         fn read<T: DeserializeOwned>(value: &Value) -> Reply<T> {
             T::deserialize(value).map_err(|error| ErrorCode::BadRequest.because(error))
         }
@@ -146,7 +146,24 @@ impl Reviewer {
         let token = review.token.as_deref().unwrap_or_default();
         let key = review.idempotency_key.as_deref().unwrap_or_default();
         let (subject, wait) = (&review.proposal.subject, Duration::ZERO);
-        match read(&review.proposal.kind.as_str().into())? {
+        let payment = match read(&review.proposal.kind.as_str().into())? {
+            _ if subject["request"]["qr"].is_string() => {
+                self.remittances
+                    .pay_request(token, key, read(&subject["request"])?, wait)
+                    .await
+            }
+            PaymentKind::Hold => {
+                return self
+                    .orders
+                    .hold(token, key, &read(subject)?)
+                    .await
+                    .map(|_| true);
+            }
+            PaymentKind::Capture => {
+                let (hold, request): (String, _) =
+                    (read(&subject["capture_of"])?, read(&subject["request"])?);
+                self.orders.capture(token, key, &hold, &request).await
+            }
             PaymentKind::Remittance => {
                 self.remittances
                     .remit(token, key, read(subject)?, wait)
@@ -160,7 +177,8 @@ impl Reviewer {
                     .await
             }
             _ => self.orders.pay(token, key, &read(subject)?, wait).await,
-        }
+        };
+        Ok(payment?.status != PaymentStatus::Pending)
     }
 }
 

@@ -16,6 +16,7 @@ use crate::api::{Api, Probe};
 use crate::books::{Books, Owner};
 use crate::config::{Config, read_file};
 use crate::database::Database;
+use crate::expiry::end_expired;
 use crate::follower::Follower;
 use crate::http::Port;
 use crate::intake::Intake;
@@ -202,6 +203,7 @@ async fn add_services(config: &Config, engine: &mut Engine) -> Result<(), SetupE
     };
     tasks.spawn(reviewer.run());
     tasks.spawn(books.clone().finish_erasures());
+    tasks.spawn(end_expired(books.clone(), intake.clone()));
     tasks.spawn(Rotation::new(config, books, intake, nodes).run());
 
     let api = Api {

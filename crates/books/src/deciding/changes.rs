@@ -4,7 +4,7 @@ use super::draft::{Decided, Draft, Item, stop_if};
 use super::gate;
 use super::request::{Change, Decision};
 use super::reserved::Subject;
-use crate::records::{Chunk, Hold, Reason, Record, Review, ReviewState, SettingName, Verdict};
+use crate::records::{Chunk, Reason, Record, Referral, Review, ReviewState, SettingName, Verdict};
 use crate::rows::Stage;
 
 pub fn base(draft: &mut Draft, chunk: &Chunk) -> Decided {
@@ -16,16 +16,20 @@ pub fn base(draft: &mut Draft, chunk: &Chunk) -> Decided {
     draft.push(Item::new(Record::Base(chunk.clone()), subject))
 }
 
-pub fn hold(draft: &mut Draft, hold: &Hold) -> Decided {
+pub fn refer(draft: &mut Draft, referral: &Referral) -> Decided {
     let tables = &mut draft.books.tables;
     let has_review = tables
         .reviews
-        .get(&Review::id_of_order(hold.key.id))
+        .get(&Review::id_of_order(referral.key.id))
         .is_some();
-    if has_review || tables.answers.get(&hold.key.id).is_some() {
+    if has_review || tables.answers.get(&referral.key.id).is_some() {
         return Err(Decision::Done);
     }
-    draft.push_unpaid(Record::Hold(hold.clone()), hold.key.id, &hold.customer)
+    draft.push_unpaid(
+        Record::Referral(referral.clone()),
+        referral.key.id,
+        &referral.customer,
+    )
 }
 
 pub fn verdict(draft: &mut Draft, verdict: &Verdict) -> Decided {

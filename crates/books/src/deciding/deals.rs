@@ -12,6 +12,7 @@ use crate::records::{
     Cancellation, Credit, Deal, Destination, Key, Order, Reason, Record, Refusal, Review,
     ReviewState, Route, Trade, net_of_moves,
 };
+use crate::rows::Intended;
 use crate::values::Text;
 
 /// How long a partner that never initiates can tie up a desk's money.
@@ -28,23 +29,18 @@ pub fn clear(draft: &mut Draft, placement: &Placement) -> Decided {
     refuse_if_declined(draft, &placement.order, passed.and(Err(Decision::Cleared)))
 }
 
-fn refuse_if_declined(draft: &mut Draft, order: &Order, decided: Decided) -> Decided {
+pub fn refuse_if_declined(draft: &mut Draft, order: &Order, decided: Decided) -> Decided {
     let Err(Decision::Declined(reason)) = decided else {
         return decided;
     };
     if payouts::stops_all_rows(draft, order, reason) {
         return decided;
     }
-    let refusal = Refusal {
-        key: order.key.clone(),
-        reason,
-        details: None,
-    };
-    refuse(draft, &refusal, &order.payer)
+    refuse(draft, &Refusal::of(order, reason), &order.payer)
 }
 
 /// Checks that the order still means what it did when it came, and when it was reviewed.
-fn admit(draft: &mut Draft, placement: &Placement) -> Result<(Deal, Clearance), Decision> {
+pub fn admit(draft: &mut Draft, placement: &Placement) -> Result<(Deal, Clearance), Decision> {
     let mut order = placement.order.clone();
     let review = undecided(draft, &order.key)?;
     for (phone, customer) in &placement.named {
@@ -77,7 +73,7 @@ fn admit(draft: &mut Draft, placement: &Placement) -> Result<(Deal, Clearance), 
 }
 
 /// The number was looked up in books that may have been behind.
-fn check_phone(draft: &mut Draft, phone: &Text, taken_for: Option<&Text>) -> Decided {
+pub fn check_phone(draft: &mut Draft, phone: &Text, taken_for: Option<&Text>) -> Decided {
     draft.await_changes(&Subject::Phone(phone.clone()))?;
     let tables = &mut draft.books.tables;
     stop_if(tables.may_have_lost(phone), Decision::PhoneInDoubt)?;
@@ -92,10 +88,11 @@ fn place(draft: &mut Draft, placement: &Placement) -> Decided {
     let me = draft.books.head.address;
     let moved = placement.terms.as_ref().map(|it| net_of_moves(it, &me));
     stop_if(deal.net() != moved.unwrap_or_default(), Decision::Malformed)?;
+    let deadline_ms = deadline_ms(draft, &deal);
     let step = placement
         .terms
         .as_ref()
-        .map(|it| initiation(draft, it))
+        .map(|it| initiation(draft, it, deadline_ms))
         .transpose()?;
     if step.is_some() {
         deal.route = Route::Initiation {
@@ -124,7 +121,15 @@ fn place(draft: &mut Draft, placement: &Placement) -> Decided {
     Ok(())
 }
 
-fn initiation(draft: &Draft, terms: &Terms) -> Result<Step, Decision> {
+/// A transfer that pays a request must not outlast it.
+fn deadline_ms(draft: &mut Draft, deal: &Deal) -> u64 {
+    let row = deal
+        .intent()
+        .and_then(|id| draft.books.tables.intents.get(&id));
+    row.map_or(u64::MAX, Intended::expires_ms)
+}
+
+fn initiation(draft: &Draft, terms: &Terms, deadline_ms: u64) -> Result<Step, Decision> {
     let terms = Terms {
         expiry_ms: terms.expiry_ms.min(draft.expiry_ms),
         ..terms.clone()
@@ -143,7 +148,10 @@ fn initiation(draft: &Draft, terms: &Terms) -> Result<Step, Decision> {
     };
     let is_junk = terms.outputs().any(|it| it.amount < least(it.asset));
     decline_if(is_junk, Reason::BelowLeastAmount)?;
-    Ok(Step::Initiate(terms))
+    Ok(Step::Initiate(Terms {
+        expiry_ms: terms.expiry_ms.min(deadline_ms),
+        ..terms
+    }))
 }
 
 /// It computes the id itself, so the ledger lets only these terms settle. And the deal gives each of their moves to a customer.
@@ -185,7 +193,8 @@ pub fn authorize(
         initiator: *initiator,
         expiry_ms: terms
             .expiry_ms
-            .min(draft.now_ms() + rested_ms + AUTHORIZATION_MS),
+            .min(draft.now_ms() + rested_ms + AUTHORIZATION_MS)
+            .min(deadline_ms(draft, &deal)),
     };
     draft.await_changes(&Subject::Transfer(id))?;
     if let Some(phone) = phone {
@@ -216,11 +225,11 @@ pub fn cancel(draft: &mut Draft, cancellation: &Cancellation) -> Decided {
 
 pub fn refuse(draft: &mut Draft, refusal: &Refusal, payer: &Text) -> Decided {
     undecided(draft, &refusal.key)?;
-    draft.push_unpaid(Record::Refusal(refusal.clone()), refusal.key.id, payer)
+    draft.push_refusal(refusal.clone(), payer)
 }
 
 /// Whether the key can be decided now. Returns its review, if it has had one.
-fn undecided(draft: &mut Draft, key: &Key) -> Result<Option<Review>, Decision> {
+pub fn undecided(draft: &mut Draft, key: &Key) -> Result<Option<Review>, Decision> {
     let tables = &mut draft.books.tables;
     stop_if(tables.answers.get(&key.id).is_some(), Decision::Done)?;
     let review = tables.reviews.get(&Review::id_of_order(key.id)).cloned();

@@ -15,7 +15,7 @@ use super::uncredited::Uncredited;
 use crate::books::{Books, RowsNeeded};
 use crate::envelope::{draft_append, padded_length};
 use crate::keys::AccountKeys;
-use crate::records::{Reason, Record, Route};
+use crate::records::{Reason, Record, Refusal, Route};
 use crate::rows::Stage;
 use crate::values::{Id, Text};
 
@@ -151,6 +151,15 @@ impl<'a> Draft<'a> {
         self.append.steps.extend(step);
         self.reserved.subjects.extend(subjects);
         Ok(())
+    }
+
+    pub fn push_refusal(&mut self, mut refusal: Refusal, payer: &Text) -> Decided {
+        let (key, customers) = (refusal.key.id, &mut self.books.tables.customers);
+        // What is no customer's id may be a phone number, which no record may have.
+        refusal
+            .attempt
+            .take_if(|it| customers.get(&it.customer).is_none());
+        self.push_unpaid(Record::Refusal(refusal), key, payer)
     }
 
     /// A record under an idempotency key that costs its payer nothing.

@@ -5,8 +5,9 @@ use trellis_ledger::AssetId;
 use super::draft::{Decided, Draft, decline_if, stop_if, wait_unless};
 use super::request::Decision;
 use super::reserved::{Budget, Subject};
-use super::shares;
+use super::{refunds, shares};
 use crate::records::{Claim, Credit, Deal, Leg, Order, Reason, Review, Route, SettingName, Source};
+use crate::rows::IntentState;
 use crate::values::{Money, Text};
 
 /// Who has allowed a deal.
@@ -40,7 +41,9 @@ pub fn pass(draft: &mut Draft, deal: Deal, clearance: Clearance) -> Result<Passe
     let mut checks = Vec::from_iter(customers.map(|(id, _)| check_customer(draft, id)));
     checks.extend(deal.credit.iter().map(|it| check_payee(draft, it)));
     checks.extend(deal.claims().map(|it| check_claim(draft, it)));
-    let returned = returned_review(draft, &deal)?;
+    let returned = refunds::returned_review(draft, &deal)?;
+    (deal.order.iter()).try_for_each(|it| refunds::check_within_firm(draft, it))?;
+    let on_hold = check_intent(draft, &deal)?;
     checks.extend(
         deal.spends()
             .map(|leg| check_customers_limit(draft, leg, deal.day())),
@@ -54,7 +57,11 @@ pub fn pass(draft: &mut Draft, deal: Deal, clearance: Clearance) -> Result<Passe
         let unlocked = returned
             .as_ref()
             .filter(|it| (&it.customer, it.money) == leg);
-        checks.push(check_funds(draft, leg, unlocked.map_or(0, Review::locked)));
+        checks.push(check_funds(
+            draft,
+            leg,
+            unlocked.map_or(on_hold, Review::locked),
+        ));
     }
     if deal.route != Route::WithinFirm {
         checks.push(shares::check(draft, &deal));
@@ -65,7 +72,11 @@ pub fn pass(draft: &mut Draft, deal: Deal, clearance: Clearance) -> Result<Passe
         .map_or(Ok(()), Err)?;
 
     let review = returned.map(|review| Subject::Review(review.id));
-    let subjects = deal.claims().map(Subject::Claim).chain(review).collect();
+    let claims = deal.claims().map(|(claim, _)| Subject::Claim(claim));
+    let subjects = (claims
+        .chain(review)
+        .chain(deal.intent().map(Subject::Intent)))
+    .collect();
     Ok(Passed { deal, subjects })
 }
 
@@ -108,7 +119,7 @@ fn check_clearance(draft: &mut Draft, deal: &Deal, clearance: Clearance) -> Deci
 }
 
 /// The suspense customer has no row. The firm pays from it to give money to its owner.
-fn check_customer(draft: &mut Draft, id: &Text) -> Decided {
+pub fn check_customer(draft: &mut Draft, id: &Text) -> Decided {
     draft.await_changes(&Subject::Customer(id.clone()))?;
     match draft.books.tables.customers.get(id) {
         Some(customer) => decline_if(customer.controls.blocked, Reason::Blocked),
@@ -126,43 +137,41 @@ fn check_payee(draft: &mut Draft, credit: &Credit) -> Decided {
     )
 }
 
-fn check_claim(draft: &mut Draft, claim: Claim) -> Decided {
-    let Some(row) = draft.books.tables.claims.get(&claim) else {
-        return Ok(());
-    };
-    wait_unless(row.is_final)?;
-    Err(Decision::Declined(match claim {
+fn check_claim(draft: &mut Draft, (claim, amount): (Claim, u64)) -> Decided {
+    let tables = &mut draft.books.tables;
+    let left = tables.left_of(claim);
+    let reason = match claim {
         Claim::Quote(_) => Reason::QuoteUsed,
-        Claim::RefundSent(_) | Claim::RefundReceived(_) => Reason::AlreadyRefunded,
-    }))
+        _ if left == 0 => Reason::AlreadyRefunded,
+        _ => Reason::WrongAmount,
+    };
+    decline_if(left < amount, reason)?;
+    wait_unless(tables.claims.get(&claim).is_none_or(|it| !it.is_open))
 }
 
-/// The review of the remittance that the deal refunds, if there is one. A refund returns exactly what its payee got.
-fn returned_review(draft: &mut Draft, deal: &Deal) -> Result<Option<Review>, Decision> {
-    let (Some(reference), Some(order)) = (deal.refunded(), &deal.order) else {
-        return Ok(None);
+/// The payment request or the hold that the deal pays must be open. Returns how much a hold has reserved for it.
+fn check_intent(draft: &mut Draft, deal: &Deal) -> Result<u64, Decision> {
+    let (Some(id), now_ms) = (deal.intent(), draft.now_ms()) else {
+        return Ok(0);
     };
-    let tables = &mut draft.books.tables;
-    let received = tables.received.get(&reference);
-    let received = received.filter(|it| matches!(it.credit.source, Source::Remittance { .. }));
-    let received = received.ok_or(Decision::Declined(Reason::NotFound))?;
-    if (&received.credit.customer, received.credit.money) != (&order.payer, order.paid) {
-        return Err(Decision::Malformed);
-    }
-    // It would come back as a new credit, free of the verdict on the first.
-    let is_to_itself = deal
-        .credit
-        .as_ref()
-        .is_some_and(|it| it.customer == order.payer);
-    decline_if(is_to_itself, Reason::Declined)?;
-    match received
-        .review
-        .as_ref()
-        .and_then(|id| tables.reviews.get(id))
-    {
-        Some(it) if it.is_open() => Err(Decision::Held),
-        review => Ok(review.cloned()),
-    }
+    draft.await_changes(&Subject::Intent(id))?;
+    let row = draft.books.tables.intents.get(&id);
+    let row = row.ok_or(Decision::Declined(Reason::NotFound))?;
+    wait_unless(row.state != IntentState::Paying)?;
+    decline_if(
+        matches!(row.state, IntentState::Paid(_)),
+        Reason::AlreadyPaid,
+    )?;
+    decline_if(
+        row.state != IntentState::Open || row.expires_ms() <= now_ms,
+        Reason::NoLongerOpen,
+    )?;
+    decline_if(!row.is_met_by(deal), Reason::WrongAmount)?;
+    Ok(if deal.is_capture() {
+        row.intent.money.amount
+    } else {
+        0
+    })
 }
 
 /// Money that is held, unswept or being screened may yet be free, so an order that needs it waits.
@@ -179,7 +188,7 @@ fn check_funds(
     let is_frozen =
         !balance.frozen.is_empty() || account.is_some_and(|it| it.frozen.contains(&asset));
     decline_if(is_frozen, Reason::Frozen)?;
-    let own = balance.amount - balance.under_review + i128::from(unlocked);
+    let own = balance.own() + i128::from(unlocked);
     if own + balance.screening < amount.into() {
         wait_unless(!draft.uncredited.may_add(draft.books, customer, asset))?;
         return Err(Decision::Declined(Reason::InsufficientFunds));

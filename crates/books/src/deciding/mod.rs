@@ -9,7 +9,9 @@ mod deals;
 mod draft;
 mod flight;
 mod gate;
+mod intents;
 mod payouts;
+mod refunds;
 mod refusals;
 mod request;
 mod reserved;
@@ -198,9 +200,15 @@ fn record(draft: &mut Draft, request: &Request) -> Decided {
         } => deals::authorize(draft, transfer, trade, credit, *is_screened, phone),
         Request::Cancel(cancellation) => deals::cancel(draft, cancellation),
         Request::Refuse { refusal, payer } => deals::refuse(draft, refusal, payer),
-        Request::Hold(hold) => changes::hold(draft, hold),
         Request::Payout(placement) => payouts::order(draft, placement),
         Request::Steer { steering, version } => payouts::steer(draft, steering, *version),
+        Request::Refer(referral) => changes::refer(draft, referral),
+        Request::AskForPayment { intent, named } => intents::ask_for_payment(draft, intent, named),
+        Request::Hold {
+            placement,
+            lifetime_ms,
+        } => intents::hold(draft, placement, *lifetime_ms),
+        Request::End(ending) => intents::end(draft, ending),
         Request::Verdict(verdict) => changes::verdict(draft, verdict),
         Request::Change { change, since } => changes::change(draft, change, *since),
     }

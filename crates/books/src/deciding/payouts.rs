@@ -5,8 +5,8 @@ use super::gate::{self, Clearance};
 use super::request::{Decision, PayoutPlacement};
 use super::reserved::{Budget, Subject};
 use crate::records::{
-    Deal, Destination, Key, Order, PayoutAction, PayoutOrder, Reason, Record, Refusal, Route,
-    Steering,
+    Attempt, Deal, Destination, Key, Order, PayoutAction, PayoutOrder, Reason, Record, Refusal,
+    Route, Steering,
 };
 use crate::rows::PayoutStatus;
 use crate::values::Text;
@@ -30,11 +30,16 @@ pub fn order(draft: &mut Draft, placement: &PayoutPlacement) -> Decided {
     if let Err(Decision::Declined(reason)) = checked {
         let details = placement.stranger.as_ref().map(|(_, message)| *message);
         let refusal = Refusal {
+            attempt: Some(Attempt {
+                customer: payer.clone(),
+                money: *total,
+                reference: Vec::new(),
+            }),
             key: key.clone(),
             reason,
             details,
         };
-        return draft.push_unpaid(Record::Refusal(refusal), key.id, payer);
+        return draft.push_refusal(refusal, payer);
     }
     checked?;
     stop_if(placement.is_trial, Decision::Cleared)?;
@@ -58,6 +63,7 @@ fn check_stranger(draft: &mut Draft, payee: &Text) -> Decided {
 /// Whether the payer could pay it all now, as one payment.
 fn check_total(draft: &mut Draft, payout: &PayoutOrder) -> Decided {
     let order = Order {
+        purpose: None,
         key: payout.key.clone(),
         payer: payout.payer.clone(),
         paid: payout.total,

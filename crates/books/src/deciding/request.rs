@@ -4,8 +4,8 @@ use trellis_ledger::accounts::{Terms, Transfer};
 use trellis_ledger::{Hash, PublicKey, SecretKey};
 
 use crate::records::{
-    Cancellation, Chunk, Controls, Credit, Hold, Key, Order, PayoutOrder, Profile, Reason, Refusal,
-    Setting, Steering, Trade, Verdict,
+    Cancellation, Chunk, Controls, Credit, Ending, Intent, Key, Order, PayoutOrder, Profile,
+    Reason, Referral, Refusal, Setting, Steering, Trade, Verdict,
 };
 use crate::values::{Id, Text};
 
@@ -31,7 +31,7 @@ pub enum Request {
         refusal: Refusal,
         payer: Text,
     },
-    Hold(Hold),
+    Refer(Referral),
     Verdict(Verdict),
     Payout(Box<PayoutPlacement>),
     /// With a `version`, it is `Overtaken` unless the payout still has that.
@@ -39,6 +39,17 @@ pub enum Request {
         steering: Steering,
         version: Option<u32>,
     },
+    /// Makes a payment request. `named` is as in a [`Placement`].
+    AskForPayment {
+        intent: Box<Intent>,
+        named: Vec<(Text, Option<Text>)>,
+    },
+    /// Reserves the money of an order within the firm, in place of paying it.
+    Hold {
+        placement: Box<Placement>,
+        lifetime_ms: u64,
+    },
+    End(Ending),
     /// `since` is the books' last ledger when the request came. It is never `Done`: answer it once its append is posted.
     Change {
         change: Change,
@@ -148,7 +159,9 @@ impl Request {
             Request::Order(it) | Request::Clear(it) => Some(&it.order.key),
             Request::Payout(it) => Some(&it.order.key),
             Request::Refuse { refusal, .. } => Some(&refusal.key),
-            Request::Hold(hold) => Some(&hold.key),
+            Request::Refer(referral) => Some(&referral.key),
+            Request::Hold { placement, .. } => Some(&placement.order.key),
+            Request::AskForPayment { intent, .. } => Some(&intent.key),
             _ => None,
         }
     }

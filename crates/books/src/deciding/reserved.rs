@@ -18,6 +18,7 @@ pub enum Subject {
     Phone(Text),
     Key(Id),
     Claim(Claim),
+    Intent(Id),
     Transfer(Hash),
     Cancellation(Hash),
     Review(Text),
@@ -45,7 +46,7 @@ pub struct Reserved {
 
 impl Reserved {
     pub fn add_deal(&mut self, deal: &Deal, has_transfer: bool) {
-        for (customer, money) in deal.debits() {
+        for (customer, money) in deal.debits().filter(|_| !deal.is_capture()) {
             self.take(Budget::Balance(customer.clone(), money.asset), money.amount);
         }
         for (customer, money) in deal.spends() {

@@ -22,7 +22,7 @@ pub fn check(draft: &mut Draft, deal: &Deal) -> Decided {
 fn check_money(draft: &mut Draft, trade: &Trade) -> Decided {
     let (asset, amount) = (trade.gives.asset, trade.gives.amount.into());
     let balance = draft.books.tables.balance(&trade.customer, asset);
-    let all = balance.amount - balance.under_review;
+    let all = balance.own();
     decline_if(
         !leaves_as_much(0, amount, all + balance.screening),
         Reason::NoQuote,

@@ -48,8 +48,12 @@ impl Posting<'_> {
         if before >= 0 && before + entry.amount < 0 {
             self.raise(Trouble::Overdrawn(entry.customer.clone()));
         }
-        // The firm's own orders and trades are reported as payments.
-        if entry.payment.is_none() {
+        // The firm's own orders and trades are reported as payments, but their payees are told too.
+        let is_payees = matches!(
+            entry.kind,
+            EntryKind::TransferReceived | EntryKind::RefundReceived
+        );
+        if entry.payment.is_none() || is_payees {
             let (customer, place) = (entry.customer.clone(), entry.place);
             self.events.push(Event::Entry { customer, place });
         }

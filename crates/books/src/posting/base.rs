@@ -108,7 +108,8 @@ impl Posting<'_> {
             Carried::Received(received) => self.tables.received.put(received),
             Carried::Claim(claim) => self.tables.claims.put(Claimed {
                 claim,
-                is_final: true,
+                used: u64::MAX,
+                is_open: false,
             }),
             Carried::Review(review) => self.add_review(*review),
             Carried::CustomerSpent {

@@ -11,12 +11,12 @@ use trellis_ledger::{AssetId, Domain, Hash};
 use super::{Contradiction, Posting, require};
 use crate::reader::Appended;
 use crate::records::{
-    Answer, Cancellation, Credit, Deal, Destination, Order, Progress, Received, Refusal, Route,
-    Source, Status, Trade,
+    Answer, Cancellation, Credit, Deal, Destination, Order, Progress, Purpose, Received, Refusal,
+    Route, Source, Status, Trade,
 };
 use crate::rows::{
-    Answered, Claimed, Counterparty, Entry, EntryKind, Event, OpenDeal, Spent, TokenSpending,
-    Transfer,
+    Answered, Claimed, Counterparty, Entry, EntryKind, Event, IntentState, OpenDeal, Refused,
+    Spent, Stage, TokenSpending, Transfer,
 };
 use crate::values::{Id, Money, Text};
 
@@ -63,6 +63,12 @@ impl Posting<'_> {
 
     pub(super) fn answer(&mut self, id: Id, answer: Answer) {
         self.follow_answer(&answer);
+        if let Answer::Refused(refusal) = &answer {
+            self.tables.refusals.put(Refused {
+                refusal: refusal.clone(),
+                refused_ms: (self.head.stage == Stage::Live).then_some(self.now_ms),
+            });
+        }
         let changed = self.ledger;
         self.tables.answers.put(Answered {
             id,
@@ -87,6 +93,21 @@ impl Posting<'_> {
         };
         // A day ahead of the ledger's would wipe out what has been counted toward today's limits.
         require(deal.decided_ms <= self.now_ms && self.is_new(deal, transfer))?;
+        // The ledger lapses a transfer that is too late for its intent, and this does the same within the firm.
+        if let Some(expires_ms) = self.deadline_of(deal)?
+            && transfer.is_none()
+            && expires_ms < self.now_ms
+        {
+            self.put_answers(
+                deal,
+                Progress {
+                    status: Status::Expired,
+                    expires_ms,
+                    ..progress
+                },
+            );
+            return Ok(());
+        }
         self.count_toward_limits(deal, 1);
         self.mark_returned(deal, true);
         let Some(id) = transfer else {
@@ -94,7 +115,8 @@ impl Posting<'_> {
             return Ok(());
         };
         self.hold_for(deal, 1);
-        self.put_claims(deal, false);
+        self.open_claims(deal);
+        self.mark_intent(deal, IntentState::Paying);
         self.put_answers(deal, progress);
         let open = OpenDeal {
             deal: deal.clone(),
@@ -112,7 +134,10 @@ impl Posting<'_> {
         let tables = &mut self.tables;
         (deal.order.iter()).all(|it| tables.answers.get(&it.key.id).is_none())
             && transfer.is_none_or(|id| tables.transfers.get(&id).is_none())
-            && deal.claims().all(|it| tables.claims.get(&it).is_none())
+            && deal.claims().all(|(claim, amount)| {
+                amount <= tables.left_of(claim)
+                    && tables.claims.get(&claim).is_none_or(|it| !it.is_open)
+            })
     }
 
     pub(super) fn note_cancellation(&mut self, cancellation: &Cancellation) {
@@ -140,8 +165,8 @@ impl Posting<'_> {
         else {
             return;
         };
-        deal.claims()
-            .for_each(|claim| self.tables.claims.remove(&claim));
+        self.close_claims(&deal, false);
+        self.mark_intent(&deal, IntentState::Open);
         self.mark_returned(&deal, false);
         progress.status = Status::Expired;
         let cancellation = match outcome {
@@ -179,23 +204,22 @@ impl Posting<'_> {
 
     fn withdraw(
         &mut self,
-        Order { key, .. }: &Order,
+        order: &Order,
         Cancellation {
             reason, details, ..
         }: Cancellation,
     ) {
         match reason {
             Some(reason) => self.answer(
-                key.id,
+                order.key.id,
                 Answer::Refused(Refusal {
-                    key: key.clone(),
-                    reason,
                     details,
+                    ..Refusal::of(order, reason)
                 }),
             ),
             None => {
-                self.follow_withdrawal(key);
-                self.tables.answers.remove(&key.id);
+                self.follow_withdrawal(&order.key);
+                self.tables.answers.remove(&order.key.id);
             }
         }
     }
@@ -240,9 +264,29 @@ impl Posting<'_> {
         .spent
     }
 
-    fn put_claims(&mut self, deal: &Deal, is_final: bool) {
-        for claim in deal.claims() {
-            self.tables.claims.put(Claimed { claim, is_final });
+    fn open_claims(&mut self, deal: &Deal) {
+        for (claim, _) in deal.claims() {
+            let used = self.tables.claims.get(&claim).map_or(0, |it| it.used);
+            self.tables.claims.put(Claimed {
+                claim,
+                used,
+                is_open: true,
+            });
+        }
+    }
+
+    fn close_claims(&mut self, deal: &Deal, is_confirmed: bool) {
+        for (claim, amount) in deal.claims() {
+            let claims = &mut self.tables.claims;
+            let before = claims.get(&claim).map_or(0, |it| it.used);
+            match before + if is_confirmed { amount } else { 0 } {
+                0 => claims.remove(&claim),
+                used => claims.put(Claimed {
+                    claim,
+                    used,
+                    is_open: false,
+                }),
+            }
         }
     }
 
@@ -262,7 +306,7 @@ impl Posting<'_> {
         progress.status = Status::Confirmed {
             ledger: self.ledger,
         };
-        self.put_claims(deal, true);
+        self.close_claims(deal, true);
         self.put_answers(deal, progress);
         if let Some(order) = &deal.order {
             self.enter_order(order, || reference(deal, &progress));
@@ -273,6 +317,7 @@ impl Posting<'_> {
         if let Some(credit) = &deal.credit {
             self.enter_credit(credit, reference(deal, &progress));
         }
+        self.pay_intent(deal, || reference(deal, &progress));
         for (asset, amount) in deal.net() {
             *moved.entry(asset).or_default() -= amount;
         }
@@ -280,15 +325,17 @@ impl Posting<'_> {
     }
 
     fn enter_order(&mut self, order: &Order, remittance: impl Fn() -> Id) {
+        let (sent, received) = match order.purpose {
+            Some(Purpose::Refund(_)) => (EntryKind::RefundSent, EntryKind::RefundReceived),
+            _ => (EntryKind::Payment, EntryKind::TransferReceived),
+        };
         let (kind, counterparty) = match &order.to {
             Destination::Customer(payee)
                 if (payee, order.received) == (&order.payer, order.paid) =>
             {
                 return;
             }
-            Destination::Customer(payee) => {
-                (EntryKind::Payment, Counterparty::Customer(payee.clone()))
-            }
+            Destination::Customer(payee) => (sent, Counterparty::Customer(payee.clone())),
             Destination::Address(owner) | Destination::Freeze { owner, .. } => {
                 (EntryKind::Payment, Counterparty::Address(*owner))
             }
@@ -302,18 +349,19 @@ impl Posting<'_> {
         self.enter(Entry {
             payment: Some(order.key.id),
             details: order.details,
-            counterparty: Some(counterparty),
-            reference: match kind {
-                EntryKind::Payment => order.reference.clone(),
-                _ => remittance().0.into(),
+            reference: match counterparty {
+                Counterparty::Firm(_) => remittance().0.into(),
+                _ => order.reference.clone(),
             },
+            counterparty: Some(counterparty),
             ..self.leg(kind, &order.payer, order.paid, -1)
         });
         if let Destination::Customer(payee) = &order.to {
             self.enter(Entry {
+                payment: Some(order.key.id),
                 counterparty: Some(Counterparty::Customer(order.payer.clone())),
                 reference: order.reference.clone(),
-                ..self.leg(EntryKind::TransferReceived, payee, order.received, 1)
+                ..self.leg(received, payee, order.received, 1)
             });
         }
     }

@@ -8,6 +8,7 @@ mod base;
 mod customers;
 mod deals;
 mod deposits;
+mod intents;
 mod payouts;
 mod reviews;
 
@@ -271,9 +272,11 @@ impl Posting<'_> {
                 Ok(())
             }
             Record::Refusal(refusal) => self.refuse(refusal),
-            Record::Hold(hold) => self.hold(hold),
             Record::Payout(order) => self.open_payout(order),
             Record::Steering(steering) => self.steer(steering),
+            Record::Referral(referral) => self.refer(referral),
+            Record::Intent(intent) => self.open_intent(intent),
+            Record::Ending(ending) => self.end_intent(ending),
             Record::Verdict(verdict) => self.give_verdict(verdict),
             Record::Setting(setting) => {
                 self.put_setting(setting);

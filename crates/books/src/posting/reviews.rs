@@ -2,7 +2,7 @@
 //! there is no moment at which money that has not been screened can be spent.
 
 use super::{Contradiction, Posting, require};
-use crate::records::{Deal, Hold, Review, ReviewState, Reviewed, Verdict};
+use crate::records::{Deal, Referral, Review, ReviewState, Reviewed, Verdict};
 use crate::rows::{Entry, EntryKind, Event};
 use crate::values::{Money, Text};
 
@@ -49,20 +49,20 @@ impl Posting<'_> {
         Some(id)
     }
 
-    pub(super) fn hold(&mut self, hold: &Hold) -> Result<(), Contradiction> {
-        let id = Review::id_of_order(hold.key.id);
+    pub(super) fn refer(&mut self, referral: &Referral) -> Result<(), Contradiction> {
+        let id = Review::id_of_order(referral.key.id);
         require(self.tables.reviews.get(&id).is_none())?;
         let review = Review {
             id,
-            customer: hold.customer.clone(),
-            money: hold.money,
+            customer: referral.customer.clone(),
+            money: referral.money,
             of: Reviewed::Order {
-                key: hold.key.clone(),
-                payee: hold.payee.clone(),
-                details: hold.details,
+                key: referral.key.clone(),
+                payee: referral.payee.clone(),
+                details: referral.details,
             },
-            reason: hold.reason,
-            state: match hold.reason {
+            reason: referral.reason,
+            state: match referral.reason {
                 Some(_) => ReviewState::Held,
                 None => ReviewState::Screening,
             },

@@ -64,6 +64,19 @@ pub struct Order {
     pub reference: Vec<u8>,
     /// A phone number that named the payee, and what a remittance says of its parties.
     pub details: Option<Hash>,
+    pub purpose: Option<Purpose>,
+}
+
+/// What an order settles.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Purpose {
+    /// The payment request with this id at the payee's firm.
+    Request(Id),
+    /// The hold with this id.
+    Capture(Id),
+    /// It returns money to the customer who paid the order with this id.
+    Refund(Id),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
@@ -106,6 +119,8 @@ pub struct Credit {
     /// The sender's.
     pub firm: Text,
     pub source: Source,
+    /// The payment request that it pays.
+    pub request: Option<Id>,
     pub details: Option<Hash>,
 }
 
@@ -114,11 +129,16 @@ pub struct Credit {
 pub enum Source {
     /// With the payment's id at the sender's firm, which a refund must name.
     Remittance { senders_id: Id },
-    /// It returns this firm's payment with the id `of`.
-    Refund { of: Id, senders_id: Id },
+    /// It returns this firm's payment with the id `of`, or that `part` of what its payee got.
+    Refund {
+        of: Id,
+        senders_id: Id,
+        #[serde(serialize_with = "as_digits")]
+        part: u64,
+    },
 }
 
-/// What only one deal may use.
+/// What deals use up, one deal at a time: a quote, or the amount of a payment that can be refunded.
 #[derive(
     Clone,
     Copy,
@@ -135,7 +155,9 @@ pub enum Source {
 #[serde(rename_all = "snake_case")]
 pub enum Claim {
     Quote(Id),
+    /// By the reference of a remittance that a customer has received.
     RefundSent(Id),
+    /// By the id of a customer's order.
     RefundReceived(Id),
 }
 
@@ -160,6 +182,12 @@ impl Order {
             Destination::Customer(payee) => Some(payee),
             _ => None,
         }
+    }
+
+    /// A refund cannot be refunded.
+    pub fn is_refundable_within_firm(&self) -> bool {
+        let is_refund = matches!(self.purpose, Some(Purpose::Refund(_)));
+        self.payee().is_some_and(|it| *it != self.payer) && !is_refund
     }
 
     /// Such an order is not screened, and counts toward no limit.
@@ -216,17 +244,58 @@ impl Deal {
         net
     }
 
-    pub fn claims(&self) -> impl Iterator<Item = Claim> {
+    /// Each with how much of it the deal uses.
+    pub fn claims(&self) -> impl Iterator<Item = (Claim, u64)> {
         let ordered = self.order.as_ref().and_then(|it| it.quote);
         let quote = self.trade.as_ref().map(|it| it.quote).or(ordered);
         let received = self.credit.as_ref().and_then(|it| match it.source {
-            Source::Refund { of, .. } => Some(Claim::RefundReceived(of)),
+            Source::Refund { of, part, .. } => Some((Claim::RefundReceived(of), part)),
             Source::Remittance { .. } => None,
         });
-        let sent = self.refunded().map(Claim::RefundSent);
-        [quote.map(Claim::Quote), sent, received]
+        let sent = self
+            .order
+            .as_ref()
+            .and_then(|it| match (&it.to, it.purpose) {
+                (Destination::Refund { of, .. }, _) => {
+                    Some((Claim::RefundSent(*of), it.paid.amount))
+                }
+                (_, Some(Purpose::Refund(of))) => Some((Claim::RefundReceived(of), it.paid.amount)),
+                _ => None,
+            });
+        [quote.map(|it| (Claim::Quote(it), 1)), sent, received]
             .into_iter()
             .flatten()
+    }
+
+    /// The customer whom it pays, if that is one of this firm's.
+    pub fn payee(&self) -> Option<Leg<'_>> {
+        match (&self.credit, &self.order) {
+            (Some(credit), _) => Some((&credit.customer, credit.money)),
+            (None, Some(order)) => Some((order.payee()?, order.received)),
+            (None, None) => None,
+        }
+    }
+
+    /// The payment request or hold of this firm's that it pays.
+    pub fn intent(&self) -> Option<Id> {
+        if let Some(credit) = &self.credit {
+            return credit.request;
+        }
+        match self
+            .order
+            .as_ref()
+            .filter(|it| it.payee().is_some())?
+            .purpose?
+        {
+            Purpose::Request(id) | Purpose::Capture(id) => Some(id),
+            Purpose::Refund(_) => None,
+        }
+    }
+
+    /// Its order spends money that a hold has set aside.
+    pub(crate) fn is_capture(&self) -> bool {
+        let purpose = self.order.as_ref().and_then(|it| it.purpose);
+        matches!(purpose, Some(Purpose::Capture(id)) if self.intent() == Some(id))
     }
 
     /// The reference of the remittance that its order returns.

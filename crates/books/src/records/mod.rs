@@ -6,6 +6,7 @@
 mod base;
 mod customers;
 mod deals;
+mod intents;
 mod outcomes;
 mod payouts;
 mod reviews;
@@ -17,13 +18,15 @@ use serde::Serialize;
 pub use self::base::{BaseName, Carried, Chunk};
 pub use self::customers::{Controls, Deposit, Profile, details_hash};
 pub use self::deals::{
-    Claim, Credit, Deal, Destination, Key, Leg, Order, Route, Share, Source, Trade, net_of_moves,
+    Claim, Credit, Deal, Destination, Key, Leg, Order, Purpose, Route, Share, Source, Trade,
+    net_of_moves,
 };
+pub use self::intents::{Ending, Intent};
 pub use self::outcomes::{
-    Answer, Cancellation, Keyless, Progress, Reason, Received, Refusal, Status,
+    Answer, Attempt, Cancellation, Keyless, Progress, Reason, Received, Refusal, Status,
 };
 pub use self::payouts::{MAX_PAYOUT_ROWS, PauseCause, PayoutAction, PayoutOrder, RowKey, Steering};
-pub use self::reviews::{Hold, Review, ReviewState, Reviewed, Verdict};
+pub use self::reviews::{Referral, Review, ReviewState, Reviewed, Verdict};
 pub use self::settings::{Cursor, DeliveryMark, Grant, Policy, Rules, Setting, SettingName};
 use crate::values::Text;
 
@@ -41,9 +44,11 @@ pub enum Record {
     Deal(Box<Deal>),
     Cancellation(Cancellation),
     Refusal(Refusal),
-    Hold(Hold),
+    Referral(Referral),
     Verdict(Verdict),
     Setting(Setting),
     Payout(PayoutOrder),
     Steering(Steering),
+    Intent(Box<Intent>),
+    Ending(Ending),
 }

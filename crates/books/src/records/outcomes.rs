@@ -14,6 +14,33 @@ pub struct Refusal {
     pub reason: Reason,
     /// The message, which may quote the request or a partner.
     pub details: Option<Hash>,
+    /// Unless it names no customer of the firm's.
+    pub attempt: Option<Attempt>,
+}
+
+/// What a refused key asked for, so that it can be found.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct Attempt {
+    /// The payer, or the payee who would have made a payment request.
+    pub customer: Text,
+    pub money: Money,
+    #[serde(with = "hex")]
+    pub reference: Vec<u8>,
+}
+
+impl Refusal {
+    pub fn of(order: &Order, reason: Reason) -> Refusal {
+        Refusal {
+            key: order.key.clone(),
+            reason,
+            details: None,
+            attempt: Some(Attempt {
+                customer: order.payer.clone(),
+                money: order.paid,
+                reference: order.reference.clone(),
+            }),
+        }
+    }
 }
 
 /// The final errors of the gateway's API, under the same names.
@@ -38,10 +65,14 @@ pub enum Reason {
     RateTooLow,
     QuoteExpired,
     QuoteUsed,
-    /// The API calls these three `declined`.
+    AlreadyPaid,
+    NoLongerOpen,
+    WrongAmount,
+    /// The API calls these four `declined`.
     RefusedByScreening,
     RefusedInReview,
     NotAsReviewed,
+    RefundedOnlyWhole,
 }
 
 /// What becomes of a transfer's key if the same append's cancellation ends it. It may have settled first, so this record
@@ -62,6 +93,8 @@ pub enum Answer {
     Trade(Trade, Progress),
     /// Only a base has it.
     Keyless(Keyless, Progress),
+    /// The key has made the payment request or the hold that has its id.
+    Intent(Key),
 }
 
 /// A trade or a sweep from when customers' money was in outputs.
@@ -78,7 +111,9 @@ pub struct Keyless {
 impl Answer {
     pub fn key(&self) -> Option<&Key> {
         match self {
-            Answer::Refused(Refusal { key, .. }) | Answer::Order(Order { key, .. }, _) => Some(key),
+            Answer::Refused(Refusal { key, .. })
+            | Answer::Order(Order { key, .. }, _)
+            | Answer::Intent(key) => Some(key),
             Answer::Trade(..) | Answer::Keyless(..) => None,
         }
     }
@@ -88,7 +123,7 @@ impl Answer {
             Answer::Refused(Refusal { details, .. }) | Answer::Order(Order { details, .. }, _) => {
                 *details
             }
-            Answer::Trade(..) | Answer::Keyless(..) => None,
+            Answer::Intent(_) | Answer::Trade(..) | Answer::Keyless(..) => None,
         }
     }
 

@@ -18,7 +18,7 @@ pub enum ReviewState {
 
 /// It opens the review of an order. That of a credit needs no record, since posting opens it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
-pub struct Hold {
+pub struct Referral {
     pub key: Key,
     pub customer: Text,
     pub money: Money,
@@ -111,7 +111,7 @@ impl Review {
     }
 
     /// A refused credit can still be allowed, unless it is on its way back. Every other decision is final. The screening
-    /// service answers only once, so a late answer of its cannot end a hold.
+    /// service answers only once, so a late answer of its cannot decide what waits for a person.
     pub fn admits(&self, verdict: &Verdict) -> bool {
         use ReviewState::{Allowed, Held, Refused, Screening};
         match (self.state, verdict.state, &self.of) {

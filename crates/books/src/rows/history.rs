@@ -5,6 +5,7 @@ use serde::Serialize;
 use trellis_ledger::{AssetId, Domain, Hash, PublicKey};
 
 use super::head::Link;
+use super::intents::Intended;
 use super::payouts::Payout;
 use crate::records::{Controls, Cursor, Review};
 use crate::values::{Id, Text};
@@ -23,7 +24,7 @@ pub struct Entry {
     pub amount: i128,
     pub kind: EntryKind,
     pub ledger_payment: Hash,
-    /// The id of the firm's own order or trade.
+    /// The id of the firm's own order or trade. Both entries of a payment within the firm have it.
     pub payment: Option<Id>,
     pub counterparty: Option<Counterparty>,
     pub reference: Vec<u8>,
@@ -76,6 +77,8 @@ pub enum Event {
     Controls(Controls),
     /// Its status has changed.
     Payout(Box<Payout>),
+    /// A payment request or a hold has begun or ended.
+    Intent(Box<Intended>),
     Freeze {
         customer: Text,
         address: PublicKey,

@@ -4,15 +4,17 @@
 
 mod head;
 mod history;
+mod intents;
 mod payouts;
 mod tables;
 
 pub use self::head::{Account, Head, Link, Stage, Totals};
 pub use self::history::{Alarm, Counterparty, Entry, EntryKind, Event, Events, Holdings, Trouble};
+pub use self::intents::{Incoming, Intended, IntentState, Settlement};
 pub use self::payouts::{
     PART_ROWS, Payout, PayoutPart, PayoutRow, PayoutStatus, RowCounts, RowStage,
 };
 pub use self::tables::{
     Address, Answered, Balance, BaseSeen, ChunkSeen, Claimed, Customer, Deposits, InForce,
-    OpenDeal, Phone, Spent, TokenSpending, Transfer,
+    OpenDeal, Phone, Refused, Spent, TokenSpending, Transfer,
 };

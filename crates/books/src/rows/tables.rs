@@ -7,7 +7,7 @@ use trellis_ledger::{AssetId, Hash, PublicKey};
 
 use crate::records::{
     Answer, BaseName, Cancellation, Claim, Controls, Deal, Deposit, Profile, Progress, Received,
-    Review, Setting, SettingName,
+    Refusal, Review, Setting, SettingName,
 };
 use crate::table::Row;
 use crate::values::{Id, Text};
@@ -51,6 +51,8 @@ pub struct Balance {
     pub carried: u64,
     /// The part that open transfers would pay.
     pub held: i128,
+    /// The part that holds have reserved.
+    pub on_hold: i128,
     /// The part that is still in outputs.
     pub unswept: i128,
     /// The part that came in credits which have not been allowed, and of that, the part that is being screened.
@@ -113,8 +115,18 @@ pub struct OpenDeal {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Claimed {
     pub claim: Claim,
-    /// If not, its deal is open, and gives it back unless it settles.
-    pub is_final: bool,
+    /// By the deals that were confirmed. One from a base is used up, and has `u64::MAX`.
+    pub used: u64,
+    /// A deal that would use more of it is open.
+    pub is_open: bool,
+}
+
+/// A refusal again, for searching. So the answers, to which every payment adds one, need no index for that.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Refused {
+    pub refusal: Refusal,
+    /// The close time of its ledger, unless it came with the base.
+    pub refused_ms: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -137,6 +149,11 @@ pub struct ChunkSeen {
 }
 
 impl Balance {
+    /// What the customer may spend once its open transfers have failed and its deposits are swept.
+    pub fn own(&self) -> i128 {
+        self.amount - self.under_review - self.on_hold
+    }
+
     pub(crate) fn empty(customer: &Text, asset: AssetId) -> Balance {
         Balance {
             customer: customer.clone(),
@@ -144,6 +161,7 @@ impl Balance {
             amount: 0,
             carried: 0,
             held: 0,
+            on_hold: 0,
             unswept: 0,
             under_review: 0,
             screening: 0,
@@ -186,6 +204,7 @@ keyed! {
     Balance: (Text, AssetId) = |it| (it.customer.clone(), it.asset);
     Deposits: u64 = |it| it.block;
     Answered: Id = |it| it.id;
+    Refused: Id = |it| it.refusal.key.id;
     Transfer: Hash = |it| it.id;
     Received: Id = |it| it.reference;
     Claimed: Claim = |it| it.claim;

@@ -116,6 +116,7 @@ fn keys_frozen_deposits_reviews_and_what_was_spent_today_carry_over() {
     let (ledger, day) = (it.net.state.tip().sequence, it.net.now_ms() / DAY_MS);
     let key = order("old", "ann", Destination::Customer(text("bob")), usd(1)).key;
     let refusal = Refusal {
+        attempt: None,
         key,
         reason: Reason::TooFragmented,
         details: None,

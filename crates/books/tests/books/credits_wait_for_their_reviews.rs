@@ -154,7 +154,7 @@ fn an_order_that_is_held_pays_only_if_it_is_allowed() {
     ] {
         let mut it = Scene::new();
         let order = order("k", "ann", Destination::Customer(text("bob")), usd(9));
-        let hold = Hold {
+        let referral = Referral {
             key: order.key.clone(),
             customer: text("ann"),
             money: usd(9),
@@ -162,7 +162,7 @@ fn an_order_that_is_held_pays_only_if_it_is_allowed() {
             reason: Some(Hash::default()),
             details: Hash::default(),
         };
-        it.record(NORTH, Request::Hold(hold));
+        it.record(NORTH, Request::Refer(referral));
         assert_eq!(
             it.would(NORTH, ordering(order.clone(), None)),
             Decision::Held

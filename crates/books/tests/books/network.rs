@@ -459,6 +459,7 @@ pub fn order(key: &str, payer: &str, to: Destination, paid: Money) -> Order {
         quote: None,
         reference: Vec::new(),
         details: None,
+        purpose: None,
     }
 }
 
@@ -488,6 +489,7 @@ pub fn acceptance(transfer: &Transfer, sender: Firm, payee: &str) -> Request {
         source: Source::Remittance {
             senders_id: id("the sender's"),
         },
+        request: None,
         details: None,
     };
     Request::Authorize {
@@ -636,6 +638,8 @@ impl Gateway {
             all(&it.settings),
             all(&it.bases),
             all(&it.chunks),
+            all(&it.intents),
+            all(&it.refusals),
         ]
     }
 }

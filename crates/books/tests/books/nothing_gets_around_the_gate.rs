@@ -42,7 +42,7 @@ fn verdict(state: ReviewState, by: Option<&str>) -> Request {
 fn held() -> Scene {
     let mut it = Scene::new();
     it.set(NORTH, rules());
-    let hold = Hold {
+    let referral = Referral {
         key: placement("k", 11).order.key,
         customer: text("ann"),
         money: usd(11),
@@ -50,7 +50,7 @@ fn held() -> Scene {
         reason: None,
         details: Hash::default(),
     };
-    it.record(NORTH, Request::Hold(hold));
+    it.record(NORTH, Request::Refer(referral));
     it
 }
 

@@ -103,6 +103,7 @@ fn one_firm_can_be_the_sender_the_desk_and_the_payee() {
         senders_id: id("k"),
     };
     let credit = Credit {
+        request: None,
         customer: text("bob"),
         money: kes(20),
         firm,

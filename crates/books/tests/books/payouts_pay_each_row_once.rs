@@ -285,6 +285,7 @@ fn no_record_about_a_payout_stops_posting() {
             ..payroll(1).order.key
         };
         Record::Refusal(Refusal {
+            attempt: None,
             key,
             reason: Reason::Declined,
             details: None,

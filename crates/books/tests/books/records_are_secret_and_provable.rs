@@ -118,7 +118,7 @@ fn the_dump_gives_each_record_with_its_transfer() {
     let order = json!({
         "key": { "id": key.id.to_string(), "text": "order-1", "request": key.request, "token": "back-end" },
         "payer": "ann", "paid": money, "to": { "remittance": { "firm": "east" } }, "received": money,
-        "fee": "0", "quote": null, "reference": "", "details": null,
+        "fee": "0", "quote": null, "purpose": null, "reference": "", "details": null,
     });
     let deal = json!({ "route": { "initiation": { "step": 0 } }, "decided_ms": decided_ms, "order": order, "trade": null, "credit": null });
     let line = json!({

@@ -124,7 +124,7 @@ impl Run {
 }
 
 fn hold(order: &Order) -> Request {
-    Request::Hold(Hold {
+    Request::Refer(Referral {
         key: order.key.clone(),
         customer: order.payer.clone(),
         money: order.paid,

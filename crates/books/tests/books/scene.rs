@@ -35,6 +35,7 @@ impl Is {
     pub fn of(answer: Option<&Answer>) -> Is {
         match answer {
             None => Is::Undecided,
+            Some(Answer::Intent(_)) => Is::Confirmed,
             Some(Answer::Refused(refusal)) => Is::Refused(refusal.reason),
             Some(
                 Answer::Order(_, progress)

@@ -96,6 +96,7 @@ fn a_record_that_contradicts_the_books_changes_nothing() {
         ),
         Record::Deal(early),
         Record::Refusal(Refusal {
+            attempt: None,
             key: to_bob("k", 1).key,
             reason: Reason::Declined,
             details: None,

@@ -7,6 +7,7 @@ mod customers;
 mod extract;
 mod forms;
 mod layout;
+mod merchants;
 mod office;
 mod operations;
 mod pages;
@@ -60,6 +61,7 @@ fn documented() -> Routes {
         .merge(customers::routes())
         .merge(payments::routes())
         .merge(receipts::routes())
+        .merge(merchants::routes())
         .merge(compliance::routes())
         .merge(records::routes())
         .merge(office::routes())

@@ -67,7 +67,15 @@ impl EntryRow {
         matches!(
             self.kind,
             EntryKind::RemittanceReceived | EntryKind::RefundReceived
-        )
+        ) && self.firm.is_some()
+    }
+
+    /// Whether it is the payee's side of another customer's order.
+    fn is_from_a_customer(&self) -> bool {
+        matches!(
+            self.kind,
+            EntryKind::TransferReceived | EntryKind::RefundReceived
+        ) && self.firm.is_none()
     }
 }
 
@@ -101,6 +109,7 @@ impl Books {
             asset: assets.code(row.asset),
             amount: assets.format(row.asset, row.amount),
             held: assets.format(row.asset, row.held),
+            on_hold: (row.on_hold != 0).then(|| assets.format(row.asset, row.on_hold)),
             under_review: assets.format(row.asset, row.under_review),
         };
         Ok(rows.into_iter().map(show).collect())
@@ -166,6 +175,7 @@ impl Books {
             .await?;
         let ids = Vec::from_iter(
             rows.iter()
+                .filter(|row| row.kind != EntryKind::TransferReceived)
                 .filter_map(|row| parse_id(row.payment.as_ref()?)),
         );
         let answers: Vec<Answered> = find(session, &ids).await?;
@@ -174,7 +184,11 @@ impl Books {
         let received = self.remittances_in(session, rows).await?;
         let show = |row: &EntryRow| {
             let id = row.payment.as_ref().map(|id| format!("pay_{id}"));
-            let payment = id.as_ref().and_then(|id| payments.get(id));
+            let order = id.as_ref().and_then(|id| payments.get(id));
+            let (payment, refund) = match row.is_from_a_customer() {
+                true => (None, order),
+                false => (order, None),
+            };
             let remittance = parse_id(&row.reference)
                 .and_then(|id| received.get(&id))
                 .filter(|_| row.is_from_a_partner());
@@ -202,7 +216,7 @@ impl Books {
                 payment: id.clone(),
                 firm: row.firm.clone(),
                 reference: row.reference.clone(),
-                refund_of,
+                refund_of: refund_of.or_else(|| refund?.refund_of.clone()),
                 review: row.review.clone(),
                 part: None,
                 may_be_remittance: None,

@@ -1,12 +1,12 @@
 //! The firm's orders and trades, as the API shows them.
 
-use trellis_books::records::{Answer, Destination, Order, Progress, Status};
+use trellis_books::records::{Answer, Destination, Order, Progress, Purpose, Status};
 use trellis_books::rows::Answered;
 use trellis_books::{Id, Money, Text};
 
 use super::Books;
 use crate::database::{Result, Session};
-use crate::model::{Particulars, Payment, PaymentKind, PaymentStatus};
+use crate::model::{IntentKind, Particulars, Payment, PaymentKind, PaymentStatus};
 use crate::money::Assets;
 
 /// The payee, if the record has it in the clear.
@@ -26,7 +26,7 @@ impl Books {
         answers: &[Answered],
     ) -> Result<Vec<Payment>> {
         let assets = answers.iter().flat_map(|it| match &it.answer {
-            Answer::Refused(_) => vec![],
+            Answer::Refused(_) | Answer::Intent(_) => vec![],
             Answer::Order(it, _) => vec![it.paid.asset, it.received.asset],
             Answer::Keyless(it, _) => vec![it.paid.asset, it.received.asset],
             Answer::Trade(it, _) => vec![it.gives.asset, it.gets.asset],
@@ -48,7 +48,7 @@ impl Books {
         told: Option<Particulars>,
     ) -> Option<Payment> {
         match answer {
-            Answer::Refused(_) => None,
+            Answer::Refused(_) | Answer::Intent(_) => None,
             Answer::Order(order, progress) => {
                 Some(show_order(self.assets(), order, progress, told))
             }
@@ -98,7 +98,7 @@ fn show_order(
     };
     let details_lost = order.details.is_some() && told.is_none();
     let told = told.unwrap_or_default();
-    Payment {
+    let mut payment = Payment {
         idempotency_key: Some(order.key.text.to_string()),
         kind,
         to: told.to.or_else(|| payee_in(&order.to)).unwrap_or_default(),
@@ -116,7 +116,18 @@ fn show_order(
             [order.paid, order.received],
             progress,
         )
+    };
+    match order.purpose {
+        Some(Purpose::Request(id)) => payment.payment_request = Some(IntentKind::Request.id(id)),
+        Some(Purpose::Capture(id)) => {
+            (payment.kind, payment.hold) = (PaymentKind::Capture, Some(IntentKind::Hold.id(id)))
+        }
+        Some(Purpose::Refund(of)) => {
+            (payment.kind, payment.refund_of) = (PaymentKind::Refund, Some(format!("pay_{of}")))
+        }
+        None => {}
     }
+    payment
 }
 
 /// What orders and trades have in common.
@@ -145,6 +156,8 @@ fn outline(
         received_amount: assets.format(received.asset, received.amount),
         received_asset: assets.code(received.asset),
         refund_of: None,
+        payment_request: None,
+        hold: None,
         ledger_payment: progress.ledger_payment,
         ledger,
         created_ms: progress.created_ms,

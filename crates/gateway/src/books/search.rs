@@ -17,7 +17,7 @@ use super::Books;
 use super::paging::{Conditions, end_page};
 use super::tables::{decode, find};
 use crate::database::{self, Cell, Session};
-use crate::error::{ApiError, ErrorCode};
+use crate::error::ApiError;
 use crate::model::{Day, Particulars, Payment, PaymentStatus, check_text};
 use crate::typed::{readings, trimmed};
 
@@ -67,18 +67,23 @@ struct Sought {
 }
 
 impl Books {
+    /// The id of the customer that a filter names. A name that is nobody's stands for itself, and finds nothing.
+    pub(super) async fn id_sought(
+        &self,
+        name: &Option<String>,
+    ) -> Result<Option<String>, ApiError> {
+        let Some(name) = name else { return Ok(None) };
+        let found = self.seek_customer(name).await?;
+        Ok(Some(found.map_or_else(|| name.clone(), |it| it.id)))
+    }
+
     pub async fn search_payments(
         &self,
         filter: &PaymentFilter,
         cursor: Option<&str>,
         limit: usize,
     ) -> Result<PaymentPage, ApiError> {
-        let mut customer = filter.customer.clone();
-        if let Some(name) = &customer
-            && let Some(found) = self.seek_customer(name).await?
-        {
-            customer = Some(found.id);
-        }
+        let customer = self.id_sought(&filter.customer).await?;
         let read = |text: &str| check_text("a search", trimmed(text)).map(|()| readings(text));
         let firms = filter.firm.as_deref().map(read).transpose()?;
         let mut session = self.database.snapshot().await?;
@@ -163,15 +168,7 @@ impl PaymentFilter {
         if let Some(status) = serde_json::json!(self.status).as_str() {
             conditions.add("status = ?", status);
         }
-        if (self.first_day.zip(self.last_day)).is_some_and(|(first, last)| first > last) {
-            return Err(ErrorCode::BadRequest.because("the first day is after the last"));
-        }
-        if let Some(day) = self.first_day {
-            conditions.add("created_ms >= ?", day.span_ms().start);
-        }
-        if let Some(day) = self.last_day {
-            conditions.add("created_ms < ?", day.span_ms().end);
-        }
+        conditions.add_days("created_ms", self.first_day, self.last_day)?;
         Ok(conditions)
     }
 }
@@ -206,7 +203,7 @@ impl Sought {
     fn is_in(&self, Answered { id, answer, .. }: &Answered) -> bool {
         let is = |text: &str| self.texts.iter().any(|it| it == text);
         let (progress, is_named) = match answer {
-            Answer::Refused(_) => return false,
+            Answer::Refused(_) | Answer::Intent(_) => return false,
             Answer::Keyless(it, progress) => (progress, is(it.to.as_str())),
             Answer::Trade(trade, progress) => (progress, is(trade.firm.as_str())),
             Answer::Order(order, progress) => {
@@ -238,6 +235,6 @@ fn other_firm(answered: &Answered) -> Option<&str> {
             }
             _ => None,
         },
-        Answer::Refused(_) => None,
+        Answer::Refused(_) | Answer::Intent(_) => None,
     }
 }

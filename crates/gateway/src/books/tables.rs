@@ -45,7 +45,7 @@ pub trait Stored: Row<Key: BorshSerialize> {
 /// Runs `$action(session, table)` on each. The pattern has no `..`, so a new table cannot be left out.
 macro_rules! on_each_table {
     ($action:path, $session:expr, $tables:expr) => {
-        on_each_table!($action, $session, $tables, customers, addresses, balances, deposits, answers, transfers, received, claims, reviews, payouts, payout_parts, token_spending, settings, bases, chunks)
+        on_each_table!($action, $session, $tables, customers, addresses, balances, deposits, answers, transfers, received, claims, reviews, payouts, payout_parts, token_spending, settings, bases, chunks, intents, refusals)
     };
     ($action:path, $session:expr, $tables:expr, $($name:ident),+) => {{
         let Tables { phones: _, $($name),+ } = $tables;
@@ -216,7 +216,7 @@ impl Stored for Answered {
 
     fn columns(&self, row: &mut Columns) {
         let (customer, progress) = match &self.answer {
-            Answer::Refused(_) => None,
+            Answer::Refused(_) | Answer::Intent(_) => None,
             Answer::Order(order, progress) => Some((&order.payer, progress)),
             Answer::Keyless(it, progress) => Some((&it.payer, progress)),
             Answer::Trade(trade, progress) => Some((&trade.customer, progress)),

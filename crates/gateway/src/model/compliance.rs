@@ -167,15 +167,26 @@ impl ControlsChange {
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct RefundRequest {
+    /// In the asset that the payee got. By default all that it got.
+    // Left out when absent, so that a request without it keeps the hash that its key has.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub amount: Option<String>,
     /// For the sender's firm.
     pub reason: Option<String>,
     /// The asset that the sender paid, to have a desk change the money back at today's price. By default the sender gets
-    /// exactly what the payee got.
+    /// the asset that the payee got.
     pub payee_asset: Option<String>,
     /// The firm that makes the exchange, if not the configured one.
     pub desk: Option<String>,
     /// Refuse to pay if the sender would get less.
     pub min_received: Option<String>,
+}
+
+impl RefundRequest {
+    pub fn details(&self) -> BTreeMap<String, String> {
+        let named = |reason: &String| ("reason".into(), reason.clone());
+        self.reason.iter().map(named).collect()
+    }
 }
 
 #[derive(Clone, Debug, Serialize, ToSchema, sqlx::FromRow)]

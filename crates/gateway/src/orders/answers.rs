@@ -49,7 +49,7 @@ impl Orders {
             .books
             .settled(Id(bytes.ok_or_else(unknown)?), Instant::now() + wait)
             .await?;
-        let paid = found.filter(|it| !matches!(it.answer, Answer::Refused(_)));
+        let paid = found.filter(|it| !matches!(it.answer, Answer::Refused(_) | Answer::Intent(_)));
         self.show(&paid.ok_or_else(unknown)?, None).await
     }
 

@@ -7,8 +7,10 @@
 mod answers;
 mod customers;
 mod erasing;
+mod intents;
 mod ordering;
 mod payments;
+mod refunds;
 mod reviews;
 
 use std::sync::Arc;

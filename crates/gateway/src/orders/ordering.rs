@@ -6,7 +6,7 @@ use serde::Serialize;
 use serde_json::json;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
-use trellis_books::records::{Destination, Hold, Key, Order, Reason, Refusal};
+use trellis_books::records::{Attempt, Destination, Key, Order, Reason, Referral, Refusal};
 use trellis_books::rows::Answered;
 use trellis_books::{Decision, Id, Money, Placement, Request, Text};
 use trellis_ledger::Hash;
@@ -24,7 +24,7 @@ pub struct Ordering {
     pub deadline: Instant,
     pub(super) asked: HeldRequest,
     /// Once it is known.
-    pub(super) payer: Option<Text>,
+    attempt: Option<Attempt>,
 }
 
 pub enum Cleared {
@@ -41,7 +41,11 @@ impl Ordering {
 
     /// An order whose payee gets what is paid.
     pub(super) fn placement(&mut self, payer: Text, paid: Money, to: Destination) -> Placement {
-        self.payer = Some(payer.clone());
+        self.attempt = Some(Attempt {
+            customer: payer.clone(),
+            money: paid,
+            reference: Vec::new(),
+        });
         Placement::new(Order {
             key: self.key.clone(),
             payer,
@@ -52,10 +56,11 @@ impl Ordering {
             quote: None,
             reference: Vec::new(),
             details: None,
+            purpose: None,
         })
     }
 
-    fn patience(&self) -> Instant {
+    pub(super) fn patience(&self) -> Instant {
         self.deadline.max(Instant::now() + PATIENCE)
     }
 }
@@ -91,7 +96,7 @@ impl Orders {
             },
             deadline: Instant::now() + wait,
             asked: HeldRequest { kind, request },
-            payer: None,
+            attempt: None,
         })
     }
 
@@ -144,12 +149,13 @@ impl Orders {
         let Some(reason) = error.code.reason().or(is_bound.then_some(Reason::Declined)) else {
             return Err(error);
         };
-        let payer = it.payer.clone().unwrap_or_else(Text::suspense);
+        let payer = (it.attempt.as_ref()).map_or_else(Text::suspense, |it| it.customer.clone());
         let details = Some(self.books.keep_details(&payer, error.message).await?);
         let refusal = Refusal {
             key: it.key.clone(),
             reason,
             details,
+            attempt: it.attempt.clone(),
         };
         match self
             .intake
@@ -165,11 +171,11 @@ impl Orders {
     }
 
     /// Asks the writer, and does what that says must come first. `None` means that the order is cleared.
-    async fn pass(
+    pub(super) async fn pass(
         &self,
         it: &Ordering,
         placement: &mut Placement,
-        request: fn(Box<Placement>) -> Request,
+        request: impl Fn(Box<Placement>) -> Request,
         transfers: Option<mpsc::UnboundedSender<Transfer>>,
     ) -> Reply<Option<Answered>> {
         loop {
@@ -194,7 +200,7 @@ impl Orders {
                         amount: above,
                         ..order.paid
                     });
-                    Some(self.hold(it, order, Some(reason)).await?)
+                    Some(self.refer(it, order, Some(reason)).await?)
                 }
                 decision => return Err(unrecorded(decision)),
             };
@@ -221,22 +227,18 @@ impl Orders {
         Ok(match answer.as_ref().map(|it| it.verdict) {
             Some(Verdict::Allow) => None,
             Some(Verdict::Refuse) => Some(Request::Refuse {
-                refusal: Refusal {
-                    key: it.key.clone(),
-                    reason: Reason::RefusedByScreening,
-                    details: None,
-                },
+                refusal: Refusal::of(order, Reason::RefusedByScreening),
                 payer: order.payer.clone(),
             }),
             Some(Verdict::Hold) | None => {
-                Some(self.hold(it, order, answer.map(|it| it.explain())).await?)
+                Some(self.refer(it, order, answer.map(|it| it.explain())).await?)
             }
         })
     }
 
     /// The order waits for a person if there is a `reason`, and otherwise for the screening service.
-    async fn hold(&self, it: &Ordering, order: &Order, reason: Option<String>) -> Reply<Request> {
-        Ok(Request::Hold(Hold {
+    async fn refer(&self, it: &Ordering, order: &Order, reason: Option<String>) -> Reply<Request> {
+        Ok(Request::Refer(Referral {
             key: it.key.clone(),
             customer: order.payer.clone(),
             money: order.paid,

@@ -35,16 +35,8 @@ impl Orders {
             true => Text::suspense(),
             false => id_or_phone(&request.from)?,
         };
-        let reference = request.reference.clone().unwrap_or_default().into_bytes();
-        if reference.len() > MAX_REFERENCE_BYTES {
-            return Err(ErrorCode::BadRequest.because(format!(
-                "a reference has at most {MAX_REFERENCE_BYTES} bytes"
-            )));
-        }
-        let paid = self
-            .books
-            .with_assets(|assets| assets.parse(&request.amount, &request.asset));
-        let paid = Money::from(paid.await?);
+        let reference = read_reference(&request.reference)?;
+        let paid = self.read_money(&request.amount, &request.asset).await?;
         let mut it = self.begin(token, key, PaymentKind::Payment, request, wait)?;
         let mut placement = match self
             .party(&request.to, PublicKey::from_payees_address)
@@ -90,6 +82,19 @@ impl Orders {
         };
         placement.order.reference = reference;
         self.make(&it, placement, &request.to).await
+    }
+
+    pub(super) async fn read_money(&self, amount: &str, asset: &str) -> Reply<Money> {
+        let read = self.books.with_assets(|assets| assets.parse(amount, asset));
+        Ok(read.await?.into())
+    }
+
+    /// That `amount` in the asset of `whole`, or else all of that.
+    pub(super) fn read_part(&self, amount: Option<&str>, whole: Money) -> Reply<Money> {
+        let assets = self.books.assets();
+        amount.map_or(Ok(whole), |it| {
+            Ok(assets.parse(it, &assets.code(whole.asset))?.into())
+        })
     }
 
     async fn party<E: ToString>(
@@ -205,5 +210,15 @@ impl Orders {
         let unread =
             || ErrorCode::TryLater.because("this gateway has not read the issuer's seed yet");
         Ok((holder.customer, key.ok_or_else(unread)?))
+    }
+}
+
+pub(super) fn read_reference(reference: &Option<String>) -> Reply<Vec<u8>> {
+    let bytes = reference.clone().unwrap_or_default().into_bytes();
+    match bytes.len() <= MAX_REFERENCE_BYTES {
+        true => Ok(bytes),
+        false => Err(ErrorCode::BadRequest.because(format!(
+            "a reference has at most {MAX_REFERENCE_BYTES} bytes"
+        ))),
     }
 }

@@ -120,7 +120,7 @@ impl Authorizer {
         };
         let mut welcome = self
             .payees
-            .welcome(firm, announcement, offer.path.received, reference)
+            .welcome(firm, announcement, &offer.path, reference)
             .await?;
         let Credit {
             customer, details, ..
@@ -172,7 +172,13 @@ impl Authorizer {
 /// The firm's balances, limits, blocks and freezes are its own business.
 fn declined(decision: Decision, is_desk: bool) -> ApiError {
     match decision {
-        Decision::Declined(reason @ (Reason::QuoteUsed | Reason::QuoteExpired)) => reason.into(),
+        Decision::Declined(
+            reason @ (Reason::QuoteUsed
+            | Reason::QuoteExpired
+            | Reason::AlreadyPaid
+            | Reason::NoLongerOpen
+            | Reason::WrongAmount),
+        ) => reason.into(),
         Decision::Declined(Reason::AlreadyRefunded) => {
             ErrorCode::Declined.because("that remittance has been refunded")
         }

@@ -16,6 +16,7 @@ use axum::{Extension, Json, Router};
 use futures_util::future::join_all;
 use serde_json::{Value, json};
 use tokio::time::timeout;
+use trellis_books::Id;
 use trellis_net::Connection;
 
 use self::allowance::{Allowance, FAILED_QUESTION_BYTES, LEAST_QUESTION_BYTES};
@@ -118,6 +119,7 @@ impl PartnerServer {
         let Authorizer { payees, desk, .. } = &self.authorizer;
         Ok(match question {
             Question::LookUp { payee } => json!(payees.look_up(firm, &payee).await?),
+            Question::Scan(request) => json!(payees.scan(firm, Id(request)).await?),
             Question::Quote(wanted) => json!(desk.quote(firm, wanted).await?),
             Question::Offer(offer) => json!(self.authorizer.consider(firm, &offer).await?),
             Question::Recall(sought) if is_alone && sought.len() <= MOST_SOUGHT => {

@@ -12,11 +12,14 @@ use super::refunds::Refunds;
 use crate::books::{Books, Disclosure, Inquiries, Inquiry, show_customer};
 use crate::clock::now_ms;
 use crate::config::Remittances;
-use crate::error::{ErrorCode, Reply};
+use crate::error::{ApiError, ErrorCode, Reply};
 use crate::ivms101::Person;
-use crate::model::{Customer, Particulars, Payee, Verdict, id_or_phone, is_phone, to_text};
-use crate::money::Money;
-use crate::partners::{Announcement, Partners};
+use crate::model::{
+    Customer, IntentKind, Particulars, Payee, ScannedRequest, Verdict, id_or_phone, is_phone,
+    to_text,
+};
+
+use crate::partners::{Announcement, Partners, Path};
 use crate::webhooks::Webhooks;
 
 pub struct Payees {
@@ -71,21 +74,60 @@ impl Payees {
         Ok(Payee { name })
     }
 
+    /// The payee has handed out the request's id, and nobody can guess one, so this counts toward no allowance.
+    pub(super) async fn scan(&self, firm: &str, request: Id) -> Reply<ScannedRequest> {
+        self.payee_of(firm, request).await?;
+        self.books.scan(request).await
+    }
+
+    async fn payee_of(&self, firm: &str, request: Id) -> Reply<Customer> {
+        let row = self.books.intent(IntentKind::Request, request).await;
+        let payee = row.map_err(as_unknown_payee)?.intent.payee;
+        let detail =
+            json!({ "payment_request": IntentKind::Request.id(request), "customer": payee });
+        self.books
+            .audit(
+                &format!("partner {firm}"),
+                "looked up a payment request",
+                &detail,
+            )
+            .await?;
+        let gone = || ErrorCode::UnknownPayee.because("it no longer has that payee");
+        self.books.customer(payee.as_str()).await?.ok_or_else(gone)
+    }
+
     pub async fn welcome(
         &self,
         firm: &str,
         announcement: &Announcement,
-        money: Money,
+        path: &Path,
         reference: Id,
     ) -> Reply<Welcome> {
         let (assets, senders_id) = (self.books.assets(), Id(announcement.id));
         announcement.check()?;
+        let (money, mut request) = (path.received, None);
         let (source, (customer, disclosure)) = if announcement.is_refund {
-            let (of, sender) = self
+            let (of, part, sender) = self
                 .refunds
-                .find_sender(firm, &announcement.payee, money)
+                .find_sender(firm, &announcement.payee, path)
                 .await?;
-            (Source::Refund { of, senders_id }, (sender, Disclosure::Now))
+            (
+                Source::Refund {
+                    of,
+                    senders_id,
+                    part,
+                },
+                (sender, Disclosure::Now),
+            )
+        } else if announcement.is_request {
+            let id = IntentKind::Request
+                .read(&announcement.payee)
+                .map_err(as_unknown_payee)?;
+            request = Some(id);
+            (
+                Source::Remittance { senders_id },
+                (self.payee_of(firm, id).await?, Disclosure::Now),
+            )
         } else {
             (
                 Source::Remittance { senders_id },
@@ -117,6 +159,7 @@ impl Payees {
                 money: money.into(),
                 firm: to_text("the firm", firm)?,
                 source,
+                request,
                 details: None,
             },
             particulars,
@@ -191,6 +234,13 @@ impl Payees {
             }
             (Some(row), contact) => Ok((show_customer(&row.profile, contact), disclosure)),
         }
+    }
+}
+
+fn as_unknown_payee(error: ApiError) -> ApiError {
+    match error.code {
+        ErrorCode::NotFound => ErrorCode::UnknownPayee.because(error.message),
+        _ => error,
     }
 }
 

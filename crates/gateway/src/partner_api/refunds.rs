@@ -1,4 +1,4 @@
-//! The part of a remittance's sender in its refund. The writer sees to it that there is only one.
+//! The part of a remittance's sender in its refunds. The writer sees to it that they return no more than the payee got.
 
 use std::sync::Arc;
 
@@ -11,7 +11,7 @@ use crate::books::Books;
 use crate::error::{ErrorCode, Reply};
 use crate::model::Customer;
 use crate::money::Money;
-use crate::partners::{Partners, Wanted};
+use crate::partners::{Partners, Path, Wanted};
 
 /// A desk's margins and a change of price may make a refund differ this much from what the sender paid. What the payee
 /// got can always be returned instead.
@@ -24,12 +24,17 @@ pub struct Refunds {
 }
 
 impl Refunds {
-    /// The remittance `id` and its sender, if it was sent to `firm` and that firm may return it with `money`. That must be what
-    /// the payee got, unless a desk has changed it back.
+    /// The remittance `id`, the part of what its payee got that `path` returns, and its sender. It must have been sent to `firm`,
+    /// and come back in the payee's asset, unless a desk has changed it back.
     ///
     /// The partner chooses that desk, and may be it. So the side that bears the loss sets the price: less than the sender
     /// paid is a refund only if this firm's own choice of desk gives no more.
-    pub async fn find_sender(&self, firm: &str, id: &str, money: Money) -> Reply<(Id, Customer)> {
+    pub async fn find_sender(
+        &self,
+        firm: &str,
+        id: &str,
+        path: &Path,
+    ) -> Reply<(Id, u64, Customer)> {
         let detail = json!({ "refund_of": id });
         self.books
             .audit(&format!("partner {firm}"), "announced a refund", &detail)
@@ -42,19 +47,24 @@ impl Refunds {
             ..
         } = self.find_remittance(firm, id).await?;
         let declined = |why| Err(ErrorCode::Declined.because(why));
-        if received != money.into() {
-            let gap = u128::from(money.units.abs_diff(paid.amount));
-            let was_changed_back = money.asset == paid.asset && paid.asset != received.asset;
-            let got = Money {
-                asset: received.asset,
-                units: received.amount,
-            };
-            if !was_changed_back || 100 * gap > LEEWAY_PERCENT * u128::from(paid.amount) {
+        let money = path.received;
+        let part = if money.asset == received.asset {
+            money
+        } else {
+            path.price
+        };
+        if money.asset != received.asset {
+            // What the sender paid for that part.
+            let share = u128::from(paid.amount) * u128::from(part.units.min(received.amount))
+                / u128::from(received.amount.max(1));
+            let gap = share.abs_diff(money.units.into());
+            let was_changed_back = (part.asset, money.asset) == (received.asset, paid.asset);
+            if !was_changed_back || 100 * gap > LEEWAY_PERCENT * share {
                 return declined(
                     "a refund is what the payee got, or that changed back into about what the sender paid",
                 );
-            } else if money.units < paid.amount
-                && money.units < self.fair_price(got, paid.asset).await?
+            } else if u128::from(money.units) < share
+                && money.units < self.fair_price(part, paid.asset).await?
             {
                 return declined(
                     "its own desk gives more for that money; refund what the payee got, with no exchange",
@@ -63,7 +73,7 @@ impl Refunds {
         }
         let sender = self.books.customer(payer.as_str()).await?;
         let gone = || ErrorCode::UnknownPayee.because("it no longer has that sender");
-        Ok((key.id, sender.ok_or_else(gone)?))
+        Ok((key.id, part.units, sender.ok_or_else(gone)?))
     }
 
     async fn find_remittance(&self, firm: &str, id: &str) -> Reply<Order> {

@@ -8,6 +8,7 @@ use serde::de::DeserializeOwned;
 use serde_json::value::to_raw_value;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::{sleep, timeout};
+use trellis_books::Id;
 use trellis_ledger::PublicKey;
 
 use super::connections::Connections;
@@ -19,7 +20,7 @@ use super::quote::{DeskQuote, Wanted};
 use crate::books::{Books, Recalled, Sought};
 use crate::error::{ApiError, ErrorCode};
 use crate::http::REPLY_TIME;
-use crate::model::Payee;
+use crate::model::{Payee, ScannedRequest};
 
 /// Encrypted, in base64 and with its envelope, that much still fits in a request.
 const MESSAGE_BYTES: usize = 23 << 10;
@@ -81,6 +82,15 @@ impl Partners {
     pub async fn look_up(&self, firm: &str, payee: &str) -> Reply<Payee> {
         let payee = payee.into();
         self.ask(firm, &Question::LookUp { payee }).await
+    }
+
+    pub async fn scan(&self, firm: &str, request: Id) -> Reply<ScannedRequest> {
+        let scanned = self.ask(firm, &Question::Scan(request.0)).await?;
+        // It cannot pass itself off as another firm.
+        Ok(ScannedRequest {
+            firm: firm.into(),
+            ..scanned
+        })
     }
 
     pub async fn quote(&self, desk: &str, wanted: Wanted) -> Reply<DeskQuote> {

@@ -187,11 +187,13 @@ impl Link {
 
 /// A partner may give only the final answers that are its to give. It cannot say that our customer has no money.
 pub(super) fn as_ours(firm: &str, error: &ApiError) -> ApiError {
-    use ErrorCode::{Declined, NoQuote, QuoteExpired, QuoteUsed, UnknownPayee};
+    use ErrorCode::{
+        AlreadyPaid, Declined, NoLongerOpen, NoQuote, QuoteExpired, QuoteUsed, UnknownPayee,
+        WrongAmount,
+    };
     match error.code {
-        UnknownPayee | Declined | NoQuote | QuoteExpired | QuoteUsed => {
-            error.code.because(format!("{firm}: {error}"))
-        }
+        UnknownPayee | Declined | NoQuote | QuoteExpired | QuoteUsed | AlreadyPaid
+        | NoLongerOpen | WrongAmount => error.code.because(format!("{firm}: {error}")),
         _ => unavailable(firm, &error.message),
     }
 }

@@ -31,6 +31,8 @@ pub enum Message<Q = Question> {
 pub enum Question {
     /// Gets a `Payee`.
     LookUp { payee: String },
+    /// Gets a `ScannedRequest` for the payment request with this id.
+    Scan(#[serde(with = "hex")] [u8; 16]),
     /// Gets a `DeskQuote`.
     Quote(Wanted),
     /// Gets an `Acceptance`.
@@ -48,7 +50,7 @@ pub struct Greeting {
 impl Question {
     pub(super) fn names_people(&self) -> bool {
         match self {
-            Question::LookUp { .. } | Question::Recall(_) => true,
+            Question::LookUp { .. } | Question::Scan(_) | Question::Recall(_) => true,
             Question::Quote(_) => false,
             Question::Offer(offer) => offer.announcement.is_some(),
         }

@@ -80,6 +80,9 @@ pub struct Announcement {
     pub payee: String,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_refund: bool,
+    /// `payee` is the id of a payment request.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_request: bool,
     pub originator: Option<Person>,
     pub beneficiary: Option<Person>,
     pub details: Details,

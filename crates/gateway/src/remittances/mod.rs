@@ -6,6 +6,7 @@
 mod keeping;
 mod offering;
 mod prices;
+mod qr_payments;
 mod requests;
 mod sending;
 

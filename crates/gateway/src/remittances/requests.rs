@@ -13,7 +13,7 @@ use crate::error::{ErrorCode, Reply};
 use crate::ivms101::Person;
 use crate::model::{
     Payee, Payment, PaymentKind, Quote, QuoteRequest, Rate, RateRequest, RefundRequest,
-    RemittanceRequest, check_details, check_id_or_phone, to_text,
+    RemittanceRequest, check_details, check_id_or_phone, read_id, to_text,
 };
 use crate::money::{Assets, Money};
 use crate::orders::Ordering;
@@ -35,7 +35,8 @@ impl Remittances {
             .await
     }
 
-    /// A refund is a remittance in the other direction. `reference` is that of a remittance that a customer has received.
+    /// A refund is a remittance in the other direction. `reference` is that of a remittance that a customer has received, or else
+    /// the id of a payment within the firm.
     pub async fn refund(
         self: &Arc<Self>,
         token: &str,
@@ -44,6 +45,9 @@ impl Remittances {
         request: &RefundRequest,
         wait: Duration,
     ) -> Reply<Payment> {
+        if let Some(of) = read_id("pay_", reference) {
+            return self.orders.refund(token, key, of, request).await;
+        }
         let (original, senders_id) = self.books.received_remittance(reference).await?;
         let (credit, assets) = (original.credit, self.books.assets());
         // A remittance from before the account has its sender's address, which the hash of a refund's request covered.
@@ -55,20 +59,17 @@ impl Remittances {
         let it = self
             .orders
             .begin(token, key, PaymentKind::Refund, &subject, wait)?;
-        let reason = request
-            .reason
-            .iter()
-            .map(|reason| ("reason".into(), reason.clone()));
+        let whole = || assets.format(credit.money.asset, credit.money.amount);
         let remittance = RemittanceRequest {
             from: credit.customer.to_string(),
             firm: credit.firm.to_string(),
             to: format!("pay_{senders_id}"),
-            amount: assets.format(credit.money.asset, credit.money.amount),
+            amount: request.amount.clone().unwrap_or_else(whole),
             asset: assets.code(credit.money.asset),
             payee_asset: request.payee_asset.clone(),
             desk: request.desk.clone(),
             min_received: request.min_received.clone(),
-            details: reason.collect(),
+            details: request.details(),
             ..RemittanceRequest::default()
         };
         let to = Destination::Refund {
@@ -79,7 +80,7 @@ impl Remittances {
     }
 
     /// It goes on if the back end hangs up, since a transfer that nobody offers or cancels holds its money until it expires.
-    async fn order(
+    pub(super) async fn order(
         self: &Arc<Self>,
         it: Ordering,
         request: RemittanceRequest,

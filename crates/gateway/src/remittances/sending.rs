@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::Instant;
-use trellis_books::records::{Destination, Reason};
+use trellis_books::records::{Destination, Purpose, Reason};
 use trellis_books::rows::Answered;
 use trellis_books::{Id, Placement};
 use trellis_ledger::{AssetId, Hash};
@@ -139,6 +139,7 @@ impl Remittances {
             exchange,
         );
         (order.received, order.fee) = (received.into(), fee);
+        order.purpose = remittance.request.pays_request.map(Purpose::Request);
         order.quote = remittance.quote.as_ref().map(|it| Id::of(it.nonce));
         let payee = self.play_own_parts(&plan, placement).await?;
         let (order, told) = (&mut placement.order, plan.announcement.particulars(payee));
@@ -186,6 +187,7 @@ impl Remittances {
             id: id.0,
             payee: request.to.clone(),
             is_refund,
+            is_request: request.pays_request.is_some(),
             originator,
             beneficiary: request
                 .beneficiary
@@ -279,7 +281,7 @@ impl Remittances {
         }
         let payees = &self.counterparts(own)?.payees;
         let mut welcome = payees
-            .welcome(own, &plan.announcement, plan.path.received, reference)
+            .welcome(own, &plan.announcement, &plan.path, reference)
             .await?;
         let kept = self
             .books

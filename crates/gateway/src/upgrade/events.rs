@@ -96,6 +96,8 @@ impl Tail<'_> {
         let (row, assets) = (row.clone(), &self.assets);
         let (subject, told) = (subject_of(kind, &row), Told::read(row.particulars.as_ref()));
         let shown = model::Payment {
+            payment_request: None,
+            hold: None,
             id: row.id,
             idempotency_key: row.idempotency_key,
             kind: row.kind,

@@ -251,6 +251,7 @@ impl<'a> Export<'a> {
             fee: fee.unwrap_or(0),
             quote: None,
             reference: Vec::new(),
+            purpose: None,
         };
         self.items.push(Carried::Answer(
             payment,
@@ -273,6 +274,7 @@ impl<'a> Export<'a> {
             },
             reason: row.code.reason().unwrap_or(Reason::Declined),
             details: Some(self.keep(&label(None), row.message, None)),
+            attempt: None,
         };
         self.items
             .push(Carried::Answer(id, Answer::Refused(refusal).into()));
@@ -288,6 +290,7 @@ impl<'a> Export<'a> {
             Some(of) => Source::Refund {
                 of: id(of)?,
                 senders_id,
+                part: row.money.amount,
             },
             None => Source::Remittance { senders_id },
         };
@@ -301,6 +304,7 @@ impl<'a> Export<'a> {
             money: row.money.into(),
             firm: text(&row.firm)?,
             source,
+            request: None,
         };
         let (reference, review) = (
             id(&row.reference)?,

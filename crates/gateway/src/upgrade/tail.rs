@@ -423,8 +423,11 @@ fn entry_kind(kind: PaymentKind) -> EntryKind {
         PaymentKind::Remittance => EntryKind::RemittanceSent,
         PaymentKind::Refund => EntryKind::RefundSent,
         PaymentKind::Exchange => EntryKind::Exchange,
-        PaymentKind::Payment | PaymentKind::Sweep | PaymentKind::Freeze | PaymentKind::Thaw => {
-            EntryKind::Payment
-        }
+        PaymentKind::Capture
+        | PaymentKind::Hold
+        | PaymentKind::Payment
+        | PaymentKind::Sweep
+        | PaymentKind::Freeze
+        | PaymentKind::Thaw => EntryKind::Payment,
     }
 }

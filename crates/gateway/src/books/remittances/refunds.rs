@@ -14,7 +14,7 @@ pub(super) fn read_id(text: &str) -> Option<Id> {
 }
 
 impl Books {
-    /// How far the refunds of those of these received remittances have come that have one.
+    /// Those of these received remittances that have been refunded in full, or have a refund under way.
     pub async fn refunds_sent(
         &self,
         references: Vec<&String>,
@@ -22,14 +22,14 @@ impl Books {
         let references = Vec::from_iter(references.into_iter().filter_map(|it| read_id(it)));
         let found = self.look(move |rows| {
             let status = |reference: &Id| {
-                let status = match rows
-                    .tables
-                    .claims
-                    .get(&Claim::RefundSent(*reference))?
-                    .is_final
-                {
-                    true => PaymentStatus::Confirmed,
-                    false => PaymentStatus::Pending,
+                let claim = Claim::RefundSent(*reference);
+                let status = match (
+                    rows.tables.left_of(claim),
+                    rows.tables.claims.get(&claim)?.is_open,
+                ) {
+                    (0, _) => PaymentStatus::Confirmed,
+                    (_, true) => PaymentStatus::Pending,
+                    (_, false) => return None,
                 };
                 Some((reference.to_string(), status))
             };
@@ -38,22 +38,19 @@ impl Books {
         found.await
     }
 
-    /// The remittance that a customer has received under that reference, and its id at the sender's firm. Only books that
-    /// were ready before they looked say that there is none, since others may have yet to post it.
+    /// The remittance that a customer has received under that reference, and its id at the sender's firm.
     pub async fn received_remittance(&self, reference: &str) -> Reply<(Received, Id)> {
         check_text("a reference", reference)?;
         let reference = read_id(reference);
-        let find = || self.look(move |rows| rows.tables.received.get(&reference?).cloned());
-        let mut found = find().await?;
-        if found.is_none() && reference.is_some() {
-            self.await_the_present().await?;
-            found = find().await?;
-        }
-        if let Some(received) = found
-            && let Source::Remittance { senders_id } = received.credit.source
-        {
-            return Ok((received, senders_id));
-        }
-        Err(ErrorCode::NotFound.because("no remittance has been received with that reference"))
+        let find = || async {
+            let found = self.look(move |rows| rows.tables.received.get(&reference?).cloned());
+            if let Some(received) = found.await?
+                && let Source::Remittance { senders_id } = received.credit.source
+            {
+                return Ok((received, senders_id));
+            }
+            Err(ErrorCode::NotFound.because("no remittance has been received with that reference"))
+        };
+        self.find_in_the_present(find).await
     }
 }

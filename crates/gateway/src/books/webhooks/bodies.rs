@@ -141,6 +141,7 @@ impl Books {
             }
             Event::Payout(payout) => vec![payout.order.total.asset],
             Event::Freeze { asset, .. } => vec![*asset],
+            Event::Intent(row) => vec![row.intent.money.asset],
             _ => Vec::new(),
         });
         self.load_names(session, Vec::from_iter(assets)).await?;
@@ -155,6 +156,10 @@ impl Books {
                 Event::Payout(payout) => {
                     let payout = self.show_payout(payout);
                     bodies.extend([it.told_as(payout.status.event(), payout)]);
+                }
+                Event::Intent(row) => {
+                    let (kind, data) = self.intent_event(row);
+                    bodies.extend([it.told_as(kind, data)])
                 }
                 Event::Review(review) => reviews.push((it, (**review).clone())),
                 Event::Controls(controls) => {

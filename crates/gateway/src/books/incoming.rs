@@ -1,0 +1,203 @@
+//! Listing and searching the payments that customers have received.
+
+use serde::{Deserialize, Serialize};
+use trellis_books::records::{Claim, Purpose};
+use trellis_books::rows::Incoming;
+use trellis_books::{Id, Money, Tables};
+use utoipa::{IntoParams, ToSchema};
+
+use super::Books;
+use super::entries::{Described, EntryRow};
+use super::paging::{Conditions, bad_cursor};
+use super::references::reference_text;
+use crate::error::Reply;
+use crate::model::{
+    Day, Entry, EntryKind, IncomingPayment, IntentKind, check_text, incoming_id, read_id,
+};
+
+const CREDITS: &str =
+    "kind IN ('deposit', 'transfer_received', 'remittance_received', 'refund_received')";
+/// A remittance's entry has its transfer's reference, so one that paid a request is found through that request.
+const WITH_REFERENCE: &str = "(
+    SELECT * FROM posted_entries
+    WHERE reference = $1 AND reference <> '' AND length(reference) <= 128 AND kind IN ('deposit', 'transfer_received')
+    UNION ALL
+    SELECT entry.* FROM posted_intents AS intent CROSS JOIN posted_entries AS entry
+    WHERE intent.reference = $1 AND (entry.customer, entry.ledger, entry.place) = (intent.payee, intent.ledger, intent.place)
+) AS found";
+
+/// A payment must meet all that is given.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct IncomingFilter {
+    /// The payee's id or phone number.
+    pub customer: Option<String>,
+    /// The whole of it, as text.
+    pub reference: Option<String>,
+    /// The sender's firm. This alone has no index, so on large books give a customer or days too.
+    pub firm: Option<String>,
+    /// The first day, in UTC, on which it may have come.
+    pub first_day: Option<Day>,
+    /// The last such day.
+    pub last_day: Option<Day>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct IncomingPage {
+    /// Newest first.
+    pub payments: Vec<IncomingPayment>,
+    /// The `cursor` of the next page, if there is one.
+    pub next: Option<String>,
+}
+
+/// What the books have on a payment that can be refunded, beside its entry.
+struct Refundable {
+    payment: Incoming,
+    money: Money,
+    left: u64,
+    request: Option<Id>,
+    hold: Option<Id>,
+    reference: Vec<u8>,
+}
+
+impl Books {
+    pub async fn search_incoming(
+        &self,
+        filter: &IncomingFilter,
+        cursor: Option<&str>,
+        limit: usize,
+    ) -> Reply<IncomingPage> {
+        let mut conditions = Conditions::default();
+        let source = match &filter.reference {
+            Some(reference) => {
+                conditions.bind(hex::encode(reference).as_str());
+                WITH_REFERENCE
+            }
+            None => "posted_entries",
+        };
+        // Beside a reference, `|| ''` keeps the database from going through all of a large customer's entries.
+        let by_customer = filter
+            .reference
+            .as_ref()
+            .map_or("customer = ?", |_| "customer || '' = ?");
+        conditions.add_any(by_customer, self.id_sought(&filter.customer).await?);
+        (filter.firm.iter()).try_for_each(|it| check_text("a firm", it))?;
+        conditions.add_any("firm = ?", filter.firm.clone());
+        conditions.add_days("close_time_ms", filter.first_day, filter.last_day)?;
+        // Both give the same order, and each has its index.
+        let first = if filter.customer.is_some() {
+            "ledger"
+        } else {
+            "close_time_ms"
+        };
+        if let Some(cursor) = cursor {
+            add_cursor(&mut conditions, cursor).ok_or_else(bad_cursor)?;
+        }
+        let order = format!("{first} DESC, ledger DESC, place DESC, asset DESC, customer DESC");
+        let (sql, params) = conditions.select(source, CREDITS, &order, limit + 1);
+        let mut session = self.database.snapshot().await?;
+        let mut rows: Vec<EntryRow> = session.query(&sql, params).await?;
+        let has_more = rows.len() > limit;
+        rows.truncate(limit);
+        let entries = self
+            .show_entries(&mut session, &rows, Described::Received)
+            .await?;
+        drop(session);
+        let last = entries.last().filter(|_| has_more);
+        let next = last.map(|it| format!("{}-{}-{}", it.close_time_ms, it.cursor, it.customer));
+        let ids = Vec::from_iter(entries.iter().map(id_of));
+        let found = self.look(move |rows| {
+            Vec::from_iter(ids.iter().map(|id| refundable(&mut rows.tables, (*id)?)))
+        });
+        let pairs = entries.into_iter().zip(found.await?);
+        let payments = pairs
+            .map(|(entry, it)| self.show_incoming(entry, it))
+            .collect::<Reply<_>>()?;
+        Ok(IncomingPage { payments, next })
+    }
+
+    fn show_incoming(&self, entry: Entry, found: Option<Refundable>) -> Reply<IncomingPayment> {
+        let (assets, found) = (self.assets(), found.as_ref());
+        let asset = assets.id(&entry.asset)?;
+        let own_reference = || {
+            hex::decode(&entry.reference)
+                .ok()
+                .filter(|_| entry.firm.is_none())
+        };
+        let reference = found.map(|it| it.reference.clone()).or_else(own_reference);
+        Ok(IncomingPayment {
+            id: found.map(|it| incoming_id(it.payment)),
+            reference: reference.and_then(|it| reference_text(&it)),
+            payment_request: found.and_then(|it| Some(IntentKind::Request.id(it.request?))),
+            hold: found.and_then(|it| Some(IntentKind::Hold.id(it.hold?))),
+            refunded: assets.format(asset, found.map_or(0, |it| it.money.amount - it.left)),
+            refundable: assets.format(asset, found.map_or(0, |it| it.left)),
+            entry,
+        })
+    }
+}
+
+/// Only the entries before the one with that close time, cursor and customer.
+fn add_cursor(conditions: &mut Conditions, cursor: &str) -> Option<()> {
+    check_text("a cursor", cursor).ok()?;
+    let mut parts = cursor.splitn(5, '-');
+    let mut number = || u64::try_from(parts.next()?.parse::<i64>().ok()?).ok();
+    let [time_ms, ledger, place, asset] = [number()?, number()?, number()?, number()?];
+    conditions.add("close_time_ms <= ?", time_ms);
+    conditions.add("ledger <= ?", ledger);
+    let before = [ledger, place, asset]
+        .map(|it| conditions.bind(it))
+        .join(", ");
+    conditions.add(
+        &format!("(ledger, place, asset, customer) < ({before}, ?)"),
+        parts.next()?,
+    );
+    Some(())
+}
+
+fn id_of(entry: &Entry) -> Option<Incoming> {
+    match entry.kind {
+        EntryKind::TransferReceived => {
+            read_id("pay_", entry.payment.as_ref()?).map(Incoming::Order)
+        }
+        EntryKind::RemittanceReceived => read_id("", &entry.reference).map(Incoming::Remittance),
+        _ => None,
+    }
+}
+
+fn refundable(tables: &mut Tables, payment: Incoming) -> Option<Refundable> {
+    Some(match payment {
+        Incoming::Order(id) => {
+            let left = tables.left_of(Claim::RefundReceived(id));
+            let order = tables.confirmed_order(id)?;
+            let (request, hold) = match order.purpose {
+                Some(Purpose::Request(id)) => (Some(id), None),
+                Some(Purpose::Capture(id)) => (None, Some(id)),
+                _ => (None, None),
+            };
+            Refundable {
+                payment,
+                money: order.received,
+                left,
+                request,
+                hold,
+                reference: order.reference.clone(),
+            }
+        }
+        Incoming::Remittance(id) => {
+            let left = tables.left_of(Claim::RefundSent(id));
+            let credit = &tables.received.get(&id)?.credit;
+            let paid = credit.request.and_then(|it| tables.intents.get(&it));
+            Refundable {
+                payment,
+                money: credit.money,
+                left,
+                request: credit.request,
+                hold: None,
+                reference: paid
+                    .map(|it| it.intent.reference.clone())
+                    .unwrap_or_default(),
+            }
+        }
+    })
+}

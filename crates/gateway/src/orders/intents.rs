@@ -1,0 +1,149 @@
+//! Making and ending payment requests and holds, and paying them within the firm.
+
+use std::time::Duration;
+
+use serde_json::json;
+use trellis_books::records::{Answer, Destination, Ending, Intent, Purpose, Reason};
+use trellis_books::rows::{Answered, Intended, IntentState};
+use trellis_books::{Decision, Id, Placement, Request};
+
+use super::ordering::{Named, Ordering};
+use super::payments::read_reference;
+use super::{Orders, unrecorded};
+use crate::error::{ErrorCode, Reply};
+use crate::model::{
+    CaptureRequest, Hold, IntentKind, NewHold, NewRequestToPay, Payment, PaymentKind, QrPayment,
+    RequestToPay, id_or_phone, lifetime_ms, to_text,
+};
+
+impl Orders {
+    pub async fn ask_for_payment(
+        &self,
+        token: &str,
+        key: &str,
+        request: &NewRequestToPay,
+    ) -> Reply<RequestToPay> {
+        let it = self.begin(token, key, PaymentKind::Payment, request, Duration::ZERO)?;
+        let Named {
+            ids: [payee],
+            phones: named,
+        } = self.resolve([id_or_phone(&request.to)?]).await?;
+        let intent = Box::new(Intent {
+            key: it.key.clone(),
+            payer: None,
+            payee,
+            money: self.read_money(&request.amount, &request.asset).await?,
+            reference: read_reference(&request.reference)?,
+            lifetime_ms: lifetime_ms(request.expires_in_s)?,
+        });
+        let asked = self
+            .intake
+            .ask(Request::AskForPayment { intent, named }, it.patience())
+            .await?;
+        let answered = asked.answer.ok_or_else(|| unrecorded(asked.decision))?;
+        let row = self.made_by(&it, answered, IntentKind::Request).await?;
+        Ok(self.books.show_request(&row))
+    }
+
+    pub async fn hold(&self, token: &str, key: &str, request: &NewHold) -> Reply<Hold> {
+        let money = self.read_money(&request.amount, &request.asset).await?;
+        let lifetime_ms = lifetime_ms(request.expires_in_s)?;
+        let mut it = self.begin(token, key, PaymentKind::Hold, request, Duration::ZERO)?;
+        let names = [id_or_phone(&request.from)?, id_or_phone(&request.to)?];
+        let Named {
+            ids: [payer, payee],
+            phones,
+        } = self.resolve(names).await?;
+        let mut placement = Placement {
+            named: phones,
+            ..it.placement(payer, money, Destination::Customer(payee))
+        };
+        check_two_customers(&placement)?;
+        placement.order.reference = read_reference(&request.reference)?;
+        let request = |placement| Request::Hold {
+            placement,
+            lifetime_ms,
+        };
+        let answered = self.pass(&it, &mut placement, request, None).await?;
+        let answered = answered.expect("a hold is never just cleared");
+        let row = self.made_by(&it, answered, IntentKind::Hold).await?;
+        Ok(self.books.show_hold(&row))
+    }
+
+    pub async fn capture(
+        &self,
+        token: &str,
+        key: &str,
+        hold: &str,
+        request: &CaptureRequest,
+    ) -> Reply<Payment> {
+        let id = IntentKind::Hold.read(hold)?;
+        let Intended { intent, .. } = self.books.intent(IntentKind::Hold, id).await?;
+        let money = self.read_part(request.amount.as_deref(), intent.money)?;
+        let subject = json!({ "capture_of": hold, "to": intent.payee, "request": request });
+        let mut it = self.begin(token, key, PaymentKind::Capture, &subject, Duration::ZERO)?;
+        let payer = intent.payer.expect("a hold has a payer");
+        let mut placement = it.placement(payer, money, Destination::Customer(intent.payee));
+        placement.order.reference = intent.reference;
+        placement.order.purpose = Some(Purpose::Capture(id));
+        self.answer(&it, self.place(&it, placement, None).await?)
+            .await
+    }
+
+    /// Pays the firm's own payment request `id`, in its asset.
+    pub async fn pay_request(
+        &self,
+        mut it: Ordering,
+        id: Id,
+        request: &QrPayment,
+    ) -> Reply<Payment> {
+        let money = self.read_money(&request.amount, &request.asset).await?;
+        let Named {
+            ids: [payer],
+            phones,
+        } = self.resolve([id_or_phone(&request.from)?]).await?;
+        let Intended { intent, .. } = self.books.intent(IntentKind::Request, id).await?;
+        let mut placement = Placement {
+            named: phones,
+            ..it.placement(payer, money, Destination::Customer(intent.payee))
+        };
+        check_two_customers(&placement)?;
+        placement.order.reference = intent.reference;
+        placement.order.purpose = Some(Purpose::Request(id));
+        self.answer(&it, self.place(&it, placement, None).await?)
+            .await
+    }
+
+    /// Cancels a request or voids a hold. One that has ended unpaid stays as it is, so this needs no idempotency key.
+    pub async fn end_intent(&self, token: &str, kind: IntentKind, id: &str) -> Reply<Intended> {
+        let intent = self.books.intent(kind, kind.read(id)?).await?.intent.key.id;
+        let by = Some(to_text("a token's name", token)?);
+        let decision = self.ask(Request::End(Ending { intent, by })).await?;
+        let row = self.books.intent(kind, intent).await?;
+        match row.state {
+            IntentState::Paid(_) => Err(Reason::AlreadyPaid.into()),
+            IntentState::Cancelled | IntentState::Expired => Ok(row),
+            IntentState::Open | IntentState::Paying => Err(unrecorded(decision)),
+        }
+    }
+
+    async fn made_by(
+        &self,
+        it: &Ordering,
+        answered: Answered,
+        kind: IntentKind,
+    ) -> Reply<Intended> {
+        if matches!(&answered.answer, Answer::Intent(key) if key.request == it.key.request) {
+            return self.books.intent(kind, answered.id).await;
+        }
+        let refusal = self.answer(it, answered).await.err();
+        Err(refusal.unwrap_or_else(|| unrecorded(Decision::KeyReused)))
+    }
+}
+
+fn check_two_customers(placement: &Placement) -> Reply<()> {
+    match placement.order.spends_nothing() {
+        true => Err(ErrorCode::BadRequest.because("the payer and the payee are the same customer")),
+        false => Ok(()),
+    }
+}
