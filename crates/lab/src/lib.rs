@@ -15,7 +15,6 @@ pub mod fuzz;
 pub mod gateways;
 pub mod genesis;
 pub mod hosts;
-pub mod lateness;
 pub mod load;
 pub mod local;
 pub mod measure;

@@ -8,7 +8,7 @@ use tokio::task::JoinSet;
 use super::back_end::BackEnd;
 use super::script::Order;
 use crate::clock::Clock;
-use crate::lateness::{FellBehind, Lateness};
+use crate::load::Punctuality;
 use crate::measure::Latencies;
 
 /// Returns how late the orders were begun, once the last is done. It fails at once if the load falls behind.
@@ -17,34 +17,27 @@ pub async fn dispatch(
     back_ends: Vec<Arc<BackEnd>>,
     clock: Clock,
 ) -> anyhow::Result<Latencies> {
-    let (starts, mut errands) = (
-        Arc::<Mutex<(Lateness, Latencies)>>::default(),
-        JoinSet::new(),
-    );
+    let punctuality = Arc::new(Punctuality::of(script.len() as u64));
+    let (lateness, mut errands) = (Arc::<Mutex<Latencies>>::default(), JoinSet::new());
     for (number, &order) in (0..).zip(script.iter()) {
         if order.due >= clock.now() {
             clock.until(order.due).await;
         }
-        let (back_end, starts) = (
-            back_ends[usize::from(order.payer.firm)].clone(),
-            starts.clone(),
-        );
+        punctuality.check()?;
+        let back_end = back_ends[usize::from(order.payer.firm)].clone();
+        let (punctuality, lateness) = (punctuality.clone(), lateness.clone());
         errands.spawn(async move {
-            {
-                let ((rule, lateness), now) = (&mut *starts.lock(), clock.now());
-                lateness.record(now.saturating_sub(order.due));
-                rule.note(order.due, now)?;
-            }
+            let now = clock.now();
+            punctuality.note(order.due, now);
+            lateness.lock().record(now.saturating_sub(order.due));
             back_end.carry_out(number, order, clock).await;
-            Ok::<(), FellBehind>(())
         });
         while let Some(ended) = errands.try_join_next() {
-            ended??;
+            ended?;
         }
         tokio::task::consume_budget().await;
     }
-    while let Some(ended) = errands.join_next().await {
-        ended??;
-    }
-    Ok(std::mem::take(&mut starts.lock().1))
+    errands.join_all().await;
+    punctuality.check()?;
+    Ok(std::mem::take(&mut lateness.lock()))
 }

@@ -23,7 +23,6 @@ use self::phases::PhaseFigures;
 use crate::catch_up;
 use crate::check::{CatchUp, Findings, Promise, Timeline};
 use crate::faults::Episode;
-use crate::gateways;
 use crate::measure::{Heard, SlowPayment, TICK, Tally, Tick};
 use crate::plan::{Options, Setting};
 use crate::report::Report;
@@ -43,7 +42,7 @@ pub struct Fields {
     pub validators: usize,
     pub wallets: u32,
     pub phases: Vec<PhaseFigures>,
-    pub gateways: Option<gateways::Figures>,
+    pub gateways: Option<crate::gateways::Figures>,
     /// The mean number that all nodes together kept busy.
     pub node_cores: f64,
     pub slowest: Vec<SlowPayment>,
@@ -135,18 +134,7 @@ pub fn judge(
 
     let tally = &clients.tally;
     let observations = Observations::new(&hosts, &clients);
-    let (phases, gateways) = match clients.gateways.clone() {
-        None => (
-            phases::figures(setting, tally, &observations, &mut findings),
-            None,
-        ),
-        Some(outcome) => {
-            findings.absorb(outcome.findings);
-            (Vec::new(), Some(outcome.figures))
-        }
-    };
-    let nodes = hosts.iter().flat_map(|host| host.usage.values());
-    let gateway_faults = setting.workload.gateways.iter().flat_map(|it| &it.faults);
+    let phases = phases::figures(setting, tally, &observations, &mut findings);
     let arrival = hosts
         .iter()
         .find_map(|host| host.arrival)
@@ -160,6 +148,12 @@ pub fn judge(
         };
         episode.targets.iter().all(treated)
     };
+    let gateways = clients.gateways.clone().map(|outcome| {
+        findings.absorb(outcome.findings);
+        outcome.figures
+    });
+    let gateway_faults = setting.workload.gateways.iter().flat_map(|it| &it.faults);
+    let nodes = hosts.iter().flat_map(|host| host.usage.values());
     let fields = Fields {
         options: setting.plan.options.clone(),
         seed: setting.workload.seed,

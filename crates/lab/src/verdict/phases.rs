@@ -71,6 +71,9 @@ pub fn figures(
     observations: &Observations,
     findings: &mut Findings,
 ) -> Vec<PhaseFigures> {
+    if setting.workload.gateways.is_some() {
+        return Vec::new();
+    }
     check_stalls(&setting.workload, tally, findings);
     let nothing = PhaseTally::default();
     let mut calm = None;
