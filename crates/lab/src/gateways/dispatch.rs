@@ -10,6 +10,7 @@ use super::script::Order;
 use crate::clock::Clock;
 use crate::load::Punctuality;
 use crate::measure::Latencies;
+use crate::workload::OrderKind;
 
 /// Returns how late the orders were begun, once the last is done. It fails at once if the load falls behind.
 pub async fn dispatch(
@@ -26,11 +27,19 @@ pub async fn dispatch(
         punctuality.check()?;
         let back_end = back_ends[usize::from(order.payer.firm)].clone();
         let (punctuality, lateness) = (punctuality.clone(), lateness.clone());
+        let script = script.clone();
         errands.spawn(async move {
             let now = clock.now();
             punctuality.note(order.due, now);
             lateness.lock().record(now.saturating_sub(order.due));
-            back_end.carry_out(number, order, clock).await;
+            match (
+                order.kind,
+                &script[number as usize..][..order.payout_rows.into()],
+            ) {
+                (OrderKind::Payout, []) => {}
+                (OrderKind::Payout, rows) => Box::pin(back_end.pay_out(number, rows, clock)).await,
+                _ => back_end.carry_out(number, order, clock).await,
+            }
         });
         while let Some(ended) = errands.try_join_next() {
             ended?;

@@ -26,5 +26,8 @@ mod threads;
 mod usage;
 mod waits;
 
+#[cfg(test)]
+mod tests;
+
 pub use figures::Figures;
 pub use scheme::{Outcome, Scheme};

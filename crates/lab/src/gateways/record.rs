@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 
 use rayon::slice::ParallelSliceMut;
 
-use super::terms::{Customer, Firm, Holdings, Money, OrderNumber};
+use super::terms::{Customer, Firm, Holdings, Key, Money, OrderNumber, PayoutId};
 use crate::clock::Micros;
 
 #[derive(Clone, Debug, Default)]
 pub struct Record {
     pub answers: Vec<Answer>,
+    pub payouts: Vec<PayoutAnswer>,
     /// Those that were taken, copies included.
     pub webhooks: Vec<Webhook>,
     pub balance_reads: Vec<BalanceRead>,
@@ -17,6 +18,15 @@ pub struct Record {
     pub failures: BTreeMap<String, u64>,
     /// Replies and webhooks that make no sense, such as one with a bad signature.
     pub nonsense: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct PayoutAnswer {
+    /// The number of its first row.
+    pub first: OrderNumber,
+    pub id: PayoutId,
+    /// Once it is: how many rows were paid, and how many cents.
+    pub completed: Option<(u32, u64)>,
 }
 
 /// A final one.
@@ -62,11 +72,11 @@ pub struct Webhook {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Event {
-    Ended(OrderNumber, Fate),
+    Ended(Key, Fate),
     Received(Credit),
     Traded(Paid),
-    /// A trade that the desk had agreed to has expired.
-    NotTraded,
+    /// A trade has expired, or a payout's status has changed. No money moves by these.
+    Other,
     Deposited(Credit),
 }
 
@@ -83,6 +93,7 @@ pub struct BalanceRead {
 impl Record {
     pub fn absorb(&mut self, mut other: Record) {
         self.answers.append(&mut other.answers);
+        self.payouts.append(&mut other.payouts);
         self.webhooks.append(&mut other.webhooks);
         self.balance_reads.append(&mut other.balance_reads);
         self.nonsense.append(&mut other.nonsense);

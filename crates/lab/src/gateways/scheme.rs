@@ -209,13 +209,7 @@ async fn start_firm(
         .spawn(TcpListener::bind((Ipv4Addr::LOCALHOST, 0)))
         .await??;
     let premises = ground.build(firm, listener.local_addr()?).await?;
-    let names = ground
-        .gateways
-        .firms
-        .iter()
-        .map(|it| it.name.clone())
-        .collect();
-    let back_end = BackEnd::new(firm, names, premises.api, &premises.token)?;
+    let back_end = BackEnd::new(firm, ground.gateways, premises.api, &premises.token)?;
     threads
         .handle
         .spawn(back_end.clone().receive_webhooks(listener));

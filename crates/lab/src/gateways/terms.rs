@@ -1,5 +1,7 @@
 //! Customers, keys and money: as numbers in the lab, and as texts at a gateway.
 
+use std::collections::HashMap;
+
 use trellis_ledger::AssetId;
 
 use crate::workload::Gateways;
@@ -21,6 +23,8 @@ const _: () = assert!(SCATTER.wrapping_mul(GATHER) == 1);
 pub type Firm = u16;
 /// An order's place in the script.
 pub type OrderNumber = u32;
+/// The first half of it.
+pub type PayoutId = u64;
 /// By [`AssetId`], in cents.
 pub type Holdings = [i64; ASSETS.len()];
 
@@ -35,6 +39,18 @@ pub struct Money {
     pub asset: AssetId,
     /// In cents.
     pub amount: u64,
+}
+
+/// An idempotency key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Key {
+    Order(OrderNumber),
+    /// The gateway's own, for one attempt at a payout's row. Rows count from 1.
+    Row {
+        payout: PayoutId,
+        row: u32,
+        attempt: u16,
+    },
 }
 
 impl Customer {
@@ -58,8 +74,30 @@ pub fn key_of(order: OrderNumber) -> String {
     format!("{:08x}-{order:027}", order.wrapping_mul(SCATTER))
 }
 
-pub fn order_with_key(key: &str) -> Option<OrderNumber> {
-    key.split_once('-')?.1.parse().ok()
+pub fn payout_with_id(id: &str) -> Option<PayoutId> {
+    PayoutId::from_str_radix(id.strip_prefix("po_")?.get(..16)?, 16).ok()
+}
+
+impl Key {
+    pub fn parse(text: &str) -> Option<Key> {
+        let Some((payout, rest)) = text.split_once('·') else {
+            return text.split_once('-')?.1.parse().ok().map(Key::Order);
+        };
+        let (row, attempt) = rest.split_once('·')?;
+        Some(Key::Row {
+            payout: payout_with_id(payout)?,
+            row: row.parse().ok()?,
+            attempt: attempt.parse().ok()?,
+        })
+    }
+
+    /// `payouts` has the number of each one's first row.
+    pub fn order(self, payouts: &HashMap<PayoutId, OrderNumber>) -> Option<OrderNumber> {
+        match self {
+            Key::Order(number) => Some(number),
+            Key::Row { payout, row, .. } => payouts.get(&payout)?.checked_add(row.checked_sub(1)?),
+        }
+    }
 }
 
 pub fn decimal(cents: u64) -> String {

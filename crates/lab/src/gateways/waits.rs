@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::back_end::GIVE_UP_AFTER;
 use super::record::{Answer, Credit, Event, Fate, Record};
 use super::script::Order;
-use super::terms::Firm;
+use super::terms::{Firm, Key};
 use crate::check::Findings;
 use crate::clock::{Micros, SECOND, seconds};
 use crate::measure::{Latencies, SLICE_S, worst_30s_p99_s};
@@ -160,10 +160,12 @@ impl Tally {
 }
 
 fn bound_s(phase: &Phase, kind: OrderKind) -> Option<f64> {
-    phase
-        .exchange_p99_s
-        .filter(|_| kind == OrderKind::Exchange)
-        .or(phase.p99_s)
+    match kind {
+        OrderKind::Exchange => phase.exchange_p99_s.or(phase.p99_s),
+        // Its rows give way to orders that somebody waits for.
+        OrderKind::Payout => None,
+        _ => phase.p99_s,
+    }
 }
 
 /// A fault can touch an order that its firm has a part in, and that may still be under way when it strikes.
@@ -198,11 +200,25 @@ fn endings(script: &[Order], record: &mut Record) -> Vec<(Option<Micros>, Option
     for answer in &record.answers {
         first_answers[answer.order as usize].get_or_insert(*answer);
     }
+    let payouts = HashMap::from_iter(record.payouts.iter().map(|it| (it.id, it.first)));
     // Nothing tells equal credits of one ledger apart, so each of their orders takes one of their webhooks.
     let mut webhooks = HashMap::<Credit, Vec<Micros>>::new();
     for first in record.deliveries().map(|copies| copies[0]) {
-        if let Event::Received(credit) = first.event {
-            webhooks.entry(credit).or_default().push(first.heard);
+        match first.event {
+            Event::Received(credit) => webhooks.entry(credit).or_default().push(first.heard),
+            // The payer's back end has a row's answer from its webhook.
+            Event::Ended(key @ Key::Row { .. }, fate @ Fate::Paid(_)) => {
+                if let Some(order) = key.order(&payouts)
+                    && let Some(answer) = first_answers.get_mut(order as usize)
+                {
+                    *answer = Some(Answer {
+                        order,
+                        heard: first.heard,
+                        fate,
+                    });
+                }
+            }
+            _ => {}
         }
     }
     let ending = |(order, answer): (&Order, Option<Answer>)| match (

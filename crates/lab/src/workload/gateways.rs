@@ -16,6 +16,8 @@ pub struct Gateways {
     pub desk: String,
     /// The share of each firm's customers that get money to begin with. Only they pay.
     pub funded: f64,
+    /// With this, a back end sends its orders in bulk, and this long apart.
+    pub bulk_ms: Option<u64>,
     /// Settings of every database server.
     #[serde(default)]
     pub postgres: BTreeMap<String, String>,
@@ -43,6 +45,8 @@ pub enum OrderKind {
     Remittance,
     /// A remittance in another asset, through the desk.
     Exchange,
+    /// A row of a payout, to a customer of any firm.
+    Payout,
     /// A payment within a firm, of more than its payer has.
     Refusal,
 }

@@ -23,6 +23,7 @@ pub struct Traffic {
     pub invalid: BTreeMap<Flaw, f64>,
     pub retry_s: f64,
     pub orders: BTreeMap<OrderKind, f64>,
+    pub payout_rows: u16,
     pub balance_reads: f64,
 }
 
@@ -109,6 +110,7 @@ impl Default for Traffic {
             invalid: BTreeMap::new(),
             retry_s: 5.0,
             orders: BTreeMap::from([(OrderKind::Within, 1.0)]),
+            payout_rows: 1_000,
             balance_reads: 0.0,
         }
     }
@@ -118,7 +120,7 @@ impl Traffic {
     pub(super) fn check_keys(keys: &toml::Table, has_gateways: bool) -> anyhow::Result<()> {
         keys.keys().try_for_each(|key| match key.as_str() {
             "senders" | "receivers" | "duplicate" | "status_reads" => Ok(()),
-            "orders" | "balance_reads" => check_use(key, true, has_gateways),
+            "orders" | "payout_rows" | "balance_reads" => check_use(key, true, has_gateways),
             _ => check_use(key, false, has_gateways),
         })
     }
@@ -149,6 +151,7 @@ impl Traffic {
         }
         check_weights("shapes", self.shapes.values().copied())?;
         check_weights("orders", self.orders.values().copied())?;
+        check_positive("payout_rows", self.payout_rows.into())?;
         check_amount("balance_reads", self.balance_reads)?;
         check_share("chain_confirmed", self.chain_confirmed)?;
         check_share("chain_pending", self.chain_pending)?;

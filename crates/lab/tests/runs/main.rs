@@ -2,6 +2,7 @@
 
 mod a_latecomer_catches_up;
 mod a_run_passes_and_reports;
+mod gateways_keep_their_promises;
 mod hosts_run_by_the_clock;
 
 use std::path::{Path, PathBuf};

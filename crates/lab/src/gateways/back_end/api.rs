@@ -72,6 +72,13 @@ impl Call {
 }
 
 impl Failure {
+    pub fn senseless(message: impl ToString) -> Failure {
+        Failure {
+            retry: false,
+            ..Failure::passing("unreadable", message)
+        }
+    }
+
     pub fn passing(code: &str, message: impl ToString) -> Failure {
         Failure {
             code: code.into(),
@@ -105,9 +112,8 @@ impl Api {
         let reply = reply.map_err(anyhow::Error::from).flatten();
         match reply.map_err(|error| Failure::passing("no reply", error.root_cause()))? {
             (status, body) if status.is_success() => Ok(body),
-            (status, body) => Err(serde_json::from_slice(&body).unwrap_or_else(|_| Failure {
-                retry: false,
-                ..Failure::passing(status.as_str(), String::from_utf8_lossy(&body))
+            (status, body) => Err(serde_json::from_slice(&body).unwrap_or_else(|_| {
+                Failure::senseless(format!("{status} {}", String::from_utf8_lossy(&body)))
             })),
         }
     }

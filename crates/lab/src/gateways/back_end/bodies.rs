@@ -5,9 +5,7 @@ use serde::Deserialize;
 use super::api::{Call, Failure};
 use crate::gateways::record::{Credit, Event, Fate, Paid};
 use crate::gateways::script::Order;
-use crate::gateways::terms::{
-    Customer, Firm, Holdings, OrderNumber, decimal, key_of, money, order_with_key,
-};
+use crate::gateways::terms::{Customer, Firm, Holdings, Key, OrderNumber, decimal, key_of, money};
 use crate::workload::OrderKind;
 
 /// The payee is named by its phone number. `firms` are the names of all.
@@ -16,6 +14,7 @@ pub fn request(number: OrderNumber, order: &Order, firms: &[String]) -> Call {
     let firm = &firms[usize::from(order.payee.firm)];
     let (path, rest) = match order.kind {
         OrderKind::Within | OrderKind::Refusal => ("/v1/payments", String::new()),
+        OrderKind::Payout => unreachable!("a row is sent with its payout"),
         OrderKind::Remittance => ("/v1/remittances", format!(r#","firm":"{firm}""#)),
         OrderKind::Exchange => (
             "/v1/remittances",
@@ -100,10 +99,10 @@ impl Envelope<'_, Data<'_>> {
         let data = &self.data;
         match (self.kind, data.idempotency_key) {
             ("payment.confirmed" | "payment.expired", Some(key)) => {
-                Some(Event::Ended(order_with_key(key)?, data.fate(firm)?))
+                Some(Event::Ended(Key::parse(key)?, data.fate(firm)?))
             }
             ("payment.confirmed", None) => data.paid(firm).map(Event::Traded),
-            ("payment.expired", None) => Some(Event::NotTraded),
+            ("payment.expired" | "payout.running" | "payout.completed", _) => Some(Event::Other),
             ("transfer.received" | "remittance.received", _) => {
                 data.credit(firm).map(Event::Received)
             }

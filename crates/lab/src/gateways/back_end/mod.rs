@@ -2,7 +2,9 @@
 
 mod api;
 mod bodies;
+mod bulk;
 mod ordering;
+mod payouts;
 mod receiver;
 
 use std::net::SocketAddr;
@@ -18,10 +20,12 @@ pub use self::api::Call;
 pub use self::bodies::Status;
 
 use self::api::{Api, Failure};
+use self::bulk::Bulk;
 use self::receiver::Mood;
 use super::record::{Fate, Record};
 use super::terms::{Firm, WEBHOOK_SECRET};
 use crate::clock::{Clock, Micros, SECOND};
+use crate::workload::Gateways;
 
 /// From when an order was due.
 pub const GIVE_UP_AFTER: Micros = 30 * SECOND;
@@ -34,7 +38,7 @@ const NONSENSE_KEPT: usize = 100;
 
 pub struct BackEnd {
     pub firm: Firm,
-    pub api: Api,
+    pub api: Arc<Api>,
     pub mood: Mutex<Mood>,
     pub record: Mutex<Record>,
     /// It is set when the run starts. What is heard before that is heard at 0.
@@ -43,6 +47,9 @@ pub struct BackEnd {
     firms: Vec<String>,
     /// A connection belongs to the threads that first use it, so those of the lab's own looks are kept apart.
     monitor: Api,
+    gather: Option<Duration>,
+    /// By the payee's firm, and by whether they go through the desk.
+    bulks: Vec<[OnceLock<Bulk>; 2]>,
     workers: Semaphore,
     known_ledger: AtomicU64,
     verifier: standardwebhooks::Webhook,
@@ -51,18 +58,20 @@ pub struct BackEnd {
 impl BackEnd {
     pub fn new(
         firm: Firm,
-        firms: Vec<String>,
+        gateways: &Gateways,
         address: SocketAddr,
         token: &str,
     ) -> anyhow::Result<Arc<BackEnd>> {
         Ok(Arc::new(BackEnd {
             firm,
-            api: Api::new(address, token)?,
+            api: Api::new(address, token)?.into(),
+            gather: gateways.bulk_ms.map(Duration::from_millis),
+            bulks: gateways.firms.iter().map(|_| Default::default()).collect(),
             monitor: Api::new(address, token)?,
             mood: Mutex::default(),
             record: Mutex::default(),
             clock: OnceLock::new(),
-            firms,
+            firms: gateways.firms.iter().map(|it| it.name.clone()).collect(),
             workers: Semaphore::new(AT_ONCE),
             known_ledger: AtomicU64::new(0),
             verifier: standardwebhooks::Webhook::new(WEBHOOK_SECRET)?,

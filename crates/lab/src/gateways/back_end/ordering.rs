@@ -7,11 +7,13 @@ use tokio::time::{sleep, timeout_at};
 
 use super::api::{Call, Failure};
 use super::bodies::{Balances, Data, request};
+use super::bulk::Bulk;
 use super::{BackEnd, GIVE_UP_AFTER};
 use crate::clock::Clock;
 use crate::gateways::record::{Answer, BalanceRead, Fate};
 use crate::gateways::script::Order;
 use crate::gateways::terms::{Customer, OrderNumber};
+use crate::workload::OrderKind;
 
 /// Copies and status checks come this long after the answer, so that some have a fault in between.
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
@@ -20,7 +22,8 @@ impl BackEnd {
     pub async fn carry_out(&self, number: OrderNumber, order: Order, clock: Clock) {
         let errand = async {
             let call = request(number, &order, &self.firms);
-            let id = self.learn_fate(number, &call).await;
+            let bulk = self.bulk_for(&order);
+            let id = self.learn_fate(number, &call, bulk).await;
             for _ in 0..order.balance_reads {
                 self.read_balances(order.payer).await;
             }
@@ -28,20 +31,37 @@ impl BackEnd {
                 sleep(ASK_AGAIN_AFTER).await;
             }
             for _ in 0..order.duplicates {
-                self.learn_fate(number, &call).await;
+                self.learn_fate(number, &call, bulk).await;
             }
             for id in (0..order.status_reads).flat_map(|_| &id) {
-                self.learn_fate(number, &Call::get(format!("/v1/payments/{id}")))
+                self.learn_fate(number, &Call::get(format!("/v1/payments/{id}")), None)
                     .await;
             }
         };
         _ = timeout_at(clock.instant(order.due + GIVE_UP_AFTER), errand).await;
     }
 
+    fn bulk_for(&self, order: &Order) -> Option<&Bulk> {
+        let ways = &self.bulks[usize::from(order.payee.firm)];
+        let (way, gather) = (
+            &ways[usize::from(order.kind == OrderKind::Exchange)],
+            self.gather?,
+        );
+        Some(way.get_or_init(|| Bulk::start(self.api.clone(), gather)))
+    }
+
     /// Asks until the answer is final, and records it. Returns the payment's id, unless it was refused.
-    async fn learn_fate(&self, order: OrderNumber, call: &Call) -> Option<String> {
+    async fn learn_fate(
+        &self,
+        order: OrderNumber,
+        call: &Call,
+        bulk: Option<&Bulk>,
+    ) -> Option<String> {
         let outcome = self.insist(|| async {
-            let body = self.api.send(call).await?;
+            let body = match bulk {
+                Some(bulk) => bulk.send(call).await?,
+                None => self.api.send(call).await?,
+            };
             let payment: Data = serde_json::from_slice(&body).unwrap_or_default();
             if payment.status == "pending" {
                 return Err(Failure::passing("pending", "it is not settled yet"));

@@ -1,19 +1,21 @@
 //! The firms' logs, read from the ledgers with their view keys, in the lab's own terms.
 
-use anyhow::Context;
+use anyhow::{Context, bail};
 use trellis_books::records::{self, Reason, Record};
 use trellis_books::{Logged, Reader, Text};
 use trellis_ledger::accounts::Outcome;
 use trellis_ledger::{Hash, Ledger};
 
 use crate::gateways::record::Fate;
-use crate::gateways::terms::{Customer, Firm, Money, OrderNumber, order_with_key};
+use crate::gateways::terms::{Customer, Firm, Key, Money, OrderNumber, PayoutId};
 
 #[derive(Clone, Debug)]
 pub enum Fact {
     /// It takes effect at once, or else when its transfer settles.
     Deal(Option<Hash>, Deal),
-    Refusal(OrderNumber, Fate),
+    Refusal(Key, Fate),
+    /// With the number of its first row.
+    Payout(PayoutId, OrderNumber),
     /// If this ends the transfer, its orders are refused for good.
     Cancellation(Hash, Fate),
     Result(Hash, Outcome),
@@ -21,7 +23,7 @@ pub enum Fact {
 
 #[derive(Clone, Debug, Default)]
 pub struct Deal {
-    pub order: Option<(OrderNumber, Swap)>,
+    pub order: Option<(Key, Swap)>,
     pub trade: Option<Swap>,
     pub credit: Option<(Customer, Money)>,
 }
@@ -58,16 +60,23 @@ fn fact_of(firm: Firm, transfer: Option<Hash>, record: &Record) -> anyhow::Resul
     };
     Ok(match record {
         Record::Deal(deal) => Some(Fact::Deal(transfer, deal_of(firm, deal)?)),
-        Record::Refusal(it) => Some(Fact::Refusal(number_of(&it.key)?, fate(it.reason))),
+        Record::Refusal(it) => Some(Fact::Refusal(key_of(&it.key)?, fate(it.reason))),
         Record::Cancellation(it) => it
             .reason
             .map(|reason| Fact::Cancellation(it.transfer, fate(reason))),
+        Record::Payout(it) => match key_of(&it.key)? {
+            Key::Order(first) => Some(Fact::Payout(
+                PayoutId::from_be_bytes(it.key.id.0.as_chunks().0[0]),
+                first,
+            )),
+            Key::Row { .. } => bail!("its key is a row's"),
+        },
         _ => None,
     })
 }
 
-fn number_of(key: &records::Key) -> anyhow::Result<OrderNumber> {
-    order_with_key(key.text.as_str()).context("its key is not the lab's")
+fn key_of(key: &records::Key) -> anyhow::Result<Key> {
+    Key::parse(key.text.as_str()).context("its key is not the lab's")
 }
 
 fn deal_of(firm: Firm, recorded: &records::Deal) -> anyhow::Result<Deal> {
@@ -84,7 +93,7 @@ fn deal_of(firm: Firm, recorded: &records::Deal) -> anyhow::Result<Deal> {
     let mut deal = Deal::default();
     if let Some(order) = &recorded.order {
         deal.order = Some((
-            number_of(&order.key)?,
+            key_of(&order.key)?,
             swap(&order.payer, order.paid, order.received)?,
         ));
         if let Some(payee) = order.payee() {

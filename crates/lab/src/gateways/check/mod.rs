@@ -1,9 +1,9 @@
 //! Replays every firm's account with its view key, and holds each answer, webhook and balance to that.
 
 mod gathering;
-mod log;
-mod promises;
-mod replay;
+pub(super) mod log;
+pub(super) mod promises;
+pub(super) mod replay;
 
 pub use gathering::Gathering;
 pub use promises::check;

@@ -1,6 +1,6 @@
 //! Holds what the back ends were told to what the ledgers say, by the promises of `docs/gateway.md`.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use rayon::slice::ParallelSliceMut;
 
@@ -9,7 +9,7 @@ use crate::check::{Findings, Promise};
 use crate::clock::Micros;
 use crate::gateways::record::{BalanceRead, Credit, Event, Fate, Paid, Record};
 use crate::gateways::script::Order;
-use crate::gateways::terms::{Customer, Firm, Holdings};
+use crate::gateways::terms::{Customer, Firm, Holdings, Key};
 
 /// All but the back ends' own record.
 #[derive(Clone, Default)]
@@ -37,12 +37,17 @@ pub fn check(script: &[Order], record: &mut Record, evidence: &Evidence) -> Find
     }
     check_orders(script, replay, &mut findings);
     for answer in &record.answers {
-        let (order, told, fate) = (answer.order, answer.fate, replay.fates.get(&answer.order));
+        let (order, told, fate) = (
+            answer.order,
+            answer.fate,
+            replay.fates.get(&Key::Order(answer.order)),
+        );
         if fate != Some(&told) {
             let what = format!("order {order} was answered {told:?}, but the ledger has {fate:?}");
             findings.violate(Promise::FinalAnswers, what);
         }
     }
+    check_payouts(record, replay, &mut findings);
     check_webhooks(record, evidence, &mut findings);
     for read in record
         .balance_reads
@@ -62,8 +67,8 @@ pub fn check(script: &[Order], record: &mut Record, evidence: &Evidence) -> Find
 
 /// Each order that was paid moved just what it said, to its payee and in the same ledger. Nobody else got anything.
 fn check_orders(script: &[Order], replay: &Replay, findings: &mut Findings) {
-    let mut owed = Vec::new();
-    for (number, fate) in &replay.fates {
+    let (mut owed, mut are_paid) = (Vec::new(), HashSet::new());
+    for (key, fate) in &replay.fates {
         let Fate::Paid(Paid {
             ledger,
             payer,
@@ -73,7 +78,14 @@ fn check_orders(script: &[Order], replay: &Replay, findings: &mut Findings) {
         else {
             continue;
         };
-        let order = script.get(*number as usize);
+        let number = key.order(&replay.payouts);
+        if !are_paid.insert(number) {
+            findings.violate(
+                Promise::PaidOnce,
+                format!("{key:?} paid an order that another key paid"),
+            );
+        }
+        let order = number.and_then(|it| script.get(it as usize));
         if order.map(|it| (it.payer, it.paid(), it.received())) != Some((payer, paid, received)) {
             findings.violate(Promise::AsOrdered, format!("{order:?} became {fate:?}"));
         }
@@ -96,6 +108,25 @@ fn check_orders(script: &[Order], replay: &Replay, findings: &mut Findings) {
     }
 }
 
+fn check_payouts(record: &Record, replay: &Replay, findings: &mut Findings) {
+    let mut totals = HashMap::<_, (u32, u64)>::new();
+    for decided in &replay.fates {
+        if let (Key::Row { payout, .. }, Fate::Paid(it)) = decided {
+            let (rows, cents) = totals.entry(payout).or_default();
+            (*rows, *cents) = (*rows + 1, *cents + it.paid.amount);
+        }
+    }
+    for answer in &record.payouts {
+        let total = totals.get(&answer.id).copied().unwrap_or_default();
+        if replay.payouts.get(&answer.id) != Some(&answer.first)
+            || answer.completed.is_some_and(|it| it != total)
+        {
+            let what = format!("a back end got {answer:?}, but the ledgers have paid {total:?}");
+            findings.violate(Promise::FinalAnswers, what);
+        }
+    }
+}
+
 fn check_webhooks(record: &mut Record, evidence: &Evidence, findings: &mut Findings) {
     let mut told: Vec<(Firm, Event)> = Vec::new();
     for copies in record.deliveries() {
@@ -106,7 +137,7 @@ fn check_webhooks(record: &mut Record, evidence: &Evidence, findings: &mut Findi
                 format!("one id was {first:?}, and then {other:?}"),
             );
         }
-        told.extend((first.event != Event::NotTraded).then_some((first.firm, first.event)));
+        told.extend((first.event != Event::Other).then_some((first.firm, first.event)));
     }
     for (event, surplus) in surpluses(told, evidence.replay.events.iter().copied()) {
         if surplus > 0 {

@@ -8,12 +8,14 @@ use trellis_ledger::accounts::Outcome;
 use super::log::{Deal, Fact, Swap};
 use crate::check::{Findings, Promise};
 use crate::gateways::record::{Credit, Event, Fate, Paid};
-use crate::gateways::terms::{Customer, Firm, Holdings, Money, OrderNumber};
+use crate::gateways::terms::{Customer, Firm, Holdings, Key, Money, OrderNumber, PayoutId};
 
 #[derive(Clone, Default)]
 pub struct Replay {
-    /// Of the orders that are decided for good.
-    pub fates: HashMap<OrderNumber, Fate>,
+    /// Of the keys that are decided for good.
+    pub fates: HashMap<Key, Fate>,
+    /// The number of each one's first row.
+    pub payouts: HashMap<PayoutId, OrderNumber>,
     /// Each with the firm whose back end must hear of it.
     pub events: Vec<(Firm, Event)>,
     /// What each customer held after each ledger that changed that.
@@ -53,7 +55,8 @@ impl Replay {
         match fact {
             Fact::Deal(None, deal) => self.settle(ledger, firm, deal),
             Fact::Deal(Some(id), deal) => self.open.entry((firm, id)).or_default().deals.push(deal),
-            Fact::Refusal(order, fate) => self.decide(order, fate),
+            Fact::Payout(id, first) => _ = self.payouts.insert(id, first),
+            Fact::Refusal(key, fate) => self.decide(key, fate),
             Fact::Cancellation(id, fate) => {
                 if let Some(transfer) = self.open.get_mut(&(firm, id)) {
                     transfer.if_cancelled = Some(fate);
@@ -71,10 +74,10 @@ impl Replay {
                     match (outcome, deal.order) {
                         (Outcome::Settled, _) => self.settle(ledger, firm, deal),
                         (_, None) => {}
-                        (Outcome::Cancelled, Some((order, _))) => if_cancelled
+                        (Outcome::Cancelled, Some((key, _))) => if_cancelled
                             .into_iter()
-                            .for_each(|fate| self.decide(order, fate)),
-                        (_, Some((order, _))) => self.end(firm, order, Fate::Expired),
+                            .for_each(|fate| self.decide(key, fate)),
+                        (_, Some((key, _))) => self.end(firm, key, Fate::Expired),
                     }
                 }
             }
@@ -88,9 +91,9 @@ impl Replay {
             paid: it.gives,
             received: it.gets,
         };
-        if let Some((order, swap)) = deal.order {
+        if let Some((key, swap)) = deal.order {
             self.change(ledger, swap.customer, swap.gives, -1);
-            self.end(firm, order, Fate::Paid(paid(swap)));
+            self.end(firm, key, Fate::Paid(paid(swap)));
         }
         if let Some(trade) = deal.trade {
             self.change(ledger, trade.customer, trade.gives, -1);
@@ -111,15 +114,14 @@ impl Replay {
     }
 
     /// Unlike a refusal, this has a webhook.
-    fn end(&mut self, firm: Firm, order: OrderNumber, fate: Fate) {
-        self.decide(order, fate);
-        self.events.push((firm, Event::Ended(order, fate)));
+    fn end(&mut self, firm: Firm, key: Key, fate: Fate) {
+        self.decide(key, fate);
+        self.events.push((firm, Event::Ended(key, fate)));
     }
 
-    fn decide(&mut self, order: OrderNumber, fate: Fate) {
-        if let Some(earlier) = self.fates.insert(order, fate) {
-            let what =
-                format!("the ledger has order {order} as {earlier:?}, and again as {fate:?}");
+    fn decide(&mut self, key: Key, fate: Fate) {
+        if let Some(earlier) = self.fates.insert(key, fate) {
+            let what = format!("the ledger has {key:?} as {earlier:?}, and again as {fate:?}");
             self.findings.violate(Promise::PaidOnce, what);
         }
     }

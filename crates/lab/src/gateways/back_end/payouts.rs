@@ -1,0 +1,63 @@
+//! One payout, from when it is due until it is completed.
+
+use serde::Deserialize;
+use serde_json::json;
+use tokio::time::timeout_at;
+
+use super::api::{Call, Failure};
+use super::{BackEnd, GIVE_UP_AFTER};
+use crate::clock::Clock;
+use crate::gateways::record::PayoutAnswer;
+use crate::gateways::script::Order;
+use crate::gateways::terms::{OrderNumber, decimal, key_of, money, payout_with_id};
+
+#[derive(Deserialize)]
+struct Payout {
+    id: String,
+    status: String,
+    paid_amount: String,
+    asset: String,
+    rows: Counts,
+}
+
+#[derive(Deserialize)]
+struct Counts {
+    paid: u32,
+}
+
+impl BackEnd {
+    /// `first` is the number of the first of its `rows`.
+    pub async fn pay_out(&self, first: OrderNumber, rows: &[Order], clock: Clock) {
+        let row = |it: &Order| {
+            let firm = &self.firms[usize::from(it.payee.firm)];
+            json!({"to": it.payee.phone(), "firm": firm, "amount": decimal(it.cents)})
+        };
+        let body = json!({"from": rows[0].payer.id(), "asset": "USD", "rows": Vec::from_iter(rows.iter().map(row))});
+        let errand = async {
+            let mut call = Call::post("/v1/payouts", Some(key_of(first)), body.to_string());
+            while let Ok(Some(id)) = self.insist(|| self.learn_progress(first, &call)).await {
+                call = Call::get(format!("/v1/payouts/{id}?wait_ms=10000"));
+            }
+        };
+        _ = timeout_at(clock.instant(rows[0].due + GIVE_UP_AFTER), errand).await;
+    }
+
+    /// Returns the payout's id, if it is still running.
+    async fn learn_progress(
+        &self,
+        first: OrderNumber,
+        call: &Call,
+    ) -> Result<Option<String>, Failure> {
+        let body = self.api.send(call).await?;
+        let payout: Payout = serde_json::from_slice(&body).map_err(Failure::senseless)?;
+        let read = payout_with_id(&payout.id).zip(money(&payout.paid_amount, &payout.asset));
+        let (id, paid) = read.ok_or_else(|| Failure::senseless(String::from_utf8_lossy(&body)))?;
+        let completed = (payout.status == "completed").then_some((payout.rows.paid, paid.amount));
+        self.record.lock().payouts.push(PayoutAnswer {
+            first,
+            id,
+            completed,
+        });
+        Ok((payout.status == "running").then_some(payout.id))
+    }
+}
