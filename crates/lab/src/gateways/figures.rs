@@ -39,10 +39,11 @@ impl Figures {
         } = self;
         println!("{customers} customers, of whom {payers} pay, loaded in {opening_s:.0} s\n");
         println!(
-            "{:<20}{:<11}      due     done   p50 s   p99 s   max s  answer   worst firm  worst 30 s  bound",
+            "{:<20}{:<11}      due     done   p50 s   p99 s   max s  answer   worst firm  worst 30 s  bound  mean stages",
             "phase", "kind"
         );
         waits.rows.iter().for_each(print_row);
+        println!("the stages end with the ledger's proposal, the answer and the webhook");
         println!("\np99 s of each 5 s, by the payer's firm:");
         for (firm, p99s) in &waits.p99_s_by_time {
             println!(
@@ -77,10 +78,14 @@ fn print_row(row: &Row) {
         print!("{wait_s:>8.2}");
     }
     let bound = row.bound_s.map_or(String::new(), |it| it.to_string());
-    println!(
+    print!(
         "{:>6}{:>7.2}{:>12.2}{bound:>7}",
         row.worst_firm, row.worst_firm_p99_s, row.worst_30s_p99_s
     );
+    match row.stages_s {
+        [0.0, 0.0, 0.0] => println!(),
+        [proposed, answered, done] => println!("  {proposed:.2}+{answered:.2}+{done:.2}"),
+    }
 }
 
 fn print_usage(

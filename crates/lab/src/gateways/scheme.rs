@@ -169,15 +169,17 @@ impl<'a> Scheme<'a> {
         for back_end in &self.back_ends {
             record.absorb(std::mem::take(&mut back_end.record.lock()));
         }
-        match evidence {
+        match &evidence {
             Ok(evidence) => findings = check(&self.script, &mut record, &evidence),
             Err(error) => findings.miss(format!("the gateways were not checked: {error:#}")),
         }
+        let proposed = evidence.map(|it| it.proposed).unwrap_or_default();
         let waits = Waits::new(
             &self.setting.workload,
             self.gateways,
             &self.script,
             &mut record,
+            &proposed,
         );
         waits.check(&mut findings);
         let figures = Figures {

@@ -38,6 +38,8 @@ pub struct Row {
     pub max_s: f64,
     /// Without the wait for the webhook.
     pub answer_p99_s: f64,
+    /// The mean time until the ledger that paid an order was proposed, from then until its answer, and from then until it was done.
+    pub stages_s: [f64; 3],
     pub worst_firm: String,
     pub worst_firm_p99_s: f64,
     pub worst_30s_p99_s: f64,
@@ -50,25 +52,38 @@ enum Part {
     Fault(usize),
 }
 
+/// When an order first had the answer that it should get, and when its payee had the webhook too.
+#[derive(Default)]
+struct Ending {
+    ledger: Option<u64>,
+    answered: Option<Micros>,
+    done: Option<Micros>,
+}
+
 #[derive(Default)]
 struct Tally {
     done: u64,
     answers: Latencies,
+    /// The sums over those that are done.
+    stages: [Micros; 3],
     firms: BTreeMap<Firm, Latencies>,
     slices: BTreeMap<u64, Latencies>,
 }
 
 impl Waits {
+    /// `proposed` has the time of each ledger.
     pub fn new(
         workload: &Workload,
         gateways: &Gateways,
         script: &[Order],
         record: &mut Record,
+        proposed: &BTreeMap<u64, Micros>,
     ) -> Waits {
         let mut tallies = BTreeMap::<(Part, OrderKind), Tally>::new();
         let slices = (workload.duration_s() / SLICE_S as f64).ceil() as usize;
         let mut by_time = vec![vec![Latencies::default(); slices]; gateways.firms.len()];
-        for (order, (answered, done)) in script.iter().zip(endings(script, record)) {
+        for (order, ending) in script.iter().zip(endings(script, record)) {
+            let Ending { answered, done, .. } = ending;
             let wait = |end: Option<Micros>| {
                 end.map_or(GIVE_UP_AFTER, |end| end.saturating_sub(order.due))
             };
@@ -80,6 +95,8 @@ impl Waits {
                 order.due.saturating_sub(1) / SECOND / SLICE_S,
             );
             tally.done += u64::from(done.is_some());
+            let stages = ending.stages(order.due, proposed).unwrap_or_default();
+            tally.stages = std::array::from_fn(|it| tally.stages[it] + stages[it]);
             tally.answers.record(wait(answered));
             tally.firms.entry(firm).or_default().record(wait(done));
             tally.slices.entry(slice).or_default().record(wait(done));
@@ -125,6 +142,20 @@ impl Waits {
     }
 }
 
+impl Ending {
+    fn stages(&self, due: Micros, proposed: &BTreeMap<u64, Micros>) -> Option<[Micros; 3]> {
+        let times = [
+            due,
+            *proposed.get(&self.ledger?)?,
+            self.answered?,
+            self.done?,
+        ];
+        Some(std::array::from_fn(|it| {
+            times[it + 1].saturating_sub(times[it])
+        }))
+    }
+}
+
 impl Tally {
     fn row(&self, part: Part, kind: OrderKind, workload: &Workload, gateways: &Gateways) -> Row {
         let (part, bound_s) = match part {
@@ -151,6 +182,7 @@ impl Tally {
             p99_s: all.quantile_s(0.99),
             max_s: all.quantile_s(1.0),
             answer_p99_s: self.answers.quantile_s(0.99),
+            stages_s: self.stages.map(|sum| seconds(sum / self.done.max(1))),
             worst_firm: gateways.firms[usize::from(worst_firm)].name.clone(),
             worst_firm_p99_s,
             worst_30s_p99_s: worst_30s_p99_s(&self.slices),
@@ -194,8 +226,7 @@ fn part_of(order: &Order, workload: &Workload, gateways: &Gateways) -> Part {
         .map_or(Part::Phase(phase), Part::Fault)
 }
 
-/// For each order: when it first had the answer that it should get, and when its payee had the webhook too.
-fn endings(script: &[Order], record: &mut Record) -> Vec<(Option<Micros>, Option<Micros>)> {
+fn endings(script: &[Order], record: &mut Record) -> Vec<Ending> {
     let mut first_answers: Vec<Option<Answer>> = vec![None; script.len()];
     for answer in &record.answers {
         first_answers[answer.order as usize].get_or_insert(*answer);
@@ -225,7 +256,11 @@ fn endings(script: &[Order], record: &mut Record) -> Vec<(Option<Micros>, Option
         order.kind,
         answer.map(|it| (it.fate, it.heard)),
     ) {
-        (OrderKind::Refusal, Some((Fate::InsufficientFunds, heard))) => (Some(heard), Some(heard)),
+        (OrderKind::Refusal, Some((Fate::InsufficientFunds, heard))) => Ending {
+            ledger: None,
+            answered: Some(heard),
+            done: Some(heard),
+        },
         (_, Some((Fate::Paid(paid), heard))) => {
             let credit = Credit {
                 ledger: paid.ledger,
@@ -233,9 +268,13 @@ fn endings(script: &[Order], record: &mut Record) -> Vec<(Option<Micros>, Option
                 money: order.received(),
             };
             let told = webhooks.get_mut(&credit).and_then(Vec::pop);
-            (Some(heard), told.map(|told| told.max(heard)))
+            Ending {
+                ledger: Some(paid.ledger),
+                answered: Some(heard),
+                done: told.map(|told| told.max(heard)),
+            }
         }
-        _ => (None, None),
+        _ => Ending::default(),
     };
     script.iter().zip(first_answers).map(ending).collect()
 }

@@ -116,6 +116,7 @@ impl Run {
             &self.gateways,
             &self.script,
             &mut self.record,
+            &Default::default(),
         );
         let mut findings = Findings::default();
         waits.check(&mut findings);
