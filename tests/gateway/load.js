@@ -91,7 +91,7 @@ async function measure(site, options) {
   const create = async (name) => new Firm(site, network, name, await open(name), { webhook, batchSize: +options["batch-size"], remittances: 'default_desk = "south"\ndesk_customer = "desk"' });
   const firms = await Promise.all((options.exchange ? ["north", "east", "south"] : ["north"]).map(create));
   await Promise.all(firms.map((one) => one.setUp(firms)));
-  const [[firm, , desk], [{ database }]] = [firms, firms];
+  const [firm, , desk] = firms;
   await desk?.addCustomer("desk", {}, { KES: "100000000000" });
   await desk?.call("PUT", "/v1/rates/USD/KES", { rate: "129.25" });
   const timed = async (what, work) => {
@@ -120,6 +120,7 @@ async function measure(site, options) {
   direct.outputs = await fund(Array(30 * DIRECT_PER_SECOND).fill(payer.owner));
 
   const [gateway] = firm.gateways;
+  const programs = firms.flatMap((one) => [one.gateways[0], one.database.server]);
   const transactions = async () => {
     const text = await firm.call("GET", "/metrics");
     const read = (name) => Number(text.match(new RegExp(`^trellis_gateway_${name} (.*)`, "m"))[1]);
@@ -127,17 +128,18 @@ async function measure(site, options) {
   };
   for (const rate of options.rates.split(",").map(Number)) {
     const [pace, threads] = [{ startMs: Date.now() + 2_000, seconds }, Math.ceil(rate / RATE_OF_A_THREAD)];
-    const [before, earlier] = [[gateway, database.server].map(cpuSeconds), await transactions()];
+    const [before, earlier] = [programs.map(cpuSeconds), await transactions()];
     const load = () => onThread("throughGateway", { ...pace, rate: rate / threads, url: gateway.url, token: firm.token, customers, exchange: options.exchange });
     const [probes, ...waits] = await Promise.all([onThread("direct", { ...pace, ...direct, rate: DIRECT_PER_SECOND }), ...Array.from({ length: threads }, load)]);
     direct.outputs = probes.outputs;
-    const cores = [gateway, database.server].map((program, place) => +((cpuSeconds(program) - before[place]) / (WARM_UP_SECONDS + seconds)).toFixed(2));
+    const cores = programs.map((program, place) => +((cpuSeconds(program) - before[place]) / (WARM_UP_SECONDS + seconds)).toFixed(2));
+    const [gateway_cores, database_cores] = [0, 1].map((kind) => cores.filter((_, place) => place % 2 === kind));
     const [through, straight] = [percentiles(waits.flat()), percentiles(probes.waits)];
     const { pending_webhooks } = await firm.call("GET", "/v1/status");
     const mean = ({ seconds, count }, place) => Math.round((1_000 * (seconds - earlier[place].seconds)) / (count - earlier[place].count));
     const [mean_signing_ms, mean_posting_ms] = (await transactions()).map(mean);
     const result = { rate, gateway_ms: through, direct_ms: straight, added_p99_ms: through.p99 - straight.p99, pending_webhooks };
-    console.log(JSON.stringify({ ...result, mean_signing_ms, mean_posting_ms, gateway_cores: cores[0], database_cores: cores[1], machine_load: loadavg()[0] }));
+    console.log(JSON.stringify({ ...result, mean_signing_ms, mean_posting_ms, gateway_cores, database_cores, machine_load: loadavg()[0] }));
     await eventually("the gateway has caught up", async () => (await sleep(500), isCaughtUp()), 600_000);
   }
   if (options.reconcile) await timed("reconciling", async () => console.log(JSON.stringify(await firm.reconcile())));

@@ -1,12 +1,15 @@
 // Remittances between three firms' accounts, and what a fourth can get by lying. South is the desk.
 
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer } from "node:http";
+import { json } from "node:stream/consumers";
 import { after, before, test } from "node:test";
 
-import { Firm } from "./firms.js";
+import { Firm, http } from "./firms.js";
 import { CHEATS, LyingPartner } from "./lying_partner.js";
 import { Site, eventually, sqliteFile, startNetwork, startPostgres } from "./processes.js";
-import { CENT, KES, USD, randomHex } from "./rival.js";
+import { CENT, KES, USD, movesOf, randomHex } from "./rival.js";
 import { SETBACKS } from "./setbacks.js";
 
 /** Of new payees that a partner may ask east about without paying them. */
@@ -65,6 +68,26 @@ test("a remittance with no quote gets the desk's present price at its first try,
   assert.equal(await received(), "110.00");
 });
 
+test("a desk sends each price ahead, so a remittance with no quote takes one message, however often the price changes", async () => {
+  const create = (name, remittances) => new Firm(site, north.network, name, sqliteFile(site, `${name}-ahead`), { folder: `${name}-ahead`, remittances });
+  const [sender, desk, port, asked] = [create("north", 'default_desk = "south"'), create("south", 'desk_customer = "desk"'), site.ports(1), []];
+  const link = createServer(async (call, reply) => {
+    const relay = async (body) => (asked.push(JSON.parse(body.message)), await http(desk.gateways[0].partnerUrl + call.url, { method: "POST", body }));
+    await json(call).then(relay).then(({ status, body }) => reply.writeHead(status).end(JSON.stringify(body)), () => reply.destroy());
+  });
+  await once(link.listen(port, "127.0.0.1"), "listening");
+  site.onClose(() => link.close().closeAllConnections());
+  await Promise.all([sender.setUp([sender, { name: "south", gateways: [{ partnerUrl: `http://127.0.0.1:${port}` }] }]), desk.setUp([sender])]);
+  await Promise.all([sender.addCustomer("ann", {}, { USD: "3" }), sender.addCustomer("bob"), desk.addCustomer("desk", {}, { KES: "10000" })]);
+  for (const rate of ["100.00", "110.00", "90.00"]) {
+    const { ledger } = await desk.call("GET", "/v1/status");
+    await desk.call("PUT", "/v1/rates/USD/KES", { rate });
+    await eventually("the sender has it", () => asked.some(({ prices }) => prices?.since > ledger));
+    assert.equal((await remit(sender, sender, { payee_asset: "KES" })).received_amount, rate);
+  }
+  assert.deepEqual(asked.flatMap(({ ask }) => ask ?? []).flatMap(Object.keys), ["offer", "offer", "offer"]);
+});
+
 test("a declined remittance is unpaid for good, and holds no money", async () => {
   const declined = await remit(north, east, { to: "late", payee_asset: "KES" }, { key: "declined" });
   assert.deepEqual([declined.code, declined.unpaid], ["unknown_payee", true]);
@@ -98,6 +121,9 @@ test("offers that are never paid buy no more names than look-ups would, and thei
   assert.equal(answers.filter((it) => JSON.stringify(it).includes("Dora")).length, ALLOWANCE);
   const kept = async (text) => (await east.database.query(`SELECT id FROM personal_details WHERE details LIKE '%${text}%'`)).length;
   assert.equal(await kept("never paid"), 20);
+  const references = (await Promise.all(offers)).map(({ offer }) => liar.rival.transferId(offer, liar.rival.account, movesOf(liar.rival.account, offer.path)).slice(0, 32));
+  references.push((await entryOf(east, "bob", await remit(north, east))).reference);
+  assert.deepEqual(await linkTo(east).askAll(references.map((beneficiary) => ({ beneficiary }))), Array(21).fill({ Ok: "not_yet" }));
   await eventually("they are deleted", async () => (await kept("never paid")) === 0);
 });
 

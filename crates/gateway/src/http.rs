@@ -26,7 +26,7 @@ pub const REPLY_TIME: Duration = Duration::from_secs(10);
 pub const MAX_BODY_BYTES: usize = 64 << 10;
 /// Room for the longest details, escaped and encrypted. Every connection of the partners' port may hold this much.
 pub const MAX_PARTNER_BODY_BYTES: usize = 32 << 10;
-/// How fast all of one partner's connections are read. It is enough for about 4,000 remittances a second.
+/// How fast all of one partner's connections are read. It is enough for about 12,000 remittances a second.
 const PARTNER_BYTES_PER_S: usize = 16 << 20;
 
 /// A port that is bound, and not yet served.
@@ -42,8 +42,7 @@ impl Port {
         )
     }
 
-    /// A partner's credentials are in the body, so each request is a stranger's until it has been read. HTTP/2 would let
-    /// a stranger begin thousands on every connection, and HTTP/1.1 allows one.
+    /// HTTP/2 would let a stranger, or a partner, begin thousands of requests on every connection. HTTP/1.1 allows one.
     pub fn for_partners(address: SocketAddr, tls: Option<&Tls>) -> Result<Port, SetupError> {
         Port::bind(address, tls, open_files::max_api_connections(), None)
     }

@@ -27,7 +27,7 @@ use crate::partner_api::{Authorizer, Desk, PartnerServer, Payees};
 use crate::partners::{Identity, Partners};
 use crate::policy::InForce;
 use crate::receipts::Receipts;
-use crate::remittances::{Counterparts, Remittances, keep_details};
+use crate::remittances::{Counterparts, KnownPrices, Remittances, keep_details};
 use crate::reviewer::Reviewer;
 use crate::rotation::Rotation;
 use crate::seeds::Seeds;
@@ -187,7 +187,10 @@ async fn add_services(config: &Config, engine: &mut Engine) -> Result<(), SetupE
         let port = Port::for_partners(part.listen, config.tls.as_ref())?;
         tasks.spawn(port.serve(server.router(), |_| false));
         tasks.spawn(keep_details(books.clone(), partners.clone()));
-        counterparts = Some(Counterparts::new(part, partners, payees, desk));
+        let prices = Arc::<KnownPrices>::default();
+        tasks.spawn(prices.clone().follow(partners.clone()));
+        tasks.spawn(desk.clone().show_prices());
+        counterparts = Some(Counterparts::new(part, partners, payees, desk, prices));
     }
     let remittances = Remittances::new(
         books,

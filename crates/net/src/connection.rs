@@ -70,7 +70,7 @@ impl Connection {
         place.map_err(|_| Overrun)
     }
 
-    pub(crate) fn is_strangers(&self) -> bool {
+    pub fn is_strangers(&self) -> bool {
         matches!(*self.sender.lock(), Sender::Stranger(_))
     }
 

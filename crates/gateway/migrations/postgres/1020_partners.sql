@@ -2,7 +2,7 @@
 ALTER TABLE personal_details ADD COLUMN beneficiary TEXT;
 
 -- The details of partners' remittances that may never be paid.
-CREATE TABLE offers (details TEXT COLLATE "C" PRIMARY KEY, reference TEXT NOT NULL, expires_ms BIGINT NOT NULL);
+CREATE TABLE offers (id TEXT COLLATE "C" PRIMARY KEY, expires_ms BIGINT NOT NULL, body TEXT NOT NULL);
 CREATE INDEX offers_by_expiry ON offers (expires_ms);
 
 -- Remittances that were posted with details that this database did not have.

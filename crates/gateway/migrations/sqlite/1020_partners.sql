@@ -2,7 +2,7 @@
 ALTER TABLE personal_details ADD COLUMN beneficiary TEXT;
 
 -- The details of partners' remittances that may never be paid.
-CREATE TABLE offers (details TEXT PRIMARY KEY, reference TEXT NOT NULL, expires_ms INTEGER NOT NULL) STRICT;
+CREATE TABLE offers (id TEXT PRIMARY KEY, expires_ms INTEGER NOT NULL, body TEXT NOT NULL) STRICT;
 CREATE INDEX offers_by_expiry ON offers (expires_ms);
 
 -- Remittances that were posted with details that this database did not have.

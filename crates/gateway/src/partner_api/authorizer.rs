@@ -4,10 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::mpsc;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::Instant;
 use trellis_books::records::{Credit, Reason};
 use trellis_books::{Decision, Id, Request};
-use trellis_ledger::Hash;
 
 use super::desk::Desk;
 use super::payee::{Payees, Welcome};
@@ -82,8 +81,10 @@ impl Authorizer {
                     offer.expires_ms,
                 )
                 .await?;
-            if trade.is_none() {
-                return Ok(Acceptance::PriceChanged);
+            match &trade {
+                None => return Ok(Acceptance::PriceChanged),
+                Some(trade) if is_screened => self.desk.screen(trade, path, Id::of(id)).await?,
+                Some(_) => {}
             }
         }
         let welcome = self.welcome(firm, offer, Id::of(id)).await?;
@@ -102,15 +103,11 @@ impl Authorizer {
         if let Some(decision) = self.send(request, deadline).await? {
             return Err(declined(decision, is_desk));
         }
-        if welcome
-            .as_ref()
-            .is_some_and(|it| it.disclosure == Disclosure::OncePaid)
-        {
-            self.await_payment(id, deadline).await?;
-        }
-        Ok(Acceptance::Authorized(
-            welcome.and_then(|it| it.described).map(Box::new),
-        ))
+        Ok(match welcome.map(|it| (it.described, it.disclosure)) {
+            Some((Some(_), Disclosure::OncePaid)) => Acceptance::NamedOncePaid,
+            Some((payee, _)) => Acceptance::Authorized(payee.map(Box::new)),
+            None => Acceptance::Authorized(None),
+        })
     }
 
     /// The firm's part as the payee's, with its details committed.
@@ -151,21 +148,6 @@ impl Authorizer {
         }
         let decision = deciding.await.expect("asking does not panic")?.decision;
         Ok(Some(decision).filter(|it| *it != Decision::Done))
-    }
-
-    async fn await_payment(&self, transfer: Hash, deadline: Instant) -> Reply<()> {
-        let mut postings = self.books.postings();
-        while !self
-            .books
-            .look(move |rows| rows.tables.received.get(&Id::of(transfer)).is_some())
-            .await?
-        {
-            let unpaid = |_| ErrorCode::TryLater.because("it has not seen that transfer settle");
-            let _ = timeout_at(deadline, postings.changed())
-                .await
-                .map_err(unpaid)?;
-        }
-        Ok(())
     }
 }
 

@@ -1,5 +1,6 @@
 //! The part of an exchange desk: quoting a price, and agreeing to a trade within the sender's transfer.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 
 use serde_json::json;
@@ -7,6 +8,7 @@ use trellis_books::records::Trade;
 use trellis_books::{Id, Text};
 use trellis_ledger::{AssetId, Hash};
 
+use super::price_board::PriceBoard;
 use crate::books::{Books, Tariff};
 use crate::clock::now_ms;
 use crate::config::Remittances;
@@ -14,7 +16,7 @@ use crate::error::{ErrorCode, Reply, SetupError};
 use crate::keys::Keys;
 use crate::model::{HeldRequest, PaymentKind, Verdict, to_text};
 use crate::orders::Orders;
-use crate::partners::{DeskQuote, Path, Wanted};
+use crate::partners::{DeskQuote, Path, PriceList, Wanted};
 
 const QUOTE_MS: u64 = 60_000;
 
@@ -24,6 +26,7 @@ pub struct Desk {
     books: Arc<Books>,
     keys: Arc<Keys>,
     orders: Arc<Orders>,
+    board: PriceBoard,
 }
 
 impl Desk {
@@ -41,7 +44,21 @@ impl Desk {
             books,
             keys,
             orders,
+            board: PriceBoard::default(),
         })
+    }
+
+    pub async fn show_prices(self: Arc<Self>) -> Infallible {
+        match self.customer {
+            Some(_) => self.board.follow(&self.books).await,
+            None => std::future::pending().await,
+        }
+    }
+
+    /// `None` if the firm runs no desk.
+    pub(super) async fn prices(&self, since: u64) -> Option<PriceList> {
+        self.customer.as_ref()?;
+        Some(self.board.list(since).await)
     }
 
     pub async fn quote(&self, firm: &str, wanted: Wanted) -> Reply<DeskQuote> {
@@ -58,7 +75,6 @@ impl Desk {
             firm: firm.into(),
             price,
             fee: tariff.fee,
-            rate: tariff.rate,
             received,
             expires_ms: now_ms() + QUOTE_MS.min(self.books.lifetime_ms()),
             tag: Hash::default(),
@@ -68,7 +84,7 @@ impl Desk {
     }
 
     /// The desk's part in the remittance `reference`, which can settle until `expires_ms`. It is `None` if there is no quote,
-    /// and the amounts are not those of the present price.
+    /// and the amounts are not those of the present price. It is yet to be screened.
     pub async fn trade(
         &self,
         firm: &str,
@@ -90,12 +106,14 @@ impl Desk {
                     .because("the transfer is not as quoted, or outlasts the quote"));
             }
         } else {
-            let tariff = self.tariff(price.asset, received.asset).await?;
+            let (buys, sells) = (price.asset, received.asset);
             let wanted = Wanted::ToPay {
                 price,
-                payee_asset: received.asset,
+                payee_asset: sells,
             };
-            if wanted.amounts(tariff, self.books.assets()) != Some((price, received)) {
+            let fits =
+                |tariff| wanted.amounts(tariff, self.books.assets()) == Some((price, received));
+            if !self.board.honours(buys, sells, fits) && !fits(self.tariff(buys, sells).await?) {
                 return Ok(None);
             }
         }
@@ -106,12 +124,11 @@ impl Desk {
             quote: quote.map_or(reference, |it| Id::of(it.nonce)),
             firm: to_text("the firm", firm)?,
         };
-        self.screen(&trade, path, reference).await?;
         Ok(Some(trade))
     }
 
     /// A trade cannot wait for a person.
-    async fn screen(&self, trade: &Trade, path: &Path, reference: Id) -> Reply<()> {
+    pub async fn screen(&self, trade: &Trade, path: &Path, reference: Id) -> Reply<()> {
         let screens = self
             .books
             .look(|rows| rows.tables.rules().is_some_and(|it| it.screens));

@@ -2,15 +2,17 @@
 
 mod allowance;
 mod authorizer;
+mod beneficiaries;
 mod desk;
 mod payee;
+mod price_board;
 mod refunds;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::extract::{DefaultBodyLimit, State};
+use axum::extract::{DefaultBodyLimit, FromRequest, Request, State};
 use axum::routing::post;
 use axum::{Extension, Json, Router};
 use futures_util::future::join_all;
@@ -23,6 +25,7 @@ use self::allowance::{Allowance, FAILED_QUESTION_BYTES, LEAST_QUESTION_BYTES};
 pub use self::authorizer::Authorizer;
 pub use self::desk::Desk;
 pub use self::payee::Payees;
+pub use self::price_board::PRICE_GRACE;
 use crate::books::Sought;
 use crate::clock::now_ms;
 use crate::config::Remittances;
@@ -31,7 +34,7 @@ use crate::http::{InBody, MAX_PARTNER_BODY_BYTES, REPLY_TIME};
 use crate::keys::Keys;
 use crate::partners::{
     AccountTag, Context, Conversation, DecryptionKey, Envelope, Greeting, Identity, MOST_QUESTIONS,
-    MOST_SOUGHT, Message, PATH, Question, RECALLED_BYTES, Unreadable,
+    MOST_SOUGHT, Message, PASS, PATH, Question, RECALLED_BYTES, Unreadable,
 };
 use crate::policy::InForce;
 
@@ -78,6 +81,30 @@ impl PartnerServer {
             .with_state(Arc::new(self))
     }
 
+    /// The allowance of the partner that has signed `envelope`, whose `connection` this then is.
+    async fn admit(&self, envelope: &Envelope, connection: &Connection) -> Reply<&Allowance> {
+        let (identity, firm) = (&self.identity, &envelope.certificate.firm);
+        let unlisted = || {
+            ErrorCode::Unauthorized.because(format!("it does not list {firm} among its partners"))
+        };
+        let allowance = self.partners.get(firm).ok_or_else(unlisted)?;
+        let roster = self.authorizer.books.roster();
+        identity
+            .verify(
+                envelope,
+                Context::RequestTo(identity.firm()),
+                roster.map(),
+                now_ms(),
+            )
+            .map_err(|why| ErrorCode::Unauthorized.because(why))?;
+        self.policy.settled().await?;
+        if !self.policy.lists_partner(firm) {
+            return Err(unlisted());
+        }
+        allowance.connections.take_in(connection);
+        Ok(allowance)
+    }
+
     async fn receive(&self, firm: &str, allowance: &Allowance, message: &str) -> Reply<Value> {
         let _turn = allowance.turn(message.len()).await?;
         let answer_all = async |questions: Vec<Question>| {
@@ -90,6 +117,7 @@ impl PartnerServer {
         };
         match serde_json::from_str(message).map_err(|error| ErrorCode::BadRequest.because(error))? {
             Message::Hello => Ok(json!(self.greeting)),
+            Message::Prices { since } => Ok(json!(self.authorizer.desk.prices(since).await)),
             Message::Ask(questions) => Ok(json!(answer_all(questions).await?)),
             Message::Private(text) => {
                 let unreadable = |error: Unreadable| ErrorCode::BadRequest.because(error);
@@ -104,7 +132,12 @@ impl PartnerServer {
         if questions.len() > MOST_QUESTIONS {
             return Err(ErrorCode::BadRequest.because("it asks too many questions at once"));
         }
-        self.authorizer.books.check_ready().await?;
+        let books = &self.authorizer.books;
+        let awaited = questions.iter().filter_map(|it| match it {
+            Question::Beneficiary(reference) => Some(Id(*reference)),
+            _ => None,
+        });
+        beneficiaries::await_any(books, firm, awaited.collect()).await?;
         let is_alone = questions.len() == 1;
         let answer = async |question| {
             let late = |_| ErrorCode::TryLater.because("it could not answer in time");
@@ -112,7 +145,9 @@ impl PartnerServer {
                 .await
                 .map_err(late)?
         };
-        Ok(join_all(questions.into_iter().map(answer)).await)
+        let answers = async { Ok(join_all(questions.into_iter().map(answer)).await) };
+        // An error for the whole message sends the partner to this gateway's twin.
+        Ok(tokio::try_join!(books.check_ready(), answers)?.1)
     }
 
     async fn answer(&self, firm: &str, question: Question, is_alone: bool) -> Reply<Value> {
@@ -122,6 +157,9 @@ impl PartnerServer {
             Question::Scan(request) => json!(payees.scan(firm, Id(request)).await?),
             Question::Quote(wanted) => json!(desk.quote(firm, wanted).await?),
             Question::Offer(offer) => json!(self.authorizer.consider(firm, &offer).await?),
+            Question::Beneficiary(reference) => {
+                json!(beneficiaries::find(&self.authorizer.books, firm, Id(reference)).await?)
+            }
             Question::Recall(sought) if is_alone && sought.len() <= MOST_SOUGHT => {
                 self.recall(firm, &sought).await?
             }
@@ -145,26 +183,18 @@ impl PartnerServer {
 async fn receive(
     State(server): State<Arc<PartnerServer>>,
     Extension(connection): Extension<Arc<Connection>>,
-    InBody(request): InBody<Envelope>,
+    request: Request,
 ) -> Reply<Json<Envelope>> {
-    let (identity, firm) = (&server.identity, &request.certificate.firm);
-    let unlisted =
-        || ErrorCode::Unauthorized.because(format!("it does not list {firm} among its partners"));
-    let allowance = server.partners.get(firm).ok_or_else(unlisted)?;
-    let roster = server.authorizer.books.roster();
-    identity
-        .verify(
-            &request,
-            Context::RequestTo(identity.firm()),
-            roster.map(),
-            now_ms(),
-        )
-        .map_err(|why| ErrorCode::Unauthorized.because(why))?;
-    server.policy.settled().await?;
-    if !server.policy.lists_partner(firm) {
-        return Err(unlisted());
+    if connection.is_strangers()
+        && let Some(pass) = request.headers().get(PASS)
+        && let Ok(pass) = serde_json::from_slice(pass.as_bytes())
+    {
+        // If this fails, so does the message, whose sender then hears why.
+        let _ = server.admit(&pass, &connection).await;
     }
-    allowance.connections.take_in(&connection);
+    let InBody(request) = InBody::<Envelope>::from_request(request, &()).await?;
+    let allowance = server.admit(&request, &connection).await?;
+    let (identity, firm) = (&server.identity, &request.certificate.firm);
     let reply = server.receive(firm, allowance, &request.message).await;
     Ok(Json(identity.seal(
         Context::ReplyTo(request.signature),

@@ -11,26 +11,44 @@ use tokio::time::{sleep, timeout};
 use trellis_books::Id;
 use trellis_ledger::PublicKey;
 
-use super::connections::Connections;
 use super::identity::Identity;
 use super::link::{Json, Link, as_ours, unavailable};
-use super::messages::{MOST_QUESTIONS, Question};
-use super::offer::{Acceptance, Offer};
-use super::quote::{DeskQuote, Wanted};
+use super::messages::{HOLDING_TIME, MOST_QUESTIONS, Question};
+use super::offer::{Acceptance, Beneficiary, Offer};
+use super::quote::{DeskQuote, PriceList, Wanted};
 use crate::books::{Books, Recalled, Sought};
 use crate::error::{ApiError, ErrorCode};
 use crate::http::REPLY_TIME;
+use crate::ivms101::Person;
 use crate::model::{Payee, ScannedRequest};
 
 /// Encrypted, in base64 and with its envelope, that much still fits in a request.
 const MESSAGE_BYTES: usize = 23 << 10;
-/// After a message that had room to spare, questions gather for this long. So a partner gets at most 200 such in a second.
-const GATHERING: Duration = Duration::from_millis(5);
-/// For each partner. Each message takes a connection.
-const MESSAGES_AT_ONCE: usize = 512;
+const PROMPT: Lane = Lane {
+    gathering: Duration::from_millis(5),
+    messages_at_once: 512,
+    holding: Duration::ZERO,
+};
+/// For questions that wait for a ledger, which must hold up no offer. They take at most half of a partner's places.
+const PATIENT: Lane = Lane {
+    gathering: Duration::from_millis(20),
+    messages_at_once: 64,
+    holding: HOLDING_TIME,
+};
 const WAITING_QUESTIONS: usize = 16_384;
 
 type Reply<T> = Result<T, ApiError>;
+
+/// How one queue of questions for one partner becomes messages.
+#[derive(Clone, Copy)]
+struct Lane {
+    /// After a message that had room to spare, questions gather for this long.
+    gathering: Duration,
+    /// Each takes a connection.
+    messages_at_once: usize,
+    /// How long the partner may hold one.
+    holding: Duration,
+}
 
 struct Asked {
     question: Json,
@@ -40,7 +58,8 @@ struct Asked {
 
 struct Partner {
     link: Arc<Link>,
-    outbox: mpsc::Sender<Asked>,
+    prompt: mpsc::Sender<Asked>,
+    patient: mpsc::Sender<Asked>,
 }
 
 pub struct Partners {
@@ -57,9 +76,20 @@ impl Partners {
     ) -> Partners {
         let partner = |(firm, urls): (&String, &Vec<String>)| {
             let link = Link::new(firm, urls, identity.clone(), http.clone(), books.clone());
-            let (link, (outbox, waiting)) = (Arc::new(link), mpsc::channel(WAITING_QUESTIONS));
-            tokio::spawn(send_all(firm.clone(), link.clone(), waiting));
-            (firm.clone(), Partner { link, outbox })
+            let link = Arc::new(link);
+            let [prompt, patient] = [PROMPT, PATIENT].map(|lane| {
+                let (outbox, waiting) = mpsc::channel(WAITING_QUESTIONS);
+                tokio::spawn(send_all(firm.clone(), link.clone(), lane, waiting));
+                outbox
+            });
+            (
+                firm.clone(),
+                Partner {
+                    link,
+                    prompt,
+                    patient,
+                },
+            )
         };
         Partners {
             firms: urls.iter().map(partner).collect(),
@@ -101,23 +131,39 @@ impl Partners {
 
     pub async fn offer(&self, firm: &str, offer: Offer) -> Reply<Acceptance> {
         match self.ask(firm, &Question::Offer(offer.into())).await? {
-            Acceptance::Authorized(Some(payee)) if payee.check().is_err() => Err(unavailable(
-                firm,
-                "its description of the payee is not IVMS101",
-            )),
+            Acceptance::Authorized(Some(payee)) => {
+                Ok(Acceptance::Authorized(Some(checked(firm, payee)?)))
+            }
             acceptance => Ok(acceptance),
         }
     }
 
+    /// Who the payee of the remittance `reference` is, or `None` if its firm has not seen it paid within a while.
+    pub async fn beneficiary(&self, firm: &str, reference: Id) -> Reply<Option<Box<Person>>> {
+        match self.ask(firm, &Question::Beneficiary(reference.0)).await? {
+            Beneficiary::NotYet => Ok(None),
+            Beneficiary::Paid(payee) => checked(firm, payee).map(Some),
+        }
+    }
+
+    /// It waits a while for a change after the ledger `since`. `None` means that the firm runs no desk.
+    pub async fn prices(&self, firm: &str, since: u64) -> Reply<Option<PriceList>> {
+        self.partner(firm)?.link.prices(since).await
+    }
+
     pub async fn recall(&self, firm: &str, sought: Vec<Sought>) -> Reply<Vec<Option<Recalled>>> {
         let (asked, answer) = Asked::new(&Question::Recall(sought));
-        send(firm, &self.partner(firm)?.link, vec![asked]).await;
+        send(firm, &self.partner(firm)?.link, PROMPT, vec![asked]).await;
         read(firm, answer).await
     }
 
     async fn ask<T: DeserializeOwned>(&self, firm: &str, question: &Question) -> Reply<T> {
         let (asked, answer) = Asked::new(question);
-        let queued = self.partner(firm)?.outbox.try_send(asked);
+        let outbox = match question {
+            Question::Beneficiary(_) => &self.partner(firm)?.patient,
+            _ => &self.partner(firm)?.prompt,
+        };
+        let queued = outbox.try_send(asked);
         queued.map_err(|_| unavailable(firm, "too many requests wait for it"))?;
         read(firm, answer).await
     }
@@ -141,6 +187,11 @@ impl Asked {
     }
 }
 
+fn checked(firm: &str, payee: Box<Person>) -> Reply<Box<Person>> {
+    let unfit = |_| unavailable(firm, "its description of the payee is not IVMS101");
+    payee.check().map_err(unfit).and(Ok(payee))
+}
+
 /// It waits long enough for one gateway to hang, and for its twin to answer.
 async fn read<T: DeserializeOwned>(firm: &str, answer: oneshot::Receiver<Reply<Json>>) -> Reply<T> {
     let answer = timeout(2 * REPLY_TIME, answer)
@@ -153,9 +204,8 @@ async fn read<T: DeserializeOwned>(firm: &str, answer: oneshot::Receiver<Reply<J
 }
 
 /// Runs until the outbox is dropped.
-async fn send_all(firm: String, link: Arc<Link>, mut waiting: mpsc::Receiver<Asked>) {
-    let (places, mut left_over) = (Arc::new(Semaphore::new(MESSAGES_AT_ONCE)), None);
-    let mut connections = Connections::new();
+async fn send_all(firm: String, link: Arc<Link>, lane: Lane, mut waiting: mpsc::Receiver<Asked>) {
+    let (places, mut left_over) = (Arc::new(Semaphore::new(lane.messages_at_once)), None);
     while let Ok(place) = places.clone().acquire_owned().await {
         if left_over.is_none() {
             left_over = waiting.recv().await;
@@ -163,17 +213,13 @@ async fn send_all(firm: String, link: Arc<Link>, mut waiting: mpsc::Receiver<Ask
         let Some(first) = left_over else { return };
         let message;
         (message, left_over) = fill(first, &mut waiting);
-        let bytes = message.iter().map(|it| it.question.get().len()).sum();
-        let connection = connections.take(bytes).await;
         let (firm, link) = (firm.clone(), link.clone());
         tokio::spawn(async move {
-            if !send(&firm, &link, message).await {
-                connection.forget();
-            }
+            send(&firm, &link, lane, message).await;
             drop(place);
         });
         if left_over.is_none() {
-            sleep(GATHERING).await;
+            sleep(lane.gathering).await;
         }
     }
 }
@@ -192,8 +238,7 @@ fn fill(first: Asked, waiting: &mut mpsc::Receiver<Asked>) -> (Vec<Asked>, Optio
     (message, None)
 }
 
-/// Returns whether the partner took the message.
-async fn send(firm: &str, link: &Link, message: Vec<Asked>) -> bool {
+async fn send(firm: &str, link: &Link, lane: Lane, message: Vec<Asked>) {
     let is_private = message.iter().any(|it| it.is_private);
     let (questions, askers): (Vec<_>, Vec<_>) = message
         .into_iter()
@@ -205,16 +250,13 @@ async fn send(firm: &str, link: &Link, message: Vec<Asked>) -> bool {
         }
         as_ours(firm, &error)
     };
-    let reply = link.ask(questions, is_private).await;
-    let is_taken = reply.is_ok();
-    let answers = match reply {
+    let answers = match link.ask(questions, is_private, lane.holding).await {
         Ok(answers) => Vec::from_iter(answers.into_iter().map(|it| it.map_err(from_partner))),
         Err(error) => vec![Err(error); askers.len()],
     };
     for (asker, answer) in askers.into_iter().zip(answers) {
         let _ = asker.send(answer);
     }
-    is_taken
 }
 
 #[cfg(test)]

@@ -11,8 +11,9 @@ use serde_json::value::RawValue;
 use tokio::time::timeout;
 
 use super::identity::{Certificate, Context, Envelope, Identity, Impostor};
-use super::messages::{Greeting, Message, PATH};
+use super::messages::{Greeting, HOLDING_TIME, Message, PASS, PATH};
 use super::privacy::{Conversation, Unreadable};
+use super::quote::PriceList;
 use crate::books::Books;
 use crate::clock::now_ms;
 use crate::error::{ApiError, ErrorCode};
@@ -20,6 +21,8 @@ use crate::firm_name::sponsor_of;
 
 /// A gateway that leaves a request unanswered for this long may have hung, so later ones go to its twin first.
 const SLOW_TIME: Duration = Duration::from_secs(1);
+/// A partner takes a pass for a minute, less the difference between the clocks.
+const PASS_MS: u64 = 1_000;
 /// The longest encrypted message, in base64, and its envelope.
 const MAX_REPLY_BYTES: usize = 96 << 10;
 
@@ -51,6 +54,8 @@ pub struct Link {
     greeted: Mutex<Option<Greeted>>,
     /// Held while it is asked for its greeting, so that a thousand remittances ask once.
     greeting: tokio::sync::Mutex<()>,
+    /// With when it was signed.
+    pass: Mutex<(u64, String)>,
     identity: Arc<Identity>,
     http: reqwest::Client,
     books: Arc<Books>,
@@ -79,6 +84,7 @@ impl Link {
             favourite: AtomicUsize::new(0),
             greeted: Mutex::default(),
             greeting: tokio::sync::Mutex::default(),
+            pass: Mutex::default(),
             identity,
             http,
             books,
@@ -98,7 +104,7 @@ impl Link {
             let greeting = known().map(|it| it.greeting);
             return greeting.ok_or_else(|| unavailable(&self.firm, "it has just failed to answer"));
         };
-        let (greeting, certificate) = self.exchange(&Message::Hello).await?;
+        let (greeting, certificate) = self.exchange(&Message::Hello, Duration::ZERO).await?;
         *self.greeted.lock() = Some(Greeted {
             greeting,
             admin,
@@ -107,15 +113,28 @@ impl Link {
         Ok(greeting)
     }
 
-    pub async fn ask(&self, questions: Vec<Json>, is_private: bool) -> Reply<Vec<Reply<Json>>> {
+    pub async fn prices(&self, since: u64) -> Reply<Option<PriceList>> {
+        Ok(self
+            .exchange(&Message::Prices { since }, HOLDING_TIME)
+            .await?
+            .0)
+    }
+
+    /// The partner may hold the message for as long as `holding`.
+    pub async fn ask(
+        &self,
+        questions: Vec<Json>,
+        is_private: bool,
+        holding: Duration,
+    ) -> Reply<Vec<Reply<Json>>> {
         if !is_private {
-            return Ok(self.exchange(&Message::Ask(questions)).await?.0);
+            return Ok(self.exchange(&Message::Ask(questions), holding).await?.0);
         }
         let unreadable = |error: Unreadable| unavailable(&self.firm, &error.to_string());
         let key = self.greeting().await?.key;
         let mut conversation = Conversation::ask(self.identity.firm(), key).map_err(unreadable)?;
         let message = Message::Private(conversation.write(&questions).map_err(unreadable)?);
-        let (reply, _): (String, _) = self.exchange(&message).await?;
+        let (reply, _): (String, _) = self.exchange(&message, holding).await?;
         conversation.read(&reply).map_err(unreadable)
     }
 
@@ -128,13 +147,14 @@ impl Link {
     async fn exchange<T: DeserializeOwned>(
         &self,
         message: &Message<Json>,
+        holding: Duration,
     ) -> Reply<(T, Certificate)> {
         let envelope = (self.identity).seal(Context::RequestTo(&self.firm), message, now_ms());
         let first = self.favourite.load(Ordering::Relaxed);
         let mut trouble = "it has no URL".to_owned();
         for place in (first..self.urls.len()).chain(0..first) {
             let mut posted = std::pin::pin!(self.post(&self.urls[place], &envelope));
-            let prompt = timeout(SLOW_TIME, &mut posted).await;
+            let prompt = timeout(holding + SLOW_TIME, &mut posted).await;
             if !matches!(prompt, Ok(Ok((Ok(_), _)))) {
                 let (next, order) = ((place + 1) % self.urls.len(), Ordering::Relaxed);
                 let _ = self.favourite.compare_exchange(place, next, order, order);
@@ -157,13 +177,30 @@ impl Link {
         Err(unavailable(&self.firm, &trouble))
     }
 
+    fn pass(&self) -> String {
+        let (mut pass, now_ms) = (self.pass.lock(), now_ms());
+        if pass.0.abs_diff(now_ms) > PASS_MS {
+            let hello = (self.identity).seal(
+                Context::RequestTo(&self.firm),
+                &Message::<Json>::Hello,
+                now_ms,
+            );
+            *pass = (now_ms, serde_json::json!(hello).to_string());
+        }
+        pass.1.clone()
+    }
+
     /// The outer error is about getting a signed reply, and the inner one is the firm's own word.
     async fn post<T: DeserializeOwned>(
         &self,
         url: &str,
         request: &Envelope,
     ) -> Result<(Reply<T>, Certificate), NoReply> {
-        let post = self.http.post(url).header(CONTENT_TYPE, "application/json");
+        let post = self
+            .http
+            .post(url)
+            .header(CONTENT_TYPE, "application/json")
+            .header(PASS, self.pass());
         let mut response = post.body(serde_json::to_vec(request)?).send().await?;
         let mut body = Vec::new();
         while let Some(chunk) = response.chunk().await? {

@@ -1,5 +1,7 @@
 //! The requests between gateways. Each reply, and each answer within one, is `{"Ok": …}` or `{"Err": an ApiError}`.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use super::offer::{AccountTag, Offer};
@@ -8,6 +10,13 @@ use super::quote::Wanted;
 use crate::books::Sought;
 
 pub const PATH: &str = "/partner/v1";
+/// A header with the sender's signed [`Message::Hello`]. A gateway reads little from strangers, and this shows whose a new
+/// connection is before its first message has been read.
+pub const PASS: &str = "trellis-pass";
+/// How long a gateway holds a request for something that has not happened yet (long polling).
+pub const HOLDING_TIME: Duration = Duration::from_secs(3);
+/// In a desk's list, which then fits in a reply. Any others must be quoted.
+pub const MOST_PRICES: usize = 512;
 /// In one message. Their answers then fit in one reply.
 pub const MOST_QUESTIONS: usize = 64;
 /// In one [`Question::Recall`].
@@ -20,6 +29,9 @@ pub const RECALLED_BYTES: usize = 32 << 10;
 pub enum Message<Q = Question> {
     /// Gets a [`Greeting`].
     Hello,
+    /// Gets a `PriceList`, as soon as a price has changed after the ledger `since`, or else after the [`HOLDING_TIME`].
+    /// A firm that runs no desk gives null at once.
+    Prices { since: u64 },
     /// Gets an answer to each, in order.
     Ask(Vec<Q>),
     /// The same, with the questions and the answers encrypted. See [`super::privacy`].
@@ -37,6 +49,8 @@ pub enum Question {
     Quote(Wanted),
     /// Gets an `Acceptance`.
     Offer(Box<Offer>),
+    /// Gets a `Beneficiary`, for the remittance with this reference. The message is held until one that it names has been paid.
+    Beneficiary(#[serde(with = "hex")] [u8; 16]),
     /// Gets a `Recalled` or null for each, or for as many of the first as fit in a reply. It has a message to itself.
     Recall(Vec<Sought>),
 }
@@ -50,7 +64,10 @@ pub struct Greeting {
 impl Question {
     pub(super) fn names_people(&self) -> bool {
         match self {
-            Question::LookUp { .. } | Question::Scan(_) | Question::Recall(_) => true,
+            Question::LookUp { .. }
+            | Question::Scan(_)
+            | Question::Beneficiary(_)
+            | Question::Recall(_) => true,
             Question::Quote(_) => false,
             Question::Offer(offer) => offer.announcement.is_some(),
         }

@@ -93,8 +93,17 @@ pub struct Announcement {
 pub enum Acceptance {
     /// The authorization is on its way. With who the payee is, if the announcement did not say and its firm knows.
     Authorized(Option<Box<Person>>),
+    /// The same, but the sender must pay before it is told who the payee is.
+    NamedOncePaid,
     /// The offer had no quote, and the desk's price is another by now.
     PriceChanged,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Beneficiary {
+    NotYet,
+    Paid(Box<Person>),
 }
 
 impl Path {

@@ -4,9 +4,27 @@ use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use serde::{Deserialize, Serialize};
 use trellis_ledger::{AssetId, Hash};
 
-use crate::books::Tariff;
+use crate::books::{Price, Tariff};
 use crate::error::{ApiError, ErrorCode};
 use crate::money::{Assets, Money};
+
+/// A desk's prices, which it sends ahead. They bind it to nothing.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PriceList {
+    /// The ledger that last changed one.
+    pub changed: u64,
+    pub prices: Vec<Price>,
+}
+
+impl PriceList {
+    pub fn tariff(&self, buys: AssetId, sells: AssetId) -> Option<Tariff> {
+        let found = self
+            .prices
+            .iter()
+            .find(|it| (it.buys, it.sells) == (buys, sells));
+        found.map(|it| it.tariff)
+    }
+}
 
 /// An exchange with one side fixed. A quote gives the other.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -45,9 +63,6 @@ pub struct DeskQuote {
     /// The part of the price that is not exchanged.
     #[serde(default)]
     pub fee: u64,
-    /// The [`Tariff`]'s, from which the sender can work out the price of its next remittance.
-    #[serde(default)]
-    pub rate: u64,
     pub received: Money,
     /// It is also the transfer's expiry, so the ledger itself enforces it.
     pub expires_ms: u64,

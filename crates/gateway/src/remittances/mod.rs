@@ -13,7 +13,7 @@ mod sending;
 use std::sync::Arc;
 
 pub use self::keeping::keep_details;
-use self::prices::KnownPrices;
+pub use self::prices::KnownPrices;
 use crate::books::{Books, Described};
 use crate::config;
 use crate::error::{ErrorCode, Reply};
@@ -30,7 +30,6 @@ pub struct Remittances {
     policy: InForce,
     counterparts: Option<Counterparts>,
     account: AccountTag,
-    prices: KnownPrices,
     described: Described,
 }
 
@@ -39,6 +38,7 @@ pub struct Counterparts {
     partners: Arc<Partners>,
     payees: Arc<Payees>,
     desk: Arc<Desk>,
+    prices: Arc<KnownPrices>,
     default_desk: Option<String>,
 }
 
@@ -48,11 +48,13 @@ impl Counterparts {
         partners: Arc<Partners>,
         payees: Arc<Payees>,
         desk: Arc<Desk>,
+        prices: Arc<KnownPrices>,
     ) -> Counterparts {
         Counterparts {
             partners,
             payees,
             desk,
+            prices,
             default_desk: settings.default_desk.clone(),
         }
     }
@@ -73,7 +75,6 @@ impl Remittances {
             policy,
             counterparts,
             account: AccountTag::own(books),
-            prices: KnownPrices::default(),
             described: Described::new(books),
         })
     }

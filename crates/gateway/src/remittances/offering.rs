@@ -6,13 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::mpsc;
-use tokio::time::Instant;
-use trellis_books::Placement;
-use trellis_books::Request;
-use trellis_books::Text;
-use trellis_books::records::{Answer, Cancellation};
+use tokio::sync::{SetOnce, mpsc};
+use tokio::time::{Instant, timeout};
+use trellis_books::records::{Answer, Cancellation, Status};
 use trellis_books::rows::Answered;
+use trellis_books::{Id, Placement, Request, Text};
 use trellis_ledger::Hash;
 use trellis_ledger::accounts::Transfer;
 
@@ -20,15 +18,19 @@ use super::Remittances;
 use crate::clock::now_ms;
 use crate::error::{ApiError, ErrorCode, Reply};
 use crate::http::REPLY_TIME;
+use crate::ivms101::Person;
+use crate::model::Particulars;
 use crate::orders::Ordering;
 use crate::partners::{Acceptance, Announcement, DeskQuote, Offer, Path, unavailable};
 
 /// A transfer is cancelled by any copy of its request that has seen it stay open for this long.
 const SILENCE: Duration = REPLY_TIME;
+/// After this long, a paid remittance looks for its payee's description in the books, where a recall may have put it.
+const DESCRIPTION_TIME: Duration = Duration::from_secs(1);
 
 pub struct Exchange {
     pub desk: String,
-    /// Without one, it is offered at the price that the desk last gave.
+    /// Without one, it is offered at the price that the desk has sent ahead.
     pub quote: Option<DeskQuote>,
     /// Whether the request named the quote.
     pub is_chosen: bool,
@@ -44,6 +46,10 @@ pub struct Plan {
     /// The order's.
     pub details: Hash,
     objection: Mutex<Option<Objection>>,
+    /// What the payee's firm has said of the payee, once the books have that.
+    described: SetOnce<Option<Box<Person>>>,
+    /// Set once the request no longer waits for a transfer of this plan to pay.
+    abandoned: SetOnce<()>,
 }
 
 #[derive(Clone)]
@@ -66,11 +72,31 @@ impl Plan {
             exchange,
             details: Hash::default(),
             objection: Mutex::default(),
+            described: SetOnce::new(),
+            abandoned: SetOnce::new(),
         }
     }
 
     pub fn quote(&self) -> Option<&DeskQuote> {
         self.exchange.as_ref()?.quote.as_ref()
+    }
+
+    /// Another copy of the request may have paid instead.
+    pub fn has_paid(&self, answered: &Answered) -> bool {
+        matches!(&answered.answer, Answer::Order(order, progress)
+            if order.details == Some(self.details) && matches!(progress.status, Status::Confirmed { .. }))
+    }
+
+    /// What the books have of it, unless the payee's firm is slow to describe the payee.
+    pub async fn whole_details(&self) -> Option<Particulars> {
+        let payee = timeout(DESCRIPTION_TIME, self.described.wait())
+            .await
+            .ok()?;
+        Some(self.announcement.particulars(payee.as_deref().cloned()))
+    }
+
+    pub fn note_described(&self, payee: Option<Box<Person>>) {
+        let _ = self.described.set(payee);
     }
 
     pub fn has_missed_the_price(&self) -> bool {
@@ -81,6 +107,19 @@ impl Plan {
 impl Remittances {
     /// The key's final answer, or `None` if it is undecided again.
     pub(super) async fn initiate(
+        self: &Arc<Self>,
+        it: &Ordering,
+        placement: Placement,
+        plan: &Arc<Plan>,
+    ) -> Reply<Option<Answered>> {
+        let outcome = self.place_and_offer(it, placement, plan).await;
+        if !matches!(&outcome, Ok(Some(answered)) if plan.has_paid(answered)) {
+            let _ = plan.abandoned.set(());
+        }
+        outcome
+    }
+
+    async fn place_and_offer(
         self: &Arc<Self>,
         it: &Ordering,
         placement: Placement,
@@ -158,7 +197,10 @@ impl Remittances {
         transfer: Transfer,
         payer: Text,
     ) -> Reply<()> {
-        let Err(objection) = self.offer(&plan, &transfer).await else {
+        let id = transfer
+            .id(&self.books.network())
+            .expect("the writer has checked it");
+        let Err(objection) = self.offer(&plan, &transfer, Id::of(id)).await else {
             return Ok(());
         };
         *plan.objection.lock() = Some(objection.clone());
@@ -169,11 +211,8 @@ impl Remittances {
             reason = error.code.reason();
             details = self.books.keep_details(&payer, error.message).await.ok();
         }
-        let transfer = transfer
-            .id(&self.books.network())
-            .expect("the writer has checked it");
         self.cancel(Cancellation {
-            transfer,
+            transfer: id,
             reason,
             details,
         })
@@ -188,7 +227,12 @@ impl Remittances {
     }
 
     /// A desk that is not the payee's firm hears nothing of the people.
-    async fn offer(&self, plan: &Plan, transfer: &Transfer) -> Result<(), Objection> {
+    async fn offer(
+        &self,
+        plan: &Plan,
+        transfer: &Transfer,
+        reference: Id,
+    ) -> Result<(), Objection> {
         let desk = plan.exchange.as_ref().map(|it| it.desk.as_str());
         let to = async |firm: Option<&str>| {
             let Some(firm) = firm.filter(|it| *it != self.books.firm()) else {
@@ -204,7 +248,7 @@ impl Remittances {
                 announcement: (firm == plan.firm).then(|| plan.announcement.clone()),
             };
             let partners = &self.counterparts(firm).map_err(Objection::Other)?.partners;
-            self.heed(plan, firm, partners.offer(firm, offer).await)
+            self.heed(plan, reference, firm, partners.offer(firm, offer).await)
                 .await
         };
         tokio::try_join!(to(Some(&plan.firm)), to(desk.filter(|it| *it != plan.firm))).map(drop)
@@ -213,27 +257,26 @@ impl Remittances {
     async fn heed(
         &self,
         plan: &Plan,
+        reference: Id,
         firm: &str,
         answer: Reply<Acceptance>,
     ) -> Result<(), Objection> {
         let exchange = plan.exchange.as_ref().filter(|it| it.desk == firm);
         let is_unquoted = exchange.is_some_and(|it| it.quote.is_none());
-        if let (true, Ok(acceptance)) = (is_unquoted, &answer) {
-            let market = (
-                firm.to_owned(),
-                plan.path.price.asset,
-                plan.path.received.asset,
-            );
-            self.prices
-                .note_offer(&market, matches!(acceptance, Acceptance::Authorized(_)));
-        }
         let is_about_a_quote =
             |code| matches!(code, ErrorCode::QuoteExpired | ErrorCode::QuoteUsed);
         Err(Objection::Other(match answer {
+            Ok(Acceptance::Authorized(_) | Acceptance::NamedOncePaid) if firm != plan.firm => {
+                return Ok(());
+            }
             Ok(Acceptance::Authorized(payee)) => {
-                if firm == plan.firm {
-                    // If this fails, the payee's firm is asked again once the remittance is posted.
-                    let _ = self.described.keep(plan.details, payee.as_deref()).await;
+                self.describe(plan, payee).await;
+                return Ok(());
+            }
+            Ok(Acceptance::NamedOncePaid) => {
+                tokio::select! {
+                    _ = timeout(SILENCE, self.describe_once_paid(plan, reference)) => {}
+                    _ = plan.abandoned.wait() => {}
                 }
                 return Ok(());
             }
@@ -247,5 +290,27 @@ impl Remittances {
             }
             Err(error) => error,
         }))
+    }
+
+    async fn describe_once_paid(&self, plan: &Plan, reference: Id) -> Reply<()> {
+        let partners = &self.counterparts(&plan.firm)?.partners;
+        loop {
+            if let Some(payee) = partners.beneficiary(&plan.firm, reference).await? {
+                self.describe(plan, Some(payee)).await;
+                return Ok(());
+            }
+        }
+    }
+
+    /// If this fails, or never happens, the payee's firm is asked again once the remittance is posted.
+    async fn describe(&self, plan: &Plan, payee: Option<Box<Person>>) {
+        if self
+            .described
+            .keep(plan.details, payee.as_deref())
+            .await
+            .is_ok()
+        {
+            plan.note_described(payee);
+        }
     }
 }

@@ -1,13 +1,16 @@
 //! Desks' prices, and setting the firm's own.
 //!
-//! Asking for a quote takes a round trip, which between regions is as long as a ledger. So a remittance that has none is
-//! offered at the price that its desk last gave. The desk takes it only if that is still its price, which binds it to nothing.
+//! Asking for a quote takes a round trip, which between regions is as long as a ledger. So each desk sends its prices ahead,
+//! and a remittance that has no quote is offered at those. The desk takes it only if that is still its price.
 
 use std::collections::HashMap;
+use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
-use tokio::time::Instant;
+use futures_util::future::join_all;
+use parking_lot::RwLock;
+use tokio::time::{Instant, sleep, sleep_until};
 use trellis_books::records::Setting;
 use trellis_books::{Change, Decision, Request};
 use trellis_client::wallet::parse_amount;
@@ -19,65 +22,50 @@ use crate::http::REPLY_TIME;
 use crate::intake::Intake;
 use crate::model::Rate;
 use crate::money::{Assets, RATE_DECIMALS};
+use crate::partner_api::PRICE_GRACE;
+use crate::partners::{Partners, PriceList};
 
-/// A price is used for this long after the desk has last quoted it or traded at it.
-const FRESH_TIME: Duration = Duration::from_secs(10);
-/// An offer at a price that has changed costs a ledger, so a desk is asked first for this long after a change.
-const WARY_TIME: Duration = Duration::from_secs(60);
+/// The least time between two requests for a desk's prices.
+const LEAST_GAP: Duration = Duration::from_millis(50);
+/// The same, for a partner that has failed to answer, and for one that runs no desk.
+const GAP_AFTER_FAILURE: Duration = Duration::from_secs(1);
+const GAP_WITHOUT_DESK: Duration = Duration::from_secs(30);
 
-/// A desk, with the asset that it gets and the one that it gives.
-pub type Market = (String, AssetId, AssetId);
-
+/// By desk.
 #[derive(Default)]
-pub struct KnownPrices(Mutex<HashMap<Market, Known>>);
-
-struct Known {
-    tariff: Tariff,
-    seen: Instant,
-    changed: Option<Instant>,
-}
+pub struct KnownPrices(RwLock<HashMap<String, PriceList>>);
 
 impl KnownPrices {
-    pub fn steady(&self, market: &Market) -> Option<Tariff> {
-        let known = self.0.lock();
-        let it = known
-            .get(market)
-            .filter(|it| it.seen.elapsed() < FRESH_TIME)?;
-        it.changed
-            .is_none_or(|time| time.elapsed() > WARY_TIME)
-            .then_some(it.tariff)
+    pub(super) fn tariff(&self, desk: &str, buys: AssetId, sells: AssetId) -> Option<Tariff> {
+        self.0.read().get(desk)?.tariff(buys, sells)
     }
 
-    pub fn note_quote(&self, market: Market, tariff: Tariff) {
-        let (mut known, now) = (self.0.lock(), Instant::now());
-        let changed = known.get(&market).and_then(|it| {
-            if it.tariff == tariff {
-                it.changed
-            } else {
-                Some(now)
-            }
-        });
-        known.insert(
-            market,
-            Known {
-                tariff,
-                seen: now,
-                changed,
-            },
-        );
+    pub async fn follow(self: Arc<Self>, partners: Arc<Partners>) -> Infallible {
+        let desks = Vec::from_iter(partners.firms().map(|it| self.follow_desk(&partners, it)));
+        join_all(desks).await;
+        std::future::pending().await
     }
 
-    /// After an offer with no quote.
-    pub fn note_offer(&self, market: &Market, is_taken: bool) {
-        match (self.0.lock().get_mut(market), is_taken) {
-            (Some(known), true) => known.seen = Instant::now(),
-            (Some(known), false) => known.changed = Some(Instant::now()),
-            (None, _) => {}
+    async fn follow_desk(&self, partners: &Partners, desk: &str) -> Infallible {
+        loop {
+            let since = self.0.read().get(desk).map_or(0, |it| it.changed);
+            let began = Instant::now();
+            let reply = partners.prices(desk, since).await;
+            let gap = match reply {
+                Ok(Some(_)) => LEAST_GAP,
+                Ok(None) => GAP_WITHOUT_DESK,
+                Err(_) => GAP_AFTER_FAILURE,
+            };
+            match reply.ok().flatten() {
+                Some(list) => self.0.write().insert(desk.into(), list),
+                None => self.0.write().remove(desk),
+            };
+            sleep_until(began + gap).await;
         }
     }
 }
 
-/// Without a `fee`, that stays as it is.
+/// Without a `fee`, that stays as it is. It returns once the desk takes no more offers at the price before.
 pub async fn set_rate(
     books: &Books,
     intake: &Intake,
@@ -113,28 +101,17 @@ pub async fn set_rate(
         .await?
         .decision
     {
-        Decision::Done => Ok(books.show_rate(buys, sells, Tariff { rate, fee })),
+        Decision::Done => {
+            let tariff = Tariff { rate, fee };
+            // Also if nothing has changed: this may repeat a request whose answer was lost.
+            if present.rate > 0 || rate == 0 {
+                sleep(PRICE_GRACE).await;
+            }
+            Ok(books.show_rate(buys, sells, tariff))
+        }
         _ => {
             Err(ErrorCode::TryLater
                 .because("another change came between; send the same request again"))
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[tokio::test(start_paused = true)]
-    async fn a_desk_whose_price_keeps_changing_is_asked_first() {
-        let (prices, market) = (KnownPrices::default(), ("south".to_owned(), 0, 1));
-        let quote = |rate| {
-            prices.note_quote(market.clone(), Tariff { rate, fee: 0 });
-            prices.steady(&market).map(|it| it.rate)
-        };
-        assert_eq!([quote(1), quote(2), quote(2)], [Some(1), None, None]);
-        tokio::time::advance(2 * WARY_TIME).await;
-        assert_eq!(prices.steady(&market), None);
-        assert_eq!(quote(2), Some(2));
     }
 }

@@ -11,7 +11,6 @@ use trellis_ledger::{AssetId, Hash};
 
 use super::Remittances;
 use super::offering::{Exchange, Plan};
-use crate::books::Tariff;
 use crate::clock::now_ms;
 use crate::error::{ApiError, ErrorCode, Reply};
 use crate::ivms101::Person;
@@ -40,7 +39,7 @@ impl Remittances {
         mut it: Ordering,
         remittance: Remittance,
     ) -> Reply<Payment> {
-        let mut may_follow = true;
+        let (mut may_follow, mut needs_quote) = (true, false);
         loop {
             let (from, paid) = (&remittance.request.from, remittance.price.into());
             let (mut placement, sender) = match self
@@ -61,13 +60,24 @@ impl Remittances {
                 }
                 Cleared::Go(placement, sender) => (*placement, sender),
             };
-            let plan = match self.plan(&remittance, sender, &mut placement).await {
+            let plan = match self
+                .plan(&remittance, sender, &mut placement, needs_quote)
+                .await
+            {
                 Ok(plan) => Arc::new(plan),
                 Err(error) => return self.refuse(&it, error).await,
             };
             match self.initiate(&it, placement, &plan).await? {
-                // The next round asks for a quote.
-                None if plan.has_missed_the_price() => {}
+                None if plan.has_missed_the_price() => needs_quote = true,
+                Some(answered) if plan.has_paid(&answered) => {
+                    return match plan.whole_details().await {
+                        Some(told) => Ok(self
+                            .books
+                            .show_payment(&answered, Some(told))
+                            .expect("it has paid")),
+                        None => self.answer(&it, Some(answered)).await,
+                    };
+                }
                 answered => return self.answer(&it, answered).await,
             }
         }
@@ -104,6 +114,7 @@ impl Remittances {
         remittance: &Remittance,
         sender: Customer,
         placement: &mut Placement,
+        needs_quote: bool,
     ) -> Reply<Plan> {
         let (firm, order, me) = (
             &remittance.request.firm,
@@ -113,7 +124,7 @@ impl Remittances {
         let announcement = self.announce(remittance, sender, order.key.id)?;
         let partners = &self.counterparts(firm)?.partners;
         let (to, (received, fee, exchange)) =
-            tokio::try_join!(partners.account(firm), self.price(remittance))?;
+            tokio::try_join!(partners.account(firm), self.price(remittance, needs_quote))?;
         if received.units < remittance.min_received {
             let amount = self.books.assets().format(received.asset, received.units);
             return Err(ErrorCode::RateTooLow.because(format!("the payee would get only {amount}")));
@@ -142,6 +153,9 @@ impl Remittances {
         order.purpose = remittance.request.pays_request.map(Purpose::Request);
         order.quote = remittance.quote.as_ref().map(|it| Id::of(it.nonce));
         let payee = self.play_own_parts(&plan, placement).await?;
+        if firm == self.books.firm() {
+            plan.note_described(payee.clone().map(Box::new));
+        }
         let (order, told) = (&mut placement.order, plan.announcement.particulars(payee));
         plan.details = self
             .books
@@ -198,7 +212,11 @@ impl Remittances {
     }
 
     /// What the payee gets, the desk's fee, and the exchange, if it takes one.
-    async fn price(&self, remittance: &Remittance) -> Reply<(Money, u64, Option<Exchange>)> {
+    async fn price(
+        &self,
+        remittance: &Remittance,
+        needs_quote: bool,
+    ) -> Reply<(Money, u64, Option<Exchange>)> {
         let Remittance {
             price, payee_asset, ..
         } = *remittance;
@@ -231,8 +249,8 @@ impl Remittances {
         if desk == self.books.firm() {
             return by_quote(counterparts.desk.quote(desk, wanted).await?, false);
         }
-        let market = (desk.to_owned(), price.asset, payee_asset);
-        if let Some(tariff) = self.prices.steady(&market)
+        if !needs_quote
+            && let Some(tariff) = counterparts.prices.tariff(desk, price.asset, payee_asset)
             && let Some((_, received)) = wanted.amounts(tariff, self.books.assets())
             && received.units >= remittance.min_received
         {
@@ -240,21 +258,13 @@ impl Remittances {
                 received,
                 tariff.fee,
                 Some(Exchange {
-                    desk: market.0,
+                    desk: desk.into(),
                     quote: None,
                     is_chosen: false,
                 }),
             ));
         }
-        let quote = counterparts.partners.quote(desk, wanted).await?;
-        self.prices.note_quote(
-            market,
-            Tariff {
-                rate: quote.rate,
-                fee: quote.fee,
-            },
-        );
-        by_quote(quote, false)
+        by_quote(counterparts.partners.quote(desk, wanted).await?, false)
     }
 
     /// If the firm is the desk or the payee's, those parts go in the same record as the order. Returns who its payee is.
@@ -266,15 +276,13 @@ impl Remittances {
         // Its reference follows from its append, so the screening service gets another.
         let (own, reference) = (self.books.firm(), Id(rand::random()));
         if plan.exchange.as_ref().is_some_and(|it| it.desk == own) {
-            let trade =
-                self.counterparts(own)?
-                    .desk
-                    .trade(own, &plan.path, plan.quote(), reference, 0);
-            placement.trade = Some(
-                trade
-                    .await?
-                    .ok_or_else(|| unavailable(own, "its price has changed"))?,
-            );
+            let desk = &self.counterparts(own)?.desk;
+            let trade = desk
+                .trade(own, &plan.path, plan.quote(), reference, 0)
+                .await?;
+            let trade = trade.ok_or_else(|| unavailable(own, "its price has changed"))?;
+            desk.screen(&trade, &plan.path, reference).await?;
+            placement.trade = Some(trade);
         }
         if plan.firm != own {
             return Ok(None);

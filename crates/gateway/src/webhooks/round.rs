@@ -5,11 +5,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use sha2::{Digest, Sha256};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+use trellis_ledger::Hash;
 
 use super::Webhooks;
 use crate::books::{Body, Books, Fate, Happenings, Run};
@@ -27,7 +29,9 @@ const STARTING_TIME: Duration = Duration::from_secs(1);
 /// The pause doubles with each failure (exponential backoff).
 pub const FIRST_PAUSE: Duration = Duration::from_secs(1);
 pub const LONGEST_PAUSE: Duration = Duration::from_secs(600);
-const DETAILS_PAUSE_MS: u64 = 100;
+/// Events that lack a partner's details follow the rest of their run if those come within this time, and else are given back.
+const DETAILS_TIME: Duration = Duration::from_secs(1);
+const DETAILS_PAUSE: Duration = Duration::from_millis(100);
 
 pub struct Courier {
     webhooks: Arc<Webhooks>,
@@ -36,17 +40,26 @@ pub struct Courier {
     lines: Arc<Semaphore>,
 }
 
+/// Of an event's run in its round, and of the event in that run.
+type Place = (usize, usize);
+
 /// An event on its way.
 struct Letter {
-    /// Of its run in the round, and of itself in that run.
-    place: (usize, usize),
+    place: Place,
     id: String,
     text: String,
 }
 
+impl Letter {
+    fn new(run: &Run, place: Place, text: String) -> Letter {
+        let id = run.id_at(place.1);
+        Letter { place, id, text }
+    }
+}
+
 struct Round {
     runs: Vec<(Run, Vec<Fate>)>,
-    calls: JoinSet<Vec<((usize, usize), Fate)>>,
+    calls: JoinSet<Vec<(Place, Fate)>>,
 }
 
 impl Courier {
@@ -103,31 +116,25 @@ impl Courier {
             for (bodies, (number, (run, fates))) in
                 group.expect("no writer panics")?.into_iter().zip(&mut runs)
             {
-                let mut letters = Vec::new();
+                let (mut letters, mut early) = (Vec::new(), Vec::new());
                 for (place, body) in bodies.into_iter().enumerate() {
                     match body {
-                        Body::Whole(text) => letters.push(Letter {
-                            place: (number, place),
-                            id: run.id_at(place),
-                            text,
-                        }),
-                        Body::Early(_) => {
-                            fates[place] = Fate::Untried {
-                                due_ms: now_ms() + DETAILS_PAUSE_MS,
-                            }
-                        }
+                        Body::Whole(text) => letters.push(Letter::new(run, (number, place), text)),
+                        Body::Early(_, transfer) => early.push(((number, place), transfer)),
                         Body::Missing => fates[place] = Fate::Untried { due_ms: until_ms },
                     }
                 }
-                let mut letters = letters.into_iter();
-                while letters.len() > 0 {
+                if !early.is_empty() {
+                    let later = self
+                        .clone()
+                        .follow_up(run.clone(), early, happenings.clone());
+                    round.calls.spawn(async { later.await.unwrap_or_default() });
+                }
+                for call in self.in_calls(letters) {
                     let line = timeout_at(last_start, self.lines.clone().acquire_owned()).await;
                     if Instant::now() >= last_start {
                         return Ok(false);
                     }
-                    let call = Vec::from_iter(
-                        letters.by_ref().take(self.webhooks.batch_size.unwrap_or(1)),
-                    );
                     let (courier, attempts) = (self.clone(), run.attempts);
                     round.calls.spawn(async move {
                         let _line = line;
@@ -139,8 +146,50 @@ impl Courier {
         Ok(true)
     }
 
+    /// Sends the `early` events of a run, each of which comes with its transfer, once their details have come.
+    async fn follow_up(
+        self: Arc<Self>,
+        run: Run,
+        early: Vec<(Place, Hash)>,
+        happenings: Arc<Happenings>,
+    ) -> database::Result<Vec<(Place, Fate)>> {
+        let (places, transfers): (Vec<_>, Vec<_>) = early.into_iter().unzip();
+        let began = Instant::now();
+        while began.elapsed() < DETAILS_TIME {
+            sleep(DETAILS_PAUSE).await;
+            if self
+                .books
+                .being_recalled(transfers.clone())
+                .await?
+                .is_empty()
+            {
+                break;
+            }
+        }
+        let events = Vec::from_iter(places.iter().map(|it| run.part(it.1, 1)));
+        let bodies = self.books.write_bodies(&events, &happenings).await?;
+        let letters =
+            (places.into_iter().zip(bodies.into_iter().flatten())).filter_map(|it| match it {
+                (place, Body::Whole(text)) => Some(Letter::new(&run, place, text)),
+                _ => None,
+            });
+        let call = async |letters| match timeout(STARTING_TIME, self.lines.acquire()).await {
+            Ok(_line) => self.call(letters, run.attempts).await,
+            Err(_) => Vec::new(),
+        };
+        let calls = Vec::from_iter(self.in_calls(letters.collect()).into_iter().map(call));
+        Ok(join_all(calls).await.concat())
+    }
+
+    fn in_calls(&self, letters: Vec<Letter>) -> Vec<Vec<Letter>> {
+        let (size, mut letters) = (self.webhooks.batch_size.unwrap_or(1), letters.into_iter());
+        Vec::from_iter(
+            (0..letters.len().div_ceil(size)).map(|_| letters.by_ref().take(size).collect()),
+        )
+    }
+
     /// The client gives up after `REPLY_TIME`.
-    async fn call(&self, mut letters: Vec<Letter>, attempts: u32) -> Vec<((usize, usize), Fate)> {
+    async fn call(&self, mut letters: Vec<Letter>, attempts: u32) -> Vec<(Place, Fate)> {
         let (webhooks, count) = (&self.webhooks, letters.len());
         let (id, body) = match webhooks.batch_size {
             Some(_) => batch(&letters),

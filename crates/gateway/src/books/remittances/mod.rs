@@ -12,7 +12,7 @@ use trellis_books::Posted;
 pub use self::described::Described;
 pub use self::inquiries::{Disclosure, Inquiries, Inquiry};
 pub use self::offers::{Offered, Offers};
-pub use self::rates::Tariff;
+pub use self::rates::{Price, Tariff};
 pub use self::recalls::{Recalled, Sought, being_recalled};
 use crate::database::{Result, Session};
 

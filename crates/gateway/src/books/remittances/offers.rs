@@ -8,7 +8,6 @@ use trellis_books::records::Received;
 use trellis_books::{Id, Text};
 use trellis_ledger::Hash;
 
-use super::refunds::read_id;
 use crate::books::batcher::Batcher;
 use crate::books::details::{DETAILS_ID, DetailsRow};
 use crate::books::{Books, read_head, tables};
@@ -22,8 +21,13 @@ pub(super) const RECALL: Key = Key {
 };
 const OFFER: Key = Key {
     table: "offers",
-    column: "details",
+    column: "id",
 };
+
+const GROUPS_AT_ONCE: u64 = 64;
+
+/// Offers that were written together share a row, which has the hash of each one's details and its reference.
+type Listed = Vec<(Hash, Id)>;
 
 /// The details of a remittance at the payee's firm. With the reference in them, a partner cannot give an offer that it never
 /// pays the same row as one that it pays, and so have that row deleted.
@@ -49,17 +53,16 @@ impl Offers {
         let write = async |database: Database, mut offers: Vec<(DetailsRow, Id, u64)>| {
             // Twins that write the same rows in two orders would wait for each other.
             offers.sort_by_key(|(row, ..)| row.id);
-            let (details, expiries): (Vec<_>, Vec<_>) = (offers.iter())
-                .map(|(row, reference, ms)| {
-                    (
-                        row,
-                        json!({ "details": row.id, "reference": reference, "expires_ms": ms }),
-                    )
-                })
-                .unzip();
+            let details = Vec::from_iter(offers.iter().map(|(row, ..)| row));
+            let listed: Listed = offers
+                .iter()
+                .map(|(row, reference, _)| (row.id, *reference))
+                .collect();
+            let expires_ms = offers.iter().map(|(.., ms)| *ms).max().unwrap_or_default();
+            let group = json!({ "id": Id(rand::random()), "expires_ms": expires_ms, "body": tables::encode(&listed) });
             let (mut session, once) = (database.transaction().await?, "ON CONFLICT DO NOTHING");
             session.upsert(DETAILS_ID.table, &details, once).await?;
-            session.upsert(OFFER.table, &expiries, once).await?;
+            session.insert(OFFER.table, &[group]).await?;
             session.commit().await?;
             Ok(vec![(); offers.len()])
         };
@@ -100,31 +103,30 @@ pub(super) async fn describe(session: &mut Session, payees: &[(Hash, String)]) -
 impl Books {
     /// Deletes the details of offers that have expired unpaid. Returns whether there may be more.
     pub async fn forget_unpaid_offers(&self) -> Result<bool> {
-        let (mut session, most) = (
-            self.database.read().await?,
-            tables::ROWS_IN_A_STATEMENT as u64,
-        );
+        let mut session = self.database.read().await?;
         let now_ms = read_head(&mut session).await?.close_time_ms;
-        let sql = "SELECT details, reference FROM offers WHERE expires_ms < $1 ORDER BY expires_ms LIMIT $2";
-        let over: Vec<(String, String)> =
-            session.query(sql, vec![now_ms.into(), most.into()]).await?;
-        if over.is_empty() {
+        let sql = "SELECT id, body FROM offers WHERE expires_ms < $1 ORDER BY expires_ms LIMIT $2";
+        let groups: Vec<(String, String)> = session
+            .query(sql, vec![now_ms.into(), GROUPS_AT_ONCE.into()])
+            .await?;
+        if groups.is_empty() {
             return Ok(false);
         }
-        let references = Vec::from_iter(over.iter().filter_map(|(_, it)| read_id(it)));
+        let over: Result<Vec<Listed>> = groups
+            .iter()
+            .map(|(_, body)| tables::decode(body))
+            .collect();
+        let (mut details, references): (Vec<_>, Vec<_>) = over?.into_iter().flatten().unzip();
         let received = tables::find::<Received>(&mut session, &references).await?;
         drop(session);
-        let paid = received
-            .iter()
-            .filter_map(|it| Some(it.credit.details?.to_string()));
-        let paid = HashSet::<_>::from_iter(paid);
-        let all = || over.iter().map(|(details, _)| details);
+        let paid = HashSet::<_>::from_iter(received.iter().filter_map(|it| it.credit.details));
+        details.retain(|it| !paid.contains(it));
         let mut session = self.database.transaction().await?;
+        session.delete(DETAILS_ID, details).await?;
         session
-            .delete(DETAILS_ID, all().filter(|it| !paid.contains(*it)).collect())
+            .delete(OFFER, groups.iter().map(|(id, _)| id).collect())
             .await?;
-        session.delete(OFFER, all().collect()).await?;
         session.commit().await?;
-        Ok(over.len() as u64 == most)
+        Ok(groups.len() as u64 == GROUPS_AT_ONCE)
     }
 }

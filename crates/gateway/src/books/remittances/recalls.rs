@@ -18,7 +18,9 @@ use crate::clock::now_ms;
 use crate::database::{Cell, Key, Result, Session};
 use crate::model::Particulars;
 
-/// The pause doubles from a second up to about nine hours.
+/// Until then, the answer of the payee's firm may just be on its way.
+const FIRST_PAUSE_MS: u64 = 1_000;
+/// The pause doubles up to about nine hours.
 const MOST_DOUBLINGS: u64 = 15;
 /// How long a webhook or a review waits for details, before it goes on without them.
 const AWAITED_MS: u64 = 15_000;
@@ -99,7 +101,7 @@ pub(super) async fn note_lost(
                 is_credit: (it.amount > 0).into(),
                 noted_ms: now_ms(),
                 attempts: 0,
-                due_ms: 0,
+                due_ms: now_ms() + FIRST_PAUSE_MS,
             }),
             _ => None,
         });
@@ -184,7 +186,7 @@ impl Books {
                 payees.push((row.id, payee));
                 rows.push(row);
             } else {
-                lost.due_ms = now_ms() + (1_000 << lost.attempts.min(MOST_DOUBLINGS));
+                lost.due_ms = now_ms() + (FIRST_PAUSE_MS << lost.attempts.min(MOST_DOUBLINGS));
                 lost.attempts += 1;
                 put_off.push(lost);
             }

@@ -25,8 +25,8 @@ const LEDGER: Key = Key {
 /// What there is to send for one event.
 pub enum Body {
     Whole(String),
-    /// It lacks details that a partner is being asked for.
-    Early(String),
+    /// It lacks details of that transfer, which a partner is being asked for.
+    Early(String, Hash),
     /// The books do not have its event, as when the database has just gone back.
     Missing,
 }
@@ -37,7 +37,7 @@ pub struct Happenings(HashMap<u64, Events>);
 impl Body {
     pub(super) fn text(self) -> Option<String> {
         match self {
-            Body::Whole(text) | Body::Early(text) => Some(text),
+            Body::Whole(text) | Body::Early(text, _) => Some(text),
             Body::Missing => None,
         }
     }
@@ -119,7 +119,7 @@ impl Books {
         {
             None => Body::Missing,
             Some(text) if lacking.get(id).is_some_and(|it| awaited.contains(it)) => {
-                Body::Early(text)
+                Body::Early(text, lacking[id])
             }
             Some(text) => Body::Whole(text),
         };

@@ -49,7 +49,7 @@ impl Run {
         later.unwrap_or_else(|| self.id.clone())
     }
 
-    fn part(&self, first: usize, events: usize) -> Run {
+    pub fn part(&self, first: usize, events: usize) -> Run {
         Run {
             id: self.id_at(first),
             events: events as u32,
