@@ -7,7 +7,7 @@ import { Firm } from "./firms.js";
 import { Site, eventually, sqliteFile, startNetwork, startPostgres } from "./processes.js";
 import { whileStopped } from "./setbacks.js";
 
-const ANN = /Ann Ames|Ann Abbot|12025550101|12025550102|her rent/;
+const ANN = /Ann Ames|Ann Abbot|12025550101|12025550102|her rent|Annika/;
 const TABLES = {
   sqlite: "SELECT name FROM sqlite_schema WHERE type = 'table'",
   postgres: "SELECT tablename AS name FROM pg_tables WHERE schemaname = 'public'",
@@ -42,7 +42,8 @@ for (const kind of Object.keys(TABLES)) {
       }));
       await north.send("POST", "/v1/payments", usd("bea", "+12025550101", "nonsense"), { key: "late" });
       await north.call("PUT", "/v1/customers/%2B12025550102/controls", { blocked: false });
-      await north.settle("/v1/remittances", usd("+12025550102", "eve", "2", { firm: "east", details: { purpose: "her rent" } }), { key: "rent" });
+      const sent = await north.settle("/v1/remittances", usd("+12025550102", "eve", "2", { firm: "east", originator: { naturalPerson: { name: { nameIdentifier: [{ primaryIdentifier: "Annika", nameIdentifierType: "LEGL" }] } } }, details: { purpose: "her rent" } }), { key: "rent" });
+      assert.equal(sent.status, "confirmed");
       await east.settle("/v1/remittances", usd("eve", "+12025550102", "1", { firm: "north" }));
       await north.receiver.expect("remittance.received", () => true);
       restore = await north.database.dump();
@@ -51,7 +52,7 @@ for (const kind of Object.keys(TABLES)) {
 
     test("leaves the customer's money, keys and history, and other customers' details", async () => {
       assert.deepEqual(await tablesWith(ANN), ["audit", "inquiries", "personal_details"]);
-      const { name, phone } = await north.call("POST", "/v1/customers/ann/erasure");
+      const { name, phone } = await north.call("POST", "/v1/customers/ann/erasure", {});
       assert.deepEqual([name ?? null, phone ?? null, await tablesWith(ANN)], [null, null, []]);
       const history = await north.call("GET", "/v1/customers/ann/history");
       assert.doesNotMatch(JSON.stringify([history, await north.call("GET", "/v1/payments")]), ANN);

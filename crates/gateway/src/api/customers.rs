@@ -51,17 +51,23 @@ pub async fn get_customer(
     Ok(Json(find(&api, &name).await?))
 }
 
+/// `{}`. An erasure cannot be narrowed, so any field is refused.
+#[derive(serde::Deserialize, utoipa::ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ErasureRequest {}
+
 /// Erase a customer's personal details
 ///
 /// Its name, its phone number and the details of its payments go for good, also from the audit log and from any backup that is
 /// restored later. Its id, money and history stay. Scope: `erase`.
-#[utoipa::path(post, path = "/v1/customers/{customer}/erasure", tag = "customers",
+#[utoipa::path(post, path = "/v1/customers/{customer}/erasure", tag = "customers", request_body = ErasureRequest,
     params(("customer" = String, Path, description = "Its id")),
     responses((status = 200, description = "What is left of the customer", body = Customer)))]
 pub async fn erase_customer(
     api: Shared,
     caller: Caller,
     InPath(id): InPath<String>,
+    InBody(ErasureRequest {}): InBody<ErasureRequest>,
 ) -> Reply<Customer> {
     caller.needs(Scope::Erase)?;
     api.orders.erase(&id).await?;

@@ -10,7 +10,14 @@ const ERASED: &str = "(erased)";
 /// The fields that name one of the firm's customers.
 const PARTIES: [&str; 6] = ["id", "customer", "from", "to", "payee", "owner"];
 /// The fields that describe one.
-const PERSONAL: [&str; 5] = ["name", "phone", "note", "details", "ivms101"];
+const PERSONAL: [&str; 6] = [
+    "name",
+    "phone",
+    "note",
+    "details",
+    "originator",
+    "beneficiary",
+];
 
 pub struct Subject {
     firm: String,
