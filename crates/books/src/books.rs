@@ -26,7 +26,7 @@ pub struct Books {
 
 macro_rules! tables {
     ($($name:ident: $row:ty,)+) => {
-        #[derive(Clone)]
+        #[derive(Clone, Default)]
         pub struct Tables {
             $(pub $name: Table<$row>,)+
         }
@@ -34,6 +34,40 @@ macro_rules! tables {
         impl Tables {
             fn new(is_whole: bool) -> Tables {
                 Tables { $($name: Table::new(is_whole),)+ }
+            }
+
+            /// Tables that want what these did, so that a database can load them while these are in use.
+            pub fn take_wanted(&mut self) -> Tables {
+                Tables { $($name: self.$name.take_wanted(),)+ }
+            }
+
+            /// Takes in the rows that it lacks. Its own may be newer than those `fetched`.
+            pub fn absorb(&mut self, fetched: Tables) {
+                $(self.$name.absorb(fetched.$name);)+
+            }
+
+            /// Commits the last posting, and returns tables with just its [`Table::changes`].
+            pub fn take_changes(&mut self) -> Tables {
+                Tables { $($name: self.$name.take_changes(),)+ }
+            }
+
+            /// Joins the changes of two postings, as if they had been one.
+            pub fn add_changes(&mut self, later: Tables) {
+                $(self.$name.add_changes(later.$name);)+
+            }
+
+            /// Takes out the rows that have not been used since the last call.
+            pub fn age(&mut self) -> Tables {
+                Tables { $($name: self.$name.age(),)+ }
+            }
+
+            /// Since the last [`Tables::age`].
+            pub fn used_rows(&self) -> usize {
+                0 $(+ self.$name.used_rows())+
+            }
+
+            pub fn changed_rows(&self) -> usize {
+                0 $(+ self.$name.changed_rows())+
             }
 
             pub(crate) fn each(&mut self) -> impl Iterator<Item = &mut dyn AnyTable> {

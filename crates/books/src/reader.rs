@@ -218,6 +218,13 @@ impl Reader {
     }
 }
 
+impl Extract<'_> {
+    /// Whether it moves nothing but the books' head.
+    pub fn is_empty(&self) -> bool {
+        self.facts.is_empty()
+    }
+}
+
 impl Appended {
     pub fn transfer_of(&self, route: Route) -> Option<Hash> {
         match route {

@@ -6,6 +6,7 @@
 use std::hash::Hash;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use hashbrown::hash_map::EntryRef;
 use hashbrown::{HashMap, HashSet};
 
 pub trait Row: Clone + BorshSerialize + BorshDeserialize {
@@ -18,6 +19,8 @@ pub struct Table<R: Row> {
     /// Whether a key that is not in `loaded` is known to have no row.
     is_whole: bool,
     loaded: HashMap<R::Key, Option<R>>,
+    /// Rows that have not been used since the last [`Table::age`]. One in `loaded` overrides them.
+    unused: HashMap<R::Key, Option<R>>,
     /// `None` deletes.
     changed: HashMap<R::Key, Option<R>>,
     wanted: HashSet<R::Key>,
@@ -33,22 +36,37 @@ pub struct RowChange<'a, R: Row> {
     pub is_new: bool,
 }
 
+impl<R: Row> Default for Table<R> {
+    fn default() -> Table<R> {
+        Table::new(false)
+    }
+}
+
 impl<R: Row> Table<R> {
     pub(crate) fn new(is_whole: bool) -> Table<R> {
         Table {
             is_whole,
             loaded: HashMap::new(),
+            unused: HashMap::new(),
             changed: HashMap::new(),
             wanted: HashSet::new(),
         }
     }
 
     pub fn get(&mut self, key: &R::Key) -> Option<&R> {
-        let found = self.changed.get(key).or_else(|| self.loaded.get(key));
-        if found.is_none() && !self.is_whole {
-            self.wanted.insert(key.clone());
+        if let Some(row) = self.changed.get(key) {
+            return row.as_ref();
         }
-        found?.as_ref()
+        match self.loaded.entry_ref(key) {
+            EntryRef::Occupied(found) => found.into_mut().as_ref(),
+            EntryRef::Vacant(place) => {
+                let row = self.unused.remove(key);
+                if row.is_none() && !self.is_whole {
+                    self.wanted.insert(key.clone());
+                }
+                place.insert_with_key(key.clone(), row?).as_ref()
+            }
+        }
     }
 
     pub(crate) fn get_mut(&mut self, key: &R::Key) -> Option<&mut R> {
@@ -83,6 +101,7 @@ impl<R: Row> Table<R> {
     pub(crate) fn forget(&mut self) {
         if !self.is_whole {
             self.loaded.clear();
+            self.unused.clear();
         }
     }
 
@@ -113,6 +132,65 @@ impl<R: Row> Table<R> {
     /// Those that are in memory and committed, by rising keys.
     pub fn rows(&self) -> impl Iterator<Item = &R> {
         sorted(self.loaded.iter()).filter_map(|(_, row)| row.as_ref())
+    }
+}
+
+/// For books that stay in memory from ledger to ledger, ahead of their database.
+impl<R: Row> Table<R> {
+    pub(crate) fn take_wanted(&mut self) -> Table<R> {
+        Table {
+            wanted: std::mem::take(&mut self.wanted),
+            ..Table::default()
+        }
+    }
+
+    pub(crate) fn absorb(&mut self, fetched: Table<R>) {
+        for (key, row) in fetched.loaded {
+            if !self.unused.contains_key(&key) {
+                self.loaded.entry(key).or_insert(row);
+            }
+        }
+    }
+
+    pub(crate) fn take_changes(&mut self) -> Table<R> {
+        let mut changes = Table {
+            changed: std::mem::take(&mut self.changed),
+            ..Table::default()
+        };
+        changes.loaded.reserve(changes.changed.len());
+        for (key, row) in &changes.changed {
+            let before = self.loaded.insert(key.clone(), row.clone());
+            if let Some(before) = before.or_else(|| self.unused.remove(key)) {
+                changes.loaded.insert(key.clone(), before);
+            }
+        }
+        changes
+    }
+
+    pub(crate) fn add_changes(&mut self, mut later: Table<R>) {
+        for (key, row) in later.changed {
+            let before = later.loaded.remove_entry(&key);
+            if self.changed.insert(key, row).is_none() {
+                self.loaded.extend(before);
+            }
+        }
+    }
+
+    pub(crate) fn age(&mut self) -> Table<R> {
+        let room = HashMap::with_capacity(self.loaded.len());
+        let used = std::mem::replace(&mut self.loaded, room);
+        Table {
+            unused: std::mem::replace(&mut self.unused, used),
+            ..Table::default()
+        }
+    }
+
+    pub(crate) fn used_rows(&self) -> usize {
+        self.loaded.len()
+    }
+
+    pub fn changed_rows(&self) -> usize {
+        self.changed.len()
     }
 }
 

@@ -21,24 +21,22 @@ use serde::de::IgnoredAny;
 use sqlx::postgres::PgRow;
 use sqlx::sqlite::{SqliteConnectOptions, SqliteRow};
 use sqlx::{AssertSqlSafe, Connection, FromRow, PgConnection, SqliteConnection};
+use tokio::time::timeout;
 
 pub(crate) use self::cell::read_as;
 pub use self::cell::{Cell, WrongCell};
 pub use self::columns::Columns;
 pub use self::error::{DatabaseError, Result};
-pub use self::freshness::{Freshness, Needed};
+pub use self::freshness::{Freshness, Needed, Patience};
 use self::link::{Hosts, Link, in_time};
 
 /// How long a statement may take, unless it is part of a report.
 const STATEMENT_TIME: Duration = Duration::from_secs(30);
 const REPORT_TIME: Duration = Duration::from_secs(3_600);
-/// How long a read waits for books that are behind.
-const CATCH_UP_TIME: Duration = Duration::from_secs(3);
-const CATCH_UP_POLL: Duration = Duration::from_millis(20);
 const GENERAL_CONNECTIONS: usize = 16;
 const REPORT_CONNECTIONS: usize = 2;
-/// One each for the writer, the follower, and those who look rows up.
-const ROW_CONNECTIONS: usize = 3;
+/// For the writer, the follower, and those who look rows up.
+const ROW_CONNECTIONS: usize = 8;
 
 /// A pooler may give each transaction another connection, so all settings are local to one.
 ///
@@ -56,8 +54,11 @@ const SQLITE_GREETING: &str = "PRAGMA synchronous = FULL; PRAGMA foreign_keys = 
 /// which may be deleted.
 const SQLITE_FLIGHTS_GREETING: &str =
     "PRAGMA synchronous = NORMAL; PRAGMA journal_mode = WAL; PRAGMA temp_store = MEMORY;
-    CREATE TABLE IF NOT EXISTS flights (id TEXT PRIMARY KEY, body TEXT NOT NULL);
+    CREATE TABLE IF NOT EXISTS flights (id TEXT PRIMARY KEY, body TEXT NOT NULL, ended INTEGER);
     CREATE TABLE IF NOT EXISTS turn (id INTEGER PRIMARY KEY, seen INTEGER NOT NULL)";
+/// Nor may a promise wait for a save or a turn. Its file may be deleted while no gateway runs.
+const SQLITE_PROMISE_GREETING: &str = "PRAGMA promise.synchronous = NORMAL; PRAGMA promise.journal_mode = WAL;
+    CREATE TABLE IF NOT EXISTS promise.promise (id INTEGER PRIMARY KEY, ledger INTEGER NOT NULL, close_time_ms INTEGER NOT NULL)";
 
 /// A record that can be read from both databases, as `#[derive(sqlx::FromRow)]` makes it.
 pub trait Row: for<'r> FromRow<'r, PgRow> + for<'r> FromRow<'r, SqliteRow> + Send + Unpin {}
@@ -86,10 +87,12 @@ type Pool = Either<Arc<link::Pool<PgConnection>>, Arc<link::Pool<SqliteConnectio
 pub struct Database {
     writers: Pool,
     turns: Pool,
+    promises: Pool,
     rows: Pool,
     general: Pool,
     reports: Pool,
     freshness: Arc<Freshness>,
+    keeps_promises: bool,
 }
 
 impl Database {
@@ -98,7 +101,7 @@ impl Database {
         if location::is_url(location) {
             return Database::postgres(location);
         }
-        let file = |path: &str, greeting| {
+        let file = |path: &str, greeting: &str| {
             keep_private(path).map_err(|error| match error.kind() {
                 std::io::ErrorKind::StorageFull => sqlx::Error::Io(error),
                 _ => sqlx::Error::Configuration(error.into()),
@@ -110,14 +113,23 @@ impl Database {
         };
         let books = file(location, SQLITE_GREETING)?;
         let flights = file(&format!("{location}-flights"), SQLITE_FLIGHTS_GREETING)?;
+        let promise = format!("{location}-promise");
+        file(&promise, "")?;
+        let attach = format!("ATTACH '{}' AS promise", promise.replace('\'', "''"));
+        let readers = file(
+            location,
+            &format!("{attach}; {SQLITE_PROMISE_GREETING}; {SQLITE_GREETING}"),
+        )?;
         let open = |hosts, size| Either::Sqlite(link::Pool::new(hosts, size));
         Ok(Database {
             writers: open(&books, 1),
             turns: open(&flights, 1),
-            rows: open(&books, ROW_CONNECTIONS),
-            general: open(&books, GENERAL_CONNECTIONS),
-            reports: open(&books, REPORT_CONNECTIONS),
+            promises: open(&readers, 1),
+            rows: open(&readers, ROW_CONNECTIONS),
+            general: open(&readers, GENERAL_CONNECTIONS),
+            reports: open(&readers, REPORT_CONNECTIONS),
             freshness: Arc::default(),
+            keeps_promises: true,
         })
     }
 
@@ -127,10 +139,12 @@ impl Database {
         Ok(Database {
             writers: open(4),
             turns: open(1),
+            promises: open(1),
             rows: open(ROW_CONNECTIONS),
             general: open(GENERAL_CONNECTIONS),
             reports: open(REPORT_CONNECTIONS),
             freshness: Arc::default(),
+            keeps_promises: true,
         })
     }
 
@@ -150,24 +164,58 @@ impl Database {
         }
     }
 
+    /// The same database, whose reads do not wait until all that was answered from is saved. It is still never one that has
+    /// gone back.
+    pub fn as_saved(&self) -> Database {
+        Database {
+            keeps_promises: false,
+            ..self.clone()
+        }
+    }
+
     /// For short reads, all of which see the database as it was at the first.
     pub async fn read(&self) -> Result<Session> {
-        patiently(|| self.begin_fresh(&self.general, BY_INDEX, STATEMENT_TIME)).await
+        self.begin_patiently(&self.general, BY_INDEX, STATEMENT_TIME)
+            .await
     }
 
     /// The same, for the rows that payments wait for.
     pub async fn rows(&self) -> Result<Session> {
-        patiently(|| self.rows_at_once()).await
+        self.begin_patiently(&self.rows, BY_INDEX, STATEMENT_TIME)
+            .await
     }
 
-    /// It does not wait for books that are behind.
+    /// It does not wait for books that are behind, or for promises.
     pub async fn rows_at_once(&self) -> Result<Session> {
-        self.begin_fresh(&self.rows, BY_INDEX, STATEMENT_TIME).await
+        Ok(self
+            .begin_fresh(&self.rows, BY_INDEX, STATEMENT_TIME)
+            .await?
+            .0)
     }
 
     /// For long reads.
     pub async fn snapshot(&self) -> Result<Session> {
-        patiently(|| self.begin_fresh(&self.reports, "SET LOCAL jit = off", REPORT_TIME)).await
+        self.begin_patiently(&self.reports, "SET LOCAL jit = off", REPORT_TIME)
+            .await
+    }
+
+    /// From now on, no gateway on this database answers from before that ledger.
+    pub async fn promise(&self, ledger: u64, close_time_ms: u64) -> Result<()> {
+        // `BEGIN IMMEDIATE` would lock SQLite's books too.
+        let begin = if self.is_postgres() {
+            self.writers_begin()
+        } else {
+            "BEGIN".into()
+        };
+        let sql = format!(
+            "{begin}; INSERT INTO promise VALUES (0, {ledger}, {close_time_ms})
+             ON CONFLICT (id) DO UPDATE SET ledger = excluded.ledger, close_time_ms = excluded.close_time_ms
+             WHERE (promise.close_time_ms, promise.ledger) < (excluded.close_time_ms, excluded.ledger)"
+        );
+        let (session, _) = Session::open(&self.promises, &sql, STATEMENT_TIME).await?;
+        session.commit().await?;
+        self.freshness.note_promise(ledger);
+        Ok(())
     }
 
     /// For single statements that write, each of which commits by itself.
@@ -206,41 +254,64 @@ impl Database {
             .0)
     }
 
+    async fn begin_patiently(
+        &self,
+        pool: &Pool,
+        settings: &str,
+        time_limit: Duration,
+    ) -> Result<Session> {
+        let (patience, mut saves, mut promised) = (Patience::new(), self.freshness.saves(), None);
+        loop {
+            saves.mark_unchanged();
+            match self.begin_fresh(pool, settings, time_limit).await {
+                Err(DatabaseError::Behind) => {}
+                begun => {
+                    // Only what was promised when the read came, since busy books always have more.
+                    let promised = *promised.get_or_insert(self.freshness.promised());
+                    let (session, ledger) = begun?;
+                    if !self.keeps_promises || ledger.is_none_or(|it| it >= promised) {
+                        return Ok(session);
+                    }
+                }
+            }
+            let _ = timeout(patience.next_pause()?, saves.changed()).await;
+            while Some(*saves.borrow()) < promised {
+                let _ = timeout(patience.next_pause()?, saves.changed()).await;
+            }
+        }
+    }
+
     /// The snapshot itself says how far it has come, so no failover can come between that check and a read.
     async fn begin_fresh(
         &self,
         pool: &Pool,
         settings: &str,
         time_limit: Duration,
-    ) -> Result<Session> {
+    ) -> Result<(Session, Option<u64>)> {
         let begin = match self.is_postgres() {
             true => format!("{BEGIN_SNAPSHOT}; {settings}"),
             false => "BEGIN".into(),
         };
+        let since_ms = self.freshness.close_time_ms();
         let needed = match self.freshness.needed() {
-            Needed::Nothing => return Ok(Session::open(pool, &begin, time_limit).await?.0),
+            Needed::Nothing => return Ok((Session::open(pool, &begin, time_limit).await?.0, None)),
             Needed::Unknown => return Err(DatabaseError::Behind),
             Needed::Ledger(needed) => needed,
         };
-        let begin = begin + "; SELECT CAST(ledger AS TEXT) FROM posted_head";
-        let (session, ledger) = Session::open(pool, &begin, time_limit).await?;
-        let ledger = ledger
-            .and_then(|it| it.parse().ok())
-            .filter(|it| *it >= needed);
-        self.freshness
-            .note_ledger(ledger.ok_or(DatabaseError::Behind)?);
-        Ok(session)
-    }
-}
-
-async fn patiently<F: Future<Output = Result<Session>>>(begin: impl Fn() -> F) -> Result<Session> {
-    let began = tokio::time::Instant::now();
-    loop {
-        match begin().await {
-            Err(DatabaseError::Behind) if began.elapsed() < CATCH_UP_TIME => {}
-            begun => return begun,
-        }
-        tokio::time::sleep(CATCH_UP_POLL + began.elapsed() / 8).await;
+        // An older promise has been kept, or is from a chain that was given up.
+        let begin = format!(
+            "{begin}; SELECT ledger || ' ' || COALESCE((SELECT ledger FROM promise WHERE close_time_ms >= {since_ms}), 0) FROM posted_head"
+        );
+        let (session, found) = Session::open(pool, &begin, time_limit).await?;
+        let read = |found: String| {
+            let (ledger, promised) = found.split_once(' ')?;
+            ledger.parse().ok().zip(promised.parse().ok())
+        };
+        let found = found.and_then(read).filter(|(ledger, _)| *ledger >= needed);
+        let (ledger, promised) = found.ok_or(DatabaseError::Behind)?;
+        self.freshness.note_ledger(ledger);
+        self.freshness.note_promise(promised);
+        Ok((session, Some(ledger)))
     }
 }
 

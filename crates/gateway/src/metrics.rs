@@ -65,7 +65,7 @@ impl Metrics {
             posting_seconds: add(
                 all,
                 "posting_seconds",
-                "Transactions that post ledgers",
+                "Postings of proven ledgers, in memory",
                 seconds(),
             ),
             follower_failures: add(

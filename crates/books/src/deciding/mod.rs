@@ -8,6 +8,7 @@ mod changes;
 mod deals;
 mod draft;
 mod flight;
+mod foresight;
 mod gate;
 mod intents;
 mod payouts;

@@ -38,6 +38,28 @@ pub struct Posted {
     pub appends: Vec<Hash>,
 }
 
+impl Posted {
+    /// As if both had been one run.
+    pub fn add(&mut self, later: Posted) {
+        let Posted {
+            entries,
+            events,
+            alarms,
+            days,
+            erased,
+            appends,
+        } = later;
+        self.entries.extend(entries);
+        self.events.extend(events);
+        self.alarms.extend(alarms);
+        for (day, holdings) in days {
+            self.days.entry(day).or_insert(holdings).closing = holdings.closing;
+        }
+        self.erased.extend(erased);
+        self.appends.extend(appends);
+    }
+}
+
 /// Why the books cannot go past their last ledger.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Stop {

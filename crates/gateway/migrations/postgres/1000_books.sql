@@ -3,8 +3,10 @@
 -- Every `posted_` table follows from the ledgers, so none has a constraint that a record could break. A `body` is a row of
 -- trellis-books in Borsh and base64. The columns beside it repeat what SQL must search or add up.
 
--- One row. A transaction that posts locks it.
+-- One row. A transaction that saves ledgers locks it.
 CREATE TABLE posted_head (id BIGINT PRIMARY KEY CHECK (id = 0), ledger BIGINT NOT NULL, body TEXT NOT NULL);
+-- One row: the last ledger from which a gateway may have answered. The books may not have it yet.
+CREATE TABLE promise (id BIGINT PRIMARY KEY CHECK (id = 0), ledger BIGINT NOT NULL, close_time_ms BIGINT NOT NULL);
 -- One row: whose books these are, and the newest trust map and rulebook that seals have proved, each with its ledger.
 CREATE TABLE network (
     id BIGINT PRIMARY KEY CHECK (id = 0), firm TEXT NOT NULL, gateway_key TEXT NOT NULL, genesis TEXT NOT NULL,
@@ -64,7 +66,7 @@ CREATE TABLE personal_details (
 CREATE INDEX personal_details_by_customer ON personal_details (customer);
 
 -- Appends in flight, and the row that a gateway locks while it decides. A crash or a failover may empty both.
-CREATE UNLOGGED TABLE flights (id TEXT COLLATE "C" PRIMARY KEY, body TEXT NOT NULL) WITH (vacuum_truncate = false);
+CREATE UNLOGGED TABLE flights (id TEXT COLLATE "C" PRIMARY KEY, body TEXT NOT NULL, ended BIGINT) WITH (vacuum_truncate = false);
 ALTER TABLE flights ALTER body SET STORAGE EXTERNAL;
 CREATE UNLOGGED TABLE turn (id BIGINT PRIMARY KEY, seen BIGINT NOT NULL);
 

@@ -1,17 +1,21 @@
 //! What is waiting, for `/v1/status` and the metrics.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
+use tokio::time::timeout;
 use trellis_books::rows::{Address, Deposits, Head};
 use trellis_ledger::PublicKey;
 
-use super::looking::with_rows;
+use super::loading::with_rows;
 use super::tables::{decode, find};
 use super::{Books, alarms, read_head, webhooks};
 use crate::database::{Cell, Result, Session};
 
 /// So that a flood of deposits cannot make the status slow. Each has up to 128.
 const MAX_ROWS_COUNTED: u64 = 1_000;
+/// How long it waits for posted ledgers to be saved.
+const SAVE_TIME: Duration = Duration::from_secs(1);
 
 pub struct Backlog {
     pub head: Head,
@@ -33,6 +37,7 @@ struct Counts {
 impl Books {
     /// Books that are behind answer too, since this is how an operator sees that they are.
     pub async fn backlog(&self) -> Result<Backlog> {
+        let _ = timeout(SAVE_TIME, self.saved()).await;
         let mut session = self.database.even_if_behind().read().await?;
         let sql = "SELECT (SELECT COUNT(*) FROM posted_alarms WHERE ledger > $1) AS alarms,
             (SELECT COALESCE(SUM(outputs), 0) FROM posted_deposits) AS unswept";

@@ -61,12 +61,7 @@ impl Books {
     }
 
     fn details_row(&self, customer: &Text, salt: Hash, details: String) -> DetailsRow {
-        DetailsRow::new(
-            customer,
-            salt,
-            details,
-            self.postings().borrow().last.sequence,
-        )
+        DetailsRow::new(customer, salt, details, self.working.head().last.sequence)
     }
 
     /// `None` if they were erased, lost in a restore, or changed in the database.

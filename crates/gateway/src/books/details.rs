@@ -1,7 +1,7 @@
 //! Personal details. They are written before the record that has their hash is sent, and decide nothing. A restore can lose
 //! them, and an erasure deletes them.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -102,7 +102,7 @@ impl Details {
             let found = find(&mut database.read().await?, hashes.clone()).await?;
             Ok(hashes.iter().map(|hash| found.get(hash).cloned()).collect())
         };
-        let (writer, reader) = (database.clone(), database.clone());
+        let (writer, reader) = (database.clone(), database.as_saved());
         Details {
             writes: Batcher::new(move |rows| write(writer.clone(), rows)),
             reads: Batcher::new(move |hashes| read(reader.clone(), hashes)),
@@ -160,6 +160,27 @@ pub async fn load_phones(session: &mut Session, phones: &mut Table<Phone>) -> Re
         some_are_lost,
     }));
     Ok(())
+}
+
+/// The hashes of the details that a posting has given to `customers`.
+pub fn new_in(customers: &Table<Customer>) -> BTreeSet<Hash> {
+    let changes = customers
+        .changes()
+        .map(|it| [it.before, it.row].map(|it| it?.profile.details));
+    changes
+        .filter_map(|[before, after]| after.filter(|_| before != after))
+        .collect()
+}
+
+pub async fn are_all_kept(database: &Database, hashes: BTreeSet<Hash>) -> Result<bool> {
+    if hashes.is_empty() {
+        return Ok(true);
+    }
+    let mut session = database.even_if_behind().rows().await?;
+    let kept: Vec<(i64,)> = session
+        .query_by("SELECT COUNT(*)", DETAILS_ID, hashes.iter().collect(), "")
+        .await?;
+    Ok(kept == [(hashes.len() as i64,)])
 }
 
 /// Deletes the details that a posting has replaced in `customers`, and notes those of the new ones that are missing.

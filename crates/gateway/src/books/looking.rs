@@ -1,11 +1,12 @@
 //! Reading rows by their keys. All who ask while one read runs share the next, so a thousand take as few round trips as one.
 
-use tokio::sync::{mpsc, oneshot};
-use trellis_books::rows::Head;
-use trellis_books::{Books as Rows, RowsNeeded};
+use std::sync::Arc;
 
-use super::tables::{self, decode};
-use crate::database::{self, Database, Session};
+use tokio::sync::{mpsc, oneshot};
+use trellis_books::Books as Rows;
+
+use super::working::WorkingSet;
+use crate::database;
 use crate::error::ApiError;
 
 const MOST_AT_ONCE: usize = 8_192;
@@ -39,12 +40,12 @@ pub struct Lookups(mpsc::UnboundedSender<Box<dyn Lookup>>);
 
 impl Lookups {
     /// Its task ends when it is dropped.
-    pub fn new(database: Database) -> Lookups {
+    pub fn new(working: Arc<WorkingSet>) -> Lookups {
         let (sender, mut queue) = mpsc::unbounded_channel::<Box<dyn Lookup>>();
         tokio::spawn(async move {
             let mut group = Vec::new();
             while queue.recv_many(&mut group, MOST_AT_ONCE).await > 0 {
-                let read = run_all(&database, &mut group).await.map_err(ApiError::from);
+                let read = run_all(&working, &mut group).await.map_err(ApiError::from);
                 group.drain(..).for_each(|it| it.answer(read.clone()));
             }
         });
@@ -62,33 +63,10 @@ impl Lookups {
     }
 }
 
-async fn run_all(database: &Database, group: &mut [Box<dyn Lookup>]) -> database::Result<()> {
-    let mut session = database.snapshot().await?;
-    let mut rows = Rows::partial(read_head(&mut session).await?);
+async fn run_all(working: &WorkingSet, group: &mut [Box<dyn Lookup>]) -> database::Result<()> {
     let run = |rows: &mut Rows| {
         group.iter_mut().for_each(|it| it.run(rows));
         Ok(())
     };
-    with_rows(&mut session, &mut rows, run).await
-}
-
-/// Runs `rules` again until they have all their rows.
-pub async fn with_rows<T>(
-    session: &mut Session,
-    rows: &mut Rows,
-    mut rules: impl FnMut(&mut Rows) -> Result<T, RowsNeeded>,
-) -> database::Result<T> {
-    loop {
-        if let Ok(found) = rules(rows)
-            && rows.check_loaded().is_ok()
-        {
-            return Ok(found);
-        }
-        tables::load(session, &mut rows.tables).await?;
-    }
-}
-
-pub async fn read_head(session: &mut Session) -> database::Result<Head> {
-    let (body,): (String,) = session.one("SELECT body FROM posted_head", vec![]).await?;
-    decode(&body)
+    working.read(working.catch_up().await?, run).await
 }

@@ -5,11 +5,12 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
-use trellis_books::rows::Head;
+use trellis_books::rows::{Head, Stage};
 use trellis_books::{Reader, Uncredited};
 use trellis_ledger::Rulebook;
 use trellis_ledger::trust::{Roster, TrustMap};
 
+use crate::database::Freshness;
 use crate::money::{AssetName, Assets};
 
 /// A trust map that has been verified.
@@ -49,15 +50,27 @@ pub struct Progress {
 }
 
 impl Progress {
-    pub fn new(head: Head) -> Progress {
+    pub fn new(head: Arc<Head>) -> Progress {
         let uncredited = Uncredited {
             unsearched: Some(0),
             ..Uncredited::default()
         };
         Progress {
-            postings: watch::Sender::new(head.into()),
+            postings: watch::Sender::new(head),
             stop: Mutex::default(),
             uncredited: watch::Sender::new(uncredited.into()),
+        }
+    }
+
+    /// `head` must have been committed.
+    pub fn announce(&self, head: &Arc<Head>, freshness: &Freshness) {
+        let mut stop = self.stop.lock();
+        stop.take_if(|(last, _)| *last != head.last.sequence);
+        if head.stage == Stage::Live && stop.is_none() {
+            freshness.note_posting(head.last.sequence, head.close_time_ms);
+        }
+        if *self.postings.borrow() != *head {
+            self.postings.send_replace(head.clone());
         }
     }
 }

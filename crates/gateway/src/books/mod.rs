@@ -1,7 +1,7 @@
 //! The books of the firm's account, in a database, and every query on them.
 //!
-//! [`trellis_books`] has every rule, and this only loads the rows that those ask for and writes what they change. A posting
-//! takes a few statements for each table, however many payments it has.
+//! [`trellis_books`] has every rule, and this only loads the rows that those ask for and writes what they change. Saving
+//! takes a few statements for each table, however many payments there are.
 
 mod absence;
 mod alarms;
@@ -18,6 +18,7 @@ mod flights;
 mod history;
 mod incoming;
 mod intents;
+mod loading;
 mod looking;
 mod memory;
 mod network;
@@ -35,12 +36,14 @@ mod reports;
 mod review_queue;
 mod reviews;
 mod rows;
+mod saving;
 mod search;
 mod statement;
 pub mod tables;
 #[cfg(test)]
 mod tests;
 mod webhooks;
+mod working;
 
 use std::sync::Arc;
 
@@ -52,8 +55,8 @@ use self::details::Details;
 pub use self::details::{Contact, DetailsRow};
 pub use self::incoming::{IncomingFilter, IncomingPage};
 pub use self::intents::{HoldFilter, HoldPage, RequestToPayFilter, RequestToPayPage};
+pub use self::loading::read_head;
 use self::looking::Lookups;
-pub use self::looking::{read_head, with_rows};
 pub use self::memory::Trust;
 use self::memory::{Progress, Proven, Sieve};
 pub use self::opening::{Opening, Owner, setup_transaction};
@@ -69,6 +72,7 @@ pub use self::reviews::{BLOCKED, FOUND_AGAIN, UNSCREENED};
 pub use self::search::{PaymentFilter, PaymentPage};
 pub use self::statement::{Line, Period, Statement};
 pub use self::webhooks::{Body, Fate, Happenings, ReplayRequest, Replayed, Run, WebhookPage};
+use self::working::WorkingSet;
 use crate::database::Database;
 use crate::keys::Keys;
 use crate::seeds::Seeds;
@@ -82,7 +86,9 @@ pub struct Books {
     genesis: Genesis,
     network: Hash,
     proven: Proven,
-    progress: Progress,
+    progress: Arc<Progress>,
+    pub(crate) working: Arc<WorkingSet>,
+    _saver: tokio::task::JoinSet<std::convert::Infallible>,
     lookups: Lookups,
     details: Details,
     audit_log: AuditLog,

@@ -1,16 +1,22 @@
 //! Opening books, and founding them if the database is empty.
 
+use std::sync::Arc;
+
 use serde_json::json;
+use tokio::task::JoinSet;
 use trellis_books::rows::Head;
 use trellis_ledger::{Genesis, Hash};
 
 use super::Books;
 use super::audit_chain::AuditLog;
 use super::details::Details;
-use super::looking::{Lookups, read_head};
+use super::loading::read_head;
+use super::looking::Lookups;
 use super::memory::{Progress, Proven, Trust};
 use super::network::{read_proven, save_assets};
+use super::saving::Saver;
 use super::tables::{decode, encode};
+use super::working::WorkingSet;
 use crate::SetupError;
 use crate::database::{self, Database, Session};
 use crate::keys::Keys;
@@ -89,8 +95,16 @@ impl Books {
                 return Err(SetupError::OtherBooks(what));
             }
         }
-        let head = read_head(&mut session).await?;
+        let head = Arc::new(read_head(&mut session).await?);
         let (trust, rulebook) = read_proven(&mut session).await?;
+        let working = Arc::new(WorkingSet::new(&database, head.clone()));
+        let progress = Arc::new(Progress::new(head.clone()));
+        let saver = Saver {
+            database: database.clone(),
+            firm: firm.clone(),
+            working: working.clone(),
+            progress: progress.clone(),
+        };
         Ok(Books {
             firm,
             address: head.address,
@@ -106,9 +120,11 @@ impl Books {
             genesis,
             network: owner.network,
             proven: Proven::new(trust, rulebook),
-            progress: Progress::new(head),
+            progress,
             sieve: Default::default(),
-            lookups: Lookups::new(database.clone()),
+            lookups: Lookups::new(working.clone()),
+            working,
+            _saver: JoinSet::from_iter([saver.run()]),
             database,
         })
     }

@@ -1,77 +1,71 @@
-//! The transaction that posts ledgers. All that they change is committed with the head, so each is posted exactly once,
-//! whichever gateway gets to it first.
+//! Posting proven ledgers to the working set.
+
+use std::sync::Arc;
 
 use tokio::task::block_in_place;
 use trellis_books::rows::{Address, Head};
-use trellis_books::{Books as Rows, Reader, Stop, post};
+use trellis_books::{Reader, Stop};
 use trellis_ledger::Ledger;
 
-use super::looking::with_rows;
 use super::memory::Sieve;
-use super::tables::{decode, encode};
-use super::{Books, Trust, details, history, tables};
-use crate::database::{DatabaseError, Result, Session};
+use super::tables::decode;
+use super::{Books, Trust};
+use crate::database::{DatabaseError, Result};
 
+/// Posting waits while this much is not saved (backpressure). A million entries take 300 MB.
+const MOST_UNSAVED_ROWS: usize = 1 << 20;
+const MOST_UNSAVED_ANSWERS: usize = 1 << 17;
+const MOST_UNSAVED_LEDGERS: u64 = 4_096;
 /// The filter of addresses takes 1.4 MB for this many.
 const LEAST_ROOM: u64 = 1 << 20;
 const ADDRESSES_IN_A_PAGE: u64 = 50_000;
 
 impl Books {
-    /// Posts those of the consecutive, proven `ledgers` that the books lack. Another gateway may have posted some, the database
+    /// Posts those of the consecutive, proven `ledgers` that the books lack. Another gateway may have saved some, the database
     /// may have gone back, and posting may end early, so go on from the head that this returns. It needs a runtime with threads.
     pub async fn post(
         &self,
         ledgers: &[Ledger],
         new_trust: Option<&Trust>,
-    ) -> Result<std::result::Result<Head, Stop>> {
-        let mut sieve = self.sieve.lock().await;
-        let mut addresses = 0;
-        let (mut session, head, reader) = loop {
-            // After a start that is every address, which no other gateway should wait for.
-            let reader = self.learn_addresses(&mut sieve, addresses).await?;
-            let mut session = self.database.transaction().await?;
-            let head = lock_head(&mut session).await?;
-            if reader.known() >= head.addresses {
-                break (session, head, reader);
+    ) -> Result<std::result::Result<Arc<Head>, Stop>> {
+        let (mut sieve, mut unpromised) = (self.sieve.lock().await, ledgers.last());
+        let mut rest = ledgers.iter();
+        loop {
+            let has_room = self.working.until(|lag| {
+                lag.rows < MOST_UNSAVED_ROWS
+                    && lag.answers < MOST_UNSAVED_ANSWERS
+                    && lag.posted - lag.saved < MOST_UNSAVED_LEDGERS
+            });
+            has_room.await;
+            let head = self.working.head();
+            let Some(ledger) = rest.find(|it| it.header.sequence == head.last.sequence + 1) else {
+                return Ok(Ok(head));
+            };
+            let reader = self.learn_addresses(&mut sieve, head.addresses).await?;
+            let extract = block_in_place(|| reader.read(ledger));
+            if let Some(last) = unpromised.take_if(|_| !extract.is_empty()) {
+                self.database
+                    .promise(last.header.sequence, last.header.close_time_ms)
+                    .await?;
             }
-            addresses = head.addresses;
-        };
-        let Some(next) = ledgers
-            .iter()
-            .position(|it| it.header.sequence == head.last.sequence + 1)
-        else {
-            self.announce(&head);
-            return Ok(Ok(head));
-        };
-        let run =
-            block_in_place(|| Vec::from_iter(ledgers[next..].iter().map(|it| reader.read(it))));
-        let mut rows = Rows::partial(head);
-        let rules = |rows: &mut Rows| block_in_place(|| post(rows, &run));
-        let posted = match with_rows(&mut session, &mut rows, rules).await? {
-            Ok(posted) => posted,
-            Err(stop) => {
-                // Books that are rebuilt on another chain may give the same serials to other addresses.
-                sieve.take_if(|_| matches!(stop, Stop::OtherChain(_)));
-                return Ok(Err(stop));
+            let trust = new_trust.filter(|it| it.ledger == ledger.header.sequence);
+            let posted = self.working.post(&head, extract, trust).await?;
+            // Followers take the trust map from the database, and a stop holds until the saved head moves.
+            if trust.is_some() || posted.is_err() {
+                self.saved().await;
             }
-        };
-        super::erasures::begin(&mut session, &posted.erased).await?;
-        tables::write(&mut session, &mut rows.tables).await?;
-        history::write(&mut session, &posted).await?;
-        super::remittances::follow(&mut session, &posted, self.firm()).await?;
-        details::erase(&mut session, &posted.erased).await?;
-        if let Some(trust) = new_trust.filter(|it| it.ledger == rows.head.last.sequence) {
-            session
-                .execute(
-                    "UPDATE network SET trust = $1",
-                    vec![encode(trust).as_str().into()],
-                )
-                .await?;
+            match posted {
+                Ok(mut addresses) => {
+                    addresses.sort_by_key(|it| it.serial);
+                    addresses.iter().for_each(|it| reader.learn(it));
+                }
+                Err(stop) => {
+                    // Books that are rebuilt on another chain may give the same serials to other addresses.
+                    sieve.take_if(|_| matches!(stop, Stop::OtherChain(_)));
+                    return Ok(Err(stop));
+                }
+            }
         }
-        write_head(&mut session, &rows.head).await?;
-        session.commit().await?;
-        self.announce(&rows.head);
-        Ok(Ok(rows.head))
     }
 
     /// The next page of the customers' addresses, from the serial `first` on. There must be one.
@@ -111,26 +105,10 @@ impl Books {
             }
         });
         while reader.known() < addresses {
+            self.saved().await;
             let page = self.addresses_from(reader.known()).await?;
             page.iter().for_each(|address| reader.learn(address));
         }
         Ok(reader)
     }
-}
-
-/// Excludes other transactions that post, until this one ends.
-pub async fn lock_head(session: &mut Session) -> Result<Head> {
-    let sql = format!(
-        "SELECT body FROM posted_head {}",
-        session.either("FOR UPDATE", "")
-    );
-    let (body,): (String,) = session.one(&sql, vec![]).await?;
-    decode(&body)
-}
-
-pub async fn write_head(session: &mut Session, head: &Head) -> Result<()> {
-    let params = vec![head.last.sequence.into(), encode(head).as_str().into()];
-    session
-        .execute("UPDATE posted_head SET ledger = $1, body = $2", params)
-        .await
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tokio::sync::watch;
 use trellis_books::rows::{Head, Stage};
 
-use super::looking::read_head;
+use super::loading::read_head;
 use super::network::read_proven;
 use super::tables::decode;
 use super::{Books, Trust};
@@ -25,7 +25,17 @@ impl Books {
         read_head(&mut self.database.even_if_behind().read().await?).await
     }
 
-    /// The head after each posting, once that has been committed.
+    /// The head after each posting. Only [`Books::look`] sees it before it is saved.
+    pub fn in_memory(&self) -> watch::Receiver<Arc<Head>> {
+        self.working.heads()
+    }
+
+    /// Returns once the database has all that is posted now, or has failed to take it.
+    pub async fn saved(&self) {
+        self.working.saved().await;
+    }
+
+    /// The head after each save.
     pub fn postings(&self) -> watch::Receiver<Arc<Head>> {
         self.progress.postings.subscribe()
     }
@@ -89,11 +99,13 @@ impl Books {
     }
 
     /// Where to follow from, and the newest trust map that the books have.
-    pub(crate) async fn bookmark(&self) -> Result<(Head, Trust)> {
-        let mut session = self.database.even_if_behind().rows().await?;
-        let head = read_head(&mut session).await?;
+    pub(crate) async fn bookmark(&self) -> Result<(Arc<Head>, Trust)> {
+        let (head, mut session) = self.working.newest().await?;
         let trust = self.reload_rulebook(&mut session).await?;
-        self.announce(&head);
+        let freshness = self.database.freshness();
+        self.working
+            .change(|state| self.progress.announce(&state.saved_head, freshness))
+            .await;
         Ok((head, trust))
     }
 
@@ -102,19 +114,5 @@ impl Books {
         let mut session = self.database.even_if_behind().rows().await?;
         let head = read_head(&mut session).await?;
         Ok((head, read_proven(&mut session).await?.0))
-    }
-
-    /// `head` must have been committed.
-    pub(super) fn announce(&self, head: &Head) {
-        let mut stop = self.progress.stop.lock();
-        stop.take_if(|(last, _)| *last != head.last.sequence);
-        if head.stage == Stage::Live && stop.is_none() {
-            self.database
-                .freshness()
-                .note_posting(head.last.sequence, head.close_time_ms);
-        }
-        if **self.progress.postings.borrow() != *head {
-            self.progress.postings.send_replace(head.clone().into());
-        }
     }
 }

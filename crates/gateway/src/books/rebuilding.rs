@@ -4,7 +4,7 @@ use trellis_books::DAY_MS;
 use trellis_books::rows::{Answered, BaseSeen, Customer, Head};
 
 use super::opening::{found, migrate};
-use super::posting::lock_head;
+use super::saving::lock_head;
 use super::tables::{self, Stored, decode};
 use super::{Books, Opening, Trust};
 use crate::database::{Result, Session};
@@ -61,16 +61,11 @@ impl Books {
         ] {
             session.execute(&sql, vec![]).await?;
         }
-        tables::empty(
-            &mut session,
-            &mut trellis_books::Books::partial(head.clone()).tables,
-        )
-        .await?;
+        tables::empty(&mut session).await?;
         let opening = self.opening_of(&head);
         found(&mut session, &self.firm, &self.keys, &opening).await?;
         session.commit().await?;
-        self.announce(&opening.head);
-        Ok(())
+        self.bookmark().await.map(drop)
     }
 
     fn opening_of(&self, head: &Head) -> Opening {

@@ -20,7 +20,7 @@ impl Books {
     /// The answer under `id` once it is not pending, or as it is at the `deadline`.
     pub async fn settled(&self, id: Id, deadline: Instant) -> Result<Option<Answered>, ApiError> {
         loop {
-            let mut postings = self.postings();
+            let mut postings = self.in_memory();
             let found = self
                 .look(move |rows| rows.tables.answers.get(&id).cloned())
                 .await?;

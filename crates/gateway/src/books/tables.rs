@@ -42,26 +42,20 @@ pub trait Stored: Row<Key: BorshSerialize> {
     fn columns(&self, _row: &mut Columns) {}
 }
 
-/// Runs `$action(session, table)` on each. The pattern has no `..`, so a new table cannot be left out.
+/// Runs `$action` with each as `$table`. The pattern has no `..`, so a new table cannot be left out.
 macro_rules! on_each_table {
-    ($action:path, $session:expr, $tables:expr) => {
-        on_each_table!($action, $session, $tables, customers, addresses, balances, deposits, answers, transfers, received, claims, reviews, payouts, payout_parts, token_spending, settings, bases, chunks, intents, refusals)
+    ($tables:expr, $table:ident => $action:expr) => {
+        on_each_table!($tables, $table => $action, customers, addresses, balances, deposits, answers, transfers, received, claims, reviews, payouts, payout_parts, token_spending, settings, bases, chunks, intents, refusals)
     };
-    ($action:path, $session:expr, $tables:expr, $($name:ident),+) => {{
+    ($tables:expr, $table:ident => $action:expr, $($name:ident),+) => {{
         let Tables { phones: _, $($name),+ } = $tables;
-        $($action($session, $name).await?;)+
+        $({ let $table = $name; $action; })+
     }};
 }
-#[cfg(test)]
 pub(super) use on_each_table;
 
-pub async fn load(session: &mut Session, tables: &mut Tables) -> Result<()> {
-    on_each_table!(load_table, session, tables);
-    details::load_phones(session, &mut tables.phones).await
-}
-
-pub async fn write(session: &mut Session, tables: &mut Tables) -> Result<()> {
-    on_each_table!(write_table, session, tables);
+pub async fn write(session: &mut Session, tables: &Tables) -> Result<()> {
+    on_each_table!(tables, table => write_table(session, table).await?);
     details::follow_profiles(session, &tables.customers).await?;
     queue_reviews(session, &tables.reviews).await
 }
@@ -82,13 +76,13 @@ async fn queue_reviews(session: &mut Session, reviews: &Table<Review>) -> Result
 }
 
 /// Deletes every row of them in the database.
-pub async fn empty(session: &mut Session, tables: &mut Tables) -> Result<()> {
+pub async fn empty(session: &mut Session) -> Result<()> {
     async fn empty_table<R: Stored>(session: &mut Session, _: &Table<R>) -> Result<()> {
         session
             .execute(&format!("DELETE FROM {}", R::TABLE), vec![])
             .await
     }
-    on_each_table!(empty_table, session, tables);
+    on_each_table!(&Tables::default(), table => empty_table(session, table).await?);
     Ok(())
 }
 
@@ -97,12 +91,6 @@ pub fn by_id<R: Stored>() -> Key {
         table: R::TABLE,
         column: "id",
     }
-}
-
-async fn load_table<R: Stored>(session: &mut Session, table: &mut Table<R>) -> Result<()> {
-    let wanted = Vec::from_iter(table.wanted().cloned());
-    table.load(find(session, &wanted).await?);
-    Ok(())
 }
 
 /// The rows that exist for `keys`, in no order.
@@ -124,7 +112,7 @@ pub async fn setting(session: &mut Session, name: SettingName) -> Result<Option<
     Ok(found.map(|it| it.setting))
 }
 
-async fn write_table<R: Stored>(session: &mut Session, table: &mut Table<R>) -> Result<()> {
+async fn write_table<R: Stored>(session: &mut Session, table: &Table<R>) -> Result<()> {
     let (mut new, mut changed, mut deleted) = (Vec::new(), Vec::new(), Vec::new());
     for change in table.changes() {
         match change.row {

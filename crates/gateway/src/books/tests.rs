@@ -34,11 +34,16 @@ async fn open(net: &Network, location: &str, firm: Firm) -> std::result::Result<
     .await
 }
 
-async fn catch_up(books: &Books, net: &Network) {
-    let mut head = books.head().await.unwrap();
+async fn post_all(books: &Books, net: &Network) {
+    let mut head = books.bookmark().await.unwrap().0;
     while head.last.sequence < net.state.tip().sequence {
         head = books.post(&net.ledgers, None).await.unwrap().unwrap();
     }
+}
+
+async fn catch_up(books: &Books, net: &Network) {
+    post_all(books, net).await;
+    books.saved().await;
 }
 
 async fn decide(
@@ -46,13 +51,11 @@ async fn decide(
     writer: &mut Writer,
     requests: &[Request],
 ) -> trellis_books::Written {
-    let mut session = books.database.rows().await.unwrap();
-    let mut rows = Rows::partial(read_head(&mut session).await.unwrap());
-    with_rows(&mut session, &mut rows, |rows| {
-        writer.decide(rows, requests)
-    })
-    .await
-    .unwrap()
+    let promised = books.working.catch_up().await.unwrap();
+    let written = books
+        .working
+        .read(promised, |rows| writer.decide(rows, requests));
+    written.await.unwrap()
 }
 
 async fn compare<R: Stored>(session: &mut Session, table: &Table<R>) -> Result<()> {
@@ -164,7 +167,7 @@ impl Stage {
         ] {
             assert_eq!(session.query::<(String,)>(sql, vec![]).await?, expected);
         }
-        on_each_table!(compare, session, tables);
+        on_each_table!(tables, table => compare(session, table).await?);
         let entries = history
             .entries
             .iter()
@@ -334,11 +337,10 @@ async fn twins_that_take_turns_both_get_their_appends_accepted_and_overdraw_nobo
         it.writer.clone(),
     );
     let in_turn = async |books: &Books, writer: &mut Writer, requests: &[Request]| {
-        let turn = books.take_turn(writer).await.unwrap();
+        let (mut turn, head) = (books.take_turn().await.unwrap(), books.working.head());
+        turn.brief(writer, &head).await.unwrap();
         let written = decide(books, writer, requests).await;
-        turn.end(writer.flights(), &books.head().await.unwrap())
-            .await
-            .unwrap();
+        turn.end(writer.flights(), &head, 0).await.unwrap();
         (written.decisions, written.flight.unwrap().payment)
     };
     let pay = |key, amount| payment(key, "ann", "ann", usd(amount));

@@ -2,20 +2,33 @@
 //!
 //! Restored books would give an old balance, or no payment for a key that has paid. A process that was running knows how far
 //! they had come. One that has just started, or has stood still as in a snapshot, waits for a ledger that closed since.
+//!
+//! A gateway answers from a ledger before it has saved it. So it first commits a **promise** of that ledger, and a read at any
+//! twin waits until the books have come that far.
 
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
+use tokio::sync::watch;
+use tokio::time::Instant;
+
+use super::error::{DatabaseError, Result};
 use crate::clock::{Moment, Pulse, now_ms};
+
+/// How long a read waits for books that are behind.
+const CATCH_UP_TIME: Duration = Duration::from_secs(3);
+const CATCH_UP_POLL: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub struct Freshness {
     /// Unset in a command that follows no ledgers, and so reads the books as they are.
     started: OnceLock<Moment>,
     pulse: Pulse,
-    /// The furthest that the books have been seen to come.
-    ledger: AtomicU64,
+    /// The furthest that the database has been seen to come.
+    ledger: watch::Sender<u64>,
     close_time_ms: AtomicU64,
+    promised: AtomicU64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -34,7 +47,27 @@ impl Freshness {
     }
 
     pub fn note_ledger(&self, ledger: u64) {
-        self.ledger.fetch_max(ledger, Ordering::SeqCst);
+        self.note_promise(ledger);
+        self.ledger
+            .send_if_modified(|known| std::mem::replace(known, ledger.max(*known)) < ledger);
+    }
+
+    pub fn note_promise(&self, ledger: u64) {
+        self.promised.fetch_max(ledger, Ordering::SeqCst);
+    }
+
+    /// The last ledger from which anyone is known to have been answered.
+    pub fn promised(&self) -> u64 {
+        self.promised.load(Ordering::SeqCst)
+    }
+
+    /// Of the newest ledger that this process has seen saved.
+    pub fn close_time_ms(&self) -> u64 {
+        self.close_time_ms.load(Ordering::SeqCst)
+    }
+
+    pub fn saves(&self) -> watch::Receiver<u64> {
+        self.ledger.subscribe()
     }
 
     pub fn note_posting(&self, ledger: u64, close_time_ms: u64) {
@@ -46,7 +79,8 @@ impl Freshness {
     /// There are ledgers that the books cannot post. That holds until the next posting.
     pub fn note_stop(&self) {
         self.close_time_ms.store(0, Ordering::SeqCst);
-        self.ledger.store(0, Ordering::SeqCst);
+        self.ledger.send_replace(0);
+        self.promised.store(0, Ordering::SeqCst);
     }
 
     pub fn needed(&self) -> Needed {
@@ -56,6 +90,23 @@ impl Freshness {
         if self.close_time_ms.load(Ordering::SeqCst) < started.ms().max(self.pulse.woke_ms()) {
             return Needed::Unknown;
         }
-        Needed::Ledger(self.ledger.load(Ordering::SeqCst))
+        Needed::Ledger(*self.ledger.borrow())
+    }
+}
+
+/// One read's wait for books that are behind.
+pub struct Patience(Instant);
+
+impl Patience {
+    pub fn new() -> Patience {
+        Patience(Instant::now())
+    }
+
+    /// The longest to wait before the next attempt, unless it is time to give up.
+    pub fn next_pause(&self) -> Result<Duration> {
+        match self.0.elapsed() {
+            waited if waited < CATCH_UP_TIME => Ok(CATCH_UP_POLL + waited / 8),
+            _ => Err(DatabaseError::Behind),
+        }
     }
 }

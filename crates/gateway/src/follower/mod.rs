@@ -6,7 +6,7 @@
 //! claim to be ahead stops no other node's work.
 //!
 //! The cursor is in the books, so after any failure reading starts again from there. Every gateway on a database
-//! follows, and whichever is first posts.
+//! follows and posts, and whichever is first saves.
 
 mod chain;
 mod download;
@@ -54,8 +54,6 @@ const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 /// A database that has lacked its tables for this long is not in the middle of a restore.
 const EMPTY_TIME: Duration = Duration::from_secs(10);
 const READ_AHEAD_LEDGERS: usize = 32;
-/// A transaction takes no more ledgers once they have this many bytes of payments, so that it stays short while catching up.
-const POSTING_BYTES: usize = 1 << 20;
 
 /// Consecutive ledgers that seals have proved.
 struct Run {
@@ -194,7 +192,7 @@ impl Follower {
         }
     }
 
-    async fn bookmark(&self) -> database::Result<(Head, Trust)> {
+    async fn bookmark(&self) -> database::Result<(Arc<Head>, Trust)> {
         let began = Instant::now();
         loop {
             match self.books.bookmark().await {
@@ -243,8 +241,14 @@ impl Follower {
         mut waiting: Waiting,
     ) -> Result<Infallible, FollowError> {
         let mut rulebook = self.books.rulebook().hash();
+        let (mut heads, mut posted) = (self.books.in_memory(), chain.proven());
         loop {
-            if waiting.first().await? > chain.proven() {
+            let first = tokio::select! {
+                first = waiting.first() => first?,
+                // The next ledger would show that too, but a resting network closes none for seconds.
+                _ = heads.wait_for(|head| head.last.sequence < posted) => return Err(FollowError::Elsewhere),
+            };
+            if first > chain.proven() {
                 self.prove(node, chain, &mut waiting).await?;
             }
             let downloads = waiting.take_proven(chain)?;
@@ -255,7 +259,8 @@ impl Follower {
             let (ledgers, downloads) = spawn_blocking(open).await.expect("decoding never panics");
             let forged = downloads.get(ledgers.len()).map(|it| it.header.sequence);
             if let Some(last) = ledgers.last() {
-                let new_trust = chain.take(last.header.sequence);
+                posted = last.header.sequence;
+                let new_trust = chain.take(posted);
                 // First, so that the books can name every asset that these ledgers may have paid in.
                 if last.header.rulebook != rulebook {
                     let proven = chain.rulebook_since(node, &last.header).await?;
@@ -301,41 +306,23 @@ impl Follower {
     async fn post(&self, place: usize, chain: &Chain, run: Run) -> Result<(), FollowError> {
         let mut announced = self.announced.lock().await;
         let is_old = |ledger: &Ledger| ledger.header.sequence <= *announced;
-        let mut rest = &run.ledgers[run.ledgers.partition_point(is_old)..];
-        if rest.is_empty() {
+        let rest = &run.ledgers[run.ledgers.partition_point(is_old)..];
+        let Some(last) = rest.last() else {
             return self
                 .is_leader(place)
                 .then_some(())
                 .ok_or(FollowError::Overtaken);
-        }
-        while !rest.is_empty() {
-            let mut bytes = 0;
-            let is_full = |ledger: &Ledger| {
-                bytes += ledger
-                    .batches
-                    .iter()
-                    .map(|it| borsh::object_length(it).unwrap_or(0))
-                    .sum::<usize>();
-                bytes >= POSTING_BYTES
-            };
-            let length = rest
-                .iter()
-                .position(is_full)
-                .map_or(rest.len(), |last| last + 1);
-            let part;
-            (part, rest) = rest.split_at(length);
-            let began = Instant::now();
-            let posted = self.books.post(part, run.new_trust.as_ref()).await?;
-            self.metrics
-                .posting_seconds
-                .observe(began.elapsed().as_secs_f64());
-            *announced = match posted {
-                Ok(head) => head.last.sequence,
-                Err(stop) => return Err(self.stop(*announced, stop).await),
-            };
-            if *announced < part[length - 1].header.sequence {
-                return Err(FollowError::Elsewhere);
-            }
+        };
+        let began = Instant::now();
+        let posted = self.books.post(rest, run.new_trust.as_ref()).await?;
+        self.metrics
+            .posting_seconds
+            .observe(began.elapsed().as_secs_f64());
+        *announced = self.books.working.head().last.sequence;
+        if let Err(stop) = posted {
+            return Err(self.stop(*announced, stop).await);
+        } else if *announced < last.header.sequence {
+            return Err(FollowError::Elsewhere);
         }
         self.leader.store(place, Ordering::Relaxed);
         self.books.set_roster(chain.roster());

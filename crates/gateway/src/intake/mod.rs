@@ -28,6 +28,7 @@ const STARVED_TIME: Duration = Duration::from_secs(10);
 
 #[derive(Clone)]
 pub struct Intake {
+    books: Arc<Books>,
     jobs: mpsc::UnboundedSender<Job>,
     places: Arc<Semaphore>,
     starved_at: Arc<Mutex<Option<Instant>>>,
@@ -42,6 +43,7 @@ impl Intake {
     ) -> (Intake, impl Future<Output = Infallible>) {
         let (jobs, queue) = mpsc::unbounded_channel();
         let intake = Intake {
+            books: books.clone(),
             jobs,
             places: Semaphore::new(MAX_REQUESTS).into(),
             starved_at: Arc::default(),
@@ -88,6 +90,7 @@ impl Intake {
         let place = self.places.clone().try_acquire_owned();
         let _place = place.map_err(|_| try_later("the gateway is overloaded"))?;
         let (reply, outcome) = oneshot::channel();
+        let is_change = matches!(request, Request::Change { .. });
         let _ = self.jobs.send((
             request,
             Asker {
@@ -96,6 +99,18 @@ impl Intake {
                 _place,
             },
         ));
+        let outcome = async {
+            let outcome = outcome.await?;
+            // An erasure has not happened until it is saved, and a command ends with its change.
+            if is_change && outcome.is_ok() {
+                let (ledger, mut saves) = (
+                    self.books.working.head().last.sequence,
+                    self.books.postings(),
+                );
+                let _ = saves.wait_for(|head| head.last.sequence >= ledger).await;
+            }
+            Ok::<_, oneshot::error::RecvError>(outcome)
+        };
         match timeout_at(deadline, outcome).await {
             Ok(Ok(outcome)) => outcome,
             _ => Err(try_later("no ledger has decided it yet")),

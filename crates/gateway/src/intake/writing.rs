@@ -1,4 +1,4 @@
-//! The writer's loop. Each turn reads the books once, answers the requests whose appends that read has, and decides the rest.
+//! The writer's loop. It decides requests in turns, and answers them as soon as their appends are posted.
 
 use std::collections::{HashMap, VecDeque};
 use std::convert::Infallible;
@@ -14,9 +14,9 @@ use trellis_ledger::Hash;
 use trellis_ledger::accounts::{Act, Transfer};
 
 use super::job::{Job, Outcome};
-use crate::books::{Books, read_head, with_rows};
+use crate::books::Books;
 use crate::clock::now_ms;
-use crate::database::{DatabaseError, Needed, Result, Session};
+use crate::database::{DatabaseError, Needed, Result};
 use crate::error::ApiError;
 use crate::metrics::Metrics;
 use crate::submitter::Submitter;
@@ -28,6 +28,12 @@ const GROUP: usize = 320;
 const GAP_PER_FLIGHT: Duration = Duration::from_micros(500);
 /// A turn leaves the rest to the next after this long, since a twin waits for it, and the database ends one that takes 5 s.
 const TURN_TIME: Duration = Duration::from_millis(250);
+/// How long a turn waits for a ledger that is being posted.
+const POSTING_TIME: Duration = Duration::from_millis(20);
+/// The rows of this many requests are fetched together.
+const FETCHED_AT_ONCE: usize = 8 * GROUP;
+/// Nothing but blocks is decided while the database lacks this many answers, which take it about a second (backpressure).
+const MOST_UNSAVED_ANSWERS: usize = 16_384;
 const RESEND_AFTER: Duration = Duration::from_secs(1);
 /// While anything waits, there is a turn at least this often.
 const RECHECK: Duration = Duration::from_millis(250);
@@ -51,17 +57,17 @@ impl Sent {
     }
 }
 
-/// One read of the books.
-struct Read {
-    session: Session,
-    rows: Rows,
-}
-
 pub struct Writing {
     books: Arc<Books>,
     submitter: Submitter,
     metrics: Arc<Metrics>,
     writer: Writer,
+    /// Those that have come since the last turn.
+    new: Vec<Job>,
+    /// Their askers may know of a credit in that ledger, which is not posted here yet.
+    early: VecDeque<(u64, Vec<Job>)>,
+    /// No request may be decided from before this ledger.
+    least_ledger: u64,
     /// To be decided at the next turn, oldest first.
     due: VecDeque<Job>,
     /// Whether the last turn left some of those. They then go ahead of the parked ones, which could otherwise fill every turn.
@@ -88,6 +94,9 @@ impl Writing {
             books,
             submitter,
             metrics,
+            new: Vec::new(),
+            early: VecDeque::new(),
+            least_ledger: 0,
             due: VecDeque::new(),
             has_backlog: false,
             parked: Vec::new(),
@@ -100,12 +109,12 @@ impl Writing {
     }
 
     pub(super) async fn run(mut self, mut queue: mpsc::UnboundedReceiver<Job>) -> Infallible {
-        let (mut postings, mut uncredited) = (self.books.postings(), self.books.uncredited());
+        let (mut postings, mut uncredited) = (self.books.in_memory(), self.books.uncredited());
         loop {
             let is_busy = self.is_busy();
             tokio::select! {
                 () = async {}, if self.has_backlog && !self.due.is_empty() => {}
-                Some(job) = queue.recv() => self.due.push_back(job),
+                Some(job) = queue.recv() => self.new.push(job),
                 _ = postings.changed(), if is_busy => {}
                 _ = uncredited.changed(), if is_busy => {}
                 () = sleep(RECHECK) => if !self.is_busy() { continue },
@@ -115,8 +124,9 @@ impl Writing {
             if !Arc::ptr_eq(&latest, &self.writer.uncredited) {
                 (self.writer.uncredited, self.parked_at) = (latest, None);
             }
-            self.due
+            self.new
                 .extend(std::iter::from_fn(|| queue.try_recv().ok()));
+            self.new.retain(is_wanted);
             self.due.retain(is_wanted);
             let began = Instant::now();
             match self.turn().await {
@@ -132,12 +142,40 @@ impl Writing {
                 Err(error) => self.turn_away(error.into()).await,
             }
             self.resend();
-            sleep_until(began + GAP_PER_FLIGHT * self.sent.len() as u32).await;
+            let next_turn = began + GAP_PER_FLIGHT * self.sent.len() as u32;
+            self.rest_until(next_turn).await;
+        }
+    }
+
+    /// Answers wait for no turn.
+    async fn rest_until(&mut self, next_turn: Instant) {
+        let (books, mut heads) = (self.books.clone(), self.books.in_memory());
+        let mut rested = std::pin::pin!(async {
+            sleep_until(next_turn).await;
+            let has_room = books
+                .working
+                .until(|lag| lag.answers < MOST_UNSAVED_ANSWERS);
+            let _ = timeout(RECHECK, has_room).await;
+        });
+        heads.mark_changed();
+        loop {
+            tokio::select! {
+                biased;
+                () = &mut rested => return,
+                // After a failure they are still there for the next turn.
+                _ = heads.changed() => drop(self.answer().await),
+            }
         }
     }
 
     fn is_busy(&self) -> bool {
-        self.due.len() + self.parked.len() + self.ended.len() + self.sent.len() > 0
+        self.new.len()
+            + self.early.len()
+            + self.due.len()
+            + self.parked.len()
+            + self.ended.len()
+            + self.sent.len()
+            > 0
             || self.writer.owes_blocks()
             || self.books.database.freshness().needed() == Needed::Unknown
     }
@@ -150,49 +188,115 @@ impl Writing {
         if has_posted || self.books.database.freshness().needed() != Needed::Unknown {
             return Ok(());
         }
-        let turn = self.books.take_turn(&mut self.writer).await?;
-        let head = self.books.head().await?;
+        let mut turn = self.books.take_turn().await?;
+        let head = self.books.working.newest().await?.0;
         self.books.check_recent(&head)?;
+        turn.brief(&mut self.writer, &head).await?;
         self.land(&head, turn.seen);
         self.brief_writer();
         if let Some(flight) = self.writer.wake_network(&head) {
             self.launch(flight, Vec::new());
         }
-        Ok(turn.end(self.writer.flights(), &head).await?)
+        Ok(turn.end(self.writer.flights(), &head, 0).await?)
     }
 
     async fn turn(&mut self) -> Result<()> {
-        let turn = self.books.take_turn(&mut self.writer).await?;
-        let mut session = self.books.database.rows_at_once().await?;
-        let rows = Rows::partial(read_head(&mut session).await?);
-        let mut read = Read { session, rows };
-        self.land(&read.rows.head, turn.seen);
-        self.answer(&mut read).await?;
-        if let Err(unready) = self.books.check_recent(&read.rows.head) {
-            let (blocks, rest) = self.due.drain(..).partition(is_block);
-            self.due = blocks;
+        let mut turn = self.books.take_turn().await?;
+        let head = self.admit().await?;
+        turn.brief(&mut self.writer, &head).await?;
+        self.land(&head, turn.seen);
+        self.answer().await?;
+        if let Err(unready) = self.books.check_recent(&head) {
+            let rest = self.all_but_blocks();
             self.ended
                 .extend(rest.into_iter().map(|job| (job, Err(unready.clone()))));
         }
         self.brief_writer();
-        let began = Instant::now();
-        self.decide_group(&mut read).await?;
-        while !self.due.is_empty() && began.elapsed() < TURN_TIME {
-            self.decide_group(&mut read).await?;
-        }
+        let is_full = self.books.working.lag().answers >= MOST_UNSAVED_ANSWERS;
+        let postponed = if is_full {
+            self.all_but_blocks()
+        } else {
+            VecDeque::new()
+        };
+        let decided = self.decide().await;
+        self.due.extend(postponed);
+        decided?;
         self.has_backlog = !self.due.is_empty();
-        self.answer(&mut read).await?;
-        turn.end(self.writer.flights(), &read.rows.head).await
+        let saved = self.books.postings().borrow().last.sequence;
+        turn.end(self.writer.flights(), &head, saved).await?;
+        self.answer().await
+    }
+
+    /// Makes those due whose askers cannot know of a later ledger than the head that this returns.
+    async fn admit(&mut self) -> Result<Arc<Head>> {
+        let promised = self.books.working.promised().await?;
+        if !self.new.is_empty() {
+            self.early
+                .push_back((promised, std::mem::take(&mut self.new)));
+            let mut heads = self.books.in_memory();
+            let _ = timeout(
+                POSTING_TIME,
+                heads.wait_for(|it| it.last.sequence >= promised),
+            )
+            .await;
+        }
+        // A promise is taken back only when the books are rebuilt on another chain.
+        let head = self.books.working.head();
+        let has = |ledger: u64| ledger.min(promised) <= head.last.sequence;
+        if !has(self.least_ledger) {
+            return Err(DatabaseError::Behind);
+        }
+        self.least_ledger = head.last.sequence;
+        let ready = self
+            .early
+            .iter()
+            .take_while(|(ledger, _)| has(*ledger))
+            .count();
+        self.due.extend(
+            self.early
+                .drain(..ready)
+                .flat_map(|(_, jobs)| jobs)
+                .filter(is_wanted),
+        );
+        Ok(head)
+    }
+
+    async fn decide(&mut self) -> Result<()> {
+        let began = Instant::now();
+        loop {
+            let requests = Vec::from_iter(self.due.iter().take(FETCHED_AT_ONCE).map(|job| &job.0));
+            let groups = requests.len().div_ceil(GROUP).max(1);
+            let foresee = |rows: &mut Rows| {
+                requests.iter().for_each(|it| it.foresee(&mut rows.tables));
+                Ok(())
+            };
+            self.books.working.read(0, foresee).await?;
+            for _ in 0..groups {
+                self.decide_group().await?;
+            }
+            if self.due.is_empty() || began.elapsed() >= TURN_TIME {
+                return Ok(());
+            }
+            self.answer().await?;
+        }
+    }
+
+    /// Takes them out of those that are due.
+    fn all_but_blocks(&mut self) -> VecDeque<Job> {
+        let (blocks, rest) = self.due.drain(..).partition(is_block);
+        self.due = blocks;
+        rest
     }
 
     /// While nothing can be decided, only blocks and what is in flight go on waiting.
     async fn turn_away(&mut self, error: ApiError) {
-        let (blocks, rest) = self
-            .parked
-            .drain(..)
+        let early = self.early.drain(..).flat_map(|(_, jobs)| jobs);
+        let waiting = (self.parked.drain(..))
             .chain(self.due.drain(..))
-            .partition(is_block);
-        self.due = blocks;
+            .chain(early)
+            .chain(self.new.drain(..));
+        let (blocks, rest) = waiting.partition(is_block);
+        self.new = blocks;
         for (_, asker) in rest {
             let _ = asker.reply.send(Err(error.clone()));
         }
@@ -218,7 +322,7 @@ impl Writing {
         let has_moved = self.parked_at.replace(head.last) != Some(head.last) || !over.is_empty();
         for (id, Sent { jobs, .. }) in over {
             if head.account.as_ref().is_some_and(|it| it.has_accepted(&id)) {
-                self.losses = 0;
+                (self.losses, self.least_ledger) = (0, self.least_ledger.max(head.last.sequence));
                 self.ended
                     .extend(jobs.into_iter().map(|job| (job, Ok(Decision::Done))));
             } else {
@@ -244,10 +348,15 @@ impl Writing {
         }
     }
 
-    async fn decide_group(&mut self, Read { session, rows }: &mut Read) -> Result<()> {
+    async fn decide_group(&mut self) -> Result<()> {
         let group = self.due.drain(..GROUP.min(self.due.len()));
         let (requests, askers): (Vec<_>, Vec<_>) = group.unzip();
-        let written = with_rows(session, rows, |rows| self.writer.decide(rows, &requests)).await;
+        let at_least = self.least_ledger;
+        let decide = |rows: &mut Rows| {
+            self.least_ledger = rows.head.last.sequence;
+            self.writer.decide(rows, &requests)
+        };
+        let written = self.books.working.read(at_least, decide).await;
         let jobs = requests.into_iter().zip(askers);
         let written = match written {
             Ok(written) => written,
@@ -309,7 +418,19 @@ impl Writing {
         transfers.map(|it| (it.place, it)).collect()
     }
 
-    async fn answer(&mut self, Read { session, rows }: &mut Read) -> Result<()> {
+    /// Those that have ended, and those whose appends have been posted since the last turn.
+    async fn answer(&mut self) -> Result<()> {
+        let head = self.books.working.head();
+        for (id, Sent { jobs, .. }) in &mut self.sent {
+            if head.account.as_ref().is_some_and(|it| it.has_accepted(id)) {
+                self.ended
+                    .extend(jobs.drain(..).map(|job| (job, Ok(Decision::Done))));
+                self.least_ledger = self.least_ledger.max(head.last.sequence);
+            }
+        }
+        if self.ended.is_empty() {
+            return Ok(());
+        }
         let ids = Vec::from_iter(self.ended.iter().map(|((request, _), _)| request.payment()));
         let find = |rows: &mut Rows| {
             Ok(Vec::from_iter(
@@ -317,7 +438,7 @@ impl Writing {
                     .map(|id| rows.tables.answers.get(id.as_ref()?).cloned()),
             ))
         };
-        let answers = with_rows(session, rows, find).await?;
+        let answers = self.books.working.read(self.least_ledger, find).await?;
         for (((_, asker), decision), answer) in self.ended.drain(..).zip(answers) {
             let decision =
                 decision.or_else(|error| answer.as_ref().map(|_| Decision::Done).ok_or(error));

@@ -89,6 +89,7 @@ async fn an_output_of_the_genesis_is_credited_though_the_first_node_lies_about_i
         .sequence
         < 2
     {}
+    books.saved().await;
     let (sender, mut submitted) = mpsc::unbounded_channel();
     let unspent = |output| OutputStatus::Unspent {
         output: (number, output).into(),

@@ -1,0 +1,106 @@
+//! The transaction that saves posted ledgers. All that they change is committed with the head, so the database always has the
+//! books as one ledger left them, and each ledger is saved exactly once, whichever gateway gets to it first.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::sleep;
+use trellis_books::rows::Head;
+
+use super::memory::Progress;
+use super::tables::{decode, encode};
+use super::working::{Unsaved, WorkingSet};
+use super::{details, history, tables};
+use crate::database::{Database, Result, Session};
+
+/// A transaction takes no more ledgers once it has this many rows, which is about half a second's work.
+const MOST_ROWS: usize = 50_000;
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
+
+pub struct Saver {
+    pub database: Database,
+    pub firm: String,
+    pub working: Arc<WorkingSet>,
+    pub progress: Arc<Progress>,
+}
+
+impl Saver {
+    pub async fn run(self) -> Infallible {
+        let mut announced = 0;
+        loop {
+            self.working.until(|lag| lag.posted > announced).await;
+            let outcome = self.save().await;
+            let ended = self.working.change(|state| {
+                match &outcome {
+                    Ok(Some((step, head))) => state.note_saved(*step, head.clone()),
+                    Ok(None) => {}
+                    Err(_) => state.start_from(state.saved_head.clone()),
+                }
+                self.progress
+                    .announce(&state.saved_head, self.database.freshness());
+                state.lag.saved
+            });
+            announced = ended.await;
+            if let Err(error) = outcome {
+                tracing::warn!(%error, "cannot save the books");
+                sleep(PAUSE_AFTER_FAILURE).await;
+            }
+        }
+    }
+
+    /// Returns how far the database has come, unless memory has had to start again.
+    async fn save(&self) -> Result<Option<(u64, Arc<Head>)>> {
+        let saved = self.working.lag().saved;
+        let mut session = self.database.transaction().await?;
+        let head = lock_head(&mut session).await?;
+        let taken = self.working.change(|state| {
+            let step = state.meet(saved, &head)?;
+            Some((step, state.take_unsaved(step, MOST_ROWS)))
+        });
+        let Some((step, ledgers)) = taken.await else {
+            return Ok(None);
+        };
+        let Some(unsaved) = ledgers.into_iter().reduce(Unsaved::then) else {
+            return Ok(Some((step, head.into())));
+        };
+        self.write(&mut session, &unsaved).await?;
+        session.commit().await?;
+        Ok(Some((unsaved.step, unsaved.head)))
+    }
+
+    async fn write(&self, session: &mut Session, unsaved: &Unsaved) -> Result<()> {
+        let Unsaved {
+            head,
+            changes,
+            posted,
+            trust,
+            ..
+        } = unsaved;
+        super::erasures::begin(session, &posted.erased).await?;
+        tables::write(session, changes).await?;
+        history::write(session, posted).await?;
+        super::remittances::follow(session, posted, &self.firm).await?;
+        details::erase(session, &posted.erased).await?;
+        if let Some(trust) = trust {
+            let params = vec![encode(trust).as_str().into()];
+            session
+                .execute("UPDATE network SET trust = $1", params)
+                .await?;
+        }
+        let params = vec![head.last.sequence.into(), encode(&**head).as_str().into()];
+        session
+            .execute("UPDATE posted_head SET ledger = $1, body = $2", params)
+            .await
+    }
+}
+
+/// Excludes other transactions that save, until this one ends.
+pub async fn lock_head(session: &mut Session) -> Result<Head> {
+    let sql = format!(
+        "SELECT body FROM posted_head {}",
+        session.either("FOR UPDATE", "")
+    );
+    let (body,): (String,) = session.one(&sql, vec![]).await?;
+    decode(&body)
+}

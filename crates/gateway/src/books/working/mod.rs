@@ -1,0 +1,216 @@
+//! The **working set:** the rows that are in use, in memory, as the last proven ledger has left them.
+//!
+//! The ledger is the books' write-ahead log, so an answer need not wait until its rows are in the database. Ledgers are posted
+//! here, and [saved](super::saving) behind. All of it may be lost at any time, and those ledgers are then posted again.
+
+mod fetched;
+mod state;
+mod trail;
+
+use std::sync::Arc;
+
+use tokio::sync::{Mutex, RwLock, watch};
+use tokio::task::{block_in_place, spawn_blocking};
+use tokio::time::timeout;
+use trellis_books::rows::{Address, Head};
+use trellis_books::{Books as Rows, Extract, RowsNeeded, Stop, Table, Tables, post};
+
+use self::fetched::Fetched;
+pub use self::state::{Lag, State, Unsaved};
+use super::details;
+use super::loading::{read_head, with_rows};
+use super::memory::Trust;
+use crate::database::{Database, DatabaseError, Needed, Patience, Result, Session};
+
+pub struct WorkingSet {
+    database: Database,
+    /// Never held during I/O.
+    state: Mutex<State>,
+    /// Phone numbers are in details, which change without a ledger, so they are never kept. Whoever fetches some holds up
+    /// postings until it has used them.
+    postings: RwLock<()>,
+    head: watch::Sender<Arc<Head>>,
+    lag: watch::Sender<Lag>,
+}
+
+impl WorkingSet {
+    pub fn new(database: &Database, head: Arc<Head>) -> WorkingSet {
+        WorkingSet {
+            database: database.as_saved(),
+            state: State::new(0, head.clone()).into(),
+            postings: RwLock::default(),
+            head: watch::Sender::new(head),
+            lag: watch::Sender::default(),
+        }
+    }
+
+    pub fn head(&self) -> Arc<Head> {
+        self.head.borrow().clone()
+    }
+
+    pub fn heads(&self) -> watch::Receiver<Arc<Head>> {
+        self.head.subscribe()
+    }
+
+    pub fn lag(&self) -> Lag {
+        *self.lag.borrow()
+    }
+
+    pub async fn until(&self, holds: impl FnMut(&Lag) -> bool) {
+        let _ = self.lag.subscribe().wait_for(holds).await;
+    }
+
+    /// Returns once all that is posted now has been saved, or forgotten.
+    pub async fn saved(&self) {
+        let posted = self.lag().posted;
+        self.until(|lag| lag.saved >= posted).await;
+    }
+
+    pub async fn change<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
+        let mut state = self.state.lock().await;
+        let outcome = change(&mut state);
+        if let Some(unused) = state.evict() {
+            spawn_blocking(move || drop(unused));
+        }
+        if !Arc::ptr_eq(&self.head(), &state.head) {
+            self.head.send_replace(state.head.clone());
+        }
+        if self.lag() != state.lag {
+            self.lag.send_replace(state.lag);
+        }
+        outcome
+    }
+
+    /// The newest head, even if that is behind, and a read of the database that is no newer.
+    pub async fn newest(&self) -> Result<(Arc<Head>, Session)> {
+        let saved = self.lag().saved;
+        let mut session = self.database.even_if_behind().rows().await?;
+        let head = read_head(&mut session).await?;
+        let own = self.change(|it| it.meet(saved, &head).map(|_| it.head.clone()));
+        Ok((own.await.unwrap_or_else(|| head.into()), session))
+    }
+
+    /// The last ledger from which any gateway on the database may have answered. Memory may not have it yet, but has all that
+    /// is saved.
+    pub async fn promised(&self) -> Result<u64> {
+        let (saved, freshness) = (self.lag().saved, self.database.freshness());
+        let mut session = self.database.rows_at_once().await?;
+        if !matches!(freshness.needed(), Needed::Ledger(it) if it <= self.head().last.sequence) {
+            let head = read_head(&mut session).await?;
+            self.change(|state| state.meet(saved, &head)).await;
+        }
+        Ok(freshness.promised())
+    }
+
+    /// The same, once memory has it.
+    pub async fn catch_up(&self) -> Result<u64> {
+        let (patience, mut heads, mut first) = (Patience::new(), self.heads(), None);
+        loop {
+            let promised = match self.promised().await {
+                Err(DatabaseError::Behind) => None,
+                promised => Some(*first.get_or_insert(promised?)),
+            };
+            let last = heads.borrow_and_update().last.sequence;
+            match promised {
+                Some(promised) if promised <= last => return Ok(promised),
+                _ => _ = timeout(patience.next_pause()?, heads.changed()).await,
+            }
+        }
+    }
+
+    /// Runs `rules` again until they have all their rows, as one ledger from `at_least` on has left them.
+    pub async fn read<T>(
+        &self,
+        at_least: u64,
+        mut rules: impl FnMut(&mut Rows) -> std::result::Result<T, RowsNeeded>,
+    ) -> Result<T> {
+        let mut rules = |rows: &mut Rows| match rows.head.last.sequence >= at_least {
+            true => rules(rows).map(Ok),
+            false => Ok(Err(DatabaseError::Behind)),
+        };
+        let (mut phones, mut held, mut fetched) = (Table::default(), None, None::<Fetched>);
+        loop {
+            let run = self.change(|state| {
+                state.rows.tables.phones = std::mem::take(&mut phones);
+                let fits = fetched.take().is_none_or(|it| it.give_to(state))
+                    && held
+                        .as_ref()
+                        .is_none_or(|(_, step)| *step == state.lag.posted);
+                let run = fits.then(|| attempt(&mut state.rows, &mut rules));
+                phones = std::mem::take(&mut state.rows.tables.phones);
+                run
+            });
+            let wanted = match run.await {
+                Some(Ok(found)) => return found,
+                Some(Err(wanted)) => wanted,
+                None => break,
+            };
+            if held.is_none() && wanted.phones.wanted().next().is_some() {
+                held = Some((self.postings.read().await, self.lag().posted));
+            }
+            fetched = Some(Fetched::from(&self.database, self.lag().saved, wanted).await?);
+        }
+        // A twin may go on saving ledgers before this gateway has posted them, so only a snapshot is sure to get to the end.
+        let mut session = self.database.even_if_behind().rows().await?;
+        let mut rows = Rows::partial(read_head(&mut session).await?);
+        with_rows(&mut session, &mut rows, rules).await?
+    }
+
+    /// Posts a ledger, and returns the addresses that it adds. It does nothing unless memory stays at `last` until then.
+    pub async fn post(
+        &self,
+        last: &Arc<Head>,
+        ledger: Extract<'_>,
+        trust: Option<&Trust>,
+    ) -> Result<std::result::Result<Vec<Address>, Stop>> {
+        let (_alone, run) = (self.postings.write().await, [ledger]);
+        let mut fetched: Option<Fetched> = None;
+        let (step, addresses, details) = loop {
+            let posting = self.change(|state| {
+                if let Some(fetched) = fetched.take() {
+                    fetched.give_to(state);
+                }
+                if !Arc::ptr_eq(&state.head, last) {
+                    return Ok(Ok(Default::default()));
+                }
+                block_in_place(|| {
+                    let posted = attempt(&mut state.rows, |rows| post(rows, &run))?;
+                    Ok(posted.map(|posted| {
+                        let Unsaved { step, changes, .. } =
+                            state.note_posting(posted, trust.cloned());
+                        let addresses =
+                            changes.addresses.changes().filter_map(|it| it.row.cloned());
+                        (
+                            *step,
+                            Vec::from_iter(addresses),
+                            details::new_in(&changes.customers),
+                        )
+                    }))
+                })
+            });
+            match posting.await {
+                Ok(Ok(posted)) => break posted,
+                Ok(Err(stop)) => return Ok(Err(stop)),
+                Err(wanted) => {
+                    fetched = Some(Fetched::from(&self.database, self.lag().saved, wanted).await?)
+                }
+            }
+        };
+        if !matches!(
+            details::are_all_kept(&self.database, details).await,
+            Ok(true)
+        ) {
+            self.change(|state| state.lost_details = step).await;
+        }
+        Ok(Ok(addresses))
+    }
+}
+
+/// Gives what `rules` found, or else the rows that they lacked.
+fn attempt<T>(
+    rows: &mut Rows,
+    rules: impl FnOnce(&mut Rows) -> std::result::Result<T, RowsNeeded>,
+) -> std::result::Result<T, Box<Tables>> {
+    let found = rules(rows).and_then(|found| rows.check_loaded().map(|()| found));
+    found.map_err(|RowsNeeded| rows.tables.take_wanted().into())
+}
