@@ -195,6 +195,16 @@ export function asPostgres(site) {
   return { cwd: site.folder, ...(process.getuid() === 0 && { uid: id("-u"), gid: id("-g") }) };
 }
 
+const UNSAVED = "SELECT 1 FROM posted_head JOIN promise ON promise.ledger > posted_head.ledger";
+
+/** A gateway answers a moment before it saves. Gives an `execute` that first waits for that, unless the gateway has died meanwhile. */
+function onceSaved(execute, findUnsaved) {
+  return async (sql) => {
+    await eventually("the books are saved", async () => !(await findUnsaved().catch(() => "")), 5_000).catch(() => {});
+    return execute(sql);
+  };
+}
+
 /** A PostgreSQL server of its own, with its default durability. With `standbyOf`, it is a copy of that server, and follows it. */
 export async function startPostgres(site, name, settings = [], { standbyOf, port = site.ports(1) } = {}) {
   const versions = "/usr/lib/postgresql";
@@ -207,9 +217,10 @@ export async function startPostgres(site, name, settings = [], { standbyOf, port
   const options = ["listen_addresses=127.0.0.1", "unix_socket_directories=", ...settings].flatMap((setting) => ["-c", setting]);
   const server = new Process(site, name, join(bin, "postgres"), ["-D", data, "-p", port, ...options], user);
   const location = `postgres://trellis@127.0.0.1:${port}/postgres`;
-  const execute = (sql) => run(join(bin, "psql"), [location, "-XAtq", "-v", "ON_ERROR_STOP=1", "-c", sql]);
+  const psql = (sql) => run(join(bin, "psql"), [location, "-XAtq", "-v", "ON_ERROR_STOP=1", "-c", sql]);
+  const execute = onceSaved(psql, () => psql(`SET lock_timeout = 50; ${UNSAVED}`));
   // After a kill it refuses to start until the last of its old processes has gone.
-  const start = () => eventually(`${name} is up`, () => (server.isRunning || server.start(), execute("SELECT 1")));
+  const start = () => eventually(`${name} is up`, () => (server.isRunning || server.start(), psql("SELECT 1")));
   // A server that is killed leaves its shared memory behind, and a machine has room for only 4,096 such segments.
   site.onClose(async () => {
     if (!server.isRunning) return;
@@ -227,7 +238,7 @@ export async function startPostgres(site, name, settings = [], { standbyOf, port
       const restoring = run(join(bin, "pg_restore"), ["--clean", "--single-transaction", "-d", location, `${data}.dump`], patient).finally(() => (isOver = true));
       // Busy gateways deadlock with it, and PostgreSQL would undo the restore. So whatever blocks it is ended.
       const clearTheWay = async () => {
-        for (; !isOver; await sleep(200)) await execute("SELECT pg_terminate_backend(unnest(pg_blocking_pids(pid))) FROM pg_stat_activity WHERE application_name = 'pg_restore'");
+        for (; !isOver; await sleep(200)) await psql("SELECT pg_terminate_backend(unnest(pg_blocking_pids(pid))) FROM pg_stat_activity WHERE application_name = 'pg_restore'");
       };
       await Promise.all([restoring, clearTheWay()]);
     };
@@ -238,7 +249,8 @@ export async function startPostgres(site, name, settings = [], { standbyOf, port
 
 export function sqliteFile(site, name) {
   const location = join(site.folder, `${name}.sqlite`);
-  const execute = (sql) => run("sqlite3", ["-json", "-bail", "-cmd", ".timeout 30000", location, sql]);
+  const sqlite = (sql, ...options) => run("sqlite3", ["-json", "-bail", ...options, location, sql]);
+  const execute = onceSaved((sql) => sqlite(sql, "-cmd", ".timeout 30000"), () => sqlite(`ATTACH '${location}-promise' AS promise; ${UNSAVED}`, "-readonly"));
   /** Makes a backup, and returns the function that restores it. No gateway may run during that. */
   const dump = async () => {
     await execute(`.backup '${location}.dump'`);
