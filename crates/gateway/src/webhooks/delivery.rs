@@ -56,7 +56,7 @@ async fn start_round(
     books: &Books,
     most_events: usize,
 ) -> database::Result<bool> {
-    let have_caught_up = match books.database.read().await {
+    let have_caught_up = match books.database.as_saved().read().await {
         // Such books may still have details that were erased.
         Err(DatabaseError::Behind) => return Ok(false),
         session => books.is_recent(&read_head(&mut session?).await?),

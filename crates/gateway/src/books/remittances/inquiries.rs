@@ -81,7 +81,7 @@ async fn record(
     most: u32,
     asked: Vec<(Inquiry, bool)>,
 ) -> Result<Vec<Disclosure>> {
-    let mut session = database.read().await?;
+    let mut session = database.as_saved().read().await?;
     let mut known = known(&mut session, &firm, &asked).await?;
     let mut new = Vec::new();
     if asked.iter().any(|(it, _)| !known.contains_key(it)) {

@@ -88,7 +88,7 @@ impl Books {
         let posted = runs.iter().filter(|it| it.body.is_none());
         let ledgers =
             BTreeSet::from_iter(posted.filter_map(|it| Some(Events::cursor_of(&it.id)?.ledger)));
-        let rows: Vec<(String,)> = (self.database.read().await?)
+        let rows: Vec<(String,)> = (self.database.as_saved().read().await?)
             .query_by("SELECT body", LEDGER, Vec::from_iter(ledgers), "")
             .await?;
         let read = |(body,): &(String,)| decode(body).map(|it: Events| (it.ledger.sequence, it));
@@ -112,7 +112,7 @@ impl Books {
             .filter_map(|id| happenings.find(id.clone()));
         let (happened, mut lacking) = (Vec::from_iter(happened), HashMap::new());
         // In one read, or details that came between the two would be neither in a body nor waited for.
-        let mut session = self.database.read().await?;
+        let mut session = self.database.as_saved().read().await?;
         let mut texts = self.tell(&mut session, &happened, &mut lacking).await?;
         let awaited = being_recalled(&mut session, lacking.values().copied().collect()).await?;
         let mut body = |run: &Run, id: &String| match run.body.clone().or_else(|| texts.remove(id))

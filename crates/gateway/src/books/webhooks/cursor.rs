@@ -43,7 +43,7 @@ impl Books {
 
     /// A delivery mark that is true, if that says more than the log's.
     pub async fn next_delivery_mark(&self) -> Result<Option<DeliveryMark>> {
-        let mut session = self.database.read().await?;
+        let mut session = self.database.as_saved().read().await?;
         let cursor = read_cursor(&mut session, "").await?;
         // Without the concatenation, the planner would go through the taken ones by their ids.
         let sql = "SELECT * FROM webhooks WHERE due_ms IS NOT NULL AND taken_ms IS NULL AND body IS NULL ORDER BY id || '' LIMIT $1";
