@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 use axum::Extension;
 use axum::extract::{FromRequest, Request};
 use axum::http::{Method, StatusCode};
-use axum::middleware::Next;
 use axum::response::{IntoResponse, Redirect, Response};
 use maud::{Markup, html};
 
@@ -13,13 +12,14 @@ use super::layout::{problem, show, undecided};
 use super::state::Api;
 use crate::error::{ApiError, ErrorCode};
 
+pub fn is_posted(request: &Request) -> bool {
+    request.method() == Method::POST && request.uri().path().starts_with("/office/")
+}
+
 /// A double click makes the browser drop its first request. That one still runs to its end, so that it leaves nothing
 /// half done for the second to trip over, and the audit log has its outcome.
-pub async fn finish(request: Request, next: Next) -> Response {
-    if request.method() != Method::POST || !request.uri().path().starts_with("/office/") {
-        return next.run(request).await;
-    }
-    match tokio::spawn(next.run(request)).await {
+pub async fn finish(answering: impl Future<Output = Response> + Send + 'static) -> Response {
+    match tokio::spawn(answering).await {
         Ok(response) => response,
         Err(_) => StatusCode::INTERNAL_SERVER_ERROR.into_response(),
     }

@@ -3,13 +3,12 @@
 use axum::extract::{Query, Request};
 use axum::http::header::{ACCEPT, CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE};
 use axum::http::{HeaderValue, StatusCode, Uri};
-use axum::middleware::Next;
 use axum::response::{Html, IntoResponse, Response};
 use maud::{DOCTYPE, Markup, html};
 use serde::de::DeserializeOwned;
 
 use super::operations::status;
-use super::state::{Api, Shared};
+use super::state::Api;
 use crate::clock::timestamp;
 use crate::error::{ApiError, ErrorCode};
 use crate::model::{Day, Status};
@@ -111,34 +110,51 @@ fn reveal_direction_controls(page: &str) -> String {
     shown
 }
 
-/// Stands before every route, and turns an error in JSON into a page if it is a browser that asks.
-pub async fn errors_as_pages(api: Shared, request: Request, next: Next) -> Response {
-    let starts = |header: Option<&HeaderValue>, with: &str| {
-        header.is_some_and(|it| it.as_bytes().starts_with(with.as_bytes()))
-    };
-    let is_browser = starts(request.headers().get(ACCEPT), "text/html");
-    let is_read = request.method().is_safe();
-    let response = next.run(request).await;
-    let is_json = starts(response.headers().get(CONTENT_TYPE), "application/json");
-    let Some(error) = response
-        .extensions()
-        .get::<ApiError>()
-        .filter(|_| is_browser && is_json)
-    else {
-        return response;
-    };
-    let body = match (error.code.leaves_open(), is_read) {
-        (true, true) => {
-            html! { p.verdict.bad role="alert" { strong { "This cannot be shown now: " } (error.message) "." } }
+/// Who has sent a request.
+pub struct Reader {
+    is_browser: bool,
+    is_read: bool,
+}
+
+fn starts(header: Option<&HeaderValue>, with: &str) -> bool {
+    header.is_some_and(|it| it.as_bytes().starts_with(with.as_bytes()))
+}
+
+impl Reader {
+    pub fn of(request: &Request) -> Reader {
+        Reader {
+            is_browser: starts(request.headers().get(ACCEPT), "text/html"),
+            is_read: request.method().is_safe(),
         }
-        (true, false) => undecided(error),
-        (false, _) => problem(error),
-    };
-    // The caller may have no token, so it is told nothing about the books.
-    let (page, body) = frame(&api.firm, None, "Back office", None, body).into_parts();
-    let (mut parts, _) = response.into_parts();
-    parts.headers.extend(page.headers);
-    Response::from_parts(parts, body)
+    }
+
+    /// Turns an error in JSON into a page if it is a browser that asks.
+    pub fn error_as_page(self, api: &Api, response: Response) -> Response {
+        let Reader {
+            is_browser,
+            is_read,
+        } = self;
+        let is_json = starts(response.headers().get(CONTENT_TYPE), "application/json");
+        let Some(error) = response
+            .extensions()
+            .get::<ApiError>()
+            .filter(|_| is_browser && is_json)
+        else {
+            return response;
+        };
+        let body = match (error.code.leaves_open(), is_read) {
+            (true, true) => {
+                html! { p.verdict.bad role="alert" { strong { "This cannot be shown now: " } (error.message) "." } }
+            }
+            (true, false) => undecided(error),
+            (false, _) => problem(error),
+        };
+        // The caller may have no token, so it is told nothing about the books.
+        let (page, body) = frame(&api.firm, None, "Back office", None, body).into_parts();
+        let (mut parts, _) = response.into_parts();
+        parts.headers.extend(page.headers);
+        Response::from_parts(parts, body)
+    }
 }
 
 /// The first `text_columns` hold text, and the rest numbers. On a narrow screen it scrolls by itself.

@@ -1,6 +1,8 @@
 //! The firm's own API, and the OpenAPI document that is generated from it. Handlers only check the caller's scope and
 //! pass the request on.
 
+mod audited;
+mod bulk;
 mod compliance;
 mod compliance_pages;
 mod customers;
@@ -24,8 +26,10 @@ use std::convert::Infallible;
 use std::sync::{Arc, LazyLock};
 
 use axum::Router;
+use axum::extract::Request;
 use axum::http::header::CONTENT_TYPE;
-use axum::response::Response;
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, OpenApi, Ref, ResponseBuilder};
@@ -60,6 +64,7 @@ fn documented() -> Routes {
     Routes::with_openapi(<Frame as utoipa::OpenApi>::openapi())
         .merge(customers::routes())
         .merge(payments::routes())
+        .merge(bulk::routes())
         .merge(receipts::routes())
         .merge(merchants::routes())
         .merge(compliance::routes())
@@ -72,13 +77,6 @@ fn documented() -> Routes {
 impl Api {
     pub async fn serve(self, port: Port) -> Infallible {
         let api = Arc::new(self);
-        let count = async |api: Shared, response: Response| {
-            api.metrics
-                .replies
-                .get_or_create(&[("status", response.status().as_u16())])
-                .inc();
-            response
-        };
         let router = parameters::as_documented(Router::from(documented()), &openapi())
             .route(
                 "/openapi.json",
@@ -96,25 +94,34 @@ impl Api {
             .method_not_allowed_fallback(async || {
                 ErrorCode::MethodNotAllowed.because("this route does not take that method")
             })
-            .layer(axum::middleware::from_fn_with_state(
-                api.clone(),
-                compliance::audit_changes,
-            ))
-            .layer(axum::middleware::from_fn(forms::finish))
-            .layer(axum::middleware::from_fn_with_state(
-                api.clone(),
-                layout::errors_as_pages,
-            ))
-            .layer(axum::middleware::map_response_with_state(
-                api.clone(),
-                count,
-            ))
+            .layer(from_fn_with_state(api.clone(), around))
             .with_state(api.clone());
         port.serve(router, move |parts| {
             extract::token_of(parts, &api).is_some()
         })
         .await
     }
+}
+
+/// Stands before every route. It is one layer, since each layer copies all those inside it for every request.
+async fn around(api: Shared, request: Request, next: Next) -> Response {
+    let (is_form, reader) = (forms::is_posted(&request), layout::Reader::of(&request));
+    let state = api.clone();
+    let answering = async move {
+        match request.uri().path() {
+            bulk::PATH => next.run(request).await,
+            _ => compliance::audit_changes(state, request, next)
+                .await
+                .into_response(),
+        }
+    };
+    let response = match is_form {
+        true => forms::finish(Box::pin(answering)).await,
+        false => answering.await,
+    };
+    let status = [("status", response.status().as_u16())];
+    api.metrics.replies.get_or_create(&status).inc();
+    reader.error_as_page(&api, response)
 }
 
 /// What every gateway serves at `/openapi.json`.

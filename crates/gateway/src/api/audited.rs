@@ -1,0 +1,37 @@
+//! Putting a request in the audit log: before it is carried out, and once more if it fails or is left undecided.
+
+use serde_json::{Value, json};
+
+use crate::books::Books;
+use crate::error::{ApiError, Reply};
+
+pub struct Audited<'a> {
+    pub books: &'a Books,
+    /// Its name.
+    pub token: &'a str,
+    pub action: &'a str,
+    pub key: Option<&'a str>,
+}
+
+impl Audited<'_> {
+    pub async fn begin(&self, body: &str) -> Reply<()> {
+        self.write("body", json!(body)).await
+    }
+
+    /// The answer stands even if this cannot be written.
+    pub async fn fail(&self, ApiError { code, .. }: &ApiError) {
+        let outcome = if code.leaves_open() {
+            "undecided"
+        } else {
+            "failed"
+        };
+        let _ = self.write(outcome, json!(code)).await;
+    }
+
+    async fn write(&self, name: &str, value: Value) -> Reply<()> {
+        let key = self.key.map(|key| ("idempotency_key", json!(key)));
+        let detail = Value::from_iter(key.into_iter().chain([(name, value)]));
+        let actor = format!("token {}", self.token);
+        self.books.audit(&actor, self.action, &detail).await
+    }
+}
