@@ -4,6 +4,7 @@ use std::collections::{BTreeSet, HashMap};
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use serde_json::{Value, json};
 use trellis_gateway::config::Config;
 use trellis_gateway::typed::phone_number;
@@ -12,7 +13,9 @@ use trellis_gateway::{CustomerDetails, Operator, check_id};
 use super::sheet::{Row, Sheet};
 
 const COLUMNS: [&str; 4] = ["id", "phone", "name", "accepts_remittances"];
-const CUSTOMERS_IN_A_TRANSACTION: usize = 5_000;
+const CUSTOMERS_IN_A_PART: usize = 2_000;
+/// So that the wait for a ledger, a second between regions, leaves the database something to do.
+const PARTS_AT_ONCE: usize = 10;
 
 struct Listed {
     line: usize,
@@ -24,26 +27,18 @@ pub async fn import(config: &Config, file: &Path, sweep: bool, user: &str) -> Re
     let refused = || format!("nothing was imported from {}", file.display());
     let customers = read_customers(file).with_context(refused)?;
     let operator = Operator::start(config).await?;
-    for part in customers.chunks(CUSTOMERS_IN_A_TRANSACTION) {
+    for part in customers.chunks(CUSTOMERS_IN_A_PART) {
         check_phones_are_free(&operator, part)
             .await
             .with_context(refused)?;
     }
     println!("id,address");
-    for part in customers.chunks(CUSTOMERS_IN_A_TRANSACTION) {
-        let detail = json!({ "customers": Value::from_iter(part.iter().map(Listed::logged)) });
-        operator
-            .office
-            .announce(user, "imported customers", &detail)
-            .await?;
-        let given = part.iter().map(|it| (it.id.clone(), it.details.clone()));
-        let addresses = operator.import(given.collect()).await.with_context(|| {
-            let line = part[0].line;
-            format!("the import stopped at line {line}, and it is safe to run it again")
-        })?;
-        let printed = part.iter().zip(addresses);
-        let printed = printed.map(|(it, key)| format!("{},{}\n", it.id, key.address()));
-        print!("{}", String::from_iter(printed));
+    let parts = stream::iter(customers.chunks(CUSTOMERS_IN_A_PART));
+    let mut imported = parts
+        .map(|part| import_part(&operator, part, user))
+        .buffered(PARTS_AT_ONCE);
+    while let Some(lines) = imported.try_next().await? {
+        print!("{lines}");
     }
     if sweep {
         let swept = operator.sweep(customers.iter().map(|it| it.id.as_str()));
@@ -52,6 +47,24 @@ pub async fn import(config: &Config, file: &Path, sweep: bool, user: &str) -> Re
             .context("all were imported, and it is safe to run this again")?;
     }
     Ok(())
+}
+
+/// Returns the lines to print.
+async fn import_part(operator: &Operator, part: &[Listed], user: &str) -> Result<String> {
+    let detail = json!({ "customers": Value::from_iter(part.iter().map(Listed::logged)) });
+    operator
+        .office
+        .announce(user, "imported customers", &detail)
+        .await?;
+    let given = part.iter().map(|it| (it.id.clone(), it.details.clone()));
+    let addresses = operator.import(given.collect()).await.with_context(|| {
+        let line = part[0].line;
+        format!("the import stopped at line {line}, and it is safe to run it again")
+    })?;
+    let lines = part.iter().zip(addresses);
+    Ok(lines
+        .map(|(it, key)| format!("{},{}\n", it.id, key.address()))
+        .collect())
 }
 
 /// The firm's own records may have any other columns. An id that is read wrongly gives another address, which is
