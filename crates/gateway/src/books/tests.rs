@@ -396,6 +396,38 @@ async fn books_on_a_chain_that_was_given_up_stop_and_list_what_is_lost_once_rebu
     it.books.report_lost(check).await.unwrap();
 }
 
+/// In tests the working set evicts rows whenever it may.
+async fn ledgers_that_wait_to_be_saved_are_decided_from_and_saved_as_one(mut it: Stage) {
+    let mut held = it.books.database.transaction().await.unwrap();
+    saving::lock_head(&mut held).await.unwrap();
+    let saved = it.books.head().await.unwrap();
+    let mut requests = vec![it.model.changing(Change::from(NORTH.profile("bob")))];
+    for round in 0..4 {
+        requests.push(payment(
+            &format!("out {round}"),
+            "ann",
+            "bob",
+            usd(100 - round),
+        ));
+        requests.push(payment(
+            &format!("back {round}"),
+            "bob",
+            "ann",
+            usd(99 - round),
+        ));
+    }
+    for request in requests {
+        let append = it.write(vec![request]).await;
+        it.net.accept(&[append]);
+        post_all(&it.books, &it.net).await;
+    }
+    assert_eq!(it.books.head().await.unwrap(), saved);
+    drop(held);
+    it.books.saved().await;
+    it.check().await.unwrap();
+    assert_eq!(it.model.balance("bob", USD).amount, 4);
+}
+
 async fn the_books_of_another_account_do_not_open(it: Stage) {
     assert!(open(&it.net, &it.location, EAST).await.is_err());
 }
@@ -441,5 +473,6 @@ on_both_databases!(
     twins_that_take_turns_both_get_their_appends_accepted_and_overdraw_nobody,
     books_that_may_be_behind_answer_no_read,
     books_on_a_chain_that_was_given_up_stop_and_list_what_is_lost_once_rebuilt,
+    ledgers_that_wait_to_be_saved_are_decided_from_and_saved_as_one,
     the_books_of_another_account_do_not_open
 );
