@@ -28,7 +28,7 @@ pub use self::cell::{Cell, WrongCell};
 pub use self::columns::Columns;
 pub use self::error::{DatabaseError, Result};
 pub use self::freshness::{Freshness, Needed, Patience};
-use self::link::{Hosts, Link, in_time};
+use self::link::{Driver, Hosts, Link, in_time};
 
 /// How long a statement may take, unless it is part of a report.
 const STATEMENT_TIME: Duration = Duration::from_secs(30);
@@ -54,7 +54,7 @@ const SQLITE_GREETING: &str = "PRAGMA synchronous = FULL; PRAGMA foreign_keys = 
 /// which may be deleted.
 const SQLITE_FLIGHTS_GREETING: &str =
     "PRAGMA synchronous = NORMAL; PRAGMA journal_mode = WAL; PRAGMA temp_store = MEMORY;
-    CREATE TABLE IF NOT EXISTS flights (id TEXT PRIMARY KEY, body TEXT NOT NULL, ended INTEGER);
+    CREATE TABLE IF NOT EXISTS flights (id TEXT PRIMARY KEY, ended INTEGER, body TEXT NOT NULL);
     CREATE TABLE IF NOT EXISTS turn (id INTEGER PRIMARY KEY, seen INTEGER NOT NULL)";
 /// Nor may a promise wait for a save or a turn. Its file may be deleted while no gateway runs.
 const SQLITE_PROMISE_GREETING: &str = "PRAGMA promise.synchronous = NORMAL; PRAGMA promise.journal_mode = WAL;
@@ -492,6 +492,11 @@ impl Session {
             }
             Ok(rows)
         })
+    }
+
+    /// Runs several statements of a transaction in one round trip. Returns the text in the last row that any gave.
+    pub async fn script(&mut self, sql: &str) -> Result<Option<String>> {
+        on_either!(&mut self.link, link => guarded!(link, self.time_limit, link.connection().script(sql)))
     }
 
     pub async fn first<T: Row>(&mut self, sql: &str, params: Vec<Param>) -> Result<Option<T>> {

@@ -25,6 +25,8 @@ CREATE TABLE posted_balances (
     customer TEXT COLLATE "C" NOT NULL, asset BIGINT NOT NULL, amount NUMERIC NOT NULL, held NUMERIC NOT NULL
 ) WITH (fillfactor = 85);
 CREATE TABLE posted_deposits (id TEXT COLLATE "C" PRIMARY KEY, body TEXT NOT NULL, outputs BIGINT NOT NULL);
+-- Compressing a large body takes longer than writing it.
+ALTER TABLE posted_deposits ALTER body SET STORAGE EXTERNAL;
 
 -- A refusal has nothing but its id, its body and the ledger.
 CREATE TABLE posted_answers (
@@ -56,6 +58,7 @@ CREATE TABLE posted_entries (
 CREATE INDEX posted_entries_by_time ON posted_entries (close_time_ms);
 -- All of a ledger's webhooks are in one row.
 CREATE TABLE posted_events (ledger BIGINT PRIMARY KEY, events BIGINT NOT NULL, body TEXT NOT NULL);
+ALTER TABLE posted_events ALTER body SET STORAGE EXTERNAL;
 CREATE TABLE posted_alarms (ledger BIGINT NOT NULL, place BIGINT NOT NULL, body TEXT NOT NULL, PRIMARY KEY (ledger, place));
 
 -- Names, phone numbers and the like, by the hash that records have of them. A restore can lose these. `ledger` is how far

@@ -97,11 +97,19 @@ pub(super) async fn balances_of(
 impl Books {
     /// Only the assets that the customer holds, by their codes.
     pub async fn balances(&self, customer: &str) -> Reply<Vec<Balance>> {
-        let mut session = self.database.read().await?;
-        let mut rows = balances_of(&mut session, &[customer]).await?;
-        rows.retain(|row| row.amount != 0);
-        self.load_names(&mut session, rows.iter().map(|row| row.asset).collect())
-            .await?;
+        let Ok(customer) = Text::new(customer) else {
+            return Ok(Vec::new());
+        };
+        let found = self.look(move |rows| {
+            let assets = rows.head.totals.keys();
+            let all = assets.map(|asset| rows.tables.balance(&customer, *asset));
+            Vec::from_iter(all.filter(|row| row.amount != 0))
+        });
+        let mut rows = found.await?;
+        if !rows.iter().all(|row| self.assets().has(row.asset)) {
+            self.reload_rulebook(&mut self.database.read().await?)
+                .await?;
+        }
         let assets = self.assets();
         rows.sort_by_key(|row| assets.code(row.asset));
         let show = |row: rows::Balance| Balance {

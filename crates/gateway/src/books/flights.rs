@@ -7,14 +7,14 @@
 
 use std::collections::BTreeSet;
 
-use serde_json::json;
+use serde::Deserialize;
 use trellis_books::rows::Head;
 use trellis_books::{Flight, Writer};
 use trellis_ledger::Hash;
 
 use super::Books;
 use super::tables::{decode, encode};
-use crate::database::{Cell, Columns, Key, Result, Session};
+use crate::database::{Columns, Key, Result, Session};
 
 const FLIGHT_ID: Key = Key {
     table: "flights",
@@ -29,26 +29,29 @@ pub struct Turn {
     listed: Vec<Listed>,
 }
 
-#[derive(sqlx::FromRow)]
+#[derive(Deserialize)]
 struct Listed {
-    #[sqlx(try_from = "Cell")]
     id: Hash,
     /// A ledger by which it was accepted or given up.
-    #[sqlx(try_from = "Cell")]
     ended: Option<u64>,
 }
 
 impl Books {
     pub(crate) async fn take_turn(&self) -> Result<Turn> {
         let mut session = self.database.turn().await?;
-        let lock = "INSERT INTO turn VALUES (0, 0) ON CONFLICT (id) DO UPDATE SET seen = turn.seen RETURNING seen";
-        let (seen,): (i64,) = session.one(lock, vec![]).await?;
+        let sql = format!(
+            "INSERT INTO turn VALUES (0, 0) ON CONFLICT (id) DO UPDATE SET seen = 0 WHERE false; SELECT {} FROM flights WHERE id > ''",
+            session.either(
+                "json_build_array((SELECT seen FROM turn), COALESCE(json_agg(json_build_array(id, ended)), '[]'))::text",
+                "json_array((SELECT seen FROM turn), json_group_array(json_array(id, ended)))",
+            )
+        );
+        let (seen, listed) =
+            serde_json::from_str(&session.script(&sql).await?.unwrap_or_default())?;
         Ok(Turn {
-            seen: seen.unsigned_abs(),
-            listed: session
-                .query("SELECT id, ended FROM flights ORDER BY id", vec![])
-                .await?,
             session,
+            seen,
+            listed,
         })
     }
 }
@@ -77,38 +80,38 @@ impl Turn {
         for flight in flights.iter().filter(|it| !over.remove(&it.id)) {
             new.row().text("id", flight.id).text("body", encode(flight));
         }
-        let session = &mut self.session;
-        let old = self
-            .listed
-            .iter()
-            .filter(|it| it.ended.is_some_and(|it| it <= saved.min(last)));
-        session
-            .delete(FLIGHT_ID, Vec::from_iter(old.map(|it| it.id)))
-            .await?;
-        // The same requests and books give the same append again.
-        session
-            .upsert_columns(
-                FLIGHT_ID.table,
-                new,
-                "ON CONFLICT (id) DO UPDATE SET ended = NULL",
-            )
-            .await?;
-        let over = Vec::from_iter(over.iter().map(|id| json!({ "id": id })));
-        let sql = format!("UPDATE flights SET ended = {last} WHERE id IN (SELECT id FROM given)");
-        session.execute_given(FLIGHT_ID.table, &over, &sql).await?;
+        let is_old = |it: &&Listed| it.ended.is_some_and(|ended| ended <= saved.min(last));
+        let old = self.listed.iter().filter(is_old).map(|it| it.id).collect();
+        let mut script = for_rows("DELETE FROM flights", old)
+            + &for_rows(&format!("UPDATE flights SET ended = {last}"), over);
         // A twin that is ahead would take the appends that it has ended for a rival's.
         let is_behind = self.listed.iter().any(|it| it.ended > Some(last));
         let seen = head.account.as_ref().map_or(0, |it| it.basis.count);
         if seen > self.seen || seen < self.seen && !is_behind {
-            session
-                .execute("UPDATE turn SET seen = $1", vec![seen.into()])
-                .await?;
+            script += &format!("UPDATE turn SET seen = {seen}");
         }
+        if !script.is_empty() {
+            self.session.script(&script).await?;
+        }
+        // The same requests and books give the same append again.
+        let again = "ON CONFLICT (id) DO UPDATE SET ended = NULL";
+        self.session
+            .upsert_columns(FLIGHT_ID.table, new, again)
+            .await?;
         self.session.commit().await
     }
 
     fn in_flight_at(&self, head: &Head) -> BTreeSet<Hash> {
         let is_open = |it: &&Listed| it.ended.is_none_or(|ended| ended > head.last.sequence);
         self.listed.iter().filter(is_open).map(|it| it.id).collect()
+    }
+}
+
+/// A statement for the rows with those `ids`, unless there are none.
+fn for_rows(statement: &str, ids: BTreeSet<Hash>) -> String {
+    let list = Vec::from_iter(ids.iter().map(|id| format!("'{id}'"))).join(", ");
+    match ids.is_empty() {
+        true => String::new(),
+        false => format!("{statement} WHERE id IN ({list}); "),
     }
 }
