@@ -100,7 +100,7 @@ for (const kind of ["SQLite", "PostgreSQL"]) {
 
     test("every documented route needs a token with the scope that it names", async () => {
       const { paths } = await north.call("GET", "/openapi.json");
-      const bodies = { put_customer: {}, erase_customer: {}, create_payment: usd("a", "b", "1"), create_remittance: toKes("a", "b", "1"), create_quote: { amount: "1", asset: "USD", payee_asset: "KES" }, put_rate: { rate: "1" }, create_refund: {}, create_freeze: { asset: "KES", owner: "a", frozen: true }, decide_review: { allow: true }, put_controls: { blocked: true } };
+      const bodies = { put_customer: {}, create_orders: { orders: [] }, erase_customer: {}, create_payment: usd("a", "b", "1"), create_remittance: toKes("a", "b", "1"), create_quote: { amount: "1", asset: "USD", payee_asset: "KES" }, put_rate: { rate: "1" }, create_refund: {}, create_freeze: { asset: "KES", owner: "a", frozen: true }, decide_review: { allow: true }, put_controls: { blocked: true } };
       Object.assign(bodies, { create_payment_request: { to: "a", amount: "1", asset: "USD" }, cancel_payment_request: {}, pay_payment_request: { from: "a", qr: "q", amount: "1", asset: "USD" }, create_hold: usd("a", "b", "1"), capture_hold: {}, void_hold: {}, refund_incoming: {} });
       const routes = Object.entries(paths).flatMap(([path, methods]) => Object.entries(methods).map(([method, operation]) => ({ path, method, ...operation })));
       const pages = ["positions", "reconciliation", "reviews", "customers", "audit"].map((name) => ({ path: `/office/${name}`, method: "get", description: "Scope: `office`" }));
