@@ -6,7 +6,6 @@ mod log;
 mod motion;
 mod office;
 mod rebuild;
-mod sheet;
 mod wind_up;
 
 use std::fs::OpenOptions;

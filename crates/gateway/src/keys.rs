@@ -5,7 +5,7 @@
 
 use hmac::{Hmac, KeyInit, Mac};
 use sha2::{Digest, Sha256, Sha512};
-use trellis_books::AccountKeys;
+use trellis_books::{AccountKeys, Id};
 use trellis_ledger::{Domain, Hash, SecretKey};
 
 /// "TRL" in ASCII: the first step of every path.
@@ -99,7 +99,12 @@ impl Keys {
     }
 
     pub(crate) fn payment_id(&self, key: &str) -> String {
-        self.id("pay", "idempotency key", key.as_bytes())
+        format!("pay_{}", self.id_of_key(key))
+    }
+
+    /// That of the payment with this idempotency key.
+    pub(crate) fn id_of_key(&self, key: &str) -> Id {
+        Id::of(self.tag("idempotency key", key.as_bytes()))
     }
 
     /// An id such as `pay_0123…` that follows from `subject`, and does not give it away.

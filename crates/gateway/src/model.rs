@@ -5,6 +5,7 @@
 mod compliance;
 mod fields;
 mod merchants;
+mod payout_rows;
 mod payouts;
 
 use std::collections::BTreeMap;
@@ -19,6 +20,7 @@ use utoipa::ToSchema;
 
 pub use self::compliance::*;
 pub use self::merchants::*;
+pub use self::payout_rows::*;
 pub use self::payouts::*;
 use crate::error::{ApiError, ErrorCode};
 use crate::ivms101::{Ivms101, Person};

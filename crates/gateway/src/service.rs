@@ -25,6 +25,7 @@ use crate::office::Office;
 use crate::orders::Orders;
 use crate::partner_api::{Authorizer, Desk, PartnerServer, Payees};
 use crate::partners::{Identity, Partners};
+use crate::payouts::Payouts;
 use crate::policy::InForce;
 use crate::receipts::Receipts;
 use crate::remittances::{Counterparts, KnownPrices, Remittances, keep_details};
@@ -208,8 +209,17 @@ async fn add_services(config: &Config, engine: &mut Engine) -> Result<(), SetupE
     tasks.spawn(books.clone().finish_erasures());
     tasks.spawn(end_expired(books.clone(), intake.clone()));
     tasks.spawn(Rotation::new(config, books, intake, nodes).run());
+    let payouts = Payouts::new(
+        books.clone(),
+        intake.clone(),
+        orders.clone(),
+        remittances.clone(),
+        policy.clone(),
+    );
+    tasks.spawn(payouts.clone().run());
 
     let api = Api {
+        payouts,
         remittances,
         orders,
         firm: config.firm.clone(),

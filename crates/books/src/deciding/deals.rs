@@ -5,7 +5,6 @@ use trellis_ledger::accounts::{MAX_APPEND_FREEZES, Step, Terms, Transfer};
 
 use super::draft::{Decided, Draft, Item, decline_if, stop_if, wait_unless};
 use super::gate::{self, Clearance, Passed};
-use super::payouts;
 use super::request::{Decision, Placement};
 use super::reserved::Subject;
 use crate::records::{
@@ -33,10 +32,21 @@ pub fn refuse_if_declined(draft: &mut Draft, order: &Order, decided: Decided) ->
     let Err(Decision::Declined(reason)) = decided else {
         return decided;
     };
-    if payouts::stops_all_rows(draft, order, reason) {
+    if stops_all_rows(draft, order, reason) {
         return decided;
     }
     refuse(draft, &Refusal::of(order, reason), &order.payer)
+}
+
+/// Whether the order is a row, and every other row would be refused for the same `reason`. Its key then stays undecided.
+fn stops_all_rows(draft: &mut Draft, order: &Order, reason: Reason) -> bool {
+    order.key.payout_row().is_some()
+        && match reason {
+            Reason::InsufficientFunds | Reason::OverLimit | Reason::Frozen => true,
+            Reason::Blocked => (draft.books.tables.customers.get(&order.payer))
+                .is_some_and(|it| it.controls.blocked),
+            _ => false,
+        }
 }
 
 /// Checks that the order still means what it did when it came, and when it was reviewed.

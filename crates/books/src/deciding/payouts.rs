@@ -1,5 +1,6 @@
 //! Ordering and steering payouts, and what a row must pass before it comes to the gate like any other order.
 
+use super::deals::check_phone;
 use super::draft::{Decided, Draft, Item, stop_if, wait_unless};
 use super::gate::{self, Clearance};
 use super::request::{Decision, PayoutPlacement};
@@ -25,7 +26,7 @@ pub fn order(draft: &mut Draft, placement: &PayoutPlacement) -> Decided {
     gate::check_token(draft, &key.token)?;
     let checked = match &placement.stranger {
         Some((payee, _)) => check_stranger(draft, payee),
-        None => check_total(draft, &placement.order),
+        None => check_payer(draft, placement),
     };
     if let Err(Decision::Declined(reason)) = checked {
         let details = placement.stranger.as_ref().map(|(_, message)| *message);
@@ -61,7 +62,9 @@ fn check_stranger(draft: &mut Draft, payee: &Text) -> Decided {
 }
 
 /// Whether the payer could pay it all now, as one payment.
-fn check_total(draft: &mut Draft, payout: &PayoutOrder) -> Decided {
+fn check_payer(draft: &mut Draft, placement: &PayoutPlacement) -> Decided {
+    let payout = &placement.order;
+    (placement.phone.iter()).try_for_each(|it| check_phone(draft, it, Some(&payout.payer)))?;
     let order = Order {
         purpose: None,
         key: payout.key.clone(),
@@ -130,15 +133,4 @@ pub fn guard_row(
     decide(draft)?;
     draft.reserved.take(Budget::PayoutRows(row.payout), 1);
     Ok(())
-}
-
-/// Whether the order is a row, and every other row would be refused for the same `reason`. Its key then stays undecided.
-pub fn stops_all_rows(draft: &mut Draft, order: &Order, reason: Reason) -> bool {
-    order.key.payout_row().is_some()
-        && match reason {
-            Reason::InsufficientFunds | Reason::OverLimit | Reason::Frozen => true,
-            Reason::Blocked => (draft.books.tables.customers.get(&order.payer))
-                .is_some_and(|it| it.controls.blocked),
-            _ => false,
-        }
 }

@@ -76,7 +76,9 @@ pub struct Placement {
 #[derive(Clone, Debug)]
 pub struct PayoutPlacement {
     pub order: PayoutOrder,
-    /// A payee within the firm who is no customer, with the details that say so. The payout is then refused.
+    /// The number by which the request named the payer.
+    pub phone: Option<Text>,
+    /// Someone whom it names within the firm and who is no customer, with the details that say so. The payout is then refused.
     pub stranger: Option<(Text, Hash)>,
     /// If it would be ordered, it is only [`Decision::Cleared`]. So the rows of one that is refused need never be stored.
     pub is_trial: bool,

@@ -21,6 +21,7 @@ fn payroll(total: u64) -> PayoutPlacement {
     };
     PayoutPlacement {
         order,
+        phone: None,
         stranger: None,
         is_trial: false,
     }

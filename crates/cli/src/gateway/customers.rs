@@ -7,10 +7,9 @@ use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde_json::{Value, json};
 use trellis_gateway::config::Config;
+use trellis_gateway::sheet::{Row, Sheet};
 use trellis_gateway::typed::phone_number;
 use trellis_gateway::{CustomerDetails, Operator, check_id};
-
-use super::sheet::{Row, Sheet};
 
 const COLUMNS: [&str; 4] = ["id", "phone", "name", "accepts_remittances"];
 const CUSTOMERS_IN_A_PART: usize = 2_000;
@@ -71,9 +70,10 @@ async fn import_part(operator: &Operator, part: &[Listed], user: &str) -> Result
 /// empty, so the books would seem to match.
 pub fn read_ids(file: &Path) -> Result<Vec<String>> {
     let read = || {
-        let sheet = Sheet::read(file, "id")?;
+        let sheet = Sheet::open(&std::fs::read(file)?, "id")?;
         let (place, mut ids) = (sheet.key, BTreeSet::new());
-        for Row { line, cells } in &sheet.rows {
+        for row in sheet {
+            let Row { line, cells } = row?;
             check_id(&cells[place]).with_context(|| format!("line {line}"))?;
             ids.insert(cells[place].clone());
         }
@@ -84,18 +84,13 @@ pub fn read_ids(file: &Path) -> Result<Vec<String>> {
 }
 
 fn read_customers(file: &Path) -> Result<Vec<Listed>> {
-    let sheet = Sheet::read(file, "id")?;
-    let is_unknown = |name: &&String| !name.is_empty() && !COLUMNS.contains(&name.as_str());
-    if let Some(name) = sheet.head.cells.iter().find(is_unknown) {
-        let (line, known) = (sheet.head.line, COLUMNS.join(", "));
-        bail!("line {line}: {name:?} is no column; the first line must name some of {known}");
-    }
-    let [id, phone, name, accepts] = COLUMNS.map(|name| sheet.head.column(name));
-    let places = [id?, phone?, name?, accepts?];
+    let sheet = Sheet::open(&std::fs::read(file)?, "id")?;
+    let places = sheet.columns(COLUMNS)?;
     let (mut customers, mut first_lines) = (Vec::new(), HashMap::new());
-    for Row { line, cells } in &sheet.rows {
-        let cells = places.map(|place| place.map_or("", |place| &cells[place]));
-        let listed = Listed::read(*line, cells).with_context(|| format!("line {line}"))?;
+    for row in sheet {
+        let row = row?;
+        let (line, cells) = (row.line, row.cells_at(places));
+        let listed = Listed::read(line, cells).with_context(|| format!("line {line}"))?;
         // No id looks like a phone number.
         for name in [&listed.id].into_iter().chain(listed.phone()) {
             if let Some(first) = first_lines.insert(name.clone(), line) {

@@ -45,6 +45,11 @@ pub async fn audit_changes(
     let Some(token) = may_change.then(|| token_of(&parts, &api)).flatten() else {
         return Ok(next.run(Request::from_parts(parts, body)).await);
     };
+    // A payout's rows are too many for the log, and name people. Its route logs their total.
+    let (body, unread) = match parts.uri.path() {
+        super::payouts::PATH => (Body::empty(), Some(body)),
+        _ => (body, None),
+    };
     let body = tokio::time::timeout(REPLY_TIME, to_bytes(body, MAX_BODY_BYTES)).await;
     let body = body
         .map_err(|_| ErrorCode::TryLater.because("the request's body took too long to arrive"))?;
@@ -71,7 +76,8 @@ pub async fn audit_changes(
             &detail("body", json!(String::from_utf8_lossy(&body))),
         )
         .await?;
-    let response = next.run(Request::from_parts(parts, Body::from(body))).await;
+    let body = unread.unwrap_or_else(|| body.into());
+    let response = next.run(Request::from_parts(parts, body)).await;
     if let Some(ApiError { code, .. }) = response.extensions().get() {
         let outcome = if code.leaves_open() {
             "undecided"

@@ -36,6 +36,7 @@ fn frame(
         ("reconciliation", "Reconciliation"),
         ("positions", "Net positions"),
         ("payments", "Payments"),
+        ("payouts", "Payouts"),
         ("statements", "Statements"),
         ("webhooks", "Webhooks"),
         ("reviews", "Reviews"),

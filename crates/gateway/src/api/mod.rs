@@ -15,6 +15,8 @@ mod operations;
 mod pages;
 mod parameters;
 mod payments;
+mod payout_pages;
+mod payouts;
 mod probe;
 mod receipts;
 mod record_pages;
@@ -67,6 +69,7 @@ fn documented() -> Routes {
         .merge(bulk::routes())
         .merge(receipts::routes())
         .merge(merchants::routes())
+        .merge(payouts::routes())
         .merge(compliance::routes())
         .merge(records::routes())
         .merge(office::routes())
@@ -88,6 +91,7 @@ impl Api {
             .merge(pages::routes())
             .merge(compliance_pages::routes())
             .merge(record_pages::routes())
+            .merge(payout_pages::routes())
             .fallback(async || {
                 ErrorCode::NotFound.because("there is no such route; /openapi.json lists them")
             })

@@ -11,6 +11,7 @@ use crate::config::Scope;
 use crate::error::ApiError;
 use crate::model::{AssetTotals, Day, Positions, Reconciliation};
 use crate::office::Coverage;
+use crate::sheet::as_text;
 
 pub fn routes() -> Routes {
     Routes::new()
@@ -133,14 +134,6 @@ pub async fn get_positions_csv(
         ["firm", "asset", "received", "sent", "net", "entries"],
         lines,
     ))
-}
-
-/// Other firms choose these names, and a spreadsheet would run one that begins like a formula.
-fn as_text(name: &str) -> String {
-    if name.starts_with(['=', '+', '-', '@']) {
-        return format!("'{name}");
-    }
-    name.into()
 }
 
 /// Each line begins with the day. The fields are numbers, and names from the genesis and the trust map, which have

@@ -14,6 +14,7 @@ use crate::metrics::Metrics;
 use crate::model::Customer;
 use crate::office::Office;
 use crate::orders::Orders;
+use crate::payouts::Payouts;
 use crate::policy::InForce;
 use crate::receipts::Receipts;
 use crate::remittances::Remittances;
@@ -25,6 +26,7 @@ pub struct Api {
     pub intake: Intake,
     pub orders: Arc<Orders>,
     pub remittances: Arc<Remittances>,
+    pub payouts: Arc<Payouts>,
     pub office: Office,
     pub receipts: Receipts,
     pub probe: Probe,

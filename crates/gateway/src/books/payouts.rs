@@ -1,14 +1,15 @@
 //! Payouts in the database: their tables, their lists, and the leases by which twins share the work.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use serde_json::json;
 use trellis_books::Id;
-use trellis_books::rows::{Payout, PayoutPart, PayoutStatus};
+use trellis_books::records::Answer;
+use trellis_books::rows::{Answered, Payout, PayoutPart, PayoutStatus};
 
 use super::Books;
 use super::paging::{Conditions, end_page};
-use super::tables::{Stored, decode};
+use super::tables::{Stored, decode, find};
 use crate::clock::now_ms;
 use crate::database::{Columns, Result};
 use crate::error::Reply;
@@ -117,6 +118,25 @@ impl Books {
             payouts: self.show_payouts(&found).await?,
             next,
         })
+    }
+
+    /// Those that exist, each with the message of a refusal if that is at hand. It shares no connection with payments.
+    pub async fn answers_with_messages(
+        &self,
+        ids: Vec<Id>,
+    ) -> Result<HashMap<Id, (Answer, Option<String>)>> {
+        let mut session = self.database.read().await?;
+        let answers: Vec<Answered> = find(&mut session, &ids).await?;
+        let refusals = answers
+            .iter()
+            .filter(|it| matches!(it.answer, Answer::Refused(_)));
+        let hashes = refusals.filter_map(|it| it.answer.details()).collect();
+        let messages = self.details_of(&mut session, hashes).await?;
+        let with_message = |Answered { id, answer, .. }| {
+            let message = answer.details().and_then(|it| messages.get(&it).cloned());
+            (id, (answer, message))
+        };
+        Ok(answers.into_iter().map(with_message).collect())
     }
 
     /// The oldest of those that a gateway has work to do for.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tokio::time::Instant;
-use trellis_books::records::Answer;
+use trellis_books::records::{Answer, Refusal};
 use trellis_books::rows::Answered;
 use trellis_books::{Decision, Id};
 
@@ -53,21 +53,24 @@ impl Orders {
         self.show(&paid.ok_or_else(unknown)?, None).await
     }
 
+    pub async fn show_refusal(&self, refusal: &Refusal) -> Reply<ApiError> {
+        let mut error = ApiError {
+            unpaid: true,
+            ..refusal.reason.into()
+        };
+        if let Some(hash) = refusal.details {
+            error.message = self.books.details(hash).await?.unwrap_or(error.message);
+        }
+        Ok(error)
+    }
+
     async fn show(&self, answered: &Answered, told: Option<Particulars>) -> Reply<Payment> {
         let text = async || match answered.answer.details() {
             Some(hash) => self.books.details(hash).await,
             None => Ok(None),
         };
         let told = match (&answered.answer, told) {
-            (Answer::Refused(refusal), _) => {
-                let error = ApiError::from(refusal.reason);
-                let message = text().await?.unwrap_or(error.message);
-                return Err(ApiError {
-                    unpaid: true,
-                    message,
-                    ..error
-                });
-            }
+            (Answer::Refused(refusal), _) => return Err(self.show_refusal(refusal).await?),
             (_, None) => text().await?.and_then(|it| serde_json::from_str(&it).ok()),
             (_, told) => told,
         };

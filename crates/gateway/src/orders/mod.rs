@@ -26,7 +26,7 @@ use crate::intake::Intake;
 use crate::webhooks::Webhooks;
 
 /// How long a request waits for its record to be posted, however little its `wait_ms` is. Before that there is nothing to tell.
-const PATIENCE: Duration = Duration::from_secs(10);
+pub const PATIENCE: Duration = Duration::from_secs(10);
 
 pub struct Orders {
     books: Arc<Books>,
@@ -55,7 +55,7 @@ impl Orders {
 }
 
 /// The answer to a request for which the writer has recorded nothing.
-fn unrecorded(decision: Decision) -> ApiError {
+pub fn unrecorded(decision: Decision) -> ApiError {
     match decision {
         Decision::KeyReused => ErrorCode::KeyReused.because(
             "that idempotency key was used for a different request, which may have paid; send that one to find out",

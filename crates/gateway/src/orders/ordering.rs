@@ -8,7 +8,7 @@ use tokio::sync::mpsc;
 use tokio::time::Instant;
 use trellis_books::records::{Attempt, Destination, Key, Order, Reason, Referral, Refusal};
 use trellis_books::rows::Answered;
-use trellis_books::{Decision, Id, Money, Placement, Request, Text};
+use trellis_books::{Decision, Money, Placement, Request, Text};
 use trellis_ledger::Hash;
 use trellis_ledger::accounts::Transfer;
 
@@ -89,7 +89,7 @@ impl Orders {
         let keys = self.books.keys();
         Ok(Ordering {
             key: Key {
-                id: Id::of(keys.tag("idempotency key", key.as_bytes())),
+                id: keys.id_of_key(key),
                 text: to_text("the header Idempotency-Key", key)?,
                 request: keys.tag("request", request.to_string().as_bytes()),
                 token: to_text("a token's name", token)?,

@@ -1,0 +1,206 @@
+//! The pages on which staff follow payouts, and approve, pause, cancel or retry them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::http::Uri;
+use axum::response::Response;
+use axum::routing::get;
+use maud::{Markup, html};
+
+use super::extract::{Caller, InPath, Page};
+use super::forms::{Form, Posted};
+use super::layout::{count, filled, grouped, number, older, show, table, time};
+use super::parameters::taking;
+use super::payouts::{PayoutFilter, RowFilter, action_named, report, steer};
+use super::state::{Api, Shared};
+use crate::config::Scope;
+use crate::error::{ApiError, ErrorCode};
+use crate::model::{PauseCause, Payout, PayoutRow, PayoutStatus, RowStatus, name_of};
+
+const ROWS: usize = 50;
+
+type Reply = Result<Response, ApiError>;
+
+pub fn routes() -> Router<Arc<Api>> {
+    Router::new()
+        .route(
+            "/office/payouts",
+            taking(&["status", "cursor"], get(payouts)),
+        )
+        .route(
+            "/office/payouts/{id}",
+            taking(&["status", "cursor"], get(payout).post(act)),
+        )
+        .route(
+            "/office/payouts/{id}/report.csv",
+            taking(&["status"], get(download)),
+        )
+}
+
+async fn payouts(api: Shared, caller: Caller, uri: Uri) -> Reply {
+    use PayoutStatus::{AwaitingApproval, Cancelled, Completed, Paused, Running};
+    caller.needs(Scope::Office)?;
+    let (PayoutFilter { status, .. }, Page { cursor, .. }) = (filled(&uri)?, filled(&uri)?);
+    let found = api
+        .books
+        .payouts(None, status, cursor.as_deref(), ROWS)
+        .await?;
+    let lines = html! { @for it in &found.payouts {
+        tr {
+            th scope="row" { a.clipped href={ "/office/payouts/" (it.id) } { (it.idempotency_key) } }
+            td { (words(it.status)) @if it.details_lost { ", rows lost" } } td { (it.from) } td { (time(it.created_ms)) }
+            td.number { (grouped(&it.amount)) " " (it.asset) }
+            @for rows in [it.rows.total, it.rows.paid, it.rows.failed] { (number(&rows.to_string())) }
+        }
+    } };
+    let body = html! {
+        nav aria-label="Statuses" {
+            a href="/office/payouts" aria-current=[status.is_none().then_some("true")] { "all" }
+            @for other in [AwaitingApproval, Running, Paused, Completed, Cancelled] {
+                a href={ "?status=" (name_of(other)) } aria-current=[(Some(other) == status).then_some("true")] { (words(other)) }
+            }
+        }
+        @if found.payouts.is_empty() { p.verdict { "There are none." } } @else {
+            (table("Newest first", 4, &["Key", "Status", "Payer", "Ordered (UTC)", "Total", "Rows", "Paid", "Failed"], lines))
+        }
+        (older(&uri, found.next.as_deref()))
+    };
+    Ok(show(&api, "payouts", body, None).await)
+}
+
+async fn payout(api: Shared, caller: Caller, InPath(id): InPath<String>, uri: Uri) -> Reply {
+    use RowStatus::{Cancelled, Failed, Held, Paid, Pending, Waiting};
+    caller.needs(Scope::Office)?;
+    let (RowFilter { status }, Page { cursor, .. }) = (filled(&uri)?, filled(&uri)?);
+    let payout = api.payouts.get(&id, Duration::ZERO).await?;
+    let found = api
+        .payouts
+        .rows(&id, status, cursor.as_deref(), ROWS)
+        .await?;
+    let (rows, chosen) = (payout.rows, status.map(name_of).unwrap_or_default());
+    let counts = [
+        (Waiting, rows.waiting),
+        (Held, rows.held),
+        (Pending, rows.pending),
+        (Paid, rows.paid),
+        (Failed, rows.failed),
+        (Cancelled, rows.cancelled),
+    ];
+    let body = html! {
+        article.verdict { (summary(&payout)) (actions(&payout, &caller)) }
+        nav aria-label="Rows" {
+            a href=(payout.id) aria-current=[status.is_none().then_some("true")] { "all" }
+            @for (other, rows) in counts.into_iter().filter(|(_, rows)| *rows > 0) {
+                a href={ "?status=" (name_of(other)) } aria-current=[(Some(other) == status).then_some("true")] { (grouped(&rows.to_string())) " " (words(other)) }
+            }
+            a href={ (payout.id) "/report.csv?status=" (chosen) } { "Download as CSV" }
+        }
+        (table("Rows", 5, &["Row", "Status", "Payee", "Firm", "Remarks", "Amount"], html! { @for row in &found.rows { (line(row, &api.firm)) } }))
+        @if let Some(next) = found.next { p { a href={ "?status=" (chosen) "&cursor=" (next) } { "More" } } }
+    };
+    Ok(show(&api, "payouts", body, None).await)
+}
+
+fn summary(it: &Payout) -> Markup {
+    let has_ended = matches!(it.status, PayoutStatus::Completed | PayoutStatus::Cancelled);
+    html! {
+        h2 { (grouped(&it.amount)) " " (it.asset) " from " a href={ "/office/customers?customer=" (it.from) } { (it.from) } }
+        p role="status" {
+            strong { "It is " (words(it.status)) "." } " "
+            (grouped(&it.rows.paid.to_string())) " of " (count(it.rows.total.into(), "row")) " paid, which is " (grouped(&it.paid_amount)) " " (it.asset) ". "
+            progress aria-label="Rows that have ended" max=(it.rows.total) value=(it.rows.paid + it.rows.failed + it.rows.cancelled) {}
+        }
+        @if let Some(cause) = it.pause_cause.and_then(explain).filter(|_| !has_ended) { p { strong { (cause) } } }
+        @for delay in &it.delays { p { "The rows for " (delay.firm) " are being sent again, after " code { (name_of(delay.code)) } "." } }
+        @if it.details_lost { p { strong { "These books have lost its rows." } " They come back when the back end sends the same request again." } }
+        p {
+            "The token " (it.ordered_by) " ordered it at " (time(it.created_ms)) " UTC, with the key " code { (it.idempotency_key) } "."
+            @if let Some(token) = &it.approved_by { " The token " (token) " approved it." }
+        }
+    }
+}
+
+fn explain(cause: PauseCause) -> Option<&'static str> {
+    Some(match cause {
+        PauseCause::Requested => return None,
+        PauseCause::InsufficientFunds => "The payer ran out of money.",
+        PauseCause::OverLimit => "The payer or the token reached its daily limit.",
+        PauseCause::Blocked => "The payer was blocked.",
+        PauseCause::Frozen => "The asset's issuer froze the payer.",
+        PauseCause::TokenRevoked => "The token that ordered it was revoked.",
+    })
+}
+
+/// A form for each thing that the viewer may do to it now.
+fn actions(it: &Payout, viewer: &Caller) -> Markup {
+    use PayoutStatus::{AwaitingApproval, Cancelled, Cancelling, Paused, Running};
+    let (awaits, is_own) = (it.status == AwaitingApproval, it.ordered_by == viewer.name);
+    let offers = [
+        ("approve", "Approve", awaits && !is_own),
+        ("reject", "Reject", awaits && !is_own),
+        ("pause", "Pause", it.status == Running),
+        ("resume", "Resume", it.status == Paused),
+        (
+            "retry",
+            "Retry the failed rows",
+            it.rows.failed > 0 && !matches!(it.status, Cancelling | Cancelled),
+        ),
+        (
+            "cancel",
+            "Cancel the rest",
+            matches!(it.status, Running | Paused) || (awaits && is_own),
+        ),
+    ];
+    let may = |name| action_named(name).is_some_and(|(_, scope)| viewer.needs(scope).is_ok());
+    html! {
+        @if awaits && is_own { p { "You ordered it, so someone else must approve it." } }
+        div.days { @for (name, text, _) in offers.into_iter().filter(|(name, _, applies)| *applies && may(name)) {
+            form method="post" action={ "/office/payouts/" (it.id) } {
+                input type="hidden" name="version" value=(it.version);
+                button name="action" value=(name) { (text) }
+                @if name == "cancel" { label { input type="checkbox" required; " for good" } }
+            }
+        } }
+    }
+}
+
+fn line(row: &PayoutRow, own_firm: &str) -> Markup {
+    let item = row.item.clone().unwrap_or_default();
+    html! {
+        tr {
+            th scope="row" { (row.row) }
+            td { @if row.status == RowStatus::Held { a href="/office/reviews" { "held" } } @else { (words(row.status)) } }
+            td { (item.to) @if let Some(name) = &item.name { " " bdi { (name) } } }
+            td { @if row.item.is_some() { (item.firm.as_deref().unwrap_or(own_firm)) } }
+            td.wraps { @for text in [&row.message, &item.reference, &item.note].into_iter().flatten() { div { bdi { (text) } } } }
+            td.number { (grouped(&item.amount)) @if let Some(asset) = &item.payee_asset { " into " (asset) } }
+        }
+    }
+}
+
+fn words(status: impl serde::Serialize) -> String {
+    name_of(status).replace('_', " ")
+}
+
+async fn act(api: Shared, caller: Caller, InPath(id): InPath<String>, posted: Posted) -> Reply {
+    caller.needs(Scope::Office)?;
+    let [action, version] = posted.read(["action", "version"])?;
+    let version = version
+        .parse()
+        .map_err(|_| ErrorCode::BadRequest.because("the version must be a number"))?;
+    let done = steer(&api, &caller, &id, action, Some(version)).await;
+    let form = Form {
+        api: &api,
+        page: "payouts",
+        back: format!("/office/payouts/{id}"),
+        posted: &posted,
+    };
+    Ok(form.saved(done.map(drop)).await)
+}
+
+async fn download(api: Shared, caller: Caller, InPath(id): InPath<String>, uri: Uri) -> Reply {
+    caller.needs(Scope::Office)?;
+    report(&api, &id, filled(&uri)?).await
+}

@@ -1,0 +1,119 @@
+//! Sending one row, as a back end would send it by itself.
+
+use trellis_books::records::{PauseCause, RowKey};
+
+use super::Payouts;
+use crate::error::{ApiError, ErrorCode, Reply};
+use crate::ivms101::Person;
+use crate::model::{
+    Payment, PaymentKind, PaymentRequest, PayoutItem, PayoutTerms, RemittanceRequest,
+};
+use crate::orders::PATIENCE;
+use crate::typed::names_agree;
+
+/// What all rows of a payout have in common.
+pub struct Sender {
+    /// The name of the one that ordered it.
+    pub token: String,
+    /// With the payer's id for `from`.
+    pub terms: PayoutTerms,
+}
+
+pub enum Sent {
+    Paid,
+    /// It has failed, or waits for a review.
+    Unpaid,
+    /// It must be sent again.
+    Undecided(ErrorCode),
+    /// No row can be paid as things stand.
+    Halted(PauseCause),
+}
+
+impl Payouts {
+    pub(super) async fn send(&self, sender: &Sender, key: RowKey, item: PayoutItem) -> Sent {
+        let (key, is_plain) = (
+            key.to_string(),
+            item.firm.is_none() && item.payee_asset.is_none(),
+        );
+        let reply = match is_plain {
+            true => Box::pin(self.pay(sender, &key, item)).await,
+            false => self.remit(sender, &key, item).await,
+        };
+        match reply {
+            Ok(_) => Sent::Paid,
+            Err(ApiError { unpaid: true, .. }) => Sent::Unpaid,
+            Err(ApiError { code, .. }) => match code {
+                ErrorCode::Held => Sent::Unpaid,
+                ErrorCode::InsufficientFunds => Sent::Halted(PauseCause::InsufficientFunds),
+                ErrorCode::OverLimit => Sent::Halted(PauseCause::OverLimit),
+                ErrorCode::Blocked => Sent::Halted(PauseCause::Blocked),
+                ErrorCode::Frozen => Sent::Halted(PauseCause::Frozen),
+                ErrorCode::Unauthorized => Sent::Halted(PauseCause::TokenRevoked),
+                code => Sent::Undecided(code),
+            },
+        }
+    }
+
+    async fn pay(
+        &self,
+        Sender { token, terms }: &Sender,
+        key: &str,
+        item: PayoutItem,
+    ) -> Reply<Payment> {
+        let mut request = PaymentRequest {
+            from: terms.from.clone(),
+            to: item.to,
+            amount: item.amount,
+            asset: terms.asset.clone(),
+            reference: item.reference,
+        };
+        if let Some(name) = &item.name {
+            match self.books.customer(&request.to).await? {
+                Some(it) if it.details_lost => {
+                    return Err(ErrorCode::TryLater.because("a restore has lost the payee's name"));
+                }
+                // By its id, since a number can change hands before the row is decided.
+                Some(it) if it.name.as_ref().is_some_and(|it| names_agree(it, name)) => {
+                    request.to = it.id
+                }
+                _ => {
+                    let it =
+                        self.orders
+                            .begin(token, key, PaymentKind::Payment, &request, PATIENCE)?;
+                    let refused = self.orders.refuse(
+                        &it,
+                        ErrorCode::Declined.because("the payee does not have that name"),
+                    );
+                    return self.orders.answer(&it, refused.await?).await;
+                }
+            }
+        }
+        self.orders.pay(token, key, &request, PATIENCE).await
+    }
+
+    async fn remit(
+        &self,
+        Sender { token, terms }: &Sender,
+        key: &str,
+        item: PayoutItem,
+    ) -> Reply<Payment> {
+        let details = [("note", item.note), ("reference", item.reference)].into_iter();
+        let request = RemittanceRequest {
+            from: terms.from.clone(),
+            firm: item.firm.unwrap_or_else(|| self.books.firm().into()),
+            beneficiary: Person::of_customer(&item.to, item.name.as_deref()),
+            to: item.to,
+            amount: item.amount,
+            asset: terms.asset.clone(),
+            payee_asset: item.payee_asset,
+            desk: terms.desk.clone(),
+            min_received: item.min_received,
+            originator: terms.originator.clone(),
+            details: details
+                .filter_map(|(name, text)| Some((name.into(), text?)))
+                .collect(),
+            ..RemittanceRequest::default()
+        };
+        self.remittances.remit(token, key, request, PATIENCE).await
+    }
+}

@@ -1,0 +1,136 @@
+//! How many rows may be under way to one firm: delay-based congestion control, as in TCP Vegas and LEDBAT.
+//!
+//! Rows share every queue with other payments, in this gateway, at the nodes, and at partners that it cannot see into. Whatever
+//! a row waits there, another payment would wait too. So the window shrinks whenever rows take longer than they do unhindered.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+
+const LEAST_ROWS: usize = 64;
+/// Half of the open transfers that a partner allows this firm.
+const MOST_ROWS: usize = 4_096;
+/// The queueing delay that rows may cause. With none at all, they would leave the gateway idle between ledgers.
+const TARGET_DELAY: Duration = Duration::from_millis(100);
+
+pub struct Window {
+    places: Semaphore,
+    state: Mutex<State>,
+}
+
+struct State {
+    size: usize,
+    /// Places that are in use, and beyond `size`.
+    excess: usize,
+    /// How long a row takes when it waits in no queue.
+    unhindered: Duration,
+    /// The rows that have been paid in this round, which ends after a window's worth, and the sum of their times.
+    rows: usize,
+    time: Duration,
+}
+
+/// One row's place in a window.
+pub struct Place(Arc<Window>);
+
+impl Default for Window {
+    fn default() -> Window {
+        Window {
+            places: Semaphore::new(LEAST_ROWS),
+            state: Mutex::new(State::NEW),
+        }
+    }
+}
+
+impl Window {
+    /// Payouts take turns at it.
+    pub async fn place(self: &Arc<Self>) -> Place {
+        self.places
+            .acquire()
+            .await
+            .expect("it is never closed")
+            .forget();
+        Place(self.clone())
+    }
+}
+
+impl Place {
+    pub fn paid_after(self, time: Duration) {
+        let new_places = self.0.state.lock().note(time);
+        self.0.places.add_permits(new_places);
+    }
+}
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        match &mut self.0.state.lock().excess {
+            0 => self.0.places.add_permits(1),
+            excess => *excess -= 1,
+        }
+    }
+}
+
+impl State {
+    const NEW: State = State {
+        size: LEAST_ROWS,
+        excess: 0,
+        unhindered: Duration::MAX,
+        rows: 0,
+        time: Duration::ZERO,
+    };
+
+    /// Returns how many places that adds.
+    fn note(&mut self, time: Duration) -> usize {
+        (self.rows, self.time) = (self.rows + 1, self.time + time);
+        if self.rows < self.size {
+            return 0;
+        }
+        let mean = std::mem::take(&mut self.time) / std::mem::take(&mut self.rows) as u32;
+        // So few rows cause no queue. If they are slow, the network has become so.
+        if self.size == LEAST_ROWS || mean < self.unhindered {
+            self.unhindered = mean;
+        }
+        let factor = (self.unhindered + TARGET_DELAY)
+            .div_duration_f64(mean)
+            .clamp(0.5, 2.0);
+        let places = self.size + self.excess;
+        self.size = ((self.size as f64 * factor) as usize).clamp(LEAST_ROWS, MOST_ROWS);
+        self.excess = places.saturating_sub(self.size);
+        self.size.saturating_sub(places)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The rate of rows and their delay in milliseconds, after many rounds on a path that takes `base_ms` and carries `capacity` a second.
+    fn settle(state: &mut State, base_ms: f64, capacity: f64) -> (f64, f64) {
+        let time_ms = |state: &State| base_ms.max(1_000.0 * state.size as f64 / capacity);
+        for _ in 0..200_000 {
+            state.note(Duration::from_secs_f64(time_ms(state) / 1_000.0));
+        }
+        (
+            1_000.0 * state.size as f64 / time_ms(state),
+            time_ms(state) - base_ms,
+        )
+    }
+
+    #[test]
+    fn rows_fill_a_path_and_queue_for_no_longer_than_the_target_as_it_changes() {
+        let mut state = State::NEW;
+        for (base_ms, capacity) in [
+            (40.0, 10_000.0),
+            (40.0, 2_000.0),
+            (600.0, 3_000.0),
+            (40.0, 5_000.0),
+        ] {
+            let (rate, delay_ms) = settle(&mut state, base_ms, capacity);
+            assert!(
+                rate > 0.99 * capacity && delay_ms < 101.0,
+                "{rate} a second, {delay_ms} ms late, at {base_ms} ms"
+            );
+        }
+    }
+}

@@ -1,0 +1,187 @@
+//! A table in CSV, as spreadsheets save one. Whatever cannot be read for certain is an error that names its line.
+
+use std::io::Cursor;
+
+use crate::typed::trimmed;
+
+/// Spreadsheets use a semicolon where the comma is the decimal mark.
+const SEPARATORS: [char; 4] = [',', ';', '\t', '|'];
+/// A last line is added that has only this. A quote that is never closed swallows all later lines, and that one with them.
+const END: &str = "\u{0}";
+/// As in a spreadsheet.
+const MAX_COLUMNS: usize = 16_384;
+
+#[derive(Debug, thiserror::Error)]
+pub enum SheetError {
+    #[error("it is empty; its first line must name the columns")]
+    Empty,
+    #[error("line {0}: {1}")]
+    Line(usize, String),
+}
+
+/// It yields its rows, each with a cell for every column. Empty rows are left out.
+pub struct Sheet {
+    /// Its cells are in lower case, with `_` between words. A column that has no name is empty.
+    head: Row,
+    /// The place of the column that had to be there.
+    pub key: usize,
+    reader: csv::Reader<Cursor<String>>,
+}
+
+pub struct Row {
+    pub line: usize,
+    pub cells: Vec<String>,
+}
+
+impl Sheet {
+    /// The first line must name the column `key`, which tells it from a title or a row of data. The first separator in that
+    /// line is the file's.
+    pub fn open(bytes: &[u8], key: &str) -> Result<Sheet, SheetError> {
+        let text = str::from_utf8(bytes).map_err(|error| {
+            let line = bytes[..error.valid_up_to()]
+                .split(|byte| *byte == b'\n')
+                .count();
+            SheetError::Line(
+                line,
+                "it is not UTF-8; save the file as \"CSV UTF-8\"".into(),
+            )
+        })?;
+        let text = text.replace("\r\n", "\n").replace('\r', "\n") + "\n" + END;
+        let first_line = trimmed(&text).lines().next().unwrap_or_default();
+        let separator = first_line.chars().find(|it| SEPARATORS.contains(it));
+        let mut reader = csv::ReaderBuilder::new()
+            .has_headers(false)
+            .flexible(true)
+            .delimiter(separator.unwrap_or(',') as u8)
+            .from_reader(Cursor::new(text));
+        let mut head = next_row(&mut reader)?.ok_or(SheetError::Empty)?;
+        head.cells = head.cells.iter().map(|cell| column_name(cell)).collect();
+        let key = head.column(key)?.ok_or_else(|| {
+            head.error(format!("no column is called {key}; the first line must name the columns, with no title above"))
+        })?;
+        Ok(Sheet { head, key, reader })
+    }
+
+    /// The places of those of the `known` columns that it has. It must have no others.
+    pub fn columns<const N: usize>(
+        &self,
+        known: [&str; N],
+    ) -> Result<[Option<usize>; N], SheetError> {
+        let is_unknown = |name: &&String| !name.is_empty() && !known.contains(&name.as_str());
+        if let Some(name) = self.head.cells.iter().find(is_unknown) {
+            let known = known.join(", ");
+            return Err(self.head.error(format!(
+                "{name:?} is no column; the first line must name some of {known}"
+            )));
+        }
+        let mut places = [None; N];
+        for (place, name) in places.iter_mut().zip(known) {
+            *place = self.head.column(name)?;
+        }
+        Ok(places)
+    }
+}
+
+impl Iterator for Sheet {
+    type Item = Result<Row, SheetError>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        let row = next_row(&mut self.reader).transpose()?;
+        Some(row.and_then(|it| it.fitted_to(&self.head)))
+    }
+}
+
+impl Row {
+    /// A column that the sheet lacks reads as empty.
+    pub fn cells_at<const N: usize>(&self, places: [Option<usize>; N]) -> [&str; N] {
+        places.map(|place| place.map_or("", |place| &self.cells[place]))
+    }
+
+    fn error(&self, why: impl Into<String>) -> SheetError {
+        SheetError::Line(self.line, why.into())
+    }
+
+    fn column(&self, name: &str) -> Result<Option<usize>, SheetError> {
+        let mut places = (0..self.cells.len()).filter(|place| self.cells[*place] == name);
+        match (places.next(), places.next()) {
+            (first, None) => Ok(first),
+            _ => Err(self.error(format!("two columns are called {name}"))),
+        }
+    }
+
+    fn fitted_to(mut self, head: &Row) -> Result<Row, SheetError> {
+        let is_named = |place: usize| head.cells.get(place).is_some_and(|name| !name.is_empty());
+        let (mut cells, mut pairs) = (
+            self.cells.iter().enumerate(),
+            self.cells.iter().zip(&head.cells),
+        );
+        if let Some((_, cell)) = cells.find(|(place, cell)| !cell.is_empty() && !is_named(*place)) {
+            return Err(self.error(format!(
+                "{cell:?} is in a column that has no name; put quotes around a text that holds the separator"
+            )));
+        } else if (self.cells.len()..head.cells.len()).any(is_named) {
+            return Err(self.error(format!(
+                "it has fewer cells than line {} has columns",
+                head.line
+            )));
+        } else if pairs.all(|(cell, name)| column_name(cell) == *name) {
+            return Err(self.error("it names the columns again"));
+        }
+        self.cells.resize(head.cells.len(), String::new());
+        Ok(self)
+    }
+}
+
+fn next_row(reader: &mut csv::Reader<Cursor<String>>) -> Result<Option<Row>, SheetError> {
+    let mut record = csv::StringRecord::with_capacity(128, 8);
+    loop {
+        let start = reader.position().clone();
+        if !reader
+            .read_record(&mut record)
+            .expect("it is UTF-8, in memory, and rows may have any length")
+        {
+            return Ok(None);
+        }
+        let text = reader.get_ref().get_ref().as_bytes();
+        // A record begins with the empty lines before it.
+        let empty = text[start.byte() as usize..]
+            .iter()
+            .take_while(|byte| **byte == b'\n');
+        let line = start.line() as usize + empty.count();
+        let has_late_quote = |cell: &str| cell.starts_with(' ') && trimmed(cell).starts_with('"');
+        let why = match reader.position().byte() as usize == text.len() {
+            true if record.iter().eq([END]) => return Ok(None),
+            true => "a quote is never closed",
+            false if record.len() > MAX_COLUMNS => "it has too many cells",
+            false if record.iter().any(has_late_quote) => {
+                "take out the space before the opening quote"
+            }
+            false if record.iter().all(|cell| trimmed(cell).is_empty()) => continue,
+            false => {
+                let cells = record.iter().map(|cell| trimmed(cell).to_owned()).collect();
+                return Ok(Some(Row { line, cells }));
+            }
+        };
+        return Err(SheetError::Line(line, why.into()));
+    }
+}
+
+fn column_name(cell: &str) -> String {
+    let words = cell.replace('-', " ").to_lowercase();
+    Vec::from_iter(words.split_whitespace()).join("_")
+}
+
+/// For a cell of a report. A spreadsheet would run text that begins like a formula, and one that splits lines at semicolons
+/// would also run what follows one of those.
+pub fn as_text(text: &str) -> String {
+    let (mut cell, mut may_begin) = (String::with_capacity(text.len() + 1), true);
+    for letter in text.chars() {
+        if may_begin && matches!(letter, '=' | '+' | '-' | '@' | '＝' | '＋' | '－' | '＠') {
+            cell.push('\'');
+        }
+        cell.push(letter);
+        may_begin = SEPARATORS.contains(&letter)
+            || (may_begin && (letter.is_whitespace() || letter == '"'));
+    }
+    cell
+}
