@@ -10,6 +10,7 @@ import assert from "node:assert/strict";
 import { setTimeout as sleep } from "node:timers/promises";
 import { parseArgs } from "node:util";
 
+import { gatherPayouts, runPayouts } from "./campaign_payouts.js";
 import { check, summarize } from "./check.js";
 import { RATES, gatherEvidence, isFinal } from "./evidence.js";
 import { startPair } from "./failover.js";
@@ -69,6 +70,7 @@ async function addCustomers(world, firm, count) {
   await firm.importCustomers(firm.people.map(([id, { phone, name }]) => `${id},${phone},${name}`));
   await firm.addCustomer("closed", { accepts_remittances: false });
   await firm.addCustomer("treasury", {}, { USD: String(FUNDS.USD * count), KES: String(FUNDS.KES * count) });
+  await firm.addCustomer("employer", {}, { USD: "1000000000" });
   const orders = numbers.flatMap((number) => Object.entries(FUNDS).map(([asset, amount]) => ({ from: "treasury", to: `c${number}`, amount: String(amount), asset })));
   const work = async () => {
     for (let order; (order = orders.pop()); ) assert.equal((await pay(world, firm, order)).status, "confirmed");
@@ -226,6 +228,8 @@ export async function runCampaign(world, { remittances: count, perSecond, custom
   restoring.catch(() => (backupsToCome = 0));
   const freezing = freezes ? injectFreezes(world, seeded(seed + 5), () => isOver) : [];
   const reseeding = freezes && injectSeeds(world.firms, seeded(seed + 6), (1_000 * count) / perSecond);
+  const paying = runPayouts(world, seeded(seed + 8), () => isOver, 1_000 + count);
+  paying.catch(() => {});
   for (const [number, remittance] of planned.entries()) {
     // Each restore must have keys to forget, however long those before it take. So two seconds' worth are kept back for each.
     while (count - number <= 2 * perSecond * backupsToCome) await sleep(5);
@@ -238,6 +242,7 @@ export async function runCampaign(world, { remittances: count, perSecond, custom
   isOver = true;
   const [setbacks, tries] = await Promise.all([restoring, freezing, reseeding, chaos, lying]);
   await Promise.all(underWay);
+  const payouts = await paying;
   if (holds) await staffIsDone();
   const seconds = (Date.now() - began) / 1_000;
   const latest = async () => (await (await fetch(`${world.network.nodes[0].api}/v1/ledgers/latest`)).json()).header;
@@ -248,7 +253,8 @@ export async function runCampaign(world, { remittances: count, perSecond, custom
     await eventually(`${firm.name} has nothing pending`, async () => isDone(await firm.call("GET", "/v1/status")), 300_000);
   }
   for (const { kind } of world.partner.thefts) lies[`partner: ${kind}`] = (lies[`partner: ${kind}`] ?? 0) + 1;
-  return { remittances, tries, faults, lies, setbacks, seconds };
+  await gatherPayouts(world, payouts, remittances);
+  return { remittances, payouts, tries, faults, lies, setbacks, seconds };
 }
 
 if (process.argv[1] === new URL(import.meta.url).pathname) {

@@ -6,6 +6,7 @@
 
 import { isDeepStrictEqual } from "node:util";
 
+import { checkPayouts, summarizePayouts } from "./campaign_payouts.js";
 import { ASSETS, add, effectOf, isFinal, receivedFor, unitsOf } from "./evidence.js";
 import { checkFreezes } from "./freezes.js";
 import { checkHoldsAndRefunds, summarizeHolds } from "./holds.js";
@@ -26,6 +27,7 @@ export function check(evidence) {
   checkThefts(evidence, require);
   checkAnswers(evidence, require);
   checkFreezes(evidence, require);
+  checkPayouts(evidence, require);
   const paid = checkRemittances(evidence, unexplained, require);
   const refunded = checkHoldsAndRefunds(evidence, paid, unexplained, require);
   const asked = new Map(evidence.remittances.map((remittance) => [agreed(evidence, remittance), remittance]));
@@ -92,7 +94,7 @@ function checkRemittances(evidence, unexplained, require) {
     require(transfer.effect === agreed(evidence, remittance), "moved other amounts than agreed", key);
     require(unitsOf(answer.received_amount) === receivedFor(request), "told another amount", key);
   }
-  const valid = evidence.remittances.filter(({ mustFail, isTrap }) => !mustFail && !isTrap);
+  const valid = evidence.remittances.filter(({ mustFail, isTrap, isRow }) => !mustFail && !isTrap && !isRow);
   const through = valid.filter((remittance) => paid.has(remittance)).length;
   require(through >= LEAST_CONFIRMED * valid.length, "too few went through", `${through} of ${valid.length}`);
   return paid;
@@ -140,7 +142,7 @@ function checkWebhooks(evidence, name, paid, entries, require) {
   for (const [credit, is, should] of differences(told, due)) require(false, is > should ? "false credit" : MISSING, `${name} ${credit}`);
 
   const [arrived, applied] = [new Map(), new Set(ledger.map(({ id }) => id))];
-  for (const { type, data } of events.filter(({ type }) => !type.startsWith("review."))) {
+  for (const { type, data } of events.filter(({ type }) => !type.startsWith("review.") && !type.startsWith("payout."))) {
     append(arrived, `${type.split(".")[0]} ${data.kind} ${data.idempotency_key ?? data.ledger_payment}`, { type, data });
     require(applied.has(data.ledger_payment) === (type !== "payment.expired") && type !== "spend.unknown", "false webhook", `${type} ${data.ledger_payment}`);
   }
@@ -176,7 +178,7 @@ function checkBooks({ unspent, firms }, name, entries, require) {
   require(exitCode === 0 && customers_checked === customers.size, "reconciliation fails", `${name} ${customers_checked} ${JSON.stringify(found[0])}`);
 }
 
-export function summarize({ remittances, tries, faults, lies, setbacks, seconds }) {
+export function summarize({ remittances, payouts, tries, faults, lies, setbacks, seconds }) {
   const [outcomes, retries] = [new Map(), new Map()];
   for (const { heard } of remittances) {
     const answer = heard.find(isFinal);
@@ -184,5 +186,5 @@ export function summarize({ remittances, tries, faults, lies, setbacks, seconds 
     for (const body of heard.filter((body) => !isFinal(body))) add(retries, body.status ?? body.code, 1);
   }
   const suspects = tries.map(({ answer }) => answer.status ?? answer.code).join(" ");
-  return { remittances: remittances.length, seconds, faults, lies, setbacks, suspects, holds: summarizeHolds(remittances), outcomes: Object.fromEntries(outcomes), retries: Object.fromEntries(retries) };
+  return { remittances: remittances.length, seconds, faults, lies, setbacks, suspects, holds: summarizeHolds(remittances), payouts: summarizePayouts(payouts), outcomes: Object.fromEntries(outcomes), retries: Object.fromEntries(retries) };
 }

@@ -59,6 +59,9 @@ test("the check fails on a doctored record", () => {
     "refunded more than once": (copy) => refunded(copy).refunds.forEach((answer) => (answer.status = "confirmed")),
     "refunded another amount": (copy) => (refundOf(copy).effect += "0"),
     "refund not linked at both firms": (copy) => (copy.firms.north.events.find(({ type }) => type === "refund.received").data.refund_of = null),
+    "payout paid while stopped": (copy) => copy.payouts[0].later.rows.paid++,
+    "payout approved wrongly": (copy) => (copy.payouts[2].end.approved_by = "all"),
+    "payout miscounted": (copy) => copy.payouts[0].rows.pop(),
     "false credit": (copy) => (copy.firms.north.events.find(({ type }) => type === "deposit.received").data.amount = "0.01"),
     "false webhook": (copy) => (copy.firms.east.events.find(({ type }) => type === "payment.confirmed").type = "payment.expired"),
   };

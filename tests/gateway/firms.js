@@ -179,9 +179,9 @@ ${partners.map((firm) => `${firm.name.includes(".") ? JSON.stringify(firm.name) 
   }
 
   /** As a careful back end does: the same request and key, to one gateway after another, until the answer is final. */
-  async settle(path, body, { key = randomBytes(12).toString("hex"), gateway = 0, heard = () => {}, isGivenUp = () => false } = {}) {
+  async settle(path, body, { key = randomBytes(12).toString("hex"), gateway = 0, token, heard = () => {}, isGivenUp = () => false } = {}) {
     for (const deadline = Date.now() + 300_000; Date.now() < deadline && !isGivenUp(); gateway++) {
-      const options = { key, gateway: gateway % this.gateways.length, timeoutMs: 30_000 };
+      const options = { key, token, gateway: gateway % this.gateways.length, timeoutMs: 30_000 };
       const reply = await this.send("POST", path, body, options).catch(() => undefined);
       if (reply) heard(reply.body);
       if (reply && !reply.body.retry && reply.body.status !== "pending") return reply.body;

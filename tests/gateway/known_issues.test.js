@@ -46,12 +46,14 @@ describe("a gateway's open bugs", { concurrency: true }, () => {
     await assert.doesNotReject(firm.importCustomers(["ann,,"]));
   });
 
-  knownBug(153, test)("one customer's stale numbers do not stop another's remittance", async () => {
+  test("one customer's stale numbers do not stop another's remittance", async () => {
     const [north] = await partners("payroll", { remittances: "limits = { unpaid_payees_per_day = 3 }" });
     await north.addCustomer("employer", {}, { USD: "10" });
     const send = (from, to) => north.send("POST", "/v1/remittances", { from, firm: "east", to, amount: "1", asset: "USD", payee_asset: "USD" }, { key: `${from}${to}` });
-    for (const digit of [1, 2, 3, 4]) await send("employer", `+25479999999${digit}`);
-    assert.notEqual((await send("ann", "+254700000001")).body.code, "partner_unavailable");
+    const codes = [];
+    for (const digit of [1, 2, 3, 4]) codes.push((await send("employer", `+25479999999${digit}`)).body.code);
+    assert.equal((await send("ann", "+254700000001")).body.status, "confirmed");
+    assert.deepEqual(codes, ["unknown_payee", "unknown_payee", "too_many_look_ups", "too_many_look_ups"]);
   });
 
   knownBug(155, test)("a gateway outlives SIGHUP", async () => {

@@ -137,6 +137,8 @@ pub struct PartnerLimits {
     pub requests_per_s: NonZeroU32,
     /// How many new payees it may ask about in a day without paying them.
     pub unpaid_payees_per_day: u32,
+    /// The same for the rows of its payouts, which count apart.
+    pub unpaid_payout_payees_per_day: u32,
 }
 
 impl Default for PartnerLimits {
@@ -144,6 +146,7 @@ impl Default for PartnerLimits {
         PartnerLimits {
             requests_per_s: const { NonZeroU32::new(5_000).unwrap() },
             unpaid_payees_per_day: 1_000,
+            unpaid_payout_payees_per_day: 10_000,
         }
     }
 }

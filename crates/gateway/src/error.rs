@@ -77,6 +77,8 @@ pub enum ErrorCode {
     FundsInUse,
     /// Another firm's gateway did not answer, or not as it should.
     PartnerUnavailable,
+    /// The payee's firm has been asked about too many payees who were not paid, by this sender or by this firm, in the last day.
+    TooManyLookUps,
     /// The database or the ledger is out of reach, or the gateway is overloaded.
     TryLater,
     /// The books may be out of date, and nothing is paid until an operator has looked.
@@ -99,6 +101,7 @@ impl ErrorCode {
             AlreadyPaid | NoLongerOpen | WrongAmount => 422,
             UnknownCustomer | UnknownFirm | UnknownPayee | InsufficientFunds | TooFragmented
             | BelowLeastAmount | Declined | NoQuote | RateTooLow | QuoteExpired | QuoteUsed => 422,
+            TooManyLookUps => 429,
             PartnerUnavailable | TryLater | Paused => 503,
         }
     }
@@ -108,7 +111,7 @@ impl ErrorCode {
         use ErrorCode::*;
         matches!(
             self,
-            FundsInUse | Held | PartnerUnavailable | TryLater | Paused
+            FundsInUse | Held | PartnerUnavailable | TooManyLookUps | TryLater | Paused
         )
     }
 

@@ -17,7 +17,8 @@ CREATE INDEX recalls_by_reference ON recalls (reference);
 -- Whom partners have asked about.
 CREATE TABLE inquiries (
     firm TEXT COLLATE "C" NOT NULL, payee TEXT COLLATE "C" NOT NULL, customer TEXT COLLATE "C", asked_ms BIGINT NOT NULL,
-    paid BIGINT NOT NULL, is_offer BIGINT NOT NULL DEFAULT 0, is_told BIGINT NOT NULL DEFAULT 1
+    paid BIGINT NOT NULL, is_offer BIGINT NOT NULL DEFAULT 0, is_told BIGINT NOT NULL DEFAULT 1,
+    is_payout BIGINT NOT NULL DEFAULT 0, sender TEXT COLLATE "C"
 );
 CREATE UNIQUE INDEX inquiries_by_payee ON inquiries (firm, payee, COALESCE(customer, ''));
 CREATE INDEX inquiries_unpaid_by_time ON inquiries (firm, asked_ms) WHERE paid = 0;

@@ -17,7 +17,8 @@ CREATE INDEX recalls_by_reference ON recalls (reference);
 -- Whom partners have asked about.
 CREATE TABLE inquiries (
     firm TEXT NOT NULL, payee TEXT NOT NULL, customer TEXT, asked_ms INTEGER NOT NULL,
-    paid INTEGER NOT NULL, is_offer INTEGER NOT NULL DEFAULT 0, is_told INTEGER NOT NULL DEFAULT 1
+    paid INTEGER NOT NULL, is_offer INTEGER NOT NULL DEFAULT 0, is_told INTEGER NOT NULL DEFAULT 1,
+    is_payout INTEGER NOT NULL DEFAULT 0, sender TEXT
 ) STRICT;
 CREATE UNIQUE INDEX inquiries_by_payee ON inquiries (firm, payee, COALESCE(customer, ''));
 CREATE INDEX inquiries_unpaid_by_time ON inquiries (firm, asked_ms) WHERE paid = 0;

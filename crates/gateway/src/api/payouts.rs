@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::body::{Body, HttpBody, to_bytes};
+use axum::extract::{FromRequest, Request};
 use axum::http::header::{CONTENT_DISPOSITION, CONTENT_TYPE};
 use axum::http::{HeaderMap, Uri};
 use axum::response::{IntoResponse, Response};
@@ -17,6 +18,7 @@ use super::extract::{Caller, IdempotencyKey, InPath, InQuery, Page};
 use super::state::{Api, Reply, Routes, Shared, find};
 use crate::config::Scope;
 use crate::error::{ApiError, ErrorCode};
+use crate::http::InBody;
 use crate::ivms101::Person;
 use crate::model::{
     Payout, PayoutItem, PayoutPage, PayoutRowPage, PayoutStatus, PayoutTerms, RowStatus,
@@ -263,11 +265,24 @@ pub async fn report(api: &Api, id: &str, filter: RowFilter) -> Result<Response, 
         .into_response())
 }
 
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-pub struct Version {
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct PayoutVersion {
     /// The payout's `version` as you saw it. If it has another by now, nothing is done, so a late copy of the request undoes nothing.
     version: Option<u32>,
+}
+
+/// A request with no body names none.
+impl<S: Send + Sync> FromRequest<S> for PayoutVersion {
+    type Rejection = ApiError;
+    async fn from_request(request: Request, state: &S) -> Result<PayoutVersion, ApiError> {
+        match request.body().size_hint().exact() {
+            Some(0) => Ok(PayoutVersion { version: None }),
+            _ => InBody::from_request(request, state)
+                .await
+                .map(|InBody(it)| it),
+        }
+    }
 }
 
 /// What can be done to a payout, by the name of its route, with the scope that it needs.
@@ -299,9 +314,9 @@ pub async fn steer(
 macro_rules! steering_routes {
     ($($(#[doc = $text:tt])+ $handler:ident: $name:literal at $path:tt;)+) => {$(
         $(#[doc = $text])+
-        #[utoipa::path(post, path = $path, tag = "payouts", params(("id" = String, Path), Version),
+        #[utoipa::path(post, path = $path, tag = "payouts", params(("id" = String, Path)), request_body = PayoutVersion,
             responses((status = 200, description = "The payout, as it stands", body = Payout)))]
-        pub async fn $handler(api: Shared, caller: Caller, InPath(id): InPath<String>, InQuery(seen): InQuery<Version>) -> Reply<Payout> {
+        pub async fn $handler(api: Shared, caller: Caller, InPath(id): InPath<String>, seen: PayoutVersion) -> Reply<Payout> {
             steer(&api, &caller, &id, $name, seen.version).await.map(Json)
         }
     )+};

@@ -9,7 +9,7 @@ use trellis_books::Id;
 use trellis_books::records::{Credit, Source};
 
 use super::refunds::Refunds;
-use crate::books::{Books, Disclosure, Inquiries, Inquiry, show_customer};
+use crate::books::{Asker, Books, Disclosure, Inquiries, Inquiry, show_customer};
 use crate::clock::now_ms;
 use crate::config::Remittances;
 use crate::error::{ApiError, ErrorCode, Reply};
@@ -49,8 +49,8 @@ impl Payees {
         webhooks: Option<Arc<Webhooks>>,
         partners: Arc<Partners>,
     ) -> Payees {
-        let most = settings.limits.unpaid_payees_per_day;
-        let inquiries = |firm: &String| (firm.clone(), Inquiries::new(books, firm, most));
+        let inquiries =
+            |firm: &String| (firm.clone(), Inquiries::new(books, firm, &settings.limits));
         Payees {
             books: books.clone(),
             required_details: settings.required_details.clone(),
@@ -70,7 +70,7 @@ impl Payees {
     }
 
     pub(super) async fn look_up(&self, firm: &str, payee: &str) -> Reply<Payee> {
-        let (Customer { name, .. }, _) = self.find(firm, payee, false).await?;
+        let (Customer { name, .. }, _) = self.find(firm, payee, Asker::default()).await?;
         Ok(Payee { name })
     }
 
@@ -129,9 +129,14 @@ impl Payees {
                 (self.payee_of(firm, id).await?, Disclosure::Now),
             )
         } else {
+            let asker = Asker {
+                is_offer: true,
+                is_payout: announcement.is_payout,
+                sender: announcement.sender.clone(),
+            };
             (
                 Source::Remittance { senders_id },
-                self.find(firm, &announcement.payee, true).await?,
+                self.find(firm, &announcement.payee, asker).await?,
             )
         };
         let pseudonym = self.books.keys().pseudonym(firm, &customer.id);
@@ -198,7 +203,7 @@ impl Payees {
         }
     }
 
-    async fn find(&self, firm: &str, payee: &str, is_offer: bool) -> Reply<(Customer, Disclosure)> {
+    async fn find(&self, firm: &str, payee: &str, asker: Asker) -> Reply<(Customer, Disclosure)> {
         let unlisted = || {
             ErrorCode::UnknownFirm.because(format!("{firm:?} is not among this gateway's partners"))
         };
@@ -209,17 +214,23 @@ impl Payees {
             customer: known.row.as_ref().map(|row| row.profile.id.to_string()),
         };
         let detail = json!(inquiry);
-        let disclosure = inquiries.record(inquiry, is_offer).await?;
-        if disclosure == Disclosure::Refused {
+        let limit = match asker.is_payout {
+            true => "unpaid_payout_payees_per_day",
+            false => "unpaid_payees_per_day",
+        };
+        let disclosure = inquiries.record(inquiry, asker).await?;
+        if disclosure == Disclosure::Later {
+            return Err(ErrorCode::TryLater.because("this firm has too many offers under way"));
+        } else if disclosure == Disclosure::Refused {
             let minute = now_ms() / 60_000;
             if self.warned.swap(minute, Ordering::Relaxed) != minute {
                 tracing::warn!(
                     firm,
-                    "a partner has reached unpaid_payees_per_day; see the view `disclosures`"
+                    "a partner or one of its senders has reached {limit}; see the view `disclosures`"
                 );
             }
-            return Err(ErrorCode::TryLater
-                .because("this firm has asked about too many payees that it has not paid"));
+            return Err(ErrorCode::TooManyLookUps.because(format!(
+                "this sender or this firm has named too many payees that were not paid; wait for up to a day, or ask it to raise {limit}")));
         }
         self.books
             .audit(&format!("partner {firm}"), "looked up a payee", &detail)

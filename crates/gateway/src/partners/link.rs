@@ -225,12 +225,14 @@ impl Link {
 /// A partner may give only the final answers that are its to give. It cannot say that our customer has no money.
 pub(super) fn as_ours(firm: &str, error: &ApiError) -> ApiError {
     use ErrorCode::{
-        AlreadyPaid, Declined, NoLongerOpen, NoQuote, QuoteExpired, QuoteUsed, UnknownPayee,
-        WrongAmount,
+        AlreadyPaid, Declined, NoLongerOpen, NoQuote, QuoteExpired, QuoteUsed, TooManyLookUps,
+        UnknownPayee, WrongAmount,
     };
     match error.code {
         UnknownPayee | Declined | NoQuote | QuoteExpired | QuoteUsed | AlreadyPaid
-        | NoLongerOpen | WrongAmount => error.code.because(format!("{firm}: {error}")),
+        | NoLongerOpen | WrongAmount | TooManyLookUps => {
+            error.code.because(format!("{firm}: {error}"))
+        }
         _ => unavailable(firm, &error.message),
     }
 }

@@ -12,7 +12,7 @@ use crate::books::Books;
 use crate::error::ApiError;
 use crate::firm_name::sponsor_of;
 use crate::ivms101::{Ivms101, Person};
-use crate::model::{Details, Particulars, check_details, check_id_or_phone};
+use crate::model::{Details, Particulars, check_details, check_id, check_id_or_phone};
 use crate::money::Money;
 
 /// How a firm names its account. The listener works out the address from this and the firm's certified name, so no firm
@@ -83,6 +83,11 @@ pub struct Announcement {
     /// `payee` is the id of a payment request.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_request: bool,
+    /// The sender's pseudonym, and whether it is a row of a payout. They say whose allowance of look-ups it draws on.
+    #[serde(default)]
+    pub sender: Option<String>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_payout: bool,
     pub originator: Option<Person>,
     pub beneficiary: Option<Person>,
     pub details: Details,
@@ -155,6 +160,7 @@ impl Announcement {
     pub fn check(&self) -> Result<(), ApiError> {
         check_id_or_phone(&self.payee)?;
         check_details(&self.details)?;
+        self.sender.iter().try_for_each(|it| check_id(it))?;
         (self.originator.iter()).try_for_each(Person::check_as_originator)?;
         self.beneficiary.iter().try_for_each(Person::check)
     }

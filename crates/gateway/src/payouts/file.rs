@@ -3,7 +3,7 @@
 //! The payout's record has the hash of a manifest, which has the hash of each part. So whoever can write to the database can
 //! make rows go missing, and cannot change one. Each salt follows from the request, so sending that again puts them back.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -27,7 +27,8 @@ pub struct Manifest {
 #[derive(Default)]
 pub struct File {
     pub terms: PayoutTerms,
-    pub firms: BTreeSet<String>,
+    /// The payees', each with the number of its first row.
+    pub firms: BTreeMap<String, u32>,
     /// Each is an array of [`PayoutItem`] in JSON.
     pub parts: Vec<String>,
     pub rows: u32,
@@ -50,7 +51,7 @@ impl File {
         };
         let mut manifest = Manifest {
             terms: self.terms,
-            firms: self.firms,
+            firms: self.firms.into_keys().collect(),
             parts: Vec::new(),
         };
         // One at a time, since other payments' details wait in the same queue.

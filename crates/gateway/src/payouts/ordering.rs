@@ -119,10 +119,15 @@ impl Payouts {
     }
 
     fn check_firms(&self, file: &File) -> Reply<()> {
-        let mut firms = file.firms.iter().chain(&file.terms.desk);
-        match firms.find(|it| *it != self.books.firm() && !self.policy.lists_partner(it)) {
-            Some(firm) => Err(ErrorCode::BadRequest
-                .because(format!("{firm:?} is not among this gateway's partners"))),
+        let payees = file
+            .firms
+            .iter()
+            .map(|(firm, row)| (firm, format!("row {row}")));
+        let mut firms = payees.chain(file.terms.desk.iter().map(|it| (it, "desk".into())));
+        match firms.find(|(it, _)| *it != self.books.firm() && !self.policy.lists_partner(it)) {
+            Some((firm, place)) => Err(ErrorCode::BadRequest.because(format!(
+                "{place}: {firm:?} is not among this gateway's partners"
+            ))),
             None => Ok(()),
         }
     }

@@ -143,10 +143,8 @@ impl<'a> Reading<'a> {
             file.customers.push((file.rows, id_or_phone(&item.to)?));
         }
         let firm = item.firm.as_deref().unwrap_or(self.payouts.books.firm());
-        if !file.firms.contains(firm)
-            && file.firms.insert(firm.into())
-            && file.firms.len() > MOST_FIRMS
-        {
+        file.firms.entry(firm.into()).or_insert(file.rows);
+        if file.firms.len() > MOST_FIRMS {
             return Err(bad("a payout's payees are at 1,000 firms at most"));
         }
         self.part.push(item);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::Instant;
-use trellis_books::records::{Destination, Purpose, Reason};
+use trellis_books::records::{Destination, Key, Purpose, Reason};
 use trellis_books::rows::Answered;
 use trellis_books::{Id, Placement};
 use trellis_ledger::{AssetId, Hash};
@@ -121,7 +121,7 @@ impl Remittances {
             &mut placement.order,
             self.books.address(),
         );
-        let announcement = self.announce(remittance, sender, order.key.id)?;
+        let announcement = self.announce(remittance, sender, &order.key)?;
         let partners = &self.counterparts(firm)?.partners;
         let (to, (received, fee, exchange)) =
             tokio::try_join!(partners.account(firm), self.price(remittance, needs_quote))?;
@@ -174,7 +174,12 @@ impl Remittances {
         Ok(plan)
     }
 
-    fn announce(&self, remittance: &Remittance, sender: Customer, id: Id) -> Reply<Announcement> {
+    fn announce(
+        &self,
+        remittance: &Remittance,
+        sender: Customer,
+        key: &Key,
+    ) -> Reply<Announcement> {
         let request = &remittance.request;
         let is_refund = matches!(remittance.to, Destination::Refund { .. });
         let pseudonym = self.books.keys().pseudonym(&request.firm, &sender.id);
@@ -198,10 +203,12 @@ impl Remittances {
         check_details(&details)?;
         Ok(Announcement {
             salt: Hash(rand::random()),
-            id: id.0,
+            id: key.id.0,
             payee: request.to.clone(),
             is_refund,
             is_request: request.pays_request.is_some(),
+            sender: Some(pseudonym),
+            is_payout: key.payout_row().is_some(),
             originator,
             beneficiary: request
                 .beneficiary

@@ -2,7 +2,7 @@
 //!
 //! A partner learns a payee's name when it pays, and could as well ask about every phone number in the country. What tells
 //! the two apart is whether a payment follows. So each new payee is recorded before the partner is answered, and only so
-//! many may stay unpaid.
+//! many may stay unpaid. Payouts have an allowance of their own, since a payroll can have thousands of stale numbers.
 
 use std::collections::{BTreeSet, HashMap};
 
@@ -14,6 +14,7 @@ use trellis_books::{DAY_MS, OPEN_PER_PARTNER};
 use crate::books::Books;
 use crate::books::batcher::Batcher;
 use crate::clock::now_ms;
+use crate::config::PartnerLimits;
 use crate::database::{Database, Result, Session};
 use crate::error::Reply;
 
@@ -32,45 +33,77 @@ pub enum Disclosure {
     Now,
     /// A busy partner has more new payees in flight than may stay unpaid. It can pay this one, and learns the name then.
     OncePaid,
+    /// It has too many offers under way.
+    Later,
     Refused,
 }
 
-/// One partner's. Each inquiry comes with whether it is an offer to pay.
-pub struct Inquiries(Batcher<(Inquiry, bool), Disclosure>);
+/// On whose behalf a partner asks, by its own word. A lie gains it no more than the sum of its two allowances.
+#[derive(Clone, Default)]
+pub struct Asker {
+    pub is_offer: bool,
+    pub is_payout: bool,
+    /// A pseudonym.
+    pub sender: Option<String>,
+}
 
-/// A partner's payees of the last day that it has not paid.
+/// One partner's.
+pub struct Inquiries(Batcher<(Inquiry, Asker), Disclosure>);
+
+/// A partner's payees of the last day that it has not paid, either in payouts or outside them.
+#[derive(Default)]
 struct Unpaid {
     all: i64,
     /// Those of them that it has just offered to pay.
     offered: i64,
+    /// The others, by sender.
+    missed: HashMap<String, i64>,
     most: i64,
 }
 
 impl Unpaid {
-    fn admit(&mut self, is_offer: bool, is_customer: bool) -> Disclosure {
-        let has_room =
-            self.all - self.offered < self.most && self.offered < OPEN_PER_PARTNER.into();
-        let disclosure = match (self.all < self.most, is_offer && has_room) {
-            (false, false) => return Disclosure::Refused,
-            (false, true) if is_customer => Disclosure::OncePaid,
-            _ => Disclosure::Now,
-        };
-        self.all += 1;
-        self.offered += i64::from(is_offer && is_customer);
-        disclosure
+    /// A sender must leave as much of the allowance free as it has used, so one with stale numbers holds back only itself.
+    fn admit(&mut self, asker: &Asker, is_customer: bool) -> Disclosure {
+        let (free, is_payable) = (
+            self.most - self.all + self.offered,
+            asker.is_offer && is_customer,
+        );
+        let own = (asker.sender.as_ref()).and_then(|it| self.missed.get(it));
+        let has_names = self.all < self.most && !asker.is_payout;
+        if own.copied().unwrap_or(0) >= free || !(has_names || asker.is_offer) {
+            return Disclosure::Refused;
+        } else if !has_names && self.offered >= OPEN_PER_PARTNER.into() {
+            return Disclosure::Later;
+        }
+        self.count(asker.sender.clone(), 1, is_payable.into());
+        match is_payable && !has_names {
+            true => Disclosure::OncePaid,
+            false => Disclosure::Now,
+        }
+    }
+
+    fn count(&mut self, sender: Option<String>, all: i64, offered: i64) {
+        (self.all, self.offered) = (self.all + all, self.offered + offered);
+        if let Some(sender) = sender {
+            *self.missed.entry(sender).or_default() += all - offered;
+        }
     }
 }
 
 impl Inquiries {
-    pub fn new(books: &Books, firm: &str, most_unpaid: u32) -> Inquiries {
+    pub fn new(books: &Books, firm: &str, limits: &PartnerLimits) -> Inquiries {
         let (database, firm) = (books.database.clone(), firm.to_owned());
+        let most = [
+            limits.unpaid_payees_per_day,
+            limits.unpaid_payout_payees_per_day,
+        ];
         Inquiries(Batcher::new(move |asked| {
-            record(database.clone(), firm.clone(), most_unpaid, asked)
+            record(database.clone(), firm.clone(), most, asked)
         }))
     }
 
-    pub async fn record(&self, inquiry: Inquiry, is_offer: bool) -> Reply<Disclosure> {
-        self.0.ask((inquiry, is_offer)).await
+    pub async fn record(&self, inquiry: Inquiry, asker: Asker) -> Reply<Disclosure> {
+        self.0.ask((inquiry, asker)).await
     }
 }
 
@@ -78,31 +111,33 @@ impl Inquiries {
 async fn record(
     database: Database,
     firm: String,
-    most: u32,
-    asked: Vec<(Inquiry, bool)>,
+    most: [u32; 2],
+    asked: Vec<(Inquiry, Asker)>,
 ) -> Result<Vec<Disclosure>> {
     let mut session = database.as_saved().read().await?;
     let mut known = known(&mut session, &firm, &asked).await?;
     let mut new = Vec::new();
     if asked.iter().any(|(it, _)| !known.contains_key(it)) {
         let mut unpaid = count_unpaid(&mut session, &firm, most).await?;
-        for (it, is_offer) in &asked {
+        for (it, asker) in &asked {
             known.entry(it.clone()).or_insert_with(|| {
-                let disclosure = unpaid.admit(*is_offer, it.customer.is_some());
-                new.push((it, *is_offer && it.customer.is_some(), disclosure));
+                let disclosure =
+                    unpaid[usize::from(asker.is_payout)].admit(asker, it.customer.is_some());
+                new.push((it, asker, disclosure));
                 disclosure
             });
         }
     }
     drop(session);
-    new.retain(|(.., disclosure)| *disclosure != Disclosure::Refused);
+    new.retain(|(.., disclosure)| matches!(disclosure, Disclosure::Now | Disclosure::OncePaid));
     if !new.is_empty() {
         // Twins that write the same rows in two orders would wait for each other.
         new.sort_by_key(|(it, ..)| *it);
-        let rows = Vec::from_iter(new.into_iter().map(|(it, is_offer, disclosure)| {
+        let rows = Vec::from_iter(new.into_iter().map(|(it, asker, disclosure)| {
             json!({
                 "firm": firm, "payee": it.payee, "customer": it.customer, "asked_ms": now_ms(), "paid": 0,
-                "is_offer": u8::from(is_offer), "is_told": u8::from(disclosure == Disclosure::Now),
+                "is_offer": u8::from(asker.is_offer && it.customer.is_some()), "is_told": u8::from(disclosure == Disclosure::Now),
+                "is_payout": u8::from(asker.is_payout), "sender": asker.sender,
             })
         }));
         let mut session = database.write().await?;
@@ -110,8 +145,8 @@ async fn record(
             .upsert("inquiries", &rows, "ON CONFLICT DO NOTHING")
             .await?;
     }
-    let answer = |(it, is_offer): &(Inquiry, bool)| match known[it] {
-        Disclosure::OncePaid if !is_offer => Disclosure::Refused,
+    let answer = |(it, asker): &(Inquiry, Asker)| match known[it] {
+        Disclosure::OncePaid if !asker.is_offer => Disclosure::Refused,
         disclosure => disclosure,
     };
     Ok(asked.iter().map(answer).collect())
@@ -120,7 +155,7 @@ async fn record(
 async fn known(
     session: &mut Session,
     firm: &str,
-    asked: &[(Inquiry, bool)],
+    asked: &[(Inquiry, Asker)],
 ) -> Result<HashMap<Inquiry, Disclosure>> {
     let given = Vec::from_iter(
         asked
@@ -143,18 +178,23 @@ async fn known(
     Ok(rows.into_iter().map(read).collect())
 }
 
-async fn count_unpaid(session: &mut Session, firm: &str, most: u32) -> Result<Unpaid> {
-    let sql = "SELECT COUNT(*), COUNT(*) FILTER (WHERE is_offer = 1 AND asked_ms > $3)
-        FROM inquiries WHERE firm = $1 AND paid = 0 AND asked_ms > $2";
+/// Outside payouts, and in them.
+async fn count_unpaid(session: &mut Session, firm: &str, most: [u32; 2]) -> Result<[Unpaid; 2]> {
+    let sql =
+        "SELECT is_payout, sender, COUNT(*), COUNT(*) FILTER (WHERE is_offer = 1 AND asked_ms > $3)
+        FROM inquiries WHERE firm = $1 AND paid = 0 AND asked_ms > $2 GROUP BY is_payout, sender";
     let since = |age_ms| now_ms().saturating_sub(age_ms).into();
-    let (all, offered) = session
-        .one(sql, vec![firm.into(), since(DAY_MS), since(OFFER_MS)])
+    let counts: Vec<(i64, Option<String>, i64, i64)> = session
+        .query(sql, vec![firm.into(), since(DAY_MS), since(OFFER_MS)])
         .await?;
-    Ok(Unpaid {
-        all,
-        offered,
+    let mut unpaid = most.map(|most| Unpaid {
         most: most.into(),
-    })
+        ..Unpaid::default()
+    });
+    for (is_payout, sender, all, offered) in counts {
+        unpaid[usize::from(is_payout != 0)].count(sender, all, offered);
+    }
+    Ok(unpaid)
 }
 
 pub(super) async fn mark_paid(session: &mut Session, entries: &[Entry]) -> Result<()> {
@@ -178,22 +218,49 @@ mod tests {
     use super::Disclosure::{Now, OncePaid, Refused};
     use super::*;
 
+    fn allowing(most: i64) -> Unpaid {
+        Unpaid {
+            most,
+            ..Unpaid::default()
+        }
+    }
+
+    fn offer(sender: Option<&str>, is_payout: bool) -> Asker {
+        Asker {
+            is_offer: true,
+            is_payout,
+            sender: sender.map(String::from),
+        }
+    }
+
     #[test]
     fn offers_beyond_the_allowance_can_be_paid_but_buy_no_name_and_no_more_misses() {
-        let mut unpaid = Unpaid {
-            all: 0,
-            offered: 0,
-            most: 2,
-        };
+        let (mut unpaid, offer) = (allowing(2), offer(None, false));
         assert_eq!(
-            [(); 3].map(|()| unpaid.admit(true, true)),
+            [(); 3].map(|()| unpaid.admit(&offer, true)),
             [Now, Now, OncePaid]
         );
-        assert_eq!(unpaid.admit(false, true), Refused);
+        assert_eq!(unpaid.admit(&Asker::default(), true), Refused);
         assert_eq!(
-            [(); 3].map(|()| unpaid.admit(true, false)),
+            [(); 3].map(|()| unpaid.admit(&offer, false)),
             [Now, Now, Refused]
         );
-        assert_eq!(unpaid.admit(true, true), Refused);
+        assert_eq!(unpaid.admit(&offer, true), Refused);
+    }
+
+    #[test]
+    fn each_sender_gets_half_of_what_is_left() {
+        let mut unpaid = allowing(8);
+        let misses = ["a", "b", "c", "d", "e"].map(|sender| {
+            (0..9)
+                .filter(|_| unpaid.admit(&offer(Some(sender), false), false) == Now)
+                .count()
+        });
+        assert_eq!(misses, [4, 2, 1, 1, 0]);
+    }
+
+    #[test]
+    fn the_allowance_for_payouts_buys_no_name() {
+        assert_eq!(allowing(8).admit(&offer(None, true), true), OncePaid);
     }
 }

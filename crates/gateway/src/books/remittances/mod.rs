@@ -10,7 +10,7 @@ mod refunds;
 use trellis_books::Posted;
 
 pub use self::described::Described;
-pub use self::inquiries::{Disclosure, Inquiries, Inquiry};
+pub use self::inquiries::{Asker, Disclosure, Inquiries, Inquiry};
 pub use self::offers::{Offered, Offers};
 pub use self::rates::{Price, Tariff};
 pub use self::recalls::{Recalled, Sought, being_recalled};
