@@ -57,7 +57,7 @@ for (const kind of ["SQLite", "PostgreSQL"]) {
 +254700000001;2;east;KES;;"=cmd|' /C calc'!A0;@x";r2
 newcomer;4;east;;;;
 bob;8;south;;Eve Adams;;
-bob;16;north;;Eve Adams;;
+nobody;16;south;;;;
 `;
       const { body: payout } = await sendCsv(north, `from=${from}&asset=USD`, csv, { key });
       assert.deepEqual([payout.amount, payout.rows.total, payout.ordered_by], ["31.00", 5, "all"], JSON.stringify(payout));
@@ -66,12 +66,13 @@ bob;16;north;;Eve Adams;;
       assert.deepEqual(await north.receiver.expect("payout.completed", ({ id }) => id === payout.id), ended);
       assert.equal((await east.receiver.expect("remittance.received", ({ details }) => details.reference === "r2")).amount, "200.00");
       const failed = await rowsOf(north, payout, "status=failed&limit=2");
-      assert.deepEqual(failed.map(({ row, item, error }) => `${row} ${item.to} ${error}`), ["3 newcomer unknown_payee", "4 bob declined", "5 bob declined"]);
+      assert.deepEqual(failed.map(({ row, item, error }) => `${row} ${item.to} ${error}`), ["3 newcomer unknown_payee", "4 bob declined", "5 nobody unknown_payee"]);
 
       const report = (await north.call("GET", `/v1/payouts/${payout.id}/report.csv`)).split("\r\n");
       const { payment } = (await rowsOf(north, payout))[1];
       assert.equal(report[2], `2,paid,east,'+254700000001,,2.00,USD,200.00,KES,r2,'=cmd|' /C calc'!A0;'@x,${payment},1,,`);
       assert.equal(report.length, 7);
+      assert.match(report[1], /^1,paid,north,bob,,1.00,/, "a row within the firm keeps no number or name");
       assert.equal((await north.call("GET", `/v1/payments/${payment}`)).idempotency_key, `${payout.id}·2·1`);
 
       assert.deepEqual((await sendCsv(north, `from=${from}&asset=USD`, csv, { key })).body, ended);
@@ -113,8 +114,9 @@ bob;16;north;;Eve Adams;;
         [() => csv("to,amount\nbob,1\n", "asset=USD"), /name the payer/],
         [() => csv("to,amount\nbob,1\n", undefined, { type: "text/plain" }), /Content-Type/],
         [() => csv(`to,amount\n${"bob,1\n".repeat(1_000_001)}`), /^line 1000002: a payout has at most 1,000,000 rows/],
-        [() => order(from, [good, { to: "+254700000099", amount: "1" }]), /^row 2: this firm has no customer/, "unknown_customer"],
-        [() => order("nobody", [good]), /^from: this firm has no customer/, "unknown_customer"],
+        [() => order(from, [good, { to: "+254700000099", amount: "1" }]), /^row 2: this firm has no such customer/, "unknown_customer"],
+        [() => order(from, [good, { ...good, name: "Eve" }]), /^row 2: the payee does not have that name/, "declined"],
+        [() => order("nobody", [good]), /^from: this firm has no such customer/, "unknown_customer"],
         [() => order(from, many(11, () => good)), /less than that amount/, "insufficient_funds"],
       ];
       for (const [send, message, code = "bad_request"] of cases) {
@@ -214,7 +216,7 @@ bob;16;north;;Eve Adams;;
     test("staff approve a payout in the back office, and see its failures", async (t) => {
       const browser = await launchBrowser(site);
       for (const [name, screen] of Object.entries(SCREENS)) {
-        const rows = [{ to: "bob", amount: "1", note: "<b>bonus</b>" }, { to: "bob", amount: "2", name: "Eve" }];
+        const rows = [{ to: "bob", amount: "1", note: "<b>bonus</b>" }, { firm: "south", to: "eve", amount: "2", name: "Eve" }];
         const payout = await order(await employer(), rows, { needs_approval: true }, { key: `for-the-${name}` });
         const page = await openOffice(t, browser, `${north.gateways[0].url}/office/payouts?status=awaiting_approval`, north.tokensWithout.pay, screen);
         await isFitForAll(page, "payouts");
@@ -223,7 +225,7 @@ bob;16;north;;Eve Adams;;
         await page.getByRole("button", { name: "Approve" }).click();
         await untilItIs(north, payout, "completed");
         await page.reload();
-        assert.deepEqual(await linesOf(page), ["1 paid bob north <b>bonus</b> 1.00", "2 failed bob Eve north the payee does not have that name 2.00"]);
+        assert.deepEqual(await linesOf(page), ["1 paid bob north <b>bonus</b> 1.00", "2 failed eve Eve south south: it has no customer eve 2.00"]);
         assert.equal(await page.getByRole("button").count(), 0, "a token that cannot pay is offered no retry");
         const [download] = await Promise.all([page.waitForEvent("download"), page.getByRole("link", { name: "Download as CSV" }).click()]);
         assert.equal(download.suggestedFilename(), `${payout.id}.csv`);

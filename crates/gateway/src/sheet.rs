@@ -62,6 +62,10 @@ impl Sheet {
         Ok(Sheet { head, key, reader })
     }
 
+    pub fn column(&self, name: &str) -> Result<Option<usize>, SheetError> {
+        self.head.column(name)
+    }
+
     /// The places of those of the `known` columns that it has. It must have no others.
     pub fn columns<const N: usize>(
         &self,

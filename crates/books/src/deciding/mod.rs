@@ -27,7 +27,7 @@ use trellis_ledger::Hash;
 use trellis_ledger::accounts::ShortId;
 
 pub use self::deals::AUTHORIZATION_MS;
-use self::draft::{Decided, Draft};
+use self::draft::{Decided, Draft, Item};
 pub use self::flight::Flight;
 use self::refusals::Refusals;
 pub use self::refusals::{REFUSAL_WINDOW_MS, REFUSALS_PER_FIRM, REFUSALS_PER_PAYER};
@@ -37,6 +37,7 @@ pub use self::shares::OPEN_PER_PARTNER;
 pub use self::uncredited::Uncredited;
 use crate::books::{Books, RowsNeeded};
 use crate::keys::AccountKeys;
+use crate::records::Record;
 use crate::values::Text;
 
 /// Each append names all that are in flight.
@@ -201,6 +202,11 @@ fn record(draft: &mut Draft, request: &Request) -> Decided {
         } => deals::authorize(draft, transfer, trade, credit, *is_screened, phone),
         Request::Cancel(cancellation) => deals::cancel(draft, cancellation),
         Request::Refuse { refusal, payer } => deals::refuse(draft, refusal, payer),
+        Request::Ping => draft.push(Item {
+            record: Record::Ping,
+            step: None,
+            subjects: Vec::new(),
+        }),
         Request::Payout(placement) => payouts::order(draft, placement),
         Request::Steer { steering, version } => payouts::steer(draft, steering, *version),
         Request::Refer(referral) => changes::refer(draft, referral),

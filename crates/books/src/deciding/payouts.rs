@@ -1,6 +1,5 @@
 //! Ordering and steering payouts, and what a row must pass before it comes to the gate like any other order.
 
-use super::deals::check_phone;
 use super::draft::{Decided, Draft, Item, stop_if, wait_unless};
 use super::gate::{self, Clearance};
 use super::request::{Decision, PayoutPlacement};
@@ -10,7 +9,6 @@ use crate::records::{
     Route, Steering,
 };
 use crate::rows::PayoutStatus;
-use crate::values::Text;
 
 pub fn order(draft: &mut Draft, placement: &PayoutPlacement) -> Decided {
     let PayoutOrder {
@@ -24,12 +22,12 @@ pub fn order(draft: &mut Draft, placement: &PayoutPlacement) -> Decided {
     stop_if(decided.contains(&true), Decision::Done)?;
     draft.await_changes(&Subject::Key(key.id))?;
     gate::check_token(draft, &key.token)?;
-    let checked = match &placement.stranger {
-        Some((payee, _)) => check_stranger(draft, payee),
-        None => check_payer(draft, placement),
+    let checked = match placement.refusal {
+        Some((reason, _)) => Err(Decision::Declined(reason)),
+        None => check_total(draft, &placement.order),
     };
     if let Err(Decision::Declined(reason)) = checked {
-        let details = placement.stranger.as_ref().map(|(_, message)| *message);
+        let details = placement.refusal.map(|(_, message)| message);
         let refusal = Refusal {
             attempt: Some(Attempt {
                 customer: payer.clone(),
@@ -49,22 +47,8 @@ pub fn order(draft: &mut Draft, placement: &PayoutPlacement) -> Decided {
     draft.push(Item::new(Record::Payout(order), Subject::Key(key.id)))
 }
 
-/// The payee was looked for in books that may have been behind.
-fn check_stranger(draft: &mut Draft, payee: &Text) -> Decided {
-    draft.await_changes(&Subject::Customer(payee.clone()))?;
-    draft.await_changes(&Subject::Phone(payee.clone()))?;
-    let tables = &mut draft.books.tables;
-    let is_known = tables.customers.get(payee).is_some() || tables.holder_of(payee).is_some();
-    stop_if(is_known, Decision::Overtaken)?;
-    let is_in_doubt = payee.as_str().starts_with('+') && tables.may_have_lost(payee);
-    stop_if(is_in_doubt, Decision::PhoneInDoubt)?;
-    Err(Decision::Declined(Reason::UnknownCustomer))
-}
-
 /// Whether the payer could pay it all now, as one payment.
-fn check_payer(draft: &mut Draft, placement: &PayoutPlacement) -> Decided {
-    let payout = &placement.order;
-    (placement.phone.iter()).try_for_each(|it| check_phone(draft, it, Some(&payout.payer)))?;
+fn check_total(draft: &mut Draft, payout: &PayoutOrder) -> Decided {
     let order = Order {
         purpose: None,
         key: payout.key.clone(),

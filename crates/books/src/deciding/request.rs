@@ -33,6 +33,8 @@ pub enum Request {
     },
     Refer(Referral),
     Verdict(Verdict),
+    /// Once it is `Done`, the books have all that any copy had answered when it was asked.
+    Ping,
     Payout(Box<PayoutPlacement>),
     /// With a `version`, it is `Overtaken` unless the payout still has that.
     Steer {
@@ -76,10 +78,8 @@ pub struct Placement {
 #[derive(Clone, Debug)]
 pub struct PayoutPlacement {
     pub order: PayoutOrder,
-    /// The number by which the request named the payer.
-    pub phone: Option<Text>,
-    /// Someone whom it names within the firm and who is no customer, with the details that say so. The payout is then refused.
-    pub stranger: Option<(Text, Hash)>,
+    /// For a fault in its rows, with the details that say which.
+    pub refusal: Option<(Reason, Hash)>,
     /// If it would be ordered, it is only [`Decision::Cleared`]. So the rows of one that is refused need never be stored.
     pub is_trial: bool,
 }

@@ -294,6 +294,7 @@ impl Posting<'_> {
                 Ok(())
             }
             Record::Refusal(refusal) => self.refuse(refusal),
+            Record::Ping => Ok(()),
             Record::Payout(order) => self.open_payout(order),
             Record::Steering(steering) => self.steer(steering),
             Record::Referral(referral) => self.refer(referral),

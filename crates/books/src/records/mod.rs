@@ -51,4 +51,6 @@ pub enum Record {
     Steering(Steering),
     Intent(Box<Intent>),
     Ending(Ending),
+    /// It changes nothing. That the ledger accepts it shows that its author was not behind.
+    Ping,
 }

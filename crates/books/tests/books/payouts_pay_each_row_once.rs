@@ -21,8 +21,7 @@ fn payroll(total: u64) -> PayoutPlacement {
     };
     PayoutPlacement {
         order,
-        phone: None,
-        stranger: None,
+        refusal: None,
         is_trial: false,
     }
 }
@@ -89,23 +88,15 @@ fn a_payout_beyond_the_payers_money_or_limit_is_refused_for_good() {
 }
 
 #[test]
-fn a_payee_whom_only_stale_books_lacked_refuses_no_payout() {
+fn a_ping_is_accepted_only_from_books_that_are_not_behind() {
     let mut it = Scene::new();
-    let with = |payee| {
-        Request::Payout(
-            PayoutPlacement {
-                stranger: Some((text(payee), Hash::default())),
-                ..payroll(40)
-            }
-            .into(),
-        )
-    };
-    assert_eq!(it.would(NORTH, with("bob")), Decision::Overtaken);
-    it.record(NORTH, with("nobody"));
-    assert_eq!(
-        it.is(NORTH, "payroll"),
-        Is::Refused(Reason::UnknownCustomer)
-    );
+    let ping = it.at(NORTH).clone().write(&[Request::Ping]);
+    it.clone().accept(std::slice::from_ref(&ping));
+    it.change(NORTH, Change::from(NORTH.profile("cy")));
+    it.net.close(std::slice::from_ref(&ping));
+    it.post();
+    let ping = it.net.id(&ping);
+    assert!(!it.at(NORTH).history.appends.contains(&ping));
 }
 
 #[test]

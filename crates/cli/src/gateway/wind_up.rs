@@ -8,9 +8,8 @@ use anyhow::{Context, Result, bail};
 use futures_util::TryStreamExt;
 use serde_json::json;
 use trellis_gateway::config::Config;
+use trellis_gateway::sheet::{Row, Sheet};
 use trellis_gateway::{Claimant, Operator, PaidOut, WindingUp};
-
-use super::sheet::{Row, Sheet};
 
 #[derive(clap::Args)]
 #[group(id = "wind-up")]
@@ -58,16 +57,16 @@ pub async fn run(operator: &Operator, args: &Args) -> Result<ExitCode> {
 
 /// With their lines.
 fn read_claimants(file: &Path) -> Result<(Vec<usize>, Vec<Claimant>)> {
-    let sheet = Sheet::read(file, "id")?;
-    let column = sheet.head.column("address")?;
+    let sheet = Sheet::open(&std::fs::read(file)?, "id")?;
+    let column = sheet.column("address")?;
     let column = column.context("no column is called address")?;
-    let mut first_lines = HashMap::new();
-    let read = |Row { line, cells }: &Row| {
-        let (id, address) = (cells[sheet.key].clone(), cells[column].clone());
-        if let Some(first) = first_lines.insert(id.clone(), *line) {
+    let (key, mut first_lines) = (sheet.key, HashMap::new());
+    let mut read = |Row { line, cells }| {
+        let (id, address) = (cells[key].clone(), cells[column].clone());
+        if let Some(first) = first_lines.insert(id.clone(), line) {
             bail!("line {line}: {id} is on line {first} too");
         }
-        Ok((*line, Claimant { id, address }))
+        Ok((line, Claimant { id, address }))
     };
-    sheet.rows.iter().map(read).collect()
+    sheet.map(|row| read(row?)).collect()
 }

@@ -7,12 +7,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tokio::task::block_in_place;
 use trellis_books::Text;
-use trellis_books::records::Key;
+use trellis_books::records::{Key, details_hash};
 use trellis_ledger::{Hash, encode};
 
 use crate::books::Books;
 use crate::error::Reply;
+use crate::keys::Keys;
 use crate::model::{PayoutItem, PayoutTerms};
 
 #[derive(Serialize, Deserialize)]
@@ -34,36 +36,59 @@ pub struct File {
     pub rows: u32,
     /// In units of its asset.
     pub total: u64,
-    /// The payees within the firm, each with the number of its row.
-    pub customers: Vec<(u32, Text)>,
     /// The same for a CSV file and for JSON that say the same.
     pub digest: [u8; 32],
 }
 
+/// Details that are yet to be written, each with its salt.
+pub struct Sealed {
+    /// The manifest's.
+    pub hash: Hash,
+    /// The manifest is last, so a backup that has it has every part.
+    texts: Vec<(Hash, String)>,
+}
+
 impl File {
-    /// Returns the manifest's hash. That is written last, so a backup that has it has every part.
-    pub async fn keep(self, books: &Books, key: &Key, payer: &Text) -> Reply<Hash> {
+    pub fn part_of(items: &[PayoutItem]) -> String {
+        let text = serde_json::to_string(items).expect("a row has only strings");
+        text.into_boxed_str().into()
+    }
+
+    pub fn seal(self, keys: &Keys, key: &Key) -> Sealed {
         let salt = |place: usize| {
-            books.keys().tag(
+            keys.tag(
                 "payout's salt",
                 &encode(&(key.id, key.request, place as u32)),
             )
         };
-        let mut manifest = Manifest {
+        let mut texts = Vec::from_iter((0..).map(salt).zip(self.parts));
+        let manifest = Manifest {
             terms: self.terms,
             firms: self.firms.into_keys().collect(),
-            parts: Vec::new(),
+            parts: block_in_place(|| {
+                texts
+                    .iter()
+                    .map(|(salt, text)| details_hash(salt, text))
+                    .collect()
+            }),
         };
-        // One at a time, since other payments' details wait in the same queue.
-        for (place, part) in self.parts.into_iter().enumerate() {
-            manifest
-                .parts
-                .push(books.keep_salted(payer, salt(place), part).await?);
+        let (salt, text) = (
+            salt(texts.len()),
+            serde_json::to_string(&manifest).expect("it has only strings for keys"),
+        );
+        let hash = details_hash(&salt, &text);
+        texts.push((salt, text));
+        Sealed { hash, texts }
+    }
+}
+
+impl Sealed {
+    /// One part at a time, since other payments' details wait in the same queue.
+    pub async fn keep(self, books: &Books, payer: &Text) -> Reply<()> {
+        for (salt, text) in self.texts {
+            books.keep_salted(payer, salt, text).await?;
         }
-        let text = serde_json::json!(manifest).to_string();
-        books
-            .keep_salted(payer, salt(manifest.parts.len()), text)
-            .await
+        Ok(())
     }
 }
 

@@ -6,12 +6,14 @@
 //! | module | does |
 //! | --- | --- |
 //! | `request`, `items` | Read a request in CSV or JSON, and check the form of each row |
+//! | `customers` | Ties each row within the firm to a customer's id |
 //! | `file` | Keeps the rows, which are personal details |
 //! | `ordering`, `steering` | Order a payout, and approve, pause, resume, cancel or retry it |
 //! | `runner`, `lane`, `row` | Send the rows of the payouts that are running |
 //! | `window` | Says how many rows may be under way without delaying other payments |
 //! | `results` | Lists the rows with what became of them |
 
+mod customers;
 mod file;
 mod items;
 mod lane;

@@ -6,7 +6,7 @@ use axum::body::Bytes;
 use serde_json::json;
 use tokio::time::Instant;
 use trellis_books::records::{Answer, Key, PayoutOrder};
-use trellis_books::rows::{PART_ROWS, Payout};
+use trellis_books::rows::Payout;
 use trellis_books::{Decision, Id, Money, PayoutPlacement, Request, Text};
 use trellis_ledger::Hash;
 
@@ -14,7 +14,7 @@ use super::Payouts;
 use super::file::{File, Manifest};
 use super::request::Format;
 use crate::error::{ApiError, ErrorCode, Reply};
-use crate::model::{self, id_or_phone, is_phone, to_text};
+use crate::model::{self, id_or_phone, to_text};
 use crate::orders::{PATIENCE, unrecorded};
 
 impl Payouts {
@@ -37,11 +37,7 @@ impl Payouts {
         };
         match self.answer(&key).await? {
             None => self.place(&key, file).await?,
-            Some(Payout { order, .. }) => {
-                if Manifest::load(&self.books, order.details).await?.is_none() {
-                    file.keep(&self.books, &key, &order.payer).await?;
-                }
-            }
+            Some(payout) => self.put_back(&payout.order, file).await?,
         }
         let payout = self.answer(&key).await?;
         self.show(payout.ok_or_else(|| unrecorded(Decision::Overtaken))?)
@@ -66,12 +62,22 @@ impl Payouts {
     }
 
     /// Returns once the books have the payout, or its refusal.
-    async fn place(&self, key: &Key, file: File) -> Reply<()> {
+    async fn place(&self, key: &Key, mut file: File) -> Reply<()> {
         self.check_firms(&file)?;
-        let from = id_or_phone(&file.terms.from)?;
-        let (payer, stranger) = match self.books.customer_row(from.clone()).await? {
-            (_, Some(customer)) => (customer.profile.id, self.first_stranger(&file).await?),
-            (_, None) => (Text::suspense(), Some(("from".into(), from))),
+        // The writer cannot check a million phone numbers again, so they must be read from books that are not behind.
+        self.intake
+            .ask(Request::Ping, Instant::now() + PATIENCE)
+            .await?;
+        let (_, payer) = self
+            .books
+            .customer_row(id_or_phone(&file.terms.from)?)
+            .await?;
+        let (payer, checked) = match payer {
+            Some(it) => (it.profile.id, self.tie_to_customers(&mut file, true).await),
+            None => (
+                Text::suspense(),
+                Err(ErrorCode::UnknownCustomer.because("from: this firm has no such customer")),
+            ),
         };
         let total = Money {
             asset: self.books.assets().id(&file.terms.asset)?,
@@ -86,21 +92,43 @@ impl Payouts {
                 needs_approval: file.terms.needs_approval,
                 details: Hash::default(),
             },
-            phone: Some(id_or_phone(&file.terms.from)?).filter(|it| is_phone(it.as_str())),
-            stranger: None,
+            refusal: None,
             is_trial: true,
         };
-        if let Some((place, name)) = stranger {
-            let message = format!("{place}: this firm has no customer {name}");
-            placement.stranger = Some((name, self.books.keep_details(&payer, message).await?));
+        if let Err(error) = checked {
+            let reason = error.code.reason().ok_or_else(|| error.clone())?;
+            placement.refusal = Some((
+                reason,
+                self.books.keep_details(&payer, error.message).await?,
+            ));
         }
         if self.is_cleared(&placement).await? {
+            let sealed = file.seal(self.books.keys(), key);
+            (placement.order.details, placement.is_trial) = (sealed.hash, false);
             self.audit(&placement.order).await?;
-            (placement.order.details, placement.is_trial) =
-                (file.keep(&self.books, key, &payer).await?, false);
+            sealed.keep(&self.books, &payer).await?;
             self.is_cleared(&placement).await?;
         }
         Ok(())
+    }
+
+    /// If a restore has lost the rows.
+    async fn put_back(&self, order: &PayoutOrder, mut file: File) -> Reply<()> {
+        if Manifest::load(&self.books, order.details).await?.is_some() {
+            return Ok(());
+        }
+        if let Err(error @ ApiError { retry: true, .. }) =
+            self.tie_to_customers(&mut file, false).await
+        {
+            return Err(error);
+        }
+        match file.seal(self.books.keys(), &order.key) {
+            sealed if sealed.hash == order.details => sealed.keep(&self.books, &order.payer).await,
+            _ => Err(ErrorCode::AlreadyDecided.because(format!(
+                "a phone number has changed hands since the payout po_{} was ordered, so its rows cannot be put back; cancel it, and order the rows that it has not paid",
+                order.key.id
+            ))),
+        }
     }
 
     /// If it is not, the books have an answer under its key.
@@ -130,27 +158,6 @@ impl Payouts {
             ))),
             None => Ok(()),
         }
-    }
-
-    /// A payee within the firm who is no customer, and where the request names it.
-    async fn first_stranger(&self, file: &File) -> Reply<Option<(String, Text)>> {
-        for part in file.customers.chunks(PART_ROWS as usize) {
-            let part = part.to_vec();
-            let found = self.books.look(move |rows| {
-                let tables = &mut rows.tables;
-                let strangers = part
-                    .iter()
-                    .filter(|(_, name)| match is_phone(name.as_str()) {
-                        true => tables.holder_of(name).is_none(),
-                        false => tables.customers.get(name).is_none(),
-                    });
-                strangers.min().cloned()
-            });
-            if let Some((row, name)) = found.await? {
-                return Ok(Some((format!("row {row}"), name)));
-            }
-        }
-        Ok(None)
     }
 
     /// The log gets no rows, since nothing can be erased from it.

@@ -13,7 +13,7 @@ use super::file::File;
 use crate::config::without_byte_order_mark;
 use crate::error::{ApiError, ErrorCode, Reply};
 use crate::http::MAX_BODY_BYTES;
-use crate::model::{PayoutItem, PayoutTerms, id_or_phone};
+use crate::model::{PayoutItem, PayoutTerms};
 use crate::sheet::{Sheet, SheetError};
 
 pub const MAX_REQUEST_BYTES: usize = 256 << 20;
@@ -139,9 +139,6 @@ impl<'a> Reading<'a> {
             .total
             .checked_add(self.payouts.check_item(&file.terms, &mut item)?);
         file.total = total.ok_or_else(|| bad("the total is more than any balance can be"))?;
-        if item.firm.is_none() {
-            file.customers.push((file.rows, id_or_phone(&item.to)?));
-        }
         let firm = item.firm.as_deref().unwrap_or(self.payouts.books.firm());
         file.firms.entry(firm.into()).or_insert(file.rows);
         if file.firms.len() > MOST_FIRMS {
@@ -155,8 +152,7 @@ impl<'a> Reading<'a> {
     }
 
     fn end_part(&mut self) {
-        let text = serde_json::to_string(&self.part).expect("a row has only strings");
-        self.file.parts.push(text.into_boxed_str().into());
+        self.file.parts.push(File::part_of(&self.part));
         self.part.clear();
     }
 

@@ -5,11 +5,8 @@ use trellis_books::records::{PauseCause, RowKey};
 use super::Payouts;
 use crate::error::{ApiError, ErrorCode, Reply};
 use crate::ivms101::Person;
-use crate::model::{
-    Payment, PaymentKind, PaymentRequest, PayoutItem, PayoutTerms, RemittanceRequest,
-};
+use crate::model::{Payment, PaymentRequest, PayoutItem, PayoutTerms, RemittanceRequest};
 use crate::orders::PATIENCE;
-use crate::typed::names_agree;
 
 /// What all rows of a payout have in common.
 pub struct Sender {
@@ -60,34 +57,13 @@ impl Payouts {
         key: &str,
         item: PayoutItem,
     ) -> Reply<Payment> {
-        let mut request = PaymentRequest {
+        let request = PaymentRequest {
             from: terms.from.clone(),
             to: item.to,
             amount: item.amount,
             asset: terms.asset.clone(),
             reference: item.reference,
         };
-        if let Some(name) = &item.name {
-            match self.books.customer(&request.to).await? {
-                Some(it) if it.details_lost => {
-                    return Err(ErrorCode::TryLater.because("a restore has lost the payee's name"));
-                }
-                // By its id, since a number can change hands before the row is decided.
-                Some(it) if it.name.as_ref().is_some_and(|it| names_agree(it, name)) => {
-                    request.to = it.id
-                }
-                _ => {
-                    let it =
-                        self.orders
-                            .begin(token, key, PaymentKind::Payment, &request, PATIENCE)?;
-                    let refused = self.orders.refuse(
-                        &it,
-                        ErrorCode::Declined.because("the payee does not have that name"),
-                    );
-                    return self.orders.answer(&it, refused.await?).await;
-                }
-            }
-        }
         self.orders.pay(token, key, &request, PATIENCE).await
     }
 

@@ -20,7 +20,11 @@ impl Payouts {
         version: Option<u32>,
     ) -> Reply<model::Payout> {
         let (id, token) = (read_id(id)?, to_text("a token's name", token)?);
-        let present = self.find(id).await?.version;
+        let present = self
+            .books
+            .find_in_the_present(|| self.find(id))
+            .await?
+            .version;
         let stops = matches!(action, PayoutAction::Pause(_) | PayoutAction::Cancel);
         // A request that waits here must not undo a pause that is answered meanwhile.
         let bound = version.or((!stops).then_some(present));
