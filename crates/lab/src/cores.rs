@@ -7,6 +7,11 @@ pub fn keep_to_the_nodes(count: usize) -> io::Result<()> {
     keep_to(|cores| cores.into_iter().rev().take(count).collect())
 }
 
+/// `places` count among the cores that this thread may use, and wrap around.
+pub fn keep_to_places(places: &[usize]) -> io::Result<()> {
+    keep_to(|cores| places.iter().map(|it| cores[it % cores.len()]).collect())
+}
+
 /// Where the nodes have them all, the load has to share them.
 pub fn keep_off_the_nodes(count: usize) -> io::Result<()> {
     keep_to(|cores| {

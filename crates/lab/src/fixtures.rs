@@ -33,6 +33,8 @@ pub fn setting(workload: &str) -> Setting {
         snapshot_every: None,
         age_days: 0,
         uncached_outputs: false,
+        own_outputs: Vec::new(),
+        cores_each: None,
     };
     let hosts = vec![Host {
         name: "127.0.0.1".into(),

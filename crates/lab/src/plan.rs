@@ -97,6 +97,14 @@ pub struct Options {
     #[arg(long)]
     #[serde(default)]
     pub uncached_outputs: bool,
+    /// Gives these nodes their own copy of the genesis outputs, so that no other node's read fills their page cache
+    #[arg(long, value_name = "SELECTOR", requires = "uncached_outputs")]
+    #[serde(default)]
+    pub own_outputs: Vec<String>,
+    /// Keeps each node to this many of the cores of --cores. Nodes share a core only if there are too few
+    #[arg(long, value_name = "N", requires = "cores")]
+    #[serde(default)]
+    pub cores_each: Option<NonZeroUsize>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -164,6 +172,8 @@ pub struct Setting {
     pub shares: EntryShares,
     /// For each node, its further arguments to `trellis-lab node`.
     pub node_arguments: Vec<Vec<String>>,
+    /// The nodes that share no file of outputs with another.
+    pub own_outputs: Vec<usize>,
 }
 
 impl Setting {
@@ -192,8 +202,14 @@ impl Setting {
                 plan.options.cores.map(usize::from)
             };
             arguments.extend(cores.map(|cores| format!("--cores={cores}")));
+            if let Some(each) = plan.options.cores_each {
+                let own = node * each.get()..(node + 1) * each.get();
+                arguments.extend(own.map(|core| format!("--own-core={core}")));
+            }
         }
+        let own_outputs = (plan.options.own_outputs.iter()).map(|it| nodes_called(it, &network));
         let setting = Setting {
+            own_outputs: anyhow::Result::<Vec<_>>::from_iter(own_outputs)?.concat(),
             schedule: Arc::new(Schedule::new(&network, &workload)?.with_latecomer(latecomer)?),
             wallets: Arc::new(
                 Wallets::new(&workload).scattered_among(plan.options.age_days * OUTPUTS_A_DAY),
@@ -353,6 +369,12 @@ impl Setting {
     }
 }
 
+fn nodes_called(selector: &str, network: &Network) -> anyhow::Result<Vec<usize>> {
+    let rng = &mut SmallRng::seed_from_u64(0);
+    let nodes = Selector::Name(selector.into()).nodes(network, &Default::default(), rng)?;
+    Ok(Vec::from_iter(nodes))
+}
+
 fn node_arguments(plan: &Plan, network: &Network) -> anyhow::Result<Vec<Vec<String>>> {
     crate::node::tuned(&plan.options.tune)?;
     let mut common: Vec<String> = plan
@@ -370,11 +392,7 @@ fn node_arguments(plan: &Plan, network: &Network) -> anyhow::Result<Vec<Vec<Stri
             .and_then(|(name, mbit_s)| Some((name, mbit_s.parse::<u32>().ok()?)));
         let (name, mbit_s) =
             parsed.with_context(|| format!("--upload {cap} is not of the form m01=100"))?;
-        for node in Selector::Name(name.into()).nodes(
-            network,
-            &Default::default(),
-            &mut SmallRng::seed_from_u64(0),
-        )? {
+        for node in nodes_called(name, network)? {
             arguments[node].push(format!("--upload-mbit-s={mbit_s}"));
         }
     }

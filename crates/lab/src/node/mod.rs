@@ -26,6 +26,7 @@ use trellis_store::{Disk, Folder};
 pub use conditions::{Conditions, Cut, SlowSyncs};
 pub use process::{Launch, NodeProcess};
 pub use tuning::tuned;
+pub use uncached::unshare_outputs;
 
 use slow_disk::Brake;
 use trellis_sim::network::Network;
@@ -63,6 +64,9 @@ pub struct Arguments {
     /// Keep to this many of the machine's cores
     #[arg(long, value_name = "N")]
     cores: Option<usize>,
+    /// Keep to the core at this place among those, and to any others that are named so
+    #[arg(long, value_name = "PLACE")]
+    own_core: Option<Vec<usize>>,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
@@ -71,6 +75,10 @@ pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         .map(crate::cores::keep_to_the_nodes)
         .transpose()
         .context("cannot keep to fewer cores")?;
+    (arguments.own_core.as_deref())
+        .map(crate::cores::keep_to_places)
+        .transpose()
+        .context("cannot keep to the node's own cores")?;
     let config = NodeConfig::load(&arguments.config)?;
     let network =
         std::fs::read_to_string(&arguments.network).context("cannot read the network file")?;

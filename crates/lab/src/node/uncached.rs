@@ -2,14 +2,32 @@
 //!
 //! The kernel keeps whatever a process has mapped, so only the node itself can have its files forgotten.
 
-use std::io;
+use std::path::Path;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
+use std::{fs, io};
 
 use parking_lot::Mutex;
 use trellis_store::{Disk, File};
 
 const FORGET_EVERY: Duration = Duration::from_secs(2);
+
+fn holds_outputs(name: &str) -> bool {
+    name.contains("outputs")
+}
+
+/// Puts a copy in the place of each file of outputs. Hard links share their page cache, so one node's read would serve all.
+pub fn unshare_outputs(store: &Path) -> io::Result<()> {
+    let copy = store.join("copy");
+    for entry in io::Result::<Vec<_>>::from_iter(fs::read_dir(store)?)? {
+        if holds_outputs(&entry.file_name().to_string_lossy()) {
+            fs::copy(entry.path(), &copy)?;
+            fs::File::open(&copy)?.sync_all()?;
+            fs::rename(&copy, entry.path())?;
+        }
+    }
+    Ok(())
+}
 
 pub struct Uncached {
     disk: Arc<dyn Disk>,
@@ -33,7 +51,7 @@ impl Uncached {
     }
 
     fn watch(&self, name: &str, file: Arc<dyn File>) -> Arc<dyn File> {
-        if name.contains("outputs") {
+        if holds_outputs(name) {
             self.outputs.lock().push(Arc::downgrade(&file));
         }
         file
@@ -59,6 +77,10 @@ impl Disk for Uncached {
 
     fn remove(&self, name: &str) -> io::Result<()> {
         self.disk.remove(name)
+    }
+
+    fn erase(&self, name: &str) -> io::Result<()> {
+        self.disk.erase(name)
     }
 
     fn sync_names(&self) -> io::Result<()> {

@@ -221,6 +221,9 @@ impl Site {
         } else if setting.first_ledger() > 0 {
             link_history(&self.first_store(setting), &store)?;
         }
+        if setting.own_outputs.contains(&node) {
+            crate::node::unshare_outputs(&store)?;
+        }
         Ok(sync(&self.config(setting, node))?)
     }
 }
