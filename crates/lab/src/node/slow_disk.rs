@@ -139,6 +139,14 @@ impl File for Braked<dyn File> {
         self.real.start_write_back(offset, length);
     }
 
+    fn is_uncached(&self, offset: u64) -> bool {
+        self.real.is_uncached(offset)
+    }
+
+    fn start_reading(&self, offset: u64, length: u64) {
+        self.real.start_reading(offset, length);
+    }
+
     fn drop_from_cache(&self) {
         self.real.drop_from_cache();
     }

@@ -169,6 +169,14 @@ impl File for VolatileFile {
         self.real.sync()
     }
 
+    fn is_uncached(&self, offset: u64) -> bool {
+        self.real.is_uncached(offset)
+    }
+
+    fn start_reading(&self, offset: u64, length: u64) {
+        self.real.start_reading(offset, length);
+    }
+
     fn drop_from_cache(&self) {
         self.real.drop_from_cache();
     }

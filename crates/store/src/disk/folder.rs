@@ -165,6 +165,21 @@ impl File for OpenFile {
     }
 
     #[cfg(target_os = "linux")]
+    fn is_uncached(&self, offset: u64) -> bool {
+        use rustix::io::{Errno, ReadWriteFlags, preadv2};
+        let mut byte = [0];
+        let parts = &mut [io::IoSliceMut::new(&mut byte)];
+        preadv2(&self.file, parts, offset, ReadWriteFlags::NOWAIT) == Err(Errno::AGAIN)
+    }
+
+    #[cfg(target_os = "linux")]
+    fn start_reading(&self, offset: u64, length: u64) {
+        // No length would mean the whole rest of the file.
+        let length = std::num::NonZero::new(length.max(1));
+        let _ = rustix::fs::fadvise(&self.file, offset, length, rustix::fs::Advice::WillNeed);
+    }
+
+    #[cfg(target_os = "linux")]
     #[allow(unsafe_code)]
     fn start_write_back(&self, offset: u64, length: u64) {
         use std::os::fd::AsRawFd;

@@ -70,6 +70,14 @@ pub trait File: Send + Sync {
         None
     }
 
+    /// Whether a read of this byte is known to have to wait for the disk. The call itself does not wait.
+    fn is_uncached(&self, _offset: u64) -> bool {
+        false
+    }
+
+    /// A hint that these bytes are about to be read. It does not wait for them, so the disk can fetch many parts at once.
+    fn start_reading(&self, _offset: u64, _length: u64) {}
+
     /// A hint that these bytes are final and may as well go to the disk now. It promises nothing.
     fn start_write_back(&self, _offset: u64, _length: u64) {}
 

@@ -174,6 +174,14 @@ impl Handle {
         self.file.mapping(length)
     }
 
+    pub fn is_uncached(&self, offset: u64) -> bool {
+        self.file.is_uncached(offset)
+    }
+
+    pub fn start_reading(&self, offset: u64, length: u64) {
+        self.file.start_reading(offset, length);
+    }
+
     pub fn read_vec(&self, offset: u64, length: usize) -> Result<Option<Vec<u8>>, StorageError> {
         let mut bytes = vec![0; length];
         Ok(self.read(offset, &mut bytes)?.then_some(bytes))

@@ -9,13 +9,17 @@ use trellis_ledger::Output;
 use trellis_replica::StorageError;
 
 use super::Layout;
-use super::created::MAX_OPEN_SEGMENTS;
 use super::first::{self, OUTPUTS_PER_FILE};
+use super::prefetch::prefetch;
 use super::record::{self, RECORD_BYTES};
 use super::segment::Segment;
 use crate::disk::{Files, Mapping, gather};
 
-const FILES_AT_ONCE: usize = 32;
+/// Files of created outputs that stay open. 400 million unspent outputs take 400 to 1,600, and opening a packed one reads a
+/// list of up to 128 KiB, which is also the memory that it takes.
+const MAX_OPEN_SEGMENTS: usize = 2_048;
+/// One call reads from this many files at once.
+const FILES_AT_ONCE: usize = 128;
 
 pub(crate) struct Readers {
     files: Files,
@@ -72,11 +76,15 @@ impl Readers {
                 runs.push((file.mapping(), file, run));
             }
             let mut places = Vec::with_capacity(rising.len());
+            let mut extents = Vec::with_capacity(rising.len());
             for (mapping, file, run) in &runs {
+                let extent = |it: &(u64, _)| file.segment.extent(file.numbers.start, it.0);
+                extents.extend(run.iter().filter_map(extent));
                 if let Some(mapping) = mapping.as_deref() {
                     places.extend(run.iter().map(|it| (mapping, file.offset_of(it.0))));
                 }
             }
+            prefetch(&extents);
             let mut gathered = gather::<RECORD_BYTES>(&places).into_iter();
             for (mapping, file, run) in &runs {
                 for &(number, index) in *run {

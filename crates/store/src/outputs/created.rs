@@ -14,7 +14,7 @@ use crate::disk::{Files, Handle};
 use crate::span::{Span, WIDEST};
 
 /// Beyond this many open segments, the oldest is closed.
-pub(super) const MAX_OPEN_SEGMENTS: usize = 256;
+const MAX_OPEN_SEGMENTS: usize = 256;
 
 /// Which numbers are in which segment.
 #[derive(Clone, Copy)]

@@ -9,6 +9,7 @@ mod ahead;
 mod bulk;
 mod created;
 mod first;
+mod prefetch;
 pub(crate) mod record;
 mod recreate;
 pub(crate) mod segment;

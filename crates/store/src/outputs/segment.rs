@@ -7,6 +7,7 @@
 use trellis_ledger::{OUTPUT_BYTES, Output};
 use trellis_replica::StorageError;
 
+use super::prefetch::Extent;
 use super::record::{self, RECORD_BYTES};
 use crate::Name;
 use crate::disk::{Files, Handle};
@@ -111,34 +112,48 @@ impl Segment {
         })
     }
 
-    /// `start` is the segment's first number.
-    pub fn read(&self, start: u64, number: u64) -> Result<Option<Output>, StorageError> {
-        match self {
-            Segment::Whole(file) => read_record(file, start, number),
+    /// The bytes that hold this output, if any can: its record, or its block of a packed file. `start` is the segment's first
+    /// number.
+    pub(super) fn extent(&self, start: u64, number: u64) -> Option<Extent<'_>> {
+        let (file, offset, length) = match self {
+            Segment::Whole(file) => (file, (number - start) as usize * RECORD_BYTES, RECORD_BYTES),
             Segment::Packed {
                 file,
                 entries,
                 block_starts,
             } => {
-                let position = (number - start) as u32;
-                let Some(block) = block_starts
-                    .partition_point(|first| *first <= position)
-                    .checked_sub(1)
-                else {
-                    return Ok(None);
-                };
-                let bytes = &mut [0; BLOCK_BYTES]
-                    [..(entries - block * BLOCK_ENTRIES).min(BLOCK_ENTRIES) * ENTRY_BYTES];
-                if !file.read((block * BLOCK_BYTES) as u64, bytes)? {
-                    return Ok(None);
-                }
-                let found = bytes
-                    .chunks(ENTRY_BYTES)
-                    .find_map(|entry| entry.strip_prefix(&position.to_le_bytes()));
-                Ok(found.and_then(|record| record::decode(number, record)))
+                let block = block_starts
+                    .partition_point(|first| *first <= (number - start) as u32)
+                    .checked_sub(1)?;
+                let count = (entries - block * BLOCK_ENTRIES).min(BLOCK_ENTRIES);
+                (file, block * BLOCK_BYTES, count * ENTRY_BYTES)
             }
-            Segment::Gone => Ok(None),
+            Segment::Gone => return None,
+        };
+        Some(Extent {
+            file,
+            offset: offset as u64,
+            length,
+        })
+    }
+
+    /// `start` is the segment's first number.
+    pub fn read(&self, start: u64, number: u64) -> Result<Option<Output>, StorageError> {
+        if let Segment::Whole(file) = self {
+            return read_record(file, start, number);
         }
+        let Some(block) = self.extent(start, number) else {
+            return Ok(None);
+        };
+        let bytes = &mut [0; BLOCK_BYTES][..block.length];
+        if !block.file.read(block.offset, bytes)? {
+            return Ok(None);
+        }
+        let position = (number - start) as u32;
+        let found = bytes
+            .chunks(ENTRY_BYTES)
+            .find_map(|entry| entry.strip_prefix(&position.to_le_bytes()));
+        Ok(found.and_then(|record| record::decode(number, record)))
     }
 
     /// The same for many rising `numbers`, with one long read wherever that succeeds.
