@@ -115,8 +115,10 @@ impl Pipeline {
         client: Option<Arc<Client>>,
         payments: Vec<QueuedPayment>,
     ) -> Vec<QueuedPayment> {
-        let is_quick =
-            signatures(&payments) <= FEW_SIGNATURES && Instant::now() >= self.distrust_until;
+        // An input may have to come from the disk, for which neither this thread nor the replica's may wait.
+        let is_quick = signatures(&payments) <= FEW_SIGNATURES
+            && Instant::now() >= self.distrust_until
+            && (payments.iter()).all(|queued| queued.payment.view().inputs().len() == 0);
         let checked = match is_quick {
             true => check_payments(
                 &self.network,
