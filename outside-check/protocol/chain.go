@@ -205,10 +205,12 @@ func (c *Chain) admitBatches(batches []Batch, fresh []Entry) (all []carried, err
 		case !Verify(b.Lane, H("batch-signed", c.Network, b.Lane, b.Number, b.Notices, p), b.Signature):
 			return nil, fmt.Errorf("its validator did not sign batch %d", i)
 		case len(b.Notices) > 64 || len(b.Payments)+len(EndToEnd(b.Notices)) > 262144 ||
-			total > charter.MaxLedgerBytes || byFirm[author.Firm] > charter.MaxFirmBytes:
+			total > charter.MaxLedgerBytes || byFirm[author.Firm] > c.Rulebooks[c.Tip()].ceilingOf(author.Firm.Name):
 			return nil, fmt.Errorf("batch %d goes over a limit", i)
 		case charter.Protocol < 2 && slices.ContainsFunc(payments, (*Payment).isLong):
 			return nil, fmt.Errorf("batch %d has a payment that is too long for protocol 1", i)
+		case charter.Protocol < 2 && slices.ContainsFunc(b.Notices, Notice.setsCeilings):
+			return nil, fmt.Errorf("batch %d has an amendment that protocol 1 lacks", i)
 		}
 		for _, notice := range b.Notices {
 			if e := notice.Edit; e != nil && e.Edit.Change.Restart != nil && !slices.Contains(c.Restarts, H("trust-edit", e.Edit)) {

@@ -10,6 +10,8 @@ type Rulebook struct {
 	Charter Charter
 	Assets  []AssetRules
 	Junk    JunkRules
+	// Ceilings has the firms with their own max_firm_bytes.
+	Ceilings map[string]uint64
 }
 
 type AssetRules struct {
@@ -32,6 +34,7 @@ type Amendment struct {
 	}
 	SetCharter   *Charter
 	SetJunkRules *JunkRules
+	SetCeilings  *Ceilings
 }
 
 func (Amendment) isChoice() {}
@@ -58,7 +61,12 @@ func (g *Genesis) firstRulebook() *Rulebook {
 	return r
 }
 
-func (r *Rulebook) Hash() Hash { return H("rulebook", *r) }
+func (r *Rulebook) Hash() Hash {
+	if len(r.Ceilings) == 0 {
+		return H("rulebook", r.Charter, r.Assets, r.Junk)
+	}
+	return H("rulebook", r.Charter, r.Assets, r.Junk, listCeilings(r.Ceilings))
+}
 
 // asset is nil if no asset has that code.
 func (r *Rulebook) asset(code string) *AssetRules {
@@ -90,7 +98,7 @@ var codePattern = regexp.MustCompile(`^[A-Z0-9]{1,12}$`)
 
 // amended is the rulebook that an amendment leaves, or nil if the amendment lapses.
 func (r *Rulebook) amended(a *Amendment) *Rulebook {
-	next := &Rulebook{r.Charter, slices.Clone(r.Assets), r.Junk}
+	next := &Rulebook{r.Charter, slices.Clone(r.Assets), r.Junk, r.Ceilings}
 	switch {
 	case a.AddAsset != nil:
 		added := *a.AddAsset
@@ -107,10 +115,15 @@ func (r *Rulebook) amended(a *Amendment) *Rulebook {
 		if next.Junk = *a.SetJunkRules; !next.Junk.wellFormed(len(r.Assets)) {
 			return nil
 		}
+	case a.SetCeilings != nil:
+		next.Ceilings = a.SetCeilings.byFirm()
 	default:
 		if next.Charter = *a.SetCharter; !next.Charter.mayFollow(r.Charter) {
 			return nil
 		}
+	}
+	if !next.ceilingsWellFormed() {
+		return nil
 	}
 	return next
 }

@@ -63,6 +63,10 @@ type vectors struct {
 		ID, Map Hash
 	}
 	Accounts accountVectors
+	Ceilings struct {
+		Genesis, Ledger string
+		Rulebook        Rulebook
+	}
 }
 
 func readVectors(t *testing.T) (v vectors, genesis Genesis) {
@@ -96,6 +100,23 @@ func (v vectors) found(t *testing.T, genesis Genesis) *Chain {
 		t.Fatal("no genesis, or no ledgers: ", err)
 	}
 	return chain
+}
+
+func TestAMotionGivesFirmsTheirOwnCeilings(t *testing.T) {
+	v, _ := readVectors(t)
+	var genesis Genesis
+	if bytes, _ := hex.DecodeString(v.Ceilings.Genesis); Decode(bytes, &genesis) != nil {
+		t.Fatal("cannot read the genesis")
+	}
+	chain := v.found(t, genesis)
+	raw, _ := hex.DecodeString(v.Ceilings.Ledger)
+	if err := chain.Append(raw); err != nil {
+		t.Fatal("the ledger is refused: ", err)
+	}
+	rules := chain.Rulebooks[1]
+	if rules.Hash() != v.Ceilings.Rulebook.Hash() || rules.ceilingOf("north") != 3<<20 || rules.ceilingOf("east") != 2<<20 {
+		t.Errorf("it leaves the ceilings %v", rules.Ceilings)
+	}
 }
 
 func TestARestartReplaysOnlyIfItWasAccepted(t *testing.T) {

@@ -58,16 +58,32 @@ export function withFreezable<T extends { decimals: number }>(codec: Codec<T>): 
 const assetRules = withFreezable(struct({ code: text, decimals: u8, issuer: keySet }));
 const junkRules = struct({ growth_per_s: u32, growth_burst: u32, min_amounts: list(u64) });
 const rulebook = struct({ charter, assets: list(assetRules), junk: junkRules });
+/** By the firm's name, in the order of the names. An object would put names that are numbers first. */
+const ceilings = adapt(
+  list(struct({ firm: text, bytes: u64 })),
+  (all): Record<string, number> => Object.fromEntries(all.map(({ firm, bytes }) => [firm, bytes])),
+  (byFirm) =>
+    Object.entries(byFirm)
+      .sort(([one], [other]) => (one < other ? -1 : 1))
+      .map(([firm, bytes]) => ({ firm, bytes })),
+);
+const withCeilings = struct({ charter, assets: list(assetRules), junk: junkRules, ceilings });
 
 /** `need` of the `keys` must sign. They are in hexadecimal, and in rising order. */
 export type KeySet = Value<typeof keySet>;
-export type Rulebook = Value<typeof rulebook>;
+/** `ceilings` has the firms with their own `max_firm_bytes`, and is left out if there are none. */
+export type Rulebook = Value<typeof rulebook> & { ceilings?: Record<string, number> };
+
+function codecOf(rules: Rulebook): Codec<Rulebook> {
+  return Object.keys(rules.ceilings ?? {}).length > 0 ? withCeilings : rulebook;
+}
 
 export function rulebookHash(rules: Rulebook): Hex {
-  return hash("rulebook", encode(rulebook, rules));
+  return hash("rulebook", encode(codecOf(rules), rules));
 }
 
 /** A copy with nothing in it that the hash leaves out. */
 export function canonical(rules: Rulebook): Rulebook {
-  return decode(rulebook, encode(rulebook, rules));
+  const codec = codecOf(rules);
+  return decode(codec, encode(codec, rules));
 }

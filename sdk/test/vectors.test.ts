@@ -8,7 +8,7 @@ import { firstRulebook } from "../src/genesis.js";
 import * as sdk from "../src/index.js";
 import { verifies } from "../src/keys.js";
 import { followPath, headerHash, sealDigest } from "../src/receipt.js";
-import { rulebookHash } from "../src/rulebook.js";
+import { canonical, rulebookHash } from "../src/rulebook.js";
 import { edited, mapHash } from "../src/trust.js";
 
 const vectors = JSON.parse(readFileSync(new URL("../../../docs/vectors.json", import.meta.url), "utf8"));
@@ -39,6 +39,15 @@ test("the genesis decodes to its document, and hashes to the network", () => {
   assert.equal(mapHash(genesis.map), vectors.genesis.header.trust_map);
   assert.deepEqual(firstRulebook(genesis), vectors.genesis.rulebook);
   assert.equal(rulebookHash(vectors.genesis.rulebook), vectors.genesis.header.rulebook);
+});
+
+test("a rulebook's hash covers the firms' own ceilings, in whatever order they come", () => {
+  const { rulebook, rulebook_hash } = vectors.ceilings;
+  const { north, west } = rulebook.ceilings;
+  assert.deepEqual(canonical(rulebook), rulebook);
+  assert.equal(rulebookHash({ ...rulebook, ceilings: { west, north } }), rulebook_hash);
+  assert.notEqual(rulebookHash({ ...rulebook, ceilings: { north } }), rulebook_hash);
+  assert.notEqual(rulebookHash({ ...rulebook, ceilings: {} }), rulebook_hash);
 });
 
 test("payments built and signed from their fields are the vectors' bytes", () => {

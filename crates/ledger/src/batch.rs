@@ -141,7 +141,8 @@ impl Batch {
 
     /// Whether every program that runs this version of the protocol can decode it. If not, no ledger may have it.
     pub fn is_readable_under(&self, protocol: u16) -> bool {
-        protocol >= ACCOUNTS_PROTOCOL || !self.0.has_long_payment
+        (protocol >= ACCOUNTS_PROTOCOL || !self.0.has_long_payment)
+            && self.notices().iter().all(|it| it.protocol() <= protocol)
     }
 
     /// Its encoded length, which is what budgets and ceilings count.

@@ -9,6 +9,9 @@ use serde::{Deserialize, Deserializer, Serialize};
 /// The most that a batch's payments and notices may take together.
 pub const MAX_BATCH_BYTES: usize = 256 * 1024;
 
+/// No firm can be given a lower ceiling.
+pub(crate) const LEAST_FIRM_BYTES: u64 = 4 * MAX_BATCH_BYTES as u64;
+
 /// This build can run every version of the protocol up to this one.
 pub const NEWEST_PROTOCOL: u16 = 2;
 
@@ -54,7 +57,7 @@ pub struct Charter {
     /// How long before its expiry a ledger can first take a payment.
     pub max_lifetime_ms: u64,
     pub max_ledger_bytes: u64,
-    /// The most of one ledger that a firm's lanes can take.
+    /// The most of one ledger that a firm's lanes can take, unless the firm has a ceiling of its own.
     pub max_firm_bytes: u64,
     /// The most slots that may be open at once. See [`Charter::window`].
     pub max_open_slots: u32,
@@ -133,7 +136,7 @@ impl Charter {
 
     pub(crate) fn is_well_formed(&self) -> bool {
         let sizes = [
-            4 * MAX_BATCH_BYTES as u64,
+            LEAST_FIRM_BYTES,
             self.max_firm_bytes,
             self.max_ledger_bytes,
             LARGEST_LEDGER_BYTES,

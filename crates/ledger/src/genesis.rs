@@ -136,6 +136,7 @@ impl Genesis {
             charter: self.charter.clone(),
             assets: self.assets.iter().map(rules).collect(),
             junk: Default::default(),
+            ceilings: Default::default(),
         }
     }
 

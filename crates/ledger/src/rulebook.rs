@@ -9,21 +9,66 @@ use std::{fmt, io};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use crate::ceilings::CEILINGS_PROTOCOL;
 use crate::freeze::{read_traits, traits_byte};
-use crate::{AssetId, Charter, Domain, Hash, JunkRules, KeySet, KeySetError};
+use crate::{AssetId, Ceilings, Charter, Domain, Hash, JunkRules, KeySet, KeySetError};
 
 /// Every ledger hashes each asset's supply.
 pub const MAX_ASSETS: usize = 1_024;
 
 const RULEBOOK: Domain = Domain::new("trellis/rulebook");
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+/// In a stored rulebook, this bit of the number of assets says that ceilings follow the junk rules.
+const HAS_CEILINGS: u32 = 1 << 31;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Rulebook {
     pub charter: Charter,
     /// An asset's id is its position here. None is ever removed, or given another code or other decimals.
     pub assets: Vec<AssetRules>,
     pub junk: JunkRules,
+    /// While no firm has its own, they are in neither the hash, nor the stored bytes, nor the JSON.
+    #[serde(default, skip_serializing_if = "Ceilings::is_empty")]
+    pub ceilings: Ceilings,
+}
+
+impl BorshSerialize for Rulebook {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let has_ceilings = !self.ceilings.is_empty();
+        let count = self.assets.len() as u32 | if has_ceilings { HAS_CEILINGS } else { 0 };
+        BorshSerialize::serialize(&(&self.charter, count), writer)?;
+        for asset in &self.assets {
+            BorshSerialize::serialize(asset, writer)?;
+        }
+        BorshSerialize::serialize(&self.junk, writer)?;
+        if has_ceilings {
+            BorshSerialize::serialize(&self.ceilings, writer)?;
+        }
+        Ok(())
+    }
+}
+
+impl BorshDeserialize for Rulebook {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Rulebook> {
+        let (charter, count) = <(Charter, u32)>::deserialize_reader(reader)?;
+        let assets = (0..count & !HAS_CEILINGS).map(|_| AssetRules::deserialize_reader(reader));
+        let mut rulebook = Rulebook {
+            charter,
+            assets: assets.collect::<io::Result<_>>()?,
+            junk: JunkRules::deserialize_reader(reader)?,
+            ceilings: Ceilings::default(),
+        };
+        if count & HAS_CEILINGS != 0 {
+            rulebook.ceilings = Ceilings::deserialize_reader(reader)?;
+            if rulebook.ceilings.is_empty() {
+                return Err(io::Error::other(
+                    "a rulebook announces ceilings, and has none",
+                ));
+            }
+        }
+        Ok(rulebook)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -76,6 +121,8 @@ pub enum Amendment {
     },
     SetCharter(Charter),
     SetJunkRules(JunkRules),
+    /// Replaces all the firms' own ceilings.
+    SetCeilings(Ceilings),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -110,11 +157,35 @@ pub enum RulebookError {
         "a bound on growth needs a growth_burst of 255 or more, and a least amount must be of an asset that the network has, and below 2^53"
     )]
     JunkRules,
+    #[error("the ceiling of {0:?} must be that of a firm, and from 1 MiB up to max_ledger_bytes")]
+    Ceiling(String),
+    #[error("this amendment needs protocol {0}; move the network to that version first")]
+    NeedsProtocol(u16),
+}
+
+impl Amendment {
+    /// The first version of the protocol that has it.
+    pub(crate) fn protocol(&self) -> u16 {
+        match self {
+            Amendment::SetCeilings(_) => CEILINGS_PROTOCOL,
+            _ => 1,
+        }
+    }
 }
 
 impl Rulebook {
     pub fn hash(&self) -> Hash {
-        RULEBOOK.hash_of(self)
+        let common = (&self.charter, &self.assets, &self.junk);
+        match self.ceilings.is_empty() {
+            true => RULEBOOK.hash_of(&common),
+            false => RULEBOOK.hash_of(&(common, &self.ceilings)),
+        }
+    }
+
+    /// The most bytes that the lanes of `firm` may put in one ledger, and may send in a second.
+    pub fn ceiling_of(&self, firm: &str) -> u64 {
+        let own = self.ceilings.0.get(firm);
+        own.copied().unwrap_or(self.charter.max_firm_bytes)
     }
 
     pub fn asset(&self, id: AssetId) -> Option<&AssetRules> {
@@ -144,16 +215,21 @@ impl Rulebook {
         if !self.junk.is_well_formed(self.assets.len()) {
             return Err(RulebookError::JunkRules);
         }
-        if self.charter.is_well_formed() {
-            Ok(())
-        } else {
-            Err(RulebookError::Charter)
+        if !self.charter.is_well_formed() {
+            return Err(RulebookError::Charter);
+        }
+        match self.ceilings.first_ill_formed(&self.charter) {
+            Some(firm) => Err(RulebookError::Ceiling(firm.into())),
+            None => Ok(()),
         }
     }
 
     /// The well-formed rulebook that `amendment` makes of this one. Whether the network can bear it is for the safety
     /// check to say.
     pub fn amended(&self, amendment: &Amendment) -> Result<Rulebook, RulebookError> {
+        if amendment.protocol() > self.charter.protocol {
+            return Err(RulebookError::NeedsProtocol(amendment.protocol()));
+        }
         let mut amended = self.clone();
         match amendment {
             Amendment::AddAsset(asset) => amended.assets.push(asset.clone()),
@@ -167,6 +243,7 @@ impl Rulebook {
                 amended.charter = charter.clone();
             }
             Amendment::SetJunkRules(rules) => amended.junk = rules.clone(),
+            Amendment::SetCeilings(ceilings) => amended.ceilings = ceilings.clone(),
         }
         amended.check()?;
         Ok(amended)
@@ -218,6 +295,7 @@ impl fmt::Display for Amendment {
             }
             Amendment::SetCharter(charter) => write!(f, "make the charter: {charter}"),
             Amendment::SetJunkRules(rules) => write!(f, "make the junk rules: {rules}"),
+            Amendment::SetCeilings(ceilings) => write!(f, "make the ceilings: {ceilings}"),
         }
     }
 }

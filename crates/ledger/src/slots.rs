@@ -120,9 +120,8 @@ impl State {
             }
             firm_bytes[roster.firm_index(author)] += batch.size() as u64;
         }
-        let over = firm_bytes
-            .iter()
-            .any(|bytes| *bytes > charter.max_firm_bytes)
+        let over = (firm_bytes.iter().zip(&roster.map().firms))
+            .any(|(bytes, firm)| *bytes > self.rulebook().ceiling_of(&firm.name))
             || firm_bytes.iter().sum::<u64>() > charter.max_ledger_bytes;
         if over {
             Err(InvalidProposal::TooLarge)

@@ -100,6 +100,7 @@ fn install(args: &ProposalArgs, folders: &[PathBuf]) -> Result<bool> {
         charter: Charter::default(),
         assets: Vec::new(),
         junk: Default::default(),
+        ceilings: Default::default(),
     };
     proposal.file.signed.verify(&proposal.halted, &rulebook)?;
     for parent in folders {

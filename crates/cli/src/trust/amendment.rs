@@ -1,6 +1,7 @@
 //! From the command line to an amendment of the charter or the assets.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use trellis_ledger::trust::TrustMap;
 use trellis_ledger::{Amendment, AssetRules, Charter, KeySet, Rulebook};
 
 use crate::key_set;
@@ -80,6 +81,17 @@ pub fn set_junk_rules(in_force: &Rulebook, settings: &str) -> Result<Amendment> 
     }
     while rules.min_amounts.pop_if(|amount| *amount == 0).is_some() {}
     Ok(Amendment::SetJunkRules(rules))
+}
+
+/// The members' own ceilings, with those of the firms that `settings` name changed. 0 takes a firm's own ceiling away.
+pub fn set_ceilings(in_force: &Rulebook, map: &TrustMap, settings: &str) -> Result<Amendment> {
+    let mut ceilings = in_force.ceilings.clone();
+    for (firm, bytes) in parse_settings(settings)? {
+        ensure!(map.firm(firm).is_some(), "the network has no firm {firm:?}");
+        ceilings.0.insert(firm.into(), bytes);
+    }
+    (ceilings.0).retain(|firm, bytes| *bytes > 0 && map.firm(firm).is_some());
+    Ok(Amendment::SetCeilings(ceilings))
 }
 
 fn parse_settings(settings: &str) -> Result<Vec<(&str, u64)>> {

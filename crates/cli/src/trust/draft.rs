@@ -10,7 +10,7 @@ use trellis_ledger::trust::{
 };
 use trellis_ledger::{Amendment, Hash, PublicKey, Rulebook};
 
-use super::amendment::{AssetDetails, set_charter, set_junk_rules};
+use super::amendment::{AssetDetails, set_ceilings, set_charter, set_junk_rules};
 use super::expression;
 use super::proved::{self, Proved};
 use crate::clock::now_ms;
@@ -83,6 +83,10 @@ struct What {
     /// units, USD=10. The admin keys of a quorum of firms must sign
     #[arg(long, value_name = "NAME=N,..")]
     junk: Option<String>,
+    /// Give firms their own ceilings in place of max_firm_bytes, as in north=25165824. With 0, a firm has the charter's again.
+    /// The admin keys of a quorum of firms must sign
+    #[arg(long, value_name = "FIRM=BYTES,..")]
+    ceiling: Option<String>,
     /// An edit that `trust plan --out` wrote, with the signatures that it has gathered
     #[arg(long, value_name = "FILE")]
     edit: Option<PathBuf>,
@@ -243,13 +247,13 @@ impl Draft {
     }
 
     fn change(&self, firm: &str, map: &TrustMap, rulebook: &Rulebook) -> Result<Change> {
-        match self.amendment(rulebook)? {
+        match self.amendment(map, rulebook)? {
             Some(amendment) => Ok(Change::Amend(amendment)),
             None => self.what.change(firm, map),
         }
     }
 
-    fn amendment(&self, rulebook: &Rulebook) -> Result<Option<Amendment>> {
+    fn amendment(&self, map: &TrustMap, rulebook: &Rulebook) -> Result<Option<Amendment>> {
         let amendment = match &self.what {
             What {
                 add_asset: Some(code),
@@ -267,6 +271,10 @@ impl Draft {
                 junk: Some(settings),
                 ..
             } => set_junk_rules(rulebook, settings),
+            What {
+                ceiling: Some(settings),
+                ..
+            } => set_ceilings(rulebook, map, settings),
             _ => return Ok(None),
         };
         amendment.map(Some)
@@ -276,9 +284,15 @@ impl Draft {
 impl What {
     /// Whether the change holds anything besides what the user gave.
     fn copies_from_the_network(&self) -> bool {
-        [&self.move_node, &self.set_issuer, &self.charter, &self.junk]
-            .iter()
-            .any(|option| option.is_some())
+        [
+            &self.move_node,
+            &self.set_issuer,
+            &self.charter,
+            &self.junk,
+            &self.ceiling,
+        ]
+        .iter()
+        .any(|option| option.is_some())
     }
 
     fn change(&self, firm: &str, map: &TrustMap) -> Result<Change> {

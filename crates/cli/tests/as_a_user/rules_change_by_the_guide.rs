@@ -130,6 +130,19 @@ fn the_firms_take_an_asset_from_a_lost_key_and_change_the_charter() {
             .contains("\"max_firm_bytes\": 16777216")
     });
 
+    let plan = "trellis trust plan --firm north --ceiling";
+    firms
+        .run(NORTH, &format!("{plan} nroth=2097152"))
+        .says(2, "no firm");
+    firms
+        .run(NORTH, &format!("{plan} north=24"))
+        .says(1, "from 1 MiB");
+    firms.follow("Giving a firm its own ceiling");
+    firms.run(NORTH, &format!("{plan} west=0")).says(
+        0,
+        "25165824 bytes for \"north\", and max_firm_bytes for every other firm",
+    );
+
     firms.follow("Putting a price on junk");
     let pay = "trellis wallet pay treasury mint";
     firms

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use trellis_ledger::trust::SealedRulebook;
 use trellis_ledger::{
-    AssetId, AssetRules, Charter, Hash, Header, JunkRules, KeySet, PublicKey, Rulebook,
+    AssetId, AssetRules, Ceilings, Charter, Hash, Header, JunkRules, KeySet, PublicKey, Rulebook,
 };
 use utoipa::ToSchema;
 
@@ -26,6 +26,9 @@ pub struct Network {
     pub assets: Vec<AssetInfo>,
     /// The bounds on new outputs that are in force.
     pub junk: JunkRules,
+    /// The firms that have a ceiling of their own, in place of the charter's `max_firm_bytes`. It is left out if none has.
+    #[serde(default, skip_serializing_if = "Ceilings::is_empty")]
+    pub ceilings: Ceilings,
     /// What an edit that admits, expels or amends must give as `follows`.
     pub last_decision: Option<Hash>,
 }
@@ -81,6 +84,7 @@ impl Network {
             charter: self.charter.clone(),
             assets: self.assets.iter().map(rules).collect(),
             junk: self.junk.clone(),
+            ceilings: self.ceilings.clone(),
         }
     }
 }

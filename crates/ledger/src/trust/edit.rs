@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{Change, EditError, MAX_EDIT_BYTES, RESTART_SPONSOR, Restart, Roster, TrustMap};
 use crate::{
-    Charter, Domain, Hash, MAX_SIGNERS, PublicKey, Rulebook, SecretKey, Signature, encode,
+    Charter, Domain, Hash, MAX_SIGNERS, PublicKey, Rulebook, RulebookError, SecretKey, Signature,
+    encode,
 };
 
 const EDIT: Domain = Domain::new("trellis/trust-edit");
@@ -107,6 +108,14 @@ impl Edit {
         }
         edited.check_after(map)?;
         Ok(edited)
+    }
+
+    /// The first version of the protocol that has it.
+    fn protocol(&self) -> u16 {
+        match &self.change {
+            Change::Amend(amendment) => amendment.protocol(),
+            _ => 1,
+        }
     }
 
     /// Whether several firms sign it together, so that it is a link in the chain of their decisions.
@@ -226,6 +235,10 @@ impl SignedEdit {
         {
             return Err(EditError::TooLarge);
         }
+        // So would one that the protocol in force does not have.
+        if self.edit.protocol() > rulebook.charter.protocol {
+            return Err(RulebookError::NeedsProtocol(self.edit.protocol()).into());
+        }
         self.edit.check_authority(
             roster,
             rulebook,
@@ -260,4 +273,14 @@ pub enum Notice {
     /// Another copy of a joint edit that a ledger has taken, with signers that the ledger lacks. Whoever sends the first
     /// copy chooses its signers, and one of those could otherwise void the edit by replacing its own key.
     MoreApprovals(Box<SignedEdit>),
+}
+
+impl Notice {
+    /// The first version of the protocol whose programs can decode it.
+    pub(crate) fn protocol(&self) -> u16 {
+        match self {
+            Notice::Endorsement { .. } => 1,
+            Notice::Edit(signed) | Notice::MoreApprovals(signed) => signed.edit.protocol(),
+        }
+    }
 }

@@ -1,7 +1,7 @@
 //! Why an edit is ill-formed, or lacks the signatures that it needs.
 
 use super::MapError;
-use crate::{MAX_SIGNERS, PublicKey};
+use crate::{MAX_SIGNERS, PublicKey, RulebookError};
 
 /// Room for a quorum set that names every firm of the largest network.
 pub const MAX_EDIT_BYTES: usize = 48 * 1024;
@@ -48,4 +48,6 @@ pub enum EditError {
     Signature(PublicKey),
     #[error(transparent)]
     Map(#[from] MapError),
+    #[error(transparent)]
+    Rulebook(#[from] RulebookError),
 }

@@ -48,6 +48,19 @@ impl Edit {
             (Ok(_), Amendment::SetCharter(new)) => {
                 under(new).judge_succession(&rulebook.charter, roster, presence)
             }
+            (Ok(_), Amendment::SetCeilings(new)) => {
+                match new
+                    .0
+                    .keys()
+                    .find_map(|firm| roster.map().position(firm).err())
+                {
+                    Some(unknown) => Refusal::Unusable {
+                        reason: unknown.to_string(),
+                    }
+                    .into(),
+                    None => Verdict::Endorse,
+                }
+            }
             (
                 Ok(_),
                 Amendment::AddAsset(_) | Amendment::SetIssuer { .. } | Amendment::SetJunkRules(_),

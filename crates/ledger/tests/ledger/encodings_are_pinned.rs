@@ -288,6 +288,18 @@ fn freeze() -> Value {
     })
 }
 
+/// A network of protocol 2, and a first ledger that gives two firms their own ceilings.
+fn ceilings() -> Value {
+    let mut world = crate::a_firms_ceiling_is_its_own::world();
+    let ledger = crate::a_firms_ceiling_is_its_own::story(&mut world);
+    json!({
+        "genesis": hex::encode(encode(&world.genesis)),
+        "ledger": hex::encode(encode(&ledger)),
+        "rulebook": world.state.rulebook().as_ref(),
+        "rulebook_hash": world.state.tip().rulebook,
+    })
+}
+
 fn vectors() -> Value {
     let (world, treasury) = (World::new(), joint_outputs_need_enough_keys::treasury());
     json!({
@@ -309,6 +321,7 @@ fn vectors() -> Value {
             "payment": payment_json(&world, &joint_outputs_need_enough_keys::spend(&world, std::slice::from_ref(&treasury), &["bob", "desk"])),
         },
         "freeze": freeze(),
+        "ceilings": ceilings(),
         "trees": trees(),
         "ledgers": ledgers(),
         "receipts": receipts(),

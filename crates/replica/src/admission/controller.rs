@@ -140,7 +140,7 @@ impl Controller {
         self.own_firm.sample(
             ours,
             over_ms,
-            ceiling_rate(charter.max_firm_bytes, sample.ledger_gap_ms),
+            ceiling_rate(view.own_ceiling(), sample.ledger_gap_ms),
         );
     }
 

@@ -223,7 +223,7 @@ impl Admission {
     /// The bytes that may still be taken on.
     fn room_for(&self, view: &View, health: &Health, submitter: Submitter) -> u64 {
         // Peers hold two ledgers' worth of a firm's batches.
-        let most = 2 * view.charter().max_firm_bytes * FULL_PERCENT / 100;
+        let most = 2 * view.own_ceiling() * FULL_PERCENT / 100;
         let most = match (submitter.counts_as(), health.most_pending) {
             (Some(_), Some(bytes)) => most.min(bytes),
             _ => most,

@@ -219,7 +219,7 @@ impl Availability {
         } else {
             pool_bytes / roster.map().firms.len() as u64 / 2
         };
-        firm_bytes < budget.min(FIRM_POOL_LEDGERS * charter.max_firm_bytes)
+        firm_bytes < budget.min(FIRM_POOL_LEDGERS * view.ceiling_of(&batch.lane()))
     }
 
     pub(super) fn serve_batches(&self, cx: &mut Context, to: PublicKey, hashes: &[Hash]) {

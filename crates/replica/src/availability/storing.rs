@@ -46,7 +46,10 @@ pub(super) fn keep_batch(cx: &mut Context, batch: &Batch, payer: Payer) -> Resul
     if let Payer::AuthorOr(leader) = payer
         && !cx.disk_shares().has_credit(cx, Share::Lanes, &batch.lane())
     {
-        cx.charge_disk(Share::Proposals, &leader, batch.size());
+        // A whole ceiling of the author's costs the leader at most its own, or a large liar could put small leaders deep in debt.
+        let authors = cx.ceiling_of(&batch.lane());
+        let bytes = batch.size() as u64 * cx.ceiling_of(&leader).min(authors) / authors;
+        cx.charge_disk(Share::Proposals, &leader, bytes as usize);
     }
     if !matches!(payer, Payer::Nobody) {
         cx.charge_disk(Share::Lanes, &batch.lane(), batch.size());

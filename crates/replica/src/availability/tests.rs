@@ -1,4 +1,4 @@
-use trellis_ledger::{Batch, BatchRef, Hash, MAX_BATCH_BYTES, Proposal};
+use trellis_ledger::{Amendment, Batch, BatchRef, Ceilings, Hash, MAX_BATCH_BYTES, Proposal};
 use trellis_quorum::NodeSet;
 
 use super::Availability;
@@ -360,6 +360,19 @@ impl Flooded {
         }
     }
 
+    /// Lets the firm of `validator` alone have that many times the charter's ceiling.
+    fn raise_ceiling_of(&mut self, validator: &str, times: usize) {
+        let roster = self.it.node.view().roster();
+        let firm = roster
+            .firm(roster.id(&key(validator)).unwrap())
+            .name
+            .clone();
+        let own = Ceilings([(firm, (times * CEILING) as u64)].into());
+        self.it.node.amend(Amendment::SetCeilings(own));
+        self.last_number = self.it.node.view().state.lane_tip(&key(PEERS[0]));
+        self.close(Vec::new());
+    }
+
     fn junk(&mut self) -> Vec<Batch> {
         let (network, wide) = (self.it.node.network(), self.it.node.split(0, 100));
         let mut batch = || {
@@ -496,4 +509,34 @@ fn a_liars_debt_holds_up_neither_an_honest_leader_nor_a_quorum() {
     flooded.close(junk);
     let junk = flooded.junk();
     assert!(flooded.votes_for(PEERS[1], &PEERS[1..2], &junk, &[]));
+}
+
+#[test]
+fn a_firms_own_ceiling_lets_that_firm_store_more_and_no_other() {
+    let stored_once_raised_for = |validator, times| {
+        let mut flooded = Flooded::new();
+        flooded.raise_ceiling_of(validator, times);
+        flooded.follow_the_liar()
+    };
+    let usual = stored_once_raised_for(PEERS[0], 1);
+    assert_eq!(stored_once_raised_for(PEERS[1], 8), usual);
+    let raised = stored_once_raised_for(PEERS[0], 8);
+    assert!(
+        (6 * usual..=8 * usual).contains(&raised),
+        "{raised}, not {usual}"
+    );
+}
+
+#[test]
+fn a_large_liars_debt_does_not_hold_up_a_small_honest_leader() {
+    let mut flooded = Flooded::new();
+    flooded.raise_ceiling_of(PEERS[0], 8);
+    let mut lead = |leader: &str| {
+        let junk = Vec::from_iter((0..8).flat_map(|_| flooded.junk()));
+        let has_voted = flooded.votes_for(leader, &[leader], &junk, &[]);
+        flooded.close(if has_voted { junk } else { Vec::new() });
+        has_voted
+    };
+    while lead(PEERS[0]) {}
+    assert!(lead(PEERS[1]) && lead(PEERS[1]));
 }

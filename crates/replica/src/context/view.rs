@@ -99,6 +99,18 @@ impl<'a> View<'a> {
         &self.state.rulebook().charter
     }
 
+    /// The most bytes that the firm of `node` may put in a ledger, and may send in a second.
+    pub fn ceiling_of(&self, node: &PublicKey) -> u64 {
+        match self.roster().id(node) {
+            Some(id) => (self.state.rulebook()).ceiling_of(&self.roster().firm(id).name),
+            None => self.charter().max_firm_bytes,
+        }
+    }
+
+    pub fn own_ceiling(&self) -> u64 {
+        self.ceiling_of(&self.key)
+    }
+
     pub fn roster(&self) -> &'a Roster {
         &self.membership.roster
     }

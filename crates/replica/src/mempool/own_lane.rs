@@ -146,12 +146,12 @@ impl Mempool {
 
     /// Whether half of what our firm may send at once would be left if the queued payments went out.
     pub(super) fn can_spare_share(&self, cx: &Context) -> bool {
-        cx.disk_shares().own_room(cx) >= self.lane.bytes as u64 + cx.charter().max_firm_bytes / 2
+        cx.disk_shares().own_room(cx) >= self.lane.bytes as u64 + cx.own_ceiling() / 2
     }
 
     /// When our firm's share of its peers' disks allows another batch. They would drop what went beyond it.
     fn paced_ms(&self, cx: &Context) -> u64 {
-        let least = cx.charter().max_firm_bytes / PACED_CUTS_PER_SECOND;
+        let least = cx.own_ceiling() / PACED_CUTS_PER_SECOND;
         (cx.disk_shares()).may_send_ms(cx, least.min(self.lane.bytes as u64))
     }
 

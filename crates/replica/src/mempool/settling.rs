@@ -166,8 +166,5 @@ fn is_crowded(view: &View, ledger: &Ledger) -> bool {
     is_nearly_full(
         ledger.batches.iter().map(Batch::size).sum(),
         view.charter().max_ledger_bytes,
-    ) || is_nearly_full(
-        of_our_firm.map(Batch::size).sum(),
-        view.charter().max_firm_bytes,
-    )
+    ) || is_nearly_full(of_our_firm.map(Batch::size).sum(), view.own_ceiling())
 }

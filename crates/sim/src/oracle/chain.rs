@@ -89,6 +89,8 @@ impl ChainModel {
                 self.junk = rules.clone();
                 self.buckets.retain(|_, _| rules.growth_per_s > 0);
             }
+            // They bound what a ledger carries, and not what it applies of that.
+            Amendment::SetCeilings(_) => {}
         }
     }
 

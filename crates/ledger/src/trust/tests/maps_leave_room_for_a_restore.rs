@@ -89,6 +89,7 @@ fn a_motion_raises_the_margin_only_where_the_map_has_room() {
             charter,
             assets: Vec::new(),
             junk: Default::default(),
+            ceilings: Default::default(),
         };
         let presence = Presence {
             present: roster.validators(),

@@ -76,6 +76,7 @@ impl Small {
             file.to_map(key, |_| "localhost:1".into()).unwrap(),
             Rulebook {
                 junk: Default::default(),
+                ceilings: Default::default(),
                 charter: file.charter.clone(),
                 assets: Vec::new(),
             },

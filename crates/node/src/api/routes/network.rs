@@ -39,6 +39,7 @@ pub(super) async fn network(api: Context) -> Result<Json<Network>, Failure> {
         charter: rulebook.charter.clone(),
         assets: assets.collect(),
         junk: rulebook.junk.clone(),
+        ceilings: rulebook.ceilings.clone(),
         last_decision: supplies.last_decision,
     }))
 }

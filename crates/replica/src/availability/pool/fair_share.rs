@@ -31,9 +31,9 @@ pub(in crate::availability) fn share_out(
             continue;
         };
         let (size, served) = (batch.size() as u64, served + weight(batch));
+        let ceiling = (state.rulebook()).ceiling_of(&state.roster().map().firms[firm].name);
         // A firm whose next batch does not fit is done: taking later ones could make that one stale.
-        if size <= room && served <= charter.max_firm_bytes && manifest.len() < MAX_MANIFEST_BATCHES
-        {
+        if size <= room && served <= ceiling && manifest.len() < MAX_MANIFEST_BATCHES {
             manifest.extend(state.refer_to(batch));
             room -= size;
             least_served.push(Reverse((served, turn, firm)));

@@ -1,4 +1,4 @@
-//! How fast each firm can fill our disk: by `max_firm_bytes` a second, however quickly ledgers close.
+//! How fast each firm can fill our disk: by its ceiling each second, however quickly ledgers close.
 //!
 //! A batch goes into the log when it arrives, whether or not a ledger ever takes it. So no rule of the ledger could set
 //! this bound, and each node keeps its own accounts. They never make a proposal invalid. A firm that has overdrawn one
@@ -36,7 +36,7 @@ fn firm_of<'a>(view: &'a View, node: &PublicKey) -> Option<&'a String> {
 
 /// In bytes a second. Our own firm keeps a little below what its peers allow it, so that a delay leaves no lasting debt.
 fn rate(view: &View, share: Share, node: &PublicKey) -> u64 {
-    let whole = view.charter().max_firm_bytes;
+    let whole = view.ceiling_of(node);
     match share {
         Share::Lanes if firm_of(view, node) == firm_of(view, &view.key) => {
             whole * OWN_RATE_PERCENT / 100

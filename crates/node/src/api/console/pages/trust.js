@@ -78,12 +78,13 @@ const overview = (firms) =>
     ],
   });
 
-function amendment({ add_asset, set_issuer, set_charter, set_junk_rules }) {
+function amendment({ add_asset, set_issuer, set_charter, set_junk_rules, set_ceilings }) {
   const signers = ({ need, keys }) => [`${need} of `, keys.map((key) => [shortCode(key), " "])];
   const freezable = add_asset?.freezable ? " (freezable)" : "";
   if (add_asset) return [`to add ${add_asset.code}${freezable}, issued by `, signers(add_asset.issuer)];
   if (set_issuer) return [`to have ${set_issuer.code} issued by `, signers(set_issuer.issuer)];
   const fields = (record) => list(Object.entries(record).map(([name, value]) => `${name} ${value}`));
+  if (set_ceilings) return `to make the firms' own ceilings: ${Object.keys(set_ceilings).length ? fields(set_ceilings) : "none"}`;
   return set_junk_rules ? `to make the junk rules: ${fields(set_junk_rules)}` : `to make the charter: ${fields(set_charter)}`;
 }
 
