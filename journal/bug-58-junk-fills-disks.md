@@ -59,5 +59,5 @@ An honest quorum must make progress beside a liar, and a full disk stops a node.
 **Why no rule can mend it.** Junk can be valid payments among the liar's own addresses, which no node can tell from an honest firm's. Payments cost nothing, and a node must keep each that it has confirmed. So whatever rate honest firms are allowed
 fills a disk of any size. A lower default would only move the day: to let one firm send the peak it must be 1.2 MB a second, which is 100 GB a day. It would also shrink that firm's share of each ledger, so we did not change it.
 
-**What an operator can do.** An archive and a budget bound the log, and the junk rules bound the unspent outputs. The archive still grows. The alert `TrellisDiskFilling` gives six hours' notice, and a liar can be expelled without its consent.
+**What an operator can do.** The firms can keep `max_firm_bytes` low, and give only the large ones [their own ceilings](own-ceilings.md). An archive and a budget bound the log, and the junk rules bound the unspent outputs. The archive still grows. The alert `TrellisDiskFilling` gives six hours' notice, and a liar can be expelled without its consent.
 Fresh credit at a start is 2 s of the ceiling for a firm's lanes, which changes none of this.

@@ -47,7 +47,7 @@ impl Ceilings {
 impl fmt::Display for Ceilings {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         for (firm, bytes) in &self.0 {
-            write!(f, "{bytes} bytes for {firm:?}, ")?;
+            write!(f, "{bytes} bytes for {firm}, ")?;
         }
         f.write_str(match self.is_empty() {
             true => "max_firm_bytes for every firm",

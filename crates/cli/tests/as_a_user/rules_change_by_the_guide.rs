@@ -140,7 +140,7 @@ fn the_firms_take_an_asset_from_a_lost_key_and_change_the_charter() {
     firms.follow("Giving a firm its own ceiling");
     firms.run(NORTH, &format!("{plan} west=0")).says(
         0,
-        "25165824 bytes for \"north\", and max_firm_bytes for every other firm",
+        "25165824 bytes for north, and max_firm_bytes for every other firm",
     );
 
     firms.follow("Putting a price on junk");

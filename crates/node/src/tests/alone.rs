@@ -4,17 +4,22 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
+use trellis_ledger::Output;
 use trellis_store::{Disk, File};
 
-use super::{found_network, key};
+use super::{found_with, key};
 use crate::{DataFolder, Hooks, NodeConfig, key_file};
 
 /// It does not rest, so there is always something to write.
 const ALONE: &str = "charter = { ledger_ms = 10, safety_margin = 0, rollback_margin = 0 }\nfirm = [{ name = 'solo', validators = 1, trusts = ['solo'], need = 1 }]";
 
 pub(super) fn found_alone(root: &Path) -> NodeConfig {
+    found_alone_with(root, None)
+}
+
+pub(super) fn found_alone_with(root: &Path, coin: Option<Output>) -> NodeConfig {
     let genesis = root.join("genesis");
-    let mut config = NodeConfig::new(found_network(&genesis, ALONE));
+    let mut config = NodeConfig::new(found_with(&genesis, ALONE, coin));
     (config.key_file, config.data) = (root.join("node.key"), root.join("data"));
     config.api.listen = "127.0.0.1:0".parse().unwrap();
     config.links.listen = Some(config.api.listen);
@@ -26,13 +31,14 @@ pub(super) fn found_alone(root: &Path) -> NodeConfig {
 
 #[derive(PartialEq)]
 pub(super) enum Call {
+    Read { bytes: usize },
     Write,
     Sync,
 }
 
 type Before = Arc<dyn Fn(Call) -> io::Result<()> + Send + Sync>;
 
-/// Runs `before` ahead of each write to a file and each sync of one, which fails if that does.
+/// Runs `before` ahead of each write to a file and each sync of one, which fails if that does. It is told of reads too.
 pub(super) fn step_in(before: impl Fn(Call) -> io::Result<()> + Send + Sync + 'static) -> Hooks {
     let before: Before = Arc::new(before);
     Hooks {
@@ -84,6 +90,9 @@ impl File for Watched<dyn File> {
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        _ = (self.1)(Call::Read {
+            bytes: buffer.len(),
+        });
         self.0.read_at(offset, buffer)
     }
 

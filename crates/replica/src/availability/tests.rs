@@ -360,17 +360,15 @@ impl Flooded {
         }
     }
 
-    /// Lets the firm of `validator` alone have that many times the charter's ceiling.
-    fn raise_ceiling_of(&mut self, validator: &str, times: usize) {
-        let roster = self.it.node.view().roster();
-        let firm = roster
-            .firm(roster.id(&key(validator)).unwrap())
-            .name
-            .clone();
-        let own = Ceilings([(firm, (times * CEILING) as u64)].into());
-        self.it.node.amend(Amendment::SetCeilings(own));
-        self.last_number = self.it.node.view().state.lane_tip(&key(PEERS[0]));
-        self.close(Vec::new());
+    /// `firm` alone has that many times the charter's ceiling.
+    fn with_own_ceiling(firm: &str, times: usize) -> Flooded {
+        let mut node = Flooded::new().it.node;
+        let own = Ceilings([(firm.into(), (times * CEILING) as u64)].into());
+        node.amend(Amendment::SetCeilings(own));
+        Flooded {
+            last_number: node.view().state.lane_tip(&key(PEERS[0])),
+            it: Holder::of(node),
+        }
     }
 
     fn junk(&mut self) -> Vec<Batch> {
@@ -513,30 +511,31 @@ fn a_liars_debt_holds_up_neither_an_honest_leader_nor_a_quorum() {
 
 #[test]
 fn a_firms_own_ceiling_lets_that_firm_store_more_and_no_other() {
-    let stored_once_raised_for = |validator, times| {
-        let mut flooded = Flooded::new();
-        flooded.raise_ceiling_of(validator, times);
+    let stored_once_raised_for = |firm, times| {
+        let mut flooded = Flooded::with_own_ceiling(firm, times);
+        // The first five seconds use up its credit.
+        flooded.follow_the_liar();
         flooded.follow_the_liar()
     };
-    let usual = stored_once_raised_for(PEERS[0], 1);
-    assert_eq!(stored_once_raised_for(PEERS[1], 8), usual);
-    let raised = stored_once_raised_for(PEERS[0], 8);
+    let usual = stored_once_raised_for("b", 1);
+    assert_eq!(stored_once_raised_for("c", 8), usual);
+    let raised = stored_once_raised_for("b", 8);
     assert!(
-        (6 * usual..=8 * usual).contains(&raised),
-        "{raised}, not {usual}"
+        (4..=6).contains(&usual) && (38..=44).contains(&raised),
+        "{usual}, {raised}"
     );
 }
 
 #[test]
 fn a_large_liars_debt_does_not_hold_up_a_small_honest_leader() {
-    let mut flooded = Flooded::new();
-    flooded.raise_ceiling_of(PEERS[0], 8);
+    let mut flooded = Flooded::with_own_ceiling("b", 8);
     let mut lead = |leader: &str| {
-        let junk = Vec::from_iter((0..8).flat_map(|_| flooded.junk()));
+        let junk = flooded.junk();
         let has_voted = flooded.votes_for(leader, &[leader], &junk, &[]);
         flooded.close(if has_voted { junk } else { Vec::new() });
         has_voted
     };
     while lead(PEERS[0]) {}
-    assert!(lead(PEERS[1]) && lead(PEERS[1]));
+    // Together these are one ceiling of the liar's, which a single ledger could hold.
+    assert_eq!([PEERS[1]; 8].map(lead), [true; 8]);
 }
