@@ -84,9 +84,10 @@ impl Payout {
         self.order.needs_approval && self.approved_by.is_none()
     }
 
+    /// A posting that lacks a part counts rows twice. Its outcome is void, but it must get to its end.
     pub fn waiting(&self) -> u32 {
         let it = self.counts;
-        self.order.rows - it.held - it.pending - it.paid - it.failed
+        (self.order.rows).saturating_sub(it.held + it.pending + it.paid + it.failed)
     }
 
     pub fn status(&self) -> PayoutStatus {

@@ -268,6 +268,25 @@ fn a_row_whose_transfer_lapses_is_tried_twice_more() {
 }
 
 #[test]
+fn books_that_have_loaded_a_payout_and_not_its_part_ask_for_that() {
+    let mut it = running();
+    it.record(NORTH, row(1, 1, "bob"));
+    let remittance = it
+        .net
+        .remittance(NORTH, &key_of(2, 1), "ann", EAST, usd(20));
+    let transfer = it.record(NORTH, remittance).unwrap();
+    let Gateway {
+        mut books,
+        mut reader,
+        ..
+    } = it.at(NORTH).clone();
+    books.tables.payout_parts = Books::partial(books.head.clone()).tables.payout_parts;
+    it.record(EAST, acceptance(&transfer, NORTH, "bob"));
+    let settled = reader.read(it.net.ledgers.last().unwrap());
+    assert_eq!(post(&mut books, &[settled]), Err(RowsNeeded));
+}
+
+#[test]
 fn no_record_about_a_payout_stops_posting() {
     let mut it = running();
     let refusal = |key: String| {

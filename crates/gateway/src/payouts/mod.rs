@@ -91,7 +91,7 @@ impl Payouts {
         holds: fn(&Payout) -> bool,
         wait: Duration,
     ) -> Reply<Payout> {
-        let (deadline, mut postings) = (Instant::now() + wait, self.books.postings());
+        let (deadline, mut postings) = (Instant::now() + wait, self.books.in_memory());
         loop {
             let payout = self.find(id).await?;
             let is_over = !holds(&payout) || Instant::now() >= deadline;
