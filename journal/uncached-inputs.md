@@ -24,7 +24,7 @@ So only one read in 16 is probed, with `RWF_NOWAIT`, and the group is announced 
 
 ## What each change gains
 
-`scheme-wallets.toml` on a machine of 32 cores and one disk, with `--cores-each 4 --uncached-outputs --own-outputs m01-1`, an archive and a budget of 2,600 MB.
+`scheme-wallets.toml` on a machine of 32 cores and one disk, with `--cores-each 4 --uncached-outputs --own-outputs m01-1`.
 Every node dropped its outputs from the page cache every 2 s. One validator had its own files, and so read nearly every input from the disk. The others shared the genesis's, so
 only the first of them to read one of those waited. The builds ran in turn, three times each. The host had other work during the first two rounds. No run had a violation.
 
@@ -45,7 +45,8 @@ only the first of them to read one of those waited. The builds ran in turn, thre
 | And entering inputs read by a worker | 5.62, 1.25, 1.10 | 36,600, 0, 0 | 0.9, 0.7, 0.5 |
 
 **So the target of 1 s is missed,** by 0.1 s in the best run. The run of 5.62 s was in a round in which the host withheld 154 processor-seconds, but we have not shown that this was the cause.
-Fifteen nodes shared 28 cores and one disk, so each had less than the target's machine. The runs were too short for the budget to make a node prune.
+Fifteen nodes shared 28 cores and one disk, so each had less than the target's machine. No node archived or pruned in these runs: we had named an archive folder that did not exist,
+which only the nodes' logs say. So the figures leave out that work.
 
 The second change sends every group with an input to a worker, and not only those with many. So a lone payment now pays for a trip to another thread, which we did not measure.
 
