@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Charter;
 use crate::charter::LEAST_FIRM_BYTES;
-use crate::trust::is_name;
+use crate::name::is_name;
 
 /// The first version of the protocol in which a firm can have its own ceiling.
 pub(crate) const CEILINGS_PROTOCOL: u16 = 2;

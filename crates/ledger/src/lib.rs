@@ -33,6 +33,7 @@ mod keys;
 mod lanes;
 mod ledger;
 pub mod merkle;
+mod name;
 mod output;
 mod payment;
 mod payment_builder;

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::basis::{Basis, MAX_NAMES, ShortId};
 use super::transfer::{Terms, Transfer};
-use crate::trust::is_name;
+use crate::name::is_name;
 use crate::{ACCOUNT_FORMAT, Domain, Freeze, Hash, PaymentView, PublicKey, SecretKey, Signature};
 
 /// How many accounts a member firm can open, its own included. None is ever closed.

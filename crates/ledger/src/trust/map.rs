@@ -7,6 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use trellis_quorum::MAX_NODES;
 
+use crate::name::is_name;
 use crate::{Domain, Hash, PublicKey, SecretKey, Signature};
 
 pub const MAX_FIRM_NODES: usize = 8;
@@ -296,11 +297,4 @@ fn check_nodes(firm: &Firm) -> Result<(), MapError> {
         }
     }
     Ok(())
-}
-
-pub fn is_name(name: &str) -> bool {
-    (1..=32).contains(&name.len())
-        && name
-            .bytes()
-            .all(|byte| byte.is_ascii_lowercase() || byte.is_ascii_digit() || byte == b'-')
 }

@@ -15,11 +15,11 @@ mod roster;
 #[cfg(test)]
 mod tests;
 
+pub use crate::name::is_name;
 pub use change::{Change, FirmSet, RESTART_SPONSOR, Restart};
 pub use edit::{Approval, Edit, Notice, SignedEdit};
 pub use edit_error::{EditError, MAX_EDIT_BYTES};
 pub use edit_safety::{EditSafety, Presence, Verdict};
-pub use map::is_name;
 pub use map::{Firm, MAX_FIRM_NODES, MapError, Member, NamedQuorumSet, Node, Role, TrustMap};
 pub use network_file::{FirmEntry, NetworkFile, NetworkFileError, NodeEntry};
 pub use refusal::Refusal;
