@@ -12,7 +12,9 @@ use tokio::sync::Semaphore;
 const LEAST_ROWS: usize = 64;
 /// Half of the open transfers that a partner allows this firm.
 const MOST_ROWS: usize = 4_096;
-/// The queueing delay that rows may cause. With none at all, they would leave the gateway idle between ledgers.
+/// In one round. It bounds the queue that a wrong guess causes.
+const MOST_NEW_ROWS: usize = 1_024;
+/// The queueing delay that rows may cause, unless a quarter of their time is more. With none at all, they would leave the gateway idle between ledgers.
 const TARGET_DELAY: Duration = Duration::from_millis(100);
 
 pub struct Window {
@@ -91,13 +93,20 @@ impl State {
         if self.size == LEAST_ROWS || mean < self.unhindered {
             self.unhindered = mean;
         }
-        let factor = (self.unhindered + TARGET_DELAY)
-            .div_duration_f64(mean)
-            .clamp(0.5, 2.0);
         let places = self.size + self.excess;
-        self.size = ((self.size as f64 * factor) as usize).clamp(LEAST_ROWS, MOST_ROWS);
+        let wanted = (self.size as f64 * self.factor(mean)) as usize;
+        self.size = wanted.clamp(LEAST_ROWS, MOST_ROWS.min(self.size + MOST_NEW_ROWS));
         self.excess = places.saturating_sub(self.size);
         self.size.saturating_sub(places)
+    }
+
+    /// On a full path, a row's time is in proportion to the window. Far from full, that rule would take dozens of slow rounds to
+    /// open the window, so there it is the delay that is taken to be in proportion.
+    fn factor(&self, mean: Duration) -> f64 {
+        let target = TARGET_DELAY.max(self.unhindered / 4);
+        let if_full = (self.unhindered + target).div_duration_f64(mean);
+        let if_free = (target / 2).div_duration_f64(mean - self.unhindered);
+        if_full.max(if_free).clamp(0.5, 4.0)
     }
 }
 
@@ -118,6 +127,15 @@ mod tests {
     }
 
     #[test]
+    fn a_slow_and_empty_path_is_filled_within_six_rounds() {
+        let mut state = State::NEW;
+        for _ in 0..6 {
+            (0..state.size).for_each(|_| _ = state.note(Duration::from_secs(1)));
+        }
+        assert_eq!(state.size, MOST_ROWS);
+    }
+
+    #[test]
     fn rows_fill_a_path_and_queue_for_no_longer_than_the_target_as_it_changes() {
         let mut state = State::NEW;
         for (base_ms, capacity) in [
@@ -128,7 +146,7 @@ mod tests {
         ] {
             let (rate, delay_ms) = settle(&mut state, base_ms, capacity);
             assert!(
-                rate > 0.99 * capacity && delay_ms < 101.0,
+                rate > 0.99 * capacity && delay_ms < 1.0 + f64::max(100.0, base_ms / 4.0),
                 "{rate} a second, {delay_ms} ms late, at {base_ms} ms"
             );
         }
