@@ -33,7 +33,7 @@ use tokio::time::{Instant, timeout_at};
 use trellis_books::Id;
 use trellis_books::rows::{Payout, PayoutStatus};
 
-pub use self::request::{Format, MAX_REQUEST_BYTES};
+pub use self::request::Format;
 use crate::books::Books;
 use crate::error::{ApiError, ErrorCode, Reply};
 use crate::intake::Intake;
@@ -41,6 +41,8 @@ use crate::model;
 use crate::orders::Orders;
 use crate::policy::InForce;
 use crate::remittances::Remittances;
+
+pub const MAX_REQUEST_BYTES: usize = 256 << 20;
 
 pub struct Payouts {
     books: Arc<Books>,

@@ -16,7 +16,6 @@ use crate::http::MAX_BODY_BYTES;
 use crate::model::{PayoutItem, PayoutTerms};
 use crate::sheet::{Sheet, SheetError};
 
-pub const MAX_REQUEST_BYTES: usize = 256 << 20;
 const COLUMNS: [&str; 8] = [
     "to",
     "amount",

@@ -16,6 +16,8 @@ const MOST_ROWS: usize = 4_096;
 const MOST_NEW_ROWS: usize = 1_024;
 /// The queueing delay that rows may cause, unless a quarter of their time is more. With none at all, they would leave the gateway idle between ledgers.
 const TARGET_DELAY: Duration = Duration::from_millis(100);
+/// If the fewest rows are slow for this long, the network has become so. Any sooner, it may be another firm's rows that queue.
+const PATIENCE: Duration = Duration::from_secs(10);
 
 pub struct Window {
     places: Semaphore,
@@ -28,6 +30,8 @@ struct State {
     excess: usize,
     /// How long a row takes when it waits in no queue.
     unhindered: Duration,
+    /// How long it has had its least size.
+    time_at_least: Duration,
     /// The rows that have been paid in this round, which ends after a window's worth, and the sum of their times.
     rows: usize,
     time: Duration,
@@ -78,6 +82,7 @@ impl State {
         size: LEAST_ROWS,
         excess: 0,
         unhindered: Duration::MAX,
+        time_at_least: Duration::ZERO,
         rows: 0,
         time: Duration::ZERO,
     };
@@ -89,8 +94,11 @@ impl State {
             return 0;
         }
         let mean = std::mem::take(&mut self.time) / std::mem::take(&mut self.rows) as u32;
-        // So few rows cause no queue. If they are slow, the network has become so.
-        if self.size == LEAST_ROWS || mean < self.unhindered {
+        self.time_at_least = match self.size {
+            LEAST_ROWS => self.time_at_least + mean,
+            _ => Duration::ZERO,
+        };
+        if mean < self.unhindered || self.time_at_least > PATIENCE {
             self.unhindered = mean;
         }
         let places = self.size + self.excess;
