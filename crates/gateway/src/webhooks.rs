@@ -5,6 +5,7 @@
 
 mod delivery;
 mod failure;
+mod leases;
 mod round;
 
 use reqwest::StatusCode;

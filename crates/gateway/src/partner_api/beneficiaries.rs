@@ -12,7 +12,7 @@ use crate::partners::{Beneficiary, HOLDING_TIME};
 
 /// Waits a while until `firm` has paid one of these remittances, if there are any.
 pub async fn await_any(books: &Books, firm: &str, references: Vec<Id>) -> Reply<()> {
-    let (mut postings, deadline) = (books.postings(), Instant::now() + HOLDING_TIME);
+    let (mut postings, deadline) = (books.in_memory(), Instant::now() + HOLDING_TIME);
     while !references.is_empty() {
         let (firm, references) = (firm.to_owned(), references.clone());
         let is_paid = books.look(move |rows| {

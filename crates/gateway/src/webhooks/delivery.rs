@@ -9,18 +9,14 @@ use trellis_books::records::Setting;
 use trellis_books::{Change, Request};
 
 use super::Webhooks;
+use super::leases::LEASE_TIME;
 use super::round::{Courier, FIRST_PAUSE, LONGEST_PAUSE};
-use crate::books::{Books, read_head};
+use crate::books::Books;
 use crate::clock::{millis, now_ms};
-use crate::database::{self, DatabaseError};
 use crate::http::REPLY_TIME;
 use crate::intake::Intake;
 use crate::metrics::Metrics;
 
-const CALLS_IN_A_ROUND: usize = 2_048;
-const EVENTS_IN_A_ROUND: usize = 16_384;
-/// Every call ends in time to be noted before this does.
-const LEASE_TIME: Duration = REPLY_TIME.saturating_add(Duration::from_secs(5));
 /// Were it done in every round, two gateways whose clocks differ would call a failing receiver without a pause.
 const RECALL_EVERY: Duration = Duration::from_secs(60);
 /// Rebuilt books send about this much of history again. Each mark takes a few bytes of an append.
@@ -28,7 +24,6 @@ const MARK_EVERY: Duration = Duration::from_secs(10);
 
 impl Webhooks {
     pub async fn deliver(self: Arc<Self>, books: Arc<Books>, metrics: Arc<Metrics>) -> Infallible {
-        let most_events = (CALLS_IN_A_ROUND * self.batch_size.unwrap_or(1)).min(EVENTS_IN_A_ROUND);
         let (courier, mut recall_at) = (Courier::new(self, books.clone(), metrics), Instant::now());
         loop {
             if recall_at <= Instant::now() {
@@ -39,7 +34,7 @@ impl Webhooks {
                 }
             }
             let mut postings = books.postings();
-            let round = start_round(&courier, &books, most_events).await;
+            let round = courier.start_round().await;
             if let Err(error) = &round {
                 tracing::warn!(%error, "cannot work on the queue of webhooks");
             }
@@ -48,28 +43,6 @@ impl Webhooks {
             }
         }
     }
-}
-
-/// Says whether more could be done at once.
-async fn start_round(
-    courier: &Arc<Courier>,
-    books: &Books,
-    most_events: usize,
-) -> database::Result<bool> {
-    let have_caught_up = match books.database.as_saved().read().await {
-        // Such books may still have details that were erased.
-        Err(DatabaseError::Behind) => return Ok(false),
-        session => books.is_recent(&read_head(&mut session?).await?),
-    };
-    let until_ms = now_ms() + millis(LEASE_TIME);
-    let leased = books
-        .lease_webhooks(now_ms(), until_ms, most_events, have_caught_up)
-        .await?;
-    if leased.is_empty() {
-        return Ok(have_caught_up && books.has_new_events().await?);
-    }
-    courier.start_round(leased, until_ms).await?;
-    Ok(true)
 }
 
 /// So that books which are rebuilt do not send all of history again.

@@ -8,18 +8,21 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use sha2::{Digest, Sha256};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use trellis_ledger::Hash;
 
 use super::Webhooks;
-use crate::books::{Body, Books, Fate, Happenings, Run};
+use super::leases::{LEASE_TIME, Leases};
+use crate::books::{Body, Books, Fate, Happenings, Run, read_head};
 use crate::clock::{millis, now_ms, timestamp};
 use crate::config::MAX_BATCH_SIZE;
-use crate::database;
+use crate::database::{self, DatabaseError};
 use crate::metrics::Metrics;
 
+const CALLS_IN_A_ROUND: usize = 2_048;
+const EVENTS_IN_A_ROUND: usize = 16_384;
 const CALLS_AT_ONCE: usize = 64;
 /// Each takes a thread and a connection to the database.
 const WRITERS_AT_ONCE: usize = 6;
@@ -37,6 +40,7 @@ pub struct Courier {
     webhooks: Arc<Webhooks>,
     books: Arc<Books>,
     metrics: Arc<Metrics>,
+    leases: Leases,
     lines: Arc<Semaphore>,
 }
 
@@ -65,6 +69,7 @@ struct Round {
 impl Courier {
     pub fn new(webhooks: Arc<Webhooks>, books: Arc<Books>, metrics: Arc<Metrics>) -> Arc<Courier> {
         Arc::new(Courier {
+            leases: Leases::new(books.clone()),
             webhooks,
             books,
             metrics,
@@ -72,12 +77,19 @@ impl Courier {
         })
     }
 
-    /// The `leased` runs are this gateway's until `until_ms`.
-    pub async fn start_round(
-        self: &Arc<Self>,
-        leased: Vec<Run>,
-        until_ms: u64,
-    ) -> database::Result<()> {
+    /// Says whether another could be started at once.
+    pub async fn start_round(self: &Arc<Self>) -> database::Result<bool> {
+        let have_caught_up = match self.books.database.as_saved().read().await {
+            // Such books may still have details that were erased.
+            Err(DatabaseError::Behind) => return Ok(false),
+            session => self.books.is_recent(&read_head(&mut session?).await?),
+        };
+        let most_events =
+            (CALLS_IN_A_ROUND * self.webhooks.batch_size.unwrap_or(1)).min(EVENTS_IN_A_ROUND);
+        let leased = self.leases.take(most_events, have_caught_up).await?;
+        if leased.is_empty() {
+            return Ok(have_caught_up && self.books.has_new_events().await?);
+        }
         let untried = Fate::Untried { due_ms: now_ms() };
         let mut round = Round {
             runs: Vec::from_iter(
@@ -87,13 +99,16 @@ impl Courier {
             ),
             calls: JoinSet::new(),
         };
-        let has_started_all = self.start_calls(&mut round, leased, until_ms).await;
-        let finishing = tokio::spawn(self.clone().finish(round));
+        let (hand_over, started) = oneshot::channel();
+        let ids = leased.iter().map(|it| it.id.clone()).collect();
+        let finishing = tokio::spawn(self.clone().finish(ids, started));
+        let has_started_all = self.start_calls(&mut round, leased).await;
+        let _ = hand_over.send(round);
         // What is given back must go ahead of later events.
         if !matches!(has_started_all, Ok(true)) {
             finishing.await.expect("no round panics");
         }
-        has_started_all.map(drop)
+        has_started_all.and(Ok(true))
     }
 
     /// Says whether it has come to every event.
@@ -101,7 +116,6 @@ impl Courier {
         self: &Arc<Self>,
         round: &mut Round,
         leased: Vec<Run>,
-        until_ms: u64,
     ) -> database::Result<bool> {
         let happenings = Arc::new(self.books.happenings(&leased).await?);
         let write = async |books: Arc<Books>, runs: Vec<Run>, happenings: Arc<Happenings>| {
@@ -121,7 +135,11 @@ impl Courier {
                     match body {
                         Body::Whole(text) => letters.push(Letter::new(run, (number, place), text)),
                         Body::Early(_, transfer) => early.push(((number, place), transfer)),
-                        Body::Missing => fates[place] = Fate::Untried { due_ms: until_ms },
+                        Body::Missing => {
+                            fates[place] = Fate::Untried {
+                                due_ms: now_ms() + millis(LEASE_TIME),
+                            }
+                        }
                     }
                 }
                 if !early.is_empty() {
@@ -211,11 +229,17 @@ impl Courier {
         letters.iter().enumerate().map(fate).collect()
     }
 
-    async fn finish(self: Arc<Self>, Round { mut runs, calls }: Round) {
-        for ((run, place), fate) in calls.join_all().await.into_iter().flatten() {
-            runs[run].1[place] = fate;
-        }
-        if let Err(error) = self.books.finish_webhooks(&runs, now_ms()).await {
+    async fn finish(self: Arc<Self>, ids: Vec<String>, started: oneshot::Receiver<Round>) {
+        let delivery = async {
+            let Ok(Round { mut runs, calls }) = started.await else {
+                return Vec::new();
+            };
+            for ((run, place), fate) in calls.join_all().await.into_iter().flatten() {
+                runs[run].1[place] = fate;
+            }
+            runs
+        };
+        if let Err(error) = self.leases.hold(ids, delivery).await {
             tracing::warn!(%error, "cannot note which webhooks were taken, so they will come again");
         }
     }

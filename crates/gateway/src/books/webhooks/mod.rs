@@ -30,7 +30,7 @@ const ROWS_AT_ONCE: usize = 1_000;
 #[derive(Clone, Debug, Serialize, sqlx::FromRow)]
 pub struct Run {
     /// The first event's.
-    id: String,
+    pub id: String,
     #[sqlx(try_from = "Cell")]
     pub events: u32,
     /// Only a webhook from before the upgrade to accounts has it in its row. The others have no personal detail there to erase.

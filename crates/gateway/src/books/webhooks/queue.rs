@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 
+use serde_json::json;
 use trellis_books::records::Cursor;
 use trellis_books::rows::Events;
 
@@ -107,6 +108,21 @@ impl Books {
         write_cursor(session, cursor).await?;
         runs.retain(|it| it.due_ms.is_some());
         Ok(runs)
+    }
+
+    /// Keeps the `leased` runs this gateway's until `until_ms`.
+    pub async fn renew_webhooks(&self, leased: &[String], until_ms: u64) -> Result<()> {
+        let rows = Vec::from_iter(
+            leased
+                .iter()
+                .map(|id| json!({ "id": id, "due_ms": until_ms })),
+        );
+        let sql = "UPDATE webhooks SET due_ms = given.due_ms FROM given
+            WHERE webhooks.id = given.id AND webhooks.attempts > 0 AND webhooks.due_ms < given.due_ms";
+        let mut session = self.database.transaction().await?;
+        lock_cursor(&mut session).await?;
+        session.execute_given(RUN.table, &rows, sql).await?;
+        session.commit().await
     }
 
     /// Notes the fate of each event of the `leased` runs.
