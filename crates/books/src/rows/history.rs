@@ -164,6 +164,11 @@ impl Events {
         Some(event_id(ledger, index + steps, id.get(20..)?))
     }
 
+    /// A text that sorts after the ids of earlier ledgers, and before all others.
+    pub fn ids_from(ledger: u64) -> String {
+        event_id(ledger, 0, "")
+    }
+
     /// Where the event with this `webhook-id` is.
     pub fn cursor_of(id: &str) -> Option<Cursor> {
         let digits = id.strip_prefix("evt_")?;

@@ -3,9 +3,9 @@
 -- What the account and the unswept deposits held, on each day since 1970 on which an asset has entries.
 CREATE TABLE posted_days (day BIGINT NOT NULL, asset BIGINT NOT NULL, opening NUMERIC NOT NULL, closing NUMERIC NOT NULL, PRIMARY KEY (day, asset));
 
--- One row: the first event that has no row in `webhooks` yet, and whether events are passed over, for lack of a [webhook].
-CREATE TABLE webhook_cursor (id BIGINT PRIMARY KEY CHECK (id = 0), ledger BIGINT NOT NULL, place BIGINT NOT NULL, is_passing BIGINT NOT NULL);
-INSERT INTO webhook_cursor VALUES (0, 0, 0, 1);
+-- One row: the first ledger whose events may have no rows in `webhooks` yet, and whether events are passed over, for lack of a [webhook].
+CREATE TABLE webhook_cursor (id BIGINT PRIMARY KEY CHECK (id = 0), ledger BIGINT NOT NULL, is_passing BIGINT NOT NULL);
+INSERT INTO webhook_cursor VALUES (0, 0, 1);
 
 -- A row stands for consecutive `events` of one ledger, from `id` on. They are due, or were taken, or are being replayed and so
 -- are both. Only a webhook from before the upgrade to accounts has a body, and it has a row to itself.

@@ -2,8 +2,8 @@
 
 CREATE TABLE posted_days (day INTEGER NOT NULL, asset INTEGER NOT NULL, opening TEXT NOT NULL, closing TEXT NOT NULL, PRIMARY KEY (day, asset)) STRICT;
 
-CREATE TABLE webhook_cursor (id INTEGER PRIMARY KEY CHECK (id = 0), ledger INTEGER NOT NULL, place INTEGER NOT NULL, is_passing INTEGER NOT NULL) STRICT;
-INSERT INTO webhook_cursor VALUES (0, 0, 0, 1);
+CREATE TABLE webhook_cursor (id INTEGER PRIMARY KEY CHECK (id = 0), ledger INTEGER NOT NULL, is_passing INTEGER NOT NULL) STRICT;
+INSERT INTO webhook_cursor VALUES (0, 0, 1);
 
 CREATE TABLE webhooks (
     id TEXT PRIMARY KEY, body TEXT, attempts INTEGER NOT NULL CHECK (attempts >= 0), due_ms INTEGER, taken_ms INTEGER,

@@ -4,16 +4,18 @@ use std::collections::HashMap;
 
 use serde_json::json;
 use trellis_books::records::{Received, Source};
-use trellis_books::rows::{self, Answered};
+use trellis_books::rows;
 use trellis_books::{Id, Text};
 use trellis_ledger::{AssetId, Hash};
 
 use super::Books;
+use super::history::other_side;
+use super::news::Happenings;
 use super::paging::bad_cursor;
-use super::tables::{decode, find};
+use super::tables::decode;
 use crate::database::{Cell, Param, Result, Session, read_as};
 use crate::error::ApiError;
-use crate::model::{Balance, Entry, EntryKind, HistoryPage, Particulars};
+use crate::model::{Balance, Entry, EntryKind, HistoryPage, Particulars, name_of};
 
 type Reply<T> = std::result::Result<T, ApiError>;
 
@@ -59,6 +61,25 @@ struct Remittance {
 }
 
 impl EntryRow {
+    fn of(entry: &rows::Entry) -> Option<EntryRow> {
+        let (counterparty, firm) = other_side(entry);
+        Some(EntryRow {
+            customer: entry.customer.to_string(),
+            ledger: entry.ledger,
+            place: entry.place,
+            asset: entry.asset,
+            amount: entry.amount,
+            kind: Cell::Text(name_of(entry.kind)).text().ok()?,
+            close_time_ms: entry.close_time_ms,
+            ledger_payment: entry.ledger_payment,
+            payment: entry.payment.map(|it| it.to_string()),
+            review: entry.review.as_ref().map(Text::to_string),
+            counterparty,
+            firm: firm.map(Text::to_string),
+            reference: hex::encode(&entry.reference),
+        })
+    }
+
     fn cursor(&self) -> String {
         format!("{}-{}-{}", self.ledger, self.place, self.asset)
     }
@@ -151,18 +172,25 @@ impl Books {
         &self,
         session: &mut Session,
         places: &[(Text, u64, u32)],
+        at_hand: &Happenings,
     ) -> Result<Vec<Option<Entry>>> {
         let given = places
             .iter()
+            .filter(|it| at_hand.entry(it.1, it.2).is_none())
             .map(|it| json!({ "customer": it.0, "ledger": it.1, "place": it.2 }));
         let sql = "SELECT kept.* FROM given CROSS JOIN posted_entries AS kept
             WHERE (kept.customer, kept.ledger, kept.place) = (given.customer, given.ledger, given.place)";
         let mut rows: Vec<EntryRow> = session
             .query_given("posted_entries", &Vec::from_iter(given), sql, vec![])
             .await?;
+        rows.extend(
+            places
+                .iter()
+                .filter_map(|it| EntryRow::of(at_hand.entry(it.1, it.2)?)),
+        );
         rows.sort_by_key(|row| row.amount);
         let entries = self
-            .show_entries(session, &rows, Described::Received)
+            .show_entries_with(session, &rows, Described::Received, at_hand)
             .await?;
         let keys = rows
             .iter()
@@ -179,6 +207,17 @@ impl Books {
         rows: &[EntryRow],
         described: Described,
     ) -> Result<Vec<Entry>> {
+        self.show_entries_with(session, rows, described, &Happenings::default())
+            .await
+    }
+
+    async fn show_entries_with(
+        &self,
+        session: &mut Session,
+        rows: &[EntryRow],
+        described: Described,
+        at_hand: &Happenings,
+    ) -> Result<Vec<Entry>> {
         self.load_names(session, rows.iter().map(|row| row.asset).collect())
             .await?;
         let ids = Vec::from_iter(
@@ -186,10 +225,10 @@ impl Books {
                 .filter(|row| row.kind != EntryKind::TransferReceived)
                 .filter_map(|row| parse_id(row.payment.as_ref()?)),
         );
-        let answers: Vec<Answered> = find(session, &ids).await?;
+        let answers = at_hand.answers(session, ids).await?;
         let payments = self.show_payments(session, &answers).await?;
         let payments = HashMap::<_, _>::from_iter(payments.iter().map(|it| (&it.id, it)));
-        let received = self.remittances_in(session, rows).await?;
+        let received = self.remittances_in(session, rows, at_hand).await?;
         let show = |row: &EntryRow| {
             let id = row.payment.as_ref().map(|id| format!("pay_{id}"));
             let order = id.as_ref().and_then(|id| payments.get(id));
@@ -241,13 +280,14 @@ impl Books {
         &self,
         session: &mut Session,
         rows: &[EntryRow],
+        at_hand: &Happenings,
     ) -> Result<HashMap<Id, Remittance>> {
         let references = Vec::from_iter(
             rows.iter()
                 .filter(|row| row.is_from_a_partner())
                 .filter_map(|row| parse_id(&row.reference)),
         );
-        let received: Vec<Received> = find(session, &references).await?;
+        let received = at_hand.received(session, references).await?;
         let hashes = Vec::from_iter(received.iter().filter_map(|it| it.credit.details));
         let details = self.details_of(session, hashes).await?;
         let read = |Received {

@@ -1,19 +1,24 @@
 //! Writes what posting never reads again: entries, events, alarms and each day's holdings.
 
-use trellis_books::Posted;
 use trellis_books::rows::{Counterparty, Entry};
+use trellis_books::{Posted, Text};
 
 use super::tables::{ROWS_IN_A_STATEMENT, encode};
 use crate::database::{Columns, Result, Session};
 use crate::model::name_of;
 
-fn add_entry(row: &mut Columns, entry: &Entry) {
-    let (counterparty, firm) = match &entry.counterparty {
+/// Its columns `counterparty` and `firm`.
+pub(super) fn other_side(entry: &Entry) -> (Option<String>, Option<&Text>) {
+    match &entry.counterparty {
         Some(Counterparty::Customer(id)) => (Some(id.to_string()), None),
         Some(Counterparty::Address(owner)) => (Some(owner.address()), None),
         Some(Counterparty::Firm(firm)) => (None, Some(firm)),
         None => (None, None),
-    };
+    }
+}
+
+fn add_entry(row: &mut Columns, entry: &Entry) {
+    let (counterparty, firm) = other_side(entry);
     row.text("customer", &entry.customer)
         .integer("ledger", entry.ledger)
         .integer("place", entry.place)

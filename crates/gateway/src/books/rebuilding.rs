@@ -57,7 +57,7 @@ impl Books {
             "DELETE FROM network".into(),
             "DELETE FROM assets".into(),
             "DELETE FROM webhooks WHERE body IS NULL".into(),
-            "UPDATE webhook_cursor SET ledger = 0, place = 0".into(),
+            "UPDATE webhook_cursor SET ledger = 0".into(),
         ] {
             session.execute(&sql, vec![]).await?;
         }

@@ -95,7 +95,10 @@ impl Books {
         self.load_names(session, rows.iter().map(|it| it.money.asset).collect())
             .await?;
         let texts = self.details_of(session, hashes).await?;
-        let mut entries = self.entries_at(session, &places).await?.into_iter();
+        let mut entries = self
+            .entries_at(session, &places, &Default::default())
+            .await?
+            .into_iter();
         let show = |row: &records::Review| {
             let proposal = match &row.of {
                 Reviewed::Order { payee, details, .. } => {

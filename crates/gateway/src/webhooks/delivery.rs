@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 use trellis_books::records::Setting;
 use trellis_books::{Change, Request};
 
@@ -13,10 +13,13 @@ use super::leases::LEASE_TIME;
 use super::round::{Courier, FIRST_PAUSE, LONGEST_PAUSE};
 use crate::books::Books;
 use crate::clock::{millis, now_ms};
+use crate::database::DatabaseError;
 use crate::http::REPLY_TIME;
 use crate::intake::Intake;
 use crate::metrics::Metrics;
 
+/// While no ledger closes, it looks this often for events that have fallen due.
+const RECHECK: Duration = Duration::from_millis(500);
 /// Were it done in every round, two gateways whose clocks differ would call a failing receiver without a pause.
 const RECALL_EVERY: Duration = Duration::from_secs(60);
 /// Rebuilt books send about this much of history again. Each mark takes a few bytes of an append.
@@ -33,13 +36,16 @@ impl Webhooks {
                     tracing::warn!(%error, "cannot look for webhooks that a wrong clock has put off");
                 }
             }
-            let mut postings = books.postings();
-            let round = courier.start_round().await;
-            if let Err(error) = &round {
-                tracing::warn!(%error, "cannot work on the queue of webhooks");
+            let (mut posted, mut saved) = (books.in_memory(), books.postings());
+            match courier.start_round().await {
+                Ok(true) => continue,
+                Ok(false) | Err(DatabaseError::Behind) => {}
+                Err(error) => tracing::warn!(%error, "cannot work on the queue of webhooks"),
             }
-            if !round.is_ok_and(|has_more| has_more) {
-                let _ = timeout(FIRST_PAUSE, postings.changed()).await;
+            tokio::select! {
+                _ = posted.changed() => {}
+                _ = saved.changed(), if !books.has_all_news() => {}
+                () = sleep(RECHECK) => {}
             }
         }
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 
-use crate::books::{Books, Fate, Run};
+use crate::books::{Books, Fate, Leased, Run};
 use crate::clock::{millis, now_ms};
 use crate::database::Result;
 
@@ -28,14 +28,17 @@ impl Leases {
     }
 
     /// See [`Books::lease_webhooks`].
-    pub async fn take(&self, most_events: usize, have_caught_up: bool) -> Result<Vec<Run>> {
+    pub async fn take(&self, most_events: usize) -> Result<Leased> {
         let mut held = self.held.lock().await;
-        let mut runs = (self.books)
-            .lease_webhooks(now_ms(), end_ms(), most_events, have_caught_up)
+        let mut leased = self
+            .books
+            .lease_webhooks(now_ms(), end_ms(), most_events)
             .await?;
         // A slow database lets this gateway's own leases run out. Only a replay begins at the first attempt again.
-        runs.retain(|it| held.insert(it.id.clone()) || it.attempts == 1);
-        Ok(runs)
+        leased
+            .runs
+            .retain(|it| held.insert(it.id.clone()) || it.attempts == 1);
+        Ok(leased)
     }
 
     /// Renews the leases of the runs `ids` until `delivery` gives their events' fates, and then notes those.

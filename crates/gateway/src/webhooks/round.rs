@@ -15,10 +15,10 @@ use trellis_ledger::Hash;
 
 use super::Webhooks;
 use super::leases::{LEASE_TIME, Leases};
-use crate::books::{Body, Books, Fate, Happenings, Run, read_head};
+use crate::books::{Body, Books, Fate, Happenings, Leased, Run};
 use crate::clock::{millis, now_ms, timestamp};
 use crate::config::MAX_BATCH_SIZE;
-use crate::database::{self, DatabaseError};
+use crate::database;
 use crate::metrics::Metrics;
 
 const CALLS_IN_A_ROUND: usize = 2_048;
@@ -79,16 +79,14 @@ impl Courier {
 
     /// Says whether another could be started at once.
     pub async fn start_round(self: &Arc<Self>) -> database::Result<bool> {
-        let have_caught_up = match self.books.database.as_saved().read().await {
-            // Such books may still have details that were erased.
-            Err(DatabaseError::Behind) => return Ok(false),
-            session => self.books.is_recent(&read_head(&mut session?).await?),
-        };
         let most_events =
             (CALLS_IN_A_ROUND * self.webhooks.batch_size.unwrap_or(1)).min(EVENTS_IN_A_ROUND);
-        let leased = self.leases.take(most_events, have_caught_up).await?;
+        let Leased {
+            runs: leased,
+            has_more,
+        } = self.leases.take(most_events).await?;
         if leased.is_empty() {
-            return Ok(have_caught_up && self.books.has_new_events().await?);
+            return Ok(has_more);
         }
         let untried = Fate::Untried { due_ms: now_ms() };
         let mut round = Round {
@@ -108,7 +106,7 @@ impl Courier {
         if !matches!(has_started_all, Ok(true)) {
             finishing.await.expect("no round panics");
         }
-        has_started_all.and(Ok(true))
+        Ok(!has_started_all? || has_more)
     }
 
     /// Says whether it has come to every event.

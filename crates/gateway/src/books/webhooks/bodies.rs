@@ -1,18 +1,19 @@
 //! From a posted event to the body of its webhook, which is the same in every copy of the books that has its personal details.
 
 use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
 
 use serde::Serialize;
 use serde_json::json;
 use trellis_books::records::{Controls, Cursor};
-use trellis_books::rows::{Answered, Event, Events};
+use trellis_books::rows::{Event, Events};
 use trellis_client::api::Address;
 use trellis_ledger::{Hash, PublicKey};
 
 use super::Run;
-use crate::books::Books;
 use crate::books::remittances::being_recalled;
-use crate::books::tables::{decode, find};
+use crate::books::tables::decode;
+use crate::books::{Books, Happenings, read_head};
 use crate::clock::timestamp;
 use crate::database::{Key, Result, Session};
 use crate::model::{self, EntryKind, FreezeEvent, PaymentStatus, ReviewState};
@@ -30,9 +31,6 @@ pub enum Body {
     /// The books do not have its event, as when the database has just gone back.
     Missing,
 }
-
-/// The events of some ledgers, by their numbers.
-pub struct Happenings(HashMap<u64, Events>);
 
 impl Body {
     pub(super) fn text(self) -> Option<String> {
@@ -53,7 +51,7 @@ struct Happened<'a> {
 impl Happenings {
     fn find(&self, id: String) -> Option<Happened<'_>> {
         let Cursor { ledger, index } = Events::cursor_of(&id)?;
-        let events = self.0.get(&ledger)?;
+        let events = &self.0.get(&ledger)?.events;
         Some(Happened {
             id,
             ledger,
@@ -65,7 +63,7 @@ impl Happenings {
     /// A ledger of the same number on another chain has other ids.
     fn has(&self, run: &Run, account: &PublicKey) -> Option<bool> {
         let Cursor { ledger, index } = Events::cursor_of(&run.id)?;
-        let (_, first, _) = self.0.get(&ledger)?.numbered(account).next()?;
+        let (_, first, _) = self.0.get(&ledger)?.events.numbered(account).next()?;
         Some(Events::id_after(&first, index)? == run.id)
     }
 }
@@ -88,11 +86,24 @@ impl Books {
         let posted = runs.iter().filter(|it| it.body.is_none());
         let ledgers =
             BTreeSet::from_iter(posted.filter_map(|it| Some(Events::cursor_of(&it.id)?.ledger)));
-        let rows: Vec<(String,)> = (self.database.as_saved().read().await?)
-            .query_by("SELECT body", LEDGER, Vec::from_iter(ledgers), "")
-            .await?;
-        let read = |(body,): &(String,)| decode(body).map(|it: Events| (it.ledger.sequence, it));
-        rows.iter().map(read).collect::<Result<_>>().map(Happenings)
+        let (mut found, mut older) = (HashMap::new(), Vec::new());
+        for ledger in ledgers {
+            match self.working.news.of(ledger) {
+                Some(news) => _ = found.insert(ledger, news),
+                None => older.push(ledger),
+            }
+        }
+        if !older.is_empty() {
+            let mut session = self.database.as_saved().read().await?;
+            for (body,) in session
+                .query_by::<(String,)>("SELECT body", LEDGER, older, "")
+                .await?
+            {
+                let events: Events = decode(&body)?;
+                found.insert(events.ledger.sequence, Arc::new(events.into()));
+            }
+        }
+        Ok(Happenings(found))
     }
 
     /// For each event of each of the `runs`.
@@ -111,10 +122,24 @@ impl Books {
             .flat_map(|(_, ids)| ids)
             .filter_map(|id| happenings.find(id.clone()));
         let (happened, mut lacking) = (Vec::from_iter(happened), HashMap::new());
-        // In one read, or details that came between the two would be neither in a body nor waited for.
-        let mut session = self.database.as_saved().read().await?;
-        let mut texts = self.tell(&mut session, &happened, &mut lacking).await?;
-        let awaited = being_recalled(&mut session, lacking.values().copied().collect()).await?;
+        let are_at_hand = happened
+            .iter()
+            .all(|it| matches!(it.event, Event::Entry { .. } | Event::Payment(_)));
+        let mut session = match are_at_hand {
+            true => self.database.as_saved().read().await?,
+            false => self.database.read().await?,
+        };
+        let mut texts = self
+            .tell(&mut session, &happened, happenings, &mut lacking)
+            .await?;
+        // In the same read, or details that came between the two would be neither in a body nor waited for.
+        let mut awaited = being_recalled(&mut session, lacking.values().copied().collect()).await?;
+        if !lacking.is_empty() {
+            // Only a ledger's save finds out what must be recalled.
+            let saved = read_head(&mut session).await?.last.sequence;
+            let unsaved = happened.iter().filter(|it| it.ledger > saved);
+            awaited.extend(unsaved.filter_map(|it| lacking.get(&it.id)));
+        }
         let mut body = |run: &Run, id: &String| match run.body.clone().or_else(|| texts.remove(id))
         {
             None => Body::Missing,
@@ -133,6 +158,7 @@ impl Books {
         &self,
         session: &mut Session,
         happened: &[Happened<'_>],
+        at_hand: &Happenings,
         lacking: &mut HashMap<String, Hash>,
     ) -> Result<HashMap<String, String>> {
         let assets = happened.iter().flat_map(|it| match it.event {
@@ -190,7 +216,7 @@ impl Books {
         }
         let (about, places): (Vec<_>, Vec<_>) = entries.into_iter().unzip();
         for (entry, it) in self
-            .entries_at(session, &places)
+            .entries_at(session, &places, at_hand)
             .await?
             .into_iter()
             .zip(about)
@@ -199,8 +225,9 @@ impl Books {
             lacking.extend(lost.map(|entry| (it.id.clone(), entry.ledger_payment)));
             bodies.extend(entry.map(|entry| it.told_as(kind_of(entry.kind), entry)));
         }
-        let answers: Vec<Answered> =
-            find(session, &Vec::from_iter(payments.values().map(|it| it.0))).await?;
+        let answers = at_hand
+            .answers(session, payments.values().map(|it| it.0).collect())
+            .await?;
         for payment in self.show_payments(session, &answers).await? {
             let (_, it) = payments[&payment.id];
             let kind = match payment.status {

@@ -6,26 +6,10 @@ use trellis_books::rows::Events;
 use super::Run;
 use crate::books::Books;
 use crate::books::tables::setting;
-use crate::database::{Cell, Result, Session};
+use crate::database::{Result, Session};
 
 /// A mark passes this many runs that have not been taken. Each takes 24 bytes of an append.
 const MOST_EXCEPTIONS: usize = 128;
-
-#[derive(sqlx::FromRow)]
-struct Place {
-    #[sqlx(try_from = "Cell")]
-    ledger: u64,
-    #[sqlx(try_from = "Cell")]
-    place: u32,
-}
-
-#[derive(sqlx::FromRow)]
-struct Pending {
-    #[sqlx(try_from = "Cell")]
-    queued: u64,
-    #[sqlx(try_from = "Cell")]
-    unqueued: u64,
-}
 
 impl Books {
     /// From now on, events get webhooks.
@@ -34,8 +18,14 @@ impl Books {
         self.database.write().await?.execute(sql, vec![]).await
     }
 
-    /// Whether some events have no row yet.
-    pub async fn has_new_events(&self) -> Result<bool> {
+    /// Whether no event has to wait for its ledger to be saved.
+    pub fn has_all_news(&self) -> bool {
+        let saved = self.postings().borrow().last.sequence;
+        self.working.news.after(saved).is_some()
+    }
+
+    /// Whether some events may have no row yet.
+    pub(super) async fn has_new_events(&self) -> Result<bool> {
         let sql = "SELECT 1 FROM posted_events WHERE ledger >= (SELECT ledger FROM webhook_cursor) LIMIT 1";
         let mut session = self.database.even_if_behind().read().await?;
         Ok(session.first::<()>(sql, vec![]).await?.is_some())
@@ -44,7 +34,8 @@ impl Books {
     /// A delivery mark that is true, if that says more than the log's.
     pub async fn next_delivery_mark(&self) -> Result<Option<DeliveryMark>> {
         let mut session = self.database.as_saved().read().await?;
-        let cursor = read_cursor(&mut session, "").await?;
+        let ledger = read_cursor(&mut session, "").await?;
+        let cursor = Cursor { ledger, index: 0 };
         // Without the concatenation, the planner would go through the taken ones by their ids.
         let sql = "SELECT * FROM webhooks WHERE due_ms IS NOT NULL AND taken_ms IS NULL AND body IS NULL ORDER BY id || '' LIMIT $1";
         let most = MOST_EXCEPTIONS as u64 + 1;
@@ -67,40 +58,38 @@ impl Books {
     }
 }
 
+/// Events that were sent before their ledger was saved count until the cursor has passed it, which takes up to a second.
 pub async fn pending(session: &mut Session) -> Result<u64> {
-    let (cursor, mark) = (read_cursor(session, "").await?, read_mark(session).await?);
-    let from = cursor.max(mark.before);
-    let excepted = mark.but.iter().filter(|it| it.1 >= cursor);
+    let (ledger, mark) = (read_cursor(session, "").await?, read_mark(session).await?);
+    let from = mark.before.max(Cursor { ledger, index: 0 });
+    let sql = "SELECT CAST((SELECT COALESCE(SUM(events), 0) FROM webhooks WHERE due_ms IS NOT NULL AND (id < $2 OR body IS NOT NULL)) AS BIGINT),
+            CAST((SELECT COALESCE(SUM(events), 0) FROM posted_events WHERE ledger >= $1) AS BIGINT), is_passing FROM webhook_cursor";
+    let params = vec![from.ledger.into(), Events::ids_from(ledger).as_str().into()];
+    let (queued, unqueued, is_passing): (i64, i64, i64) = session.one(sql, params).await?;
+    let excepted = mark
+        .but
+        .iter()
+        .filter(|it| (ledger..from.ledger).contains(&it.0.ledger));
     let excepted: u64 = excepted
-        .map(|it| u64::from(it.1.index.saturating_sub(it.0.max(cursor).index)) + 1)
+        .map(|it| u64::from(it.1.index.abs_diff(it.0.index)) + 1)
         .sum();
-    let sql = "SELECT (SELECT COALESCE(SUM(events), 0) FROM webhooks WHERE due_ms IS NOT NULL)
-                + (SELECT $2 * (1 - is_passing) FROM webhook_cursor) AS queued,
-            (SELECT COALESCE(SUM(events), 0) FROM posted_events, webhook_cursor WHERE posted_events.ledger >= $1 AND is_passing = 0) AS unqueued";
-    let Pending { queued, unqueued } = session
-        .one(sql, vec![from.ledger.into(), excepted.into()])
-        .await?;
-    Ok(queued + unqueued.saturating_sub(from.index.into()))
+    let unqueued = unqueued.unsigned_abs().saturating_sub(from.index.into()) + excepted;
+    Ok(queued.unsigned_abs() + if is_passing == 0 { unqueued } else { 0 })
 }
 
-/// Excludes other transactions that change runs, until this one ends.
-pub(super) async fn lock_cursor(session: &mut Session) -> Result<Cursor> {
+/// The first ledger that may have events with no row. It excludes other transactions that change runs, until this one ends.
+pub(super) async fn lock_cursor(session: &mut Session) -> Result<u64> {
     read_cursor(session, session.either("FOR UPDATE", "")).await
 }
 
-async fn read_cursor(session: &mut Session, lock: &str) -> Result<Cursor> {
-    let sql = format!("SELECT ledger, place FROM webhook_cursor {lock}");
-    let Place { ledger, place } = session.one(&sql, vec![]).await?;
-    Ok(Cursor {
-        ledger,
-        index: place,
-    })
+async fn read_cursor(session: &mut Session, lock: &str) -> Result<u64> {
+    let sql = format!("SELECT ledger FROM webhook_cursor {lock}");
+    Ok(session.one::<(i64,)>(&sql, vec![]).await?.0.unsigned_abs())
 }
 
-pub(super) async fn write_cursor(session: &mut Session, cursor: Cursor) -> Result<()> {
-    let sql = "UPDATE webhook_cursor SET ledger = $1, place = $2, is_passing = 0";
-    let params = vec![cursor.ledger.into(), u64::from(cursor.index).into()];
-    session.execute(sql, params).await
+pub(super) async fn write_cursor(session: &mut Session, ledger: u64) -> Result<()> {
+    let sql = "UPDATE webhook_cursor SET ledger = $1, is_passing = 0";
+    session.execute(sql, vec![ledger.into()]).await
 }
 
 pub(super) async fn read_mark(session: &mut Session) -> Result<DeliveryMark> {

@@ -13,9 +13,9 @@ mod replay;
 use serde::Serialize;
 use trellis_books::rows::Events;
 
-pub use self::bodies::{Body, Happenings};
+pub use self::bodies::Body;
 pub(super) use self::cursor::pending;
-pub use self::queue::Fate;
+pub use self::queue::{Fate, Leased};
 pub use self::replay::{ReplayRequest, Replayed, WebhookPage};
 use crate::database::{Cell, Key};
 

@@ -1,21 +1,22 @@
 //! Which webhooks to send next, and what became of them.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
 
 use serde_json::json;
-use trellis_books::records::Cursor;
 use trellis_books::rows::Events;
 
 use super::cursor::{lock_cursor, read_mark, write_cursor};
 use super::{ROWS_AT_ONCE, RUN, Run};
-use crate::books::Books;
+use crate::books::news::News;
 use crate::books::tables::decode;
+use crate::books::{Books, read_head};
 use crate::config::MAX_BATCH_SIZE;
 use crate::database::{Result, Session};
 
 /// Thirty days.
 const KEEP_MS: u64 = 30 * 86_400_000;
-const LEDGERS_AT_ONCE: u64 = 1_000;
+const LEDGERS_AT_ONCE: usize = 1_000;
 
 /// What became of an event that was leased.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -25,16 +26,18 @@ pub enum Fate {
     Untried { due_ms: u64 },
 }
 
+pub struct Leased {
+    pub runs: Vec<Run>,
+    /// Whether more could be leased at once.
+    pub has_more: bool,
+}
+
 impl Books {
-    /// Takes about `limit` events that are due, and new ones too if the books `have_caught_up`. Until then a later ledger
+    /// Takes about `limit` events that are due, and new ones too if the books have caught up. Until then a later ledger
     /// may still say that those were taken. All fall due again at `until_ms`, in case this gateway dies with them.
-    pub async fn lease_webhooks(
-        &self,
-        now_ms: u64,
-        until_ms: u64,
-        limit: usize,
-        have_caught_up: bool,
-    ) -> Result<Vec<Run>> {
+    pub async fn lease_webhooks(&self, now_ms: u64, until_ms: u64, limit: usize) -> Result<Leased> {
+        // It fails for books that are behind, which may still have details that were erased.
+        let saved = read_head(&mut self.database.as_saved().read().await?).await?;
         let mut session = self.database.transaction().await?;
         let cursor = lock_cursor(&mut session).await?;
         let due = format!(
@@ -50,40 +53,70 @@ impl Books {
         let params = vec![now_ms.into(), until_ms.into(), (limit as u64).into()];
         let mut leased: Vec<Run> = session.query(&sql, params).await?;
         leased.sort_by(|a, b| (a.body.is_none(), &a.id).cmp(&(b.body.is_none(), &b.id)));
-        if have_caught_up {
+        let again = leased.iter().map(|it| it.events as usize).sum();
+        let mut has_more = again >= limit || leased.len() == ROWS_AT_ONCE;
+        if self.is_recent(&saved) {
             // However many keep failing, new ones join the queue.
-            let again = leased.iter().map(|it| it.events as usize).sum();
             let room = limit.saturating_sub(again).max(limit.div_ceil(8));
-            leased.extend(
-                self.enqueue(&mut session, cursor, room, (now_ms, until_ms))
-                    .await?,
-            );
+            let unsaved = self
+                .working
+                .news
+                .after(saved.last.sequence)
+                .unwrap_or_default();
+            let new = self
+                .enqueue(&mut session, cursor, room, &unsaved, (now_ms, until_ms))
+                .await?;
+            leased.extend(new.runs);
+            has_more |= new.has_more;
         }
         session.commit().await?;
-        Ok(leased)
+        Ok(Leased {
+            runs: leased,
+            has_more,
+        })
     }
 
-    /// Gives rows to up to `room` events from `cursor` on, and returns those that must be sent. The rest, which the delivery
-    /// mark covers, count as taken now. So a replay since any earlier time has them.
+    /// Gives rows to the events of whole ledgers from `cursor` on, until they are `room`, and returns those that must be sent.
+    /// The rest, which the delivery mark covers, count as taken now. So a replay since any earlier time has them.
+    ///
+    /// The cursor passes no `unsaved` ledger, since the books may yet follow another chain from there.
     async fn enqueue(
         &self,
         session: &mut Session,
-        mut cursor: Cursor,
-        mut room: usize,
+        mut cursor: u64,
+        room: usize,
+        unsaved: &[Arc<News>],
         (now_ms, until_ms): (u64, u64),
-    ) -> Result<Vec<Run>> {
-        let ledgers = events_from(session, cursor, room).await?;
-        if ledgers.is_empty() {
-            return Ok(Vec::new());
+    ) -> Result<Leased> {
+        let (saved, account) = (events_from(session, cursor, room).await?, self.address());
+        let has_more = saved.len() == LEDGERS_AT_ONCE
+            || saved.iter().map(|it| it.events.len()).sum::<usize>() >= room;
+        if let Some(last) = saved.last() {
+            cursor = last.ledger.sequence + 1;
+            write_cursor(session, cursor).await?;
         }
-        let (mark, account, mut runs) = (read_mark(session).await?, self.address(), Vec::new());
-        for ledger in &ledgers {
-            let mut new = ledger.numbered(&account).skip_while(|it| it.0 < cursor);
-            let queued = new.by_ref().take(room);
-            let queued = Vec::from_iter(queued.map(|(place, id, _)| (id, mark.covers(place))));
-            let left_out = new.next().map(|it| it.0);
+        let unsaved = unsaved
+            .iter()
+            .map(|it| &it.events)
+            .filter(|it| !has_more && it.ledger.sequence >= cursor);
+        let with_first_id = |it| Some((Events::numbered(it, &account).next()?.1, it));
+        let mut ledgers =
+            BTreeMap::from_iter(saved.iter().chain(unsaved).filter_map(with_first_id));
+        for (id,) in session
+            .query_by::<(String,)>("SELECT id", RUN, ledgers.keys().cloned().collect(), "")
+            .await?
+        {
+            ledgers.remove(&id);
+        }
+        let (mark, mut runs) = (read_mark(session).await?, Vec::new());
+        for ledger in ledgers.into_values() {
+            let events = Vec::from_iter(
+                ledger
+                    .numbered(&account)
+                    .map(|(place, id, _)| (id, mark.covers(place))),
+            );
             let is_recent = ledger.close_time_ms.saturating_add(KEEP_MS) > now_ms;
-            let alike = queued.chunk_by(|a, b| a.1 == b.1);
+            let alike = events.chunk_by(|a, b| a.1 == b.1);
             for run in alike.flat_map(|it| it.chunks(MAX_BATCH_SIZE)) {
                 let (id, is_taken) = run[0].clone();
                 runs.extend((is_recent || !is_taken).then_some(Run {
@@ -95,19 +128,10 @@ impl Books {
                     taken_ms: is_taken.then_some(now_ms),
                 }));
             }
-            room -= queued.len();
-            cursor = left_out.unwrap_or(Cursor {
-                ledger: ledger.ledger.sequence + 1,
-                index: 0,
-            });
-            if room == 0 {
-                break;
-            }
         }
         session.insert(RUN.table, &runs).await?;
-        write_cursor(session, cursor).await?;
         runs.retain(|it| it.due_ms.is_some());
-        Ok(runs)
+        Ok(Leased { runs, has_more })
     }
 
     /// Keeps the `leased` runs this gateway's until `until_ms`.
@@ -177,7 +201,7 @@ impl Books {
             if session.first::<()>(sql, vec![]).await?.is_none() {
                 break;
             }
-            self.enqueue(&mut session, cursor, ROWS_AT_ONCE, (now_ms, now_ms))
+            self.enqueue(&mut session, cursor, ROWS_AT_ONCE, &[], (now_ms, now_ms))
                 .await?;
             session.commit().await?;
         }
@@ -188,13 +212,16 @@ impl Books {
 }
 
 /// The first ledgers from `cursor` on that have `wanted` events together.
-async fn events_from(session: &mut Session, cursor: Cursor, wanted: usize) -> Result<Vec<Events>> {
+async fn events_from(session: &mut Session, cursor: u64, wanted: usize) -> Result<Vec<Events>> {
     let sql = "SELECT body FROM (
             SELECT ledger, SUM(events) OVER (ORDER BY ledger) - events AS earlier
             FROM (SELECT ledger, events FROM posted_events WHERE ledger >= $1 ORDER BY ledger LIMIT $2) AS next
         ) AS counted JOIN posted_events USING (ledger) WHERE earlier < $3 ORDER BY ledger";
-    let end = u64::from(cursor.index) + wanted as u64;
-    let params = vec![cursor.ledger.into(), LEDGERS_AT_ONCE.into(), end.into()];
+    let params = vec![
+        cursor.into(),
+        (LEDGERS_AT_ONCE as u64).into(),
+        (wanted as u64).into(),
+    ];
     let rows: Vec<(String,)> = session.query(sql, params).await?;
     rows.iter().map(|(body,)| decode(body)).collect()
 }

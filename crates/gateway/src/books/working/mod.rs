@@ -20,6 +20,7 @@ pub use self::state::{Lag, State, Unsaved};
 use super::details;
 use super::loading::{read_head, with_rows};
 use super::memory::Trust;
+use super::news::LatestNews;
 use crate::database::{Database, DatabaseError, Needed, Patience, Result, Session};
 
 pub struct WorkingSet {
@@ -31,6 +32,7 @@ pub struct WorkingSet {
     postings: RwLock<()>,
     head: watch::Sender<Arc<Head>>,
     lag: watch::Sender<Lag>,
+    pub news: LatestNews,
 }
 
 impl WorkingSet {
@@ -41,6 +43,7 @@ impl WorkingSet {
             postings: RwLock::default(),
             head: watch::Sender::new(head),
             lag: watch::Sender::default(),
+            news: LatestNews::default(),
         }
     }
 
@@ -176,8 +179,14 @@ impl WorkingSet {
                 block_in_place(|| {
                     let posted = attempt(&mut state.rows, |rows| post(rows, &run))?;
                     Ok(posted.map(|posted| {
-                        let Unsaved { step, changes, .. } =
-                            state.note_posting(posted, trust.cloned());
+                        let Unsaved {
+                            step,
+                            head,
+                            changes,
+                            posted,
+                            ..
+                        } = state.note_posting(posted, trust.cloned());
+                        self.news.add(head, posted, changes);
                         let addresses =
                             changes.addresses.changes().filter_map(|it| it.row.cloned());
                         (
