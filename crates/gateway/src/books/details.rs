@@ -11,7 +11,7 @@ use trellis_books::{Table, Text};
 use trellis_ledger::Hash;
 
 use super::batcher::Batcher;
-use crate::database::{Cell, Database, Key, Result, Session};
+use crate::database::{Cell, Columns, Database, Key, Result, Session};
 use crate::error::Reply;
 use crate::ivms101::Person;
 use crate::model::Particulars;
@@ -89,13 +89,11 @@ pub struct Details {
 
 impl Details {
     pub fn new(database: &Database) -> Details {
-        let write = async |database: Database, mut rows: Vec<DetailsRow>| {
+        let write = async |database: Database, rows: Vec<DetailsRow>| {
             let hashes = Vec::from_iter(rows.iter().map(|row| row.id));
-            // Twins that write the same rows in two orders would wait for each other.
-            rows.sort_by_key(|row| row.id);
-            (database.write().await?)
-                .upsert(DETAILS_ID.table, &rows, "ON CONFLICT DO NOTHING")
-                .await?;
+            let mut session = database.write().await?;
+            insert(&mut session, &rows).await?;
+            session.commit().await?;
             Ok(hashes)
         };
         let read = async |database: Database, hashes: Vec<Hash>| {
@@ -116,6 +114,26 @@ impl Details {
     pub async fn get(&self, hash: Hash) -> Reply<Option<String>> {
         self.reads.ask(hash).await
     }
+}
+
+/// Passes over those that are there already.
+pub(super) async fn insert(session: &mut Session, rows: &[DetailsRow]) -> Result<()> {
+    let (mut rows, mut columns) = (Vec::from_iter(rows), Columns::default());
+    // Twins that write the same rows in two orders would wait for each other.
+    rows.sort_by_key(|it| it.id);
+    for it in rows {
+        columns
+            .row()
+            .text("id", it.id)
+            .text("customer", &it.customer)
+            .integer("ledger", it.ledger)
+            .text("salt", it.salt)
+            .text("details", &it.details)
+            .optional_text("phone", it.phone.as_ref());
+    }
+    session
+        .upsert_columns(DETAILS_ID.table, columns, "ON CONFLICT DO NOTHING")
+        .await
 }
 
 pub async fn find(session: &mut Session, hashes: Vec<Hash>) -> Result<HashMap<Hash, String>> {

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 use serde_json::value::to_raw_value;
-use tokio::sync::{Semaphore, mpsc, oneshot};
-use tokio::time::{sleep, timeout};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::time::{Instant, sleep_until, timeout};
 use trellis_books::Id;
 use trellis_ledger::PublicKey;
 
@@ -35,6 +35,10 @@ const PATIENT: Lane = Lane {
     messages_at_once: 64,
     holding: HOLDING_TIME,
 };
+/// The offers of one append come within about this time, so the first waits for the rest.
+const BURST_TIME: Duration = Duration::from_millis(1);
+/// To or through one partner. The account has room for 32,768, so two partners that hang leave a quarter to the others.
+const REMITTANCES_AT_ONCE: usize = 12_288;
 const WAITING_QUESTIONS: usize = 16_384;
 
 type Reply<T> = Result<T, ApiError>;
@@ -60,6 +64,7 @@ struct Partner {
     link: Arc<Link>,
     prompt: mpsc::Sender<Asked>,
     patient: mpsc::Sender<Asked>,
+    remittances: Arc<Semaphore>,
 }
 
 pub struct Partners {
@@ -88,6 +93,7 @@ impl Partners {
                     link,
                     prompt,
                     patient,
+                    remittances: Semaphore::new(REMITTANCES_AT_ONCE).into(),
                 },
             )
         };
@@ -107,6 +113,12 @@ impl Partners {
             return Ok(self.books.address());
         }
         Ok((link.greeting().await?.account).address(&self.books.network(), firm))
+    }
+
+    /// To be held while a remittance that needs `firm` is under way (a bulkhead).
+    pub fn place_at(&self, firm: &str) -> Reply<OwnedSemaphorePermit> {
+        let place = self.partner(firm)?.remittances.clone().try_acquire_owned();
+        place.map_err(|_| unavailable(firm, "too many remittances wait for it"))
     }
 
     pub async fn look_up(&self, firm: &str, payee: &str) -> Reply<Payee> {
@@ -206,9 +218,11 @@ async fn read<T: DeserializeOwned>(firm: &str, answer: oneshot::Receiver<Reply<J
 /// Runs until the outbox is dropped.
 async fn send_all(firm: String, link: Arc<Link>, lane: Lane, mut waiting: mpsc::Receiver<Asked>) {
     let (places, mut left_over) = (Arc::new(Semaphore::new(lane.messages_at_once)), None);
+    let mut not_before = Instant::now();
     while let Ok(place) = places.clone().acquire_owned().await {
         if left_over.is_none() {
             left_over = waiting.recv().await;
+            sleep_until(not_before.max(Instant::now() + BURST_TIME)).await;
         }
         let Some(first) = left_over else { return };
         let message;
@@ -218,9 +232,7 @@ async fn send_all(firm: String, link: Arc<Link>, lane: Lane, mut waiting: mpsc::
             send(&firm, &link, lane, message).await;
             drop(place);
         });
-        if left_over.is_none() {
-            sleep(lane.gathering).await;
-        }
+        not_before = Instant::now() + lane.gathering;
     }
 }
 

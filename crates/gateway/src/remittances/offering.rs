@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::{SetOnce, mpsc};
+use tokio::sync::{OwnedSemaphorePermit, SetOnce, mpsc};
 use tokio::time::{Instant, timeout};
 use trellis_books::records::{Answer, Cancellation, Status};
 use trellis_books::rows::Answered;
@@ -45,6 +45,8 @@ pub struct Plan {
     pub exchange: Option<Exchange>,
     /// The order's.
     pub details: Hash,
+    /// One at each of the other parties.
+    pub places: Vec<OwnedSemaphorePermit>,
     objection: Mutex<Option<Objection>>,
     /// What the payee's firm has said of the payee, once the books have that.
     described: SetOnce<Option<Box<Person>>>,
@@ -71,6 +73,7 @@ impl Plan {
             announcement,
             exchange,
             details: Hash::default(),
+            places: Vec::new(),
             objection: Mutex::default(),
             described: SetOnce::new(),
             abandoned: SetOnce::new(),

@@ -149,6 +149,16 @@ impl Remittances {
             announcement,
             exchange,
         );
+        let desk = plan
+            .exchange
+            .as_ref()
+            .map(|it| &it.desk)
+            .filter(|it| *it != firm);
+        let places = desk
+            .into_iter()
+            .chain([firm])
+            .map(|it| partners.place_at(it));
+        plan.places = places.collect::<Reply<_>>()?;
         (order.received, order.fee) = (received.into(), fee);
         order.purpose = remittance.request.pays_request.map(Purpose::Request);
         order.quote = remittance.quote.as_ref().map(|it| Id::of(it.nonce));

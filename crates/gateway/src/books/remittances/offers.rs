@@ -9,7 +9,7 @@ use trellis_books::{Id, Text};
 use trellis_ledger::Hash;
 
 use crate::books::batcher::Batcher;
-use crate::books::details::{DETAILS_ID, DetailsRow};
+use crate::books::details::{self, DETAILS_ID, DetailsRow};
 use crate::books::{Books, read_head, tables};
 use crate::database::{Database, Key, Result, Session};
 use crate::error::Reply;
@@ -50,21 +50,21 @@ impl Offered<'_> {
 
 impl Offers {
     pub fn new(books: &Books) -> Offers {
-        let write = async |database: Database, mut offers: Vec<(DetailsRow, Id, u64)>| {
-            // Twins that write the same rows in two orders would wait for each other.
-            offers.sort_by_key(|(row, ..)| row.id);
-            let details = Vec::from_iter(offers.iter().map(|(row, ..)| row));
+        let write = async |database: Database, offers: Vec<(DetailsRow, Id, u64)>| {
             let listed: Listed = offers
                 .iter()
                 .map(|(row, reference, _)| (row.id, *reference))
                 .collect();
             let expires_ms = offers.iter().map(|(.., ms)| *ms).max().unwrap_or_default();
             let group = json!({ "id": Id(rand::random()), "expires_ms": expires_ms, "body": tables::encode(&listed) });
-            let (mut session, once) = (database.transaction().await?, "ON CONFLICT DO NOTHING");
-            session.upsert(DETAILS_ID.table, &details, once).await?;
+            let (mut session, rows) = (
+                database.transaction().await?,
+                Vec::from_iter(offers.into_iter().map(|it| it.0)),
+            );
+            details::insert(&mut session, &rows).await?;
             session.insert(OFFER.table, &[group]).await?;
             session.commit().await?;
-            Ok(vec![(); offers.len()])
+            Ok(vec![(); rows.len()])
         };
         let database = books.database.clone();
         Offers(Batcher::new(move |offers| write(database.clone(), offers)))

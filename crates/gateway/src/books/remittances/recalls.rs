@@ -12,7 +12,7 @@ use trellis_ledger::Hash;
 
 use super::offers::{Offered, RECALL, describe};
 use super::refunds::read_id;
-use crate::books::details::{self, DETAILS_ID, DetailsRow};
+use crate::books::details::{self, DetailsRow};
 use crate::books::{Books, tables};
 use crate::clock::now_ms;
 use crate::database::{Cell, Key, Result, Session};
@@ -191,9 +191,7 @@ impl Books {
                 put_off.push(lost);
             }
         }
-        session
-            .upsert(DETAILS_ID.table, &rows, "ON CONFLICT DO NOTHING")
-            .await?;
+        details::insert(&mut session, &rows).await?;
         describe(&mut session, &payees).await?;
         session.insert(RECALL.table, &put_off).await?;
         session.commit().await
