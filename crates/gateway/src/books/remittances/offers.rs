@@ -15,10 +15,6 @@ use crate::database::{Database, Key, Result, Session};
 use crate::error::Reply;
 use crate::model::Particulars;
 
-pub(super) const RECALL: Key = Key {
-    table: "recalls",
-    column: "details",
-};
 const OFFER: Key = Key {
     table: "offers",
     column: "id",
@@ -90,13 +86,9 @@ pub(super) async fn describe(session: &mut Session, payees: &[(Hash, String)]) -
     let rows = payees
         .iter()
         .map(|(id, payee)| json!({ "id": id, "beneficiary": payee }));
-    let sql = "UPDATE personal_details SET beneficiary = given.beneficiary FROM given WHERE personal_details.id = given.id
-        RETURNING personal_details.id";
-    let whole: Vec<(String,)> = session
-        .query_given(DETAILS_ID.table, &Vec::from_iter(rows), sql, vec![])
-        .await?;
+    let sql = "UPDATE personal_details SET beneficiary = given.beneficiary FROM given WHERE personal_details.id = given.id";
     session
-        .delete(RECALL, whole.into_iter().map(|(id,)| id).collect())
+        .execute_given(DETAILS_ID.table, &Vec::from_iter(rows), sql)
         .await
 }
 

@@ -10,7 +10,7 @@ use trellis_books::rows::{Answered, Counterparty};
 use trellis_books::{Id, Posted, Text};
 use trellis_ledger::Hash;
 
-use super::offers::{Offered, RECALL, describe};
+use super::offers::{Offered, describe};
 use super::refunds::read_id;
 use crate::books::details::{self, DetailsRow};
 use crate::books::{Books, tables};
@@ -18,12 +18,24 @@ use crate::clock::now_ms;
 use crate::database::{Cell, Key, Result, Session};
 use crate::model::Particulars;
 
+const RECALL: Key = Key {
+    table: "recalls",
+    column: "details",
+};
 /// Until then, the answer of the payee's firm may just be on its way.
 const FIRST_PAUSE_MS: u64 = 1_000;
 /// The pause doubles up to about nine hours.
 const MOST_DOUBLINGS: u64 = 15;
 /// How long a webhook or a review waits for details, before it goes on without them.
 const AWAITED_MS: u64 = 15_000;
+
+/// SQL for whether the database has all details of the row `lost`. They can come while its ledger is being saved, or later.
+fn is_whole(lost: &str) -> String {
+    format!(
+        "(SELECT 1 FROM personal_details AS kept
+            WHERE kept.id = {lost}.details AND ({lost}.is_credit = 1 OR kept.beneficiary IS NOT NULL)) IS NOT NULL"
+    )
+}
 
 /// A remittance or a refund, by what the firm that is asked calls it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -105,12 +117,13 @@ pub(super) async fn note_lost(
             }),
             _ => None,
         });
-    let sql = "INSERT INTO recalls SELECT details, firm, customer, ledger, reference, is_credit, noted_ms, attempts, due_ms FROM given
-        WHERE NOT EXISTS (SELECT 1 FROM personal_details AS kept
-            WHERE kept.id = given.details AND (given.is_credit = 1 OR kept.beneficiary IS NOT NULL))
-        ON CONFLICT DO NOTHING";
+    let sql = format!(
+        "INSERT INTO recalls SELECT details, firm, customer, ledger, reference, is_credit, noted_ms, attempts, due_ms FROM given
+        WHERE NOT ({}) ON CONFLICT DO NOTHING",
+        is_whole("given")
+    );
     session
-        .execute_given(RECALL.table, &Vec::from_iter(rows), sql)
+        .execute_given(RECALL.table, &Vec::from_iter(rows), &sql)
         .await?;
     for (customer, ledger) in &posted.erased {
         let sql = "DELETE FROM recalls WHERE customer = $1 AND ledger <= $2";
@@ -128,8 +141,12 @@ pub async fn being_recalled(session: &mut Session, transfers: Vec<Hash>) -> Resu
         column: "reference",
         ..RECALL
     };
+    let (references, still) = (
+        transfers.iter().map(reference).collect(),
+        format!("AND NOT ({})", is_whole("recalls")),
+    );
     let lost: Vec<Lost> = session
-        .select(by_reference, transfers.iter().map(reference).collect())
+        .query_by("SELECT *", by_reference, references, &still)
         .await?;
     let recent = lost
         .into_iter()
@@ -148,14 +165,36 @@ impl Books {
 
     /// Up to `most` of those that it is time to ask `firm` for.
     pub async fn due_recalls(&self, firm: &str, most: usize) -> Result<Vec<(Lost, Sought)>> {
-        let mut session = self.database.read().await?;
-        let sql = "SELECT * FROM recalls WHERE firm = $1 AND due_ms <= $2 ORDER BY due_ms, ledger LIMIT $3";
-        let lost: Vec<Lost> = session
-            .query(
-                sql,
-                vec![firm.into(), now_ms().into(), (most as u64).into()],
-            )
-            .await?;
+        let lost = loop {
+            let sql = "SELECT * FROM recalls WHERE firm = $1 AND due_ms <= $2 ORDER BY due_ms, ledger LIMIT $3";
+            let params = vec![firm.into(), now_ms().into(), (most as u64).into()];
+            let mut due: Vec<Lost> = self
+                .database
+                .as_saved()
+                .read()
+                .await?
+                .query(sql, params)
+                .await?;
+            if due.is_empty() {
+                return Ok(Vec::new());
+            }
+            let (hashes, whole) = (
+                due.iter().map(|it| it.details).collect(),
+                format!("AND {} RETURNING *", is_whole("recalls")),
+            );
+            let needless: Vec<Lost> = self
+                .database
+                .write()
+                .await?
+                .query_by("DELETE", RECALL, hashes, &whole)
+                .await?;
+            let needless = HashSet::<_>::from_iter(needless.iter().map(|it| it.details));
+            due.retain(|it| !needless.contains(&it.details));
+            if !due.is_empty() {
+                break due;
+            }
+        };
+        let mut session = self.database.as_saved().read().await?;
         let references = Vec::from_iter(lost.iter().filter_map(|it| read_id(&it.reference)));
         let received = tables::find::<Received>(&mut session, &references).await?;
         let name = |lost: Lost| {
