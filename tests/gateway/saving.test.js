@@ -63,6 +63,22 @@ test("payments go on while a deposit to many customers is being saved, and a cra
   assert.deepEqual([await entries("payment"), await entries("deposit")], [2, staff.length + 1]);
 });
 
+test("webhooks wait for no save, and are the same once their ledger is saved", async (t) => {
+  const { firm, pay, hinder, release } = await open(t, "news");
+  const { receiver } = firm;
+  await hinder();
+  const payment = await pay("eve", "bea", "there");
+  assert.deepEqual(await receiver.expect("payment.confirmed", () => true), payment);
+  await receiver.expect("transfer.received", () => true);
+
+  await Promise.all(firm.gateways.map((gateway) => gateway.kill()));
+  await release();
+  for (const gateway of firm.gateways) gateway.start();
+  await firm.ready();
+  const { entries } = await firm.call("GET", "/v1/customers/bea/history");
+  assert.deepEqual([[await receiver.expect("transfer.received", () => true)], receiver.faults], [entries, []]);
+});
+
 test("no twin answers or refuses from before a payment that the other has confirmed and not saved", async (t) => {
   const { firm, liar, pay, hinder, release } = await open(t, "blind");
   await hinder();

@@ -21,6 +21,7 @@ CREATE TABLE inquiries (
     is_payout INTEGER NOT NULL DEFAULT 0, sender TEXT
 ) STRICT;
 CREATE UNIQUE INDEX inquiries_by_payee ON inquiries (firm, payee, COALESCE(customer, ''));
-CREATE INDEX inquiries_unpaid_by_time ON inquiries (firm, asked_ms) WHERE paid = 0;
+-- New entries are spread over a day's pages, and so take the places of those that have been paid.
+CREATE INDEX inquiries_unpaid_by_day ON inquiries (firm, (asked_ms / 86400000), payee) WHERE paid = 0;
 CREATE INDEX inquiries_unpaid_by_customer ON inquiries (customer, firm) WHERE paid = 0;
 CREATE VIEW disclosures AS SELECT asked_ms, firm, payee, customer, paid FROM inquiries;

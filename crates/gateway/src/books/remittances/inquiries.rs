@@ -20,6 +20,8 @@ use crate::error::Reply;
 
 /// An offer that is older has been paid, or never will be.
 const OFFER_MS: u64 = 15_000;
+/// As many as can be open, and as many again that are paid and not yet saved.
+const MOST_OFFERED: i64 = 2 * OPEN_PER_PARTNER as i64;
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
 pub struct Inquiry {
@@ -72,7 +74,7 @@ impl Unpaid {
         let has_names = self.all < self.most && !asker.is_payout;
         if own.copied().unwrap_or(0) >= free || !(has_names || asker.is_offer) {
             return Disclosure::Refused;
-        } else if !has_names && self.offered >= OPEN_PER_PARTNER.into() {
+        } else if !has_names && self.offered >= MOST_OFFERED {
             return Disclosure::Later;
         }
         self.count(asker.sender.clone(), 1, is_payable.into());
@@ -180,9 +182,10 @@ async fn known(
 
 /// Outside payouts, and in them.
 async fn count_unpaid(session: &mut Session, firm: &str, most: [u32; 2]) -> Result<[Unpaid; 2]> {
-    let sql =
-        "SELECT is_payout, sender, COUNT(*), COUNT(*) FILTER (WHERE is_offer = 1 AND asked_ms > $3)
-        FROM inquiries WHERE firm = $1 AND paid = 0 AND asked_ms > $2 GROUP BY is_payout, sender";
+    let sql = "SELECT is_payout, CASE WHEN NOT is_offered THEN sender END, COUNT(*), COUNT(*) FILTER (WHERE is_offered) FROM (
+            SELECT is_payout, sender, is_offer = 1 AND asked_ms > $3 AS is_offered FROM inquiries
+            WHERE firm = $1 AND paid = 0 AND asked_ms / 86400000 >= $2 / 86400000 AND asked_ms > $2
+        ) AS unpaid GROUP BY 1, 2";
     let since = |age_ms| now_ms().saturating_sub(age_ms).into();
     let counts: Vec<(i64, Option<String>, i64, i64)> = session
         .query(sql, vec![firm.into(), since(DAY_MS), since(OFFER_MS)])
@@ -208,8 +211,15 @@ pub(super) async fn mark_paid(session: &mut Session, entries: &[Entry]) -> Resul
         });
     let row = |(firm, customer)| json!({ "firm": firm, "customer": customer });
     let rows = Vec::from_iter(BTreeSet::from_iter(paid).into_iter().map(row));
-    let sql = "UPDATE inquiries SET paid = 1 FROM given
-        WHERE inquiries.customer = given.customer AND inquiries.firm = given.firm AND inquiries.paid = 0";
+    // As a join, PostgreSQL would compare each unpaid row with each given one, whenever its statistics say that none is unpaid.
+    let customers = session.either(
+        "= ANY (ARRAY (SELECT customer FROM given))",
+        "IN (SELECT customer FROM given)",
+    );
+    let sql = &format!(
+        "UPDATE inquiries SET paid = 1
+        WHERE customer {customers} AND paid = 0 AND ((customer, firm) IN (SELECT customer, firm FROM given)) IS TRUE"
+    );
     session.execute_given("inquiries", &rows, sql).await
 }
 

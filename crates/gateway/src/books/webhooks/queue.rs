@@ -205,7 +205,7 @@ impl Books {
                 .await?;
             session.commit().await?;
         }
-        let sql = "UPDATE webhook_cursor SET is_passing = 1, place = 0, ledger = COALESCE((SELECT MAX(ledger) FROM posted_events), 0) + 1
+        let sql = "UPDATE webhook_cursor SET is_passing = 1, ledger = COALESCE((SELECT MAX(ledger) FROM posted_events), 0) + 1
             WHERE is_passing = 0 OR ledger <= (SELECT MAX(ledger) FROM posted_events)";
         self.database.write().await?.execute(sql, vec![]).await
     }
