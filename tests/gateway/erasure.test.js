@@ -42,7 +42,7 @@ for (const kind of Object.keys(TABLES)) {
       }));
       await north.send("POST", "/v1/payments", usd("bea", "+12025550101", "nonsense"), { key: "late" });
       await north.call("PUT", "/v1/customers/%2B12025550102/controls", { blocked: false });
-      const sent = await north.settle("/v1/remittances", usd("+12025550102", "eve", "2", { firm: "east", originator: { naturalPerson: { name: { nameIdentifier: [{ primaryIdentifier: "Annika", naturalPersonNameIdentifierType: "LEGL" }] } } }, details: { purpose: "her rent" } }), { key: "rent" });
+      const sent = await north.settle("/v1/remittances", usd("+12025550102", "eve", "2", { firm: "east", originator: { naturalPerson: { name: { nameIdentifier: [{ primaryIdentifier: "Annika", naturalPersonNameIdentifierType: "LEGL" }] }, customerIdentification: "7" } }, details: { purpose: "her rent" } }), { key: "rent" });
       assert.equal(sent.status, "confirmed");
       await east.settle("/v1/remittances", usd("eve", "+12025550102", "1", { firm: "north" }));
       await north.receiver.expect("remittance.received", () => true);
