@@ -88,12 +88,7 @@ pub fn run(
             summary.misses.push(format!("{error:#}"));
             return Ok(None);
         }
-        let scheme = match &setting.workload.gateways {
-            Some(gateways) => Some(
-                Scheme::open(&setting, gateways, site.genesis.hash(), &site.folder, &logs).await?,
-            ),
-            None => None,
-        };
+        let scheme = Scheme::open(&setting, 0, site.genesis.hash(), &site.folder, &logs).await?;
         eprintln!("running for {:.0} s", setting.workload.duration_s());
         let record = play(
             &setting,

@@ -299,7 +299,11 @@ impl Setting {
     }
 
     pub fn url(&self, node: usize) -> String {
-        format!("http://{}:{}", self.host_of(node), self.link_port(node) + 1)
+        format!("http://{}", self.api_address(node))
+    }
+
+    pub fn api_address(&self, node: usize) -> String {
+        format!("{}:{}", self.host_of(node), self.link_port(node) + 1)
     }
 
     pub fn port_count(&self) -> u16 {
@@ -312,19 +316,21 @@ impl Setting {
     }
 
     /// Where the gateway at this place in the workload listens for its back end and its partners, and then where its two databases do.
-    pub fn gateway_addresses(&self, place: usize) -> [SocketAddr; 4] {
+    pub fn gateway_ports(&self, place: usize) -> [u16; 4] {
         let first = self.link_port(self.network.nodes.len()) + 4 * place as u16;
-        [0, 1, 2, 3].map(|it| (Ipv4Addr::LOCALHOST, first + it).into())
+        [0, 1, 2, 3].map(|it| first + it)
     }
 
-    /// Where the node listens for peers, and for clients. Only a run on loopback keeps to loopback.
+    /// A firm's gateway, its database and its back end are at the first host that carries its traffic.
+    pub fn gateway_host(&self, firm: usize) -> usize {
+        let carries = |host: &Host| host.firms.contains(&firm);
+        self.plan.hosts.iter().position(carries).unwrap_or(0)
+    }
+
+    /// Where the node listens for peers, and for clients.
     pub fn listen_at(&self, node: usize) -> (SocketAddr, SocketAddr) {
-        let loopback = self.host_of(node).parse().ok().filter(IpAddr::is_loopback);
-        let (address, port) = (
-            loopback.unwrap_or(Ipv4Addr::UNSPECIFIED.into()),
-            self.link_port(node),
-        );
-        ((address, port).into(), (address, port + 1).into())
+        let (host, port) = (self.host_of(node), self.link_port(node));
+        (listen_at(host, port), listen_at(host, port + 1))
     }
 
     /// The wallets of a host's load: as large a part of all as its traffic is.
@@ -397,6 +403,12 @@ fn node_arguments(plan: &Plan, network: &Network) -> anyhow::Result<Vec<Vec<Stri
         }
     }
     Ok(arguments)
+}
+
+/// Only a run on loopback keeps to loopback.
+pub fn listen_at(host: &str, port: u16) -> SocketAddr {
+    let loopback = host.parse().ok().filter(IpAddr::is_loopback);
+    (loopback.unwrap_or(Ipv4Addr::UNSPECIFIED.into()), port).into()
 }
 
 pub fn firm_called(network: &Network, name: &str) -> anyhow::Result<usize> {

@@ -12,20 +12,25 @@ use crate::load::Punctuality;
 use crate::measure::Latencies;
 use crate::workload::OrderKind;
 
-/// Returns how late the orders were begun, once the last is done. It fails at once if the load falls behind.
+/// Sends these back ends' orders, and returns how late they were begun once the last is done. It fails at once if the load falls behind.
 pub async fn dispatch(
     script: Arc<[Order]>,
     back_ends: Vec<Arc<BackEnd>>,
     clock: Clock,
 ) -> anyhow::Result<Latencies> {
-    let punctuality = Arc::new(Punctuality::of(script.len() as u64));
+    let sender = |order: &Order| back_ends.iter().find(|it| it.firm == order.payer.firm);
+    let punctuality = Arc::new(Punctuality::of(
+        script.iter().filter_map(sender).count() as u64
+    ));
     let (lateness, mut errands) = (Arc::<Mutex<Latencies>>::default(), JoinSet::new());
     for (number, &order) in (0..).zip(script.iter()) {
+        let Some(back_end) = sender(&order).cloned() else {
+            continue;
+        };
         if order.due >= clock.now() {
             clock.until(order.due).await;
         }
         punctuality.check()?;
-        let back_end = back_ends[usize::from(order.payer.firm)].clone();
         let (punctuality, lateness) = (punctuality.clone(), lateness.clone());
         let script = script.clone();
         errands.spawn(async move {

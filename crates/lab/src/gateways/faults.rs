@@ -1,5 +1,6 @@
 //! Carries out the faults of gateways, their databases, their webhooks' receivers and their links.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use rustix::process::Signal;
@@ -12,23 +13,34 @@ use crate::workload::{GatewayAction, GatewayFault};
 
 pub struct Target<'a> {
     pub firm: Firm,
-    pub back_end: &'a BackEnd,
-    /// Of all firms.
+    /// Both are this host's, which need not have the firm's.
     pub premises: &'a [Premises],
+    pub back_ends: &'a [Arc<BackEnd>],
 }
 
 impl Target<'_> {
     pub async fn suffer(&self, fault: &GatewayFault, clock: Clock) -> anyhow::Result<()> {
+        tokio::join!(
+            self.suffer_at_home(fault, clock),
+            self.suffer_on_links(fault, clock)
+        )
+        .0
+    }
+
+    async fn suffer_at_home(&self, fault: &GatewayFault, clock: Clock) -> anyhow::Result<()> {
+        let Some(place) = self.premises.iter().position(|it| it.firm == self.firm) else {
+            return Ok(());
+        };
         let Premises {
             gateway, database, ..
-        } = &self.premises[usize::from(self.firm)];
+        } = &self.premises[place];
         if let Some(lost_s) = fault.action.lost_s().filter(|it| *it > 0.0) {
             clock.until(micros(fault.at_s - lost_s)).await;
             database.cut_off_standby().await?;
         }
         clock.until(micros(fault.at_s)).await;
         let end = clock.until(micros(fault.at_s + fault.for_s));
-        let mood = &self.back_end.mood;
+        let mood = &self.back_ends[place].mood;
         match fault.action {
             GatewayAction::Kill {} => {
                 gateway.server.lock().kill();
@@ -62,6 +74,15 @@ impl Target<'_> {
                 end.await;
                 mood.lock().delay -= Duration::from_millis(delay_ms);
             }
+            GatewayAction::CutPartners {} | GatewayAction::LagPartners { .. } => {}
+        }
+        Ok(())
+    }
+
+    async fn suffer_on_links(&self, fault: &GatewayFault, clock: Clock) {
+        clock.until(micros(fault.at_s)).await;
+        let end = clock.until(micros(fault.at_s + fault.for_s));
+        match fault.action {
             GatewayAction::CutPartners {} => {
                 self.change_links(|link| link.cuts += 1);
                 end.await;
@@ -72,19 +93,18 @@ impl Target<'_> {
                 end.await;
                 self.change_links(|link| link.lag -= Duration::from_millis(delay_ms));
             }
+            _ => {}
         }
-        Ok(())
     }
 
     /// Both those that the firm calls by, and those that it is called by.
     fn change_links(&self, change: impl Fn(&mut Weather)) {
-        let outward = self.premises[usize::from(self.firm)].links.values();
-        let inward = self
-            .premises
-            .iter()
-            .filter_map(|it| it.links.get(&self.firm));
-        outward
-            .chain(inward)
-            .for_each(|link| link.weather.send_modify(&change));
+        for caller in self.premises {
+            let links = caller
+                .links
+                .iter()
+                .filter(|(called, _)| [caller.firm, **called].contains(&self.firm));
+            links.for_each(|(_, link)| link.weather.send_modify(&change));
+        }
     }
 }

@@ -3,25 +3,28 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 
 use super::usage::{LOAD, PhaseUsage};
 use super::waits::{Row, Waits};
 
 const FAILURES_SHOWN: usize = 8;
 
-/// `docs/lab.md` says what each means.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+/// `docs/lab-gateways.md` says what each means.
+#[derive(Clone, Debug, Serialize)]
 pub struct Figures {
     pub customers: u64,
     pub payers: u64,
     pub opening_s: f64,
+    pub stride: usize,
     #[serde(flatten)]
     pub waits: Waits,
     pub usage: Vec<PhaseUsage>,
     pub failures: BTreeMap<String, u64>,
     pub answers: usize,
     pub webhooks: usize,
+    pub balance_reads: u64,
+    pub balance_read_p99_s: f64,
     pub late_p99_s: f64,
     pub late_max_s: f64,
 }
@@ -43,6 +46,9 @@ impl Figures {
             "phase", "kind"
         );
         waits.rows.iter().for_each(print_row);
+        if self.stride > 1 {
+            println!("these are one in {} of the orders", self.stride);
+        }
         println!("the stages end with the ledger's proposal, the answer and the webhook");
         println!("\np99 s of each 5 s, by the payer's firm:");
         for (firm, p99s) in &waits.p99_s_by_time {
@@ -55,7 +61,7 @@ impl Figures {
         self.usage.iter().for_each(print_usage);
         println!(
             "{answers} answers, {webhooks} webhooks, and {} balances with a p99 of {:.2} s",
-            waits.balance_reads, waits.balance_read_p99_s
+            self.balance_reads, self.balance_read_p99_s
         );
         let mut failures = Vec::from_iter(&self.failures);
         failures.sort_by_key(|(_, count)| Reverse(**count));

@@ -7,8 +7,9 @@
 //! | `back_end`, `record` | Each firm's own programs, and what they are told |
 //! | `opening`, `dispatch` | Loading the customers, and then the open loop |
 //! | `check` | The replay of the accounts, and the promises |
-//! | `waits`, `figures` | The report |
-//! | `scheme` | All of that, in order |
+//! | `scheme` | One host's part of all that, in order |
+//! | `timings`, `outcome` | What that host hands back |
+//! | `waits`, `figures` | The report on all hosts |
 
 mod back_end;
 mod check;
@@ -16,6 +17,7 @@ mod dispatch;
 mod faults;
 mod figures;
 mod opening;
+mod outcome;
 mod patience;
 mod premises;
 mod record;
@@ -23,6 +25,7 @@ mod scheme;
 mod script;
 mod terms;
 mod threads;
+mod timings;
 mod usage;
 mod waits;
 
@@ -30,4 +33,5 @@ mod waits;
 mod tests;
 
 pub use figures::Figures;
-pub use scheme::{Outcome, Scheme};
+pub use outcome::{Outcome, judge};
+pub use scheme::Scheme;

@@ -26,7 +26,7 @@ use crate::workload::Gateways;
 const CUSTOMERS_AT_ONCE: usize = 16_000;
 /// A payment has up to 255 outputs, and one is its change.
 const DEPOSITS_IN_A_PAYMENT: usize = 254;
-const PAYMENTS_AT_ONCE: usize = 128;
+const PAYMENTS_AT_ONCE: usize = 64;
 const DESKS_FUNDS: u64 = 250 * FUNDS;
 const LIFETIME_MS: u64 = 100_000;
 
@@ -44,25 +44,23 @@ type Payee = (Customer, PublicKey);
 impl Opening {
     /// Returns the deposits, once the ledger has them.
     pub async fn carry_out(self) -> anyhow::Result<Vec<Credit>> {
-        let desk = desk_customer(&self.gateways);
-        let at_desk = &self.back_ends[usize::from(desk.firm)];
-        let desk = vec![add_customer(at_desk.clone(), desk.number).await?];
-        let rate = json!({"rate": SHILLINGS_A_DOLLAR.to_string()});
-        put(at_desk, "/v1/rates/USD/KES".into(), rate).await?;
-        let payers = try_join_all(self.back_ends.iter().map(|it| self.add_customers(it))).await?;
+        let firms = self.back_ends.iter().map(|it| self.open_firm(it));
+        Ok(try_join_all(firms).await?.concat())
+    }
 
-        let (payers, mut payments) = (payers.concat(), Vec::new());
-        for (asset, amount, payees) in [(KES, DESKS_FUNDS, &desk), (USD, FUNDS, &payers)] {
-            let mut wallets = self.wallets_with(asset);
-            for payees in payees.chunks(DEPOSITS_IN_A_PAYMENT) {
-                let wallet = wallets.next().context("too few wallets have money")?;
-                payments.push(self.deposit(wallet, payees, Money { asset, amount }));
-            }
+    async fn open_firm(&self, back_end: &Arc<BackEnd>) -> anyhow::Result<Vec<Credit>> {
+        let payers = self.add_customers(back_end).await?;
+        let payments = |firm| (self.gateways.payers(firm) as usize).div_ceil(DEPOSITS_IN_A_PAYMENT);
+        let of_earlier_firms = (0..back_end.firm.into()).map(payments).sum();
+        let mut deposits = self.fund(&payers, USD, FUNDS, of_earlier_firms).await?;
+        let desk = desk_customer(&self.gateways);
+        if desk.firm == back_end.firm {
+            let rate = json!({"rate": SHILLINGS_A_DOLLAR.to_string()});
+            put(back_end, "/v1/rates/USD/KES".into(), rate).await?;
+            let desk = add_customer(back_end.clone(), desk.number).await?;
+            deposits.extend(self.fund(&[desk], KES, DESKS_FUNDS, 0).await?);
         }
-        stream::iter(payments)
-            .buffer_unordered(PAYMENTS_AT_ONCE)
-            .try_concat()
-            .await
+        Ok(deposits)
     }
 
     /// Returns those that pay.
@@ -78,8 +76,27 @@ impl Opening {
         Ok(payers)
     }
 
-    fn wallets_with(&self, asset: AssetId) -> impl Iterator<Item = Wallet> {
-        (0..self.wallets.count).filter(move |wallet| self.wallets.asset_of(*wallet) == asset)
+    /// Each payment takes a wallet that has the asset, after the first `taken`.
+    async fn fund(
+        &self,
+        payees: &[Payee],
+        asset: AssetId,
+        amount: u64,
+        taken: usize,
+    ) -> anyhow::Result<Vec<Credit>> {
+        let has_it = |wallet: &Wallet| self.wallets.asset_of(*wallet) == asset;
+        let (mut wallets, mut payments) = (
+            (0..self.wallets.count).filter(has_it).skip(taken),
+            Vec::new(),
+        );
+        for payees in payees.chunks(DEPOSITS_IN_A_PAYMENT) {
+            let wallet = wallets.next().context("too few wallets have money")?;
+            payments.push(self.deposit(wallet, payees, Money { asset, amount }));
+        }
+        stream::iter(payments)
+            .buffer_unordered(PAYMENTS_AT_ONCE)
+            .try_concat()
+            .await
     }
 
     async fn deposit(

@@ -1,33 +1,31 @@
-//! All the gateways of a run, from their set-up to their verdict.
+//! One host's gateways, from their set-up to the check of their record.
 
 use std::net::Ipv4Addr;
 use std::path::Path;
 use std::sync::Arc;
 
 use futures_util::future::try_join_all;
-use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
 use tokio::time::Instant;
+use trellis_books::AccountView;
 use trellis_client::Client;
-use trellis_client::wallet::Nodes;
 use trellis_ledger::Hash;
 
-use super::back_end::BackEnd;
+use super::back_end::{BackEnd, GIVE_UP_AFTER};
 use super::check::{Gathering, check};
 use super::dispatch::dispatch;
 use super::faults::Target;
-use super::figures::Figures;
 use super::opening::Opening;
-use super::premises::{Ground, Installation, Premises};
+use super::outcome::{Outcome, stride};
+use super::premises::{Ground, Installation, Premises, view_key};
 use super::record::{Credit, Record};
 use super::script::{Order, script};
 use super::terms::Firm;
 use super::threads::Threads;
+use super::timings::Timings;
 use super::usage;
-use super::waits::Waits;
-use crate::check::Findings;
-use crate::clock::Clock;
-use crate::plan::Setting;
+use crate::clock::{Clock, micros};
+use crate::plan::{Setting, firm_called};
 use crate::workload::{GatewayFault, Gateways};
 
 const BACK_END_THREADS: usize = 6;
@@ -39,30 +37,35 @@ pub struct Scheme<'a> {
     gateways: &'a Gateways,
     premises: Vec<Premises>,
     back_ends: Vec<Arc<BackEnd>>,
-    nodes: Nodes,
+    nodes: Vec<Client>,
+    views: Vec<AccountView>,
     script: Arc<[Order]>,
     deposits: Vec<Credit>,
-    figures: Figures,
+    outcome: Outcome,
     threads: Threads,
     _link_threads: Threads,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Outcome {
-    pub figures: Figures,
-    pub findings: Findings,
-}
-
 impl<'a> Scheme<'a> {
-    /// Starts the gateways in `folder`, and returns once their customers have their money. The nodes must be running.
+    /// Starts any gateways that the host has in `folder`, and returns once their customers have their money. The nodes must be running.
     pub async fn open(
         setting: &'a Setting,
-        gateways: &'a Gateways,
+        host: usize,
         network: Hash,
         folder: &Path,
         logs: &Path,
-    ) -> anyhow::Result<Scheme<'a>> {
-        eprintln!("starting {} gateways", gateways.firms.len());
+    ) -> anyhow::Result<Option<Scheme<'a>>> {
+        let Some(gateways) = &setting.workload.gateways else {
+            return Ok(None);
+        };
+        let is_own = |name| {
+            firm_called(&setting.network, name).is_ok_and(|it| setting.gateway_host(it) == host)
+        };
+        let own = Vec::from_iter((0..).zip(&gateways.firms).filter(|it| is_own(&it.1.name)));
+        if own.is_empty() {
+            return Ok(None);
+        }
+        eprintln!("starting {} gateways", own.len());
         let threads = Threads::start("back-end", BACK_END_THREADS)?;
         let link_threads = Threads::start("link", LINK_THREADS)?;
         let postgres = Installation::find().await?;
@@ -75,37 +78,32 @@ impl<'a> Scheme<'a> {
             postgres,
             link_threads: &link_threads.handle,
         };
-        let firms =
-            (0..gateways.firms.len() as Firm).map(|firm| start_firm(&ground, firm, &threads));
+        let firms = own
+            .iter()
+            .map(|(firm, _)| start_firm(&ground, *firm, &threads));
         let (premises, back_ends) = try_join_all(firms).await?.into_iter().unzip();
-        let nodes = setting
-            .network
-            .validators()
-            .map(|node| Client::new(&setting.url(node)));
+        let nodes = (0..setting.network.nodes.len()).map(|node| Client::new(&setting.url(node)));
         let mut scheme = Scheme {
             setting,
             gateways,
             premises,
             back_ends,
-            nodes: Nodes::new(nodes.collect::<Result<Vec<_>, _>>()?)?,
+            nodes: nodes.collect::<Result<_, _>>()?,
+            views: Vec::from_iter(gateways.firms.iter().map(|it| view_key(network, &it.name))),
             script: script(&setting.workload, gateways).into(),
             deposits: Vec::new(),
-            figures: Figures::default(),
+            outcome: Outcome::default(),
             threads,
             _link_threads: link_threads,
         };
         scheme.gathering().await_rest().await?;
         scheme.load_customers(network).await?;
-        Ok(scheme)
+        Ok(Some(scheme))
     }
 
     async fn load_customers(&mut self, network: Hash) -> anyhow::Result<()> {
-        let (firms, began) = (&self.gateways.firms, Instant::now());
-        self.figures.customers = firms.iter().map(|it| u64::from(it.customers)).sum();
-        self.figures.payers = (0..firms.len())
-            .map(|it| u64::from(self.gateways.payers(it)))
-            .sum();
-        eprintln!("loading {} customers", self.figures.customers);
+        eprintln!("loading their customers");
+        let began = Instant::now();
         let opening = Opening {
             gateways: self.gateways.clone(),
             back_ends: self.back_ends.clone(),
@@ -123,7 +121,7 @@ impl<'a> Scheme<'a> {
         self.back_ends
             .iter()
             .for_each(|it| it.record.lock().failures.clear());
-        self.figures.opening_s = began.elapsed().as_secs_f64();
+        self.outcome.opening_s = began.elapsed().as_secs_f64();
         Ok(())
     }
 
@@ -136,9 +134,7 @@ impl<'a> Scheme<'a> {
             async { Ok(usage::measure(&self.setting.workload, &self.premises, clock).await) },
             try_join_all(self.gateways.faults.iter().map(|it| self.inject(it, clock))),
         )?;
-        self.figures.usage = usage;
-        self.figures.late_p99_s = lateness.quantile_s(0.99);
-        self.figures.late_max_s = lateness.quantile_s(1.0);
+        (self.outcome.usage, self.outcome.lateness) = (usage, lateness);
         for (premises, back_end) in self.premises.iter().zip(&self.back_ends) {
             if let Ok(metrics) = back_end.metrics().await {
                 std::fs::write(premises.gateway.log.with_extension("metrics"), metrics)?;
@@ -148,48 +144,47 @@ impl<'a> Scheme<'a> {
     }
 
     async fn inject(&self, fault: &GatewayFault, clock: Clock) -> anyhow::Result<()> {
-        let back_end = &self.back_ends[self.gateways.place_of(&fault.firm)?];
         let target = Target {
-            firm: back_end.firm,
-            back_end,
+            firm: self.gateways.place_of(&fault.firm)? as Firm,
+            back_ends: &self.back_ends,
             premises: &self.premises,
         };
         let done = target.suffer(fault, clock).await;
         done.map_err(|error| error.context(format!("cannot carry out the fault {fault}")))
     }
 
-    pub async fn judge(self, clock: Clock) -> Outcome {
+    pub async fn check(mut self, clock: Clock) -> Outcome {
+        if self.premises.len() < self.gateways.firms.len() {
+            // Until then, another host's orders may come.
+            clock
+                .until(micros(self.setting.workload.duration_s()) + GIVE_UP_AFTER)
+                .await;
+        }
         eprintln!("replaying the accounts");
-        let evidence = async {
-            self.premises.iter().try_for_each(Premises::check_alive)?;
-            self.gathering().gather(&self.deposits, clock).await
-        };
-        let (evidence, mut record, mut findings) =
-            (evidence.await, Record::default(), Findings::default());
-        for back_end in &self.back_ends {
-            record.absorb(std::mem::take(&mut back_end.record.lock()));
+        let (mut record, mut outcome) = (Record::default(), std::mem::take(&mut self.outcome));
+        match self
+            .gathering()
+            .gather(&self.deposits, &mut record, clock)
+            .await
+        {
+            Ok(evidence) => {
+                let stride = stride(self.setting, self.script.len());
+                outcome.findings = check(&self.script, &mut record, &evidence);
+                outcome.timings = Timings::new(&self.script, stride, &mut record, &evidence);
+            }
+            Err(error) => outcome
+                .findings
+                .miss(format!("the gateways were not checked: {error:#}")),
         }
-        match &evidence {
-            Ok(evidence) => findings = check(&self.script, &mut record, &evidence),
-            Err(error) => findings.miss(format!("the gateways were not checked: {error:#}")),
+        for read in &record.balance_reads {
+            outcome.balance_reads.record(read.heard - read.due);
         }
-        let proposed = evidence.map(|it| it.proposed).unwrap_or_default();
-        let waits = Waits::new(
-            &self.setting.workload,
-            self.gateways,
-            &self.script,
-            &mut record,
-            &proposed,
-        );
-        waits.check(&mut findings);
-        let figures = Figures {
-            waits,
+        Outcome {
             answers: record.answers.len(),
             webhooks: record.webhooks.len(),
             failures: record.failures,
-            ..self.figures
-        };
-        Outcome { figures, findings }
+            ..outcome
+        }
     }
 
     fn gathering(&self) -> Gathering<'_> {
@@ -197,6 +192,7 @@ impl<'a> Scheme<'a> {
             premises: &self.premises,
             back_ends: &self.back_ends,
             nodes: &self.nodes,
+            views: &self.views,
         }
     }
 }

@@ -21,6 +21,17 @@ pub struct PhaseUsage {
     pub gateway_memory_mb: BTreeMap<String, f64>,
 }
 
+impl PhaseUsage {
+    /// With another host's.
+    pub fn plus(mut self, other: PhaseUsage) -> PhaseUsage {
+        for (process, cores) in other.cores {
+            *self.cores.entry(process).or_default() += cores;
+        }
+        self.gateway_memory_mb.extend(other.gateway_memory_mb);
+        self
+    }
+}
+
 pub async fn measure(workload: &Workload, premises: &[Premises], clock: Clock) -> Vec<PhaseUsage> {
     clock.until(0).await;
     let (mut before, mut phases) = (cpu_times_s(premises), Vec::new());

@@ -1,13 +1,13 @@
 //! How long each order took: from when it was due, until its payer had the answer and its payee's back end the webhook.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 
 use super::back_end::GIVE_UP_AFTER;
-use super::record::{Answer, Credit, Event, Fate, Record};
 use super::script::Order;
-use super::terms::{Firm, Key};
+use super::terms::Firm;
+use super::timings::Timings;
 use crate::check::Findings;
 use crate::clock::{Micros, SECOND, seconds};
 use crate::measure::{Latencies, SLICE_S, worst_30s_p99_s};
@@ -16,17 +16,17 @@ use crate::workload::{GatewayFault, Gateways, OrderKind, Phase, Workload};
 /// A fault's own bound holds for this long after it.
 const RECOVERY_S: f64 = 15.0;
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize)]
 pub struct Waits {
     pub rows: Vec<Row>,
     /// By the payer's firm, over all its orders, for each 5 s of the run.
     pub p99_s_by_time: BTreeMap<String, Vec<f64>>,
-    pub balance_reads: u64,
-    pub balance_read_p99_s: f64,
+    #[serde(skip)]
+    lacking: u64,
 }
 
 /// The orders of one kind in one phase, or under a fault that has a bound of its own.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize)]
 pub struct Row {
     pub part: String,
     pub kind: OrderKind,
@@ -52,14 +52,6 @@ enum Part {
     Fault(usize),
 }
 
-/// When an order first had the answer that it should get, and when its payee had the webhook too.
-#[derive(Default)]
-struct Ending {
-    ledger: Option<u64>,
-    answered: Option<Micros>,
-    done: Option<Micros>,
-}
-
 #[derive(Default)]
 struct Tally {
     done: u64,
@@ -71,22 +63,26 @@ struct Tally {
 }
 
 impl Waits {
-    /// `proposed` has the time of each ledger.
+    /// `hosts` have the timings of the orders in `sample`.
     pub fn new(
         workload: &Workload,
         gateways: &Gateways,
-        script: &[Order],
-        record: &mut Record,
-        proposed: &BTreeMap<u64, Micros>,
+        sample: &[Order],
+        hosts: &[&Timings],
     ) -> Waits {
         let mut tallies = BTreeMap::<(Part, OrderKind), Tally>::new();
         let slices = (workload.duration_s() / SLICE_S as f64).ceil() as usize;
         let mut by_time = vec![vec![Latencies::default(); slices]; gateways.firms.len()];
-        for (order, ending) in script.iter().zip(endings(script, record)) {
-            let Ending { answered, done, .. } = ending;
-            let wait = |end: Option<Micros>| {
-                end.map_or(GIVE_UP_AFTER, |end| end.saturating_sub(order.due))
+        for (order, [proposed, answered, told]) in sample.iter().zip(stages(sample.len(), hosts)) {
+            let told = if order.kind == OrderKind::Refusal {
+                answered
+            } else {
+                told
             };
+            let done = answered
+                .zip(told)
+                .map(|(answered, told)| answered.max(told));
+            let wait = |wait: Option<Micros>| wait.unwrap_or(GIVE_UP_AFTER);
             let tally = tallies
                 .entry((part_of(order, workload, gateways), order.kind))
                 .or_default();
@@ -95,30 +91,31 @@ impl Waits {
                 order.due.saturating_sub(1) / SECOND / SLICE_S,
             );
             tally.done += u64::from(done.is_some());
-            let stages = ending.stages(order.due, proposed).unwrap_or_default();
-            tally.stages = std::array::from_fn(|it| tally.stages[it] + stages[it]);
+            if let (Some(proposed), Some(answered), Some(done)) = (proposed, answered, done) {
+                let stages = [proposed, answered.saturating_sub(proposed), done - answered];
+                tally.stages = std::array::from_fn(|it| tally.stages[it] + stages[it]);
+            }
             tally.answers.record(wait(answered));
             tally.firms.entry(firm).or_default().record(wait(done));
             tally.slices.entry(slice).or_default().record(wait(done));
             by_time[usize::from(firm)][slice as usize].record(wait(done));
         }
-        let mut reads = Latencies::default();
-        record
-            .balance_reads
-            .iter()
-            .for_each(|it| reads.record(it.heard - it.due));
         let p99s = |slices: Vec<Latencies>| slices.iter().map(|it| it.quantile_s(0.99)).collect();
         let names = gateways.firms.iter().map(|firm| firm.name.clone());
         let row = |((part, kind), tally): (_, Tally)| tally.row(part, kind, workload, gateways);
         Waits {
             rows: tallies.into_iter().map(row).collect(),
             p99_s_by_time: names.zip(by_time.into_iter().map(p99s)).collect(),
-            balance_reads: reads.count(),
-            balance_read_p99_s: reads.quantile_s(0.99),
+            lacking: hosts.iter().map(|it| it.lacking).sum(),
         }
     }
 
     pub fn check(&self, findings: &mut Findings) {
+        if let lacking @ 1.. = self.lacking {
+            findings.miss(format!(
+                "{lacking} answers and webhooks never came, for orders outside the sample"
+            ));
+        }
         for row @ Row {
             part,
             kind,
@@ -142,18 +139,15 @@ impl Waits {
     }
 }
 
-impl Ending {
-    fn stages(&self, due: Micros, proposed: &BTreeMap<u64, Micros>) -> Option<[Micros; 3]> {
-        let times = [
-            due,
-            *proposed.get(&self.ledger?)?,
-            self.answered?,
-            self.done?,
-        ];
-        Some(std::array::from_fn(|it| {
-            times[it + 1].saturating_sub(times[it])
-        }))
+/// For each order, how long after it was due it reached each stage.
+fn stages(orders: usize, hosts: &[&Timings]) -> Vec<[Option<Micros>; 3]> {
+    let mut orders = vec![[None; 3]; orders];
+    for (stage, reached) in hosts.iter().flat_map(|it| it.stages.iter().enumerate()) {
+        for it in &reached.0 {
+            orders[it.place as usize][stage] = Some(Micros::from(it.after_ms) * 1_000);
+        }
     }
+    orders
 }
 
 impl Tally {
@@ -224,57 +218,4 @@ fn part_of(order: &Order, workload: &Workload, gateways: &Gateways) -> Part {
         .iter()
         .position(touches)
         .map_or(Part::Phase(phase), Part::Fault)
-}
-
-fn endings(script: &[Order], record: &mut Record) -> Vec<Ending> {
-    let mut first_answers: Vec<Option<Answer>> = vec![None; script.len()];
-    for answer in &record.answers {
-        first_answers[answer.order as usize].get_or_insert(*answer);
-    }
-    let payouts = HashMap::from_iter(record.payouts.iter().map(|it| (it.id, it.first)));
-    // Nothing tells equal credits of one ledger apart, so each of their orders takes one of their webhooks.
-    let mut webhooks = HashMap::<Credit, Vec<Micros>>::new();
-    for first in record.deliveries().map(|copies| copies[0]) {
-        match first.event {
-            Event::Received(credit) => webhooks.entry(credit).or_default().push(first.heard),
-            // The payer's back end has a row's answer from its webhook.
-            Event::Ended(key @ Key::Row { .. }, fate @ Fate::Paid(_)) => {
-                if let Some(order) = key.order(&payouts)
-                    && let Some(answer) = first_answers.get_mut(order as usize)
-                {
-                    *answer = Some(Answer {
-                        order,
-                        heard: first.heard,
-                        fate,
-                    });
-                }
-            }
-            _ => {}
-        }
-    }
-    let ending = |(order, answer): (&Order, Option<Answer>)| match (
-        order.kind,
-        answer.map(|it| (it.fate, it.heard)),
-    ) {
-        (OrderKind::Refusal, Some((Fate::InsufficientFunds, heard))) => Ending {
-            ledger: None,
-            answered: Some(heard),
-            done: Some(heard),
-        },
-        (_, Some((Fate::Paid(paid), heard))) => {
-            let credit = Credit {
-                ledger: paid.ledger,
-                payee: order.payee,
-                money: order.received(),
-            };
-            let told = webhooks.get_mut(&credit).and_then(Vec::pop);
-            Ending {
-                ledger: Some(paid.ledger),
-                answered: Some(heard),
-                done: told.map(|told| told.max(heard)),
-            }
-        }
-        _ => Ending::default(),
-    };
-    script.iter().zip(first_answers).map(ending).collect()
 }

@@ -5,8 +5,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout_at;
 
 use crate::clock::{Clock, micros, seconds};
+use crate::gateways::Scheme;
 use crate::measure::signature_floor_us;
 use crate::plan::{Setting, host_called, read_plan};
 use crate::report::BadInput;
@@ -118,6 +120,7 @@ pub fn run(
     let outcome = interruptible(async {
         let supervisor = Supervisor::open(&setting, host, &site, &logs)?;
         if !done {
+            let mut scheme = None;
             if summary.resumed_s.is_empty() {
                 summary.misses.extend(
                     supervisor
@@ -126,8 +129,14 @@ pub fn run(
                         .err()
                         .map(|error| error.to_string()),
                 );
+                let opening =
+                    Scheme::open(&setting, host, site.genesis.hash(), &site.folder, &logs);
+                let late = "the gateways were not ready in time; choose a later --start";
+                scheme = timeout_at(clock.instant(0), opening)
+                    .await
+                    .context(late)??;
             }
-            play(&setting, &site, &supervisor, None, clock, &mut summary).await?;
+            play(&setting, &site, &supervisor, scheme, clock, &mut summary).await?;
             copy_log_tails(&logs, out)?;
             summary.write(out)?;
             done = true;

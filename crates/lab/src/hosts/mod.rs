@@ -12,7 +12,7 @@ use std::process::ExitCode;
 use anyhow::{Context, ensure};
 
 use crate::behind::Behind;
-use crate::plan::{Options, Plan, Setting, read_plan};
+use crate::plan::{Options, Plan, Setting, firm_called, read_plan};
 use crate::report::{BadInput, read_input};
 use crate::run::Summary;
 use crate::verdict;
@@ -118,12 +118,9 @@ fn plan(
         behind,
         ..Plan::new(options)?
     })?;
-    if setting.workload.gateways.is_some() {
-        let error = anyhow::anyhow!("gateways run on one machine only; use `trellis-lab run`");
-        return Err(error.context(BadInput));
-    }
     let network = setting.network.clone();
-    u16::try_from(usize::from(base_port) + 2 * network.nodes.len())
+    base_port
+        .checked_add(setting.port_count())
         .context("--base-port is too high")
         .context(BadInput)?;
     setting.plan.hosts = read_input(&hosts, |text| list::place(text, &network, &setting.shares))?;
@@ -150,6 +147,10 @@ fn plan(
             format!(" {share:.1}% of the load")
         };
         println!("{number:>4} {}: {}{load}", host.name, names(&host.nodes));
+    }
+    for firm in setting.workload.gateways.iter().flat_map(|it| &it.firms) {
+        let host = setting.gateway_host(firm_called(&network, &firm.name)?);
+        println!("the gateway of {} is at host {host}", firm.name);
     }
     for episode in &setting.schedule.episodes {
         println!(

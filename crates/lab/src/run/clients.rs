@@ -82,10 +82,10 @@ pub async fn carry(
     std::thread::Builder::new()
         .name("dispatcher".into())
         .spawn(move || _ = done.send(run()))?;
-    let mut gateways = None;
+    let mut gateways = Vec::new();
     if let Some(mut scheme) = scheme {
         scheme.play(clock).await?;
-        gateways = Some(scheme.judge(clock).await);
+        gateways.push(scheme.check(clock).await);
     }
     let (mut record, void) = outcome.await??;
     let mut summary = ClientSummary {

@@ -57,7 +57,8 @@ pub struct ClientSummary {
     pub slowest: Vec<SlowPayment>,
     /// Of the whole process, while the load ran.
     pub cpu_s: f64,
-    pub gateways: Option<gateways::Outcome>,
+    /// One from each host that has any.
+    pub gateways: Vec<gateways::Outcome>,
 }
 
 impl ClientSummary {

@@ -157,10 +157,8 @@ pub fn judge(
         };
         episode.targets.iter().all(treated)
     };
-    let gateways = clients.gateways.clone().map(|outcome| {
-        findings.absorb(outcome.findings);
-        outcome.figures
-    });
+    let gateways = (setting.workload.gateways.as_ref())
+        .map(|it| crate::gateways::judge(setting, it, &clients.gateways, &mut findings));
     let gateway_faults = setting.workload.gateways.iter().flat_map(|it| &it.faults);
     let nodes = hosts.iter().flat_map(|host| host.usage.values());
     let fields = Fields {
@@ -228,6 +226,7 @@ fn merge(mut hosts: Vec<ClientSummary>) -> ClientSummary {
         all.sightings.extend(host.sightings);
         all.tally.add(host.tally);
         all.slowest.extend(host.slowest);
+        all.gateways.extend(host.gateways);
         all.cpu_s += host.cpu_s;
     }
     SlowPayment::keep_slowest(&mut all.slowest);

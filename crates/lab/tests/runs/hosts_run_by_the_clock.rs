@@ -36,7 +36,7 @@ const PHASE_AND_FAULT: &str = "
 const LEAD_S: u64 = 15;
 
 /// Its nodes end with it, when their standard input closes.
-struct Host(Child);
+pub struct Host(pub Child);
 
 impl Drop for Host {
     fn drop(&mut self) {
@@ -49,7 +49,7 @@ fn place(host: usize) -> String {
     format!("--plan DIR/plan.json --host {host} --data DIR/data-{host}")
 }
 
-fn start(host: usize, start_s: u64, folder: &Path) -> Host {
+pub fn start(host: usize, start_s: u64, folder: &Path) -> Host {
     let arguments = format!(
         "host {} --out DIR/collected/{host} --start {start_s} --linger-s 200",
         place(host)

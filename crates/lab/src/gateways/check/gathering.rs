@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use futures_util::future::try_join_all;
+use futures_util::future::join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use trellis_books::{AccountView, Reader};
+use trellis_client::Client;
 use trellis_client::wallet::Nodes;
 
 use super::log::facts;
@@ -15,7 +16,7 @@ use crate::clock::Clock;
 use crate::gateways::back_end::BackEnd;
 use crate::gateways::patience::eventually;
 use crate::gateways::premises::Premises;
-use crate::gateways::record::Credit;
+use crate::gateways::record::{Credit, Record};
 use crate::gateways::terms::{Customer, Firm, Holdings, asset_called};
 
 const LEDGERS_AT_ONCE: usize = 16;
@@ -27,18 +28,16 @@ const TRIES: usize = 5;
 pub struct Gathering<'a> {
     pub premises: &'a [Premises],
     pub back_ends: &'a [Arc<BackEnd>],
-    pub nodes: &'a Nodes,
+    pub nodes: &'a [Client],
+    /// Of all firms, also those at other hosts.
+    pub views: &'a [AccountView],
 }
 
 impl Gathering<'_> {
     /// Waits until every gateway has the ledger that is now the newest, which it returns, and has nothing left to do.
     pub async fn await_rest(&self) -> anyhow::Result<u64> {
-        let newest = self
-            .nodes
-            .ask(async |node| node.latest_ledger().await)
-            .await?
-            .header
-            .sequence;
+        self.premises.iter().try_for_each(Premises::check_alive)?;
+        let newest = self.newest_ledger().await?;
         for back_end in self.back_ends {
             let is_at_rest = eventually(|| async {
                 let status = back_end.status().await?;
@@ -58,25 +57,29 @@ impl Gathering<'_> {
         Ok(newest)
     }
 
-    pub async fn gather(&self, deposits: &[Credit], clock: Clock) -> anyhow::Result<Evidence> {
-        let views = try_join_all(self.premises.iter().map(|it| it.gateway.view_key())).await?;
-        let mut readers = Vec::from_iter(views.iter().map(|view| view.reader(ADDRESSES)));
+    /// Also moves the back ends' records into `record`.
+    pub async fn gather(
+        &self,
+        deposits: &[Credit],
+        record: &mut Record,
+        clock: Clock,
+    ) -> anyhow::Result<Evidence> {
+        let mut readers = Vec::from_iter(self.views.iter().map(|view| view.reader(ADDRESSES)));
         let mut evidence = Evidence {
             replay: Replay::after(deposits),
             ..Evidence::default()
         };
         for _ in 0..TRIES {
-            let rest = self.await_rest().await;
-            let closing = self.closing(&views).await?;
-            // The books and the accounts were read at some ledger before this one.
-            let newest =
-                try_join_all(self.back_ends.iter().map(|it| eventually(|| it.status()))).await?;
-            let newest = newest.iter().map(|it| it.ledger).max().unwrap_or(0);
-            self.read_ledgers(newest, &mut readers, &mut evidence, clock)
+            let rest =
+                async { anyhow::Ok((self.await_rest().await?, self.closing().await?)) }.await;
+            for back_end in self.back_ends {
+                record.absorb(std::mem::take(&mut back_end.record.lock()));
+            }
+            self.read_ledgers(&mut readers, &mut evidence, clock)
                 .await?;
             match rest {
-                Ok(ledger) if evidence.replay.last_busy > ledger => continue,
-                Ok(_) => evidence.closing = Some(closing),
+                Ok((ledger, _)) if evidence.replay.last_busy > ledger => continue,
+                Ok((_, closing)) => evidence.closing = Some(closing),
                 Err(error) => evidence.replay.findings.miss(format!("{error:#}")),
             }
             return Ok(evidence);
@@ -88,17 +91,26 @@ impl Gathering<'_> {
         Ok(evidence)
     }
 
+    /// No gateway has a newer one.
+    async fn newest_ledger(&self) -> anyhow::Result<u64> {
+        let latest = join_all(self.nodes.iter().map(Client::latest_ledger)).await;
+        let sequences = latest.into_iter().flatten().map(|it| it.header.sequence);
+        sequences.max().context("no node answers")
+    }
+
     async fn read_ledgers(
         &self,
-        last: u64,
         readers: &mut [Reader],
         evidence: &mut Evidence,
         clock: Clock,
     ) -> anyhow::Result<()> {
+        let (nodes, last) = (
+            &Nodes::new(self.nodes.to_vec())?,
+            self.newest_ledger().await?,
+        );
         let download = |sequence| {
             eventually(move || async move {
-                Ok(self
-                    .nodes
+                Ok(nodes
                     .ask(move |node| async move { node.ledger(sequence).await })
                     .await?)
             })
@@ -124,9 +136,9 @@ impl Gathering<'_> {
         Ok(())
     }
 
-    async fn closing(&self, views: &[AccountView]) -> anyhow::Result<Closing> {
-        let mut closing = Closing::default();
-        for ((firm, premises), view) in (0..).zip(self.premises).zip(views) {
+    async fn closing(&self) -> anyhow::Result<Closing> {
+        let (nodes, mut closing) = (Nodes::new(self.nodes.to_vec())?, Closing::default());
+        for premises @ &Premises { firm, .. } in self.premises {
             let rows = premises
                 .database
                 .query("SELECT customer, asset, amount FROM balances")
@@ -136,14 +148,13 @@ impl Gathering<'_> {
                     .with_context(|| format!("{} has the balance {row}", premises.name))?;
                 closing.customers.entry(customer).or_default()[asset] = amount;
             }
-            let (address, mut holdings) = (view.account, Holdings::default());
-            let reply = self
-                .nodes
-                .ask(move |node| async move { node.account(&address).await });
+            let (address, mut holdings) =
+                (self.views[usize::from(firm)].account, Holdings::default());
+            let reply = nodes.ask(move |node| async move { node.account(&address).await });
             for balance in reply.await?.account.balances {
                 holdings[usize::from(balance.asset)] = balance.amount.0.try_into()?;
             }
-            closing.accounts.push(holdings);
+            closing.accounts.insert(firm, holdings);
         }
         Ok(closing)
     }

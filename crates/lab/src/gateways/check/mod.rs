@@ -6,4 +6,4 @@ pub(super) mod promises;
 pub(super) mod replay;
 
 pub use gathering::Gathering;
-pub use promises::check;
+pub use promises::{Evidence, check};

@@ -26,8 +26,8 @@ pub struct Evidence {
 pub struct Closing {
     /// As the gateways' databases have it.
     pub customers: HashMap<Customer, Holdings>,
-    /// By firm, as a node has it.
-    pub accounts: Vec<Holdings>,
+    /// As a node has it.
+    pub accounts: BTreeMap<Firm, Holdings>,
 }
 
 pub fn check(script: &[Order], record: &mut Record, evidence: &Evidence) -> Findings {
@@ -89,6 +89,7 @@ fn check_orders(script: &[Order], replay: &Replay, findings: &mut Findings) {
         if order.map(|it| (it.payer, it.paid(), it.received())) != Some((payer, paid, received)) {
             findings.violate(Promise::AsOrdered, format!("{order:?} became {fate:?}"));
         }
+        let order = order.filter(|it| replay.own.contains(&it.payee.firm));
         owed.extend(order.map(|it| Credit {
             ledger,
             payee: it.payee,
@@ -167,9 +168,9 @@ fn check_closing(closing: &Closing, replay: &Replay, findings: &mut Findings) {
             format!("at the end, only the {only} give {balance:?}"),
         );
     }
-    let mut totals = vec![Holdings::default(); closing.accounts.len()];
+    let mut totals = BTreeMap::<Firm, Holdings>::new();
     for (customer, holdings) in replay.holdings() {
-        let total = totals[usize::from(customer.firm)].iter_mut();
+        let total = totals.entry(customer.firm).or_default().iter_mut();
         total.zip(holdings).for_each(|(total, held)| *total += held);
     }
     if totals != closing.accounts {

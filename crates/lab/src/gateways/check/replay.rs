@@ -1,6 +1,6 @@
 //! What the firms' logs add up to. It shares no rule with a gateway's posting, so a mistake there cannot hide itself.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use trellis_ledger::Hash;
 use trellis_ledger::accounts::Outcome;
@@ -12,6 +12,8 @@ use crate::gateways::terms::{Customer, Firm, Holdings, Key, Money, OrderNumber, 
 
 #[derive(Clone, Default)]
 pub struct Replay {
+    /// This host's firms. Of the others, it keeps only what became of their orders.
+    pub own: BTreeSet<Firm>,
     /// Of the keys that are decided for good.
     pub fates: HashMap<Key, Fate>,
     /// The number of each one's first row.
@@ -33,10 +35,11 @@ struct Transfer {
 }
 
 impl Replay {
-    /// `deposits` must all be from before the first order.
+    /// `deposits` are those of this host's firms, from before the first order.
     pub fn after(deposits: &[Credit]) -> Replay {
         let mut replay = Replay::default();
         for &deposit in deposits {
+            replay.own.insert(deposit.payee.firm);
             replay.change(deposit.ledger, deposit.payee, deposit.money, 1);
             replay
                 .events
@@ -98,25 +101,30 @@ impl Replay {
         if let Some(trade) = deal.trade {
             self.change(ledger, trade.customer, trade.gives, -1);
             self.change(ledger, trade.customer, trade.gets, 1);
-            self.events.push((firm, Event::Traded(paid(trade))));
+            self.tell(firm, Event::Traded(paid(trade)));
         }
         if let Some((payee, money)) = deal.credit {
             self.change(ledger, payee, money, 1);
-            self.events.push((
+            self.tell(
                 firm,
                 Event::Received(Credit {
                     ledger,
                     payee,
                     money,
                 }),
-            ));
+            );
         }
     }
 
     /// Unlike a refusal, this has a webhook.
     fn end(&mut self, firm: Firm, key: Key, fate: Fate) {
         self.decide(key, fate);
-        self.events.push((firm, Event::Ended(key, fate)));
+        self.tell(firm, Event::Ended(key, fate));
+    }
+
+    fn tell(&mut self, firm: Firm, event: Event) {
+        self.events
+            .extend(self.own.contains(&firm).then_some((firm, event)));
     }
 
     fn decide(&mut self, key: Key, fate: Fate) {
@@ -127,6 +135,9 @@ impl Replay {
     }
 
     fn change(&mut self, ledger: u64, customer: Customer, money: Money, sign: i64) {
+        if !self.own.contains(&customer.firm) {
+            return;
+        }
         let history = self.histories.entry(customer).or_default();
         let mut holdings = history.last().map_or_else(Holdings::default, |it| it.1);
         let balance = &mut holdings[usize::from(money.asset)];

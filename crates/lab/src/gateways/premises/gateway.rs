@@ -1,20 +1,39 @@
-//! A firm's `trellis gateway`, set up with the commands that `docs/gateway/setup.md` gives.
+//! A firm's `trellis gateway`.
 
 use std::fs;
 use std::path::PathBuf;
 use std::process::Command;
 
-use anyhow::Context;
 use parking_lot::Mutex;
 use rustix::process::Signal;
-use trellis_books::AccountView;
-use trellis_ledger::Hash;
+use trellis_books::{AccountKeys, AccountView};
+use trellis_gateway::Applicant;
+use trellis_gateway::config::CONFIG;
+use trellis_ledger::accounts::AccountOrigin;
+use trellis_ledger::{Hash, SecretKey};
 use trellis_node::key_file;
 use trellis_sim::network::test_key;
 
 use super::program::{Server, output_of};
 
-const CONFIG: &str = "gateway.toml";
+/// It follows from the firm's name, so every host can read every firm's account.
+fn seed_of(firm: &str) -> SecretKey {
+    test_key(&format!("{firm}-gateway"))
+}
+
+pub fn view_key(network: Hash, firm: &str) -> AccountView {
+    let seed = seed_of(firm).seed();
+    let origin = AccountOrigin {
+        sponsor: firm.into(),
+        admission: 0,
+        tag: AccountKeys::tag(&seed),
+    };
+    AccountView {
+        network,
+        account: origin.address(&network),
+        view_keys: vec![AccountKeys::from_seed(&seed).view],
+    }
+}
 
 pub struct Gateway {
     program: PathBuf,
@@ -34,31 +53,22 @@ impl Gateway {
         }
     }
 
-    /// `settings` go into its configuration. Returns its back end's token.
+    /// Returns its back end's token.
     pub async fn set_up(
         &self,
         network: Hash,
         firm: &str,
-        settings: toml::Table,
+        config: toml::Table,
     ) -> anyhow::Result<String> {
         fs::create_dir(&self.folder)?;
         key_file::write(&self.folder.join("admin.key"), &test_key(firm))?;
-        let whose = format!("--network {network} --firm {firm}");
-        let node = settings["nodes"][0].as_str().unwrap_or_default();
-        let printed = self.run(&format!("init . {whose} --node {node}")).await?;
-        let mut words = printed
-            .split_whitespace()
-            .skip_while(|it| *it != "--gateway-key");
-        let key = words.nth(1).context("`init` printed no key")?;
-        self.run(&format!(
-            "certify {whose} --gateway-key {key} --key admin.key"
-        ))
-        .await?;
-
-        let path = self.folder.join(CONFIG);
-        let mut config: toml::Table = fs::read_to_string(&path)?.parse()?;
-        config.extend(settings);
-        fs::write(path, config.to_string())?;
+        let seed = seed_of(firm);
+        key_file::write(&self.folder.join("seed.key"), &seed)?;
+        let key = Applicant::for_new_gateway(&seed.seed());
+        let whose = format!("--network {network} --firm {firm} --gateway-key {key}");
+        self.run(&format!("certify {whose} --key admin.key"))
+            .await?;
+        fs::write(self.folder.join(CONFIG), config.to_string())?;
         let asked = format!("token {CONFIG} lab read customers pay desk metrics");
         Ok(self.run(&asked).await?.trim().into())
     }
@@ -67,13 +77,6 @@ impl Gateway {
         self.server
             .lock()
             .start(self.command("--stop-with-stdin"), &self.log)
-    }
-
-    pub async fn view_key(&self) -> anyhow::Result<AccountView> {
-        self.run("view-key --out view.json").await?;
-        Ok(serde_json::from_slice(&fs::read(
-            self.folder.join("view.json"),
-        )?)?)
     }
 
     async fn run(&self, arguments: &str) -> anyhow::Result<String> {

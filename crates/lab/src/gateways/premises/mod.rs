@@ -1,4 +1,4 @@
-//! What one firm runs: its gateway, its database, and its links to other regions. On separate machines, a host would have one of these.
+//! What one firm runs: its gateway, its database, and its links to other regions.
 
 mod gateway;
 mod postgres;
@@ -6,7 +6,7 @@ mod program;
 mod relay;
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::Path;
 use std::time::Duration;
 
@@ -16,6 +16,7 @@ use serde_json::json;
 use tokio::runtime::Handle;
 use trellis_ledger::Hash;
 
+pub use self::gateway::view_key;
 pub use self::postgres::Installation;
 pub use self::relay::Weather;
 
@@ -24,13 +25,14 @@ use self::postgres::{Database, ROLES};
 use self::program::Server;
 use self::relay::Relay;
 use super::terms::{Firm, WEBHOOK_SECRET, desk_customer};
-use crate::plan::{Setting, firm_called};
+use crate::plan::{Setting, firm_called, listen_at};
 use crate::workload::Gateways;
 
 /// A firm with fewer of its own also follows the nearest of other firms'.
 const LEAST_NODES: usize = 3;
 
 pub struct Premises {
+    pub firm: Firm,
     pub name: String,
     pub gateway: Gateway,
     pub database: Database,
@@ -76,10 +78,11 @@ impl Ground<'_> {
     /// Starts the firm's database, and then its gateway, whose webhooks go to `receiver`.
     pub async fn build(&self, firm: Firm, receiver: SocketAddr) -> anyhow::Result<Premises> {
         let name = &self.gateways.firms[usize::from(firm)].name;
-        let [api, for_partners, primary, standby] = self.setting.gateway_addresses(firm.into());
+        let [api, for_partners, primary, standby] = self.setting.gateway_ports(firm.into());
+        let api = SocketAddr::from((Ipv4Addr::LOCALHOST, api));
         let database = Database::start(
             self.postgres.clone(),
-            [primary.port(), standby.port()],
+            [primary, standby],
             &self.gateways.postgres,
             &self.folder.join(name),
             &self.logs.join(name),
@@ -87,23 +90,18 @@ impl Ground<'_> {
         .await?;
 
         let home = firm_called(&self.setting.network, name)?;
-        let (mut links, mut partners) = (BTreeMap::new(), BTreeMap::new());
-        for (other, partner) in (0..).zip(&self.gateways.firms) {
-            let mut address = self.setting.gateway_addresses(usize::from(other))[1];
-            if other != firm {
-                let abroad = firm_called(&self.setting.network, &partner.name)?;
-                let link = self.link(home, abroad, address)?;
-                address = links.entry(other).or_insert(link).address;
-            }
-            partners.insert(&partner.name, [format!("http://{address}")]);
-        }
+        let (links, partners) = self.reach_partners(firm, home)?;
         let mut settings = json!({
+            "network": self.network,
+            "firm": name,
+            "seed_file": "seed.key",
+            "allow_plain_http": true,
             "listen": api,
             "database": database.url(),
             "nodes": self.nodes_for(home)?,
             "webhook": self.gateways.webhook,
             "remittances": {
-                "listen": for_partners,
+                "listen": listen_at(self.host_of(home), for_partners),
                 "certificate_file": "certificate.json",
                 "default_desk": self.gateways.desk,
                 "partners": partners,
@@ -126,6 +124,7 @@ impl Ground<'_> {
             .await?;
         gateway.start()?;
         Ok(Premises {
+            firm,
             name: name.clone(),
             gateway,
             database,
@@ -133,6 +132,30 @@ impl Ground<'_> {
             token,
             links,
         })
+    }
+
+    /// The firm's links, and its `[remittances.partners]`.
+    fn reach_partners(
+        &self,
+        firm: Firm,
+        home: usize,
+    ) -> anyhow::Result<(BTreeMap<Firm, Relay>, serde_json::Value)> {
+        let (mut links, mut partners) = (BTreeMap::new(), BTreeMap::new());
+        for (other, partner) in (0..).zip(&self.gateways.firms) {
+            let abroad = firm_called(&self.setting.network, &partner.name)?;
+            let [_, port, ..] = self.setting.gateway_ports(usize::from(other));
+            let mut address = format!("{}:{port}", self.host_of(abroad));
+            if other != firm {
+                let link = self.link(home, abroad, address)?;
+                address = links.entry(other).or_insert(link).address.to_string();
+            }
+            partners.insert(&partner.name, [format!("http://{address}")]);
+        }
+        Ok((links, json!(partners)))
+    }
+
+    fn host_of(&self, firm: usize) -> &str {
+        &self.setting.plan.hosts[self.setting.gateway_host(firm)].name
     }
 
     fn program(&self) -> anyhow::Result<std::path::PathBuf> {
@@ -153,8 +176,11 @@ impl Ground<'_> {
     }
 
     /// Between two firms, by their places in the network.
-    fn link(&self, from: usize, to: usize, address: SocketAddr) -> std::io::Result<Relay> {
-        let round_trip = Duration::from_millis(self.setting.network.file.round_trip_ms(from, to));
+    fn link(&self, from: usize, to: usize, address: String) -> std::io::Result<Relay> {
+        let round_trip = match self.setting.plan.link_delay {
+            true => Duration::from_millis(self.setting.network.file.round_trip_ms(from, to)),
+            false => Duration::ZERO,
+        };
         Relay::open(self.link_threads, address, round_trip)
     }
 
@@ -165,7 +191,7 @@ impl Ground<'_> {
         let mut others = Vec::from_iter(network.validators().filter(|it| firm_of(it) != home));
         others.sort_by_key(|node| network.file.round_trip_ms(home, firm_of(node)));
         for node in others.iter().take(LEAST_NODES.saturating_sub(urls.len())) {
-            let link = self.link(home, firm_of(node), self.setting.listen_at(*node).1)?;
+            let link = self.link(home, firm_of(node), self.setting.api_address(*node))?;
             urls.push(format!("http://{}", link.address));
         }
         Ok(urls)

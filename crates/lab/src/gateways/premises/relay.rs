@@ -32,7 +32,7 @@ pub struct Relay {
 }
 
 impl Relay {
-    pub fn open(threads: &Handle, to: SocketAddr, round_trip: Duration) -> std::io::Result<Relay> {
+    pub fn open(threads: &Handle, to: String, round_trip: Duration) -> std::io::Result<Relay> {
         let _entered = threads.enter();
         let socket = TcpSocket::new_v4()?;
         socket.bind((Ipv4Addr::LOCALHOST, 0).into())?;
@@ -46,14 +46,14 @@ impl Relay {
         tokio::spawn(async move {
             loop {
                 if let Ok((caller, _)) = listener.accept().await {
-                    tokio::spawn(serving.clone().carry(caller, to));
+                    tokio::spawn(serving.clone().carry(caller, to.clone()));
                 }
             }
         });
         Ok(relay)
     }
 
-    async fn carry(self, caller: TcpStream, to: SocketAddr) -> std::io::Result<()> {
+    async fn carry(self, caller: TcpStream, to: String) -> std::io::Result<()> {
         // The handshake takes a round trip, and the server hears of the connection with its first bytes.
         let opened = Instant::now() + 3 * self.one_way;
         caller.set_nodelay(true)?;
@@ -120,8 +120,12 @@ mod tests {
     async fn bytes_take_the_round_trip_and_outlast_a_cut() {
         let (round_trip, echo) = (Duration::from_millis(100), TcpListener::bind("127.0.0.1:0"));
         let echo = echo.await.unwrap();
-        let relay =
-            Relay::open(&Handle::current(), echo.local_addr().unwrap(), round_trip).unwrap();
+        let relay = Relay::open(
+            &Handle::current(),
+            echo.local_addr().unwrap().to_string(),
+            round_trip,
+        )
+        .unwrap();
         tokio::spawn(async move {
             let (mut from, mut to) = echo.accept().await?.0.into_split();
             tokio::io::copy(&mut from, &mut to).await

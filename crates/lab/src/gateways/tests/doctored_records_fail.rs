@@ -149,7 +149,7 @@ fn an_overdraft_fails_even_if_it_is_made_good() {
         );
         for [shillings, dollars] in [
             run.closing.customers.get_mut(&desk).unwrap(),
-            &mut run.closing.accounts[2],
+            run.closing.accounts.get_mut(&desk.firm).unwrap(),
         ] {
             *shillings += order.received().amount as i64;
             *dollars -= order.cents as i64;
@@ -196,7 +196,7 @@ fn a_balance_that_is_wrong_or_stale_or_from_the_future_fails() {
         },
         |run| run.closing.customers.values_mut().next().unwrap()[0] += 1,
         |run| _ = run.closing.customers.remove(&run.script[0].payer),
-        |run| run.closing.accounts[1][1] -= 1,
+        |run| run.closing.accounts.get_mut(&1).unwrap()[1] -= 1,
     ];
     for doctor in doctors {
         assert_eq!(broken_by(doctor), [Balances]);

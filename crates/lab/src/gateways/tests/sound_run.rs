@@ -12,9 +12,8 @@ use crate::gateways::record::{
     Answer, BalanceRead, Credit, Event, Fate, Paid, PayoutAnswer, Record, Webhook,
 };
 use crate::gateways::script::{FUNDS, Order, script};
-use crate::gateways::terms::{
-    Customer, Firm, Holdings, KES, Key, Money, OrderNumber, USD, desk_customer,
-};
+use crate::gateways::terms::{Customer, Firm, KES, Key, Money, OrderNumber, USD, desk_customer};
+use crate::gateways::timings::Timings;
 use crate::gateways::waits::Waits;
 use crate::workload::{Gateways, OrderKind, Scale, Workload};
 
@@ -40,6 +39,9 @@ exchange_p99_s = 2
 "#;
 /// Each order has a ledger of its own. Its answer and its webhooks come this long after it was due.
 pub const WAIT: Micros = SECOND / 2;
+
+/// The firms at each.
+const HOSTS: [&[Firm]; 2] = [&[0], &[1, 2]];
 
 pub struct Run {
     pub workload: Workload,
@@ -68,10 +70,7 @@ impl Run {
             script: script(&workload, &gateways),
             facts: Vec::new(),
             record: Record::default(),
-            closing: Closing {
-                accounts: vec![Holdings::default(); 3],
-                ..Closing::default()
-            },
+            closing: Closing::default(),
             deposits: Vec::new(),
             workload,
             gateways,
@@ -91,33 +90,58 @@ impl Run {
         self.script.iter().position(|it| it.kind == kind).unwrap() as OrderNumber
     }
 
-    pub fn broken(mut self) -> Vec<Promise> {
-        let mut replay = Replay::after(&self.deposits);
-        self.facts
-            .into_iter()
-            .for_each(|(ledger, firm, fact)| replay.apply(ledger, firm, fact));
+    /// As a host with these firms finds it.
+    fn at_host(&self, firms: &[Firm]) -> (Record, Evidence) {
+        let deposits = self
+            .deposits
+            .iter()
+            .filter(|it| firms.contains(&it.payee.firm));
+        let mut replay = Replay::after(&Vec::from_iter(deposits.copied()));
+        for (ledger, firm, fact) in self.facts.clone() {
+            replay.apply(ledger, firm, fact);
+        }
+        let (mut record, mut closing) = (self.record.clone(), self.closing.clone());
+        record
+            .answers
+            .retain(|it| firms.contains(&self.script[it.order as usize].payer.firm));
+        record.webhooks.retain(|it| firms.contains(&it.firm));
+        record
+            .balance_reads
+            .retain(|it| firms.contains(&it.customer.firm));
+        closing.customers.retain(|it, _| firms.contains(&it.firm));
+        closing.accounts.retain(|it, _| firms.contains(it));
         let proposed = (0..)
             .zip(&self.script)
             .map(|(number, order)| (ledger_of(number), order.due));
-        let evidence = Evidence {
-            replay,
-            proposed: proposed.collect(),
-            closing: Some(self.closing),
-        };
-        check(&self.script, &mut self.record, &evidence)
-            .broken
-            .into_keys()
-            .collect()
+        (
+            record,
+            Evidence {
+                replay,
+                proposed: proposed.collect(),
+                closing: Some(closing),
+            },
+        )
     }
 
-    pub fn waits(mut self) -> (Waits, Vec<String>) {
-        let waits = Waits::new(
-            &self.workload,
-            &self.gateways,
-            &self.script,
-            &mut self.record,
-            &Default::default(),
-        );
+    pub fn broken(self) -> Vec<Promise> {
+        let mut findings = Findings::default();
+        for (mut record, evidence) in HOSTS.map(|firms| self.at_host(firms)) {
+            findings.absorb(check(&self.script, &mut record, &evidence));
+        }
+        findings.broken.into_keys().collect()
+    }
+
+    pub fn waits(self) -> (Waits, Vec<String>) {
+        self.waits_of_one_in(1)
+    }
+
+    pub fn waits_of_one_in(self, stride: usize) -> (Waits, Vec<String>) {
+        let hosts = HOSTS.map(|firms| self.at_host(firms));
+        let timings = hosts.map(|(mut record, evidence)| {
+            Timings::new(&self.script, stride, &mut record, &evidence)
+        });
+        let sample = Vec::from_iter(self.script.into_iter().step_by(stride));
+        let waits = Waits::new(&self.workload, &self.gateways, &sample, &timings.each_ref());
         let mut findings = Findings::default();
         waits.check(&mut findings);
         (waits, findings.misses)
@@ -270,7 +294,7 @@ impl Run {
     fn book(&mut self, customer: Customer, money: Money, sign: i64) {
         let (asset, change) = (usize::from(money.asset), sign * money.amount as i64);
         self.closing.customers.entry(customer).or_default()[asset] += change;
-        self.closing.accounts[usize::from(customer.firm)][asset] += change;
+        self.closing.accounts.entry(customer.firm).or_default()[asset] += change;
     }
 
     fn tell(&mut self, firm: Firm, heard: Micros, event: Event) {

@@ -61,6 +61,19 @@ fn one_order_that_is_refused_unasked_fails_the_run() {
 }
 
 #[test]
+fn an_order_that_is_not_in_the_sample_must_be_done_too() {
+    let mut run = Run::sound("");
+    let lost = run.record.answers.iter().position(|it| it.order % 10 == 1);
+    run.record.answers.remove(lost.unwrap());
+    let (waits, misses) = run.waits_of_one_in(10);
+    assert!(waits.rows.iter().all(|it| it.p99_s == 0.5 && it.due < 600));
+    assert!(
+        misses.len() == 1 && misses[0].starts_with("1 answers"),
+        "{misses:?}"
+    );
+}
+
+#[test]
 fn a_faults_own_bound_is_only_for_its_firm_and_its_time() {
     let misses = |by_s, from_s, firm| {
         let is_late = |it: &Order| {
