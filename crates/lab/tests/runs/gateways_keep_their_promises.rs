@@ -8,20 +8,21 @@ use trellis_lab::run::Ports;
 use crate::hosts_run_by_the_clock::start;
 use crate::{expect_exit, report_in};
 
-const FILES: &str = "--network networks/small.toml --workload crates/lab/tests/runs/gateways.toml";
+const NETWORK: &str = "--network networks/small.toml";
 /// For nodes, databases and gateways to start and get their customers, on a busy machine.
 const LEAD_S: u64 = 60;
 
 #[test]
 fn every_order_is_done_and_checked_whatever_befalls_its_gateway() {
     let out = tempfile::tempdir().unwrap();
-    let printed = expect_exit(0, &format!("run {FILES} --out DIR"), out.path());
+    let run = format!("run {NETWORK} --workload crates/lab/tests/runs/gateways.toml --out DIR");
+    let printed = expect_exit(0, &run, out.path());
     let report = report_in(out.path());
     assert!(report["violations"] == 0 && report["faults_done"] == 8);
 
     let (gateways, mut orders) = (&report["gateways"], 0);
     let rows = gateways["rows"].as_array().unwrap();
-    for (place, kind) in ["within", "remittance", "exchange", "refusal"]
+    for (place, kind) in ["within", "remittance", "exchange", "payout", "refusal"]
         .into_iter()
         .enumerate()
     {
@@ -61,7 +62,11 @@ fn gateways_at_separate_hosts_pay_each_other_and_are_judged_together() {
     let hosts = "127.0.0.1 both north-america,south-america,west-africa
         localhost both europe,east-africa,south-asia,southeast-asia";
     fs::write(folder.join("hosts"), hosts).unwrap();
-    let plan = format!("plan {FILES} --hosts DIR/hosts --base-port {port} --time 0.5 --out DIR");
+    let is_not_bulk = |line: &&str| !line.contains("bulk_ms") && !line.contains("batch_size");
+    let one_by_one = Vec::from_iter(include_str!("gateways.toml").lines().filter(is_not_bulk));
+    fs::write(folder.join("workload"), one_by_one.join("\n")).unwrap();
+    let files = format!("{NETWORK} --workload DIR/workload --hosts DIR/hosts");
+    let plan = format!("plan {files} --base-port {port} --time 0.5 --out DIR");
     let printed = expect_exit(0, &plan, folder);
     assert!(printed.contains("m01 is at host 0") && printed.contains("m02 is at host 1"));
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use futures_util::future::join_all;
+use futures_util::future::{join_all, try_join_all};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use trellis_books::{AccountView, Reader};
 use trellis_client::Client;
@@ -38,7 +38,7 @@ impl Gathering<'_> {
     pub async fn await_rest(&self) -> anyhow::Result<u64> {
         self.premises.iter().try_for_each(Premises::check_alive)?;
         let newest = self.newest_ledger().await?;
-        for back_end in self.back_ends {
+        let resting = self.back_ends.iter().map(async |back_end| {
             let is_at_rest = eventually(|| async {
                 let status = back_end.status().await?;
                 let pending =
@@ -52,8 +52,9 @@ impl Gathering<'_> {
             let name = back_end.name();
             is_at_rest
                 .await
-                .with_context(|| format!("the gateway of {name} did not come to rest"))?;
-        }
+                .with_context(|| format!("the gateway of {name} did not come to rest"))
+        });
+        try_join_all(resting).await?;
         Ok(newest)
     }
 
