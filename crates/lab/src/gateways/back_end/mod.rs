@@ -21,7 +21,6 @@ pub use self::bodies::Status;
 
 use self::api::{Api, Failure};
 use self::bulk::Bulk;
-use self::receiver::Mood;
 use super::record::{Fate, Record};
 use super::terms::{Firm, WEBHOOK_SECRET};
 use crate::clock::{Clock, Micros, SECOND};
@@ -53,6 +52,15 @@ pub struct BackEnd {
     workers: Semaphore,
     known_ledger: AtomicU64,
     verifier: standardwebhooks::Webhook,
+}
+
+/// What faults do to its receiver of webhooks now.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Mood {
+    /// Before it takes a call.
+    pub delay: Duration,
+    /// While there is one, it takes none.
+    pub failures: u32,
 }
 
 impl BackEnd {

@@ -3,7 +3,6 @@
 use std::convert::Infallible;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::Context;
 use http_body_util::BodyExt;
@@ -18,15 +17,6 @@ use tokio::net::TcpListener;
 use super::BackEnd;
 use super::bodies::{Data, Envelope};
 use crate::gateways::record::Webhook;
-
-/// What faults do to a receiver now.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Mood {
-    /// Before it takes a call.
-    pub delay: Duration,
-    /// While there is one, it takes none.
-    pub failures: u32,
-}
 
 impl BackEnd {
     pub async fn receive_webhooks(self: Arc<Self>, listener: TcpListener) {
