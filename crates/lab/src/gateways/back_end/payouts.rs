@@ -18,6 +18,8 @@ struct Payout {
     paid_amount: String,
     asset: String,
     rows: Counts,
+    #[serde(default)]
+    details_lost: bool,
 }
 
 #[derive(Deserialize)]
@@ -33,12 +35,15 @@ impl BackEnd {
             json!({"to": it.payee.phone(), "firm": firm, "amount": decimal(it.cents)})
         };
         let body = json!({"from": rows[0].payer.id(), "asset": "USD", "rows": Vec::from_iter(rows.iter().map(row))});
-        let errand = async {
-            let mut call = Call::post("/v1/payouts", Some(key_of(first)), body.to_string());
-            while let Ok(Some(id)) = self.insist(|| self.learn_progress(first, &call)).await {
-                call = Call::get(format!("/v1/payouts/{id}?wait_ms=10000"));
+        let order = Call::post("/v1/payouts", Some(key_of(first)), body.to_string());
+        let errand = self.insist(|| async {
+            let mut running = self.learn_progress(first, &order).await?;
+            while let Some(id) = running {
+                let progress = Call::get(format!("/v1/payouts/{id}?wait_ms=2000"));
+                running = self.learn_progress(first, &progress).await?;
             }
-        };
+            Ok(())
+        });
         _ = timeout_at(clock.instant(rows[0].due + GIVE_UP_AFTER), errand).await;
     }
 
@@ -58,6 +63,12 @@ impl BackEnd {
             id,
             completed,
         });
+        if payout.details_lost {
+            return Err(Failure::passing(
+                "details_lost",
+                "a payout must be sent again",
+            ));
+        }
         Ok((payout.status == "running").then_some(payout.id))
     }
 }
