@@ -1,6 +1,8 @@
 //! Random schedules. Any copy of a gateway may be saved, cloned, restored or emptied at any step, the same keys go to all
 //! copies with different orders, and the network drops, repeats and reorders what is sent.
 
+mod with_merchants;
+
 use std::collections::BTreeMap;
 
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -33,6 +35,8 @@ struct Run {
     sent: Vec<Payment>,
     /// What senders have told their partners.
     offers: Vec<(Firm, Request)>,
+    /// By their references, the remittances that are not simply for `bob`.
+    announced: BTreeMap<Vec<u8>, Credit>,
     asked: BTreeMap<(Firm, Id), Request>,
     /// Each final answer that any copy has had.
     told: BTreeMap<(Firm, Id), Answer>,
@@ -54,6 +58,7 @@ impl Run {
             sent: Vec::new(),
             offers: Vec::new(),
             asked: BTreeMap::new(),
+            announced: BTreeMap::new(),
             told: BTreeMap::new(),
         }
     }
@@ -212,7 +217,7 @@ impl Run {
         assert!(!decisions.contains(&Decision::Malformed));
         let mut decisions = decisions.into_iter();
         requests.retain(|request| match (decisions.next().unwrap(), request) {
-            (Decision::Wait | Decision::Recorded, Request::Order { .. }) => true,
+            (Decision::Wait | Decision::Recorded, _) if request.payment().is_some() => true,
             (decision, request) => {
                 decision == Decision::Wait && matches!(request, Request::Change { .. })
             }
@@ -233,12 +238,14 @@ impl Run {
         let moves = &transfer.terms.moves;
         let is_payee =
             |firm: &Firm| moves.last().unwrap().to == Payee::Account(self.net.address(*firm));
-        self.offers.extend(
-            FIRMS
-                .into_iter()
-                .find(is_payee)
-                .map(|firm| (firm, acceptance(transfer, sender, "bob"))),
-        );
+        let mut offer = acceptance(transfer, sender, "bob");
+        if let Request::Authorize { credit, .. } = &mut offer
+            && let Some(announced) = self.announced.get(&transfer.terms.reference)
+        {
+            *credit = Some(announced.clone());
+        }
+        self.offers
+            .extend(FIRMS.into_iter().find(is_payee).map(|firm| (firm, offer)));
         if moves.len() > 1 {
             let quote = format!("quote-{}", self.rng.random_range(0..8));
             self.offers.push((DESK, trading(transfer, sender, &quote)));
@@ -363,15 +370,16 @@ impl Run {
         };
         for (sender, order) in self.confirmed() {
             add(sender, order.payer.as_str(), order.paid, -1);
-            match &order.to {
-                Destination::Customer(payee) => add(sender, payee.as_str(), order.received, 1),
-                Destination::Remittance { firm } => add(
-                    FIRMS.into_iter().find(|it| it.0 == firm.as_str()).unwrap(),
-                    "bob",
+            if let Some(payee) = order.payee() {
+                add(sender, payee.as_str(), order.received, 1);
+            } else if let Some(firm) = payees_firm(order) {
+                let credit = self.announced.get(&order.reference);
+                add(
+                    firm,
+                    credit.map_or("bob", |it| it.customer.as_str()),
                     order.received,
                     1,
-                ),
-                _ => {}
+                );
             }
             if order.quote.is_some() {
                 add(DESK, "ann", order.paid, 1);
@@ -382,9 +390,14 @@ impl Run {
     }
 }
 
-/// Set `SCHEDULES` for more.
-#[test]
-fn no_key_pays_twice_or_changes_its_answer_and_every_balance_is_right() {
+fn payees_firm(order: &Order) -> Option<Firm> {
+    let (Destination::Remittance { firm } | Destination::Refund { firm, .. }) = &order.to else {
+        return None;
+    };
+    FIRMS.into_iter().find(|it| it.0 == firm.as_str())
+}
+
+fn scene_with_limits() -> Scene {
     let mut scene = Scene::new();
     for firm in FIRMS {
         scene.change(
@@ -392,9 +405,19 @@ fn no_key_pays_twice_or_changes_its_answer_and_every_balance_is_right() {
             Change::Controls(controls("ann", false, &[usd(LIMIT)])),
         );
     }
-    let schedules = std::env::var("SCHEDULES").map_or(60, |count| count.parse().unwrap());
+    scene
+}
+
+fn schedules() -> u64 {
+    std::env::var("SCHEDULES").map_or(60, |count| count.parse().unwrap())
+}
+
+/// Set `SCHEDULES` for more.
+#[test]
+fn no_key_pays_twice_or_changes_its_answer_and_every_balance_is_right() {
+    let scene = scene_with_limits();
     let mut seen = BTreeMap::<String, u64>::new();
-    for seed in 0..schedules {
+    for seed in 0..schedules() {
         println!("seed {seed}");
         let mut run = Run::new(seed, scene.clone());
         (0..STEPS).for_each(|step| run.step(step));

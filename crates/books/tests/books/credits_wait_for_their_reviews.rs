@@ -171,3 +171,22 @@ fn an_order_that_is_held_pays_only_if_it_is_allowed() {
         assert_eq!(it.outcome(NORTH, ordering(order, None)), outcome);
     }
 }
+
+#[test]
+fn refunding_a_part_of_a_refused_remittance_frees_none_of_it() {
+    let (mut it, review, of) = received();
+    it.record(EAST, verdict(&review, Refused));
+    it.set(EAST, policy(Rules::default()));
+    it.record(EAST, payment("gift", "ann", "bob", usd(1)));
+    let terms = it.net.terms(&[(EAST, it.net.party(NORTH), usd(1))]);
+    let back = Destination::Refund {
+        firm: text(NORTH.0),
+        of,
+    };
+    let part = ordering(order("part", "bob", back, usd(1)), Some(terms));
+    assert_eq!(
+        it.outcome(EAST, part),
+        Is::Refused(Reason::RefundedOnlyWhole)
+    );
+    assert_eq!(it.at(EAST).balance("bob", USD).under_review, 9);
+}
