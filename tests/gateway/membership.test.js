@@ -66,6 +66,7 @@ test("a receipt proves one payment to someone who has only the genesis, also aft
 
 test("with the seed alone, the customers of a firm whose sponsor was expelled are paid out, once", async () => {
   await eventually("bea is credited", async () => (await shop.balances("bea")).USD === "4.00");
+  assert.equal((await shop.settle("/v1/holds", { from: "ann", to: "bea", amount: "1", asset: "USD" })).status, "open");
   await shop.call("PUT", "/v1/customers/cal/controls", { blocked: true });
   await shop.gateways[0].kill();
   await network.amend("--expel", "west");

@@ -1,8 +1,10 @@
 // Payment requests, holds, partial refunds and their lists, on both databases. South is the desk, and screens its payments.
 
 import assert from "node:assert/strict";
+import { readFile } from "node:fs/promises";
 import { after, before, describe, test } from "node:test";
 
+import { SCREENS, isFitForAll, launchBrowser, openOffice, rows } from "./browser.js";
 import { Firm } from "./firms.js";
 import { LyingPartner } from "./lying_partner.js";
 import { Site, eventually, sqliteFile, startNetwork, startPostgres } from "./processes.js";
@@ -239,6 +241,52 @@ test("holds, captures, requests' payments and refunds all wait for screening or 
   await south.call("PUT", `/v1/customers/${shop}/controls`, { blocked: true });
   const answers = await Promise.all([capture(south, placed), hold(south, "ann", shop, "1"), ask(south, shop), pay(south, request), refund(south, paid.id), pay(north, request)]);
   assert.deepEqual(answers.map(outcome), ["blocked", "blocked", "blocked", "blocked", "blocked", "declined"]);
+});
+
+test("staff find an incoming payment by its reference and refund a part, cancel a request, void a hold, and see a refusal", async (t) => {
+  const [{ north: firm, east }, browser] = [firms, await launchBrowser(site)];
+  for (const [size, screen] of Object.entries(SCREENS)) {
+    const [shop, reference] = [await newCustomer(firm), `<i>${size}</i>`];
+    const [request] = [await ask(firm, shop, { reference }), await ask(firm, shop, { reference }), await hold(firm, "ann", shop, "5", { reference }), await transfer(firm, shop, "ann", "99", { reference })];
+    await Promise.all([pay(east, request), told(firm, "payment_request.paid", request)]);
+    const page = await openOffice(t, browser, `${firm.gateways[0].url}/office/merchants`, firm.token, screen);
+    const shows = (pattern) => eventually(`the page shows ${pattern}`, async () => pattern.test((await rows(page)).join("\n")));
+    const search = async (name) => {
+      await page.getByRole("link", { name }).click();
+      await page.getByLabel("Reference").fill(reference);
+      await page.getByRole("button", { name: "Search" }).click();
+      await isFitForAll(page, name.toLowerCase().replace(" ", "-"));
+    };
+    await search("Incoming payments");
+    await page.getByLabel("Amount to refund").fill("2.50");
+    await page.getByLabel("Reason for the refund").fill("scratched");
+    await page.getByRole("button", { name: "Refund" }).dblclick({ delay: 20 });
+    await shows(new RegExp(`^[^\\n]* 10.00 USD ${shop} east ${reference} 2.50 refunded Refund$`));
+    await search("Payment requests");
+    await page.getByRole("button", { name: "Cancel" }).click();
+    await shows(/USD cancelled .*\n.*USD paid 10.00 from east/);
+    await search("Holds");
+    await page.getByRole("button", { name: "Void" }).click();
+    await shows(/5.00 USD voided ann/);
+    await search("Refused keys");
+    await shows(/99.00 USD .* insufficient_funds$/);
+    assert.deepEqual(await firm.balances(shop), { USD: "7.50" });
+  }
+  assert.doesNotMatch(await firm.call("GET", "/office/merchants", undefined, { token: firm.tokensWithout.pay }), /method="post"/);
+  assert.equal((await firm.send("GET", "/office/merchants", undefined, { token: firm.tokensWithout.office })).status, 403);
+});
+
+test("the OpenAPI document declares every webhook that the book names, and every field of those that came", async () => {
+  const { webhooks, components } = await firms.north.call("GET", "/openapi.json");
+  const pages = await Promise.all(["gateway/webhooks.md", "gateway/merchants.md", "compliance.md"].map((name) => readFile(new URL(`../../docs/${name}`, import.meta.url), "utf8")));
+  const named = pages.join().match(/(?<=`)[a-z_]+\.[a-z]+(ed|held|paid|own|zen|ing)(?=`)/g);
+  for (const type of ["spend.unknown", "hold.voided", "credit.proposed"]) assert.ok(named.includes(type), type);
+  for (const type of named) assert.ok(webhooks[type], type);
+  for (const { type, data } of Object.values(firms).flatMap(({ receiver }) => [...receiver.events.values()])) {
+    const { $ref } = webhooks[type].post.requestBody.content["application/json"].schema.properties.data;
+    const { properties, required } = components.schemas[$ref.split("/").at(-1)];
+    assert.ok(Object.keys(data).every((field) => field in properties) && required.every((field) => field in data), type);
+  }
 });
 
 test("empty books come to the same requests, holds, refunds and refusals", async () => {

@@ -241,7 +241,7 @@ pub struct FreezeRequest {
 }
 
 /// The data of `address.frozen` and `address.thawed`.
-#[derive(Debug, Serialize)]
+#[derive(Debug, Serialize, ToSchema)]
 pub struct FreezeEvent {
     pub customer: String,
     pub address: Address,

@@ -4,15 +4,18 @@
 
 use std::time::Duration;
 
-use futures_util::{Stream, StreamExt, stream};
+use futures_util::{Stream, StreamExt, future, stream};
 
+use crate::books::HoldFilter;
 use crate::config::{Config, Scope};
 use crate::error::{ApiError, ErrorCode, Reply, SetupError};
-use crate::model::{Balance, Payment, PaymentRequest};
+use crate::model::{Balance, HoldStatus, IntentKind, Payment, PaymentRequest};
 use crate::operator::Operator;
 use crate::orders::Orders;
 
 const CUSTOMERS_AT_ONCE: usize = 2_000;
+/// For each customer.
+const HOLDS_AT_ONCE: usize = 16;
 const WAIT: Duration = Duration::from_secs(60);
 
 pub struct WindingUp<'a> {
@@ -86,6 +89,9 @@ impl<'a> WindingUp<'a> {
     async fn pay_one(&self, claimant: &'a Claimant) -> Reply<Vec<PaidOut<'a>>> {
         let mut paid = Vec::new();
         for balance in self.operator.office.balances(&claimant.id).await? {
+            if balance.on_hold.is_some() {
+                self.void_holds(&claimant.id).await?;
+            }
             let request = PaymentRequest {
                 from: claimant.id.clone(),
                 to: claimant.address.clone(),
@@ -101,6 +107,31 @@ impl<'a> WindingUp<'a> {
             });
         }
         Ok(paid)
+    }
+
+    /// Money on hold is still its payer's, and no back end is left to capture it.
+    async fn void_holds(&self, payer: &str) -> Reply<()> {
+        let open = HoldFilter {
+            from: Some(payer.into()),
+            status: Some(HoldStatus::Open),
+            ..HoldFilter::default()
+        };
+        loop {
+            let page = self
+                .operator
+                .engine
+                .books
+                .search_holds(&open, None, HOLDS_AT_ONCE)
+                .await?;
+            let voids = page
+                .holds
+                .iter()
+                .map(|it| self.orders.end_intent(self.token, IntentKind::Hold, &it.id));
+            future::try_join_all(voids).await?;
+            if page.next.is_none() {
+                return Ok(());
+            }
+        }
     }
 
     /// What all customers together are still owed, as `12.50 USD`.

@@ -178,6 +178,7 @@ async fn customer_body(api: &Api, name: &str, uri: &Uri) -> Reply<Markup> {
             strong { bdi { (customer.name.as_ref().unwrap_or(&customer.id)) } @if controls.blocked { " is blocked." } @else { " is not blocked." } }
             @for line in &balances {
                 " It has " (grouped(&line.amount)) " " (line.asset) ", of which " (grouped(&line.under_review)) " is under review."
+                @if let Some(amount) = &line.on_hold { " Holds have reserved " (grouped(amount)) "." }
             }
         }
         @for line in balances.iter().filter(|line| line.frozen) {
@@ -314,16 +315,7 @@ async fn refund(
         }
         Err(error) => return Ok(form.not_done(error).await),
     };
-    let body = match status {
-        PaymentStatus::Confirmed => return Ok(form.done()),
-        PaymentStatus::Pending => html! {
-            p.verdict role="status" { strong { "The refund is pending." } " It is paid once the network confirms it, unless it expires first. The customer's page will show which." }
-        },
-        PaymentStatus::Expired => html! {
-            p.verdict.bad role="alert" { strong { "The refund has expired." } " No money moved, and you can make it again." }
-        },
-    };
-    Ok(form.say(body, None).await)
+    Ok(form.refunded(status).await)
 }
 
 #[derive(Deserialize)]

@@ -37,6 +37,7 @@ fn frame(
         ("positions", "Net positions"),
         ("payments", "Payments"),
         ("payouts", "Payouts"),
+        ("merchants", "Merchants"),
         ("statements", "Statements"),
         ("webhooks", "Webhooks"),
         ("reviews", "Reviews"),

@@ -6,9 +6,11 @@ mod bulk;
 mod compliance;
 mod compliance_pages;
 mod customers;
+mod events;
 mod extract;
 mod forms;
 mod layout;
+mod merchant_pages;
 mod merchants;
 mod office;
 mod operations;
@@ -92,6 +94,7 @@ impl Api {
             .merge(compliance_pages::routes())
             .merge(record_pages::routes())
             .merge(payout_pages::routes())
+            .merge(merchant_pages::routes())
             .fallback(async || {
                 ErrorCode::NotFound.because("there is no such route; /openapi.json lists them")
             })
@@ -131,6 +134,7 @@ async fn around(api: Shared, request: Request, next: Next) -> Response {
 /// What every gateway serves at `/openapi.json`.
 pub fn openapi() -> OpenApi {
     let mut document = documented().into_openapi();
+    events::declare(&mut document);
     let token = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     document
         .components

@@ -33,7 +33,7 @@ pub struct RequestToPayFilter {
 }
 
 /// A hold must meet all that is given.
-#[derive(Deserialize, IntoParams)]
+#[derive(Default, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct HoldFilter {
     /// The payer's id or phone number.

@@ -9,6 +9,7 @@ use utoipa::ToSchema;
 
 use super::fields;
 use crate::error::ErrorCode;
+use crate::ivms101::Ivms101;
 
 /// Amounts by their asset's code.
 pub type Amounts = BTreeMap<String, String>;
@@ -40,7 +41,7 @@ pub struct Proposal {
     pub subject: serde_json::Value,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Verdict {
     Allow,
@@ -48,8 +49,30 @@ pub enum Verdict {
     Refuse,
 }
 
+/// A remittance that a partner has announced, and not yet paid.
+#[derive(Debug, Serialize, ToSchema)]
+pub struct RemittanceProposal {
+    /// The sender's.
+    pub firm: String,
+    /// The payee's id.
+    pub customer: String,
+    pub amount: String,
+    pub asset: String,
+    pub reference: String,
+    pub details: BTreeMap<String, String>,
+    pub ivms101: Option<Ivms101>,
+}
+
+/// The data of `controls.changed`.
+#[derive(Debug, Serialize, ToSchema)]
+pub struct ControlsEvent {
+    pub customer: String,
+    pub blocked: bool,
+    pub daily_limits: BTreeMap<String, String>,
+}
+
 /// What the screening service answers.
-#[derive(Clone, Debug, Deserialize)]
+#[derive(Clone, Debug, Deserialize, ToSchema)]
 pub struct Screening {
     pub verdict: Verdict,
     pub reason: Option<String>,

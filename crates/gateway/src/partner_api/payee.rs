@@ -15,8 +15,8 @@ use crate::config::Remittances;
 use crate::error::{ApiError, ErrorCode, Reply};
 use crate::ivms101::Person;
 use crate::model::{
-    Customer, IntentKind, Particulars, Payee, ScannedRequest, Verdict, id_or_phone, is_phone,
-    to_text,
+    Customer, IntentKind, Particulars, Payee, RemittanceProposal, ScannedRequest, Verdict,
+    id_or_phone, is_phone, to_text,
 };
 
 use crate::partners::{Announcement, Partners, Path};
@@ -145,14 +145,14 @@ impl Payees {
         if !announcement.is_refund {
             check_beneficiary(announcement, &customer, known.is_some())?;
             let proposal = || {
-                json!({
-                    "firm": firm,
-                    "customer": customer.id,
-                    "amount": assets.format(money.asset, money.units),
-                    "asset": assets.code(money.asset),
-                    "reference": reference,
-                    "details": particulars.details,
-                    "ivms101": particulars.ivms101,
+                json!(RemittanceProposal {
+                    firm: firm.into(),
+                    customer: customer.id.clone(),
+                    amount: assets.format(money.asset, money.units),
+                    asset: assets.code(money.asset),
+                    reference: reference.to_string(),
+                    details: particulars.details.clone(),
+                    ivms101: particulars.ivms101.clone()
                 })
             };
             self.check_welcome(announcement, &reference.to_string(), proposal)

@@ -261,7 +261,11 @@ impl Books {
 
     fn change(&self, controls: &Controls) -> serde_json::Value {
         let limits = self.show_controls(controls).daily_limits;
-        json!({ "customer": controls.customer, "blocked": controls.blocked, "daily_limits": limits })
+        json!(model::ControlsEvent {
+            customer: controls.customer.to_string(),
+            blocked: controls.blocked,
+            daily_limits: limits
+        })
     }
 }
 

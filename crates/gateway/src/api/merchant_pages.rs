@@ -1,0 +1,425 @@
+//! The pages on which staff find and refund incoming payments, end payment requests and holds, and see why keys were refused.
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::http::Uri;
+use axum::response::Response;
+use axum::routing::{get, post};
+use maud::{Markup, html};
+use serde::Serialize;
+
+use super::extract::{Caller, InPath, Page};
+use super::forms::{Form, Posted};
+use super::layout::{filled, grouped, older, problem, show, table, time};
+use super::operations::status;
+use super::parameters::taking;
+use super::state::{Api, Shared};
+use crate::books::{HoldFilter, IncomingFilter, RefusalFilter, RequestToPayFilter};
+use crate::config::Scope;
+use crate::error::ApiError;
+use crate::http::REPLY_TIME;
+use crate::model::{
+    Day, HoldStatus, IncomingPayment, IntentKind, PaidBy, RefundRequest, RequestToPayStatus,
+    name_of,
+};
+
+const ROWS: usize = 50;
+const INCOMING: &str = "/office/merchants";
+const REQUESTS: &str = "/office/merchants/requests";
+const HOLDS: &str = "/office/merchants/holds";
+const REFUSALS: &str = "/office/merchants/refusals";
+
+type Reply<T = Response> = Result<T, ApiError>;
+
+pub fn routes() -> Router<Arc<Api>> {
+    Router::new()
+        .route(
+            INCOMING,
+            taking(
+                &[
+                    "customer",
+                    "reference",
+                    "firm",
+                    "first_day",
+                    "last_day",
+                    "cursor",
+                ],
+                get(incoming),
+            ),
+        )
+        .route(
+            REQUESTS,
+            taking(
+                &[
+                    "to",
+                    "reference",
+                    "status",
+                    "first_day",
+                    "last_day",
+                    "cursor",
+                ],
+                get(requests),
+            ),
+        )
+        .route(
+            HOLDS,
+            taking(
+                &[
+                    "from",
+                    "to",
+                    "reference",
+                    "status",
+                    "first_day",
+                    "last_day",
+                    "cursor",
+                ],
+                get(holds),
+            ),
+        )
+        .route(
+            REFUSALS,
+            taking(
+                &[
+                    "customer",
+                    "key",
+                    "reference",
+                    "first_day",
+                    "last_day",
+                    "cursor",
+                ],
+                get(refusals),
+            ),
+        )
+        .route("/office/incoming/{id}/refund", taking(&[], post(refund)))
+        .route(
+            "/office/payment-requests/{id}/cancel",
+            taking(&[], post(cancel)),
+        )
+        .route("/office/holds/{id}/void", taking(&[], post(void)))
+}
+
+/// One of the four lists, as somebody has asked for it.
+struct List<'a> {
+    api: &'a Api,
+    uri: &'a Uri,
+    cursor: Option<String>,
+    may_pay: bool,
+}
+
+impl<'a> List<'a> {
+    fn new(api: &'a Api, caller: &Caller, uri: &'a Uri) -> Reply<List<'a>> {
+        caller.needs(Scope::Office)?;
+        let (Page { cursor, .. }, may_pay) = (filled(uri)?, caller.needs(Scope::Pay).is_ok());
+        Ok(List {
+            api,
+            uri,
+            cursor,
+            may_pay,
+        })
+    }
+
+    /// `found` has the cells of each row, and the cursor of the next page.
+    async fn show(
+        &self,
+        fields: Markup,
+        heads: &[&str],
+        found: Reply<(Vec<Markup>, Option<String>)>,
+    ) -> Reply {
+        let lists = [
+            (INCOMING, "Incoming payments"),
+            (REQUESTS, "Payment requests"),
+            (HOLDS, "Holds"),
+            (REFUSALS, "Refused keys"),
+        ];
+        let body = html! {
+            nav aria-label="Lists" { @for (path, text) in lists {
+                a href=(path) aria-current=[(path == self.uri.path()).then_some("true")] { (text) }
+            } }
+            article { form.fields { (fields) button { "Search" } } }
+            @match &found {
+                Err(error) => (problem(error)),
+                Ok((rows, _)) if rows.is_empty() => p.verdict { "Nothing matches." },
+                Ok((rows, next)) => {
+                    (table("Newest first", heads.len(), heads, html! { @for cells in rows { tr { (cells) } } }))
+                    (older(self.uri, next.as_deref()))
+                }
+            }
+        };
+        Ok(show(self.api, "merchants", body, found.err()).await)
+    }
+
+    /// A form that leads back to this search. A token that could not send it is not shown it.
+    fn action(&self, path: String, fields: Markup) -> Markup {
+        html! { @if self.may_pay { form method="post" action=(path) {
+            input type="hidden" name="search" value=(self.uri.query().unwrap_or_default());
+            (fields)
+        } } }
+    }
+}
+
+async fn incoming(api: Shared, caller: Caller, uri: Uri) -> Reply {
+    let (list, filter) = (
+        List::new(&api, &caller, &uri)?,
+        filled::<IncomingFilter>(&uri)?,
+    );
+    let fields = html! {
+        (field("Payee's id or phone", "customer", &filter.customer))
+        (field("Reference", "reference", &filter.reference))
+        (field("Sender's firm", "firm", &filter.firm))
+        (days(filter.first_day, filter.last_day))
+    };
+    let key_prefix = status(&api).await?.key_prefix;
+    let found = api
+        .books
+        .search_incoming(&filter, list.cursor.as_deref(), ROWS)
+        .await;
+    let row = |it: &IncomingPayment| incoming_row(&list, it, &key_prefix);
+    let found = found.map(|it| (it.payments.iter().map(row).collect(), it.next));
+    list.show(
+        fields,
+        &["Time (UTC)", "Amount", "To", "From", "Reference", "Refund"],
+        found,
+    )
+    .await
+}
+
+fn incoming_row(list: &List, payment: &IncomingPayment, key_prefix: &str) -> Markup {
+    let entry = &payment.entry;
+    let is_any = |amount: &str| amount.contains(|digit| matches!(digit, '1'..='9'));
+    html! {
+        (when_and_how_much(entry.close_time_ms, &entry.amount, &entry.asset))
+        td { (entry.customer) }
+        td { span.clipped { (entry.firm.as_deref().or(entry.counterparty.as_deref()).unwrap_or_default()) } }
+        (text_cell(&payment.reference))
+        td {
+            @if payment.id.is_none() { "It is a " (name_of(entry.kind).replace("_received", "")) }
+            @if is_any(&payment.refunded) { (grouped(&payment.refunded)) " refunded" }
+            @if let Some(id) = payment.id.as_ref().filter(|_| is_any(&payment.refundable)) {
+                (list.action(format!("/office/incoming/{id}/refund"), html! {
+                    input type="hidden" name="key" value={ (key_prefix) "office-" (hex::encode(rand::random::<[u8; 16]>())) };
+                    input name="amount" aria-label="Amount to refund" placeholder="Amount" size="5" required;
+                    input name="reason" aria-label="Reason for the refund" placeholder="Reason" size="5" maxlength="200" required;
+                    button { "Refund" }
+                }))
+            }
+        }
+    }
+}
+
+async fn requests(api: Shared, caller: Caller, uri: Uri) -> Reply {
+    let (list, filter) = (
+        List::new(&api, &caller, &uri)?,
+        filled::<RequestToPayFilter>(&uri)?,
+    );
+    let fields = html! {
+        (field("Payee's id or phone", "to", &filter.to))
+        (field("Reference", "reference", &filter.reference))
+        (statuses(["open", "paid", "cancelled", "expired"], filter.status))
+        (days(filter.first_day, filter.last_day))
+    };
+    let found = api
+        .books
+        .search_requests(&filter, list.cursor.as_deref(), ROWS)
+        .await;
+    let found = found.map(|page| {
+        let rows = page.payment_requests.iter().map(|it| html! {
+            (when_and_how_much(it.created_ms, &it.amount, &it.asset))
+            td { (name_of(it.status)) (settlement(&it.payment)) }
+            td { (it.to) }
+            (text_cell(&it.reference))
+            td { (time(it.expires_ms)) }
+            td { @if it.status == RequestToPayStatus::Open {
+                (list.action(format!("/office/payment-requests/{}/cancel", it.id), html! { button { "Cancel" } }))
+            } }
+        });
+        (rows.collect(), page.next)
+    });
+    list.show(
+        fields,
+        &[
+            "Made (UTC)",
+            "Amount",
+            "Status",
+            "To",
+            "Reference",
+            "Expires (UTC)",
+            "Cancel",
+        ],
+        found,
+    )
+    .await
+}
+
+async fn holds(api: Shared, caller: Caller, uri: Uri) -> Reply {
+    let (list, filter) = (List::new(&api, &caller, &uri)?, filled::<HoldFilter>(&uri)?);
+    let fields = html! {
+        (field("Payer's id or phone", "from", &filter.from))
+        (field("Payee's id or phone", "to", &filter.to))
+        (field("Reference", "reference", &filter.reference))
+        (statuses(["open", "captured", "voided", "expired"], filter.status))
+        (days(filter.first_day, filter.last_day))
+    };
+    let found = api
+        .books
+        .search_holds(&filter, list.cursor.as_deref(), ROWS)
+        .await;
+    let found = found.map(|page| {
+        let rows = page.holds.iter().map(|it| html! {
+            (when_and_how_much(it.created_ms, &it.amount, &it.asset))
+            td { (name_of(it.status)) (settlement(&it.payment)) }
+            td { (it.from) }
+            td { (it.to) }
+            (text_cell(&it.reference))
+            td { (time(it.expires_ms)) }
+            td { @if it.status == HoldStatus::Open {
+                (list.action(format!("/office/holds/{}/void", it.id), html! { button { "Void" } }))
+            } }
+        });
+        (rows.collect(), page.next)
+    });
+    list.show(
+        fields,
+        &[
+            "Placed (UTC)",
+            "Amount",
+            "Status",
+            "From",
+            "To",
+            "Reference",
+            "Expires (UTC)",
+            "Void",
+        ],
+        found,
+    )
+    .await
+}
+
+async fn refusals(api: Shared, caller: Caller, uri: Uri) -> Reply {
+    let (list, filter) = (
+        List::new(&api, &caller, &uri)?,
+        filled::<RefusalFilter>(&uri)?,
+    );
+    let fields = html! {
+        (field("Customer's id or phone", "customer", &filter.customer))
+        (field("Idempotency key", "key", &filter.key))
+        (field("Reference", "reference", &filter.reference))
+        (days(filter.first_day, filter.last_day))
+    };
+    let found = api
+        .books
+        .search_refusals(&filter, list.cursor.as_deref(), ROWS)
+        .await;
+    let found = found.map(|page| {
+        let rows = page.refusals.iter().map(|it| html! {
+            th scope="row" { (it.refused_ms.map_or("before the upgrade".into(), time)) }
+            td { @if let (Some(amount), Some(asset)) = (&it.amount, &it.asset) { (grouped(amount)) " " (asset) } }
+            (text_cell(&it.customer))
+            (text_cell(&it.idempotency_key))
+            (text_cell(&it.reference))
+            td.wraps { (it.message) br; code { (name_of(it.code)) } }
+        });
+        (rows.collect(), page.next)
+    });
+    list.show(
+        fields,
+        &[
+            "Refused (UTC)",
+            "Amount",
+            "Customer",
+            "Key",
+            "Reference",
+            "Why",
+        ],
+        found,
+    )
+    .await
+}
+
+fn field(label: &str, name: &str, value: &Option<String>) -> Markup {
+    html! { label { (label) input name=(name) size="16" value=[value]; } }
+}
+
+fn days(first: Option<Day>, last: Option<Day>) -> Markup {
+    html! { div.days {
+        label { "First day (UTC)" input type="date" name="first_day" value=[first]; }
+        label { "Last day (UTC)" input type="date" name="last_day" value=[last]; }
+    } }
+}
+
+fn statuses(all: [&str; 4], chosen: impl Serialize) -> Markup {
+    let chosen = name_of(chosen);
+    html! { label { "Status" select name="status" {
+        option value="" { "any" }
+        @for status in all { option selected[chosen == status] { (status) } }
+    } } }
+}
+
+fn when_and_how_much(time_ms: u64, amount: &str, asset: &str) -> Markup {
+    html! { th scope="row" { (time(time_ms)) } td { (grouped(amount)) " " (asset) } }
+}
+
+fn text_cell(text: &Option<String>) -> Markup {
+    html! { td { bdi { (text.as_deref().unwrap_or_default()) } } }
+}
+
+fn settlement(payment: &Option<PaidBy>) -> Markup {
+    html! { @if let Some(it) = payment { " " (grouped(&it.amount)) @if let Some(firm) = &it.firm { " from " (firm) } } }
+}
+
+/// The form of a row of the list at `path`.
+fn form<'a>(
+    api: &'a Api,
+    caller: &Caller,
+    posted: &'a Posted,
+    path: &str,
+    search: &str,
+) -> Reply<Form<'a>> {
+    caller.needs(Scope::Office)?;
+    caller.needs(Scope::Pay)?;
+    let back = format!("{path}?{search}").parse::<Uri>();
+    let back = back.map_or(path.into(), |it| it.to_string());
+    Ok(Form {
+        api,
+        page: "merchants",
+        back,
+        posted,
+    })
+}
+
+async fn refund(api: Shared, caller: Caller, InPath(id): InPath<String>, posted: Posted) -> Reply {
+    let [search, key, amount, reason] = posted.read(["search", "key", "amount", "reason"])?;
+    let form = form(&api, &caller, &posted, INCOMING, search)?;
+    let request = RefundRequest {
+        amount: Some(amount.trim().into()),
+        reason: Some(reason.into()),
+        ..RefundRequest::default()
+    };
+    let answer = api
+        .remittances
+        .refund(&caller.name, key, &id, &request, REPLY_TIME);
+    Ok(match answer.await {
+        Ok(payment) => form.refunded(payment.status).await,
+        Err(error) => form.not_done(error).await,
+    })
+}
+
+async fn cancel(api: Shared, caller: Caller, InPath(id): InPath<String>, posted: Posted) -> Reply {
+    let form = form(
+        &api,
+        &caller,
+        &posted,
+        REQUESTS,
+        posted.read(["search"])?[0],
+    )?;
+    let ended = api
+        .orders
+        .end_intent(&caller.name, IntentKind::Request, &id);
+    Ok(form.saved(ended.await.map(drop)).await)
+}
+
+async fn void(api: Shared, caller: Caller, InPath(id): InPath<String>, posted: Posted) -> Reply {
+    let form = form(&api, &caller, &posted, HOLDS, posted.read(["search"])?[0])?;
+    let ended = api.orders.end_intent(&caller.name, IntentKind::Hold, &id);
+    Ok(form.saved(ended.await.map(drop)).await)
+}
