@@ -11,6 +11,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { parseArgs } from "node:util";
 
 import { gatherPayouts, runPayouts } from "./campaign_payouts.js";
+import { addMerchants, runSales } from "./campaign_merchants.js";
 import { check, summarize } from "./check.js";
 import { RATES, gatherEvidence, isFinal } from "./evidence.js";
 import { startPair } from "./failover.js";
@@ -68,6 +69,7 @@ async function addCustomers(world, firm, count) {
   const numbers = Array.from({ length: count }, (_, number) => number);
   firm.people = numbers.map((number) => [`c${number}`, { phone: phoneOf(firm, number), name: `Customer ${number} of ${firm.name}` }]);
   await firm.importCustomers(firm.people.map(([id, { phone, name }]) => `${id},${phone},${name}`));
+  await addMerchants(firm);
   await firm.addCustomer("closed", { accepts_remittances: false });
   await firm.addCustomer("treasury", {}, { USD: String(FUNDS.USD * count), KES: String(FUNDS.KES * count) });
   await firm.addCustomer("employer", {}, { USD: "1000000000" });
@@ -226,6 +228,7 @@ export async function runCampaign(world, { remittances: count, perSecond, custom
   let backupsToCome = restoreCount;
   const restoring = injectSetbacks(world, restoreCount, seeded(seed + 3), { remittances, start: resend, down, onBackup: () => backupsToCome-- });
   restoring.catch(() => (backupsToCome = 0));
+  const selling = runSales(world, seeded(seed + 9), () => isOver, restoring);
   const freezing = freezes ? injectFreezes(world, seeded(seed + 5), () => isOver) : [];
   const reseeding = freezes && injectSeeds(world.firms, seeded(seed + 6), (1_000 * count) / perSecond);
   const paying = runPayouts(world, seeded(seed + 8), () => isOver, 1_000 + count);
@@ -243,6 +246,7 @@ export async function runCampaign(world, { remittances: count, perSecond, custom
   const [setbacks, tries] = await Promise.all([restoring, freezing, reseeding, chaos, lying]);
   await Promise.all(underWay);
   const payouts = await paying;
+  const sales = await selling;
   if (holds) await staffIsDone();
   const seconds = (Date.now() - began) / 1_000;
   const latest = async () => (await (await fetch(`${world.network.nodes[0].api}/v1/ledgers/latest`)).json()).header;
@@ -254,7 +258,7 @@ export async function runCampaign(world, { remittances: count, perSecond, custom
   }
   for (const { kind } of world.partner.thefts) lies[`partner: ${kind}`] = (lies[`partner: ${kind}`] ?? 0) + 1;
   await gatherPayouts(world, payouts, remittances);
-  return { remittances, payouts, tries, faults, lies, setbacks, seconds };
+  return { remittances, payouts, sales, tries, faults, lies, setbacks, seconds };
 }
 
 if (process.argv[1] === new URL(import.meta.url).pathname) {

@@ -7,6 +7,7 @@
 import { isDeepStrictEqual } from "node:util";
 
 import { checkPayouts, summarizePayouts } from "./campaign_payouts.js";
+import { checkSales, enterSales, isOfSale, summarizeSales } from "./campaign_merchants.js";
 import { ASSETS, add, effectOf, isFinal, receivedFor, unitsOf } from "./evidence.js";
 import { checkFreezes } from "./freezes.js";
 import { checkHoldsAndRefunds, summarizeHolds } from "./holds.js";
@@ -30,6 +31,7 @@ export function check(evidence) {
   checkPayouts(evidence, require);
   const paid = checkRemittances(evidence, unexplained, require);
   const refunded = checkHoldsAndRefunds(evidence, paid, unexplained, require);
+  checkSales(evidence, unexplained, require);
   const asked = new Map(evidence.remittances.map((remittance) => [agreed(evidence, remittance), remittance]));
   for (const { id, effect } of unexplained.values()) {
     const remittance = asked.get(effect);
@@ -101,7 +103,7 @@ function checkRemittances(evidence, unexplained, require) {
 }
 
 /** Every entry that the firm's books must have. One with an `event` is a credit, which a webhook must report. */
-function entriesOf({ ledger, payments, firms }, name, paid, refunded) {
+function entriesOf({ ledger, payments, sales, firms }, name, paid, refunded) {
   const [{ owners, customers }, entries] = [firms[name], []];
   const enter = ({ id, ledger }, customer, asset, units, firm, event) => entries.push({ id, ledger, customer, asset, units, firm, event });
   for (const payment of ledger) {
@@ -113,6 +115,7 @@ function entriesOf({ ledger, payments, firms }, name, paid, refunded) {
     enter({ id, ledger }, from, asset, -unitsOf(amount));
     enter({ id, ledger }, to, asset, unitsOf(amount), undefined, "transfer.received");
   }
+  enterSales({ sales, firms }, name, enter);
   for (const [remittance, transfer] of paid) {
     const { sender, request, payee } = remittance;
     const [price, received, refund] = [unitsOf(request.amount), receivedFor(request), refunded.get(remittance)];
@@ -142,7 +145,7 @@ function checkWebhooks(evidence, name, paid, entries, require) {
   for (const [credit, is, should] of differences(told, due)) require(false, is > should ? "false credit" : MISSING, `${name} ${credit}`);
 
   const [arrived, applied] = [new Map(), new Set(ledger.map(({ id }) => id))];
-  for (const { type, data } of events.filter(({ type }) => !type.startsWith("review.") && !type.startsWith("payout."))) {
+  for (const { type, data } of events.filter(({ type }) => !type.startsWith("review.") && !type.startsWith("payout.") && !isOfSale({ type }))) {
     append(arrived, `${type.split(".")[0]} ${data.kind} ${data.idempotency_key ?? data.ledger_payment}`, { type, data });
     require(applied.has(data.ledger_payment) === (type !== "payment.expired") && type !== "spend.unknown", "false webhook", `${type} ${data.ledger_payment}`);
   }
@@ -178,7 +181,7 @@ function checkBooks({ unspent, firms }, name, entries, require) {
   require(exitCode === 0 && customers_checked === customers.size, "reconciliation fails", `${name} ${customers_checked} ${JSON.stringify(found[0])}`);
 }
 
-export function summarize({ remittances, payouts, tries, faults, lies, setbacks, seconds }) {
+export function summarize({ remittances, payouts, sales, tries, faults, lies, setbacks, seconds }) {
   const [outcomes, retries] = [new Map(), new Map()];
   for (const { heard } of remittances) {
     const answer = heard.find(isFinal);
@@ -186,5 +189,5 @@ export function summarize({ remittances, payouts, tries, faults, lies, setbacks,
     for (const body of heard.filter((body) => !isFinal(body))) add(retries, body.status ?? body.code, 1);
   }
   const suspects = tries.map(({ answer }) => answer.status ?? answer.code).join(" ");
-  return { remittances: remittances.length, seconds, faults, lies, setbacks, suspects, holds: summarizeHolds(remittances), payouts: summarizePayouts(payouts), outcomes: Object.fromEntries(outcomes), retries: Object.fromEntries(retries) };
+  return { remittances: remittances.length, seconds, faults, lies, setbacks, suspects, holds: summarizeHolds(remittances), payouts: summarizePayouts(payouts), sales: summarizeSales(sales), outcomes: Object.fromEntries(outcomes), retries: Object.fromEntries(retries) };
 }

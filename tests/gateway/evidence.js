@@ -51,7 +51,7 @@ export async function readBooks(firm) {
   };
 }
 
-export async function gatherEvidence({ network, firms, partner, payments }, { remittances, payouts, tries, setbacks }) {
+export async function gatherEvidence({ network, firms, partner, payments }, { remittances, payouts, sales, tries, setbacks }) {
   const found = await readLedger(network.nodes[0].api, /remittance \d|Customer \d|treasury|invoice \d|\+\d{9}/);
   const ofFirm = async (firm) => {
     const { name, customers, database, receiver: { events, faults } } = firm;
@@ -60,5 +60,5 @@ export async function gatherEvidence({ network, firms, partner, payments }, { re
     return [name, { account, customers, owners, events: [...events.values()], faults, books: await readBooks(firm) }];
   };
   const liar = { name: partner.name, address: partner.address, thefts: partner.thefts };
-  return { remittances, payments, payouts, tries, setbacks, liar, ...found, firms: Object.fromEntries(await Promise.all(firms.map(ofFirm))) };
+  return { remittances, payments, payouts, sales, tries, setbacks, liar, ...found, firms: Object.fromEntries(await Promise.all(firms.map(ofFirm))) };
 }

@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 
 import { runCampaign, setUp } from "./campaign.js";
+import { SALE_DOCTORS } from "./campaign_merchants.js";
 import { check, summarize } from "./check.js";
 import { gatherEvidence, readBooks } from "./evidence.js";
 import { Site } from "./processes.js";
@@ -39,6 +40,7 @@ test("the check fails on a doctored record", () => {
   const refundOf = (copy) => copy.ledger.find(({ id }) => refunded(copy).refunds.some(({ ledger_payment }) => ledger_payment === id));
   const drop = (items, test) => items.splice(items.findIndex(test), 1);
   const doctors = {
+    ...SALE_DOCTORS,
     "paid more than once": (copy) => copy.ledger.push({ ...paymentOf(copy), id: "another" }),
     "confirmed but not paid": (copy) => copy.ledger.splice(copy.ledger.indexOf(paymentOf(copy)), 1),
     "paid but not confirmed": (copy) => confirmed(copy).heard.forEach((body) => (body.status = "expired")),
