@@ -103,6 +103,8 @@ impl Posting<'_> {
                 Progress {
                     status: Status::Expired,
                     expires_ms,
+                    // Not its append's id, for which any node would give a receipt.
+                    ledger_payment: DEAL_ID.hash_of(&(appended.id, index)),
                     ..progress
                 },
             );
