@@ -10,7 +10,7 @@ import { Firm, http } from "./firms.js";
 import { CHEATS, LyingPartner } from "./lying_partner.js";
 import { Site, eventually, sqliteFile, startNetwork, startPostgres } from "./processes.js";
 import { CENT, KES, USD, movesOf, randomHex } from "./rival.js";
-import { SETBACKS } from "./setbacks.js";
+import { SETBACKS, whileStopped } from "./setbacks.js";
 
 /** Of new payees that a partner may ask east about without paying them. */
 const ALLOWANCE = 5;
@@ -183,4 +183,16 @@ test("a remittance is refunded once, though its payee's firm and then its sender
   await north.changeSeed();
   assert.deepEqual([await second(), await third()], ["already_refunded", "confirmed"]);
   assert.deepEqual([await north.balances("gus"), await east.balances("hal")], [{ USD: "3.00" }, {}]);
+});
+
+test("a desk's change of seed ends its earlier quotes, and later ones outlast a restart", async () => {
+  const getQuote = () => north.settle("/v1/quotes", { amount: "1", asset: "USD", payee_asset: "KES" });
+  const use = ({ quote }) => remit(north, east, { quote }).then(({ code, status }) => code ?? status);
+  const earlier = await getQuote();
+  await south.changeSeed();
+  // The command does not wait for the running gateway to read the new seed, which this does.
+  await eventually("the desk has followed", () => south.addCustomer("ivy"));
+  const [early, later] = [await use(earlier), await getQuote()];
+  await whileStopped(south, () => {});
+  assert.deepEqual([early, await use(later)], ["quote_expired", "confirmed"]);
 });

@@ -177,12 +177,7 @@ async fn add_services(config: &Config, engine: &mut Engine) -> Result<(), SetupE
         let (identity, keys) = Identity::read(&part.certificate_file, books)?;
         let partners = Arc::new(Partners::new(&identity, &part.partners, &http, books));
         let payees = Arc::new(Payees::new(books, part, webhooks, partners.clone()));
-        let desk = Arc::new(Desk::new(
-            part,
-            books.clone(),
-            keys.clone(),
-            orders.clone(),
-        )?);
+        let desk = Arc::new(Desk::new(part, books.clone(), orders.clone())?);
         let authorizer = Authorizer::new(books, intake.clone(), payees.clone(), desk.clone());
         let server = PartnerServer::new(identity, &keys, part, policy.clone(), authorizer);
         let port = Port::for_partners(part.listen, config.tls.as_ref())?;

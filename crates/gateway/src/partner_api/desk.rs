@@ -24,7 +24,6 @@ pub struct Desk {
     /// Whose money it trades with, if the firm is a desk.
     customer: Option<Text>,
     books: Arc<Books>,
-    keys: Arc<Keys>,
     orders: Arc<Orders>,
     board: PriceBoard,
 }
@@ -33,7 +32,6 @@ impl Desk {
     pub fn new(
         settings: &Remittances,
         books: Arc<Books>,
-        keys: Arc<Keys>,
         orders: Arc<Orders>,
     ) -> Result<Desk, SetupError> {
         let customer = settings.desk_customer.as_deref().map(Text::new).transpose();
@@ -42,7 +40,6 @@ impl Desk {
         Ok(Desk {
             customer,
             books,
-            keys,
             orders,
             board: PriceBoard::default(),
         })
@@ -79,7 +76,7 @@ impl Desk {
             expires_ms: now_ms() + QUOTE_MS.min(self.books.lifetime_ms()),
             tag: Hash::default(),
         };
-        quote.tag = self.tag(&quote);
+        quote.tag = tag(&self.seeds().1[0], &quote);
         Ok(quote)
     }
 
@@ -169,21 +166,35 @@ impl Desk {
     /// Whether this desk gave the quote to that firm, and it still holds.
     fn recognize(&self, firm: &str, quote: &DeskQuote) -> Reply<()> {
         // Comparing tags of the tags keeps the time taken from telling how much of a guess was right.
-        let blind = |tag: Hash| self.keys.tag("comparison", &tag.0);
-        if blind(quote.tag) != blind(self.tag(quote)) || quote.firm != firm {
+        let blind = |tag: Hash| self.books.seeds().last().tag("comparison", &tag.0);
+        let is_by = |keys: &Arc<Keys>| blind(quote.tag) == blind(tag(keys, quote));
+        let (replaced, valid) = self.seeds();
+        let is_revoked = replaced.iter().any(is_by);
+        if !(is_revoked || valid.iter().any(is_by)) || quote.firm != firm {
             Err(ErrorCode::NoQuote.because("it did not give that quote to this firm"))
-        } else if quote.expires_ms < now_ms() {
+        } else if is_revoked || quote.expires_ms < now_ms() {
             Err(ErrorCode::QuoteExpired.because("the quote has expired; get another"))
         } else {
             Ok(())
         }
     }
 
-    fn tag(&self, quote: &DeskQuote) -> Hash {
-        let untagged = DeskQuote {
-            tag: Hash::default(),
-            ..quote.clone()
-        };
-        self.keys.tag("quote", untagged.encode().as_bytes())
+    /// Those that have been replaced, and may be stolen. Then the one in force, and any newer one, which a twin may have seen take over.
+    fn seeds(&self) -> (Vec<Arc<Keys>>, Vec<Arc<Keys>>) {
+        let signer = (self.books.postings().borrow().account.as_ref()).map(|it| it.key);
+        let mut seeds = self.books.seeds().all();
+        let in_force = seeds
+            .iter()
+            .position(|it| Some(it.account().view.signer) == signer);
+        let valid = seeds.split_off(in_force.unwrap_or(seeds.len() - 1));
+        (seeds, valid)
     }
+}
+
+fn tag(keys: &Keys, quote: &DeskQuote) -> Hash {
+    let untagged = DeskQuote {
+        tag: Hash::default(),
+        ..quote.clone()
+    };
+    keys.tag("quote", untagged.encode().as_bytes())
 }
