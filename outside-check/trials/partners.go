@@ -376,14 +376,16 @@ func aLyingPayeeBeliesNoAnswer(t *trial) {
 		return c.remittance(a, told, amount)
 	}
 	isTaken := func(o offer) bool { return c.propose(a, o, c.initiate(o.terms(c.account))[0]) }
-	for _, amount := range []money{{kes, 1}, {kes, 99_99}, {kes, 100_01}, {usd, 1}, {usd, 99}, {usd, 100_00}} {
+	for _, amount := range []money{{kes, 100_01}, {usd, 1}, {usd, 99}, {usd, 100_00}} {
 		require(!isTaken(refund(sent.ID, amount)), "a refund of %v was accepted", amount)
 	}
 	require(!isTaken(refund("pay_"+nonce().String()[:32], money{kes, 100_00})), "a refund of no remittance was accepted")
-	settled := c.race(a, 2, func() offer { return refund(sent.ID, money{kes, 100_00}) })
+	require(c.race(a, 1, func() offer { return refund(sent.ID, money{kes, 1}) }) == 1, "a refund of a part was not paid")
+	require(!isTaken(refund(sent.ID, money{kes, 100_00})), "a refund of more than was left was accepted")
+	settled := c.race(a, 2, func() offer { return refund(sent.ID, money{kes, 99_99}) })
 	t.awaitBooks(a)
-	require(settled == 1 && a.count("maria", "refund_received") == 1, "%d refunds were paid, and the history has %d", settled, a.count("maria", "refund_received"))
-	require(!isTaken(refund(sent.ID, money{kes, 100_00})), "a remittance that has been refunded was refunded again")
+	require(settled == 1 && a.count("maria", "refund_received") == 2, "%d refunds were paid, and the history has %d", settled, a.count("maria", "refund_received"))
+	require(!isTaken(refund(sent.ID, money{kes, 1})), "a remittance that has been refunded was refunded again")
 	a.requireBalance("maria", "KES", 100_00, "after the refund")
 	a.isSound()
 }

@@ -24,9 +24,10 @@ before(async () => {
   firms.PostgreSQL = new Firm(site, network, "north", await startPostgres(site, "north-postgres"), options);
   firms.SQLite = new Firm(site, network, "east", sqliteFile(site, "east"), options);
   desk = new Firm(site, network, "south", sqliteFile(site, "south"), { screens: true, remittances: 'desk_customer = "desk"' });
-  plain = new Firm(site, network, "west", sqliteFile(site, "west"), { remittances: 'default_desk = "south"' });
+  plain = new Firm(site, network, "west", sqliteFile(site, "west"), { gateways: 2, remittances: 'default_desk = "south"' });
   const all = [...Object.values(firms), desk, plain];
   await Promise.all(all.map((firm) => firm.setUp(all)));
+  await plain.gateways[1].kill();
   await Promise.all([plain.addCustomer("bank", {}, { USD: "100000" }), desk.addCustomer("desk", {}, { USD: "100000", KES: "1000000" })]);
   await Promise.all([desk.call("PUT", "/v1/rates/USD/KES", { rate: "100" }), desk.call("PUT", "/v1/rates/KES/USD", { rate: "0.009" })]);
 });
@@ -44,7 +45,14 @@ async function tamper(reference, from, to) {
   row.set(to, row.indexOf(from));
   await plain.database.execute(`UPDATE posted_received SET body = '${row.toString("base64")}' WHERE id = '${reference}'`);
 }
-const units = (amount) => Buffer.from(BigUint64Array.of(BigInt(amount)).buffer);
+
+/** A running gateway keeps rows in memory. So that firm's second one is started for each lie, and reads the rows as they have been changed. */
+let lastLie = Promise.resolve();
+function refundFalsely(reference, request = {}) {
+  const [twin, key] = [plain.gateways[1], crypto.randomUUID()];
+  const ask = () => plain.send("POST", `/v1/remittances/${reference}/refund`, request, { key, gateway: 1 }).then(({ body }) => !body.retry && outcome(body));
+  return (lastLie = lastLie.then(() => void twin.start()).then(() => eventually("the lie is answered", ask)).finally(() => twin.kill()));
+}
 
 /** The firm's helpers. Each test has customers of its own, and says in `verdicts` what the screening service answers about them. */
 function using(firm) {
@@ -196,7 +204,7 @@ describe("each kind of database", { concurrency: true }, () => {
           const { reference } = await plain.receiver.expect("remittance.received", ({ ledger_payment }) => ledger_payment === sent.ledger_payment);
           const guessed = "ab".repeat(16);
           await tamper(reference, Buffer.from(sent.id.replace("pay_", ""), "hex"), Buffer.from(guessed, "hex"));
-          assert.equal(outcome(await plain.settle(`/v1/remittances/${reference}/refund`, {})), "declined");
+          assert.equal(await refundFalsely(reference), "declined");
           assert.deepEqual(await firm.database.query(`SELECT actor FROM audit WHERE detail LIKE '%${guessed}%'`), [{ actor: "partner west" }]);
         });
 
@@ -222,15 +230,12 @@ describe("each kind of database", { concurrency: true }, () => {
           assert.deepEqual([outcome(await refund(proposal.subject)), (await balance(firm, "hux", "KES")).under_review], ["declined", "200.00"]);
         });
 
-        test("a partner cannot use up the one refund with a cent", async () => {
+        test("a partner cannot pass off a cent as the refund of twice as much", async () => {
           await Promise.all([open("ian", "20"), plain.addCustomer(`${firm.name}-ida`)]);
           const sent = await firm.settle("/v1/remittances", { ...payment("ian", `${firm.name}-ida`, "20"), firm: "west", payee_asset: "KES" });
           const { reference } = await plain.receiver.expect("remittance.received", ({ ledger_payment }) => ledger_payment === sent.ledger_payment);
-          const giveBack = async (before, amount) => {
-            await tamper(reference, units(before), units(amount));
-            return outcome(await plain.settle(`/v1/remittances/${reference}/refund`, { payee_asset: "USD" }));
-          };
-          assert.deepEqual([await giveBack(200_000, 200), await giveBack(200, 200_000)], ["declined", "confirmed"]);
+          const giveBack = async (amount) => outcome(await plain.settle(`/v1/remittances/${reference}/refund`, { amount, payee_asset: "USD" }));
+          assert.deepEqual([await giveBack("2"), await giveBack("2000")], ["declined", "confirmed"]);
         });
       });
 
@@ -303,7 +308,7 @@ describe("each kind of database", { concurrency: true }, () => {
         await firm.ready();
         // The partner strikes its refund from its own books, and so announces another.
         await plain.database.execute(`DELETE FROM posted_claims WHERE id LIKE '%${reference}'`);
-        assert.equal(await giveBack(), "declined");
+        assert.equal(await refundFalsely(reference), "declined");
         await eventually("it is ready", () => firm.call("GET", "/ready", undefined, { gateway: 1 }));
         assert.equal(await allow(), "already_refunded");
       });

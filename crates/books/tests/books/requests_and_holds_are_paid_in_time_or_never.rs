@@ -55,7 +55,13 @@ fn a_partner_cannot_use_an_authorization_after_its_request_has_expired() {
         credit.request = Some(id("bill"));
     }
     it.record(EAST, offer);
-    assert_eq!(it.would(EAST, ending(id("bill"), true)), Decision::Wait);
+    let rival = with_purpose(
+        payment("rival", "ann", "bob", usd(9)),
+        Purpose::Request(id("bill")),
+    );
+    for request in [rival, ending(id("bill"), true)] {
+        assert_eq!(it.would(EAST, request), Decision::Wait);
+    }
     it.pass_ms(GAP_MS);
     it.accept(&[late]);
     assert_eq!(it.amounts(EAST, USD), [FUNDS, 0, 0]);
