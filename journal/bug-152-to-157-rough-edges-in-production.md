@@ -12,6 +12,8 @@ A review of `5c0b2fb9` ran Trellis as operators would. These findings lose no mo
 
 **The tests** are expected to fail, and each shows one case of its bug. They are in `tests/gateway/known_issues.test.js`.
 
+**153 is mended,** as [its own entry](bug-153-one-payroll-used-up-a-firms-look-ups.md) tells.
+
 **152 is mended,** and its test now passes. [The gateway's engine](the-gateways-engine.md#the-database) says how.
 
 **157 is mended.** A run stops as void once more than one of its payments in a hundred has left over 1 s late, and its phases are then not judged. The tests are

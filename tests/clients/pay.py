@@ -1,6 +1,7 @@
 """Pays through a gateway, and then through a node, with nothing but the clients generated from their documents."""
 
 import base64
+import io
 import struct
 import sys
 
@@ -10,9 +11,11 @@ from blake3 import blake3
 from gateway_client.api.compliance import check_audit, list_reviews, put_controls
 from gateway_client.api.customers import get_statement
 from gateway_client.api.payments import create_payment, list_payments
+from gateway_client.api.payouts import create_payout, get_payout, list_payout_rows
 from gateway_client.api.remittances import create_quote, create_remittance
 from gateway_client.api.webhooks import replay_webhooks
 from gateway_client.models import ApiError, Controls, ErrorCode, PaymentRequest, PaymentStatus, Person, QuoteRequest, RemittanceRequest, ReplayRequest
+from gateway_client.types import File
 from nacl.signing import SigningKey
 from node_client.api.addresses import output, outputs
 from node_client.api.ledgers import latest_ledger
@@ -46,6 +49,11 @@ assert create_remittance.sync(client=gateway, body=request, idempotency_key="pyt
 assert found.ivms101.originator.originator_person[0].natural_person == originator.natural_person
 assert found.id in get_statement.sync("maria", client=gateway, asset="USD", first_day="2000-01-01", last_day="2099-01-01")
 assert replay_webhooks.sync(client=gateway, body=ReplayRequest(since_ms=0)).count == 0  # A devnet has no webhook.
+
+payroll = File(payload=io.BytesIO(f"to,firm,amount\n+254700000001,{payee_firm},1\nnobody,{payee_firm},2".encode()))
+payout = create_payout.sync(client=gateway, body=payroll, from_="maria", asset="USD", idempotency_key="python")
+assert get_payout.sync(payout.id, client=gateway, wait_ms=60_000).paid_amount == "1.00"
+assert [row.error for row in list_payout_rows.sync(payout.id, client=gateway).rows] == [None, "unknown_payee"]
 
 # The key that was paid now pays itself, as docs/protocol.md has it.
 key = SigningKey(bytes.fromhex(seed))

@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { randomUUID } from "node:crypto";
 import { once } from "node:events";
+import { readFile, writeFile } from "node:fs/promises";
 import { request } from "node:http";
 import { json } from "node:stream/consumers";
 import { after, before, describe, test } from "node:test";
@@ -10,8 +11,8 @@ import { after, before, describe, test } from "node:test";
 import { SCREENS, isFitForAll, launchBrowser, openOffice, rows as linesOf } from "./browser.js";
 import { Firm } from "./firms.js";
 import { read, rowsOf, sendCsv, steer, until, untilItIs } from "./payouts.js";
-import { Site, clearOfMidnight, sqliteFile, startNetwork, startPostgres } from "./processes.js";
-import { SETBACKS } from "./setbacks.js";
+import { Site, clearOfMidnight, eventually, sqliteFile, startNetwork, startPostgres } from "./processes.js";
+import { SETBACKS, whileStopped } from "./setbacks.js";
 
 const NONE = { waiting: 0, held: 0, pending: 0, paid: 0, failed: 0, cancelled: 0 };
 const many = (count, row) => Array.from({ length: count }, (_, place) => row(place));
@@ -110,6 +111,7 @@ nobody;16;south;;;;
         [() => csv("to,amount\nbob,1,000\n"), /^line 2: "000" is in a column that has no name/],
         [() => csv("to,amount\n2.547E+11,1\n"), /^line 2: to: /],
         [() => csv("to,amount,salary\nbob,1,1\n"), /^line 1: "salary" is no column/],
+        [() => csv(`to,amount\n${",".repeat(2 ** 21)}`), /^line 2: it is longer/],
         [() => csv(""), /empty/],
         [() => csv("to,amount\nbob,1\n", "asset=USD"), /name the payer/],
         [() => csv("to,amount\nbob,1\n", undefined, { type: "text/plain" }), /Content-Type/],
@@ -230,6 +232,30 @@ nobody;16;south;;;;
         const [download] = await Promise.all([page.waitForEvent("download"), page.getByRole("link", { name: "Download as CSV" }).click()]);
         assert.equal(download.suggestedFilename(), `${payout.id}.csv`);
       }
+    });
+
+    test("a row stays with the customer who had its number, and none that is changed in the database is paid", async () => {
+      const [from, phone] = [await employer(), "+254700000077"];
+      await Promise.all([north.addCustomer("old", { phone }), north.addCustomer("new")]);
+      const [honest, doctored] = await Promise.all(["1", "2"].map((amount) => order(from, [{ to: phone, amount }], { needs_approval: true })));
+      await north.addCustomer("old", { phone: null });
+      await north.addCustomer("new", { phone });
+      await north.database.execute(`UPDATE personal_details SET details = replace(details, '"old","amount":"2', '"new","amount":"2') WHERE customer = '${from}'`);
+      for (const payout of [doctored, honest]) await post(payout, "approve", north.tokensWithout.pay);
+      await untilItIs(north, honest, "completed");
+      await letTimePass();
+      assert.deepEqual([(await steer(north, doctored, "cancel")).rows.paid, await balanceOf("old"), await balanceOf("new")], [0, "1.00", "0.00"]);
+    });
+
+    test("revoking a token stops the payouts that it ordered", async () => {
+      const payout = await order(await employer(), [{ to: "bob", amount: "1" }], { needs_approval: true }, { token: north.tokensWithout.desk });
+      const revoke = async ({ config }) => writeFile(config, (await readFile(config, "utf8")).replace(/\[\[token]]\nname = "no-desk"\n.*\n.*\n/, ""));
+      await whileStopped(north, () => Promise.all(north.gateways.map(revoke)));
+      await north.ready();
+      await eventually("it is revoked", async () => (await north.send("GET", "/v1/payouts", undefined, { token: north.tokensWithout.desk })).status === 401);
+      await steer(north, payout, "approve");
+      const { pause_cause, rows } = await untilItIs(north, payout, "paused");
+      assert.deepEqual([pause_cause, rows.waiting], ["token_revoked", 1]);
     });
 
     test("a pause and a cancellation hold through kills and empty books, which get the rows back from the same request", async () => {

@@ -8,8 +8,8 @@ use crate::typed::trimmed;
 const SEPARATORS: [char; 4] = [',', ';', '\t', '|'];
 /// A last line is added that has only this. A quote that is never closed swallows all later lines, and that one with them.
 const END: &str = "\u{0}";
-/// As in a spreadsheet.
-const MAX_COLUMNS: usize = 16_384;
+/// A line of separators takes 32 times its length in memory.
+const MAX_LINE_BYTES: usize = 1 << 20;
 
 #[derive(Debug, thiserror::Error)]
 pub enum SheetError {
@@ -47,6 +47,12 @@ impl Sheet {
             )
         })?;
         let text = text.replace("\r\n", "\n").replace('\r', "\n") + "\n" + END;
+        if let Some(before) = text.lines().position(|it| it.len() > MAX_LINE_BYTES) {
+            return Err(SheetError::Line(
+                before + 1,
+                "it is longer than 1 MiB".into(),
+            ));
+        }
         let first_line = trimmed(&text).lines().next().unwrap_or_default();
         let separator = first_line.chars().find(|it| SEPARATORS.contains(it));
         let mut reader = csv::ReaderBuilder::new()
@@ -156,7 +162,6 @@ fn next_row(reader: &mut csv::Reader<Cursor<String>>) -> Result<Option<Row>, She
         let why = match reader.position().byte() as usize == text.len() {
             true if record.iter().eq([END]) => return Ok(None),
             true => "a quote is never closed",
-            false if record.len() > MAX_COLUMNS => "it has too many cells",
             false if record.iter().any(has_late_quote) => {
                 "take out the space before the opening quote"
             }

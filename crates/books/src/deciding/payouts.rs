@@ -79,21 +79,19 @@ pub fn steer(draft: &mut Draft, steering: &Steering, version: Option<u32>) -> De
     let rows_in_flight = draft.taken(&Budget::PayoutRows(steering.payout));
     let payout = draft.books.tables.payouts.get(&steering.payout);
     let payout = payout.ok_or(Decision::Declined(Reason::NotFound))?;
+    let is_own = (steering.by.as_ref()).is_none_or(|it| *it == payout.order.key.token);
+    stop_if(
+        steering.action == PayoutAction::Approve && is_own,
+        Decision::OwnOrder,
+    )?;
     stop_if(
         version.is_some_and(|it| it != payout.version),
         Decision::Overtaken,
     )?;
     stop_if(!payout.admits(steering.action), Decision::Stopped)?;
-    match steering.action {
-        PayoutAction::Approve => {
-            let is_own = (steering.by.as_ref()).is_none_or(|it| *it == payout.order.key.token);
-            stop_if(is_own, Decision::OwnOrder)?;
-        }
-        PayoutAction::Fence => {
-            stop_if(!payout.needs_fence, Decision::Done)?;
-            wait_unless(rows_in_flight == 0)?;
-        }
-        _ => {}
+    if steering.action == PayoutAction::Fence {
+        stop_if(!payout.needs_fence, Decision::Done)?;
+        wait_unless(rows_in_flight == 0)?;
     }
     draft.push(Item::new(Record::Steering(steering.clone()), subject))
 }

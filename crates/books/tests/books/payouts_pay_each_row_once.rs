@@ -162,7 +162,8 @@ fn a_copy_that_missed_a_cancellation_neither_pays_nor_resumes() {
     it.post();
     assert_eq!(it.amounts(NORTH, USD), [FUNDS, 0, 0]);
     for action in [Resume, Retry, Approve] {
-        assert_eq!(it.would(NORTH, steer(action)), Decision::Stopped);
+        let request = steering(action, Some(text("reviewer")), None);
+        assert_eq!(it.would(NORTH, request), Decision::Stopped);
     }
 }
 

@@ -65,6 +65,12 @@ pub struct PayoutRequest {
     rows: Vec<PayoutItem>,
 }
 
+// Generators of clients know no `text/csv`, so the document calls it a binary file.
+#[derive(ToSchema)]
+#[schema(value_type = String, format = Binary)]
+#[expect(dead_code, reason = "it describes the body")]
+struct CsvFile(Vec<u8>);
+
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct CsvTerms {
@@ -80,10 +86,10 @@ pub struct CsvTerms {
 
 /// Pay up to a million customers of any firms from one payer
 ///
-/// The body is JSON or CSV, of up to 256 MiB. Nothing moves unless every row is well formed and the payer could pay the total.
+/// The body has up to 256 MiB of JSON or CSV, which may also have the type `text/csv`. Nothing moves unless every row is well formed and the payer could pay the total.
 /// The same request with the same key gives the same payout, and pays no row twice. Scope: `pay`.
 #[utoipa::path(post, path = PATH, tag = "payouts",
-    request_body(content((PayoutRequest = "application/json"), (String = "text/csv"))),
+    request_body(content((PayoutRequest = "application/json"), (inline(CsvFile) = "application/octet-stream"))),
     params(("Idempotency-Key" = String, Header, description = "New for each payout, and kept for ever"), CsvTerms),
     responses((status = 200, description = "The payout, as it stands", body = Payout)))]
 pub async fn create_payout(
@@ -135,7 +141,7 @@ fn format_of(headers: &HeaderMap, uri: &Uri, terms: CsvTerms) -> Result<Format, 
         ("application/json", _) => {
             "with JSON, give from, asset, desk and needs_approval in the body"
         }
-        ("text/csv", Some((from, asset))) => {
+        ("text/csv" | "application/octet-stream", Some((from, asset))) => {
             let (desk, needs_approval) = (terms.desk, terms.needs_approval.unwrap_or(false));
             return Ok(Format::Csv(Box::new(PayoutTerms {
                 from,
@@ -145,7 +151,7 @@ fn format_of(headers: &HeaderMap, uri: &Uri, terms: CsvTerms) -> Result<Format, 
                 originator: None,
             })));
         }
-        ("text/csv", None) => {
+        ("text/csv" | "application/octet-stream", None) => {
             "with CSV, name the payer and the asset in the query, as in ?from=acme&asset=USD"
         }
         _ => "send the header Content-Type, with application/json or text/csv",
