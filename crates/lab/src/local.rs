@@ -46,6 +46,12 @@ pub fn run(
     }: Arguments,
     behind: Option<Behind>,
 ) -> anyhow::Result<ExitCode> {
+    if let Some(archive) = options.archive.as_ref().filter(|it| !it.contains("://")) {
+        // Nodes would wait for it, as for a disk that is not mounted, and the run would pass without it.
+        std::fs::read_dir(archive)
+            .with_context(|| format!("cannot use --archive {archive}"))
+            .context(BadInput)?;
+    }
     let mut setting = Setting::new(Plan {
         behind,
         ..Plan::new(options)?

@@ -57,6 +57,7 @@ fn bad_input_exits_with_2_and_names_the_thing() {
         ("--workload networks/small.toml".into(), "charter"),
         ("--workload nowhere.toml".into(), "nowhere.toml"),
         (format!("{smoke} --rate 0"), "--rate"),
+        (format!("{smoke} --archive DIR/nowhere"), "--archive"),
         (format!("{smoke} --tune colour=1"), "colour"),
         (format!("{smoke} --upload atlantis=100"), "atlantis"),
     ] {
