@@ -63,9 +63,25 @@ func (r *run) call(f *firm, gateway *program, request string, body object) (answ
 	if body != nil {
 		e.Sent = value(json.Marshal(body))
 	}
+	route, key, _ := strings.Cut(request, "#")
+	if e.InBulk = bulkField[route] != "" && rand.IntN(2) == 0; e.InBulk {
+		e.Status, e.JSON = gateway.inBulk(f, object{"key": key, bulkField[route]: body})
+	} else {
+		e.Status, e.JSON = gateway.send(f, request, e.Sent)
+	}
+	if e.Status != 0 {
+		must(json.Unmarshal(e.JSON, &answer))
+	}
+	e.Ended, answer.Retry = record.Now(), answer.Retry || e.Status == 0 || answer.Status == "pending"
+	r.record.Add(record.Entry{Exchange: &e})
+	return answer
+}
+
+// send gives the status 0 if no whole reply came.
+func (p *program) send(f *firm, request string, body []byte) (status int, answer []byte) {
 	method, path, _ := strings.Cut(request, " ")
 	path, key, _ := strings.Cut(path, "#")
-	q := value(http.NewRequest(method, "http://"+gateway.address+path, bytes.NewReader(e.Sent)))
+	q := value(http.NewRequest(method, "http://"+p.address+path, bytes.NewReader(body)))
 	q.Header = http.Header{"Authorization": {"Bearer " + f.backEnd}, "Content-Type": {"application/json"}, "Idempotency-Key": {key}}
 	if strings.Contains(path, "/reviews") || strings.HasSuffix(path, "/controls") {
 		q.Header.Set("Authorization", "Bearer "+f.staff)
@@ -73,13 +89,10 @@ func (r *run) call(f *firm, gateway *program, request string, body object) (answ
 	if response, err := client.Do(q); err == nil {
 		defer response.Body.Close()
 		if text, err := io.ReadAll(response.Body); err == nil {
-			e.Status, e.JSON = response.StatusCode, text
-			must(json.Unmarshal(text, &answer))
+			return response.StatusCode, text
 		}
 	}
-	e.Ended, answer.Retry = record.Now(), answer.Retry || e.Status == 0 || answer.Status == "pending"
-	r.record.Add(record.Entry{Exchange: &e})
-	return answer
+	return 0, nil
 }
 
 // insist repeats a request, at either gateway, for as long as "What a reply means" says to.
@@ -99,8 +112,11 @@ func (r *run) order(f *firm, path string, key int64, body object) {
 	if rand.IntN(3) == 0 {
 		r.spawn(func() { r.insist(f, o.request, body) })
 	}
-	if r.insist(f, o.request, body).final() == "" {
+	answer := r.insist(f, o.request, body)
+	if answer.final() == "" {
 		return
+	} else if answer.Status == "confirmed" && rand.IntN(8) == 0 {
+		r.call(f, f.gateways[rand.IntN(2)], "GET /v1/payments/"+answer.ID, nil)
 	}
 	f.lock.Lock()
 	f.answered = append(f.answered, o)
@@ -198,6 +214,8 @@ func (r *run) load() (stop func()) {
 		switch luck := rand.IntN(20); {
 		case body["to"] == body["from"] || luck == 0:
 			body["to"] = protocol.Address(outsiderKey)
+		case rand.IntN(50) == 0:
+			path, body["firm"], body["to"] = "POST /v1/remittances", r.liar.Firm, strawMan
 		case other != f:
 			path, body["firm"], body["payee_asset"] = "POST /v1/remittances", other.Name, []string{"USD", "KES"}[luck%2]
 		}
@@ -209,6 +227,7 @@ func (r *run) load() (stop func()) {
 		r.order(f, path, number, body)
 	})
 	every(20*time.Second/time.Duration(*rate), func(f *firm) { r.deposit(0, 1+rand.Uint64N(500_00), anyone(f)) })
+	every(50*time.Second/time.Duration(*rate), r.liar.announce)
 	every(5**hold, func(f *firm) { // Bulk, and a deposit for a customer who is blocked or will be.
 		for range 4 {
 			r.spawn(func() {
@@ -281,19 +300,26 @@ func (r *run) backEnd(f *firm) http.HandlerFunc {
 	return func(w http.ResponseWriter, q *http.Request) {
 		signed := url.Values{"id": q.Header["Webhook-Id"], "at": q.Header["Webhook-Timestamp"], "by": q.Header["Webhook-Signature"]}
 		e := record.Exchange{Node: f.Name, Path: "IN " + q.URL.Path + "#" + signed.Encode(), Began: record.Now(), Status: http.StatusOK}
-		var event struct{ Data reply }
-		if e.Sent, _ = io.ReadAll(q.Body); json.Unmarshal(e.Sent, &event) != nil {
+		if e.Sent, _ = io.ReadAll(q.Body); !json.Valid(e.Sent) {
 			return // Its gateway was killed.
+		}
+		events := batched(e.Sent)
+		if events == nil {
+			events = make([]reply, 1)
+			json.Unmarshal(e.Sent, &events[0])
 		}
 		if f.deaf.Load() || !r.calm.Load() && rand.IntN(20) == 0 {
 			e.Status = http.StatusServiceUnavailable
 		}
 		if q.URL.Path == "/screening" { // Even a failure says "allow", which must not count.
-			service, _ := verdict(event.Data)
+			service, _ := verdict(*events[0].Data)
 			e.JSON = value(json.Marshal(object{"verdict": map[bool]string{true: service, false: "allow"}[e.Status == http.StatusOK]}))
-		} else if e.Status == http.StatusOK && event.Data.Kind == "remittance_received" && rand.IntN(8) == 0 && !r.calm.Load() {
-			for range 2 {
-				r.spawn(func() { r.order(f, "POST /v1/remittances/"+event.Data.Reference+"/refund", r.numbers.Add(1), object{}) })
+		}
+		for _, event := range events {
+			if e.Status == http.StatusOK && event.Type == "remittance.received" && rand.IntN(8) == 0 && !r.calm.Load() {
+				for range 2 {
+					r.spawn(func() { r.order(f, "POST /v1/remittances/"+event.Data.Reference+"/refund", r.numbers.Add(1), object{}) })
+				}
 			}
 		}
 		r.record.Add(record.Entry{Exchange: &e})

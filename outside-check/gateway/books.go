@@ -85,8 +85,12 @@ func (t *trial) webhooks() {
 		}
 		header, mac := value(url.ParseQuery(c.key)), hmac.New(sha256.New, value(base64.StdEncoding.DecodeString(secret)))
 		id, d := header.Get("id"), c.sent.Data
-		fmt.Fprintf(mac, "%s.%s.%s", id, header.Get("at"), c.Sent)
-		t.Require("webhooks", header.Get("by") == "v1,"+base64.StdEncoding.EncodeToString(mac.Sum(nil)), "badly signed: %v", c)
+		if c.inBatch {
+			t.Counts["events in batches"]++
+		} else {
+			fmt.Fprintf(mac, "%s.%s.%s", id, header.Get("at"), c.Sent)
+			t.Require("webhooks", header.Get("by") == "v1,"+base64.StdEncoding.EncodeToString(mac.Sum(nil)), "badly signed: %v", c)
+		}
 		kind, holds := c.sent.Type, false
 		switch {
 		case strings.HasSuffix(kind, ".received"):

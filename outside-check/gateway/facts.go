@@ -66,6 +66,15 @@ type call struct {
 	*record.Exchange
 	firm, route, key string
 	sent, got        reply
+	// One event of a batch, which is a call too.
+	inBatch bool
+}
+
+// batched gives the events of a webhook's body, if that is a batch.
+func batched(body []byte) []reply {
+	var batch struct{ Data []reply }
+	json.Unmarshal(body, &batch)
+	return batch.Data
 }
 
 // facts are a record, parsed. The moves come from the ledgers and the view keys, and from no database.
@@ -98,6 +107,11 @@ func read(r *record.Record) *facts {
 		json.Unmarshal(c.JSON, &c.got)
 		if f.calls = append(f.calls, c); c.got.Address != "" {
 			owners[keyOf(c.got.Address)], f.firmOf[c.got.ID] = c.got.ID, c.firm
+		}
+		if c.sent.Type == "batch" {
+			for _, event := range batched(c.Sent) {
+				f.calls = append(f.calls, &call{Exchange: c.Exchange, firm: c.firm, route: c.route, key: "id=" + event.ID, sent: event, inBatch: true})
+			}
 		}
 	}
 	for _, e := range ofNodes {

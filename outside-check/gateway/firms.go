@@ -29,6 +29,7 @@ type run struct {
 	record                 *record.Writer
 	draw                   *rand.Rand
 	firms                  []*firm
+	liar                   *liar
 	addresses              sync.Map
 	numbers, coins, orders atomic.Int64
 	underWay               atomic.Int64
@@ -55,6 +56,9 @@ type program struct {
 	ready         func() bool
 	run           *run
 	process       *exec.Cmd
+	forPartners   string
+	lock          sync.Mutex
+	gathered      []*bulkOrder
 }
 
 func start(programs ...*program) {
@@ -99,10 +103,13 @@ func pg(name string, arguments ...string) *exec.Cmd {
 	return exec.Command(filepath.Join(*postgres, name), arguments...)
 }
 
-// setUp follows docs/gateway/setup.md. The third firm is the desk.
+// setUp follows docs/gateway/setup.md. The third firm is the desk, and all but the first take their webhooks in batches.
 func (r *run) setUp(index int, f *firm) {
 	host, _, _ := net.SplitHostPort(f.Nodes[0].API)
 	at := func(firm, place int) string { return fmt.Sprint(host, ":", *firstPort+1000+10*firm+place) }
+	if index == 0 {
+		r.openLiar(at(3, 2))
+	}
 	f.url = "postgres://trellis@" + at(index, 4) + "/"
 	f.database = &program{name: f.Name + ".postgres", crash: syscall.SIGQUIT, run: r,
 		arguments: pg("postgres", "-D", f.data+"/primary", "-k", "", "-h", host, "-p", at(index, 4)[len(host)+1:], "-c", "max_wal_size=256MB").Args,
@@ -130,11 +137,11 @@ func (r *run) setUp(index int, f *firm) {
 	gateway("certify", "--network", network, "--firm", f.Name, "--key", f.Name+"/admin.key", "--out", folder+"0/certificate.json",
 		"--gateway-key", regexp.MustCompile(`--gateway-key (\w+)`).FindStringSubmatch(said)[1])
 	f.config = folder + "0/gateway.toml"
-	text := string(value(os.ReadFile(f.config))) + fmt.Sprintf("allow_plain_http = true\n[webhook]\nurl = 'http://%s/webhook'\nsecret = 'whsec_%s'\n"+
+	text := string(value(os.ReadFile(f.config))) + fmt.Sprintf("allow_plain_http = true\n[webhook]\nurl = 'http://%s/webhook'\nsecret = 'whsec_%s'\n%[6]s"+
 		"[compliance]\nscreening_url = 'http://%[1]s/screening'\n[remittances]\nlisten = \"%[3]s\"\ncertificate_file = 'certificate.json'\n"+
 		"default_desk = '%s'\n%s[remittances.partners]\n", at(index, 5), secret, at(index, 2), r.network.Firms[2].Name,
-		map[int]string{2: "desk_customer = 'desk'\n"}[index])
-	for i, partner := range r.network.Firms[:3] {
+		map[int]string{2: "desk_customer = 'desk'\n"}[index], map[bool]string{true: "batch_size = 200\n"}[index > 0])
+	for i, partner := range r.network.Firms[:4] {
 		text += fmt.Sprintf("%s = ['http://%s', 'http://%s']\n", partner.Name, at(i, 2), at(i, 3))
 	}
 	must(os.WriteFile(f.config, []byte(text), 0o600))
@@ -146,7 +153,7 @@ func (r *run) setUp(index int, f *firm) {
 			moved := strings.NewReplacer(`"`+at(index, 0), `"`+at(index, api), `"`+at(index, 2), `"`+at(index, partners), f.url+"books", f.url+database)
 			must(os.WriteFile(config, []byte(moved.Replace(string(value(os.ReadFile(config))))), 0o600))
 		}
-		return &program{name: fmt.Sprint(f.Name, ".", number), address: at(index, api), crash: syscall.SIGKILL, run: r,
+		return &program{name: fmt.Sprint(f.Name, ".", number), address: at(index, api), forPartners: at(index, partners), crash: syscall.SIGKILL, run: r,
 			arguments: []string{filepath.Join(*bin, "trellis"), "gateway", config}}
 	}
 	f.gateways, f.clone = [2]*program{from(0, 0, 2, "books"), from(1, 1, 3, "books")}, from(2, 6, 7, "old")

@@ -12,7 +12,7 @@ import (
 )
 
 var promises = []check.Promise{"one-ledger", "once", "same-answer", "true-answer", "expiry", "whole", "trades", "one-refund", "books", "adds-up", "webhooks", "blocks",
-	"screening", "limits", "restore", "privacy", "audit", "progress"}
+	"screening", "limits", "restore", "privacy", "audit", "progress", "twins"}
 
 // slack is how far a close time may be from the clock.
 const slack = 1_000_000
@@ -47,7 +47,7 @@ func judge(f *facts) *check.Report {
 	t := &trial{f, check.NewReport(promises), map[string][]*move{}, map[debit]*wish{}, map[*move]*wish{}}
 	t.Require("one-ledger", len(f.flaws) == 0, "%v", f.flaws)
 	t.Require("progress", len(f.Overdue) == 0, "two minutes were not enough until %q", f.Overdue)
-	for _, step := range []func(){t.match, t.answers, t.restores, t.books, t.addsUp, t.webhooks, t.blocks, t.screening, t.privacy, t.commands} {
+	for _, step := range []func(){t.match, t.answers, t.restores, t.books, t.addsUp, t.webhooks, t.blocks, t.screening, t.privacy, t.commands, t.twins} {
 		step()
 	}
 	t.Counts["faults"], t.Counts["calls"], t.Counts["payments in the ledger"] = len(f.Faults), len(f.calls), len(f.moves)
@@ -91,6 +91,10 @@ func (t *trial) match() {
 		w.change = map[purse]int64{w.purse: -w.amount, {to, w.asset}: w.amount}
 		if price := (w.amount - fee) * deskRate; c.sent.PayeeAsset == "KES" {
 			w.change = map[purse]int64{w.purse: -w.amount, {"desk", "USD"}: w.amount, {"desk", "KES"}: -price, {to, "KES"}: price}
+		}
+		delete(w.change, purse{strawMan, w.asset}) // Its firm keeps no books.
+		if c.InBulk {
+			t.Counts["calls in bulk"]++
 		}
 		if t.wishes[w.debit] == nil {
 			t.wishes[w.debit] = w
@@ -152,6 +156,8 @@ func (t *trial) answers() {
 func (t *trial) kindOf(w *wish, final *call) string {
 	if len(w.change) > 2 {
 		return "remittance with exchange"
+	} else if final.sent.To == strawMan {
+		return "remittance to a liar"
 	} else if final.got.Kind == "payment" && t.firmOf[final.sent.To] == "" {
 		return "payment to a wallet"
 	}
@@ -189,6 +195,18 @@ func (t *trial) restores() {
 	}
 }
 
+// twins demands that a payment which one gateway has confirmed is never denied by another on the same database.
+func (t *trial) twins() {
+	told := map[string]*call{}
+	for _, c := range t.calls {
+		if id, is := strings.CutPrefix(c.route, "GET /v1/payments/"); is && told[id] != nil && told[id].Ended < c.Began {
+			t.Require("twins", c.Status == 0 || c.got.Retry || c.got.final() == told[id].got.final(), "%v, after %v", c, told[id])
+		} else if c.got.Status == "confirmed" && told[c.got.ID] == nil && !strings.HasSuffix(c.Node, ".2") {
+			told[c.got.ID] = c
+		}
+	}
+}
+
 // privacy looks in the ledgers' bytes for what begins customers' ids and names.
 func (t *trial) privacy() {
 	for _, firm := range slices.Compact(slices.Sorted(maps.Values(t.firmOf))) {
@@ -203,6 +221,8 @@ func (t *trial) commands() {
 		switch o.Of {
 		case record.OfNoCause:
 			t.Require("progress", false, "%s ended by itself: %s", o.Node, o.Said)
+		case ofLie:
+			t.Counts["a partner "+o.Said]++
 		case ofBooks:
 			t.Require("books", o.Code == 0, "%s does not reconcile: %s", o.Node, o.Said)
 		case ofAudit:

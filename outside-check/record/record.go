@@ -37,6 +37,8 @@ type Exchange struct {
 	Closing bool `json:",omitempty"`
 	// Made on a connection that never says which payments are retries.
 	Silent bool `json:",omitempty"`
+	// One order of a gateway's POST /v1/orders, under the path of its single route.
+	InBulk bool `json:",omitempty"`
 }
 
 func Digest(raw []byte) protocol.Hash { return protocol.HashBytes("outside-check", raw) }

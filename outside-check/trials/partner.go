@@ -1,21 +1,16 @@
 package main
 
 import (
-	"crypto/ecdh"
-	"crypto/ed25519"
 	"crypto/rand"
-	"encoding/base64"
-	"encoding/hex"
 	"encoding/json"
 	"fmt"
-	"io"
-	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 
+	voice "trellis/outside-check/partner"
 	"trellis/outside-check/protocol"
 )
 
@@ -25,24 +20,14 @@ var crook = secretOf(4)
 // A partner stands for the gateway of firm c, with a true certificate, and says whatever a trial wants.
 type partner struct {
 	*purse
-	key         ed25519.PrivateKey
-	certificate json.RawMessage
+	voice.Voice
 	// Gives the reply, `{"Ok": …}` or `{"Err": …}`, to a question such as "offer". It is set before any gateway starts.
 	answer func(c *partner, kind string, request object) any
 }
 
-type envelope struct {
-	Certificate json.RawMessage `json:"certificate"`
-	Sent        uint64          `json:"sent_ms"`
-	Message     string          `json:"message"`
-	Signature   string          `json:"signature"`
-}
+type envelope = voice.Envelope
 
-func agreed(what any) object { return object{"Ok": what} }
-
-func refused(code string) object {
-	return object{"Err": object{"code": code, "message": "so says c", "retry": false, "unpaid": true}}
-}
+var agreed, refused = voice.Agreed, voice.Refused
 
 func number(v any) (n uint64) { fmt.Sscan(fmt.Sprint(v), &n); return n }
 
@@ -52,26 +37,11 @@ func nonce() protocol.Hash { return protocol.H("nonce", rand.Text()) }
 func (t *trial) withPartner(l layout, answer func(c *partner, kind string, request object) any) (a, b *gateway, c *partner) {
 	t.found(l)
 	t.open()
-	c = &partner{purse: t.openPurse(), key: secretOf(5), answer: answer}
+	c = &partner{purse: t.openPurse(), Voice: voice.Voice{Network: t.Hash, Firm: "c", Key: secretOf(5)}, answer: answer}
 	t.trellis("gateway", "certify", "--network", t.Hash.String(), "--firm", "c", "--key", "c/admin.key", "--out", "c/certificate.json",
-		"--gateway-key", public(c.key).String())
-	c.certificate = value(os.ReadFile(filepath.Join(t.dir, "c/certificate.json")))
-	static := value(ecdh.X25519().GenerateKey(rand.Reader))
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, q *http.Request) {
-		var e envelope
-		var asker struct{ Firm string }
-		if body, err := io.ReadAll(q.Body); err != nil || json.Unmarshal(body, &e) != nil || json.Unmarshal(e.Certificate, &asker) != nil {
-			return
-		}
-		var said any = agreed(object{"key": hex.EncodeToString(static.PublicKey().Bytes()), "account": accountTag{}})
-		if strings.HasPrefix(e.Message, `{"private"`) {
-			request, respond := converse(static, asker.Firm, value(base64.StdEncoding.DecodeString(parse([]byte(e.Message))["private"].(string))))
-			said = agreed(respond(value(json.Marshal(c.hear(request)))))
-		} else if e.Message != `"hello"` {
-			said = agreed(c.hear(value(json.Marshal(parse([]byte(e.Message))["ask"]))))
-		}
-		w.Write(value(json.Marshal(c.seal(said, uint8(1), protocol.Signature(value(hex.DecodeString(e.Signature)))))))
-	}))
+		"--gateway-key", public(c.Key).String())
+	c.Certificate = value(os.ReadFile(filepath.Join(t.dir, "c/certificate.json")))
+	server := httptest.NewServer(c.Handler(c.hear))
 	t.undo = append(t.undo, func() { server.CloseClientConnections(); server.Listener.Close() })
 	settings := func(own, other *node, line string) string {
 		text := strings.Replace(partnership(own, other, ""), "[remittances.partners]", line+"\n[remittances.partners]", 1)
@@ -84,7 +54,7 @@ func (t *trial) withPartner(l layout, answer func(c *partner, kind string, reque
 }
 
 // hear answers all the questions of a message at once.
-func (c *partner) hear(message []byte) []any {
+func (c *partner) hear(_ string, message []byte) []any {
 	var questions []map[string]json.RawMessage
 	must(json.Unmarshal(message, &questions))
 	answers := slices.Repeat([]any{refused("bad_request")}, len(questions))
@@ -107,16 +77,10 @@ func (c *partner) hear(message []byte) []any {
 	return answers
 }
 
-func (c *partner) seal(message any, context ...any) envelope {
-	text, now := string(value(json.Marshal(message))), expiry(0)
-	digest := protocol.H("gateway-message", append(append([]any{c.t.Hash, "c"}, context...), now, text)...)
-	return envelope{c.certificate, now, text, hex.EncodeToString(ed25519.Sign(c.key, digest[:]))}
-}
-
 // say sends one message. It gives what was agreed, or else an error's code, which is try_later if no signed reply came.
 func (c *partner) say(g *gateway, message any) (result any, code string) {
 	var e envelope
-	r := ask("POST", "http://"+g.partnersAddress+"/partner/v1", c.seal(message, uint8(0), g.firm))
+	r := ask("POST", "http://"+g.partnersAddress+"/partner/v1", c.Seal(message, uint8(0), g.firm))
 	if json.Unmarshal(r.Body, &e) != nil || e.Message == "" {
 		return nil, "try_later"
 	}
