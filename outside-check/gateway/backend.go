@@ -106,7 +106,7 @@ func (r *run) insist(f *firm, request string, body object) reply {
 }
 
 // order sends a third of its orders twice at once, and a third again after their answer, some of those with another body.
-func (r *run) order(f *firm, path string, key int64, body object) {
+func (r *run) order(f *firm, path string, key int64, body object) reply {
 	o := order{fmt.Sprint(path, "#", key), body}
 	r.orders.Add(1)
 	if rand.IntN(3) == 0 {
@@ -114,7 +114,7 @@ func (r *run) order(f *firm, path string, key int64, body object) {
 	}
 	answer := r.insist(f, o.request, body)
 	if answer.final() == "" {
-		return
+		return answer
 	} else if answer.Status == "confirmed" && rand.IntN(8) == 0 {
 		r.call(f, f.gateways[rand.IntN(2)], "GET /v1/payments/"+answer.ID, nil)
 	}
@@ -127,6 +127,7 @@ func (r *run) order(f *firm, path string, key int64, body object) {
 		}
 		r.insist(f, o.request, body)
 	}
+	return answer
 }
 
 // deposit pays each of the customers from outside. Whether it arrives is for the ledger to say.
@@ -209,8 +210,8 @@ func (r *run) load() (stop func()) {
 	}
 	anyone := func(f *firm) string { return f.customer(rand.IntN(*customers)) }
 	every(time.Second/time.Duration(*rate), func(f *firm) {
-		number, other := r.numbers.Add(1), r.firms[rand.IntN(3)]
-		path, body := "POST /v1/payments", object{"from": anyone(f), "to": anyone(other), "amount": cents(2*fee + number), "asset": "USD"}
+		number, other := r.number(), r.firms[rand.IntN(3)]
+		path, body := "POST /v1/payments", object{"from": anyone(f), "to": anyone(other), "amount": amountFor(number), "asset": "USD"}
 		switch luck := rand.IntN(20); {
 		case body["to"] == body["from"] || luck == 0:
 			body["to"] = protocol.Address(outsiderKey)
@@ -228,6 +229,10 @@ func (r *run) load() (stop func()) {
 	})
 	every(20*time.Second/time.Duration(*rate), func(f *firm) { r.deposit(0, 1+rand.Uint64N(500_00), anyone(f)) })
 	every(50*time.Second/time.Duration(*rate), r.liar.announce)
+	for _, task := range []func(*firm){r.invoice, r.stay, r.returns} {
+		every(60*time.Second/time.Duration(*rate), task)
+	}
+	every(1000*time.Second/time.Duration(max(*rate, 50)), r.payroll)
 	every(5**hold, func(f *firm) { // Bulk, and a deposit for a customer who is blocked or will be.
 		for range 4 {
 			r.spawn(func() {
@@ -262,8 +267,8 @@ func (r *run) strand() (wake func()) {
 	other.gateways[0].pause()
 	other.gateways[1].pause()
 	for range 5 {
-		number := r.numbers.Add(1)
-		body := object{"from": f.customer(*customers - 1), "to": other.customer(*customers - 1), "amount": cents(2*fee + number), "asset": "USD",
+		number := r.number()
+		body := object{"from": f.customer(*customers - 1), "to": other.customer(*customers - 1), "amount": amountFor(number), "asset": "USD",
 			"firm": other.Name, "payee_asset": "KES"}
 		r.spawn(func() { r.quote(f, body); r.order(f, "POST /v1/remittances", number, body) })
 	}
@@ -318,7 +323,7 @@ func (r *run) backEnd(f *firm) http.HandlerFunc {
 		for _, event := range events {
 			if e.Status == http.StatusOK && event.Type == "remittance.received" && rand.IntN(8) == 0 && !r.calm.Load() {
 				for range 2 {
-					r.spawn(func() { r.order(f, "POST /v1/remittances/"+event.Data.Reference+"/refund", r.numbers.Add(1), object{}) })
+					r.spawn(func() { r.order(f, "POST /v1/remittances/"+event.Data.Reference+"/refund", r.number(), object{}) })
 				}
 			}
 		}
@@ -335,7 +340,7 @@ func (r *run) close() {
 		for i := range blocked + 1 {
 			for _, b := range r.insist(f, "GET /v1/customers/"+f.customer(i)+"/balances", nil).Balances {
 				body := object{"from": f.customer(i), "to": protocol.Address(outsiderKey), "amount": b.Amount, "asset": b.Asset}
-				r.spawn(func() { r.order(f, "POST /v1/payments", r.numbers.Add(1), body) })
+				r.spawn(func() { r.order(f, "POST /v1/payments", r.number(), body) })
 			}
 		}
 	}
@@ -344,6 +349,9 @@ func (r *run) close() {
 	end := record.Now() + record.Micros(lifetime.Microseconds())
 	r.awaitGateways("nothing was pending", func(s reply) bool { return s.closed() > end && s.Payments+s.Deposits+s.Webhooks == 0 })
 	for _, f := range r.firms {
+		for _, request := range f.lastQuestions {
+			r.insist(f, request, nil)
+		}
 		for _, id := range r.customersOf(f) {
 			r.insist(f, "GET /v1/customers/"+id+"/balances#last", nil)
 			for page := r.insist(f, "GET /v1/customers/"+id+"/history?limit=100", nil); page.Next != ""; {
@@ -351,6 +359,8 @@ func (r *run) close() {
 			}
 		}
 		value(r.network.Run("trellis", "gateway", "view-key", f.config, "--out", f.viewKey()))
+		view := value(pg("psql", f.url+"books", "-At", "-c", "select customer, asset, amount from balances").Output())
+		r.record.Add(record.Entry{Outcome: &record.Outcome{Of: ofView, Node: f.Name, Said: string(view)}})
 		r.inspect(f, ofBooks, "gateway", "reconcile", f.config)
 		r.inspect(f, ofAudit, "gateway", "audit", f.config)
 		r.inspect(f, ofRecords, "gateway", "records", "--view-key", f.viewKey(), "--node", "http://"+f.Nodes[0].API)

@@ -15,6 +15,9 @@ func (t *trial) addsUp() {
 	balances, owed, rest := map[purse]int64{}, map[purse]int64{}, t.moves
 	for ledger, held := range t.held {
 		for ; len(rest) > 0 && rest[0].ledger <= uint64(ledger); rest = rest[1:] {
+			if w := t.wishOf[rest[0]]; w != nil && w.first.sent.To == strawMan {
+				owed[purse{w.first.sent.Firm, w.asset}] += w.amount
+			}
 			for p, change := range rest[0].change {
 				if firm := t.firmOf[p.owner]; firm != "" {
 					balances[p] += change
@@ -30,6 +33,12 @@ func (t *trial) addsUp() {
 		}
 	}
 	for _, o := range t.Outcomes {
+		if o.Of == ofView {
+			for p, balance := range balances {
+				line := fmt.Sprintf("\n%s|%s|%d\n", p.owner, p.asset, balance)
+				t.Require("books", t.firmOf[p.owner] != o.Node || balance == 0 || strings.Contains("\n"+o.Said, line), "the SQL view lacks %q", line)
+			}
+		}
 		var audit struct {
 			Books struct{ Balances map[string]map[string]string }
 		}
@@ -118,7 +127,7 @@ func (t *trial) webhooks() {
 		}
 	}
 	for _, c := range t.calls {
-		if c.got.Status == "expired" {
+		if c.got.Status == "expired" && !c.got.isRequestOrHold() {
 			t.Require("webhooks", taken[fmt.Sprintln("payment.expired", c.got.OnLedger, c.got.From, c.got.Asset, amountOf(c.got.Amount))], "no event of %v", c)
 		}
 	}

@@ -11,13 +11,13 @@ import (
 )
 
 // What a command was run for, after the last fault.
-const ofRecords, ofViewKey, ofBooks, ofAudit = "the records", "the audit with the view key", "the books", "the audit log"
+const ofRecords, ofViewKey, ofBooks, ofAudit, ofView = "the records", "the audit with the view key", "the books", "the audit log", "the SQL view of balances"
 
 // reply has the fields of all the gateway's requests, replies and events that the check reads.
 type reply struct {
 	ID, Status, Code, Address, Next, Type, Kind, Verdict, Note string
 	From, To, Customer, Direction, Amount, Asset, Held         string
-	Reference, Quote                                           string
+	Reference, Quote, QR, Firm                                 string
 	Retry, Unpaid, Blocked, Allow                              bool
 	Ledger                                                     uint64
 	OnLedger                                                   string `json:"ledger_payment"`
@@ -30,8 +30,21 @@ type reply struct {
 	Payments                                                   int   `json:"pending_payments"`
 	Deposits                                                   int   `json:"pending_deposits"`
 	Webhooks                                                   int   `json:"pending_webhooks"`
+	Expires                                                    int64 `json:"expires_ms"`
+	PauseCause                                                 any   `json:"pause_cause"`
+	Rows                                                       rows
 	Data, Proposal                                             *reply
 	Entries, Balances, Reviews                                 []reply
+}
+
+// rows are a list in a request and in a page. In a payout they are counts, which the check does not read.
+type rows []reply
+
+func (r *rows) UnmarshalJSON(text []byte) error {
+	if text[0] != '[' {
+		return nil
+	}
+	return json.Unmarshal(text, (*[]reply)(r))
 }
 
 // final is all of a final answer that may never change, or empty if the answer is not final.
@@ -68,6 +81,8 @@ type call struct {
 	sent, got        reply
 	// One event of a batch, which is a call too.
 	inBatch bool
+	// What made the request, hold or payment that this pays, captures or refunds in part.
+	of *call
 }
 
 // batched gives the events of a webhook's body, if that is a batch.
@@ -128,5 +143,6 @@ func read(r *record.Record) *facts {
 		f.ledgers = append(f.ledgers, raw[fmt.Sprintf("/v1/ledgers/%d/raw", n)])
 	}
 	f.follow(chain, owners)
+	f.link()
 	return f
 }

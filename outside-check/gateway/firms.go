@@ -30,7 +30,7 @@ type run struct {
 	draw                   *rand.Rand
 	firms                  []*firm
 	liar                   *liar
-	addresses              sync.Map
+	addresses, taken       sync.Map
 	numbers, coins, orders atomic.Int64
 	underWay               atomic.Int64
 	calm, closed           atomic.Bool
@@ -44,6 +44,7 @@ type firm struct {
 	backEnd, staff    string // tokens
 	deaf, isCloned    atomic.Bool
 	lock              sync.Mutex
+	lastQuestions     []string
 	answered          []order
 }
 

@@ -12,7 +12,7 @@ import (
 )
 
 var promises = []check.Promise{"one-ledger", "once", "same-answer", "true-answer", "expiry", "whole", "trades", "one-refund", "books", "adds-up", "webhooks", "blocks",
-	"screening", "limits", "restore", "privacy", "audit", "progress", "twins"}
+	"screening", "limits", "restore", "privacy", "audit", "progress", "twins", "requests", "holds", "part-refunds", "payouts"}
 
 // slack is how far a close time may be from the clock.
 const slack = 1_000_000
@@ -47,7 +47,7 @@ func judge(f *facts) *check.Report {
 	t := &trial{f, check.NewReport(promises), map[string][]*move{}, map[debit]*wish{}, map[*move]*wish{}}
 	t.Require("one-ledger", len(f.flaws) == 0, "%v", f.flaws)
 	t.Require("progress", len(f.Overdue) == 0, "two minutes were not enough until %q", f.Overdue)
-	for _, step := range []func(){t.match, t.answers, t.restores, t.books, t.addsUp, t.webhooks, t.blocks, t.screening, t.privacy, t.commands, t.twins} {
+	for _, step := range []func(){t.match, t.answers, t.restores, t.books, t.addsUp, t.webhooks, t.blocks, t.screening, t.privacy, t.commands, t.twins, t.merchants, t.payouts} {
 		step()
 	}
 	t.Counts["faults"], t.Counts["calls"], t.Counts["payments in the ledger"] = len(f.Faults), len(f.calls), len(f.moves)
@@ -63,6 +63,23 @@ func (t *trial) hasMove(id string, ledger uint64, p purse, change int64) bool {
 	return slices.ContainsFunc(t.byID[id], func(m *move) bool { return m.ledger == ledger && change != 0 && m.change[p] == change })
 }
 
+// wishFor gives the one wish of all the calls that ask for a debit.
+func (t *trial) wishFor(c *call, taken debit, to string) *wish {
+	w := t.wishes[taken]
+	if w == nil {
+		w = &wish{debit: taken, first: c, keys: map[string][]*call{}}
+		w.change = map[purse]int64{w.purse: -w.amount, {to, w.asset}: w.amount}
+		if price := (w.amount - fee) * deskRate; c.sent.PayeeAsset == "KES" {
+			w.change = map[purse]int64{w.purse: -w.amount, {"desk", "USD"}: w.amount, {"desk", "KES"}: -price, {to, "KES"}: price}
+		}
+		delete(w.change, purse{strawMan, w.asset}) // Its firm keeps no books.
+		t.wishes[taken] = w
+	} else if c.Began < w.first.Began {
+		w.first = c
+	}
+	return w
+}
+
 // match finds the order behind each payment that took a customer's money.
 func (t *trial) match() {
 	remittances := map[string]*move{}
@@ -70,39 +87,31 @@ func (t *trial) match() {
 		t.byID[m.id], remittances[m.reference()] = append(t.byID[m.id], m), m
 	}
 	for _, c := range t.calls {
-		if !strings.HasPrefix(c.route, "POST ") || c.route == "POST /v1/quotes" {
+		if c.route == "POST /v1/payouts" {
+			t.wishForRows(c)
+		}
+		if !strings.HasPrefix(c.route, "POST /v1/remittances") && c.route != "POST /v1/payments" && c.of == nil {
 			continue
 		}
-		w, to := &wish{debit: debit{purse{c.sent.From, c.sent.Asset}, amountOf(c.sent.Amount)}, first: c, keys: map[string][]*call{}}, c.sent.To
-		if w.refund = strings.HasSuffix(c.route, "/refund"); w.refund {
-			m := remittances[strings.Split(c.route, "/")[3]]
-			if !t.Require("webhooks", m != nil, "no ledger has the remittance of %v", c) {
+		var returns *move
+		taken, to := debit{purse{c.sent.From, c.sent.Asset}, amountOf(c.sent.Amount)}, c.sent.To
+		if strings.HasPrefix(c.route, "POST /v1/remittances/") {
+			if returns = remittances[strings.Split(c.route, "/")[3]]; !t.Require("webhooks", returns != nil, "no ledger has the remittance of %v", c) {
 				continue
 			}
-			w.returns = m
-			for p, change := range m.change {
+			for p, change := range returns.change {
 				if p.owner != "desk" && change > 0 {
-					w.debit = debit{p, change}
+					taken = debit{p, change}
 				} else if p.owner != "desk" {
 					to = p.owner
 				}
 			}
 		}
-		w.change = map[purse]int64{w.purse: -w.amount, {to, w.asset}: w.amount}
-		if price := (w.amount - fee) * deskRate; c.sent.PayeeAsset == "KES" {
-			w.change = map[purse]int64{w.purse: -w.amount, {"desk", "USD"}: w.amount, {"desk", "KES"}: -price, {to, "KES"}: price}
-		}
-		delete(w.change, purse{strawMan, w.asset}) // Its firm keeps no books.
 		if c.InBulk {
 			t.Counts["calls in bulk"]++
 		}
-		if t.wishes[w.debit] == nil {
-			t.wishes[w.debit] = w
-		}
-		if w = t.wishes[w.debit]; c.Began < w.first.Began {
-			w.first = c
-		}
-		w.keys[c.key] = append(w.keys[c.key], c)
+		w := t.wishFor(c, taken, to)
+		w.refund, w.returns, w.keys[c.key] = returns != nil, returns, append(w.keys[c.key], c)
 	}
 	for _, m := range t.moves {
 		takes := m.isDeal
@@ -146,7 +155,7 @@ func (t *trial) answers() {
 				}
 			}
 		}
-		t.Require("true-answer", refused < len(w.keys) || len(w.paid) == 0, "paid, though every key was told no: %v", w.first)
+		t.Require("true-answer", refused < max(1, len(w.keys)) || len(w.paid) == 0, "paid, though every key was told no: %v", w.first)
 		if w.refund {
 			t.Require("one-refund", confirmed <= 1, "%d keys were confirmed: %v", confirmed, w.first)
 		}

@@ -91,7 +91,14 @@ func event(kind string) func(*call) bool { return func(c *call) bool { return c.
 func expired(c *call) bool               { return c.got.Status == "expired" }
 func traded(c *call) bool                { return c.got.Status == "confirmed" && c.sent.PayeeAsset == "KES" }
 func history(c *call) bool               { return len(c.got.Entries) > 0 }
-func balance(c *call) bool               { return c.key == "last" }
+func balance(c *call) bool               { return c.key == "last" && len(c.got.Balances) > 0 }
+func refunded(c *call) bool              { return confirmed("refund")(c) && c.of == nil }
+
+func settles(route string) func(*call) bool {
+	return func(c *call) bool { return c.got.Status == "confirmed" && strings.HasPrefix(c.route, route) }
+}
+
+func paidRow(c *call) bool { return len(c.got.Rows) > 0 && c.got.Rows[0].Status == "paid" }
 
 func screened(direction string) func(*call) bool {
 	return func(c *call) bool {
@@ -111,8 +118,8 @@ var doctorings = []struct {
 		p.tamper(func(e *record.Exchange) bool { e.Bytes = e.Bytes[:len(e.Bytes)/2]; return e.Bytes != nil })
 	}},
 	{"once", "paid 2 times", func(p *patient) { p.payAgain(p.call(confirmed("payment"))) }},
-	{"one-refund", "paid 2 times", func(p *patient) { p.payAgain(p.call(confirmed("refund"))) }},
-	{"one-refund", "2 keys", func(p *patient) { p.repeat(p.call(confirmed("refund"))).key = "new" }},
+	{"one-refund", "paid 2 times", func(p *patient) { p.payAgain(p.call(refunded)) }},
+	{"one-refund", "2 keys", func(p *patient) { p.repeat(p.call(refunded)).key = "new" }},
 	{"same-answer", "after", func(p *patient) { p.repeat(p.call(confirmed("payment"))).got = reply{Code: "declined", Unpaid: true} }},
 	{"same-answer", "known key", func(p *patient) { p.call(refused("key_reused")).got = reply{Status: "confirmed"} }},
 	{"true-answer", "not so", func(p *patient) { p.move(p.call(confirmed("payment"))).ledger++ }},
@@ -138,7 +145,7 @@ var doctorings = []struct {
 	{"webhooks", "no event of", func(p *patient) { p.drop(event("transfer.received")) }},
 	{"webhooks", " for {", func(p *patient) { p.drop(event("payment.confirmed")) }},
 	{"webhooks", "POST", func(p *patient) { p.drop(event("payment.expired")) }},
-	{"webhooks", "no ledger has", func(p *patient) { p.call(confirmed("refund")).route = "POST /v1/remittances/00/refund" }},
+	{"webhooks", "no ledger has", func(p *patient) { p.call(refunded).route = "POST /v1/remittances/00/refund" }},
 	{"blocks", "during a block", func(p *patient) {
 		block := p.call(func(c *call) bool { return c.sent.Blocked })
 		p.pay(p.call(func(c *call) bool { return refused("blocked")(c) && c.Began > block.Ended+2*slack }))
@@ -175,6 +182,27 @@ var doctorings = []struct {
 	{"adds-up", "the audit gives", func(p *patient) { p.outcome(ofViewKey).Said = "{}" }},
 	{"adds-up", "failed", func(p *patient) { p.outcome(ofViewKey).Code = 1 }},
 	{"one-ledger", "view key", func(p *patient) { p.outcome(ofRecords).Said += `{"record": null}`; *p.facts = *read(p.Record) }},
+	{"books", "SQL view", func(p *patient) { p.outcome(ofView).Said = "" }},
+	{"twins", "after", func(p *patient) { p.call(settles("GET /v1/payments/")).got = reply{Code: "not_found"} }},
+	{"webhooks", "false: ", func(p *patient) {
+		p.call(func(c *call) bool { return c.inBatch && c.sent.Type == "payment.confirmed" }).sent.Data.Ledger++
+	}},
+	{"requests", "again or too late", func(p *patient) { p.payAgain(p.call(settles("POST /v1/payment-requests"))) }},
+	{"requests", "and now", func(p *patient) { p.call(event("payment_request.paid")).sent.Data.Status = "cancelled" }},
+	{"requests", "no event", func(p *patient) { p.drop(event("payment_request.paid")) }},
+	{"holds", "again or too late", func(p *patient) { p.call(settles("POST /v1/holds")).of.got.Expires = 1 }},
+	{"holds", "was paid for", func(p *patient) { p.call(settles("POST /v1/holds")).of.sent.Amount = "0.01" }},
+	{"part-refunds", "was paid for", func(p *patient) {
+		for range 2 {
+			p.payAgain(p.call(settles("POST /v1/incoming")))
+		}
+	}},
+	{"payouts", "is failed", func(p *patient) { p.call(paidRow).got.Rows[0].Status = "failed" }},
+	{"payouts", "after it had stopped", func(p *patient) {
+		route := "POST /v1/payouts/" + strings.Split(p.call(paidRow).route, "/")[3]
+		p.drop(func(c *call) bool { return c.route == route+"/resume" })
+		p.calls = slices.Insert(p.calls, 0, &call{Exchange: &record.Exchange{Status: 200, Ended: 1}, route: route + "/pause"})
+	}},
 	{"privacy", "names a customer", func(p *patient) { p.ledgers = append(p.ledgers, []byte(p.call(balance).firm+"-c1")) }},
 	{"audit", "ended with", func(p *patient) { p.outcome(ofAudit).Code ^= 1 }},
 	{"progress", "not enough", func(p *patient) { p.Overdue = []string{"something"} }},

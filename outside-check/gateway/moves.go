@@ -51,6 +51,16 @@ type deal struct {
 	}
 }
 
+// decision is a record. One that has no fields is printed as its name.
+type decision struct{ Deal *deal }
+
+func (d *decision) UnmarshalJSON(text []byte) error {
+	if string(text) == `"ping"` {
+		return nil
+	}
+	return json.Unmarshal(text, (*struct{ Deal *deal })(d))
+}
+
 // deals gives all firms' deals, by the id of their transfer, or else of their append.
 func (f *facts) deals() map[string][]*deal {
 	all := map[string][]*deal{}
@@ -62,7 +72,7 @@ func (f *facts) deals() map[string][]*deal {
 		for text := range strings.Lines(o.Said) {
 			var line struct {
 				Append, Transfer, Outcome string
-				Record                    *struct{ Deal *deal }
+				Record                    *decision
 			}
 			switch err := json.Unmarshal([]byte(text), &line); {
 			case err != nil || line.Record == nil && line.Outcome == "":

@@ -86,7 +86,7 @@ func (r *run) setBack(f *firm, kind string) {
 	for _, each := range r.firms {
 		r.block(each, true)
 	}
-	r.deposit(0, 777, r.create(f, fmt.Sprint(f.Name, "-late", r.numbers.Add(1))))
+	r.deposit(0, 777, r.create(f, fmt.Sprint(f.Name, "-late", r.number())))
 	time.Sleep(2 * *hold)
 	forgotten := f.lastAnswered(1000)
 
@@ -98,10 +98,10 @@ func (r *run) setBack(f *firm, kind string) {
 	for _, o := range forgotten {
 		r.spawn(func() { r.insist(f, o.request, o.body) })
 	}
-	for _, each := range r.firms { // Refunds are asked for again under new keys.
+	for _, each := range r.firms { // Whole refunds are asked for again under new keys.
 		for _, o := range each.lastAnswered(1000) {
-			if path, _, _ := strings.Cut(o.request, "#"); strings.HasSuffix(path, "/refund") {
-				r.spawn(func() { r.order(each, path, r.numbers.Add(1), o.body) })
+			if path, _, _ := strings.Cut(o.request, "#"); strings.HasPrefix(path, "POST /v1/remittances/") {
+				r.spawn(func() { r.order(each, path, r.number(), o.body) })
 			}
 		}
 	}

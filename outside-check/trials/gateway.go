@@ -13,7 +13,7 @@ import (
 	"trellis/outside-check/protocol"
 )
 
-var scopes = []string{"read", "customers", "pay", "desk", "office", "review", "issuer", "metrics"}
+var scopes = []string{"read", "customers", "pay", "desk", "office", "review", "issuer", "erase", "metrics"}
 
 // A gateway has its books in SQLite.
 type gateway struct {
@@ -38,7 +38,7 @@ func (t *trial) gateway(of *node, follows, settings string) *gateway {
 
 // certify has the firm's admin key sign what a command has asked for.
 func (g *gateway) certify(asked string) {
-	g.t.trellis("gateway", "certify", "--network", g.t.Hash.String(), "--firm", g.firm, "--key", g.firm+"/admin.key", "--out", g.folder+"/certificate.json",
+	g.t.trellis("gateway", "certify", "--network", g.t.Hash.String(), "--firm", g.firm, "--key", g.firm[strings.Index(g.firm, ".")+1:]+"/admin.key", "--out", g.folder+"/certificate.json",
 		"--gateway-key", regexp.MustCompile(`--gateway-key (\w+)`).FindStringSubmatch(asked)[1])
 }
 
@@ -47,7 +47,7 @@ func partnership(own, partner *node, url string) string {
 	if url == "" {
 		url = "http://" + beside(partner.API, 2001)
 	}
-	return fmt.Sprintf("[remittances]\nlisten = %q\ncertificate_file = 'certificate.json'\n[remittances.partners]\n%s = [%q]\n",
+	return fmt.Sprintf("[remittances]\nlisten = %q\ncertificate_file = 'certificate.json'\n[remittances.partners]\n%q = [%q]\n",
 		beside(own.API, 2001), partner.Firm, url)
 }
 
