@@ -15,3 +15,6 @@ The trial `gateway-stale-refund` failed before that. The campaign was not run ag
 A decision on a review, a block and an erasure now go by the same rule, `find_in_the_present`. `clones.test.js` has the first two.
 
 **What is left.** A read at a copy on another database shows an earlier ledger, as one at any replica does. Making each miss wait for a ledger would slow the common question of whether a customer exists.
+
+A later outside check found that one database does not rule it out. If a twin gets no ledgers just when their database is restored, it has not seen the books go back. It then says `not_found` of a payment
+that the other has confirmed, and shows the balance from before it. `saving.test.js` showed that in three runs of four. Killing or pausing the other twin, or crashing the database, gave `try_later`, as it should.
