@@ -55,6 +55,9 @@ func judge(f *facts) *check.Report {
 }
 
 func (c *call) String() string {
+	if c.inBatch {
+		return fmt.Sprintf("%s at %d µs, %s %s of a batch: %+v", c.Node, c.Began, c.sent.Type, c.key, *c.sent.Data)
+	}
 	return fmt.Sprintf("%s at %d µs, %s %.300s: %d %.400s", c.Node, c.Began, c.Path, c.Sent, c.Status, c.JSON)
 }
 

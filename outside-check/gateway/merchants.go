@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"strings"
 	"sync"
@@ -136,7 +137,8 @@ func (r reply) isRequestOrHold() bool {
 func (t *trial) merchants() {
 	paid, sums := map[string]int{}, map[string]int64{}
 	promiseOf := func(id string) check.Promise {
-		return map[byte]check.Promise{'r': "requests", 'h': "holds", 'p': "part-refunds"}[id[0]]
+		prefix, _, _ := strings.Cut(id, "_")
+		return cmp.Or(map[string]check.Promise{"req": "requests", "hold": "holds"}[prefix], "part-refunds")
 	}
 	for m, w := range t.wishOf {
 		if of := w.first.of; of != nil {
