@@ -211,6 +211,7 @@ func scopesAndPartnersAreEnforced(t *trial) {
 		"freezes": object{"asset": "KES", "owner": protocol.Address(public(thief)), "frozen": true}, "decision": object{"allow": true, "note": "1"},
 		"payment-requests": object{"to": "1", "amount": "1", "asset": "USD"}, "pay": object{"from": "1", "qr": "1", "amount": "1", "asset": "USD"},
 		"holds": order("1", public(thief), "1"), "capture": object{}, "void": object{}, "cancel": object{}, "orders": object{"orders": []object{}},
+		"erasure": object{}, "approve": object{}, "reject": object{}, "pause": object{}, "resume": object{}, "retry": object{},
 		"controls": object{"blocked": false, "daily_limits": object{}}, "1": object{}, "KES": object{"rate": "1"}}
 	for _, o := range operations(sender.url) {
 		o.path = strings.NewReplacer("/days/1", "/days/2027-01-01", "/rates/1/1", "/rates/USD/KES").Replace(o.path)
