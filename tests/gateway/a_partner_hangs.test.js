@@ -61,6 +61,25 @@ test("nor does a link that hangs spend a key, even if a quote that the client ne
   await remitBoth();
 });
 
+test("an offer that a working link loses is sent again, and its remittance is paid at the first request", async () => {
+  const create = (name) => new Firm(site, north.network, name, sqliteFile(site, `${name}-lossy`), { folder: `${name}-lossy` });
+  const [sender, payee, port] = [create("north"), create("east"), site.ports(1)];
+  let losses = 0;
+  const link = createServer((near) => {
+    const far = connect(payee.gateways[0].port + 1, "127.0.0.1");
+    for (const [one, other] of [[near, far], [far, near]]) one.on("error", () => {}).on("close", () => other.destroy());
+    far.pipe(near.on("data", (bytes) => (losses > 0 && bytes.includes("private") ? (losses--, near.destroy()) : far.write(bytes))));
+  });
+  await once(link.listen(port, "127.0.0.1"), "listening");
+  site.onClose(() => link.close());
+  await Promise.all([sender.setUp([{ name: "east", gateways: [{ partnerUrl: `http://127.0.0.1:${port}` }] }]), payee.setUp([sender])]);
+  await Promise.all([sender.addCustomer("ann", {}, { USD: "2" }), payee.addCustomer("bob")]);
+  await sender.call("GET", "/v1/firms/east/payees/bob");
+  losses = 1;
+  const { body } = await sender.send("POST", "/v1/remittances", { from: "ann", firm: "east", to: "bob", amount: "1", asset: "USD" }, { key: "once" });
+  assert.deepEqual([body.status ?? body.code, losses], ["confirmed", 0]);
+});
+
 test("if the ledger is quicker than the answer of the payee's firm, every copy of the request still gets the payee's name", async () => {
   const create = (name) => new Firm(site, north.network, name, sqliteFile(site, `${name}-late`), { folder: `${name}-late` });
   const [sender, payee, port] = [create("north"), create("east"), site.ports(1)];

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use reqwest::header::CONTENT_TYPE;
 use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::identity::{Certificate, Context, Envelope, Identity, Impostor};
 use super::messages::{Greeting, HOLDING_TIME, Message, PASS, PATH};
@@ -21,6 +21,10 @@ use crate::firm_name::sponsor_of;
 
 /// A gateway that leaves a request unanswered for this long may have hung, so later ones go to its twin first.
 const SLOW_TIME: Duration = Duration::from_secs(1);
+/// A message that fails is sent again until this long after the firm's last answer. That covers a restart or a failover, which
+/// would otherwise cost each remittance a ledger for its cancellation and another for its next try.
+const OUTAGE_TIME: Duration = Duration::from_secs(4);
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
 /// A partner takes a pass for a minute, less the difference between the clocks.
 const PASS_MS: u64 = 1_000;
 /// The longest encrypted message, in base64, and its envelope.
@@ -54,6 +58,8 @@ pub struct Link {
     greeted: Mutex<Option<Greeted>>,
     /// Held while it is asked for its greeting, so that a thousand remittances ask once.
     greeting: tokio::sync::Mutex<()>,
+    /// When it last answered questions.
+    answered: Mutex<Option<Instant>>,
     /// With when it was signed.
     pass: Mutex<(u64, String)>,
     identity: Arc<Identity>,
@@ -84,6 +90,7 @@ impl Link {
             favourite: AtomicUsize::new(0),
             greeted: Mutex::default(),
             greeting: tokio::sync::Mutex::default(),
+            answered: Mutex::default(),
             pass: Mutex::default(),
             identity,
             http,
@@ -127,8 +134,26 @@ impl Link {
         is_private: bool,
         holding: Duration,
     ) -> Reply<Vec<Reply<Json>>> {
+        let mut reply = self.ask_once(&questions, is_private, holding).await;
+        let answered = *self.answered.lock();
+        while reply.is_err() && answered.is_some_and(|it| it.elapsed() < OUTAGE_TIME) {
+            sleep(RETRY_PAUSE).await;
+            reply = self.ask_once(&questions, is_private, holding).await;
+        }
+        reply.inspect(|_| *self.answered.lock() = Some(Instant::now()))
+    }
+
+    async fn ask_once(
+        &self,
+        questions: &[Json],
+        is_private: bool,
+        holding: Duration,
+    ) -> Reply<Vec<Reply<Json>>> {
         if !is_private {
-            return Ok(self.exchange(&Message::Ask(questions), holding).await?.0);
+            return Ok(self
+                .exchange(&Message::Ask(questions.into()), holding)
+                .await?
+                .0);
         }
         let unreadable = |error: Unreadable| unavailable(&self.firm, &error.to_string());
         let key = self.greeting().await?.key;
