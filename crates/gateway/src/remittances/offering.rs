@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, SetOnce, mpsc};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use trellis_books::records::{Answer, Cancellation, Status};
 use trellis_books::rows::Answered;
 use trellis_books::{Id, Placement, Request, Text};
@@ -25,6 +25,10 @@ use crate::partners::{Acceptance, Announcement, DeskQuote, Offer, Path, unavaila
 
 /// A transfer is cancelled by any copy of its request that has seen it stay open for this long.
 const SILENCE: Duration = REPLY_TIME;
+/// A copy that finds it open counts from when it was decided, and waits at least this long. That time is the last ledger's,
+/// which on a resting network is seconds too early.
+const LEAST_SILENCE: Duration = Duration::from_secs(2);
+const CANCELLING_PAUSE: Duration = Duration::from_millis(500);
 /// After this long, a paid remittance looks for its payee's description in the books, where a recall may have put it.
 const DESCRIPTION_TIME: Duration = Duration::from_secs(1);
 
@@ -149,7 +153,7 @@ impl Remittances {
         // An append in flight keeps `tell` for as long as no ledger closes, and `try_later` must not wait for that.
         let (placed, ()) = tokio::try_join!(place, offer_each)?;
         let answered = match placed {
-            Some(answered) => self.await_result(it, answered).await?,
+            Some(answered) => self.await_or_cancel(it, answered, |_| SILENCE).await?,
             None => None,
         };
         match (answered, plan.objection.lock().clone()) {
@@ -164,6 +168,17 @@ impl Remittances {
         it: &Ordering,
         answered: Answered,
     ) -> Reply<Option<Answered>> {
+        let rest = |age| SILENCE.saturating_sub(age).max(LEAST_SILENCE);
+        self.await_or_cancel(it, answered, rest).await
+    }
+
+    /// `patience` is given the transfer's age.
+    async fn await_or_cancel(
+        &self,
+        it: &Ordering,
+        answered: Answered,
+        patience: fn(Duration) -> Duration,
+    ) -> Reply<Option<Answered>> {
         let open_transfer = |answered: &Answered| match &answered.answer {
             Answer::Order(order, progress)
                 if answered.answer.is_pending() && order.key.request == it.key.request =>
@@ -177,9 +192,10 @@ impl Remittances {
         };
         // A lapse would use up the key, so the cancellation must come well before it.
         let left = Duration::from_millis(progress.expires_ms.saturating_sub(now_ms()));
+        let age = Duration::from_millis(now_ms().saturating_sub(progress.created_ms));
         let mut found = self
             .books
-            .settled(answered.id, Instant::now() + SILENCE.min(left / 2))
+            .settled(answered.id, Instant::now() + patience(age).min(left / 2))
             .await?;
         if found.as_ref().and_then(open_transfer) == Some(progress) {
             self.cancel(Cancellation {
@@ -194,17 +210,12 @@ impl Remittances {
         Ok(found.filter(|it| open_transfer(it).is_none()))
     }
 
-    async fn offer_or_cancel(
-        self: Arc<Self>,
-        plan: Arc<Plan>,
-        transfer: Transfer,
-        payer: Text,
-    ) -> Reply<()> {
+    async fn offer_or_cancel(self: Arc<Self>, plan: Arc<Plan>, transfer: Transfer, payer: Text) {
         let id = transfer
             .id(&self.books.network())
             .expect("the writer has checked it");
         let Err(objection) = self.offer(&plan, &transfer, Id::of(id)).await else {
-            return Ok(());
+            return;
         };
         *plan.objection.lock() = Some(objection.clone());
         let (mut reason, mut details) = (None, None);
@@ -214,12 +225,16 @@ impl Remittances {
             reason = error.code.reason();
             details = self.books.keep_details(&payer, error.message).await.ok();
         }
-        self.cancel(Cancellation {
+        let cancellation = Cancellation {
             transfer: id,
             reason,
             details,
-        })
-        .await
+        };
+        // While the database is away, no other copy of the request learns that the transfer is in vain.
+        let began = Instant::now();
+        while self.cancel(cancellation.clone()).await.is_err() && began.elapsed() < SILENCE {
+            sleep(CANCELLING_PAUSE).await;
+        }
     }
 
     async fn cancel(&self, cancellation: Cancellation) -> Reply<()> {
