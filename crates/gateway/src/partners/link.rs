@@ -134,33 +134,37 @@ impl Link {
         is_private: bool,
         holding: Duration,
     ) -> Reply<Vec<Reply<Json>>> {
-        let mut reply = self.ask_once(&questions, is_private, holding).await;
-        let answered = *self.answered.lock();
-        while reply.is_err() && answered.is_some_and(|it| it.elapsed() < OUTAGE_TIME) {
-            sleep(RETRY_PAUSE).await;
-            reply = self.ask_once(&questions, is_private, holding).await;
-        }
-        reply.inspect(|_| *self.answered.lock() = Some(Instant::now()))
-    }
-
-    async fn ask_once(
-        &self,
-        questions: &[Json],
-        is_private: bool,
-        holding: Duration,
-    ) -> Reply<Vec<Reply<Json>>> {
         if !is_private {
-            return Ok(self
-                .exchange(&Message::Ask(questions.into()), holding)
-                .await?
-                .0);
+            return self.insist(&Message::Ask(questions), holding).await;
         }
         let unreadable = |error: Unreadable| unavailable(&self.firm, &error.to_string());
         let key = self.greeting().await?.key;
         let mut conversation = Conversation::ask(self.identity.firm(), key).map_err(unreadable)?;
         let message = Message::Private(conversation.write(&questions).map_err(unreadable)?);
-        let (reply, _): (String, _) = self.exchange(&message, holding).await?;
+        let reply: String = self.insist(&message, holding).await?;
         conversation.read(&reply).map_err(unreadable)
+    }
+
+    /// Tries again through a short outage, until the firm takes the message.
+    async fn insist<T: DeserializeOwned>(
+        &self,
+        message: &Message<Json>,
+        holding: Duration,
+    ) -> Reply<T> {
+        let mut reply = self.exchange::<Json>(message, holding).await;
+        let answered = *self.answered.lock();
+        // Without its greeting, the message may be encrypted to a key that the firm no longer has.
+        let may_pass = || {
+            answered.is_some_and(|it| it.elapsed() < OUTAGE_TIME) && self.greeted.lock().is_some()
+        };
+        while reply.is_err() && may_pass() {
+            sleep(RETRY_PAUSE).await;
+            reply = self.exchange(message, holding).await;
+        }
+        let (answers, _) = reply?;
+        *self.answered.lock() = Some(Instant::now());
+        let garbled = |error| unavailable(&self.firm, &NoReply::Garbled(error).to_string());
+        serde_json::from_str(answers.get()).map_err(garbled)
     }
 
     /// After an answer which suggests that the firm has another seed or another account.
