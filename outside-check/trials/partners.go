@@ -379,6 +379,9 @@ func aLyingPayeeBeliesNoAnswer(t *trial) {
 	for _, amount := range []money{{kes, 100_01}, {usd, 1}, {usd, 99}, {usd, 100_00}} {
 		require(!isTaken(refund(sent.ID, amount)), "a refund of %v was accepted", amount)
 	}
+	cheap := refund(sent.ID, money{usd, 1})
+	cheap.Path.Price = money{kes, 100_00} // As its own desk, it says that the whole came to a cent.
+	require(!isTaken(cheap), "a cent was accepted as the refund of the whole")
 	require(!isTaken(refund("pay_"+nonce().String()[:32], money{kes, 100_00})), "a refund of no remittance was accepted")
 	require(c.race(a, 1, func() offer { return refund(sent.ID, money{kes, 1}) }) == 1, "a refund of a part was not paid")
 	require(!isTaken(refund(sent.ID, money{kes, 100_00})), "a refund of more than was left was accepted")

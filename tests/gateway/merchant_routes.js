@@ -1,4 +1,4 @@
-// Times the merchants' routes on both databases: node gateway/merchant_routes.js [CUSTOMERS]
+// Times the merchants' routes on large books: node gateway/merchant_routes.js [CUSTOMERS] [SQLite]
 //
 // The customers are imported. As many requests, holds, credits and refusals are then copied from real ones by SQL, over ten days.
 // One shop has a tenth of them. Each line gives the median and the worst of five tries. Last comes a load of whole sales.
@@ -87,8 +87,8 @@ async function measure(firm, kind) {
 const site = await Site.open();
 try {
   const network = await startNetwork(site, { charter: { ledger_ms: 0 } });
-  await measure(new Firm(site, network, "north", sqliteFile(site, "north")), "SQLite");
-  await measure(new Firm(site, network, "south", await startPostgres(site, "south-postgres")), "PostgreSQL");
+  const kind = process.argv[3] ?? "PostgreSQL";
+  await measure(new Firm(site, network, "north", kind === "SQLite" ? sqliteFile(site, "north") : await startPostgres(site, "north-postgres")), kind);
 } finally {
   await site.close();
 }

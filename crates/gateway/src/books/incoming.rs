@@ -92,6 +92,9 @@ impl Books {
         };
         if let Some(cursor) = cursor {
             add_cursor(&mut conditions, cursor).ok_or_else(bad_cursor)?;
+        } else if filter.customer.is_none() && filter.last_day.is_none() {
+            // Without any bound on the time, SQLite sorts the whole table.
+            conditions.add("close_time_ms <= ?", i64::MAX.unsigned_abs());
         }
         let order = format!("{first} DESC, ledger DESC, place DESC, asset DESC, customer DESC");
         let (sql, params) = conditions.select(source, CREDITS, &order, limit + 1);

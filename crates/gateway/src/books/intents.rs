@@ -124,7 +124,13 @@ impl Books {
     pub async fn overdue_intents(&self, close_time_ms: u64, most: u64) -> Result<Vec<Id>> {
         let sql = "SELECT body FROM posted_intents WHERE status = 'open' AND expires_ms <= $1 ORDER BY expires_ms LIMIT $2";
         let params = vec![close_time_ms.into(), most.into()];
-        let bodies: Vec<(String,)> = self.database.read().await?.query(sql, params).await?;
+        let bodies: Vec<(String,)> = self
+            .database
+            .as_saved()
+            .read()
+            .await?
+            .query(sql, params)
+            .await?;
         let id = |(body,): &(String,)| Ok(decode::<Intended>(body)?.intent.key.id);
         bodies.iter().map(id).collect()
     }
