@@ -45,7 +45,7 @@ impl Payouts {
         let hashes = Vec::from_iter(named);
         let contacts = self
             .books
-            .details_of(&mut self.books.database.read().await?, hashes)
+            .details_of(&mut self.books.database.as_saved().read().await?, hashes)
             .await?;
         for (((row, item), found), name) in rows.into_iter().zip(found).zip(names) {
             let in_row = |error: ApiError| error.code.because(format!("row {row}: {error}"));

@@ -15,9 +15,11 @@ const MOST_ROWS: usize = 4_096;
 /// In one round. It bounds the queue that a wrong guess causes.
 const MOST_NEW_ROWS: usize = 1_024;
 /// The queueing delay that rows may cause, unless a quarter of their time is more. With none at all, they would leave the gateway idle between ledgers.
-const TARGET_DELAY: Duration = Duration::from_millis(100);
+const TARGET_DELAY: Duration = Duration::from_millis(150);
 /// If the fewest rows are slow for this long, the network has become so. Any sooner, it may be another firm's rows that queue.
 const PATIENCE: Duration = Duration::from_secs(10);
+/// A full window hides that the network has become quicker. So after this many rounds it starts small again, as in BBR.
+const ROUNDS_BETWEEN_PROBES: u64 = 64;
 
 pub struct Window {
     places: Semaphore,
@@ -32,6 +34,7 @@ struct State {
     unhindered: Duration,
     /// How long it has had its least size.
     time_at_least: Duration,
+    rounds: u64,
     /// The rows that have been paid in this round, which ends after a window's worth, and the sum of their times.
     rows: usize,
     time: Duration,
@@ -83,6 +86,7 @@ impl State {
         excess: 0,
         unhindered: Duration::MAX,
         time_at_least: Duration::ZERO,
+        rounds: 0,
         rows: 0,
         time: Duration::ZERO,
     };
@@ -102,7 +106,11 @@ impl State {
             self.unhindered = mean;
         }
         let places = self.size + self.excess;
-        let wanted = (self.size as f64 * self.factor(mean)) as usize;
+        self.rounds += 1;
+        let wanted = match self.rounds % ROUNDS_BETWEEN_PROBES {
+            0 => LEAST_ROWS,
+            _ => (self.size as f64 * self.factor(mean)) as usize,
+        };
         self.size = wanted.clamp(LEAST_ROWS, MOST_ROWS.min(self.size + MOST_NEW_ROWS));
         self.excess = places.saturating_sub(self.size);
         self.size.saturating_sub(places)
@@ -154,7 +162,7 @@ mod tests {
         ] {
             let (rate, delay_ms) = settle(&mut state, base_ms, capacity);
             assert!(
-                rate > 0.99 * capacity && delay_ms < 1.0 + f64::max(100.0, base_ms / 4.0),
+                rate > 0.99 * capacity && delay_ms < 1.0 + f64::max(150.0, base_ms / 4.0),
                 "{rate} a second, {delay_ms} ms late, at {base_ms} ms"
             );
         }
