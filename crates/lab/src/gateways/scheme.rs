@@ -11,7 +11,7 @@ use trellis_books::AccountView;
 use trellis_client::Client;
 use trellis_ledger::Hash;
 
-use super::back_end::{BackEnd, GIVE_UP_AFTER};
+use super::back_end::BackEnd;
 use super::check::{Gathering, check};
 use super::dispatch::dispatch;
 use super::faults::Target;
@@ -157,7 +157,7 @@ impl<'a> Scheme<'a> {
         if self.premises.len() < self.gateways.firms.len() {
             // Until then, another host's orders may come.
             clock
-                .until(micros(self.setting.workload.duration_s()) + GIVE_UP_AFTER)
+                .until(micros(self.setting.workload.duration_s()) + self.gateways.give_up_after())
                 .await;
         }
         eprintln!("replaying the accounts");

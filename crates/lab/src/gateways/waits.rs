@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 
-use super::back_end::GIVE_UP_AFTER;
 use super::script::Order;
 use super::terms::Firm;
 use super::timings::Timings;
@@ -82,7 +81,7 @@ impl Waits {
             let done = answered
                 .zip(told)
                 .map(|(answered, told)| answered.max(told));
-            let wait = |wait: Option<Micros>| wait.unwrap_or(GIVE_UP_AFTER);
+            let wait = |wait: Option<Micros>| wait.unwrap_or(gateways.give_up_after());
             let tally = tallies
                 .entry((part_of(order, workload, gateways), order.kind))
                 .or_default();

@@ -6,6 +6,7 @@ use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 
 use super::ranges::{check_amount, check_positive, check_share};
+use crate::clock::{Micros, micros};
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -16,6 +17,8 @@ pub struct Gateways {
     pub desk: String,
     /// The share of each firm's customers that get money to begin with. Only they pay.
     pub funded: f64,
+    /// From when an order was due.
+    give_up_s: Option<f64>,
     /// With this, a back end sends its orders in bulk, and this long apart.
     pub bulk_ms: Option<u64>,
     /// Settings of every database server.
@@ -136,6 +139,10 @@ impl GatewayAction {
 }
 
 impl Gateways {
+    pub fn give_up_after(&self) -> Micros {
+        micros(self.give_up_s.unwrap_or(30.0))
+    }
+
     pub fn place_of(&self, name: &str) -> anyhow::Result<usize> {
         let place = self.firms.iter().position(|firm| firm.name == name);
         place.with_context(|| format!("{name} is no [[gateways.firm]]"))
@@ -165,6 +172,7 @@ impl Gateways {
     pub(super) fn check(&self, duration_s: f64, hot_senders: u32) -> anyhow::Result<()> {
         ensure!(self.firms.len() >= 2, "it needs at least two firms");
         self.place_of(&self.desk)?;
+        check_positive("give_up_s", self.give_up_s.unwrap_or(1.0))?;
         check_positive("funded", self.funded)?;
         check_share("funded", self.funded)?;
         for (place, GatewayFirm { name, share, .. }) in self.firms.iter().enumerate() {

@@ -23,11 +23,9 @@ use self::api::{Api, Failure};
 use self::bulk::Bulk;
 use super::record::{Fate, Record};
 use super::terms::{Firm, WEBHOOK_SECRET};
-use crate::clock::{Clock, Micros, SECOND};
+use crate::clock::{Clock, Micros};
 use crate::workload::Gateways;
 
-/// From when an order was due.
-pub const GIVE_UP_AFTER: Micros = 30 * SECOND;
 /// A back end has only so many workers. Further requests queue for one, and that counts in their waits.
 const AT_ONCE: usize = 40_000;
 /// Between tries. It doubles each time.
@@ -46,6 +44,7 @@ pub struct BackEnd {
     firms: Vec<String>,
     /// A connection belongs to the threads that first use it, so those of the lab's own looks are kept apart.
     monitor: Api,
+    give_up_after: Micros,
     gather: Option<Duration>,
     /// By the payee's firm, and by whether they go through the desk.
     bulks: Vec<[OnceLock<Bulk>; 2]>,
@@ -73,6 +72,7 @@ impl BackEnd {
         Ok(Arc::new(BackEnd {
             firm,
             api: Api::new(address, token)?.into(),
+            give_up_after: gateways.give_up_after(),
             gather: gateways.bulk_ms.map(Duration::from_millis),
             bulks: gateways.firms.iter().map(|_| Default::default()).collect(),
             monitor: Api::new(address, token)?,

@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use tokio::time::{sleep, timeout_at};
 
+use super::BackEnd;
 use super::api::{Call, Failure};
 use super::bodies::{Balances, Data, request};
 use super::bulk::Bulk;
-use super::{BackEnd, GIVE_UP_AFTER};
 use crate::clock::Clock;
 use crate::gateways::record::{Answer, BalanceRead, Fate};
 use crate::gateways::script::Order;
@@ -38,7 +38,7 @@ impl BackEnd {
                     .await;
             }
         };
-        _ = timeout_at(clock.instant(order.due + GIVE_UP_AFTER), errand).await;
+        _ = timeout_at(clock.instant(order.due + self.give_up_after), errand).await;
     }
 
     fn bulk_for(&self, order: &Order) -> Option<&Bulk> {

@@ -4,8 +4,8 @@ use serde::Deserialize;
 use serde_json::json;
 use tokio::time::timeout_at;
 
+use super::BackEnd;
 use super::api::{Call, Failure};
-use super::{BackEnd, GIVE_UP_AFTER};
 use crate::clock::Clock;
 use crate::gateways::record::PayoutAnswer;
 use crate::gateways::script::Order;
@@ -44,7 +44,7 @@ impl BackEnd {
             }
             Ok(())
         });
-        _ = timeout_at(clock.instant(rows[0].due + GIVE_UP_AFTER), errand).await;
+        _ = timeout_at(clock.instant(rows[0].due + self.give_up_after), errand).await;
     }
 
     /// Returns the payout's id, if it is still running.
