@@ -23,12 +23,29 @@ about 0.4 ms of signatures and key exchange at each end, which 25 offers share.
 A profile at 1,500 exchanges a second was flat. At the sender, signatures and encryption for partners took 7%, and the back end's HTTP 15%. So the guess that a task and a signature for each remittance were the cost was wrong,
 and offers keep their JSON and their tasks. PostgreSQL's statistics of statements showed more. These are for 2,000 exchanges a second on busy cores, in µs for each remittance:
 
-| Statement | µs | Change |
-| --- | --- | --- |
-| Marking a partner's payees as paid, in the payee's save | 204, and growing with the rate | The planner compared each unpaid row with each credit. It now uses the index |
-| Writing the details, at each end | 41 | Arrays in place of JSON |
-| Adding the payee's name at the sender | 44 | One statement and one commit, where there were two |
-| Noting an offer's expiry | Not measured | One row for all offers that are written together |
+| Statement | Before | After | Change |
+| --- | --- | --- | --- |
+| Marking a partner's payees as paid, in the payee's save | 204 | 17 | Its cost grew with the unpaid rows times the credits. It now goes by the index of customers |
+| Writing the details, at each end | 41 | 27 | Arrays in place of JSON |
+| Adding the payee's name at the sender | 44 | 42 | One statement and one commit, where there were two |
+
+Offers that are written together now share the row that notes their expiry. What that, the pass and the prices each gain was not measured apart.
+
+## Speed
+
+```sh
+trellis-lab run --network networks/small.toml --workload workloads/desk.toml --out out/desk
+```
+
+In one run on 32 EPYC cores, which also ran the nodes, the databases and the load, one desk with default settings held 5,000 exchanges a second for 12 s. The p50 was 1.12 s and the p99 1.29 s, or 1.31 s at the worst firm,
+until the payee's back end had its webhook. The price did not change in that run.
+
+`workloads/scheme.toml` at 20,000 orders a second does not hold. The largest firm's writer and saver are both always busy, and offers to it then fail. A sender could
+wait before it initiates while many of its offers are unanswered, which would spare those cancellations. That has not been built.
+
+**Under faults.** `workloads/scheme-faults.toml` ran once at 300 orders a second, sent one by one, on six busy cores, with no violation. Remittances had a p99 of 1.8 s under faults of nodes, gateways and links, 4.7 s around the failover
+and 8.3 s around the restore. When calm, the worst firm's 1.42 s missed the bound of 1.3 s. An earlier run at 1,000 a second had 2.9, 11.8 and 19.8 s. The rate and much else differ between the two. One change is that a copy of a request
+now counts an open transfer's ten silent seconds from when that was decided, and no longer from its own start.
 
 ## What is not mended
 

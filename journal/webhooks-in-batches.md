@@ -30,6 +30,8 @@ These ran on six cores of a machine whose load was over 70, with PostgreSQL, the
 
 Both columns have runs and overlapping rounds. The 5,500 of before was measured beside payments, and so compares only with the second row.
 
+In the lab, a remittance's webhook came a mean of 0.11 s after its answer while it waited for the save, at 600 orders a second. From memory it came after 0.03 s, at 300 a second.
+
 ## What went wrong on the way
 
 - The first version noted each round's outcome in a task of its own. All of them waited for the cursor's lock, each with one of the four connections that write. They now take turns within the process.
