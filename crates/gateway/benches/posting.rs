@@ -1,10 +1,11 @@
 //! How fast an account's books post ledgers:
 //!
 //! ```sh
-//! cargo bench -p trellis-gateway --bench posting -- CUSTOMERS DATABASE...
+//! cargo bench -p trellis-gateway --bench posting -- CUSTOMERS PAYMENTS DATABASE...
 //! ```
 //!
-//! Each database, an SQLite file or a `postgres://` URL, must be empty. Memory alone is always measured. A tenth of the
+//! Each database, an SQLite file or a `postgres://` URL, must be empty. The `PAYMENTS` fill its tables first. Memory alone is always measured.
+//! A tenth of the
 //! customers make nearly half of the payments.
 
 #[path = "../../books/tests/books/network.rs"]
@@ -78,7 +79,7 @@ fn write_all(gateway: &mut Gateway, mut requests: &[Request]) -> Vec<Payment> {
 }
 
 impl Workload {
-    fn new(customers: usize) -> Workload {
+    fn new(customers: usize, payments: usize) -> Workload {
         let mut net = Network::new(2 + OTHERS_IN_A_LEDGER * OTHERS_LEDGERS);
         let funds = net.deposit(
             &[NORTH, EAST].map(|firm| net.address(firm)),
@@ -98,6 +99,10 @@ impl Workload {
         it.close(&base);
         it.phase("customers of a base", customers, Workload::load_base);
         let own = OWN_IN_A_LEDGER * OWN_LEDGERS;
+        let ledgers = payments / OWN_IN_A_LEDGER;
+        it.phase("earlier payments", payments, |it| {
+            (0..ledgers).for_each(|_| it.pay())
+        });
         it.phase("payments within the firm", own, |it| {
             (0..OWN_LEDGERS).for_each(|_| it.pay())
         });
@@ -229,8 +234,12 @@ fn report(place: &str, name: &str, count: usize, began: Instant) {
     );
 }
 
-/// Posts a ledger at a time. `post` returns how far the books have come.
-async fn measure(work: &Workload, place: &str, mut post: impl AsyncFnMut(&Ledger) -> (u64, Stage)) {
+/// Posts a ledger at a time. `post` returns how far the books have come, and is told when a phase must be saved.
+async fn measure(
+    work: &Workload,
+    place: &str,
+    mut post: impl AsyncFnMut(&Ledger, bool) -> (u64, Stage),
+) {
     let (mut last, mut stage) = (0, Stage::Seeking);
     for Phase {
         name,
@@ -240,7 +249,11 @@ async fn measure(work: &Workload, place: &str, mut post: impl AsyncFnMut(&Ledger
     {
         let began = Instant::now();
         while (last as usize) < ledgers.end || stage != Stage::Live {
-            (last, stage) = post(&work.net.ledgers[last as usize]).await;
+            (last, stage) = post(
+                &work.net.ledgers[last as usize],
+                last as usize + 1 >= ledgers.end,
+            )
+            .await;
         }
         report(place, name, *count, began);
     }
@@ -249,16 +262,19 @@ async fn measure(work: &Workload, place: &str, mut post: impl AsyncFnMut(&Ledger
 #[tokio::main]
 async fn main() {
     let mut words = std::env::args().skip(1).filter(|word| word != "--bench");
-    let customers = words.next().map_or(100_000, |count| {
-        count.parse().expect("a number of customers")
-    });
-    let mut work = Workload::new(customers);
+    let mut count = |usual| {
+        words
+            .next()
+            .map_or(usual, |it| it.parse().expect("a number"))
+    };
+    let customers = count(100_000);
+    let mut work = Workload::new(customers, count(0));
     let requests = Vec::from_iter((0..OWN_LEDGERS).flat_map(|_| work.payments()));
     let (net, writer) = (&work.net, &work.north.writer);
     let decide = |books: &mut Books, requests| Writer::clone(writer).decide(books, requests);
 
     let mut memory = gateway(net, NORTH, customers);
-    measure(&work, "memory", async |_| {
+    measure(&work, "memory", async |_, _| {
         memory.post_some(net, 1).unwrap();
         (memory.books.head.last.sequence, memory.books.head.stage)
     })
@@ -268,6 +284,24 @@ async fn main() {
         .chunks(250)
         .for_each(|part| drop(decide(&mut memory.books, part)));
     report("memory", "decisions", requests.len(), began);
+
+    let mut stranger = Reader::new(net.hash, PublicKey([1; 32]), Vec::new(), 2 * customers);
+    let (remittances, began) = (
+        work.phases
+            .iter()
+            .find(|it| it.name == "remittances sent")
+            .unwrap(),
+        Instant::now(),
+    );
+    for ledger in &net.ledgers[remittances.ledgers.clone()] {
+        stranger.read(&downloaded(ledger));
+    }
+    report(
+        "memory",
+        "other firms' remittances",
+        remittances.count,
+        began,
+    );
 
     for location in words {
         let place = if location.contains("://") {
@@ -280,12 +314,15 @@ async fn main() {
             trellis_gateway::Books::open_unserved(&location, &seed, net.genesis.clone(), head)
                 .await
                 .unwrap();
-        measure(&work, place, async |ledger| {
+        measure(&work, place, async |ledger, is_last| {
             let head = books
                 .post(&[downloaded(ledger)], None)
                 .await
                 .unwrap()
                 .unwrap();
+            if is_last {
+                books.saved().await;
+            }
             (head.last.sequence, head.stage)
         })
         .await;

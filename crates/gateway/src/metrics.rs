@@ -27,15 +27,25 @@ pub struct Metrics {
     pub pending_webhooks: Gauge,
 }
 
+pub fn seconds() -> Histogram {
+    Histogram::new(exponential_buckets(0.001, 2.0, 14))
+}
+
 impl Metrics {
-    pub fn new() -> Metrics {
+    /// The books measure their `saves` themselves.
+    pub fn new(saves: Histogram) -> Metrics {
         fn add<M: Metric + Clone>(registry: &mut Registry, name: &str, help: &str, metric: M) -> M {
             registry.register(name, help, metric.clone());
             metric
         }
         let mut registry = Registry::with_prefix("trellis_gateway");
         let all = &mut registry;
-        let seconds = || Histogram::new(exponential_buckets(0.001, 2.0, 14));
+        add(
+            all,
+            "saving_seconds",
+            "Transactions that save posted ledgers",
+            saves,
+        );
         Metrics {
             replies: add(
                 all,

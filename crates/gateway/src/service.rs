@@ -51,7 +51,10 @@ pub struct Engine {
 impl Engine {
     pub async fn start(config: &Config) -> Result<Engine, SetupError> {
         let (books, nodes) = open(config).await?;
-        let (metrics, mut tasks) = (Arc::new(Metrics::new()), JoinSet::new());
+        let (metrics, mut tasks) = (
+            Arc::new(Metrics::new(books.saving_seconds())),
+            JoinSet::new(),
+        );
         let submitter = Submitter::new(&nodes);
         let (intake, writing) = Intake::new(books.clone(), submitter.clone(), metrics.clone());
         let follower = Follower::new(books.clone(), config, metrics.clone());

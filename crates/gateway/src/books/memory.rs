@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::{Mutex, RwLock};
+use prometheus_client::metrics::histogram::Histogram;
 use tokio::sync::watch;
 use trellis_books::rows::{Head, Stage};
 use trellis_books::{Reader, Uncredited};
@@ -43,6 +44,7 @@ impl Proven {
 }
 
 pub struct Progress {
+    pub saving_seconds: Histogram,
     pub postings: watch::Sender<Arc<Head>>,
     /// The last ledger of books that cannot post the next, and why not.
     pub stop: Mutex<Option<(u64, String)>>,
@@ -56,6 +58,7 @@ impl Progress {
             ..Uncredited::default()
         };
         Progress {
+            saving_seconds: crate::metrics::seconds(),
             postings: watch::Sender::new(head),
             stop: Mutex::default(),
             uncredited: watch::Sender::new(uncredited.into()),

@@ -12,7 +12,7 @@ use super::tables::decode;
 use super::{Books, Trust};
 use crate::database::{DatabaseError, Result};
 
-/// Posting waits while this much is not saved (backpressure). A million entries take 300 MB.
+/// Posting waits while this much is not saved (backpressure). A million deposits take 1 GB.
 const MOST_UNSAVED_ROWS: usize = 1 << 20;
 const MOST_UNSAVED_ANSWERS: usize = 1 << 17;
 const MOST_UNSAVED_LEDGERS: u64 = 4_096;

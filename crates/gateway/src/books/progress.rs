@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use prometheus_client::metrics::histogram::Histogram;
 use tokio::sync::watch;
 use trellis_books::rows::{Head, Stage};
 
@@ -33,6 +34,10 @@ impl Books {
     /// Returns once the database has all that is posted now, or has failed to take it.
     pub async fn saved(&self) {
         self.working.saved().await;
+    }
+
+    pub(crate) fn saving_seconds(&self) -> Histogram {
+        self.progress.saving_seconds.clone()
     }
 
     /// The head after each save.

@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use trellis_books::rows::Head;
 
 use super::memory::Progress;
@@ -30,7 +30,11 @@ impl Saver {
         let mut announced = 0;
         loop {
             self.working.until(|lag| lag.posted > announced).await;
+            let began = Instant::now();
             let outcome = self.save().await;
+            self.progress
+                .saving_seconds
+                .observe(began.elapsed().as_secs_f64());
             let ended = self.working.change(|state| {
                 match &outcome {
                     Ok(Some((step, head))) => state.note_saved(*step, head.clone()),

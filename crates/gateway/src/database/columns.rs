@@ -1,6 +1,7 @@
 //! Many rows of one table, for the inserts that every payment makes. As JSON a row would cost PostgreSQL twice as much.
 
-use std::fmt::Display;
+use std::fmt::{Display, Write};
+use std::ops::Range;
 
 use sqlx::Arguments;
 use sqlx::error::BoxDynError;
@@ -16,11 +17,13 @@ pub struct Columns {
     names: Vec<(&'static str, &'static str)>,
     /// Row after row.
     values: Vec<Value>,
+    /// All of them, one after another, so that none takes an allocation.
+    texts: String,
     rows: usize,
 }
 
 enum Value {
-    Text(Option<String>),
+    Text(Option<Range<usize>>),
     Integer(Option<i64>),
 }
 
@@ -43,7 +46,8 @@ impl Columns {
         name: &'static str,
         text: Option<impl Display>,
     ) -> &mut Columns {
-        self.push((name, ""), Value::Text(text.map(|it| it.to_string())))
+        let text = text.map(|it| self.write(it));
+        self.push((name, ""), Value::Text(text))
     }
 
     /// One that is too large for the database becomes the largest, since a record can hold any, and none may stop posting.
@@ -57,7 +61,14 @@ impl Columns {
     }
 
     pub fn amount(&mut self, name: &'static str, amount: i128) -> &mut Columns {
-        self.push((name, "::numeric"), Value::Text(Some(amount.to_string())))
+        let digits = self.write(amount);
+        self.push((name, "::numeric"), Value::Text(Some(digits)))
+    }
+
+    fn write(&mut self, text: impl Display) -> Range<usize> {
+        let start = self.texts.len();
+        write!(self.texts, "{text}").expect("writing to memory cannot fail");
+        start..self.texts.len()
     }
 
     fn push(&mut self, name: (&'static str, &'static str), value: Value) -> &mut Columns {
@@ -79,7 +90,7 @@ impl Columns {
         for (place, (_, cast)) in self.names.iter().enumerate() {
             let column = self.values[place..].iter().step_by(self.names.len());
             match self.values[place] {
-                Value::Text(_) => arguments.add(column.map(Value::text).bind_iter()),
+                Value::Text(_) => arguments.add(column.map(|it| it.text(&self.texts)).bind_iter()),
                 Value::Integer(_) => arguments.add(column.map(Value::integer).bind_iter()),
             }?;
             arrays.push(format!("unnest(${}){cast}", place + 1));
@@ -95,7 +106,7 @@ impl Columns {
             let mut arguments = SqliteArguments::default();
             for value in values.by_ref().take(rows * self.names.len()) {
                 match value {
-                    Value::Text(text) => arguments.add(text),
+                    Value::Text(_) => arguments.add(value.text(&self.texts)),
                     Value::Integer(number) => arguments.add(number),
                 }?;
             }
@@ -107,9 +118,9 @@ impl Columns {
 }
 
 impl Value {
-    fn text(&self) -> Option<&str> {
+    fn text<'a>(&self, texts: &'a str) -> Option<&'a str> {
         match self {
-            Value::Text(text) => text.as_deref(),
+            Value::Text(text) => text.clone().map(|it| &texts[it]),
             Value::Integer(_) => unreachable!("a column has one type"),
         }
     }
