@@ -9,7 +9,6 @@
 
 import { randomBytes, randomInt } from "node:crypto";
 import { once } from "node:events";
-import { readFileSync } from "node:fs";
 import { createServer } from "node:http";
 import { loadavg } from "node:os";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -20,7 +19,7 @@ import { bech32m } from "@scure/base";
 
 import { DirectPayer } from "./direct_payer.js";
 import { Firm, http } from "./firms.js";
-import { Site, eventually, sqliteFile, startNetwork, startPostgres } from "./processes.js";
+import { Site, cpuSeconds, eventually, sqliteFile, startNetwork, startPostgres } from "./processes.js";
 
 const FUNDS = 1_000_000n;
 const DIRECT_PER_SECOND = 100;
@@ -67,12 +66,6 @@ async function onThread(role, data) {
   const [result] = await once(worker, "message");
   worker.unref();
   return result;
-}
-
-/** With its children, in seconds. */
-function cpuSeconds(program) {
-  const ticks = (pid) => readFileSync(`/proc/${pid}/stat`, "utf8").split(") ").at(-1).split(" ").slice(11, 15).reduce((sum, part) => sum + +part, 0);
-  return program ? [program.pid, ...program.children()].reduce((sum, pid) => sum + ticks(pid), 0) / 100 : 0;
 }
 
 function percentiles(waits) {

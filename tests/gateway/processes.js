@@ -189,6 +189,12 @@ export class Process {
   }
 }
 
+/** Of a `Process` and its children. */
+export function cpuSeconds(program) {
+  const ticks = (pid) => readFileSync(`/proc/${pid}/stat`, "utf8").split(") ").at(-1).split(" ").slice(11, 15).reduce((sum, part) => sum + +part, 0);
+  return program ? [program.pid, ...program.children()].reduce((sum, pid) => sum + ticks(pid), 0) / 100 : 0;
+}
+
 /** For programs that will not run as root. */
 export function asPostgres(site) {
   const id = (flag) => Number(execFileSync("id", [flag, "postgres"]));
