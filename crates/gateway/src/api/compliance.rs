@@ -6,10 +6,10 @@ use axum::extract::Request;
 use axum::middleware::Next;
 use axum::response::Response;
 use serde::Deserialize;
-use serde_json::{Value, json};
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
+use super::audited::Audited;
 use super::extract::{Caller, InPath, InQuery, Page, token_of};
 use super::state::{Reply, Routes, Shared, find};
 use crate::config::Scope;
@@ -54,41 +54,19 @@ pub async fn audit_changes(
     let body = body
         .map_err(|_| ErrorCode::TryLater.because("the request's body took too long to arrive"))?;
     let body = body.map_err(|error| ErrorCode::BadRequest.because(error))?;
-    let (actor, action) = (
-        format!("token {}", token.name),
-        format!("{} {}", parts.method, parts.uri),
-    );
-    let key = parts
-        .headers
-        .get("idempotency-key")
-        .and_then(|key| key.to_str().ok().map(String::from));
-    let detail = |name: &str, value: Value| {
-        let fields = key
-            .iter()
-            .map(|key| ("idempotency_key", json!(key)))
-            .chain([(name, value)]);
-        Value::from_iter(fields)
+    let action = format!("{} {}", parts.method, parts.uri);
+    let key = parts.headers.get("idempotency-key").cloned();
+    let audited = Audited {
+        books: &api.books,
+        token: &token.name,
+        action: &action,
+        key: key.as_ref().and_then(|key| key.to_str().ok()),
     };
-    api.books
-        .audit(
-            &actor,
-            &action,
-            &detail("body", json!(String::from_utf8_lossy(&body))),
-        )
-        .await?;
+    audited.begin(&String::from_utf8_lossy(&body)).await?;
     let body = unread.unwrap_or_else(|| body.into());
     let response = next.run(Request::from_parts(parts, body)).await;
-    if let Some(ApiError { code, .. }) = response.extensions().get() {
-        let outcome = if code.leaves_open() {
-            "undecided"
-        } else {
-            "failed"
-        };
-        // The answer stands even if this cannot be written.
-        let _ = api
-            .books
-            .audit(&actor, &action, &detail(outcome, json!(code)))
-            .await;
+    if let Some(error) = response.extensions().get() {
+        audited.fail(error).await;
     }
     Ok(response)
 }
