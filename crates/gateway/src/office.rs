@@ -24,7 +24,8 @@ use crate::error::{ApiError, ErrorCode};
 use crate::model::{AuditCheck, Balance, Day, Difference, Positions, Reconciliation};
 
 const CUSTOMERS_IN_A_PAGE: usize = 2_000;
-const CHECKS_AT_ONCE: usize = 8;
+const CUSTOMERS_AT_ONCE: usize = 64;
+const LEDGERS_AT_ONCE: usize = 8;
 const MAX_DIFFERENCES: usize = 1_000;
 
 type Reply<T> = Result<T, ApiError>;
@@ -139,7 +140,7 @@ impl Office {
         let checks = stream::iter(holders.unswept)
             .map(|(id, unswept)| self.check_addresses(id, unswept, holders.ledger));
         differences.extend(holders.differences);
-        differences.extend(checks.buffered(CHECKS_AT_ONCE).try_concat().await?);
+        differences.extend(checks.buffered(CUSTOMERS_AT_ONCE).try_concat().await?);
         differences.truncate(MAX_DIFFERENCES);
         Ok(())
     }
@@ -150,8 +151,12 @@ impl Office {
         unswept: ByAsset,
         ledger: u64,
     ) -> Reply<Vec<Difference>> {
-        let seeds = self.books.seeds().all();
-        let owners = BTreeSet::from_iter(seeds.iter().map(|keys| keys.customer(&id).public()));
+        let (seeds, customer) = (self.books.seeds().all(), id.clone());
+        let derive =
+            move || BTreeSet::from_iter(seeds.iter().map(|keys| keys.customer(&customer).public()));
+        let owners = tokio::spawn(async move { derive() })
+            .await
+            .expect("deriving never panics");
         let found = self.nodes.ask(|node| all_on_ledger(node, &owners, ledger));
         let found = found.await.map_err(no_balance)?;
         Ok(self.compare("unswept deposits", Some(&id), &unswept, &found))
@@ -188,7 +193,7 @@ async fn account_on_ledger(
     let balances = now.account.balances.iter();
     let mut balances = ByAsset::from_iter(balances.map(|it| (it.asset, i128::from(it.amount.0))));
     let later = stream::iter(ledger + 1..=now.as_of).map(|sequence| node.ledger(sequence));
-    let mut later = later.buffered(CHECKS_AT_ONCE);
+    let mut later = later.buffered(LEDGERS_AT_ONCE);
     while let Some(ledger) = later.try_next().await? {
         for (asset, amount) in account_change(&ledger, &network, &address) {
             *balances.entry(asset).or_default() -= amount;
