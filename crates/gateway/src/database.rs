@@ -218,6 +218,19 @@ impl Database {
         Ok(())
     }
 
+    /// For a command that follows no ledgers. It fails if the gateway that promised has stopped before it saved.
+    pub async fn await_promise(&self) -> Result<()> {
+        let (patience, mut promised) = (Patience::new(), None);
+        let sql = "SELECT ledger, COALESCE((SELECT ledger FROM promise), 0) FROM posted_head";
+        loop {
+            let (saved, newest): (i64, i64) = self.read().await?.one(sql, vec![]).await?;
+            if saved >= *promised.get_or_insert(newest) {
+                return Ok(());
+            }
+            tokio::time::sleep(patience.next_pause()?).await;
+        }
+    }
+
     /// For single statements that write, each of which commits by itself.
     pub async fn write(&self) -> Result<Session> {
         // SQLite has one writer at a time, and a queue here is fairer than its own polling.
@@ -274,10 +287,10 @@ impl Database {
                     }
                 }
             }
-            let _ = timeout(patience.next_pause()?, saves.changed()).await;
-            while Some(*saves.borrow()) < promised {
-                let _ = timeout(patience.next_pause()?, saves.changed()).await;
-            }
+            let saved = async {
+                while saves.changed().await.is_ok() && Some(*saves.borrow()) < promised {}
+            };
+            let _ = timeout(patience.next_pause()?, saved).await;
         }
     }
 

@@ -15,7 +15,7 @@ use crate::SetupError;
 use crate::api::{Api, Probe};
 use crate::books::{Books, Owner};
 use crate::config::{Config, read_file};
-use crate::database::Database;
+use crate::database::{Database, DatabaseError};
 use crate::expiry::end_expired;
 use crate::follower::Follower;
 use crate::http::Port;
@@ -63,6 +63,7 @@ impl Engine {
             submitter,
         };
         tasks.spawn(writing);
+        tasks.spawn(books.clone().watch_saver());
         tasks.spawn(follower.run(nodes.clone()));
         tasks.spawn(sweeper.clone().run_for_genesis(nodes.clone()));
         tasks.spawn(sweeper.run());
@@ -80,6 +81,12 @@ impl Engine {
 /// For reading the books beside a gateway, running or not.
 pub async fn open_office(config: &Config) -> Result<Office, SetupError> {
     let (books, nodes) = open(config).await?;
+    match books.database.await_promise().await {
+        Err(DatabaseError::Behind) => tracing::warn!(
+            "the books lack the last ledgers that a gateway has answered from; it saves them when it runs"
+        ),
+        awaited => awaited?,
+    }
     Ok(Office::new(books, Nodes::new(nodes)?))
 }
 

@@ -46,8 +46,10 @@ mod tests;
 mod webhooks;
 mod working;
 
+use std::convert::Infallible;
 use std::sync::Arc;
 
+use tokio::task::JoinSet;
 use trellis_ledger::{Genesis, Hash, PublicKey};
 
 use self::audit_chain::AuditLog;
@@ -91,7 +93,7 @@ pub struct Books {
     proven: Proven,
     progress: Arc<Progress>,
     pub(crate) working: Arc<WorkingSet>,
-    _saver: tokio::task::JoinSet<std::convert::Infallible>,
+    saver: tokio::sync::Mutex<JoinSet<Infallible>>,
     lookups: Lookups,
     details: Details,
     audit_log: AuditLog,
@@ -100,6 +102,14 @@ pub struct Books {
 }
 
 impl Books {
+    /// Panics if the task that saves does.
+    pub(crate) async fn watch_saver(self: Arc<Self>) -> Infallible {
+        let Some(Err(failure)) = self.saver.lock().await.join_next().await else {
+            unreachable!("it never returns")
+        };
+        std::panic::resume_unwind(failure.into_panic())
+    }
+
     pub fn firm(&self) -> &str {
         &self.firm
     }

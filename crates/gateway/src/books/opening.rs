@@ -124,7 +124,7 @@ impl Books {
             sieve: Default::default(),
             lookups: Lookups::new(working.clone()),
             working,
-            _saver: JoinSet::from_iter([saver.run()]),
+            saver: JoinSet::from_iter([saver.run()]).into(),
             database,
         })
     }
