@@ -1,0 +1,378 @@
+//! A transaction, and the statements in it.
+//!
+//! Rows are read into typed records ([`cell`]). Many rows go to the database as one JSON parameter, which a statement
+//! sees as a table called `given`. So a transaction takes the same few round trips for a thousand payments as for one.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::Serialize;
+use serde::de::IgnoredAny;
+use sqlx::postgres::PgRow;
+use sqlx::sqlite::SqliteRow;
+use sqlx::{AssertSqlSafe, Connection, FromRow, PgConnection, SqliteConnection};
+
+use super::columns::Columns;
+use super::error::{DatabaseError, Result};
+use super::link::{self, Driver, Link, in_time};
+
+/// How long a statement may take, unless it is part of a report.
+pub const STATEMENT_TIME: Duration = Duration::from_secs(30);
+pub const REPORT_TIME: Duration = Duration::from_secs(3_600);
+
+/// A record that can be read from both databases, as `#[derive(sqlx::FromRow)]` makes it.
+pub trait Row: for<'r> FromRow<'r, PgRow> + for<'r> FromRow<'r, SqliteRow> + Send + Unpin {}
+impl<T: for<'r> FromRow<'r, PgRow> + for<'r> FromRow<'r, SqliteRow> + Send + Unpin> Row for T {}
+
+#[derive(Clone)]
+pub enum Either<P, S> {
+    Postgres(P),
+    Sqlite(S),
+}
+
+/// The same code for both databases, whose types differ.
+macro_rules! on_either {
+    ($either:expr, $inner:ident => $body:expr) => {
+        match $either {
+            Either::Postgres($inner) => $body,
+            Either::Sqlite($inner) => $body,
+        }
+    };
+}
+
+pub type Pool = Either<Arc<link::Pool<PgConnection>>, Arc<link::Pool<SqliteConnection>>>;
+
+pub enum Param {
+    Integer(u64),
+    Text(String),
+}
+
+impl From<u64> for Param {
+    fn from(number: u64) -> Param {
+        Param::Integer(number)
+    }
+}
+
+impl From<&str> for Param {
+    fn from(text: &str) -> Param {
+        Param::Text(text.into())
+    }
+}
+
+pub struct Session {
+    link: Either<Link<PgConnection>, Link<SqliteConnection>>,
+    time_limit: Duration,
+    /// If each statement commits by itself, what begins the next one's transaction.
+    pub(super) begin_again: Option<String>,
+}
+
+/// Awaits `$step` on `$link` for as long as its server may still answer.
+macro_rules! guarded {
+    ($link:ident, $limit:expr, $step:expr) => {{
+        let patience = $link.patience($limit);
+        let done = tokio::select! {
+            biased;
+            done = $step => done.map_err(DatabaseError::from),
+            () = patience => Err(DatabaseError::Silent),
+        };
+        done.inspect_err(|error| $link.note_failure(error))
+    }};
+}
+
+impl Session {
+    /// Also returns what the script `begin` gave.
+    pub(super) async fn open(
+        pool: &Pool,
+        begin: &str,
+        time_limit: Duration,
+    ) -> Result<(Session, Option<String>)> {
+        let (link, given) = match pool {
+            Either::Postgres(pool) => pool
+                .begin(begin)
+                .await
+                .map(|(link, given)| (Either::Postgres(link), given))?,
+            Either::Sqlite(pool) => pool
+                .begin(begin)
+                .await
+                .map(|(link, given)| (Either::Sqlite(link), given))?,
+        };
+        Ok((
+            Session {
+                link,
+                time_limit,
+                begin_again: None,
+            },
+            given,
+        ))
+    }
+
+    /// Gives each statement as long as one of a report.
+    pub fn unhurried(self) -> Session {
+        Session {
+            time_limit: REPORT_TIME,
+            ..self
+        }
+    }
+
+    /// Picks the text for this database.
+    pub fn either<T>(&self, postgres: T, sqlite: T) -> T {
+        match self.link {
+            Either::Postgres(_) => postgres,
+            Either::Sqlite(_) => sqlite,
+        }
+    }
+
+    /// SQL for the exact sum of `amount` over the rows that meet `condition`, however large. It is read as an `i128`.
+    pub fn sum(&self, condition: &str) -> String {
+        let sum = |column| format!("COALESCE(SUM({column}) FILTER (WHERE {condition}), 0)");
+        // SQLite has an amount as text, and its integers end at 2^63.
+        let billions = sum("CAST(substr(amount, 1, max(length(amount) - 9, 0)) AS INTEGER)");
+        let rest = sum("abs(CAST(substr(amount, -9) AS INTEGER)) * iif(amount GLOB '-*', -1, 1)");
+        let in_parts = format!("{billions} || ' billion and ' || {rest}");
+        self.either(sum("amount"), in_parts)
+    }
+
+    pub async fn has_table(&mut self, name: &str) -> Result<bool> {
+        let sql = self.either(
+            "SELECT 1 WHERE to_regclass($1) IS NOT NULL",
+            "SELECT 1 FROM sqlite_schema WHERE name = $1",
+        );
+        Ok(self.first::<()>(sql, vec![name.into()]).await?.is_some())
+    }
+
+    /// For a transaction that goes through whole tables, or waits for something else meanwhile.
+    pub async fn without_haste(mut self) -> Result<Session> {
+        let sql =
+            "SELECT set_config(name, reset_val, true) FROM pg_settings WHERE name LIKE 'enable_%'
+            UNION SELECT set_config('idle_in_transaction_session_timeout', '1h', true)";
+        self.execute(self.either(sql, "SELECT 1"), vec![]).await?;
+        Ok(self.unhurried())
+    }
+
+    /// Brings the schema up to date. New books need a database that can hold every name.
+    pub async fn migrate(&mut self) -> Result<()> {
+        let sql = "SELECT current_setting('server_encoding')
+            WHERE current_setting('server_encoding') <> 'UTF8' AND to_regclass('_sqlx_migrations') IS NULL";
+        if self.either(true, false)
+            && let Some((encoding,)) = self.first::<(String,)>(sql, vec![]).await?
+        {
+            return Err(DatabaseError::Unfit(format!(
+                "its encoding is {encoding}; create it with ENCODING 'UTF8'"
+            )));
+        }
+        // Never change a file that has been released: sqlx refuses books that were made with another text.
+        let migrations = self.either(
+            sqlx::migrate!("migrations/postgres"),
+            sqlx::migrate!("migrations/sqlite"),
+        );
+        self.apply(migrations).await
+    }
+
+    pub async fn apply(&mut self, mut migrations: sqlx::migrate::Migrator) -> Result<()> {
+        migrations.set_ignore_missing(true).set_locking(false);
+        // sqlx names the statements that it prepares for this, and behind a pooler those names outlast a gateway.
+        if let Either::Postgres(link) = &mut self.link {
+            in_time(STATEMENT_TIME, link.connection().clear_cached_statements()).await?;
+            self.execute("DEALLOCATE ALL", vec![]).await?;
+        }
+        on_either!(&mut self.link, link => {
+            in_time(STATEMENT_TIME, link.declare_transaction()).await?;
+            in_time(REPORT_TIME, migrations.run_direct(None, link.connection(), false)).await
+        })
+    }
+
+    /// `sql` must be made of this program's own text. Whatever comes from outside goes in `params`.
+    pub async fn query<T: Row>(&mut self, sql: &str, params: Vec<Param>) -> Result<Vec<T>> {
+        let is_kept = self.keeps_statements();
+        on_either!(&mut self.link, link => {
+            let mut query = sqlx::query_as(AssertSqlSafe(sql)).persistent(is_kept);
+            for param in params {
+                query = match param {
+                    Param::Integer(number) => query.bind(signed(number)?),
+                    Param::Text(text) => query.bind(text),
+                };
+            }
+            if let Some(begin) = &self.begin_again {
+                link.resume(begin).await?;
+            }
+            let rows = guarded!(link, self.time_limit, query.fetch_all(link.connection()))?;
+            if self.begin_again.is_some() {
+                guarded!(link, self.time_limit, link.commit())?;
+            }
+            Ok(rows)
+        })
+    }
+
+    /// Runs several statements of a transaction in one round trip. Returns the text in the last row that any gave.
+    pub async fn script(&mut self, sql: &str) -> Result<Option<String>> {
+        on_either!(&mut self.link, link => guarded!(link, self.time_limit, link.connection().script(sql)))
+    }
+
+    pub async fn first<T: Row>(&mut self, sql: &str, params: Vec<Param>) -> Result<Option<T>> {
+        Ok(self.query(sql, params).await?.into_iter().next())
+    }
+
+    /// For a row that must be there.
+    pub async fn one<T: Row>(&mut self, sql: &str, params: Vec<Param>) -> Result<T> {
+        let row = self.first(sql, params).await?;
+        row.ok_or_else(|| DatabaseError::Unexpected(format!("no row for {sql}")))
+    }
+
+    pub async fn execute(&mut self, sql: &str, params: Vec<Param>) -> Result<()> {
+        self.query::<()>(sql, params).await.map(drop)
+    }
+
+    /// Runs `sql` with `rows` as the table `given`. Their fields are named after columns of `table`, and have those types.
+    /// The other `params` are numbered from `$2`.
+    pub async fn query_given<T: Row>(
+        &mut self,
+        table: &str,
+        rows: &[impl Serialize],
+        sql: &str,
+        mut params: Vec<Param>,
+    ) -> Result<Vec<T>> {
+        let Some(first) = rows.first() else {
+            return Ok(Vec::new());
+        };
+        let given = match self.link {
+            Either::Postgres(_) => {
+                format!("SELECT * FROM json_populate_recordset(NULL::{table}, $1::json)")
+            }
+            Either::Sqlite(_) => {
+                // An integer that is too large for SQLite is taken as its digits, which `->>` would round.
+                let columns = field_names(first)?
+                    .into_iter()
+                    .map(|name| format!("iif(typeof(value->>'{name}') = 'real', value->'{name}', value->>'{name}') AS {name}"));
+                format!(
+                    "SELECT {} FROM json_each($1)",
+                    Vec::from_iter(columns).join(", ")
+                )
+            }
+        };
+        params.insert(0, Param::Text(serde_json::to_string(rows)?));
+        self.query(
+            &format!("WITH given AS MATERIALIZED ({given}) {sql}"),
+            params,
+        )
+        .await
+    }
+
+    pub async fn execute_given(
+        &mut self,
+        table: &str,
+        rows: &[impl Serialize],
+        sql: &str,
+    ) -> Result<()> {
+        self.query_given::<()>(table, rows, sql, vec![])
+            .await
+            .map(drop)
+    }
+
+    /// Runs `head`, such as `SELECT *`, on the rows of `table` whose `column` is one of `keys`.
+    pub async fn query_by<T: Row>(
+        &mut self,
+        head: &str,
+        Key { table, column }: Key,
+        keys: Vec<impl Serialize>,
+        tail: &str,
+    ) -> Result<Vec<T>> {
+        let rows = Vec::from_iter(keys.into_iter().map(|key| BTreeMap::from([(column, key)])));
+        // As a join, PostgreSQL would read all of a queue for each key, whenever its statistics say that the queue is empty.
+        let keys = self.either(
+            "= ANY (ARRAY (SELECT * FROM keys))",
+            "IN (SELECT * FROM keys)",
+        );
+        let sql = format!(
+            ", keys AS (SELECT {column} FROM given) {head} FROM {table} WHERE {column} {keys} {tail}"
+        );
+        self.query_given(table, &rows, &sql, vec![]).await
+    }
+
+    /// The rows with any of `keys`.
+    pub async fn select<T: Row>(&mut self, key: Key, keys: Vec<impl Serialize>) -> Result<Vec<T>> {
+        self.query_by("SELECT *", key, keys, "").await
+    }
+
+    /// Deletes the rows with any of `keys`, and returns them.
+    pub async fn take<T: Row>(&mut self, key: Key, keys: Vec<impl Serialize>) -> Result<Vec<T>> {
+        self.query_by("DELETE", key, keys, "RETURNING *").await
+    }
+
+    pub async fn delete(&mut self, key: Key, keys: Vec<impl Serialize>) -> Result<()> {
+        self.query_by::<()>("DELETE", key, keys, "").await.map(drop)
+    }
+
+    pub async fn insert(&mut self, table: &str, rows: &[impl Serialize]) -> Result<()> {
+        self.upsert(table, rows, "").await
+    }
+
+    /// `conflict` is an `ON CONFLICT` clause.
+    pub async fn upsert(
+        &mut self,
+        table: &str,
+        rows: &[impl Serialize],
+        conflict: &str,
+    ) -> Result<()> {
+        let Some(first) = rows.first() else {
+            return Ok(());
+        };
+        let columns = field_names(first)?.join(", ");
+        // Without a WHERE, SQLite would read the ON of the conflict clause as that of a join.
+        let sql = format!(
+            "INSERT INTO {table} ({columns}) SELECT {columns} FROM given WHERE true {conflict}"
+        );
+        self.execute_given(table, rows, &sql).await
+    }
+
+    /// The same as [`Session::upsert`], in a transaction, at half the cost.
+    pub async fn upsert_columns(
+        &mut self,
+        table: &str,
+        rows: Columns,
+        conflict: &str,
+    ) -> Result<()> {
+        let insert = format!("INSERT INTO {table} ({})", rows.names());
+        let is_kept = self.keeps_statements();
+        macro_rules! send {
+            ($link:ident, $sources:expr) => {
+                for (source, arguments) in $sources.map_err(sqlx::Error::Encode)? {
+                    let sql = AssertSqlSafe(format!("{insert} {source} {conflict}"));
+                    let query = sqlx::query_with(sql, arguments).persistent(is_kept);
+                    guarded!($link, self.time_limit, query.execute($link.connection()))?;
+                }
+            };
+        }
+        match &mut self.link {
+            Either::Postgres(link) => send!(link, rows.for_postgres()),
+            Either::Sqlite(link) => send!(link, rows.for_sqlite()),
+        }
+        Ok(())
+    }
+
+    /// A pooler would not keep a prepared statement from one transaction to the next.
+    fn keeps_statements(&self) -> bool {
+        self.either(false, true)
+    }
+
+    /// After an error here, the transaction may or may not have been committed.
+    pub async fn commit(mut self) -> Result<()> {
+        on_either!(&mut self.link, link => guarded!(link, self.time_limit, link.commit()))
+    }
+}
+
+/// An indexed column.
+#[derive(Clone, Copy)]
+pub struct Key {
+    pub table: &'static str,
+    pub column: &'static str,
+}
+
+fn signed(number: u64) -> Result<i64> {
+    i64::try_from(number).map_err(|_| DatabaseError::TooLarge(number))
+}
+
+fn field_names(row: &impl Serialize) -> Result<Vec<String>> {
+    let fields: BTreeMap<String, IgnoredAny> = serde_json::from_str(&serde_json::to_string(row)?)?;
+    Ok(fields.into_keys().collect())
+}
