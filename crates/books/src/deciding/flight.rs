@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use trellis_ledger::{Hash, Payment};
 
-use super::reserved::Reserved;
+use super::reserved::{Reserved, Subject};
 use crate::values::Id;
 
 /// An append that the ledger has not been seen to accept.
@@ -21,6 +21,14 @@ pub struct Flight {
 }
 
 impl Flight {
+    /// Those that it initiates or authorizes.
+    pub fn transfers(&self) -> impl Iterator<Item = Hash> {
+        self.reserved.subjects.iter().filter_map(|it| match it {
+            Subject::Transfer(id) => Some(*id),
+            _ => None,
+        })
+    }
+
     /// The step that initiates the transfer of the order with this id.
     pub fn step_of(&self, order: Id) -> Option<u16> {
         self.steps.get(&order).copied()

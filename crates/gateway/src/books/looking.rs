@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tokio::sync::{mpsc, oneshot};
 use trellis_books::Books as Rows;
 
-use super::working::WorkingSet;
+use super::working::{Phones, WorkingSet};
 use crate::database;
 use crate::error::ApiError;
 
@@ -68,5 +68,7 @@ async fn run_all(working: &WorkingSet, group: &mut [Box<dyn Lookup>]) -> databas
         group.iter_mut().for_each(|it| it.run(rows));
         Ok(())
     };
-    working.read(working.catch_up().await?, run).await
+    working
+        .read(working.catch_up().await?, &mut Phones::default(), run)
+        .await
 }

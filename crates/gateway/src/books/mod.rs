@@ -77,6 +77,7 @@ pub use self::reviews::{BLOCKED, FOUND_AGAIN, UNSCREENED};
 pub use self::search::{PaymentFilter, PaymentPage};
 pub use self::statement::{Line, Period, Statement};
 pub use self::webhooks::{Body, Fate, Leased, ReplayRequest, Replayed, Run, WebhookPage};
+pub(crate) use self::working::Phones;
 use self::working::WorkingSet;
 use crate::database::Database;
 use crate::keys::Keys;

@@ -51,10 +51,11 @@ async fn decide(
     writer: &mut Writer,
     requests: &[Request],
 ) -> trellis_books::Written {
+    let mut phones = Phones::default();
     let promised = books.working.catch_up().await.unwrap();
     let written = books
         .working
-        .read(promised, |rows| writer.decide(rows, requests));
+        .read(promised, &mut phones, |rows| writer.decide(rows, requests));
     written.await.unwrap()
 }
 
@@ -428,6 +429,38 @@ async fn ledgers_that_wait_to_be_saved_are_decided_from_and_saved_as_one(mut it:
     assert_eq!(it.model.balance("bob", USD).amount, 4);
 }
 
+async fn a_reader_of_phone_numbers_learns_of_unsaved_customers_and_of_lost_details(mut it: Stage) {
+    let contact = Contact {
+        phone: Some("+15550100".into()),
+        name: None,
+    };
+    let kept = it.books.keep_contact(&text("bob"), &contact).await.unwrap();
+    let mut held = it.books.database.transaction().await.unwrap();
+    saving::lock_head(&mut held).await.unwrap();
+    let mut phones = Phones::default();
+    let mut read = async |books: &Books| {
+        let find = |rows: &mut Rows| {
+            let tables = &mut rows.tables;
+            Ok((
+                tables.holder_of(&text("+15550100")),
+                tables.may_have_lost(&text("+15550101")),
+            ))
+        };
+        books.working.read(0, &mut phones, find).await.unwrap()
+    };
+    assert_eq!(read(&it.books).await, (None, false));
+    for (customer, details, is_in_doubt) in [("bob", kept, false), ("cat", Hash([7; 32]), true)] {
+        let profile = Profile {
+            details: Some(details),
+            ..NORTH.profile(customer)
+        };
+        let append = it.write(vec![it.model.changing(profile.into())]).await;
+        it.net.accept(&[append]);
+        post_all(&it.books, &it.net).await;
+        assert_eq!(read(&it.books).await, (Some(text("bob")), is_in_doubt));
+    }
+}
+
 async fn the_books_of_another_account_do_not_open(it: Stage) {
     assert!(open(&it.net, &it.location, EAST).await.is_err());
 }
@@ -474,5 +507,6 @@ on_both_databases!(
     books_that_may_be_behind_answer_no_read,
     books_on_a_chain_that_was_given_up_stop_and_list_what_is_lost_once_rebuilt,
     ledgers_that_wait_to_be_saved_are_decided_from_and_saved_as_one,
+    a_reader_of_phone_numbers_learns_of_unsaved_customers_and_of_lost_details,
     the_books_of_another_account_do_not_open
 );

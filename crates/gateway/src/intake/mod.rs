@@ -1,6 +1,7 @@
 //! Where every request that decides anything goes. Those that arrive together share an append.
 
 mod job;
+mod queue;
 mod writing;
 
 use std::convert::Infallible;

@@ -9,12 +9,13 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use trellis_books::rows::{Head, Link};
-use trellis_books::{Books as Rows, Change, Decision, Flight, Request, Writer};
+use trellis_books::{Books as Rows, Decision, Flight, Request, Writer};
 use trellis_ledger::Hash;
 use trellis_ledger::accounts::{Act, Transfer};
 
 use super::job::{Job, Outcome};
-use crate::books::Books;
+use super::queue::Queue;
+use crate::books::{Books, Phones};
 use crate::clock::now_ms;
 use crate::database::{DatabaseError, Needed, Result};
 use crate::error::ApiError;
@@ -62,19 +63,13 @@ pub struct Writing {
     submitter: Submitter,
     metrics: Arc<Metrics>,
     writer: Writer,
-    /// Those that have come since the last turn.
-    new: Vec<Job>,
-    /// Their askers may know of a credit in that ledger, which is not posted here yet.
-    early: VecDeque<(u64, Vec<Job>)>,
+    queue: Queue,
+    /// Where the books were when the parked requests were last woken.
+    parked_at: Option<Link>,
     /// No request may be decided from before this ledger.
     least_ledger: u64,
-    /// To be decided at the next turn, oldest first.
-    due: VecDeque<Job>,
-    /// Whether the last turn left some of those. They then go ahead of the parked ones, which could otherwise fill every turn.
-    has_backlog: bool,
-    /// To be decided once the books have moved on from `parked_at`, or a flight has ended.
-    parked: Vec<Job>,
-    parked_at: Option<Link>,
+    /// Those that were initiated since rows were last fetched. Posting them will look them up.
+    new_transfers: Vec<Hash>,
     sent: HashMap<Hash, Sent>,
     /// To be answered at the end of this turn. An error counts only if the books have no answer.
     ended: Vec<(Job, std::result::Result<Decision, ApiError>)>,
@@ -94,12 +89,9 @@ impl Writing {
             books,
             submitter,
             metrics,
-            new: Vec::new(),
-            early: VecDeque::new(),
+            queue: Queue::default(),
             least_ledger: 0,
-            due: VecDeque::new(),
-            has_backlog: false,
-            parked: Vec::new(),
+            new_transfers: Vec::new(),
             parked_at: None,
             sent: HashMap::new(),
             ended: Vec::new(),
@@ -108,13 +100,13 @@ impl Writing {
         }
     }
 
-    pub(super) async fn run(mut self, mut queue: mpsc::UnboundedReceiver<Job>) -> Infallible {
+    pub(super) async fn run(mut self, mut arrivals: mpsc::UnboundedReceiver<Job>) -> Infallible {
         let (mut postings, mut uncredited) = (self.books.in_memory(), self.books.uncredited());
         loop {
             let is_busy = self.is_busy();
             tokio::select! {
-                () = async {}, if self.has_backlog && !self.due.is_empty() => {}
-                Some(job) = queue.recv() => self.new.push(job),
+                () = async {}, if self.queue.has_backlog && !self.queue.due.is_empty() => {}
+                Some(job) = arrivals.recv() => self.queue.new.push(job),
                 _ = postings.changed(), if is_busy => {}
                 _ = uncredited.changed(), if is_busy => {}
                 () = sleep(RECHECK) => if !self.is_busy() { continue },
@@ -124,10 +116,10 @@ impl Writing {
             if !Arc::ptr_eq(&latest, &self.writer.uncredited) {
                 (self.writer.uncredited, self.parked_at) = (latest, None);
             }
-            self.new
-                .extend(std::iter::from_fn(|| queue.try_recv().ok()));
-            self.new.retain(is_wanted);
-            self.due.retain(is_wanted);
+            self.queue
+                .new
+                .extend(std::iter::from_fn(|| arrivals.try_recv().ok()));
+            self.queue.drop_unwanted();
             let began = Instant::now();
             match self.turn().await {
                 Ok(()) => self
@@ -169,13 +161,7 @@ impl Writing {
     }
 
     fn is_busy(&self) -> bool {
-        self.new.len()
-            + self.early.len()
-            + self.due.len()
-            + self.parked.len()
-            + self.ended.len()
-            + self.sent.len()
-            > 0
+        !(self.queue.is_empty() && self.ended.is_empty() && self.sent.is_empty())
             || self.writer.owes_blocks()
             || self.books.database.freshness().needed() == Needed::Unknown
     }
@@ -207,21 +193,21 @@ impl Writing {
         self.land(&head, turn.seen);
         self.answer().await?;
         if let Err(unready) = self.books.check_recent(&head) {
-            let rest = self.all_but_blocks();
+            let rest = self.queue.take_due_but_blocks();
             self.ended
                 .extend(rest.into_iter().map(|job| (job, Err(unready.clone()))));
         }
         self.brief_writer();
         let is_full = self.books.working.lag().answers >= MOST_UNSAVED_ANSWERS;
         let postponed = if is_full {
-            self.all_but_blocks()
+            self.queue.take_due_but_blocks()
         } else {
             VecDeque::new()
         };
         let decided = self.decide().await;
-        self.due.extend(postponed);
+        self.queue.due.extend(postponed);
         decided?;
-        self.has_backlog = !self.due.is_empty();
+        self.queue.has_backlog = !self.queue.due.is_empty();
         let saved = self.books.postings().borrow().last.sequence;
         turn.end(self.writer.flights(), &head, saved).await?;
         self.answer().await
@@ -230,9 +216,7 @@ impl Writing {
     /// Makes those due whose askers cannot know of a later ledger than the head that this returns.
     async fn admit(&mut self) -> Result<Arc<Head>> {
         let promised = self.books.working.promised().await?;
-        if !self.new.is_empty() {
-            self.early
-                .push_back((promised, std::mem::take(&mut self.new)));
+        if self.queue.stamp_new(promised) {
             let mut heads = self.books.in_memory();
             let _ = timeout(
                 POSTING_TIME,
@@ -247,57 +231,47 @@ impl Writing {
             return Err(DatabaseError::Behind);
         }
         self.least_ledger = head.last.sequence;
-        let ready = self
-            .early
-            .iter()
-            .take_while(|(ledger, _)| has(*ledger))
-            .count();
-        self.due.extend(
-            self.early
-                .drain(..ready)
-                .flat_map(|(_, jobs)| jobs)
-                .filter(is_wanted),
-        );
+        self.queue.admit(has);
         Ok(head)
     }
 
     async fn decide(&mut self) -> Result<()> {
-        let began = Instant::now();
+        let (began, network) = (Instant::now(), self.books.network());
         loop {
-            let requests = Vec::from_iter(self.due.iter().take(FETCHED_AT_ONCE).map(|job| &job.0));
+            let (mut phones, transfers) =
+                (Phones::default(), std::mem::take(&mut self.new_transfers));
+            let requests = Vec::from_iter(
+                self.queue
+                    .due
+                    .iter()
+                    .take(FETCHED_AT_ONCE)
+                    .map(|job| &job.0),
+            );
             let groups = requests.len().div_ceil(GROUP).max(1);
+            let mut unforeseen = Some(requests);
             let foresee = |rows: &mut Rows| {
-                requests.iter().for_each(|it| it.foresee(&mut rows.tables));
+                transfers
+                    .iter()
+                    .for_each(|id| _ = rows.tables.transfers.get(id));
+                for request in unforeseen.take().unwrap_or_default() {
+                    request.foresee(&network, &mut rows.tables);
+                }
                 Ok(())
             };
-            self.books.working.read(0, foresee).await?;
+            self.books.working.read(0, &mut phones, foresee).await?;
             for _ in 0..groups {
-                self.decide_group().await?;
+                self.decide_group(&mut phones).await?;
             }
-            if self.due.is_empty() || began.elapsed() >= TURN_TIME {
+            if self.queue.due.is_empty() || began.elapsed() >= TURN_TIME {
                 return Ok(());
             }
             self.answer().await?;
         }
     }
 
-    /// Takes them out of those that are due.
-    fn all_but_blocks(&mut self) -> VecDeque<Job> {
-        let (blocks, rest) = self.due.drain(..).partition(is_block);
-        self.due = blocks;
-        rest
-    }
-
     /// While nothing can be decided, only blocks and what is in flight go on waiting.
     async fn turn_away(&mut self, error: ApiError) {
-        let early = self.early.drain(..).flat_map(|(_, jobs)| jobs);
-        let waiting = (self.parked.drain(..))
-            .chain(self.due.drain(..))
-            .chain(early)
-            .chain(self.new.drain(..));
-        let (blocks, rest) = waiting.partition(is_block);
-        self.new = blocks;
-        for (_, asker) in rest {
+        for (_, asker) in self.queue.take_all_but_blocks() {
             let _ = asker.reply.send(Err(error.clone()));
         }
         sleep(RECHECK).await;
@@ -331,13 +305,7 @@ impl Writing {
             }
         }
         if has_moved {
-            again.append(&mut self.parked);
-            again.retain(is_wanted);
-            let count = again.len();
-            self.due.extend(again);
-            if !self.has_backlog {
-                self.due.rotate_right(count);
-            }
+            self.queue.wake(again);
         }
         self.losses += u32::from(has_lost);
         if has_lost && self.losses >= MOST_LOSSES {
@@ -348,20 +316,20 @@ impl Writing {
         }
     }
 
-    async fn decide_group(&mut self) -> Result<()> {
-        let group = self.due.drain(..GROUP.min(self.due.len()));
+    async fn decide_group(&mut self, phones: &mut Phones) -> Result<()> {
+        let group = self.queue.due.drain(..GROUP.min(self.queue.due.len()));
         let (requests, askers): (Vec<_>, Vec<_>) = group.unzip();
         let at_least = self.least_ledger;
         let decide = |rows: &mut Rows| {
             self.least_ledger = rows.head.last.sequence;
             self.writer.decide(rows, &requests)
         };
-        let written = self.books.working.read(at_least, decide).await;
+        let written = self.books.working.read(at_least, phones, decide).await;
         let jobs = requests.into_iter().zip(askers);
         let written = match written {
             Ok(written) => written,
             Err(error) => {
-                self.due.extend(jobs);
+                self.queue.due.extend(jobs);
                 return Err(error);
             }
         };
@@ -380,9 +348,9 @@ impl Writing {
                 waiting
                     .into_iter()
                     .rev()
-                    .for_each(|job| self.due.push_front(job));
+                    .for_each(|job| self.queue.due.push_front(job));
             }
-            None => self.parked.extend(waiting),
+            None => self.queue.parked.extend(waiting),
         }
         Ok(())
     }
@@ -394,6 +362,7 @@ impl Writing {
                 .count() as u64,
         );
         self.submitter.send(flight.payment.clone(), 0);
+        self.new_transfers.extend(flight.transfers());
         let mut transfers = self.transfers_in(&flight);
         for (request, asker) in &jobs {
             let transfer = match request {
@@ -438,7 +407,11 @@ impl Writing {
                     .map(|id| rows.tables.answers.get(id.as_ref()?).cloned()),
             ))
         };
-        let answers = self.books.working.read(self.least_ledger, find).await?;
+        let answers = self
+            .books
+            .working
+            .read(self.least_ledger, &mut Phones::default(), find)
+            .await?;
         for (((_, asker), decision), answer) in self.ended.drain(..).zip(answers) {
             let decision =
                 decision.or_else(|error| answer.as_ref().map(|_| Decision::Done).ok_or(error));
@@ -461,13 +434,4 @@ impl Writing {
             }
         }
     }
-}
-
-fn is_block((request, _): &Job) -> bool {
-    matches!(request, Request::Change { change: Change::Controls(controls), .. } if controls.blocked)
-}
-
-/// A block acts even if whoever asked for it has given up.
-fn is_wanted(job: &Job) -> bool {
-    !job.1.reply.is_closed() || is_block(job)
 }

@@ -4,18 +4,22 @@
 //! here, and [saved](super::saving) behind. All of it may be lost at any time, and those ledgers are then posted again.
 
 mod fetched;
+mod phones;
 mod state;
 mod trail;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tokio::sync::{Mutex, RwLock, watch};
 use tokio::task::{block_in_place, spawn_blocking};
 use tokio::time::timeout;
 use trellis_books::rows::{Address, Head};
-use trellis_books::{Books as Rows, Extract, RowsNeeded, Stop, Table, Tables, post};
+use trellis_books::{Books as Rows, Extract, Posted, RowsNeeded, Stop, Tables, post};
+use trellis_ledger::Hash;
 
 use self::fetched::Fetched;
+pub use self::phones::Phones;
 pub use self::state::{Lag, State, Unsaved};
 use super::details;
 use super::loading::{read_head, with_rows};
@@ -27,8 +31,7 @@ pub struct WorkingSet {
     database: Database,
     /// Never held during I/O.
     state: Mutex<State>,
-    /// Phone numbers are in details, which change without a ledger, so they are never kept. Whoever fetches some holds up
-    /// postings until it has used them.
+    /// A reader whose [`Phones`] were outdated once holds up postings, or an import could keep it from ever ending.
     postings: RwLock<()>,
     head: watch::Sender<Arc<Head>>,
     lag: watch::Sender<Lag>,
@@ -125,31 +128,32 @@ impl WorkingSet {
     pub async fn read<T>(
         &self,
         at_least: u64,
+        phones: &mut Phones,
         mut rules: impl FnMut(&mut Rows) -> std::result::Result<T, RowsNeeded>,
     ) -> Result<T> {
         let mut rules = |rows: &mut Rows| match rows.head.last.sequence >= at_least {
             true => rules(rows).map(Ok),
             false => Ok(Err(DatabaseError::Behind)),
         };
-        let (mut phones, mut held, mut fetched) = (Table::default(), None, None::<Fetched>);
+        let (mut held, mut fetched) = (None, None::<Fetched>);
         loop {
             let run = self.change(|state| {
-                state.rows.tables.phones = std::mem::take(&mut phones);
-                let fits = fetched.take().is_none_or(|it| it.give_to(state))
-                    && held
-                        .as_ref()
-                        .is_none_or(|(_, step)| *step == state.lag.posted);
-                let run = fits.then(|| attempt(&mut state.rows, &mut rules));
-                phones = std::mem::take(&mut state.rows.tables.phones);
-                run
+                let fits = fetched
+                    .take()
+                    .is_none_or(|it| phones.lend(state, |state| it.give_to(state)));
+                phones.drop_if_outdated(state);
+                fits.then(|| phones.lend(state, |state| attempt(&mut state.rows, &mut rules)))
             });
             let wanted = match run.await {
                 Some(Ok(found)) => return found,
                 Some(Err(wanted)) => wanted,
                 None => break,
             };
-            if held.is_none() && wanted.phones.wanted().next().is_some() {
-                held = Some((self.postings.read().await, self.lag().posted));
+            if wanted.phones.wanted().next().is_some() {
+                if phones.was_outdated() && held.is_none() {
+                    held = Some(self.postings.read().await);
+                }
+                phones.note_fetch(self.lag().posted);
             }
             fetched = Some(Fetched::from(&self.database, self.lag().saved, wanted).await?);
         }
@@ -168,7 +172,7 @@ impl WorkingSet {
     ) -> Result<std::result::Result<Vec<Address>, Stop>> {
         let (_alone, run) = (self.postings.write().await, [ledger]);
         let mut fetched: Option<Fetched> = None;
-        let (step, addresses, details) = loop {
+        let (addresses, details) = loop {
             let posting = self.change(|state| {
                 if let Some(fetched) = fetched.take() {
                     fetched.give_to(state);
@@ -178,23 +182,7 @@ impl WorkingSet {
                 }
                 block_in_place(|| {
                     let posted = attempt(&mut state.rows, |rows| post(rows, &run))?;
-                    Ok(posted.map(|posted| {
-                        let Unsaved {
-                            step,
-                            head,
-                            changes,
-                            posted,
-                            ..
-                        } = state.note_posting(posted, trust.cloned());
-                        self.news.add(head, posted, changes);
-                        let addresses =
-                            changes.addresses.changes().filter_map(|it| it.row.cloned());
-                        (
-                            *step,
-                            Vec::from_iter(addresses),
-                            details::new_in(&changes.customers),
-                        )
-                    }))
+                    Ok(posted.map(|posted| self.note_posting(state, posted, trust)))
                 })
             });
             match posting.await {
@@ -205,13 +193,34 @@ impl WorkingSet {
                 }
             }
         };
-        if !matches!(
-            details::are_all_kept(&self.database, details).await,
-            Ok(true)
-        ) {
-            self.change(|state| state.lost_details = step).await;
+        if !details.is_empty() {
+            let are_kept = details::are_all_kept(&self.database, details).await;
+            self.change(|state| state.note_details(matches!(are_kept, Ok(true))))
+                .await;
         }
         Ok(Ok(addresses))
+    }
+
+    /// Returns the new addresses, and the hashes of the new details.
+    fn note_posting(
+        &self,
+        state: &mut State,
+        posted: Posted,
+        trust: Option<&Trust>,
+    ) -> (Vec<Address>, BTreeSet<Hash>) {
+        let Unsaved {
+            head,
+            changes,
+            posted,
+            ..
+        } = state.note_posting(posted, trust.cloned());
+        self.news.add(head, posted, changes);
+        let addresses = changes.addresses.changes().filter_map(|it| it.row.cloned());
+        let (addresses, details) = (addresses.collect(), details::new_in(&changes.customers));
+        if !details.is_empty() {
+            state.new_details = u64::MAX;
+        }
+        (addresses, details)
     }
 }
 

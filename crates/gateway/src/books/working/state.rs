@@ -42,6 +42,8 @@ pub struct State {
     pub head: Arc<Head>,
     pub saved_head: Arc<Head>,
     pub lag: Lag,
+    /// The last step that gave a customer new details, or the highest while it is not known whether the database has them.
+    pub new_details: Step,
     /// The last step that gave a customer details which the database lacks.
     pub lost_details: Step,
     trail: Trail,
@@ -62,6 +64,7 @@ impl State {
                 posted: step,
                 ..Lag::default()
             },
+            new_details: step,
             lost_details: 0,
             unsaved: VecDeque::new(),
             aged: step,
@@ -101,6 +104,14 @@ impl State {
         self.lag.answers += unsaved.changes.answers.changed_rows();
         self.unsaved.push_back(unsaved);
         &self.unsaved[self.unsaved.len() - 1]
+    }
+
+    /// Of those that the last posting gave to customers.
+    pub fn note_details(&mut self, are_kept: bool) {
+        self.new_details = self.lag.posted;
+        if !are_kept {
+            self.lost_details = self.lag.posted;
+        }
     }
 
     /// Hands over the ledgers after `step`, until they have `most_rows`. Unless they are then saved, memory must start again.

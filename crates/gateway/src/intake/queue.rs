@@ -1,0 +1,89 @@
+//! The requests that wait to be decided, and in which order they are.
+
+use std::collections::VecDeque;
+
+use trellis_books::{Change, Request};
+
+use super::job::Job;
+
+#[derive(Default)]
+pub struct Queue {
+    /// Those that have come since the last turn.
+    pub new: Vec<Job>,
+    /// Their askers may know of a credit in that ledger, which is not posted here yet.
+    early: VecDeque<(u64, Vec<Job>)>,
+    /// To be decided at the next turn, oldest first.
+    pub due: VecDeque<Job>,
+    /// Whether the last turn left some of those. They then go ahead of the parked ones, which could otherwise fill every turn.
+    pub has_backlog: bool,
+    /// To be decided once the books have moved on, or a flight has ended.
+    pub parked: Vec<Job>,
+}
+
+impl Queue {
+    pub fn is_empty(&self) -> bool {
+        self.new.len() + self.early.len() + self.due.len() + self.parked.len() == 0
+    }
+
+    pub fn drop_unwanted(&mut self) {
+        self.new.retain(is_wanted);
+        self.due.retain(is_wanted);
+        self.early.retain(|(_, jobs)| jobs.iter().any(is_wanted));
+    }
+
+    /// The new ones must wait for that ledger. Returns whether there were any.
+    pub fn stamp_new(&mut self, ledger: u64) -> bool {
+        let has_new = !self.new.is_empty();
+        if has_new {
+            self.early
+                .push_back((ledger, std::mem::take(&mut self.new)));
+        }
+        has_new
+    }
+
+    pub fn admit(&mut self, is_posted: impl Fn(u64) -> bool) {
+        let ready = self.early.iter().take_while(|it| is_posted(it.0)).count();
+        let jobs = self.early.drain(..ready).flat_map(|(_, jobs)| jobs);
+        self.due.extend(jobs.filter(is_wanted));
+    }
+
+    /// Makes the parked ones due, after those whose appends were `given_up`.
+    pub fn wake(&mut self, given_up: Vec<Job>) {
+        let before = self.due.len();
+        let again = given_up.into_iter().chain(self.parked.drain(..));
+        self.due.extend(again.filter(is_wanted));
+        if !self.has_backlog {
+            self.due.rotate_left(before);
+        }
+    }
+
+    pub fn take_due_but_blocks(&mut self) -> VecDeque<Job> {
+        let (blocks, rest) = self.due.drain(..).partition(is_block);
+        self.due = blocks;
+        rest
+    }
+
+    pub fn take_all_but_blocks(&mut self) -> Vec<Job> {
+        let Queue {
+            new,
+            early,
+            due,
+            parked,
+            ..
+        } = std::mem::take(self);
+        let early = early.into_iter().flat_map(|(_, jobs)| jobs);
+        let all = parked.into_iter().chain(due).chain(early).chain(new);
+        let (blocks, rest) = all.partition(is_block);
+        self.new = blocks;
+        rest
+    }
+}
+
+fn is_block((request, _): &Job) -> bool {
+    matches!(request, Request::Change { change: Change::Controls(controls), .. } if controls.blocked)
+}
+
+/// A block acts even if whoever asked for it has given up.
+fn is_wanted(job: &Job) -> bool {
+    !job.1.reply.is_closed() || is_block(job)
+}
