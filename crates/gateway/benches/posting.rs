@@ -60,6 +60,7 @@ fn gateway(net: &Network, firm: Firm, customers: usize) -> Gateway {
     );
     Gateway {
         reader,
+        rehearses: false,
         ..Gateway::new(net, firm, 1)
     }
 }

@@ -2,6 +2,9 @@
 //! its benchmark use this file too.
 #![allow(dead_code)]
 
+#[path = "rehearsal.rs"]
+mod rehearsal;
+
 use std::cell::Cell;
 use std::convert::Infallible;
 
@@ -523,6 +526,8 @@ pub fn trading(transfer: &Transfer, sender: Firm, quote: &str) -> Request {
 /// One copy of a gateway, whose books are all in memory.
 #[derive(Clone)]
 pub struct Gateway {
+    /// Whether each posting and decision is also tried with parts of the rows.
+    pub rehearses: bool,
     pub books: Books,
     /// All that posting has added.
     pub history: Posted,
@@ -536,6 +541,7 @@ impl Gateway {
         let keys = Vec::from_iter((0..seeds).map(|seed| firm.keys(seed)));
         let views = keys.iter().map(|it| it.view.clone()).collect();
         Gateway {
+            rehearses: true,
             books: Books::whole(net.empty_head(firm)),
             history: Posted::default(),
             reader: Reader::new(net.hash, net.address(firm), views, 64),
@@ -563,6 +569,9 @@ impl Gateway {
             .iter()
             .skip(self.books.head.last.sequence as usize);
         let run = Vec::from_iter(next.take(ledgers).map(|it| self.reader.read(it)));
+        if self.rehearses {
+            rehearsal::rehearse(&mut self.books, |books| post(books, &run));
+        }
         let posted = post(&mut self.books, &run).unwrap()?;
         self.books.commit();
         let now_ms = self.books.head.close_time_ms;
@@ -588,6 +597,11 @@ impl Gateway {
     }
 
     pub fn decide(&mut self, requests: &[Request]) -> (Vec<Decision>, Option<Payment>) {
+        if self.rehearses {
+            let decide =
+                |books: &mut Books| Ok(self.writer.clone().decide(books, requests)?.decisions);
+            rehearsal::rehearse(&mut self.books, decide);
+        }
         let written = self.writer.decide(&mut self.books, requests).unwrap();
         (written.decisions, written.flight.map(|it| it.payment))
     }
