@@ -28,7 +28,7 @@ pub use self::session::{Key, Param, Row, Session};
 const GENERAL_CONNECTIONS: usize = 16;
 const REPORT_CONNECTIONS: usize = 2;
 /// For the writer, the follower, and those who look rows up.
-const ROW_CONNECTIONS: usize = 8;
+const ROW_CONNECTIONS: usize = 10;
 
 /// A pooler may give each transaction another connection, so all settings are local to one.
 ///

@@ -43,6 +43,7 @@ mod statement;
 pub mod tables;
 #[cfg(test)]
 mod tests;
+mod warming;
 mod webhooks;
 mod working;
 

@@ -11,7 +11,7 @@ use crate::books::loading::{self, read_head};
 use crate::database::{Database, Result};
 
 /// Rows are fetched on up to this many connections, so that their reads from a disk overlap.
-const MOST_PARTS: usize = 4;
+const MOST_PARTS: usize = 8;
 const LEAST_IN_A_PART: usize = 400;
 
 pub struct Fetched {
