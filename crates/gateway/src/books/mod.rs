@@ -43,7 +43,6 @@ mod statement;
 pub mod tables;
 #[cfg(test)]
 mod tests;
-mod warming;
 mod webhooks;
 mod working;
 

@@ -11,7 +11,7 @@ use trellis_books::rows::Head;
 use super::memory::Progress;
 use super::tables::{decode, encode};
 use super::working::{Unsaved, WorkingSet};
-use super::{details, history, tables, warming};
+use super::{details, history, tables};
 use crate::database::{Database, Result, Session};
 
 /// A transaction takes no more ledgers once it has this many rows, which is about half a second's work.
@@ -68,16 +68,7 @@ impl Saver {
         let Some(unsaved) = ledgers.into_iter().reduce(Unsaved::then) else {
             return Ok(Some((step, head.into())));
         };
-        let reading_ahead = async {
-            if let Err(error) = warming::read_ahead(&self.database, &unsaved.posted.entries).await {
-                tracing::warn!(%error, "cannot read ahead for a save");
-            }
-            std::future::pending().await
-        };
-        tokio::select! {
-            written = self.write(&mut session, &unsaved) => written?,
-            never = reading_ahead => never,
-        }
+        self.write(&mut session, &unsaved).await?;
         session.commit().await?;
         Ok(Some((unsaved.step, unsaved.head)))
     }
