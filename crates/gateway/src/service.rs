@@ -56,13 +56,17 @@ impl Engine {
             JoinSet::new(),
         );
         let submitter = Submitter::new(&nodes);
-        let (intake, writing) = Intake::new(books.clone(), submitter.clone(), metrics.clone());
+        let intake = Intake::new(
+            books.clone(),
+            submitter.clone(),
+            metrics.clone(),
+            &mut tasks,
+        );
         let follower = Follower::new(books.clone(), config, metrics.clone());
         let sweeper = Sweeper {
             books: books.clone(),
             submitter,
         };
-        tasks.spawn(writing);
         tasks.spawn(books.clone().watch_saver());
         tasks.spawn(follower.run(nodes.clone()));
         tasks.spawn(sweeper.clone().run_for_genesis(nodes.clone()));

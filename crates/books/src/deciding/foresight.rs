@@ -8,7 +8,17 @@ use crate::records::{Claim, Review};
 use crate::values::{Money, Text};
 
 impl Request {
-    /// Reads most of what deciding it will, and also what posting it will.
+    /// Reads the phone numbers that it names.
+    pub fn foresee_phones(&self, tables: &mut Tables) {
+        let mut read = |phone| _ = tables.phones.get(phone);
+        match self {
+            Request::Order(it) | Request::Clear(it) => it.named.iter().for_each(|it| read(&it.0)),
+            Request::Authorize { phone, .. } => phone.iter().for_each(read),
+            _ => {}
+        }
+    }
+
+    /// Reads most else that deciding it will, and also what posting it will.
     pub fn foresee(&self, network: &Hash, tables: &mut Tables) {
         let (trade, credit) = match self {
             Request::Order(placement) | Request::Clear(placement) => {
@@ -22,23 +32,16 @@ impl Request {
                 if let Some(quote) = order.quote {
                     tables.claims.get(&Claim::Quote(quote));
                 }
-                for (phone, _) in &placement.named {
-                    tables.phones.get(phone);
-                }
                 (&placement.trade, &placement.credit)
             }
             Request::Authorize {
                 transfer,
                 trade,
                 credit,
-                phone,
                 ..
             } => {
                 if let Some(id) = transfer.id(network) {
                     tables.transfers.get(&id);
-                }
-                if let Some(phone) = phone {
-                    tables.phones.get(phone);
                 }
                 (trade, credit)
             }

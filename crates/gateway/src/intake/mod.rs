@@ -1,5 +1,6 @@
 //! Where every request that decides anything goes. Those that arrive together share an append.
 
+mod fetching;
 mod job;
 mod queue;
 mod writing;
@@ -10,6 +11,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
 use trellis_books::Request;
 use trellis_ledger::accounts::Transfer;
@@ -36,12 +38,13 @@ pub struct Intake {
 }
 
 impl Intake {
-    /// The future does the work, and must be run.
+    /// Adds the loops that do the work to `tasks`.
     pub fn new(
         books: Arc<Books>,
         submitter: Submitter,
         metrics: Arc<Metrics>,
-    ) -> (Intake, impl Future<Output = Infallible>) {
+        tasks: &mut JoinSet<Infallible>,
+    ) -> Intake {
         let (jobs, queue) = mpsc::unbounded_channel();
         let intake = Intake {
             books: books.clone(),
@@ -49,8 +52,11 @@ impl Intake {
             places: Semaphore::new(MAX_REQUESTS).into(),
             starved_at: Arc::default(),
         };
+        let (fetched, for_writer) = mpsc::unbounded_channel();
+        tasks.spawn(fetching::run(books.clone(), queue, fetched));
         let writing = Writing::new(books, submitter, metrics, intake.starved_at.clone());
-        (intake, writing.run(queue))
+        tasks.spawn(writing.run(for_writer));
+        intake
     }
 
     /// Decides `request` again and again, until the posted books have its outcome. At the `deadline`, or when this is dropped,

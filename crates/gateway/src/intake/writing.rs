@@ -31,7 +31,7 @@ const GAP_PER_FLIGHT: Duration = Duration::from_micros(500);
 const TURN_TIME: Duration = Duration::from_millis(250);
 /// How long a turn waits for a ledger that is being posted.
 const POSTING_TIME: Duration = Duration::from_millis(20);
-/// The rows of this many requests are fetched together.
+/// The phone numbers of this many requests are fetched together.
 const FETCHED_AT_ONCE: usize = 8 * GROUP;
 /// Nothing but blocks is decided while the database lacks this many answers, which take it about a second (backpressure).
 const MOST_UNSAVED_ANSWERS: usize = 16_384;
@@ -236,7 +236,7 @@ impl Writing {
     }
 
     async fn decide(&mut self) -> Result<()> {
-        let (began, network) = (Instant::now(), self.books.network());
+        let began = Instant::now();
         loop {
             let (mut phones, transfers) =
                 (Phones::default(), std::mem::take(&mut self.new_transfers));
@@ -254,13 +254,15 @@ impl Writing {
                     .iter()
                     .for_each(|id| _ = rows.tables.transfers.get(id));
                 for request in unforeseen.take().unwrap_or_default() {
-                    request.foresee(&network, &mut rows.tables);
+                    request.foresee_phones(&mut rows.tables);
                 }
                 Ok(())
             };
             self.books.working.read(0, &mut phones, foresee).await?;
             for _ in 0..groups {
                 self.decide_group(&mut phones).await?;
+                // The task that sends its append waits for this thread.
+                tokio::task::yield_now().await;
             }
             if self.queue.due.is_empty() || began.elapsed() >= TURN_TIME {
                 return Ok(());
