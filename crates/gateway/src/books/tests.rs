@@ -1,10 +1,12 @@
 //! Books in a database must be those that the same ledgers give in memory, where `trellis-books` tests every rule.
 
 use trellis_books::records::{
-    Cancellation, Carried, Chunk, Deal, Destination, Order, Profile, Record, Review, ReviewState,
-    Reviewed, Route, Rules, Verdict,
+    Cancellation, Carried, Chunk, Deal, Destination, Intent, Order, PayoutOrder, Profile, Record,
+    Review, ReviewState, Reviewed, Route, RowKey, Rules, Verdict,
 };
-use trellis_books::{Books as Rows, Change, Decision, Request, Table, Tables, Writer};
+use trellis_books::{
+    Books as Rows, Change, Decision, PayoutPlacement, Request, Table, Tables, Writer,
+};
 use trellis_ledger::Payment;
 use trellis_ledger::accounts::Step;
 
@@ -251,6 +253,43 @@ async fn every_table_is_as_in_memory_also_when_rebuilt(mut it: Stage) {
         )])
         .await;
     it.accept(&[initiation, authorization]).await;
+
+    it.change(Change::Setting(policy(Rules::default()))).await;
+    let key = |name| order(name, "ann", Destination::Customer(text(odd)), usd(1)).key;
+    let intent = Intent {
+        key: key("request"),
+        payer: None,
+        payee: text("ann"),
+        money: usd(1),
+        reference: Vec::new(),
+        lifetime_ms: 1_000,
+    };
+    let payroll = PayoutOrder {
+        key: key("payroll"),
+        payer: text("ann"),
+        total: usd(2),
+        rows: 2,
+        needs_approval: false,
+        details: Hash::default(),
+    };
+    let payout = PayoutPlacement {
+        order: payroll,
+        refusal: None,
+        is_trial: false,
+    };
+    let (intent, named) = (intent.into(), Vec::new());
+    it.record(vec![
+        Request::AskForPayment { intent, named },
+        Request::Payout(payout.into()),
+    ])
+    .await;
+    let row = RowKey {
+        payout: id("payroll"),
+        row: 1,
+        attempt: 1,
+    };
+    it.record(vec![payment(&row.to_string(), "ann", odd, usd(1))])
+        .await;
 
     // A thief's sums pass what 64 bits hold.
     let minted = ["one", "two"].map(|key| {
