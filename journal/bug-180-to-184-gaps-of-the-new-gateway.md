@@ -1,6 +1,6 @@
 # Bugs 180 to 184: gaps of the gateway on accounts
 
-None was released. Each but the last, which is open, has a test on real processes that failed without its mend.
+None was released. Each has a test on real processes that failed without its mend.
 
 ## 180: funds of the genesis were refused
 
@@ -29,8 +29,13 @@ cannot prove the new chain, so it goes on answering reads, as in any stall.
 A webhook waits while a partner is asked for its remittance's details. But its body was written before that check. If the details came between the two, it went at once with
 `details_lost`. The test of a restored firm failed in four of five runs on a busy machine. The body is now written after the check, and so twice while any details are being asked for.
 
-## 184, open: deposits to many customers hold up other payments
+## 184, mended in part: deposits to many customers hold up other payments
 
 Deferring deposits went with the old books, since every copy must now post a ledger alike. In one run at a machine load of 120, 508,000 outputs to one customer took others' p99 from 117 to 295 ms.
-Spread over 10,000 customers they took it from 130 ms to 13.7 s, and memory grew by 218 MB. The likely cause is an entry and an event for each output. That is not mended.
-Only a clock shows it, so it has no test. `node gateway/abuse.js payroll burst spray` measures it, and exits with 1.
+Spread over 10,000 customers they took it from 130 ms to 13.7 s, and memory grew by 218 MB. An answer waited until all rows of its ledger, and of those before it, were in the database.
+
+Ledgers are now [posted in memory](posting-in-memory.md), and saved behind. A test holds up the save of a payroll with a trigger: payments are confirmed meanwhile, where they got `try_later`.
+The same flood now takes the p99 from 107 ms to 0.99 s, on eight cores that ran nothing else but the nodes and PostgreSQL.
+
+What is left: ledgers are posted in order, so payments wait while a deposit's customers are read and credited in memory. A payroll to 10,000 adds 0.3 s. That is more than
+twice the quiet p99 of a network without distance, so `node gateway/abuse.js payroll spray` still exits with 1. And the flood now takes 600 MB until it is saved.
