@@ -85,18 +85,12 @@ impl Reading {
         node: &Client,
         mut waiting: Waiting,
     ) -> Result<Infallible, FollowError> {
-        let Config {
-            network,
-            firm,
-            restarts,
-            ..
-        } = &self.config;
         let mut chain = Chain::new(
-            *network,
-            firm,
+            self.config.network,
+            self.config.trusted_firm(),
             self.last,
             self.trust.clone(),
-            restarts.clone(),
+            self.config.restarts.clone(),
         );
         loop {
             let first = waiting.first().await?;
