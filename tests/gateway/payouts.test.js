@@ -9,7 +9,7 @@ import { json } from "node:stream/consumers";
 import { after, before, describe, test } from "node:test";
 
 import { SCREENS, isFitForAll, launchBrowser, openOffice, rows as linesOf } from "./browser.js";
-import { Firm } from "./firms.js";
+import { Firm, http } from "./firms.js";
 import { read, rowsOf, sendCsv, steer, until, untilItIs } from "./payouts.js";
 import { Site, clearOfMidnight, eventually, sqliteFile, startNetwork, startPostgres } from "./processes.js";
 import { SETBACKS, whileStopped } from "./setbacks.js";
@@ -112,6 +112,8 @@ nobody;16;south;;;;
         [() => csv("to,amount\n2.547E+11,1\n"), /^line 2: to: /],
         [() => csv("to,amount,salary\nbob,1,1\n"), /^line 1: "salary" is no column/],
         [() => csv(`to,amount\n${",".repeat(2 ** 21)}`), /^line 2: it is longer/],
+        [() => csv(`to,amount\nbob,1\n${`${",".repeat(2 ** 19)}"\n"`.repeat(4)}`), /^line 3: it is longer/],
+        [() => csv(`to,amount${",".repeat(2 ** 19)}\n${"bob,1\n".repeat(500_000)}bob,x`), /^line 500002: amount: /],
         [() => csv(""), /empty/],
         [() => csv("to,amount\nbob,1\n", "asset=USD"), /name the payer/],
         [() => csv("to,amount\nbob,1\n", undefined, { type: "text/plain" }), /Content-Type/],
@@ -150,6 +152,28 @@ nobody;16;south;;;;
       assert.equal((await post(payout, "approve", reviewer)).body.approved_by, "no-pay");
       await untilItIs(north, payout, "completed");
       assert.equal(await balanceOf(from), "1400.00");
+    });
+
+    test("no refund from the back office can pass for a row of an approved payout", async () => {
+      const [from, shop] = [await employer("2000"), await employer()];
+      const payout = await order(from, [{ to: shop, amount: "900" }, { firm: "south", to: "bob", amount: "1" }]);
+      await south.gateways[0].kill();
+      try {
+        await post(payout, "approve", north.tokensWithout.pay);
+        await until(north, payout, ({ rows, delays }) => rows.paid === 1 && delays);
+        const [{ payment }] = await rowsOf(north, payout);
+        const headers = { authorization: `Bearer ${north.token}`, "content-type": "application/x-www-form-urlencoded" };
+        const body = String(new URLSearchParams({ search: "", key: `${payout.id}·2·1`, amount: "900", reason: "none" }));
+        // While the row's own transfer is open, its key is in use.
+        const { status } = await eventually("the key is not in use", async () => {
+          const reply = await http(`${north.gateways[0].url}/office/incoming/${payment}/refund`, { method: "POST", headers, body });
+          return [303, 400].includes(reply.status) && reply;
+        });
+        assert.deepEqual([status, (await read(north, `/v1/payouts/${payout.id}`)).rows.paid, await balanceOf(shop)], [400, 1, "1900.00"]);
+      } finally {
+        south.gateways[0].start();
+      }
+      assert.equal((await untilItIs(north, payout, "completed")).paid_amount, "901.00");
     });
 
     test("each row is screened, and one that is allowed during a pause waits for the end of that", async (t) => {

@@ -1,6 +1,6 @@
 //! A table in CSV, as spreadsheets save one. Whatever cannot be read for certain is an error that names its line.
 
-use std::io::Cursor;
+use std::io::{Cursor, Read, Take};
 
 use crate::typed::trimmed;
 
@@ -8,8 +8,11 @@ use crate::typed::trimmed;
 const SEPARATORS: [char; 4] = [',', ';', '\t', '|'];
 /// A last line is added that has only this. A quote that is never closed swallows all later lines, and that one with them.
 const END: &str = "\u{0}";
-/// A line of separators takes 32 times its length in memory.
-const MAX_LINE_BYTES: usize = 1 << 20;
+/// A row of separators takes 32 times its length in memory. With quotes, it can go on over any number of lines.
+const MAX_ROW_BYTES: u64 = 1 << 20;
+
+/// Its limit is set anew for each row.
+type Reader = csv::Reader<Take<Cursor<String>>>;
 
 #[derive(Debug, thiserror::Error)]
 pub enum SheetError {
@@ -25,7 +28,7 @@ pub struct Sheet {
     head: Row,
     /// The place of the column that had to be there.
     pub key: usize,
-    reader: csv::Reader<Cursor<String>>,
+    reader: Reader,
 }
 
 pub struct Row {
@@ -47,21 +50,17 @@ impl Sheet {
             )
         })?;
         let text = text.replace("\r\n", "\n").replace('\r', "\n") + "\n" + END;
-        if let Some(before) = text.lines().position(|it| it.len() > MAX_LINE_BYTES) {
-            return Err(SheetError::Line(
-                before + 1,
-                "it is longer than 1 MiB".into(),
-            ));
-        }
         let first_line = trimmed(&text).lines().next().unwrap_or_default();
         let separator = first_line.chars().find(|it| SEPARATORS.contains(it));
         let mut reader = csv::ReaderBuilder::new()
             .has_headers(false)
             .flexible(true)
             .delimiter(separator.unwrap_or(',') as u8)
-            .from_reader(Cursor::new(text));
+            .from_reader(Cursor::new(text).take(MAX_ROW_BYTES));
         let mut head = next_row(&mut reader)?.ok_or(SheetError::Empty)?;
         head.cells = head.cells.iter().map(|cell| column_name(cell)).collect();
+        // Or else every row, however short, would be filled up to their number.
+        while head.cells.pop_if(|name| name.is_empty()).is_some() {}
         let key = head.column(key)?.ok_or_else(|| {
             head.error(format!("no column is called {key}; the first line must name the columns, with no title above"))
         })?;
@@ -142,22 +141,27 @@ impl Row {
     }
 }
 
-fn next_row(reader: &mut csv::Reader<Cursor<String>>) -> Result<Option<Row>, SheetError> {
-    let mut record = csv::StringRecord::with_capacity(128, 8);
+fn next_row(reader: &mut Reader) -> Result<Option<Row>, SheetError> {
     loop {
+        let mut bytes = csv::ByteRecord::with_capacity(128, 8);
         let start = reader.position().clone();
-        if !reader
-            .read_record(&mut record)
-            .expect("it is UTF-8, in memory, and rows may have any length")
-        {
-            return Ok(None);
-        }
-        let text = reader.get_ref().get_ref().as_bytes();
+        reader.get_mut().set_limit(MAX_ROW_BYTES);
+        let has_read = reader
+            .read_byte_record(&mut bytes)
+            .expect("it is in memory, and rows may have any length");
+        let text = reader.get_ref().get_ref().get_ref().as_bytes();
         // A record begins with the empty lines before it.
         let empty = text[start.byte() as usize..]
             .iter()
             .take_while(|byte| **byte == b'\n');
         let line = start.line() as usize + empty.count();
+        if reader.get_ref().limit() == 0 {
+            let why = "it is longer than 1 MiB, or a quote is never closed";
+            return Err(SheetError::Line(line, why.into()));
+        } else if !has_read {
+            return Ok(None);
+        }
+        let record = csv::StringRecord::from_byte_record(bytes).expect("a whole row is UTF-8");
         let has_late_quote = |cell: &str| cell.starts_with(' ') && trimmed(cell).starts_with('"');
         let why = match reader.position().byte() as usize == text.len() {
             true if record.iter().eq([END]) => return Ok(None),

@@ -10,7 +10,7 @@ use utoipa::ToSchema;
 use utoipa_axum::routes;
 
 use super::audited::Audited;
-use super::extract::{Caller, InQuery};
+use super::extract::{Caller, IdempotencyKey, InQuery};
 use super::payments::Wait;
 use super::state::{Api, Reply, Routes, Shared};
 use crate::config::Scope;
@@ -102,12 +102,7 @@ async fn carry_out(
     wait: Duration,
 ) -> Result<Payment, ApiError> {
     let key = &*order.key;
-    // Just those that a header can carry, so that any order can be sent again alone.
-    if !key.is_ascii() || key.trim() != key || trellis_books::Text::new(key).is_err() {
-        return Err(ErrorCode::BadRequest.because(
-            "a key has 1 to 256 printable characters of ASCII, and no space at either end",
-        ));
-    }
+    IdempotencyKey::check(key)?;
     let audited = |action| Audited {
         books: &api.books,
         token,

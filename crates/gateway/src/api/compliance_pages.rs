@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use super::compliance::InState;
-use super::extract::{Caller, InPath, Page};
+use super::extract::{Caller, IdempotencyKey, InPath, Page};
 use super::forms::{Form, Posted};
 use super::layout::{count, filled, grouped, older, problem, show, table, time};
 use super::operations::status;
@@ -284,6 +284,7 @@ async fn refund(
     caller.needs(Scope::Office)?;
     caller.needs(Scope::Pay)?;
     let [key, reason] = posted.read(["key", "reason"])?;
+    IdempotencyKey::check(key)?;
     let request = RefundRequest {
         reason: Some(reason.into()),
         ..RefundRequest::default()

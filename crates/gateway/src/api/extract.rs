@@ -88,6 +88,18 @@ fn presented_token(parts: &Parts) -> Option<String> {
 
 pub struct IdempotencyKey(pub String);
 
+impl IdempotencyKey {
+    /// For one that comes in a body or a form. It takes just those that a header can carry, so none can pass for a payout's row.
+    pub fn check(key: &str) -> Result<(), ApiError> {
+        if !key.is_ascii() || key.trim() != key || trellis_books::Text::new(key).is_err() {
+            return Err(ErrorCode::BadRequest.because(
+                "a key has 1 to 256 printable characters of ASCII, and no space at either end",
+            ));
+        }
+        Ok(())
+    }
+}
+
 impl<S: Sync> FromRequestParts<S> for IdempotencyKey {
     type Rejection = ApiError;
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<IdempotencyKey, ApiError> {

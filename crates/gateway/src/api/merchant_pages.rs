@@ -9,7 +9,7 @@ use axum::routing::{get, post};
 use maud::{Markup, html};
 use serde::Serialize;
 
-use super::extract::{Caller, InPath, Page};
+use super::extract::{Caller, IdempotencyKey, InPath, Page};
 use super::forms::{Form, Posted};
 use super::layout::{filled, grouped, older, problem, show, table, time};
 use super::operations::status;
@@ -389,6 +389,7 @@ fn form<'a>(
 
 async fn refund(api: Shared, caller: Caller, InPath(id): InPath<String>, posted: Posted) -> Reply {
     let [search, key, amount, reason] = posted.read(["search", "key", "amount", "reason"])?;
+    IdempotencyKey::check(key)?;
     let form = form(&api, &caller, &posted, INCOMING, search)?;
     let request = RefundRequest {
         amount: Some(amount.trim().into()),
