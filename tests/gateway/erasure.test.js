@@ -3,7 +3,8 @@
 import assert from "node:assert/strict";
 import { after, before, describe, test } from "node:test";
 
-import { Firm } from "./firms.js";
+import { Firm, http } from "./firms.js";
+import { sendCsv } from "./payouts.js";
 import { Site, eventually, sqliteFile, startNetwork, startPostgres } from "./processes.js";
 import { whileStopped } from "./setbacks.js";
 
@@ -42,6 +43,9 @@ for (const kind of Object.keys(TABLES)) {
       }));
       await north.send("POST", "/v1/payments", usd("bea", "+12025550101", "nonsense"), { key: "late" });
       await north.call("PUT", "/v1/customers/%2B12025550102/controls", { blocked: false });
+      await sendCsv(north, "from=%2B12025550102&asset=USD", "to,amount\n");
+      const headers = { authorization: `Bearer ${north.token}`, "content-type": "application/x-www-form-urlencoded" };
+      await http(`${north.gateways[0].url}/office/holds/none/void`, { method: "POST", headers, body: "search=from%3D%252B12025550102" });
       const sent = await north.settle("/v1/remittances", usd("+12025550102", "eve", "2", { firm: "east", originator: { naturalPerson: { name: { nameIdentifier: [{ primaryIdentifier: "Annika", naturalPersonNameIdentifierType: "LEGL" }] }, customerIdentification: "7" } }, details: { purpose: "her rent" } }), { key: "rent" });
       assert.equal(sent.status, "confirmed");
       await east.settle("/v1/remittances", usd("eve", "+12025550102", "1", { firm: "north" }));

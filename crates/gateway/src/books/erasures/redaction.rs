@@ -51,6 +51,9 @@ impl Subject {
             path[3].clone_from(&self.id);
             entry.action = path.join("/");
         }
+        if let Some((route, query)) = entry.action.split_once('?') {
+            entry.action = format!("{route}?{}", self.redact_query(query));
+        }
         // A client may escape any character.
         let signs = self
             .phones
@@ -69,11 +72,28 @@ impl Subject {
         name == self.id || self.phones.contains(name)
     }
 
+    /// A query or a form loses the values that have one of the numbers, however often its plus sign was escaped.
+    fn redact_query(&self, query: &str) -> String {
+        let redact = |pair: &str| {
+            let mut numbers = self.phones.iter().map(|it| it.trim_start_matches('+'));
+            match pair.split_once('=') {
+                Some((name, value)) if numbers.any(|it| value.contains(it)) => {
+                    format!("{name}={ERASED}")
+                }
+                _ => pair.into(),
+            }
+        };
+        Vec::from_iter(query.split('&').map(redact)).join("&")
+    }
+
     /// `None` if it stays as it is.
     fn redact_text(&mut self, text: &str, is_about: bool) -> Option<String> {
         let Ok(original) = serde_json::from_str::<Value>(text) else {
             let is_mentioned = text.split('"').any(|it| self.is_named(it));
-            return (!text.is_empty() && (is_about || is_mentioned)).then(|| ERASED.into());
+            if !text.is_empty() && (is_about || is_mentioned) {
+                return Some(ERASED.into());
+            }
+            return Some(self.redact_query(text)).filter(|it| it != text);
         };
         let mut value = original.clone();
         self.redact_value(&mut value, is_about);

@@ -1,0 +1,8 @@
+# Bug 195: an erasure left phone numbers in the audit log's queries and forms
+
+**How it showed.** By reading. An erasure looked for a customer in an entry's path and in JSON. But a payout in CSV names its payer in the query, as `?from=%2B12025550102`,
+and the merchants' forms carry the search that they came from, escaped twice. Both stayed after an erasure that had been answered.
+
+**The mend.** In a query or a form, a value that has the digits of one of the customer's numbers becomes `(erased)`. A number that staff typed into a search with spaces or hyphens is still missed.
+
+**The test** is the first of `erasure.test.js`, whose customer now appears in both.
