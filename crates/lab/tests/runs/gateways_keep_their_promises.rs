@@ -64,10 +64,10 @@ fn gateways_at_separate_hosts_pay_each_other_and_are_judged_together() {
     fs::write(folder.join("hosts"), hosts).unwrap();
     let is_not_bulk = |line: &&str| !line.contains("bulk_ms") && !line.contains("batch_size");
     let one_by_one = Vec::from_iter(include_str!("gateways.toml").lines().filter(is_not_bulk));
-    // Both firms of a remittance then lose its details, and its webhooks wait 15 s for them.
-    let workload = one_by_one.join("\n").replace("lost_s = 2", "lost_s = 4");
     // Hosts wait that long for each other.
-    let workload = workload.replace("give_up_s = 300", "give_up_s = 40");
+    let workload = one_by_one
+        .join("\n")
+        .replace("give_up_s = 300", "give_up_s = 40");
     fs::write(folder.join("workload"), workload).unwrap();
     let files = format!("{NETWORK} --workload DIR/workload --hosts DIR/hosts");
     let plan = format!("plan {files} --base-port {port} --time 0.5 --out DIR");
