@@ -100,6 +100,9 @@ func (j *judge) borneOut(h *heard, p *protocol.Payment) bool {
 	if h.reply.Status == "expired" {
 		reason = protocol.Rejection{Reason: "expired"}
 	}
+	if reason.Reason == "conflict" {
+		return reason == j.chain.Conflict(p, asOf)
+	}
 	return reason.Lasting() && slices.Contains(j.chain.Faults(p, asOf, asOf, j.chain.Headers[asOf].CloseTime+1), reason)
 }
 

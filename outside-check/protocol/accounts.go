@@ -160,7 +160,25 @@ func (a *account) logFault(id Hash, next *Append, asOf uint64) Rejection {
 	case slices.ContainsFunc(log[count:], func(since dated[accepted]) bool { return since.item.id == id }):
 		return Rejection{Reason: "already_done"}
 	}
-	for _, since := range log[count:] {
+	return conflict(id, next, log[count:])
+}
+
+// Conflict is that of an append whose basis is true, however old. A node that has said so repeats it after the basis has grown too old.
+func (c *Chain) Conflict(p *Payment, asOf uint64) Rejection {
+	action := p.Action()
+	if action == nil || action.Act.Append == nil || c.accounts.asOf(action.Account, asOf) == nil {
+		return Rejection{}
+	}
+	a, next := c.accounts[action.Account], action.Act.Append
+	log := upTo(a.log, asOf)
+	if next.Basis.Count > uint64(len(log)) || next.Basis != a.basis(int(next.Basis.Count)) {
+		return Rejection{}
+	}
+	return conflict(p.ID(c.Network), next, log[next.Basis.Count:])
+}
+
+func conflict(id Hash, next *Append, sinceBasis []dated[accepted]) Rejection {
+	for _, since := range sinceBasis {
 		if !slices.Contains(next.Names, Short(since.item.id)) && !slices.Contains(since.item.names, Short(id)) {
 			return Rejection{Reason: "conflict", Append: since.item.after.Count}
 		}
