@@ -39,6 +39,7 @@ type deal struct {
 	Order   *struct {
 		Payer          string
 		Paid, Received money
+		Purpose        struct{ Request, Capture string }
 		To             struct{ Customer string }
 	}
 	Trade *struct {
@@ -52,13 +53,21 @@ type deal struct {
 }
 
 // decision is a record. One that has no fields is printed as its name.
-type decision struct{ Deal *deal }
+type decision struct {
+	Deal *deal
+	// A payment request or a hold.
+	Intent *struct {
+		Key      struct{ ID string }
+		Lifetime int64 `json:"lifetime_ms"`
+	}
+}
 
 func (d *decision) UnmarshalJSON(text []byte) error {
 	if string(text) == `"ping"` {
 		return nil
 	}
-	return json.Unmarshal(text, (*struct{ Deal *deal })(d))
+	type fields decision
+	return json.Unmarshal(text, (*fields)(d))
 }
 
 // deals gives all firms' deals, by the id of their transfer, or else of their append.
@@ -68,10 +77,11 @@ func (f *facts) deals() map[string][]*deal {
 		if o.Of != ofRecords {
 			continue
 		}
-		open := map[string]*deal{}
+		open, expiries := map[string]*deal{}, map[string]int64{}
 		for text := range strings.Lines(o.Said) {
 			var line struct {
 				Append, Transfer, Outcome string
+				Closed                    int64 `json:"close_time_ms"`
 				Record                    *decision
 			}
 			switch err := json.Unmarshal([]byte(text), &line); {
@@ -83,9 +93,15 @@ func (f *facts) deals() map[string][]*deal {
 				} else if d := open[line.Transfer]; d != nil && line.Outcome == "settled" {
 					all[line.Transfer] = append(all[line.Transfer], d)
 				}
+			case line.Record.Intent != nil:
+				expiries[line.Record.Intent.Key.ID] = line.Closed + line.Record.Intent.Lifetime
 			case line.Record.Deal == nil:
 			case line.Transfer == "":
-				all[line.Append] = append(all[line.Append], line.Record.Deal)
+				// One that reaches a ledger after its request or hold has expired moves nothing.
+				purpose := line.Record.Deal.Order.Purpose
+				if expiry, has := expiries[purpose.Request+purpose.Capture]; !has || line.Closed <= expiry {
+					all[line.Append] = append(all[line.Append], line.Record.Deal)
+				}
 			case open[line.Transfer] == nil:
 				open[line.Transfer] = line.Record.Deal
 			}
