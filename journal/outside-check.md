@@ -5,6 +5,86 @@ and a checker in Go, written from the documents, `--help` and `/openapi.json`. T
 `trellis-lab node` that takes faults on standard input, which `docs/lab.md` now describes.
 [PROMISES.md](../outside-check/PROMISES.md) lists the promises, and those that it cannot see.
 
+## The verdicts with books in memory, payouts and merchants, 8 January 2027
+
+This checks posting in memory, orders in bulk, batched webhooks, prices sent ahead, payouts, merchants' payments, erasure, receipts and sponsored firms. At the nodes it checks early listing, and admission without a controller.
+It was done by a model that wrote none of the programs' code. **A1 is still broken for reads, by [bug 190](bug-190-a-lagging-copy-denies-a-remittance.md). L2, L4 and L19 are still broken, and S21 now is, by [bug 197](bug-197-a-watcher-outlives-a-fork.md).**
+Within the margins, no run forked, lost a confirmed payment, paid a key twice, changed a final answer or left a wrong balance.
+
+The runs shared 8 cores of a machine whose load was mostly 60 to 145. All data was in memory. The gateways of `6c4975d8` and `b1667b08` ran on nodes without the two changes, and `7ab276c9` has those changes alone.
+
+| Check | Commit | Seed | Result |
+| --- | --- | --- | --- |
+| Through the gateways, on `quick`: 187,423 keys and 20,600 rows of payouts | `b1667b08` | 1099847514 | 6 of 23 failed, by a fault of the judge. With that mended, the same record held all 23 |
+| The same: 10,863 keys | `6c4975d8` | 1938337834 | 3 of 23 failed, by faults of the check |
+| The same: 4,374 keys. This is the specimen | `6c4975d8` | 964773043 | All 23 held |
+| 45 trials, with the SDK's | `6c4975d8` | | 43 held at once. `gateway-access` and `gateway-receipt` held after mends of the trials |
+| `upgrade-together` from `5c0b2fb9`, `gateway-floods` and `partner-flood` | `b1667b08` | | All held |
+| An outsider's harness | `7ab276c9` | 530057 and 29639 | 30 of 33 held. The others are bugs 46, 146 and 197 |
+| `-mishaps` on `small`: 110,180 payments | `7ab276c9` | 3018408972 | 1 of 32 failed, by a fault of the judge. With that mended, the same record held all 32 |
+| `overload` and `half-batches` | `7ab276c9` | | Both held |
+
+**The large run** (`./gateway -network ../networks/quick.toml -rate 300 -orders 200000`) had three firms, each with two gateways on PostgreSQL and 100 customers, and a fourth that lied.
+It confirmed 37,938 payments within a firm, 6,357 to a wallet, 36,448 remittances, 36,050 more with an exchange, 1,449 to the liar, 16,469 refunds, 2,330 captures and 15,919 rows. Of 3,488 payment requests, 2,261 were paid.
+224,331 calls went in bulk, and 454,627 events came in batches. The liar answered 3,742 offers by lot, and 943 times it declined one and then authorized it. It also announced 3,939 remittances that it never paid.
+Of the 56 faults, 8 set books back beside lying validators: at two firms a dump was restored, a standby promoted, the database emptied, and a copy run on old books. No operator's command ran. The back end sent only lost names and payouts' rows again.
+Lost keys were asked again 8,629 times, and always got their first answer. Gateways were ready 1.8 and 2.3 s after a promotion, 3.6 and 5.4 s after a restore, and 28 and 74 s after the database was emptied.
+
+Its limits: the desk was honest and its price never changed, so a change of price under load is not checked. No seed changed, and no customer had a phone number. The judge trusts `trellis gateway records` to decrypt.
+
+| Ids | What they promise | Verdict |
+| --- | --- | --- |
+| S1 to S15 | No fork, confirmed payments last, outputs are spent once, reads and final answers are true, and the bytes are the protocol's | Held |
+| S16, S27 | An honest node never contradicts itself, and notices lost votes | Held |
+| S17, S18, S19, S24, S25 | Receipts, trust edits, spending anywhere, and submissions | Held |
+| S20, S22, S26 | Damage, restarts and clocks | Held |
+| S21 | A node stops at a fork, and refuses another's folder | **Broken: bug 197,** for one watcher. All validators stopped, and wrong folders were refused |
+| S23 | Archives and pruning | Held under `-mishaps`, with archives in folders |
+| L1 | Five seconds, at 6,000 a second on 130 validators | In part: the p99 was 0.8 s at that rate among seven firms. Not checked at full size |
+| L2, L19 | The same while nodes crash, lag or lie, and closes do not stall | **Broken: bug 146.** At 500 ms a sync the p99 is 11.3 s, and was 13.5, and the longest gap is 5.3 s, and was 8.0. Held at 200 ms (slowest 4.5 s), in crashes (1.7 s) and beside liars (1.5 s) |
+| L3 | The same after a blackout | Held at 6,000 a second among seven firms: the slowest took 1.1 s |
+| L4 | An honest quorum always goes on | **Broken: bug 46.** Held through relays and flapping links |
+| L5, L6 | Every payment gets a final answer, and none is lost from its lane | Held |
+| L7 | A node resyncs fast | In part: held on a thin link. A long absence was not checked |
+| L8, L9, L10 | It verifies what it fetches, slows nobody, and recovers from a bad disk | Held, once slowly: a node with rot in several files, its log among them, reopened its store for each of 48 damaged outputs, and was away for 92 s |
+| L11, L12, L21 | A cut-off or overloaded node says so in time, and keeps its payments | Held. An overload held no client over 1.5 s. It filled the ledgers, and not the processors |
+| L13 to L16, L18, L20, L22 | Nothing crashes a node, edits take effect, an idle network rests, reads go on, tokens and bounds count, no firm is needed, and only members link | Held |
+| L17 | Upgrades | Held for all nodes together, and an old program stops. One by one is not promised for this release |
+| W1 to W4 | A wallet pays once, gets a true answer, and accepts and signs only what it should | Held, for the Rust wallet and the SDK |
+| G1 to G7, G9 to G15 | Once for a key, deposits, seals, remittances, webhooks, true answers and books, scopes, the gate, reviews, refunds, the audit log and seeds | Held. But reading found [bug 193](bug-193-a-form-passes-for-a-row.md) against G11, and [bug 196](bug-196-the-base-is-proved-by-any-quorum.md) against G3, which no run here reaches |
+| G16 | Floods hold up no customer | Held for strangers and dust (p99 263 to 266 ms), and for a partner (296 to 424 ms). Bug 184 was not aimed at |
+| A1 | Every earlier answer after a restore, failover or copy, with no operator | Held for keys. **Broken for reads: bug 190,** at a twin that gets no ledgers while their one database is restored |
+| A2, A3, A6 | Transfers settle whole and once, balances add up, and a whole balance can be spent | Held |
+| A4 | Rivals and partners learn no customer | In part: no id or name is in a ledger or an offer. No attempt was made to link payments |
+| A5 | Erased details stay gone | Held in rows, replies and records, also after a restore. But others found [bug 195](bug-195-an-erasure-misses-queries.md), which this trial misses |
+
+The gateway's guides have made more promises since those ids were given:
+
+| Guide | Promise | Verdict |
+| --- | --- | --- |
+| [Merchants](../docs/gateway/merchants.md) | A request is paid at most once, for its amount. A hold is captured at most once, for no more. Neither after its expiry. Their ends are final, and each has its event | Held |
+| | Nothing else can spend what a hold reserves | Held, in one trial on rebuilt books |
+| | Refunds add up to no more than the payee got | Held |
+| [Payouts](../docs/gateway/payouts.md) | One key gives one payout. No row is paid twice, or after an answered pause or cancellation. Each row's status is true. Rows that are sent again go on | Held |
+| | A second token approves. An unsound request moves nothing. Other payments go first | **Not checked,** but for a total that the payer lacks |
+| [Payments](../docs/gateway/payments.md) | An order in bulk has the same key and answer as alone | Held |
+| | A receipt verifies offline, and shows no other payment | Held, within the firm and to a wallet |
+| [Webhooks](../docs/gateway/webhooks.md) | A batch is signed, and its events keep their ids | Held. Halving a refused batch was not checked |
+| [Remittances](../docs/gateway/remittances.md) | A remittance without a quote trades at the desk's price | Held at one price. The second of grace at a change was **not checked** |
+| [Membership](../docs/gateway/membership.md) | A sponsored firm deals like any other. Winding up needs only the seed, and pays once | Held. An expelled sponsor was not checked |
+| [Running](../docs/gateway/running.md) | A twin denies nothing that the other has confirmed | Held in 17,199 reads. With the save held up, a twin without ledgers said `try_later` while the other was killed or paused, or the database crashed. See A1 for a restore |
+| [Office](../docs/gateway/office.md) | The SQL views equal the books | Held for `balances`, at the end. They now lag behind an answer until its ledger is saved |
+
+**The faults of the check itself.** No limit, workload or seed was changed for the large run or for `-mishaps`, and neither was run again.
+
+| What failed | Cause | Change |
+| --- | --- | --- |
+| In the large run, 64 payments that were told `expired` seemed paid | Each was a record within a firm that reached a ledger after its request or hold had expired. The guide says that it moves nothing, and the books and the audit agreed. The judge took every such record for paid | It works out each expiry from the records. `trellis gateway records` prints no line for such a lapse, so a supervisor could make the same mistake |
+| `reasons`, once in 31,660 | A node repeated a true `conflict` 553 ledgers later. The replay gave only the first rule that the append broke, which had become `basis_too_old` | A conflict must have a true basis and name the first conflicting append, at any age |
+| The first small run | The judge could not read the record `ping`, and expected the liar to hold nothing. The back end ordered a partial refund again under a new key, which rightly paid again | All three were mended. The liar's account must now hold just what it was sent |
+| `gateway-access` | It lacked the scope `erase`, and bodies for the new routes | It has them |
+| `gateway-receipt` | A receipt whose field `record` is misspelt still proves the append, and says nothing of the payment | A changed receipt may prove the first lines of the same |
+
 ## The verdicts after the switch to accounts, 8 January 2027
 
 This checks the gateway on its account, repair by exchange, the scheduler and acknowledged batches. It was done by a model that wrote none of the programs' code.
