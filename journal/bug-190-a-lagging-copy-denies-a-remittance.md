@@ -9,7 +9,7 @@ No gateway that shared the firm's database did this, and none after a restore or
 
 **The cause.** `Remittances::refund` looks the remittance up in the gateway's own books, and answers before the writer is asked. So no append shows that those books are behind.
 
-**The mend.** A refund gets `not_found` only once the books have a ledger that closed after the request came, and `try_later` if none comes in 10 s. On a resting network, a wrong reference therefore takes up to 8 s to be refused.
+**The mend.** A refund gets `not_found` only once the books have a ledger that closed after the request came, and `try_later` if none comes in 10 s. An empty append wakes a resting network for that.
 The trial `gateway-stale-refund` failed before that. The campaign was not run again.
 
 A decision on a review, a block and an erasure now go by the same rule, `find_in_the_present`. `clones.test.js` has the first two.
@@ -18,3 +18,4 @@ A decision on a review, a block and an erasure now go by the same rule, `find_in
 
 A later outside check found that one database does not rule it out. If a twin gets no ledgers just when their database is restored, it has not seen the books go back. It then says `not_found` of a payment
 that the other has confirmed, and shows the balance from before it. `saving.test.js` showed that in three runs of four. Killing or pausing the other twin, or crashing the database, gave `try_later`, as it should.
+Asking for a payment now goes by the rule too. The earlier balance is left.

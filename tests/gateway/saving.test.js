@@ -7,7 +7,6 @@ import { after, before, test } from "node:test";
 
 import { bech32m } from "@scure/base";
 
-import { knownBug } from "../known_bugs.js";
 import { DirectPayer } from "./direct_payer.js";
 import { Firm, http } from "./firms.js";
 import { LIES, LyingNode } from "./lying_node.js";
@@ -102,8 +101,7 @@ test("a twin that learns of ledgers only from the other's saves pays beside it, 
   for (const gateway of [0, 1]) assert.match(await firm.call("GET", "/metrics", undefined, { gateway }), /appends_given_up_total 0$/m);
 });
 
-// It is racy because the twin may read the other's save before that is undone.
-knownBug(190, test, { racy: true })("a twin that gets no ledgers denies no confirmed payment when the database goes back", async (t) => {
+test("a twin that gets no ledgers denies no confirmed payment when the database goes back", async (t) => {
   const { firm, liar, pay } = await open(t, "setback");
   const restore = await firm.database.dump();
   liar.lie = LIES["forged seals"];

@@ -62,6 +62,7 @@ impl Engine {
             metrics.clone(),
             &mut tasks,
         );
+        tasks.spawn(intake.clone().wake_network_when_wanted(books.clone()));
         let follower = Follower::new(books.clone(), config, metrics.clone());
         let sweeper = Sweeper {
             books: books.clone(),

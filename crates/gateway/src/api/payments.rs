@@ -68,7 +68,8 @@ pub async fn get_payment(
     InQuery(wait): InQuery<Wait>,
 ) -> Reply<Payment> {
     caller.needs(Scope::Read)?;
-    api.orders.find(&id, wait.duration()).await.map(Json)
+    let find = || api.orders.find(&id, wait.duration());
+    api.books.find_in_the_present(find).await.map(Json)
 }
 
 /// As an asset's issuer, freeze an owner's outputs of it, or thaw them

@@ -1,7 +1,6 @@
 //! How far the books have come, and whether that is far enough to pay from.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use prometheus_client::metrics::histogram::Histogram;
 use tokio::sync::watch;
@@ -17,8 +16,6 @@ use crate::error::{ApiError, ErrorCode};
 
 /// Once its next ledger is overdue by this much, a gateway takes on nothing new.
 const MAX_LAG_MS: u64 = 30_000;
-/// By default, a resting network closes a ledger every 8 s.
-const NEXT_LEDGER_TIME: Duration = Duration::from_secs(10);
 
 impl Books {
     /// As the database has it now, even if that is behind.
@@ -43,16 +40,6 @@ impl Books {
     /// The head after each save.
     pub fn postings(&self) -> watch::Receiver<Arc<Head>> {
         self.progress.postings.subscribe()
-    }
-
-    /// Waits for a ledger that closes from now on. Only then can the books deny what another copy of the gateway may have reported.
-    pub async fn await_the_present(&self) -> Result<()> {
-        let (asked_ms, mut postings) = (now_ms(), self.postings());
-        let posted = postings.wait_for(|head| head.close_time_ms >= asked_ms);
-        match tokio::time::timeout(NEXT_LEDGER_TIME, posted).await {
-            Ok(_) => Ok(()),
-            Err(_) => Err(DatabaseError::Behind),
-        }
     }
 
     /// Whether its ledger closed lately, by this machine's clock.

@@ -28,6 +28,7 @@ use crate::submitter::Submitter;
 const MAX_REQUESTS: usize = 65_536;
 /// How long a copy whose appends keep losing asks balancers to stay away.
 const STARVED_TIME: Duration = Duration::from_secs(10);
+const WAKING_TIME: Duration = Duration::from_secs(10);
 
 #[derive(Clone)]
 pub struct Intake {
@@ -74,6 +75,14 @@ impl Intake {
         transfers: mpsc::UnboundedSender<Transfer>,
     ) -> Result<Outcome, ApiError> {
         self.enqueue(request, deadline, Some(transfers)).await
+    }
+
+    /// One empty append at a time, however many requests wait.
+    pub async fn wake_network_when_wanted(self, books: Arc<Books>) -> Infallible {
+        loop {
+            books.until_a_ledger_is_wanted().await;
+            let _ = self.ask(Request::Ping, Instant::now() + WAKING_TIME).await;
+        }
     }
 
     /// Fails while a busier copy of the gateway, on another database, keeps this one's appends out of the ledger.
