@@ -75,7 +75,7 @@ for (const kind of Object.keys(TABLES)) {
       await whileStopped(north, async () => {
         await restore();
         await north.database.execute("UPDATE audit SET detail = replace(detail, 'east', 'west') WHERE action = 'POST /v1/remittances'");
-        assert.notDeepEqual(await tablesWith(ANN), []);
+        assert.match(await north.database.execute("SELECT * FROM personal_details"), ANN);
       });
       await north.ready();
       await eventually("the details are gone again", async () => (await tablesWith(ANN)).length === 0);
